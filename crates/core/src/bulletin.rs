@@ -1,0 +1,128 @@
+//! Bulletins: the registry's signed state, shown to be fresh by a Merkle tree of nonces.
+
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{LEASE, NONCE_PATH_STEPS_MAX};
+use crate::merkle::{Side, Tree};
+use crate::{
+    Hash, Invalid, Member, PublicKey, Record, Role, Signed, Standing, TablesHead, Time, catalogue,
+};
+
+/// The registry's state, as it was at some moment after every nonce under `nonces` was drawn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bulletin {
+    /// The root of this round's nonce tree.
+    pub nonces: Hash,
+    /// Grows when the operator restores a backup or forces a recovery. Only then can the tables
+    /// or the catalogue go back.
+    pub era: u64,
+    /// Within an era, grows with every change.
+    pub sequence: u64,
+    /// The tables.
+    pub tables: TablesHead,
+    /// The catalogue.
+    pub catalogue: catalogue::Head,
+}
+
+impl Record for Bulletin {
+    const DOMAIN: &'static str = "ridgeline/1 bulletin";
+}
+
+/// An unguessable value, and a time no later than when anyone else could first see it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Nonce {
+    /// The value.
+    pub value: Hash,
+    /// When it was drawn.
+    pub drawn: Time,
+}
+
+/// The hashes that lead from one nonce up to a bulletin, through each relay's tree on the way.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NoncePath(Vec<(Side, Hash)>);
+
+/// One node's nonces for one round. Only the root goes upward, as a nonce in the parent's tree.
+#[derive(Clone, Debug)]
+pub struct NonceTree(Tree);
+
+impl NonceTree {
+    /// Builds the tree over at least one nonce.
+    pub fn new(nonces: Vec<Hash>) -> Self {
+        Self(Tree::new(nonces))
+    }
+
+    /// What goes upward.
+    pub fn root(&self) -> Hash {
+        self.0.root()
+    }
+
+    /// Turns the attestation of the root into one of nonce number `index`.
+    pub fn attest(&self, index: usize, of_root: &Attestation) -> Attestation {
+        let steps = self.0.sided_path(index).chain(of_root.path.0.iter().copied());
+        Attestation {
+            bulletin: of_root.bulletin.clone(),
+            replica: of_root.replica.clone(),
+            path: NoncePath(steps.collect()),
+        }
+    }
+}
+
+/// A bulletin with all that is needed to trust it, given only the anchor and one's own nonce.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attestation {
+    /// Signed by `replica`.
+    pub bulletin: Signed<Bulletin>,
+    /// The signer's credential.
+    pub replica: Signed<Member>,
+    /// From the receiver's nonce to [`Bulletin::nonces`].
+    pub path: NoncePath,
+}
+
+impl Attestation {
+    /// Checks that a registry replica signed this bulletin after `nonce` was drawn.
+    pub fn check(&self, anchor: &PublicKey, nonce: &Nonce) -> Result<Confirmed, Invalid> {
+        if self.path.0.len() > NONCE_PATH_STEPS_MAX {
+            return Err(Invalid::Malformed);
+        }
+        // Hashes come before signatures, so that a replayed bulletin is cheap to refuse.
+        let top = self.path.0.iter().fold(nonce.value, |node, (side, hash)| side.join(&node, hash));
+        if self.bulletin.peek_unverified()?.nonces != top {
+            return Err(Invalid::BadPath);
+        }
+        let replica = self.replica.open(anchor)?;
+        if replica.role != Role::Registry || replica.standing == Standing::Expelled {
+            return Err(Invalid::WrongSigner);
+        }
+        Ok(Confirmed { bulletin: self.bulletin.open(&replica.key)?, replica, drawn: nonce.drawn })
+    }
+}
+
+/// A bulletin that is known to be no older than one of our own nonces.
+#[derive(Clone, Debug)]
+pub struct Confirmed {
+    bulletin: Bulletin,
+    replica: Member,
+    drawn: Time,
+}
+
+impl Confirmed {
+    /// The registry's state.
+    pub fn bulletin(&self) -> &Bulletin {
+        &self.bulletin
+    }
+
+    /// The replica that signed it.
+    pub fn replica(&self) -> &Member {
+        &self.replica
+    }
+
+    /// The bulletin reflects everything that was acknowledged before this time.
+    pub fn drawn(&self) -> Time {
+        self.drawn
+    }
+
+    /// From this time on, the bulletin's key table may not be relied on.
+    pub fn lease_end(&self) -> Time {
+        self.drawn + LEASE
+    }
+}

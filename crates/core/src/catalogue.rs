@@ -1,0 +1,91 @@
+//! The catalogue's format: an append-only Merkle log whose head is in every bulletin.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::hash::Domain;
+use crate::limits::ENTRY_BYTES_MAX;
+use crate::merkle::{self, Frontier};
+use crate::{Binding, BoundFile, Hash, Invalid, Name, NameId, UploadId, codec};
+
+const ENTRY: Domain = Domain::new("ridgeline/1 catalogue entry");
+
+/// One entry. For a name, the latest entry holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Entry {
+    /// Binds a name. A later binding of it has the same content, under a new key or after a retire.
+    Bind(Binding),
+    /// Withdraws a name, so that origins can free its trees. It can never mean other bytes.
+    Retire(Name),
+    /// Bars an upload's commit, so that origins can delete what it left.
+    Abort(UploadId),
+}
+
+/// The leaf for an encoded [`Entry`].
+pub fn leaf(encoded: &[u8]) -> Hash {
+    ENTRY.hash(encoded)
+}
+
+/// The catalogue at one size.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// The number of entries.
+    pub size: u64,
+    /// The root over them.
+    pub root: Hash,
+}
+
+impl Head {
+    /// The head of the entries that `frontier` covers.
+    pub fn of(frontier: &Frontier) -> Self {
+        Self { size: frontier.size(), root: frontier.root() }
+    }
+}
+
+/// Consecutive encoded entries, as a parent sends them to a follower.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Page {
+    /// At least one entry.
+    pub entries: Vec<Bytes>,
+    /// The path of the last entry, at the size that the follower named.
+    pub path: Vec<Hash>,
+}
+
+impl Page {
+    /// Checks that these entries are the ones that follow `frontier` in the catalogue at `head`.
+    pub fn check(&self, frontier: &Frontier, head: &Head) -> Result<(), Invalid> {
+        let (last, earlier) = self.entries.split_last().ok_or(Invalid::Malformed)?;
+        let mut frontier = frontier.clone();
+        for entry in earlier {
+            frontier.push(leaf(entry), |_, _| {});
+        }
+        frontier.check_next(leaf(last), head.size, &self.path, &head.root)
+    }
+}
+
+/// One encoded entry and its path, as an edge sends it to a player.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EntryProof {
+    /// The entry's place in the log.
+    pub position: u64,
+    /// Its path, at the size that the player named.
+    pub path: Vec<Hash>,
+    /// The encoded [`Entry`].
+    pub entry: Bytes,
+}
+
+impl EntryProof {
+    /// The longest encoding.
+    pub const ENCODED_BYTES_MAX: usize = ENTRY_BYTES_MAX + 4096;
+
+    /// Checks that the catalogue at `head` holds this entry, and that it binds `name`.
+    pub fn check(&self, name: &NameId, head: &Head) -> Result<BoundFile, Invalid> {
+        let path = self.path.iter().copied();
+        merkle::check_path(leaf(&self.entry), self.position, head.size, path, &head.root)?;
+        let Entry::Bind(binding) = codec::decode(&self.entry)? else {
+            return Err(Invalid::Malformed);
+        };
+        let file = BoundFile::new(binding)?;
+        (file.name_id() == *name).then_some(file).ok_or(Invalid::BadPath)
+    }
+}

@@ -1,0 +1,81 @@
+//! The one binary encoding of records and control messages: postcard, with no trailing bytes.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Invalid;
+
+/// Encodes a value.
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("every Ridgeline type has a known length")
+}
+
+/// Decodes a value that fills `bytes` exactly.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Invalid> {
+    match postcard::take_from_bytes(bytes) {
+        Ok((value, [])) => Ok(value),
+        _ => Err(Invalid::Malformed),
+    }
+}
+
+/// A `serde(with)` adapter: hex in TOML and JSON, plain bytes on the wire.
+pub mod hex_or_bytes {
+    use std::fmt::Display;
+
+    use serde::{Deserializer, Serializer};
+
+    /// Writes the bytes.
+    pub fn serialize<T: AsRef<[u8]>, S: Serializer>(bytes: &T, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() {
+            hex::serialize(bytes, to)
+        } else {
+            to.serialize_bytes(bytes.as_ref())
+        }
+    }
+
+    /// Reads the bytes.
+    pub fn deserialize<'de, T, D>(from: D) -> Result<T, D::Error>
+    where
+        T: hex::FromHex<Error: Display> + serde_bytes::Deserialize<'de>,
+        D: Deserializer<'de>,
+    {
+        if from.is_human_readable() {
+            hex::deserialize(from)
+        } else {
+            serde_bytes::deserialize(from)
+        }
+    }
+}
+
+/// Declares a public array of bytes that prints and parses as hex.
+macro_rules! hex_array {
+    ($(#[$doc:meta])* $name:ident, $bytes:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(serde::Serialize, serde::Deserialize)]
+        #[serde(transparent)]
+        pub struct $name(#[serde(with = "crate::codec::hex_or_bytes")] pub [u8; $bytes]);
+
+        impl std::fmt::Display for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                f.pad(&hex::encode(self.0))
+            }
+        }
+
+        impl std::fmt::Debug for $name {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                write!(f, "{}({self})", stringify!($name))
+            }
+        }
+
+        impl std::str::FromStr for $name {
+            type Err = String;
+
+            fn from_str(text: &str) -> Result<Self, String> {
+                hex::FromHex::from_hex(text)
+                    .map(Self)
+                    .map_err(|_| format!("expected {} hex digits", 2 * $bytes))
+            }
+        }
+    };
+}
+pub(crate) use hex_array;

@@ -1,0 +1,120 @@
+//! Ed25519 keys and signed records.
+
+use std::fmt;
+use std::marker::PhantomData;
+
+use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{self, hex_array};
+use crate::hash::Domain;
+use crate::{Hash, Invalid, random_bytes};
+
+const KEY_ID: Domain = Domain::new("ridgeline/1 key id");
+
+hex_array! {
+    /// An Ed25519 public key.
+    PublicKey, 32
+}
+
+hex_array! {
+    /// Half the hash of a [`PublicKey`].
+    KeyId, 16
+}
+
+hex_array! {
+    /// An Ed25519 signature.
+    Signature, 64
+}
+
+impl PublicKey {
+    /// The id that bindings, segments and commands use for this key.
+    pub fn id(&self) -> KeyId {
+        KeyId(KEY_ID.hash(&self.0).short())
+    }
+
+    pub(crate) fn verify(&self, message: &Hash, signature: &Signature) -> Result<(), Invalid> {
+        let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
+        VerifyingKey::from_bytes(&self.0)
+            .and_then(|key| key.verify_strict(&message.0, &signature))
+            .map_err(|_| Invalid::BadSignature)
+    }
+}
+
+/// An Ed25519 private key. It has no `Serialize`, so it cannot slip into a message or a log.
+#[derive(Clone)]
+pub struct SecretKey(SigningKey);
+
+impl SecretKey {
+    /// Draws a new key.
+    pub fn generate() -> Self {
+        Self::from_seed(random_bytes())
+    }
+
+    /// The inverse of [`SecretKey::seed`].
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(SigningKey::from_bytes(&seed))
+    }
+
+    /// The secret bytes, for a key file.
+    pub fn seed(&self) -> [u8; 32] {
+        self.0.to_bytes()
+    }
+
+    /// The public half.
+    pub fn public(&self) -> PublicKey {
+        PublicKey(self.0.verifying_key().to_bytes())
+    }
+
+    /// Signs a record.
+    pub fn sign<T: Record>(&self, record: &T) -> Signed<T> {
+        let body = codec::encode(record);
+        let signature = self.sign_hash(&message::<T>(&body));
+        Signed { body, signature, record: PhantomData }
+    }
+
+    pub(crate) fn sign_hash(&self, message: &Hash) -> Signature {
+        Signature(self.0.sign(&message.0).to_bytes())
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "SecretKey(for {})", self.public().id())
+    }
+}
+
+/// Something that is signed. A signature over one kind of record never opens as another.
+pub trait Record: Serialize + DeserializeOwned {
+    /// Unique to the type and its format version, such as `ridgeline/1 grant`. At most 32 bytes.
+    const DOMAIN: &'static str;
+}
+
+fn message<T: Record>(body: &[u8]) -> Hash {
+    const { Domain::new(T::DOMAIN) }.hash(body)
+}
+
+/// A record's bytes as they were signed, and the signature.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(bound = "")]
+pub struct Signed<T> {
+    #[serde(with = "codec::hex_or_bytes")]
+    body: Vec<u8>,
+    signature: Signature,
+    #[serde(skip)]
+    record: PhantomData<fn() -> T>,
+}
+
+impl<T: Record> Signed<T> {
+    /// Checks the signature over the bytes as received, then parses those bytes.
+    pub fn open(&self, signer: &PublicKey) -> Result<T, Invalid> {
+        signer.verify(&message::<T>(&self.body), &self.signature)?;
+        self.peek_unverified()
+    }
+
+    /// Parses without checking: to learn who should have signed, or to read what was checked before.
+    pub fn peek_unverified(&self) -> Result<T, Invalid> {
+        codec::decode(&self.body)
+    }
+}

@@ -1,0 +1,82 @@
+//! Ridgeline's formats and their verification. Nothing here touches a socket or a disk.
+//!
+//! Trust flows one way, and each step has a type that only its check can build:
+//!
+//! 1. The operator's public key (the *anchor*) opens a [`KeyRow`] into a [`GrantedKey`].
+//! 2. That key opens a [`SignedRoot`] into a [`VerifiedRoot`]: one signature check per tree.
+//! 3. That root admits received bytes as a [`VerifiedSegment`]: hashes only.
+//!
+//! A key can be revoked after step 3, so whoever sends a segment on must also hold a
+//! [`Confirmed`] bulletin whose lease has not lapsed and whose key table still allows the key.
+
+mod binding;
+mod bulletin;
+pub mod catalogue;
+pub mod codec;
+mod digest;
+mod hash;
+mod keys;
+pub mod limits;
+pub mod merkle;
+mod name;
+mod receipt;
+mod records;
+mod segment;
+mod table;
+mod tables;
+#[cfg(feature = "testing")]
+pub mod testing;
+mod time;
+
+pub use binding::{Binding, BoundFile, FileId, Kind, Place, SignedRoot, segment_count};
+pub use bulletin::{Attestation, Bulletin, Confirmed, Nonce, NoncePath, NonceTree};
+pub use digest::{Digester, PayloadHash};
+pub use hash::{Hash, random_bytes};
+pub use keys::{KeyId, PublicKey, Record, SecretKey, Signature, Signed};
+pub use name::{Label, Name, NameError, NameId};
+pub use receipt::{Challenge, Receipt, UploadId};
+pub use records::{
+    Addresses, ChannelRow, Grant, GrantedKey, KeyRow, Member, Publisher, Revocation, Role, Standing,
+};
+pub use segment::{VerifiedRoot, VerifiedSegment, encode_segment};
+pub use table::{Row, RowProof, Table, TableChanges, TableHead};
+pub use tables::{Tables, TablesChanges, TablesHead};
+pub use time::Time;
+
+/// Why received data was not believed. Small and `Copy`, because a flood makes millions.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    thiserror::Error,
+    strum::IntoStaticStr,
+    strum::EnumIter,
+    strum::EnumCount,
+)]
+#[strum(serialize_all = "snake_case")]
+pub enum Invalid {
+    /// The bytes do not parse, or break a stated limit.
+    #[error("the data is malformed")]
+    Malformed,
+    /// A signature does not match its signer.
+    #[error("the signature is false")]
+    BadSignature,
+    /// The signer has no authority over this name or record.
+    #[error("the signer has no authority here")]
+    WrongSigner,
+    /// The segment names another key than the binding does. An honest peer sends this when one
+    /// side has yet to hear that the name was signed again, so it is not proof of forgery.
+    #[error("the segment is under another key than its name")]
+    OtherKey,
+    /// The segment names a root that the binding does not.
+    #[error("the segment names a root that its name is not bound to")]
+    UnknownRoot,
+    /// The hash path does not lead to the trusted root.
+    #[error("the hash path does not lead to the trusted root")]
+    BadPath,
+    /// The file has no segment with this index.
+    #[error("the index is past the end of the file")]
+    PastEnd,
+}

@@ -1,0 +1,62 @@
+//! Limits that are part of the protocol. Each other crate keeps its own in a `limits` module.
+
+use std::time::Duration;
+
+/// The payload of every segment but a file's last. Sixteen BLAKE3 chunks fill the widest SIMD unit.
+pub const SEGMENT_BYTES: usize = 16 * 1024;
+
+/// The leaves of a full tree: one signature covers 16 MiB.
+pub const TREE_LEAVES_MAX: u32 = 1024;
+
+/// The longest hash path in a tree.
+pub const TREE_DEPTH_MAX: usize = TREE_LEAVES_MAX.ilog2() as usize;
+
+/// A segment's fixed fields: root, key id and path length.
+pub const SEGMENT_HEADER_BYTES: usize = 32 + 16 + 1;
+
+/// The longest encoded segment.
+pub const SEGMENT_ENCODED_BYTES_MAX: usize =
+    SEGMENT_HEADER_BYTES + 32 * TREE_DEPTH_MAX + SEGMENT_BYTES;
+
+/// The largest file. Its binding lists 16,385 roots.
+pub const FILE_BYTES_MAX: u64 = 256 << 30;
+
+/// The largest encoded catalogue entry: the binding of the largest file.
+pub const ENTRY_BYTES_MAX: usize = 2 << 20;
+
+/// The longest name, in bytes.
+pub const NAME_BYTES_MAX: usize = 1024;
+
+/// The longest publisher name, node id, region or origin group, in bytes.
+pub const LABEL_BYTES_MAX: usize = 64;
+
+/// The most steps from a nonce to the signed root: three levels of trees, with room to spare.
+pub const NONCE_PATH_STEPS_MAX: usize = 64;
+
+/// Keys ever granted, revoked ones included. The registry refuses a grant past it.
+pub const KEYS_MAX: usize = 16_384;
+
+/// Channels in the overlay. The registry refuses a new channel past it.
+pub const CHANNELS_MAX: usize = 16_384;
+
+/// Nodes ever admitted, expelled ones included. The registry refuses a new id past it.
+pub const MEMBERS_MAX: usize = 32_768;
+
+/// Publishers in the overlay. The registry refuses a new one past it.
+pub const PUBLISHERS_MAX: usize = 4096;
+
+/// How long a bulletin is trusted, counted from the drawing of the nonce in it.
+pub const LEASE: Duration = Duration::from_secs(8);
+
+/// Promise P4: how long after a revocation a relay may still use the key.
+pub const REVOCATION_WINDOW: Duration = Duration::from_secs(10);
+
+/// Promise P6: how long after a channel move a request may still get the earlier release.
+pub const CHANNEL_WINDOW: Duration = Duration::from_secs(2);
+
+// A clock that runs 1% slow must still leave a second for sends that are under way.
+const _: () = assert!(LEASE.as_millis() * 101 / 100 + 1000 <= REVOCATION_WINDOW.as_millis());
+const _: () = {
+    let trees = FILE_BYTES_MAX / (SEGMENT_BYTES as u64 * TREE_LEAVES_MAX as u64) + 1;
+    assert!(trees as usize * 104 + 2 * NAME_BYTES_MAX <= ENTRY_BYTES_MAX);
+};

@@ -1,0 +1,47 @@
+//! Receipts: an origin's word that it holds an upload on disk.
+
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{self, hex_array};
+use crate::hash::Domain;
+use crate::{Binding, Hash, Label, Record};
+
+hex_array! {
+    /// Drawn by the publisher. Origins keep an upload's trees until the catalogue aborts it.
+    UploadId, 16
+}
+
+/// A reading of the registry leader's clock. A receipt that repeats a recent one is recent too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Challenge {
+    /// Names the clock: drawn anew by each leader.
+    pub clock: u64,
+    /// The reading, in milliseconds.
+    pub issued_ms: u64,
+}
+
+/// Signed by an origin that, after seeing `challenge`, had every tree of these bindings synced to
+/// disk, and had checked their signatures, their leaves and each file's digest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The signer.
+    pub origin: Label,
+    /// The upload.
+    pub upload: UploadId,
+    /// Shows the receipt's age.
+    pub challenge: Challenge,
+    /// See [`Receipt::hash_bindings`].
+    pub bindings: Hash,
+}
+
+impl Receipt {
+    /// The hash by which a receipt names the bindings of one commit, in order.
+    pub fn hash_bindings(bindings: &[Binding]) -> Hash {
+        const BINDINGS: Domain = Domain::new("ridgeline/1 receipt bindings");
+        BINDINGS.hash(&codec::encode(bindings))
+    }
+}
+
+impl Record for Receipt {
+    const DOMAIN: &'static str = "ridgeline/1 receipt";
+}

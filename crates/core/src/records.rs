@@ -1,0 +1,245 @@
+//! What the operator signs, and the rows of the registry's tables.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::hash::Domain;
+use crate::limits::{CHANNELS_MAX, KEYS_MAX, MEMBERS_MAX, PUBLISHERS_MAX};
+use crate::{Invalid, KeyId, Label, Name, NameId, PublicKey, Record, Row, Signed};
+
+/// The operator's word that a key may sign names under `/publisher/`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    /// The key.
+    pub key: PublicKey,
+    /// Whose names it may sign.
+    pub publisher: Label,
+}
+
+impl Record for Grant {
+    const DOMAIN: &'static str = "ridgeline/1 grant";
+}
+
+/// The end of a key, signed by the operator or by that key. Never undone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocation {
+    /// The key.
+    pub key: KeyId,
+}
+
+impl Record for Revocation {
+    const DOMAIN: &'static str = "ridgeline/1 revocation";
+}
+
+/// A key whose grant has been checked against the anchor. It may have been revoked since.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct GrantedKey {
+    id: KeyId,
+    grant: Grant,
+}
+
+impl GrantedKey {
+    /// Checks the operator's signature.
+    pub fn check(grant: &Signed<Grant>, anchor: &PublicKey) -> Result<Self, Invalid> {
+        grant.open(anchor).map(|grant| Self { id: grant.key.id(), grant })
+    }
+
+    /// The key's id.
+    pub fn id(&self) -> KeyId {
+        self.id
+    }
+
+    /// The key.
+    pub fn public(&self) -> &PublicKey {
+        &self.grant.key
+    }
+
+    /// Whose names it may sign.
+    pub fn publisher(&self) -> &Label {
+        &self.grant.publisher
+    }
+}
+
+/// A publisher's name in a fixed size, so that millions of verified roots need no allocation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct PublisherTag([u8; 16]);
+
+impl PublisherTag {
+    pub(crate) fn of(publisher: &Label) -> Self {
+        const TAG: Domain = Domain::new("ridgeline/1 publisher tag");
+        Self(TAG.hash(publisher.as_str().as_bytes()).short())
+    }
+}
+
+/// A row of the key table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyRow {
+    /// The id of the granted key.
+    pub id: KeyId,
+    /// The operator's grant.
+    pub grant: Signed<Grant>,
+    /// Present once the key is revoked.
+    pub revocation: Option<Signed<Revocation>>,
+}
+
+impl KeyRow {
+    /// Checks the grant, and that it is for this row's id. Says nothing of revocation.
+    pub fn open(&self, anchor: &PublicKey) -> Result<GrantedKey, Invalid> {
+        let key = GrantedKey::check(&self.grant, anchor)?;
+        (key.id == self.id).then_some(key).ok_or(Invalid::WrongSigner)
+    }
+}
+
+impl Row for KeyRow {
+    type Key = KeyId;
+    const DOMAIN: &'static str = "ridgeline/1 key row";
+    const ROWS_MAX: usize = KEYS_MAX;
+
+    fn key(&self) -> KeyId {
+        self.id
+    }
+}
+
+/// A row of the channel table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChannelRow {
+    /// The channel's own name.
+    pub channel: Name,
+    /// What it points to: a release, or a single file such as a live playlist.
+    pub release: Name,
+}
+
+impl Row for ChannelRow {
+    type Key = NameId;
+    const DOMAIN: &'static str = "ridgeline/1 channel row";
+    const ROWS_MAX: usize = CHANNELS_MAX;
+
+    fn key(&self) -> NameId {
+        self.channel.id()
+    }
+}
+
+/// A publisher's account, signed by the operator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Publisher {
+    /// The first part of its names.
+    pub name: Label,
+    /// The origin group that stores its trees.
+    pub group: Label,
+    /// The most bytes that its live names may add up to.
+    pub quota_bytes: u64,
+    /// The most live names.
+    pub quota_names: u64,
+    /// Grows with each change, so that an old record cannot be replayed.
+    pub serial: u64,
+}
+
+impl Record for Publisher {
+    const DOMAIN: &'static str = "ridgeline/1 publisher";
+}
+
+impl Row for Publisher {
+    type Key = Label;
+    const DOMAIN: &'static str = "ridgeline/1 publisher row";
+    const ROWS_MAX: usize = PUBLISHERS_MAX;
+
+    fn key(&self) -> Label {
+        self.name.clone()
+    }
+}
+
+/// A node's job.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    strum::Display,
+    strum::EnumString,
+    strum::EnumIter,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Role {
+    /// A replica of the registry.
+    Registry,
+    /// A replica in an origin group.
+    Origin,
+    /// A relay whose parents are origins.
+    Core,
+    /// A relay that faces players.
+    Edge,
+}
+
+/// Whether a node is in use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Standing {
+    /// In use.
+    Active,
+    /// Still trusted, but chosen only when no active node answers.
+    Draining,
+    /// Removed: its credential opens no link.
+    Expelled,
+}
+
+/// Where a node listens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Addresses {
+    /// Control links from other members: Raft, rounds, the catalogue and repair.
+    pub control: SocketAddr,
+    /// Control links from publishers and the operator, on registries and origins. A port of its
+    /// own, because it must admit any address.
+    pub publish: Option<SocketAddr>,
+    /// The datagram face, on origins and relays.
+    pub udp: Option<SocketAddr>,
+    /// The HTTP face, on edges.
+    pub http: Option<SocketAddr>,
+    /// The HTTPS face, on edges that have a certificate.
+    pub https: Option<SocketAddr>,
+    /// `/metrics` and `/healthz`.
+    pub admin: SocketAddr,
+}
+
+/// A node, as the operator signs it. The signed form is the node's credential.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// Such as `edge-0`.
+    pub id: Label,
+    /// Its job.
+    pub role: Role,
+    /// The key that it opens control links with, and signs receipts or bulletins with.
+    pub key: PublicKey,
+    /// An edge's parents are the cores of its region.
+    pub region: Label,
+    /// An origin's group.
+    pub group: Option<Label>,
+    /// Where it listens.
+    pub addresses: Addresses,
+    /// Whether it is in use.
+    pub standing: Standing,
+    /// Grows with each change, so that an old record cannot be replayed.
+    pub serial: u64,
+}
+
+impl Record for Member {
+    const DOMAIN: &'static str = "ridgeline/1 member";
+}
+
+impl Row for Member {
+    type Key = Label;
+    const DOMAIN: &'static str = "ridgeline/1 member row";
+    const ROWS_MAX: usize = MEMBERS_MAX;
+
+    fn key(&self) -> Label {
+        self.id.clone()
+    }
+}

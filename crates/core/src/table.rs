@@ -1,0 +1,147 @@
+//! A small sorted table under a Merkle root: relays copy it by changes, players ask for one row.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::hash::Domain;
+use crate::merkle::{self, Tree};
+use crate::{Hash, Invalid, codec};
+
+/// A row of a [`Table`]. Rows are replaced, never removed.
+pub trait Row: Clone + Debug + Serialize + DeserializeOwned {
+    /// What the table is sorted by.
+    type Key: Ord + Clone + Debug;
+    /// Unique to the type and its format version. At most 32 bytes.
+    const DOMAIN: &'static str;
+    /// The most rows that the table may hold.
+    const ROWS_MAX: usize;
+
+    /// This row's key.
+    fn key(&self) -> Self::Key;
+}
+
+/// What a bulletin says of a table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableHead {
+    /// Grows with each change.
+    pub version: u64,
+    /// The number of rows.
+    pub rows: u32,
+    /// The root over the rows, in key order.
+    pub root: Hash,
+}
+
+/// Rows, each with the version that last changed it.
+pub type TableChanges<R> = Vec<(u64, R)>;
+
+#[derive(Debug)]
+struct Slot<R: Row> {
+    key: R::Key,
+    version: u64,
+    leaf: Hash,
+    row: R,
+}
+
+fn leaf<R: Row>(version: u64, row: &R) -> Hash {
+    const { Domain::new(R::DOMAIN) }.hash(&codec::encode(&(version, row)))
+}
+
+/// An immutable table. A clone shares the rows.
+#[derive(Clone, Debug)]
+pub struct Table<R: Row> {
+    version: u64,
+    slots: Arc<[Arc<Slot<R>>]>,
+    tree: Arc<Tree>,
+}
+
+impl<R: Row> Default for Table<R> {
+    fn default() -> Self {
+        Self { version: 0, slots: Arc::new([]), tree: Arc::new(Tree::new(Vec::new())) }
+    }
+}
+
+impl<R: Row> Table<R> {
+    /// What a bulletin says of this table.
+    pub fn head(&self) -> TableHead {
+        TableHead { version: self.version, rows: self.slots.len() as u32, root: self.tree.root() }
+    }
+
+    /// Finds a row.
+    pub fn get(&self, key: &R::Key) -> Option<&R> {
+        self.position(key).map(|at| &self.slots[at].row)
+    }
+
+    /// The rows, in key order.
+    pub fn rows(&self) -> impl ExactSizeIterator<Item = &R> {
+        self.slots.iter().map(|slot| &slot.row)
+    }
+
+    /// The next version, with `row` added or replaced. `None` if the table is full.
+    pub fn with(&self, row: R) -> Option<Self> {
+        self.merge(vec![(self.version + 1, row)]).ok()
+    }
+
+    /// What a copy at `version` lacks.
+    pub fn changes_since(&self, version: u64) -> TableChanges<R> {
+        if version >= self.version {
+            return Vec::new();
+        }
+        let changed = self.slots.iter().filter(|slot| slot.version > version);
+        changed.map(|slot| (slot.version, slot.row.clone())).collect()
+    }
+
+    /// Adds or replaces rows on the caller's word, such as rows from its own disk.
+    pub fn merge(&self, changes: TableChanges<R>) -> Result<Self, Invalid> {
+        if changes.is_empty() {
+            return Ok(self.clone());
+        }
+        let mut slots: BTreeMap<_, _> =
+            self.slots.iter().map(|slot| (slot.key.clone(), slot.clone())).collect();
+        for (version, row) in changes {
+            let slot = Slot { key: row.key(), version, leaf: leaf(version, &row), row };
+            slots.insert(slot.key.clone(), Arc::new(slot));
+            if slots.len() > R::ROWS_MAX {
+                return Err(Invalid::Malformed);
+            }
+        }
+        Ok(Self {
+            version: slots.values().map(|slot| slot.version).max().unwrap_or(0),
+            tree: Arc::new(Tree::new(slots.values().map(|slot| slot.leaf).collect())),
+            slots: slots.into_values().collect(),
+        })
+    }
+
+    /// Proves one row to someone who holds only the head.
+    pub fn prove(&self, key: &R::Key) -> Option<RowProof<R>> {
+        let at = self.position(key)?;
+        let Slot { version, row, .. } = &*self.slots[at];
+        let path = self.tree.path(at).collect();
+        Some(RowProof { index: at as u32, version: *version, row: row.clone(), path })
+    }
+
+    fn position(&self, key: &R::Key) -> Option<usize> {
+        self.slots.binary_search_by(|slot| slot.key.cmp(key)).ok()
+    }
+}
+
+/// One row and its hash path.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RowProof<R> {
+    index: u32,
+    version: u64,
+    row: R,
+    path: Vec<Hash>,
+}
+
+impl<R: Row> RowProof<R> {
+    /// Checks that this is the row for `key` in the table that `head` describes.
+    pub fn check(self, key: &R::Key, head: &TableHead) -> Result<R, Invalid> {
+        let leaf = leaf(self.version, &self.row);
+        merkle::check_path(leaf, self.index.into(), head.rows.into(), self.path, &head.root)?;
+        (self.row.key() == *key).then_some(self.row).ok_or(Invalid::BadPath)
+    }
+}

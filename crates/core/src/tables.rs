@@ -1,0 +1,91 @@
+//! The registry's four tables, which travel together with each bulletin.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ChannelRow, Invalid, KeyRow, Member, Publisher, Standing, Table, TableChanges, TableHead,
+};
+
+/// Everything that the registry orders, apart from the catalogue. Cheap to clone.
+#[derive(Clone, Debug, Default)]
+pub struct Tables {
+    /// Grants and revocations.
+    pub keys: Table<KeyRow>,
+    /// Where each channel points.
+    pub channels: Table<ChannelRow>,
+    /// The nodes.
+    pub members: Table<Member>,
+    /// The publishers' accounts.
+    pub publishers: Table<Publisher>,
+}
+
+/// The head of each of the [`Tables`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the fields are those of `Tables`")]
+pub struct TablesHead {
+    pub keys: TableHead,
+    pub channels: TableHead,
+    pub members: TableHead,
+    pub publishers: TableHead,
+}
+
+/// The changed rows of each of the [`Tables`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the fields are those of `Tables`")]
+pub struct TablesChanges {
+    pub keys: TableChanges<KeyRow>,
+    pub channels: TableChanges<ChannelRow>,
+    pub members: TableChanges<Member>,
+    pub publishers: TableChanges<Publisher>,
+}
+
+impl Tables {
+    /// What a bulletin says of these tables.
+    pub fn head(&self) -> TablesHead {
+        TablesHead {
+            keys: self.keys.head(),
+            channels: self.channels.head(),
+            members: self.members.head(),
+            publishers: self.publishers.head(),
+        }
+    }
+
+    /// What a copy at `have` lacks.
+    pub fn changes_since(&self, have: &TablesHead) -> TablesChanges {
+        TablesChanges {
+            keys: self.keys.changes_since(have.keys.version),
+            channels: self.channels.changes_since(have.channels.version),
+            members: self.members.changes_since(have.members.version),
+            publishers: self.publishers.changes_since(have.publishers.version),
+        }
+    }
+
+    /// Every row, for storing the tables or sending them whole.
+    pub fn all_rows(&self) -> TablesChanges {
+        self.changes_since(&Self::default().head())
+    }
+
+    /// Adds or replaces rows on the caller's word, such as rows from its own disk.
+    pub fn merge(&self, changes: TablesChanges) -> Result<Self, Invalid> {
+        Ok(Self {
+            keys: self.keys.merge(changes.keys)?,
+            channels: self.channels.merge(changes.channels)?,
+            members: self.members.merge(changes.members)?,
+            publishers: self.publishers.merge(changes.publishers)?,
+        })
+    }
+
+    /// Applies a peer's changes, and checks that the result is what `head` describes.
+    pub fn apply(&self, changes: TablesChanges, head: &TablesHead) -> Result<Self, Invalid> {
+        let tables = self.merge(changes)?;
+        (tables.head() == *head).then_some(tables).ok_or(Invalid::BadPath)
+    }
+
+    /// Whether an operator-signed credential still stands: the node is not expelled, and no later
+    /// record has given it another key. One that is newer than this copy of the table stands.
+    pub fn admits(&self, credential: &Member) -> bool {
+        let newer = self.members.get(&credential.id).filter(|row| row.serial >= credential.serial);
+        let current = newer.unwrap_or(credential);
+        current.standing != Standing::Expelled && current.key == credential.key
+    }
+}
