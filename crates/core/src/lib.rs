@@ -16,6 +16,7 @@ pub mod codec;
 mod digest;
 mod hash;
 mod keys;
+pub mod lab;
 pub mod limits;
 pub mod merkle;
 mod name;
