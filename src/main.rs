@@ -1,3 +1,73 @@
-//! The `ridgeline` command.
+//! The `ridgeline` command. Each subcommand is a file under `commands/` with `Args` and `run`.
 
-fn main() {}
+mod commands;
+mod context;
+mod exit;
+mod output;
+
+use std::io::IsTerminal;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::Parser;
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
+
+use crate::commands::Command;
+use crate::context::Context;
+use crate::exit::Exit;
+
+/// Fetches game patches and video by name, through relays that verify them at every hop.
+#[derive(Parser)]
+#[command(version, after_help = exit::HELP)]
+struct Cli {
+    /// The overlay's settings
+    #[arg(long, global = true, value_name = "FILE", env = "RIDGELINE_CONFIG")]
+    #[arg(default_value = ".ridgeline/ridgeline.toml")]
+    config: PathBuf,
+    /// Print one JSON object on stdout
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(subcommand)]
+    command: Command,
+}
+
+fn main() -> ExitCode {
+    let cli = match Cli::try_parse() {
+        Ok(cli) => cli,
+        Err(error) => return refuse_usage(&error),
+    };
+    start_logging();
+    let context = Context::new(cli.config, cli.json);
+    let outcome = cli.command.run(&context).and_then(|report| context.output().report(&report));
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => context.output().fail(&error),
+    }
+}
+
+/// Prints help, the version, or what is wrong with the arguments.
+fn refuse_usage(error: &clap::Error) -> ExitCode {
+    // The arguments did not parse, so `--json` has to be looked for.
+    let json = std::env::args_os().take_while(|word| word != "--").any(|word| word == "--json");
+    if json && error.use_stderr() {
+        let text = error.render().to_string();
+        let cause = anyhow::anyhow!("{}", text.trim().trim_start_matches("error: "));
+        return output::Output::new(json).fail(&Exit::Usage.because(cause));
+    }
+    error.exit()
+}
+
+/// Logs go to stderr. `RIDGELINE_LOG` is a level, or a list such as `info,openraft=debug`.
+fn start_logging() {
+    let default = Targets::new()
+        .with_target("ridgeline", LevelFilter::INFO)
+        .with_target("openraft", LevelFilter::OFF)
+        .with_default(LevelFilter::WARN);
+    let chosen = std::env::var("RIDGELINE_LOG").ok().and_then(|text| text.parse::<Targets>().ok());
+    let lines = tracing_subscriber::fmt::layer()
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .log_internal_errors(false);
+    tracing_subscriber::registry().with(lines).with(chosen.unwrap_or(default)).init();
+}

@@ -1,0 +1,103 @@
+//! Reading TOML so that mistakes name their line, and writing files whole or not at all.
+
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::{fmt, fs};
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::ConfigError;
+
+/// Who may read a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// Whoever the umask allows.
+    Shared,
+    /// Its owner only: mode 0600.
+    Secret,
+}
+
+/// A file's `version`. Only 1 exists, and a file that states none has it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "i64", into = "i64")]
+pub struct Version;
+
+impl TryFrom<i64> for Version {
+    type Error = String;
+
+    fn try_from(version: i64) -> Result<Self, String> {
+        (version == 1).then_some(Self).ok_or_else(|| {
+            format!("the file has version {version}, and this program reads version 1")
+        })
+    }
+}
+
+impl From<Version> for i64 {
+    fn from(_: Version) -> Self {
+        1
+    }
+}
+
+/// Reads and parses a TOML file.
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
+    let bytes = fs::read(path).map_err(failed("read", path))?;
+    let mistake = |offset: usize, cause: &dyn fmt::Display| ConfigError::Mistake {
+        path: path.to_owned(),
+        line: 1 + bytes.iter().take(offset).filter(|&&byte| byte == b'\n').count(),
+        cause: cause.to_string(),
+    };
+    let text = str::from_utf8(&bytes)
+        .map_err(|error| mistake(error.valid_up_to(), &"the text is not UTF-8"))?;
+    toml::from_str(text)
+        .map_err(|error| mistake(error.span().map_or(0, |span| span.start), &error.message()))
+}
+
+/// Writes a value as TOML under a comment, as [`write`] does.
+pub fn write_toml(
+    path: &Path,
+    comment: &str,
+    value: &impl Serialize,
+    access: Access,
+) -> Result<(), ConfigError> {
+    let text = toml::to_string(value).map_err(io::Error::other).map_err(failed("write", path))?;
+    write(path, format!("# {comment}\n{text}").as_bytes(), access)
+}
+
+/// Replaces a file in one step, making its folder if need be. A crash leaves the old or the new.
+pub fn write(path: &Path, bytes: &[u8], access: Access) -> Result<(), ConfigError> {
+    let folder = folder_of(path);
+    let replace = || -> io::Result<()> {
+        fs::create_dir_all(folder)?;
+        let mut file = temporary(folder, access)?;
+        file.write_all(bytes)?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        // Only Unix can open a folder to sync the new name.
+        if cfg!(unix) { fs::File::open(folder)?.sync_all() } else { Ok(()) }
+    };
+    replace().map_err(failed("write", path))
+}
+
+/// A temporary file starts at mode 0600, so a secret is never readable by others for a moment.
+fn temporary(folder: &Path, access: Access) -> io::Result<tempfile::NamedTempFile> {
+    match access {
+        Access::Secret => tempfile::NamedTempFile::new_in(folder),
+        Access::Shared => {
+            tempfile::Builder::new().make_in(folder, |path| fs::File::create_new(path))
+        }
+    }
+}
+
+/// What a path that is written in `file` means: relative ones start at the file's folder.
+pub fn beside(file: &Path, path: &Path) -> PathBuf {
+    file.parent().unwrap_or(file).join(path)
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+pub(crate) fn failed(action: &'static str, path: &Path) -> impl Fn(io::Error) -> ConfigError {
+    move |cause| ConfigError::Io { action, path: path.to_owned(), cause }
+}

@@ -1,0 +1,75 @@
+//! The subcommands, in the order that `--help` lists them.
+
+mod channel;
+mod demo;
+mod get;
+mod key;
+mod ls;
+mod node;
+mod publish;
+mod publisher;
+mod registry;
+mod resign;
+mod retire;
+mod status;
+mod up;
+mod update;
+mod verify;
+
+use crate::context::Context;
+use crate::output::Report;
+
+/// What to do.
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start a small cluster, download a patch under a flood, revoke its key, and clean up
+    Demo(demo::Args),
+    /// Download a file or a release
+    Get(get::Args),
+    /// Bring an install to a channel's release
+    Update(update::Args),
+    /// Check an install, and repair what is damaged
+    Verify(verify::Args),
+    /// Publish a file, or a folder as a release
+    Publish(publish::Args),
+    /// Move or read a channel
+    Channel(channel::Args),
+    /// List published names
+    Ls(ls::Args),
+    /// Retire a release or a file, so that origins get its space back
+    Retire(retire::Args),
+    /// Manage publishers
+    Publisher(publisher::Args),
+    /// Manage publishers' keys
+    Key(key::Args),
+    /// Run a local cluster in the foreground
+    Up(up::Args),
+    /// Run one node from its file
+    Node(node::Args),
+    /// Show the health of every node
+    Status(status::Args),
+    /// Back up, restore or recover the registry
+    Registry(registry::Args),
+}
+
+impl Command {
+    /// Does it.
+    pub fn run(self, context: &Context) -> anyhow::Result<Report> {
+        match self {
+            Self::Demo(args) => demo::run(args, context),
+            Self::Get(args) => get::run(args, context),
+            Self::Update(args) => update::run(args, context),
+            Self::Verify(args) => verify::run(args, context),
+            Self::Publish(args) => publish::run(args, context),
+            Self::Channel(args) => channel::run(args, context),
+            Self::Ls(args) => ls::run(args, context),
+            Self::Retire(args) => retire::run(args, context),
+            Self::Publisher(args) => publisher::run(args, context),
+            Self::Key(args) => key::run(args, context),
+            Self::Up(args) => up::run(args, context),
+            Self::Node(args) => node::run(args, context),
+            Self::Status(args) => status::run(args, context),
+            Self::Registry(args) => registry::run(args, context),
+        }
+    }
+}

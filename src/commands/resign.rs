@@ -1,0 +1,11 @@
+//! `ridgeline key resign`.
+
+use crate::context::Context;
+use crate::output::Report;
+
+#[derive(clap::Args)]
+pub struct Args {}
+
+pub fn run(_args: Args, _context: &Context) -> anyhow::Result<Report> {
+    anyhow::bail!("`key resign` is not built yet")
+}

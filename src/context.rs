@@ -1,0 +1,77 @@
+//! What every command is given.
+
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+
+use anyhow::{Context as _, Result};
+use ridgeline_config::Config;
+use tokio::runtime::Runtime;
+
+use crate::output::Output;
+
+/// The global options, and what is made from them when a command first asks.
+pub struct Context {
+    config_path: PathBuf,
+    config: OnceLock<Config>,
+    runtime: OnceLock<Runtime>,
+    output: Output,
+}
+
+impl Context {
+    /// Reads nothing yet: some commands need no config file.
+    pub fn new(config_path: PathBuf, json: bool) -> Self {
+        Self {
+            config_path,
+            config: OnceLock::new(),
+            runtime: OnceLock::new(),
+            output: Output::new(json),
+        }
+    }
+
+    /// Where the config file is expected.
+    pub fn config_path(&self) -> &Path {
+        &self.config_path
+    }
+
+    /// The config file.
+    pub fn config(&self) -> Result<&Config> {
+        if let Some(config) = self.config.get() {
+            return Ok(config);
+        }
+        anyhow::ensure!(
+            self.config_path.exists(),
+            "there is no {}: name a config file with --config, or start a local cluster with \
+             `ridgeline up`",
+            self.config_path.display()
+        );
+        let config = Config::load(&self.config_path)?;
+        Ok(self.config.get_or_init(|| config))
+    }
+
+    /// Stdout.
+    pub fn output(&self) -> &Output {
+        &self.output
+    }
+
+    /// Runs a future to its end, on a runtime that lasts as long as the command.
+    pub fn block_on<T>(&self, future: impl Future<Output = Result<T>>) -> Result<T> {
+        if let Some(runtime) = self.runtime.get() {
+            return runtime.block_on(future);
+        }
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(std::thread::available_parallelism().map_or(1, |n| n.get().min(4)))
+            .enable_all()
+            .build()
+            .context("cannot start threads")?;
+        self.runtime.get_or_init(|| runtime).block_on(future)
+    }
+}
+
+impl Drop for Context {
+    /// The result is printed by now, so a task that is stuck on a dead peer must not hold the exit.
+    fn drop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
