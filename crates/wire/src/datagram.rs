@@ -7,6 +7,7 @@
 //! | fragment | version, 2, index, count, answer length (2), receipt (2), tag (8), bytes |
 //! | refusal | version, 3, reason, zeros (5), tag (8) |
 //! | pass | version, 4, zeros (6), tag (8), pass (16) |
+//! | held | version, 5, zeros (6), tag (8), more tags (8 each) |
 
 use bytes::{Buf, BufMut};
 use ridgeline_core::Invalid;
@@ -48,13 +49,25 @@ pub enum Kind {
     Fragment = 2,
     /// Refuses an ask.
     Refusal = 3,
-    /// Gives a pass: after a hello, or at any time to replace the asker's.
+    /// Gives a pass: under a hello's tag, or at any time under the [`Pass::tag`] of the pass that
+    /// it replaces.
     Pass = 4,
+    /// Lists asks that arrived but whose answers are not ready, so that a cache miss is not taken
+    /// for a loss.
+    Held = 5,
 }
 
 /// A relay's token for one source address. Only the relay that made it can read it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pass(pub [u8; 16]);
+
+impl Pass {
+    /// The tag under which a replacement arrives. Only the holder and the relay know it, and a
+    /// renewal keeps it, so a replacement is recognised even if the one before it was lost.
+    pub fn tag(&self) -> Tag {
+        (u128::from_be_bytes(self.0) >> 32) as u64
+    }
+}
 
 /// The asker's unguessable token for one ask. Every reply echoes it.
 pub type Tag = u64;
@@ -208,6 +221,12 @@ pub fn encode_pass(tag: Tag, pass: Pass) -> [u8; HELLO_BYTES_MIN] {
     bytes
 }
 
+/// Appends a held datagram.
+pub fn encode_held(first: Tag, more: &[Tag], to: &mut impl BufMut) {
+    to.put_slice(&reply_header(Kind::Held, [0; 6], first));
+    more.iter().for_each(|&tag| to.put_u64(tag));
+}
+
 fn reply_header(kind: Kind, fields: [u8; 6], tag: Tag) -> [u8; REPLY_HEADER_BYTES] {
     let mut header = [0; REPLY_HEADER_BYTES];
     header[..2].copy_from_slice(&[VERSION, kind as u8]);
@@ -234,6 +253,11 @@ pub enum FromRelay<'a> {
     Refusal(Refusal),
     /// See [`Kind::Pass`].
     Pass(Pass),
+    /// See [`Kind::Held`].
+    Held {
+        /// The tags after the one in the header, big-endian.
+        more: &'a [[u8; 8]],
+    },
 }
 
 impl<'a> FromRelay<'a> {
@@ -259,6 +283,10 @@ impl<'a> FromRelay<'a> {
             }
             Kind::Refusal => Refusal::from_repr(first).map(Self::Refusal),
             Kind::Pass => Some(Self::Pass(Pass(take(from)?))),
+            Kind::Held => match bytes.as_chunks() {
+                (more, []) => Some(Self::Held { more }),
+                _ => None,
+            },
             Kind::Hello | Kind::Request => None,
         };
         Ok((tag, body.ok_or(Invalid::Malformed)?))
