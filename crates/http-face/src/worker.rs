@@ -1,0 +1,121 @@
+//! One thread's table of connections: who gets in, and who has to go.
+
+use std::cell::RefCell;
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use ridgeline_core::Time;
+use slab::Slab;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::task::{AbortHandle, spawn_local, yield_now};
+use tokio::time::sleep;
+use tokio_rustls::TlsAcceptor;
+
+use crate::connection::Connection;
+use crate::face::Shared;
+use crate::limits::{
+    ACCEPT_PAUSE, ACCEPTS_PER_TURN, EVICTION_SAMPLE, QUIET_MAX, QUIET_MAX_DRAINING, SWEEP_EVERY,
+};
+use crate::metrics::Cut;
+use crate::session;
+
+pub(crate) struct Port {
+    pub listener: TcpListener,
+    pub tls: Option<TlsAcceptor>,
+}
+
+struct Entry {
+    connection: Rc<Connection>,
+    task: AbortHandle,
+}
+
+pub(crate) struct Worker {
+    shared: Arc<Shared>,
+    capacity: usize,
+    table: Rc<RefCell<Slab<Entry>>>,
+}
+
+impl Worker {
+    pub fn new(shared: Arc<Shared>, capacity: usize) -> Self {
+        Self { shared, capacity, table: Rc::default() }
+    }
+
+    /// Serves until `stop_by` names a time, then drains until that time.
+    pub async fn run(self, ports: Vec<Port>, mut stop_by: watch::Receiver<Option<Time>>) {
+        let deadline = tokio::select! {
+            _ = join_all(ports.iter().map(|port| self.accept(port))) => None,
+            () = self.sweep_while(QUIET_MAX, || true) => None,
+            stop = stop_by.wait_for(Option::is_some) => stop.ok().and_then(|deadline| *deadline),
+        };
+        drop(ports);
+        let draining = || Some(Time::now()) < deadline && !self.table.borrow().is_empty();
+        self.sweep_while(QUIET_MAX_DRAINING, draining).await;
+    }
+
+    async fn accept(&self, port: &Port) {
+        loop {
+            for _ in 0..ACCEPTS_PER_TURN {
+                match port.listener.accept().await {
+                    Ok((stream, peer)) => self.admit(stream, peer, port.tls.clone()),
+                    Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+                    Err(_) => sleep(ACCEPT_PAUSE).await,
+                }
+            }
+            yield_now().await;
+        }
+    }
+
+    fn admit(&self, stream: TcpStream, peer: SocketAddr, tls: Option<TlsAcceptor>) {
+        let now = Time::now();
+        if self.table.borrow().len() >= self.capacity {
+            self.evict(now);
+        }
+        let connection = Rc::new(Connection::new(self.shared.clone(), stream, peer, now));
+        let mut table = self.table.borrow_mut();
+        let slot = table.vacant_entry();
+        let (key, own_table, own) = (slot.key(), self.table.clone(), connection.clone());
+        let task = spawn_local(async move {
+            session::serve(own, tls).await;
+            own_table.borrow_mut().remove(key);
+        });
+        slot.insert(Entry { connection, task: task.abort_handle() });
+    }
+
+    /// Refusing newcomers would let a flood lock everyone out by holding the table. Addresses say
+    /// little, since bots have many and players share them, so the least useful connection goes.
+    fn evict(&self, now: Time) {
+        let mut table = self.table.borrow_mut();
+        // The table is full, so its keys have no gaps.
+        let sample = std::iter::repeat_with(|| fastrand::usize(..table.len()));
+        let idlest =
+            sample.take(EVICTION_SAMPLE).min_by_key(|&key| table[key].connection.usefulness(now));
+        if let Some(key) = idlest {
+            table.remove(key).cut(Cut::Evicted);
+        }
+    }
+
+    /// A blocked connection makes no write that could notice a revocation, so this looks for it.
+    async fn sweep_while(&self, quiet_max: Duration, go_on: impl Fn() -> bool) {
+        while go_on() {
+            let now = Time::now();
+            self.table.borrow_mut().retain(|_, entry| {
+                let verdict = entry.connection.may_stay(now, quiet_max);
+                verdict.inspect_err(|&reason| entry.cut(reason)).is_ok()
+            });
+            sleep(SWEEP_EVERY).await;
+        }
+    }
+}
+
+impl Entry {
+    /// The task never runs again, so it cannot remove a later entry that has taken its key.
+    fn cut(&self, reason: Cut) {
+        self.connection.cut(reason);
+        self.task.abort();
+    }
+}
