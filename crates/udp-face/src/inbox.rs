@@ -1,0 +1,60 @@
+//! How other threads reach a worker: late answers, and the order to stop.
+
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use mio::{Registry, Token, Waker};
+use parking_lot::Mutex;
+use ridgeline_wire::Answer;
+
+use crate::limits::INBOX_ANSWERS_MAX;
+use crate::metrics::{DropReason, Metrics};
+use crate::outbox::ReplyTo;
+
+/// One worker's inbox.
+pub struct Inbox {
+    answers: Mutex<Vec<(ReplyTo, Answer)>>,
+    closed: AtomicBool,
+    waker: Waker,
+    metrics: Metrics,
+}
+
+impl Inbox {
+    pub fn new(poll: &Registry, token: Token, metrics: Metrics) -> io::Result<Self> {
+        let waker = Waker::new(poll, token)?;
+        Ok(Self { answers: Mutex::default(), closed: AtomicBool::new(false), waker, metrics })
+    }
+
+    pub fn deliver(&self, to: ReplyTo, answer: Answer) {
+        let mut answers = self.answers.lock();
+        if answers.len() == INBOX_ANSWERS_MAX {
+            return self.metrics.dropped(DropReason::InboxFull, 1);
+        }
+        answers.push((to, answer));
+        let first = answers.len() == 1;
+        drop(answers);
+        if first {
+            self.wake();
+        }
+    }
+
+    /// Swaps the waiting answers with `empty`, so that neither side allocates.
+    pub fn take(&self, empty: &mut Vec<(ReplyTo, Answer)>) {
+        std::mem::swap(&mut *self.answers.lock(), empty);
+    }
+
+    pub fn close(&self) {
+        self.closed.store(true, Ordering::Release);
+        self.wake();
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.closed.load(Ordering::Acquire)
+    }
+
+    fn wake(&self) {
+        if let Err(error) = self.waker.wake() {
+            tracing::error!(%error, "cannot wake a datagram worker");
+        }
+    }
+}
