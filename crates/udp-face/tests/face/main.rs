@@ -1,0 +1,4 @@
+//! The face on real loopback sockets, in front of a stand-in service.
+
+mod harness;
+mod serving;
