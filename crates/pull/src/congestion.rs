@@ -1,0 +1,245 @@
+//! How fast to ask: a model of the path's rate and round trip, after BBR.
+//!
+//! Loss alone never slows it, since players' radio links lose packets at any speed. The window
+//! shrinks only when loss comes together with a standing queue.
+
+use std::time::Duration;
+
+use ridgeline_core::Time;
+use ridgeline_wire::ANSWER_BYTES_MAX;
+
+use crate::limits::{RECEIVE_BUFFER_BYTES, ROUND_MIN, TIMER_SLACK, WINDOW_BYTES_MIN};
+
+/// Doubles the rate each round.
+const STARTUP_GAIN: f64 = 2.77;
+/// One round tries for more, the next drains the queue that this made, and the rest hold.
+const CYCLE_GAINS: [f64; 8] = [1.25, 0.75, 1.0, 1.0, 1.0, 1.0, 1.0, 1.0];
+/// The window, in units of rate times round trip. What is above one can stand in a queue.
+const WINDOW_GAIN: f64 = 1.75;
+/// The rate is the best of this many rounds, which is more than one cycle.
+const RATE_ROUNDS: usize = 10;
+/// How long the lowest round trip is believed before the queue is drained to measure it again.
+const RTT_LIFETIME: Duration = Duration::from_secs(10);
+const RTT_PROBE: Duration = Duration::from_millis(200);
+
+/// The state of delivery when an ask was sent.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Stamp {
+    pub(crate) sent: Time,
+    delivered: u64,
+    delivered_at: Time,
+    /// When the ask that was then the latest to be answered had been sent.
+    answered_sent: Time,
+    underused: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Phase {
+    Startup { best: f64, flat_rounds: u8 },
+    Drain,
+    Cruise { step: usize },
+    MeasureRtt { until: Time },
+}
+
+/// One round trip's observations.
+#[derive(Clone, Copy, Debug, Default)]
+struct Round {
+    began: Time,
+    delivered_before: u64,
+    lost: usize,
+    rtt_min: Option<Duration>,
+}
+
+/// The model and the pacer. Rates are in bytes a second.
+#[derive(Debug)]
+pub(crate) struct Congestion {
+    phase: Phase,
+    round: Round,
+    /// The best rate in each recent round, the current one first.
+    rates: [f64; RATE_ROUNDS],
+    rtt_min: Option<(Duration, Time)>,
+    /// The share of bytes that the path loses when it has no queue.
+    random_loss: f64,
+    /// The window that congestion has left us.
+    ceiling: f64,
+    delivered: u64,
+    delivered_at: Time,
+    answered_sent: Time,
+    /// Until this much is delivered, rates say more of the asker's demand than of the path.
+    underused_until: u64,
+    next_send: Time,
+    burst_bytes_max: usize,
+}
+
+impl Congestion {
+    pub(crate) fn new() -> Self {
+        Self {
+            phase: Phase::Startup { best: 0.0, flat_rounds: 0 },
+            round: Round::default(),
+            rates: [0.0; RATE_ROUNDS],
+            rtt_min: None,
+            random_loss: 0.0,
+            ceiling: f64::INFINITY,
+            delivered: 0,
+            delivered_at: Time::ZERO,
+            answered_sent: Time::ZERO,
+            underused_until: 0,
+            next_send: Time::ZERO,
+            burst_bytes_max: RECEIVE_BUFFER_BYTES / 2,
+        }
+    }
+
+    pub(crate) fn limit_bursts(&mut self, bytes: usize) {
+        self.burst_bytes_max = bytes;
+    }
+
+    pub(crate) fn rtt_min(&self) -> Duration {
+        self.rtt_min.map_or(Duration::ZERO, |(rtt, _)| rtt)
+    }
+
+    pub(crate) fn rate(&self) -> f64 {
+        let measured = self.rates.into_iter().fold(0.0, f64::max);
+        let first_window = WINDOW_BYTES_MIN as f64 / self.rtt_min().max(ROUND_MIN).as_secs_f64();
+        match self.phase {
+            Phase::Startup { .. } => measured.max(first_window),
+            _ => measured.max(ANSWER_BYTES_MAX as f64),
+        }
+    }
+
+    /// The bytes that fill the path and leave no queue.
+    fn pipe(&self) -> f64 {
+        self.rate() * self.rtt_min().as_secs_f64()
+    }
+
+    /// The most bytes to have asked for and not received.
+    pub(crate) fn window(&self) -> usize {
+        let for_path = match self.phase {
+            Phase::Startup { .. } => {
+                (2.0 * self.pipe()).min((WINDOW_BYTES_MIN as u64 + self.delivered) as f64)
+            }
+            Phase::MeasureRtt { .. } => self.pipe() / 2.0,
+            _ => (WINDOW_GAIN * self.pipe()).min(self.ceiling),
+        };
+        let for_scheduler = (2.0 * self.rate() * ROUND_MIN.as_secs_f64())
+            .min(self.burst_bytes_max as f64)
+            .min((WINDOW_BYTES_MIN as u64 + self.delivered) as f64);
+        (for_path.max(for_scheduler) as usize).max(WINDOW_BYTES_MIN)
+    }
+
+    /// How much to ask for at once. Larger batches cost the peer fewer system calls.
+    pub(crate) fn batch(&self) -> usize {
+        ((self.rate() * TIMER_SLACK.as_secs_f64()) as usize).min(self.window() / 4)
+    }
+
+    /// When the pacer lets the next batch go.
+    pub(crate) fn next_send(&self) -> Time {
+        self.next_send
+    }
+
+    /// Records an ask for about `bytes`. `idle` says that no other was under way.
+    pub(crate) fn on_sent(&mut self, now: Time, bytes: usize, idle: bool) -> Stamp {
+        if idle {
+            (self.delivered_at, self.answered_sent) = (now, now);
+        }
+        let gain = match self.phase {
+            Phase::Startup { .. } => STARTUP_GAIN,
+            // On so short a path the window alone keeps the queue small.
+            _ if self.rtt_min() < ROUND_MIN / 2 => 2.0,
+            Phase::Drain => 0.5,
+            Phase::Cruise { step } => CYCLE_GAINS[step],
+            Phase::MeasureRtt { .. } => 1.0,
+        };
+        let overdue = (now - self.next_send).saturating_sub(TIMER_SLACK);
+        self.next_send += overdue + Duration::from_secs_f64(bytes as f64 / (gain * self.rate()));
+        Stamp {
+            sent: now,
+            delivered: self.delivered,
+            delivered_at: self.delivered_at,
+            answered_sent: self.answered_sent,
+            underused: self.delivered <= self.underused_until,
+        }
+    }
+
+    /// Records that there was room to ask for more, and nothing to ask for.
+    pub(crate) fn on_underuse(&mut self, in_flight: usize) {
+        self.underused_until = self.delivered + in_flight as u64;
+    }
+
+    pub(crate) fn on_delivered(&mut self, now: Time, bytes: usize) {
+        self.delivered += bytes as u64;
+        self.delivered_at = now;
+    }
+
+    pub(crate) fn on_lost(&mut self, bytes: usize) {
+        self.round.lost += bytes;
+    }
+
+    /// Records a round trip that includes no wait at the peer.
+    pub(crate) fn on_rtt(&mut self, now: Time, rtt: Duration) {
+        self.round.rtt_min = Some(self.round.rtt_min.map_or(rtt, |least| least.min(rtt)));
+        let expired = self.rtt_min.is_some_and(|(_, at)| now - at > RTT_LIFETIME);
+        if expired && matches!(self.phase, Phase::Cruise { .. }) {
+            self.phase = Phase::MeasureRtt { until: now + rtt + RTT_PROBE };
+        }
+        if expired || self.rtt_min.is_none_or(|(least, _)| rtt <= least) {
+            self.rtt_min = Some((rtt, now));
+        }
+    }
+
+    /// Records the first bytes of the answer to the ask that got `stamp`.
+    pub(crate) fn on_answer(&mut self, now: Time, stamp: Stamp, in_flight: usize) {
+        self.answered_sent = self.answered_sent.max(stamp.sent);
+        // The longer span keeps a burst of answers from passing for a fast path.
+        let span = (now - stamp.delivered_at).max(stamp.sent - stamp.answered_sent);
+        let rate = (self.delivered - stamp.delivered) as f64 / span.as_secs_f64().max(1e-5);
+        self.rates[0] = self.rates[0].max(rate);
+        if stamp.delivered >= self.round.delivered_before && now - self.round.began >= ROUND_MIN {
+            self.end_round(now, stamp.underused);
+        }
+        match self.phase {
+            Phase::Drain if in_flight as f64 <= self.pipe().max(WINDOW_BYTES_MIN as f64) => {
+                self.phase = Phase::Cruise { step: 2 };
+            }
+            Phase::MeasureRtt { until } if now >= until => self.phase = Phase::Cruise { step: 2 },
+            Phase::MeasureRtt { .. } => self.on_underuse(in_flight),
+            _ => {}
+        }
+    }
+
+    fn end_round(&mut self, now: Time, underused: bool) {
+        let congested = self.judge_loss();
+        let rate = self.rate();
+        self.phase = match self.phase {
+            Phase::Startup { .. } if congested => Phase::Drain,
+            Phase::Startup { best, .. } if rate >= 1.25 * best => {
+                Phase::Startup { best: rate, flat_rounds: 0 }
+            }
+            Phase::Startup { flat_rounds: 2, .. } if !underused => Phase::Drain,
+            Phase::Startup { best, flat_rounds } if !underused => {
+                Phase::Startup { best, flat_rounds: flat_rounds + 1 }
+            }
+            Phase::Drain if self.rtt_min() < ROUND_MIN => Phase::Cruise { step: 0 },
+            Phase::Cruise { step } => Phase::Cruise { step: (step + 1) % CYCLE_GAINS.len() },
+            phase => phase,
+        };
+        if !underused {
+            self.rates.rotate_right(1);
+            self.rates[0] = 0.0;
+        }
+        self.round = Round { began: now, delivered_before: self.delivered, ..Round::default() };
+    }
+
+    /// Moves the ceiling, and says whether this round's loss came from a full queue.
+    fn judge_loss(&mut self) -> bool {
+        let Round { lost, delivered_before, rtt_min, .. } = self.round;
+        let loss = lost as f64 / (lost as f64 + (self.delivered - delivered_before) as f64 + 1.0);
+        let queued = rtt_min.is_some_and(|rtt| rtt > self.rtt_min().mul_f64(1.25) + TIMER_SLACK);
+        if !queued {
+            self.random_loss += (loss - self.random_loss) / 4.0;
+        }
+        let congested = queued && loss > 2.0 * self.random_loss;
+        let window = self.window() as f64;
+        self.ceiling = if congested { 0.8 * window } else { self.ceiling * 1.02 };
+        congested
+    }
+}

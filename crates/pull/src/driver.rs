@@ -1,0 +1,193 @@
+//! A [`Puller`] on a socket and a clock.
+
+use std::cell::RefCell;
+use std::io::{self, ErrorKind, IoSliceMut};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::ops::{Deref, DerefMut};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use quinn_udp::{BATCH_SIZE, RecvMeta, UdpSocketState};
+use ridgeline_core::{Time, random_bytes};
+use tokio::io::Interest;
+use tokio::net::UdpSocket;
+use tokio::time::{Instant, Sleep};
+
+use crate::limits::RECEIVE_BUFFER_BYTES;
+use crate::{Entry, Outcome, Puller, Settings};
+
+/// The most that the kernel joins into one read.
+const READ_BYTES: usize = 1 << 16;
+const READS: usize = if BATCH_SIZE < 16 { BATCH_SIZE } else { 16 };
+
+thread_local! {
+    /// Shared by all the drivers on a thread, so that ten thousand of them stay small.
+    static BUFFERS: RefCell<Vec<u8>> = RefCell::new(vec![0; READS * READ_BYTES]);
+}
+
+/// Runs a [`Puller`], which it dereferences to, on a connected socket of its own.
+#[derive(Debug)]
+pub struct Driver<T> {
+    puller: Puller<T>,
+    socket: UdpSocket,
+    state: UdpSocketState,
+    request: Vec<u8>,
+    timer: Pin<Box<Sleep>>,
+    armed_for: Option<Time>,
+}
+
+impl<T> Driver<T> {
+    /// Opens the socket. Call it inside a Tokio runtime.
+    pub fn connect(peer: SocketAddr, settings: Settings, entry: Entry) -> io::Result<Self> {
+        let any: IpAddr = if peer.is_ipv4() {
+            Ipv4Addr::UNSPECIFIED.into()
+        } else {
+            Ipv6Addr::UNSPECIFIED.into()
+        };
+        let socket = std::net::UdpSocket::bind((settings.source.unwrap_or(any), 0))?;
+        socket.connect(peer)?;
+        let state = UdpSocketState::new((&socket).into())?;
+        let buffer_bytes = grow_receive_buffer(&socket)?;
+        #[cfg(target_os = "linux")]
+        {
+            use nix::sys::socket::{setsockopt, sockopt};
+            // quinn-udp turns both on. Timestamps cost the sender a clock reading per packet.
+            setsockopt(&socket, sockopt::ReceiveTimestampns, &false)?;
+            if !settings.gro && state.gro_segments() > 1 {
+                setsockopt(&socket, sockopt::UdpGroSegment, &false)?;
+            }
+        }
+        let mut puller = Puller::new(settings, entry, random_bytes());
+        puller.fit_socket(buffer_bytes, cfg!(target_os = "linux") && peer.ip().is_loopback());
+        Ok(Self {
+            puller,
+            socket: UdpSocket::from_std(socket)?,
+            state,
+            request: Vec::new(),
+            timer: Box::pin(tokio::time::sleep_until(Instant::now())),
+            armed_for: None,
+        })
+    }
+
+    /// The address that the peer sees, unless a NAT is between.
+    pub fn local_addr(&self) -> io::Result<SocketAddr> {
+        self.socket.local_addr()
+    }
+
+    /// Runs until at least one ask has ended, giving each that did to `deliver`. Cancel-safe.
+    pub async fn drive(&mut self, mut deliver: impl FnMut(T, Outcome)) {
+        std::future::poll_fn(|context| self.poll_drive(context, &mut deliver)).await;
+    }
+
+    /// The polling form of [`Driver::drive`].
+    pub fn poll_drive(
+        &mut self,
+        context: &mut Context<'_>,
+        mut deliver: impl FnMut(T, Outcome),
+    ) -> Poll<()> {
+        loop {
+            let mut ended = Vec::new();
+            let drained = self.receive(context, &mut ended);
+            let now = Time::now();
+            // Replies that wait in the socket are not late.
+            if drained {
+                self.puller.handle_timeout(now);
+            }
+            // Sending comes first, so that the peer works while the owner verifies.
+            self.transmit(now);
+            let failures = std::iter::from_fn(|| self.puller.poll_failure());
+            ended.extend(failures.map(|(token, failure)| (token, Err(failure))));
+            if !ended.is_empty() {
+                ended.into_iter().for_each(|(token, outcome)| deliver(token, outcome));
+                return Poll::Ready(());
+            }
+            if !drained {
+                // Come back at once, but let the runtime's other tasks go first.
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            if self.socket.poll_recv_ready(context).is_pending()
+                && self.poll_timer(context, now).is_pending()
+            {
+                return Poll::Pending;
+            }
+        }
+    }
+
+    /// Reads one batch, and says whether that emptied the socket.
+    fn receive(&mut self, context: &mut Context<'_>, ended: &mut Vec<(T, Outcome)>) -> bool {
+        if self.socket.poll_recv_ready(context).is_pending() {
+            return true;
+        }
+        BUFFERS.with_borrow_mut(|memory| {
+            let mut chunks = memory.chunks_mut(READ_BYTES).map(IoSliceMut::new);
+            let mut buffers: [_; READS] = std::array::from_fn(|_| chunks.next().expect("sized so"));
+            let mut metas = [RecvMeta::default(); READS];
+            let mut count = 0;
+            let result = self.socket.try_io(Interest::READABLE, || {
+                count = self.state.recv((&self.socket).into(), &mut buffers, &mut metas)?;
+                // A short batch emptied the socket, which saves the call that would say so.
+                if count < READS { Err(ErrorKind::WouldBlock.into()) } else { Ok(()) }
+            });
+            let now = Time::now();
+            for (buffer, meta) in buffers.iter().zip(&metas[..count]) {
+                for datagram in buffer[..meta.len].chunks(meta.stride.max(1)) {
+                    ended.extend(self.puller.handle_datagram(now, datagram));
+                }
+            }
+            self.note(result);
+            count < READS
+        })
+    }
+
+    fn transmit(&mut self, now: Time) {
+        while self.puller.poll_transmit(now, &mut self.request) {
+            // Not Tokio's `try_send`, which refuses until its reactor has seen the socket writable.
+            // A request that finds the buffer full is lost, and recovered like any other.
+            let result = socket2::SockRef::from(&self.socket).send(&self.request);
+            self.note(result.map(drop));
+        }
+    }
+
+    /// A connected socket reports it when the peer's host says that nobody listens there.
+    fn note(&mut self, result: io::Result<()>) {
+        use ErrorKind::{ConnectionRefused, ConnectionReset};
+        if result.is_err_and(|error| matches!(error.kind(), ConnectionRefused | ConnectionReset)) {
+            self.puller.give_up();
+        }
+    }
+
+    fn poll_timer(&mut self, context: &mut Context<'_>, now: Time) -> Poll<()> {
+        let Some(due) = self.puller.poll_timeout() else { return Poll::Pending };
+        if due <= now {
+            return Poll::Ready(());
+        }
+        // Most deadlines only move later. Waking early is cheaper than moving the timer each time.
+        if self.armed_for.is_none_or(|armed| due < armed) {
+            self.timer.as_mut().reset(Instant::now() + (due - now));
+            self.armed_for = Some(due);
+        }
+        self.timer.as_mut().poll(context).map(|()| self.armed_for = None)
+    }
+}
+
+/// Linux trims a request that is too large; other systems refuse it.
+fn grow_receive_buffer(socket: &std::net::UdpSocket) -> io::Result<usize> {
+    let socket = socket2::SockRef::from(socket);
+    (0..5).find(|halvings| socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES >> halvings).is_ok());
+    socket.recv_buffer_size()
+}
+
+impl<T> Deref for Driver<T> {
+    type Target = Puller<T>;
+
+    fn deref(&self) -> &Puller<T> {
+        &self.puller
+    }
+}
+
+impl<T> DerefMut for Driver<T> {
+    fn deref_mut(&mut self) -> &mut Puller<T> {
+        &mut self.puller
+    }
+}

@@ -1,0 +1,134 @@
+//! Timers: what is lost, what has waited too long, and whether the peer is still there.
+//!
+//! An ask is lost once a later one has been answered and a little time has passed. When nothing
+//! comes at all, only the oldest is asked again. Its answer then overtakes all that was really
+//! lost, and a peer that was merely slow is not made to send a whole window twice.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use ridgeline_core::Time;
+
+use super::Puller;
+use crate::Failure;
+use crate::limits::{BACKOFF_MAX, FIRST_TIMEOUT, ROUND_MIN, TIMER_SLACK};
+use crate::path::Probe;
+use crate::pending::{Sending, Stage};
+
+impl<T> Puller<T> {
+    /// When to call [`Puller::handle_timeout`] and [`Puller::poll_transmit`] next.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let paced = self.pass.is_some() && self.batch_fits();
+        let timers = [
+            paced.then(|| self.congestion.next_send()),
+            self.overtaken.front().map(|&(since, _)| since + self.reorder_wait()),
+            self.held.peek().map(|&Reverse((due, _))| due),
+            self.probe_time(),
+            self.silence_time(),
+        ];
+        timers.into_iter().flatten().min()
+    }
+
+    /// Acts on every timer that has run out. It does no harm to call this early.
+    pub fn handle_timeout(&mut self, now: Time) {
+        if self.silence_time().is_some_and(|due| due <= now) {
+            return self.give_up();
+        }
+        let wait = self.reorder_wait();
+        while let Some((_, sending)) = self.overtaken.pop_front_if(|(at, _)| *at + wait <= now) {
+            if let Some(ask) = self.pending.at(sending, Stage::Overtaken) {
+                // A probe that was too large says nothing of congestion.
+                self.congestion.on_lost(if ask.probe { 0 } else { ask.charge });
+                self.repeat(now, sending);
+            }
+        }
+        while let Some(&Reverse((due, sending))) = self.held.peek() {
+            let held = self.pending.at(sending, Stage::Held).is_some();
+            if held && due > now {
+                break;
+            }
+            self.held.pop();
+            if held {
+                self.repeat(now, sending);
+            }
+        }
+        if self.probe_time().is_some_and(|due| due <= now) {
+            self.probe(now);
+        }
+        while self.sent.pop_front_if(|at| self.pending.at(*at, Stage::Sent).is_none()).is_some() {}
+    }
+
+    pub(super) fn mark_overtaken(&mut self, now: Time, sending: Sending) {
+        let Some(ask) = self.pending.get(sending.slot) else { return };
+        if ask.order == sending.order && matches!(ask.stage, Stage::Sent | Stage::Held) {
+            let charge = ask.charge;
+            self.restage(sending.slot, Stage::Overtaken, charge);
+            self.overtaken.push_back((now, sending));
+        }
+    }
+
+    /// Waits longer from now on, because something that we took for lost has come.
+    pub(super) fn widen_reordering(&mut self) {
+        let rtt = self.rtt.mean().unwrap_or_default();
+        self.reordering = (self.reordering + rtt / 16).min(rtt);
+    }
+
+    fn reorder_wait(&self) -> Duration {
+        self.congestion.rtt_min() / 8 + self.reordering
+    }
+
+    /// How long a reply may take.
+    fn timeout(&self) -> Duration {
+        self.rtt.high().map_or(FIRST_TIMEOUT, |high| (high + TIMER_SLACK).max(ROUND_MIN))
+    }
+
+    fn probe_time(&self) -> Option<Time> {
+        let waiting = self.in_flight > 0 || self.ignored_since.is_some();
+        let backed_off = (self.timeout() * (1 << self.timeouts.min(8))).min(BACKOFF_MAX);
+        waiting.then(|| self.waiting_since + self.timeout().max(backed_off))
+    }
+
+    fn silence_time(&self) -> Option<Time> {
+        // Counting time-outs as well spares a peer whose asker was the one that was paused.
+        let since = self.ignored_since.filter(|_| self.timeouts >= 3)?;
+        Some(since + self.settings.silence.max(4 * self.timeout()))
+    }
+
+    fn probe(&mut self, now: Time) {
+        self.ignored_since.get_or_insert(self.waiting_since);
+        self.waiting_since = now;
+        self.timeouts += 1;
+        if let Some(hello) = &mut self.hello {
+            // The peer may have forgotten our pass.
+            hello.due = self.pass.is_none() || self.timeouts >= 3;
+        }
+        if self.timeouts == 4 {
+            self.path.fall_back();
+        }
+        while let Some(oldest) = self.sent.pop_front() {
+            if self.pending.at(oldest, Stage::Sent).is_some() {
+                return self.repeat(now, oldest);
+            }
+        }
+        if self.pending.len() == 0 && self.pass.is_some() {
+            (self.ignored_since, self.timeouts) = (None, 0);
+        }
+    }
+
+    fn repeat(&mut self, now: Time, sending: Sending) {
+        let patience = self.settings.patience.max(8 * self.timeout());
+        let Some(ask) = self.pending.get(sending.slot) else { return };
+        if std::mem::take(&mut ask.probe) {
+            self.path.end_probe(Probe::Vanished);
+        }
+        if ask.attempt % 4 == 0 && ask.held_since.is_none() && ask.answer.missing() == u16::MAX {
+            // Short replies may get through while those that fill a datagram never do.
+            self.path.fall_back();
+        }
+        if ask.attempt > 2 && now - ask.progressed >= patience {
+            return self.fail(sending.slot, Failure::Stalled);
+        }
+        self.restage(sending.slot, Stage::Lost, 0);
+        self.lost.push_back(sending);
+    }
+}
