@@ -101,3 +101,15 @@ fn folder_of(path: &Path) -> &Path {
 pub(crate) fn failed(action: &'static str, path: &Path) -> impl Fn(io::Error) -> ConfigError {
     move |cause| ConfigError::Io { action, path: path.to_owned(), cause }
 }
+
+/// A folder's entries in order. A missing folder is an empty one.
+pub(crate) fn list(folder: &Path) -> Result<Vec<PathBuf>, ConfigError> {
+    let entries = match fs::read_dir(folder) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries.map_err(failed("read", folder))?,
+    };
+    let paths: io::Result<Vec<_>> = entries.map(|entry| Ok(entry?.path())).collect();
+    let mut paths = paths.map_err(failed("read", folder))?;
+    paths.sort();
+    Ok(paths)
+}

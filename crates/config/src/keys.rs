@@ -1,13 +1,12 @@
 //! Key files, all of mode 0600.
 
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
 use ridgeline_core::{Grant, KeyId, Label, SecretKey, Signed};
 use serde::{Deserialize, Serialize};
 
 use crate::ConfigError;
-use crate::file::{self, Access, Version, failed};
+use crate::file::{self, Access, Version, list};
 
 const WARNING: &str = "A Ridgeline private key. Whoever reads this file can sign with it.";
 
@@ -121,18 +120,6 @@ impl KeyFolder {
     }
 }
 
-/// A folder's entries in order. A missing folder is an empty one.
-fn list(folder: &Path) -> Result<Vec<PathBuf>, ConfigError> {
-    let entries = match fs::read_dir(folder) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-        entries => entries.map_err(failed("read", folder))?,
-    };
-    let paths: io::Result<Vec<_>> = entries.map(|entry| Ok(entry?.path())).collect();
-    let mut paths = paths.map_err(failed("read", folder))?;
-    paths.sort();
-    Ok(paths)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -154,6 +141,7 @@ mod tests {
     #[cfg(unix)]
     #[test]
     fn only_the_owner_can_read_a_secret() {
+        use std::fs;
         use std::os::unix::fs::PermissionsExt;
         let scratch = tempfile::tempdir().unwrap();
         let (path, key) = (scratch.path().join("root.key"), SecretKey::generate());

@@ -6,6 +6,7 @@
 mod cluster;
 pub mod file;
 mod keys;
+mod members;
 mod node;
 mod user;
 
@@ -14,7 +15,8 @@ use std::path::PathBuf;
 
 pub use cluster::{ClusterFile, ClusterNode};
 pub use keys::{KeyFolder, PublisherKey, read_secret, write_secret};
-pub use node::NodeSection;
+pub use members::listing_order;
+pub use node::{Founders, NodeSection};
 use ridgeline_core::Label;
 pub use user::{Config, Edge};
 
@@ -54,6 +56,9 @@ pub enum ConfigError {
     /// The root key belongs to another overlay.
     #[error("the root key in {0} does not match the config file's `anchor`")]
     OtherRootKey(PathBuf),
+    /// A signed record does not open under the anchor.
+    #[error("{0} was not signed by this overlay's operator")]
+    NotIssued(PathBuf),
     /// The key folder holds no key for a publisher.
     #[error("{folder} holds no key for the publisher {publisher}")]
     NoKey {

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use ridgeline_core::PublicKey;
+use ridgeline_core::{Member, PublicKey, Signed};
 use serde::{Deserialize, Serialize};
 
 use crate::file::Version;
@@ -23,7 +23,17 @@ pub struct NodeSection {
     pub credential: PathBuf,
     /// Its state. It may be wiped: the node then rebuilds it from the others.
     pub data_dir: PathBuf,
+    /// A registry replica's [`Founders`].
+    pub founders: Option<PathBuf>,
     /// Control addresses to ask first, until the node has learned the member table.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub seeds: Vec<SocketAddr>,
+}
+
+/// The members that a registry replica knows of before it has any state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Founders {
+    /// Every node that existed when the replica was issued.
+    pub members: Vec<Signed<Member>>,
 }

@@ -84,8 +84,12 @@ impl Config {
         for named in paths.into_iter().flatten() {
             *named = file::beside(path, named);
         }
-        config.path = path.to_owned();
-        Ok(config)
+        Ok(config.at(path))
+    }
+
+    /// Says which file these settings belong to.
+    pub fn at(self, path: &Path) -> Self {
+        Self { path: path.to_owned(), ..self }
     }
 
     /// Writes a file, under a comment that says whose it is.

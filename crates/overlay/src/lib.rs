@@ -1,0 +1,11 @@
+//! Makes overlays: the operator's folder, each node's identity and settings, and a cluster of
+//! local processes.
+//!
+//! Nothing here talks to the registry, so the root key can stay on a machine with no network.
+
+pub mod local;
+mod operator;
+mod spec;
+
+pub use operator::Operator;
+pub use spec::{NodeSpec, PORTS_PER_NODE, addresses_from};

@@ -1,0 +1,14 @@
+//! A whole overlay on this machine: one process a node, on loopback ports.
+//!
+//! ```text
+//! DIR/ridgeline.toml   for every command      DIR/data/ID/      each node's state
+//! DIR/cluster.json     while it runs          DIR/logs/ID.log
+//! ```
+
+mod cluster;
+mod plan;
+mod ports;
+mod process;
+
+pub use cluster::Cluster;
+pub use plan::{Plan, Tweak};

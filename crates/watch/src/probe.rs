@@ -1,0 +1,61 @@
+//! Reads a node's admin endpoint. Each call blocks, for two seconds at most.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::LazyLock;
+
+use ureq::Agent;
+
+use crate::Metrics;
+use crate::limits::{PAGE_BYTES_MAX, PROBE_TIME_MAX};
+
+/// A node may be in other hands, so it cannot redirect its reader elsewhere.
+static AGENT: LazyLock<Agent> = LazyLock::new(|| {
+    Agent::config_builder()
+        .proxy(None)
+        .max_redirects(0)
+        .http_status_as_error(false)
+        .timeout_global(Some(PROBE_TIME_MAX))
+        .build()
+        .into()
+});
+
+/// What `/healthz` said.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Health {
+    /// The node can do its job.
+    Healthy,
+    /// It runs, and gives this reason why it cannot.
+    Unhealthy(String),
+    /// It did not answer, for this reason.
+    Down(String),
+}
+
+/// Asks `/healthz`.
+pub fn health(admin: SocketAddr) -> Health {
+    match get(admin, "healthz") {
+        Ok((true, _)) => Health::Healthy,
+        // The reason goes to a terminal, so it is cut to one short line without escapes.
+        Ok((false, why)) => {
+            Health::Unhealthy(why.chars().filter(|c| !c.is_control()).take(200).collect())
+        }
+        Err(error) => Health::Down(error.to_string()),
+    }
+}
+
+/// Reads `/metrics`.
+pub fn metrics(admin: SocketAddr) -> io::Result<Metrics> {
+    match get(admin, "metrics")? {
+        (true, page) => Ok(Metrics::parse(&page)),
+        (false, _) => Err(io::Error::other("the node would not give its metrics")),
+    }
+}
+
+fn get(admin: SocketAddr, path: &str) -> io::Result<(bool, String)> {
+    let fetch = || {
+        let mut response = AGENT.get(format!("http://{admin}/{path}")).call()?;
+        let page = response.body_mut().with_config().limit(PAGE_BYTES_MAX).read_to_string()?;
+        Ok((response.status().is_success(), page))
+    };
+    fetch().map_err(ureq::Error::into_io)
+}
