@@ -1,10 +1,12 @@
 //! What every command is given.
 
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context as _, Result};
 use ridgeline_config::Config;
+use signal_hook::consts::{SIGINT, SIGTERM};
 use tokio::runtime::Runtime;
 
 use crate::output::Output;
@@ -51,6 +53,15 @@ impl Context {
     /// Stdout.
     pub fn output(&self) -> &Output {
         &self.output
+    }
+
+    /// From now on SIGINT and SIGTERM do not end the process. The function tells if one has come.
+    pub fn catch_interrupts(&self) -> Result<impl Fn() -> bool + use<>> {
+        let caught = Arc::new(AtomicBool::new(false));
+        for signal in [SIGINT, SIGTERM] {
+            signal_hook::flag::register(signal, caught.clone())?;
+        }
+        Ok(move || caught.load(Ordering::Relaxed))
     }
 
     /// Runs a future to its end, on a runtime that lasts as long as the command.

@@ -10,6 +10,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Parser;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
@@ -38,6 +39,7 @@ fn main() -> ExitCode {
         Err(error) => return refuse_usage(&error),
     };
     start_logging();
+    raise_open_files_limit();
     let context = Context::new(cli.config, cli.json);
     let outcome = cli.command.run(&context).and_then(|report| context.output().report(&report));
     match outcome {
@@ -56,6 +58,14 @@ fn refuse_usage(error: &clap::Error) -> ExitCode {
         return output::Output::new(json).fail(&Exit::Usage.because(cause));
     }
     error.exit()
+}
+
+/// The usual soft limit of 1,024 is below what an edge or a large local cluster needs.
+fn raise_open_files_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        tracing::debug!(%error, "cannot raise the limit on open files");
+    }
 }
 
 /// Logs go to stderr. `RIDGELINE_LOG` is a level, or a list such as `info,openraft=debug`.

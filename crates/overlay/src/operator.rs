@@ -155,8 +155,10 @@ fn seeds(member: &Member, all: &[Member]) -> Vec<SocketAddr> {
         Role::Origin | Role::Core => Role::Registry,
         Role::Edge => Role::Core,
     };
-    let mut seeds: Vec<_> =
-        all.iter().filter(|node| node.role == parents && node.standing == Standing::Active).collect();
+    let mut seeds: Vec<_> = all
+        .iter()
+        .filter(|node| node.role == parents && node.standing == Standing::Active)
+        .collect();
     // Shuffled, so that a region's first start does not land on one core.
     fastrand::shuffle(&mut seeds);
     seeds.sort_by_key(|node| node.region != member.region);

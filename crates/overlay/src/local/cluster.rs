@@ -269,7 +269,8 @@ impl Drop for Cluster {
 
 /// Takes the folder for this process, and removes the list that a killed run left behind.
 fn lock(dir: &Path) -> Result<File> {
-    let make = || fs::create_dir_all(dir.join("logs")).and_then(|()| File::create(dir.join("lock")));
+    let make =
+        || fs::create_dir_all(dir.join("logs")).and_then(|()| File::create(dir.join("lock")));
     let lock = make().with_context(|| format!("cannot write in {}", dir.display()))?;
     lock.try_lock().map_err(|_| anyhow!("a cluster is already running in {}", dir.display()))?;
     match fs::remove_file(ClusterFile::path_beside(&dir.join(Operator::CONFIG))) {

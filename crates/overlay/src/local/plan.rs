@@ -116,7 +116,10 @@ impl Plan {
     pub(super) fn settings_for(&self, role: Role) -> String {
         match role {
             Role::Registry => String::new(),
-            _ => format!("udp = {{ threads = {}, loss_percent = {:?} }}", self.threads, self.loss_percent),
+            _ => format!(
+                "udp = {{ threads = {}, loss_percent = {:?} }}",
+                self.threads, self.loss_percent
+            ),
         }
     }
 }
