@@ -10,6 +10,7 @@
 //! [`Confirmed`] bulletin whose lease has not lapsed and whose key table still allows the key.
 
 mod binding;
+mod budget;
 mod bulletin;
 pub mod catalogue;
 pub mod codec;
@@ -30,6 +31,7 @@ pub mod testing;
 mod time;
 
 pub use binding::{Binding, BoundFile, FileId, Kind, Place, SignedRoot, segment_count};
+pub use budget::Budget;
 pub use bulletin::{Attestation, Bulletin, Confirmed, Nonce, NoncePath, NonceTree};
 pub use digest::{Digester, PayloadHash};
 pub use hash::{Hash, random_bytes};
