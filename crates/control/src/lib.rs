@@ -1,0 +1,18 @@
+//! Control links: framed messages over TCP with mutual TLS.
+//!
+//! TLS 1.3 with raw public keys (RFC 7250) proves that each end holds a key. Each end then shows
+//! the operator-signed record for that key. There are no certificate dates, so clocks may show any
+//! time.
+//!
+//! A link proves only that the operator once issued the credential. Whoever serves it checks the
+//! role, and that the member is not expelled or the key revoked, on each request.
+
+mod identity;
+pub mod limits;
+mod link;
+mod listener;
+mod tls;
+
+pub use identity::{Credential, Identity, IdentityError, Peer};
+pub use link::{Link, LinkError, LinkReader, LinkWriter, Purpose, dial};
+pub use listener::{Admission, Listener};

@@ -1,0 +1,35 @@
+//! Bounds on control links.
+
+use std::time::Duration;
+
+/// The longest frame: a full tree with room to spare. A longer one ends the link.
+pub const FRAME_BYTES_MAX: usize = 32 << 20;
+
+/// The longest frame before the peer has shown a credential, and on links that carry only short
+/// requests. A longer one ends the link.
+pub const SHORT_FRAME_BYTES_MAX: usize = 4096;
+
+/// For TCP, TLS and the greetings together: several round trips on the worst link.
+pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
+
+/// Handshakes under way, for familiar addresses and again for strangers. The oldest makes way,
+/// because an honest handshake is over in a few round trips and a stalling one never is.
+pub const HANDSHAKES_MAX: usize = 512;
+
+/// Handshakes a second for strangers: about 3% of a core. Further connections are reset.
+pub const STRANGER_HANDSHAKES_PER_SECOND: u32 = 200;
+
+/// Handshakes a second for familiar addresses: a region's relays all reconnect within seconds.
+pub const FAMILIAR_HANDSHAKES_PER_SECOND: u32 = 2000;
+
+/// Addresses remembered for having shown a credential. The coldest is forgotten.
+pub const FAMILIAR_ADDRESSES_MAX: usize = 4096;
+
+/// Open links for one key on one listener. Further ones are closed.
+pub const LINKS_PER_KEY_MAX: usize = 512;
+
+/// Finished handshakes that wait to be accepted. Further ones wait their turn.
+pub const ACCEPT_QUEUE_MAX: usize = 256;
+
+/// Silence after which the kernel probes a link, so that a vanished peer frees its slot.
+pub const KEEPALIVE: Duration = Duration::from_secs(15);

@@ -1,0 +1,218 @@
+//! Accepts links, while a flood of connections gets a capped share of CPU and memory.
+
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, VecDeque};
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::registry::Registry;
+use ridgeline_core::{Budget, PublicKey, Time};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::task::AbortHandle;
+
+use crate::limits::{
+    ACCEPT_QUEUE_MAX, FAMILIAR_ADDRESSES_MAX, FAMILIAR_HANDSHAKES_PER_SECOND, HANDSHAKES_MAX,
+    LINKS_PER_KEY_MAX, STRANGER_HANDSHAKES_PER_SECOND,
+};
+use crate::{Identity, Link, link};
+
+/// Which addresses may start a handshake.
+#[derive(Clone)]
+pub enum Admission {
+    /// Any: for the port that publishers use. Addresses that have shown a credential go first.
+    Anyone,
+    /// Those for which the function holds. Others are reset unread.
+    Members(Arc<dyn Fn(IpAddr) -> bool + Send + Sync>),
+}
+
+impl Admission {
+    /// Admits the addresses for which `is_member` holds. It runs once for each connection.
+    pub fn members(is_member: impl Fn(IpAddr) -> bool + Send + Sync + 'static) -> Self {
+        Self::Members(Arc::new(is_member))
+    }
+}
+
+#[derive(Clone, Copy, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+enum DropReason {
+    NotMember,
+    OverBudget,
+    Displaced,
+    BadHandshake,
+    TooManyLinks,
+}
+
+/// A listening port. Handshakes run in the background, on the runtime that bound it.
+#[derive(Debug)]
+pub struct Listener {
+    address: SocketAddr,
+    links: mpsc::Receiver<Link>,
+    task: AbortHandle,
+}
+
+impl Listener {
+    /// Starts listening.
+    pub async fn bind(
+        address: SocketAddr,
+        identity: Identity,
+        admission: Admission,
+        metrics: &mut Registry,
+    ) -> io::Result<Self> {
+        let socket = link::socket_for(address)?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
+        })?;
+        let listener = socket.listen(4096)?;
+        let address = listener.local_addr()?;
+
+        let drops = Family::default();
+        let name = match admission {
+            Admission::Anyone => "publish_port_drops",
+            Admission::Members(_) => "control_port_drops",
+        };
+        metrics.register(name, "Connections turned away", drops.clone());
+        let (accepted, links) = mpsc::channel(ACCEPT_QUEUE_MAX);
+        let familiar = quick_cache::sync::Cache::new(FAMILIAR_ADDRESSES_MAX);
+        let door = Door { identity, accepted, familiar, open: Arc::default(), drops };
+        let task = tokio::spawn(Arc::new(door).run(listener, admission)).abort_handle();
+        Ok(Self { address, links, task })
+    }
+
+    /// The address that it listens on.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Waits for the next peer with a credential. Safe to cancel.
+    pub async fn accept(&mut self) -> Link {
+        match self.links.recv().await {
+            Some(link) => link,
+            // The runtime that bound the port is shutting down.
+            None => std::future::pending().await,
+        }
+    }
+}
+
+impl Drop for Listener {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+type OpenLinks = Arc<Mutex<HashMap<PublicKey, usize>>>;
+
+/// Counts one open link against its key.
+#[derive(Debug)]
+pub(crate) struct Slot(OpenLinks, PublicKey);
+
+impl Slot {
+    fn take(open: &OpenLinks, key: PublicKey) -> Option<Self> {
+        let mut counts = open.lock();
+        let count = counts.entry(key).or_default();
+        (*count < LINKS_PER_KEY_MAX).then(|| {
+            *count += 1;
+            Self(open.clone(), key)
+        })
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        if let Entry::Occupied(mut count) = self.0.lock().entry(self.1) {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
+    }
+}
+
+/// The handshakes of one class of address.
+struct Queue {
+    budget: Budget,
+    under_way: VecDeque<AbortHandle>,
+}
+
+impl Queue {
+    fn new(per_second: u32) -> Self {
+        Self { budget: Budget::new(per_second, per_second), under_way: VecDeque::new() }
+    }
+}
+
+struct Door {
+    identity: Identity,
+    accepted: mpsc::Sender<Link>,
+    familiar: quick_cache::sync::Cache<IpAddr, ()>,
+    open: OpenLinks,
+    drops: Family<[(&'static str, &'static str); 1], Counter>,
+}
+
+impl Door {
+    async fn run(self: Arc<Self>, listener: TcpListener, admission: Admission) {
+        let mut familiar = Queue::new(FAMILIAR_HANDSHAKES_PER_SECOND);
+        let mut strangers = Queue::new(STRANGER_HANDSHAKES_PER_SECOND);
+        loop {
+            let (tcp, from) = match listener.accept().await {
+                Ok((tcp, from)) => (tcp, from.ip().to_canonical()),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a control connection");
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                    continue;
+                }
+            };
+            match &admission {
+                Admission::Members(is_member) if !is_member(from) => {
+                    self.reset(&tcp, DropReason::NotMember);
+                }
+                Admission::Anyone if self.familiar.get(&from).is_none() => {
+                    self.start(&mut strangers, tcp, from);
+                }
+                _ => self.start(&mut familiar, tcp, from),
+            }
+        }
+    }
+
+    fn start(self: &Arc<Self>, queue: &mut Queue, tcp: TcpStream, from: IpAddr) {
+        if !queue.budget.take(Time::now()) {
+            return self.reset(&tcp, DropReason::OverBudget);
+        }
+        queue.under_way.retain(|task| !task.is_finished());
+        if queue.under_way.len() >= HANDSHAKES_MAX
+            && let Some(oldest) = queue.under_way.pop_front()
+        {
+            oldest.abort();
+            self.count(DropReason::Displaced);
+        }
+        queue.under_way.push_back(tokio::spawn(self.clone().handshake(tcp, from)).abort_handle());
+    }
+
+    async fn handshake(self: Arc<Self>, tcp: TcpStream, from: IpAddr) {
+        let Ok(mut link) = link::answer(&self.identity, tcp).await else {
+            return self.count(DropReason::BadHandshake);
+        };
+        self.familiar.insert(from, ());
+        link.reader.slot = Slot::take(&self.open, link.key);
+        if link.reader.slot.is_none() {
+            return self.count(DropReason::TooManyLinks);
+        }
+        // This fails only when the listener is gone, and then nobody wants the link.
+        let _ = self.accepted.send(link).await;
+    }
+
+    /// A reset leaves no TIME_WAIT entry for a flood to pile up.
+    fn reset(&self, tcp: &TcpStream, reason: DropReason) {
+        let _ = socket2::SockRef::from(tcp).set_linger(Some(Duration::ZERO));
+        self.count(reason);
+    }
+
+    fn count(&self, reason: DropReason) {
+        self.drops.get_or_create(&[("reason", reason.into())]).inc();
+    }
+}
