@@ -21,6 +21,16 @@ pub enum Entry {
     Abort(UploadId),
 }
 
+impl Entry {
+    /// The name that it binds or retires.
+    pub fn name(&self) -> Option<&Name> {
+        match self {
+            Self::Bind(Binding { name, .. }) | Self::Retire(name) => Some(name),
+            Self::Abort(_) => None,
+        }
+    }
+}
+
 /// The leaf for an encoded [`Entry`].
 pub fn leaf(encoded: &[u8]) -> Hash {
     ENTRY.hash(encoded)
