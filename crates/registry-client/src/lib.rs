@@ -1,0 +1,17 @@
+//! The messages of `Purpose::Registry` links, and a client that finds the leader and sends them.
+//!
+//! The client trusts any peer that holds a registry credential: replicas fail, but do not lie.
+//! Every change carries an id that the registry remembers, so a retry never applies it twice.
+
+mod client;
+pub mod limits;
+mod message;
+mod refusal;
+mod transport;
+
+pub use client::RegistryClient;
+pub use limits::commit_batches;
+pub use message::{
+    Answer, Change, ChangeId, Commit, Listing, NameState, Query, Reply, Request, Usage,
+};
+pub use refusal::{Error, Refusal};
