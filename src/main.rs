@@ -3,6 +3,8 @@
 mod commands;
 mod context;
 mod exit;
+#[cfg(feature = "lab")]
+mod lab;
 mod output;
 
 use std::io::IsTerminal;

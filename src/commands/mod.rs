@@ -50,6 +50,10 @@ pub enum Command {
     Status(status::Args),
     /// Back up, restore or recover the registry
     Registry(registry::Args),
+    /// Load, attackers, bad links, the promise checker and benchmarks
+    #[cfg(feature = "lab")]
+    #[command(subcommand)]
+    Lab(crate::lab::Command),
 }
 
 impl Command {
@@ -70,6 +74,8 @@ impl Command {
             Self::Node(args) => node::run(args, context),
             Self::Status(args) => status::run(args, context),
             Self::Registry(args) => registry::run(args, context),
+            #[cfg(feature = "lab")]
+            Self::Lab(command) => command.run(context),
         }
     }
 }
