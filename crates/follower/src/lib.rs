@@ -1,0 +1,23 @@
+//! How a relay or an origin follows the registry: rounds, the lease, and the catalogue.
+//!
+//! It trusts the anchor and its own clock's rate, and nothing that a parent says: a bulletin must
+//! hold its nonce, and tables and catalogue pages must hash to what that bulletin says.
+//!
+//! [`Rounds`] and [`Lease`] are the protocol, with no sockets or clocks. [`Follower`] drives them
+//! on a thread of its own, so that no flood or disk can hold up a round.
+
+mod children;
+mod driver;
+mod follower;
+mod lease;
+pub mod limits;
+mod metrics;
+mod pages;
+mod parents;
+mod rounds;
+mod saved;
+
+pub use follower::{Follower, Observer};
+pub use lease::{Lease, Permits, View};
+pub use parents::{parents_of, rank};
+pub use rounds::{Action, Attempt, Failure, Finished, Pace, Rounds};
