@@ -1,11 +1,13 @@
 //! The subcommands, in the order that `--help` lists them.
 
 mod channel;
+mod completions;
 mod demo;
 mod get;
 mod key;
 mod ls;
 mod node;
+mod overlay;
 mod publish;
 mod publisher;
 mod registry;
@@ -48,8 +50,12 @@ pub enum Command {
     Node(node::Args),
     /// Show the health of every node
     Status(status::Args),
+    /// Create an overlay on real hosts, and add, drain or expel its nodes
+    Overlay(overlay::Args),
     /// Back up, restore or recover the registry
     Registry(registry::Args),
+    /// Print the completion script for a shell
+    Completions(completions::Args),
     /// Load, attackers, bad links, the promise checker and benchmarks
     #[cfg(feature = "lab")]
     #[command(subcommand)]
@@ -73,6 +79,8 @@ impl Command {
             Self::Up(args) => up::run(args, context),
             Self::Node(args) => node::run(args, context),
             Self::Status(args) => status::run(args, context),
+            Self::Overlay(args) => overlay::run(args, context),
+            Self::Completions(args) => completions::run(args, context),
             Self::Registry(args) => registry::run(args, context),
             #[cfg(feature = "lab")]
             Self::Lab(command) => command.run(context),

@@ -41,6 +41,14 @@ impl From<Version> for i64 {
 
 /// Reads and parses a TOML file.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
+    read_checked(path, Ok)
+}
+
+/// Reads a TOML file whose parts must agree. `check` gives a mistake's byte offset and its cause.
+pub fn read_checked<T: DeserializeOwned, Checked>(
+    path: &Path,
+    check: impl FnOnce(T) -> Result<Checked, (usize, String)>,
+) -> Result<Checked, ConfigError> {
     let bytes = fs::read(path).map_err(failed("read", path))?;
     let mistake = |offset: usize, cause: &dyn fmt::Display| ConfigError::Mistake {
         path: path.to_owned(),
@@ -49,8 +57,9 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
     };
     let text = str::from_utf8(&bytes)
         .map_err(|error| mistake(error.valid_up_to(), &"the text is not UTF-8"))?;
-    toml::from_str(text)
-        .map_err(|error| mistake(error.span().map_or(0, |span| span.start), &error.message()))
+    let parsed = toml::from_str(text)
+        .map_err(|error| mistake(error.span().map_or(0, |span| span.start), &error.message()))?;
+    check(parsed).map_err(|(offset, cause)| mistake(offset, &cause))
 }
 
 /// Writes a value as TOML under a comment, as [`write`] does.
@@ -103,7 +112,7 @@ pub(crate) fn failed(action: &'static str, path: &Path) -> impl Fn(io::Error) ->
 }
 
 /// A folder's entries in order. A missing folder is an empty one.
-pub(crate) fn list(folder: &Path) -> Result<Vec<PathBuf>, ConfigError> {
+pub fn list(folder: &Path) -> Result<Vec<PathBuf>, ConfigError> {
     let entries = match fs::read_dir(folder) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
         entries => entries.map_err(failed("read", folder))?,

@@ -4,6 +4,7 @@
 //! pointed at, and reports a mistake in one with its line and its cause.
 
 mod cluster;
+mod edges;
 pub mod file;
 mod keys;
 mod members;
@@ -14,11 +15,12 @@ use std::io;
 use std::path::PathBuf;
 
 pub use cluster::{ClusterFile, ClusterNode};
+pub use edges::{Edge, EdgeList};
 pub use keys::{KeyFolder, PublisherKey, read_secret, write_secret};
 pub use members::listing_order;
-pub use node::{Founders, NodeSection};
+pub use node::{NodeSection, Seeds};
 use ridgeline_core::Label;
-pub use user::{Config, Edge};
+pub use user::Config;
 
 /// Why a file could not be used.
 #[derive(Debug, thiserror::Error)]

@@ -1,12 +1,12 @@
 //! The part of a node's file that says who it is. The other sections belong to its components.
 
-use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use ridgeline_core::{Member, PublicKey, Signed};
 use serde::{Deserialize, Serialize};
 
-use crate::file::Version;
+use crate::ConfigError;
+use crate::file::{self, Version};
 
 /// The `[node]` section. Relative paths start at the file's folder.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,19 +21,39 @@ pub struct NodeSection {
     pub key: PathBuf,
     /// The operator's signed record of the node: its id, role, region and addresses.
     pub credential: PathBuf,
+    /// Its [`Seeds`].
+    pub seeds: PathBuf,
     /// Its state. It may be wiped: the node then rebuilds it from the others.
     pub data_dir: PathBuf,
-    /// A registry replica's [`Founders`].
-    pub founders: Option<PathBuf>,
-    /// Control addresses to ask first, until the node has learned the member table.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub seeds: Vec<SocketAddr>,
+    /// After SIGTERM, how long an edge lets HTTP responses run on.
+    #[serde(default = "NodeSection::drain_seconds_default")]
+    pub drain_seconds: u64,
 }
 
-/// The members that a registry replica knows of before it has any state.
+/// The members that a node knows of before it has any state: some of its parents, or for a
+/// registry replica, everyone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Founders {
-    /// Every node that existed when the replica was issued.
+pub struct Seeds {
+    /// Their records when the node was issued.
     pub members: Vec<Signed<Member>>,
+}
+
+impl NodeSection {
+    /// What `drain_seconds` is unless the file says otherwise.
+    pub fn drain_seconds_default() -> u64 {
+        60
+    }
+
+    /// Reads the seeds as they were signed.
+    pub fn read_seeds(&self) -> Result<Seeds, ConfigError> {
+        file::read_toml(&self.seeds)
+    }
+
+    /// Reads the seeds, and checks that the operator signed each.
+    pub fn open_seeds(&self) -> Result<Vec<Member>, ConfigError> {
+        let Seeds { members } = self.read_seeds()?;
+        let opened: Result<_, _> = members.iter().map(|seed| seed.open(&self.anchor)).collect();
+        opened.map_err(|_| ConfigError::NotIssued(self.seeds.clone()))
+    }
 }

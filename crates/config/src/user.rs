@@ -3,11 +3,11 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use ridgeline_core::{Label, Member, PublicKey, SecretKey};
+use ridgeline_core::{Label, PublicKey, SecretKey};
 use serde::{Deserialize, Serialize};
 
 use crate::file::{self, Access, Version};
-use crate::{ConfigError, KeyFolder, read_secret};
+use crate::{ConfigError, Edge, KeyFolder, read_secret};
 
 /// A user's settings. Only the anchor is required; each command asks for the parts that it needs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,6 +24,8 @@ pub struct Config {
     pub keys: Option<PathBuf>,
     /// The root key's file, on the one machine that has it.
     pub root_key: Option<PathBuf>,
+    /// On a machine with no network: the folder where signed changes wait to be carried out.
+    pub outbox: Option<PathBuf>,
     /// The region whose edges a player tries first.
     pub region: Option<Label>,
     /// A file that holds the operator's signed list of edges.
@@ -35,32 +37,6 @@ pub struct Config {
     path: PathBuf,
 }
 
-/// Where a player reaches one edge.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Edge {
-    /// Such as `edge-0`.
-    pub id: Label,
-    /// Its region.
-    pub region: Label,
-    /// Its datagram face.
-    pub udp: SocketAddr,
-    /// Its HTTP face, which also hands out passes for the datagram face.
-    pub http: SocketAddr,
-}
-
-impl Edge {
-    /// The player's side of a member, if it has one.
-    pub fn of(member: &Member) -> Option<Self> {
-        Some(Self {
-            id: member.id.clone(),
-            region: member.region.clone(),
-            udp: member.addresses.udp?,
-            http: member.addresses.http?,
-        })
-    }
-}
-
 impl Config {
     /// Settings with nothing but the anchor.
     pub fn new(anchor: PublicKey) -> Self {
@@ -70,6 +46,7 @@ impl Config {
             registries: Vec::new(),
             keys: None,
             root_key: None,
+            outbox: None,
             region: None,
             edge_list: None,
             edges: Vec::new(),
@@ -80,7 +57,8 @@ impl Config {
     /// Reads a file. Relative paths in it are taken from its folder.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let mut config: Self = file::read_toml(path)?;
-        let paths = [&mut config.keys, &mut config.root_key, &mut config.edge_list];
+        let paths =
+            [&mut config.keys, &mut config.root_key, &mut config.outbox, &mut config.edge_list];
         for named in paths.into_iter().flatten() {
             *named = file::beside(path, named);
         }
@@ -125,7 +103,7 @@ impl Config {
         ours.then_some(key).ok_or_else(|| ConfigError::OtherRootKey(path.clone()))
     }
 
-    fn lacks(&self, key: &'static str, purpose: &'static str) -> ConfigError {
+    pub(crate) fn lacks(&self, key: &'static str, purpose: &'static str) -> ConfigError {
         ConfigError::Lacks { path: self.path.clone(), key, purpose }
     }
 }

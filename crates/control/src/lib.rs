@@ -15,4 +15,4 @@ mod tls;
 
 pub use identity::{Credential, Identity, IdentityError, Peer};
 pub use link::{Link, LinkError, LinkReader, LinkWriter, Purpose, dial};
-pub use listener::{Admission, Listener};
+pub use listener::{Admission, Listener, local_address};

@@ -3,7 +3,7 @@
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -48,6 +48,22 @@ enum DropReason {
     TooManyLinks,
 }
 
+/// Where to listen for an advertised address. Behind NAT it is not this host's, and every interface
+/// stands in for it.
+pub fn local_address(advertised: SocketAddr) -> SocketAddr {
+    match UdpSocket::bind((advertised.ip(), 0)) {
+        Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => {
+            tracing::info!("{advertised} is not this host's; listening on every interface");
+            let any = match advertised {
+                SocketAddr::V4(_) => IpAddr::from(Ipv4Addr::UNSPECIFIED),
+                SocketAddr::V6(_) => IpAddr::from(Ipv6Addr::UNSPECIFIED),
+            };
+            SocketAddr::new(any, advertised.port())
+        }
+        _ => advertised,
+    }
+}
+
 /// A listening port. Handshakes run in the background, on the runtime that bound it.
 #[derive(Debug)]
 pub struct Listener {
@@ -66,7 +82,7 @@ impl Listener {
     ) -> io::Result<Self> {
         let socket = link::socket_for(address)?;
         socket.set_reuseaddr(true)?;
-        socket.bind(address).map_err(|error| {
+        socket.bind(local_address(address)).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
         })?;
         let listener = socket.listen(4096)?;

@@ -3,9 +3,10 @@
 //!
 //! Nothing here talks to the registry, so the root key can stay on a machine with no network.
 
+mod export;
 pub mod local;
 mod operator;
 mod spec;
 
 pub use operator::Operator;
-pub use spec::{NodeSpec, PORTS_PER_NODE, addresses_from};
+pub use spec::{FIRST_PORT_DEFAULT, NodeSpec, PORTS_PER_NODE, read_layout};

@@ -3,23 +3,26 @@
 //! ```text
 //! ridgeline.toml       the operator's settings
 //! root.key
+//! edges.toml           the signed list of edges, for launchers
 //! members/ID.toml      the latest signed record of each node
 //! nodes/ID/            what is copied to that node's host
 //! ```
 
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use ridgeline_config::file::{self, Access};
-use ridgeline_config::{Config, Founders, NodeSection, write_secret};
+use ridgeline_config::{Config, Edge, EdgeList, NodeSection, Seeds, write_secret};
 use ridgeline_core::{Label, Member, Role, SecretKey, Signed, Standing};
 use toml::{Table, Value};
+use toml_edit::{Array, DocumentMut};
 
 use crate::NodeSpec;
 
-/// Seeds in a node's file. It needs only one that is alive, and then learns the rest.
+/// Parents in a relay's seeds. It needs only one that is alive, and then learns the rest.
 const SEEDS_MAX: usize = 16;
+
+pub(crate) const EDGE_LIST: &str = "edges.toml";
 
 /// The holder of the root key.
 pub struct Operator {
@@ -31,30 +34,33 @@ impl Operator {
     /// The name of the operator's settings within the folder.
     pub const CONFIG: &str = "ridgeline.toml";
 
-    /// Draws a root key and issues every founding node. `data_dir` is written into each node's file.
-    pub fn create(
-        folder: &Path,
-        specs: &[NodeSpec],
-        data_dir: impl Fn(&Label) -> PathBuf,
-    ) -> Result<Self> {
+    /// Draws a root key and issues every founding node. Each keeps its state in `data_root/ID`.
+    pub fn create(folder: &Path, specs: &[NodeSpec], data_root: &Path) -> Result<Self> {
         let path = folder.join(Self::CONFIG);
         ensure!(!path.exists(), "{} already holds an overlay", folder.display());
         let root = SecretKey::generate();
+        let mut config = Config::new(root.public()).at(&path);
+        // Records without settings are from a run that was cut short, or settings that were lost.
+        ensure!(
+            !folder.join("root.key").exists(),
+            "{} already holds a root key: delete the folder if that overlay is not in use",
+            folder.display()
+        );
         write_secret(&folder.join("root.key"), &root)?;
-        let mut config = Config::new(root.public());
         config.root_key = Some("root.key".into());
         config.keys = Some("keys".into());
-        let replicas = specs.iter().filter(|spec| spec.role == Role::Registry);
-        config.registries = replicas.filter_map(|spec| spec.addresses.publish).collect();
+        config.edge_list = Some(EDGE_LIST.into());
 
-        let operator = Self { config: config.at(&path), root };
+        let operator = Self { config, root };
+        let keys: Vec<_> = specs.iter().map(|_| SecretKey::generate()).collect();
         let members: Vec<_> =
-            specs.iter().map(|spec| operator.enrol(spec)).collect::<Result<_>>()?;
-        for member in &members {
-            operator.write_node_file(member, &members, data_dir(&member.id))?;
+            specs.iter().zip(&keys).map(|(spec, key)| spec.member(key.public())).collect();
+        for (member, key) in members.iter().zip(&keys) {
+            operator.issue(member, key, &members)?;
+            operator.write_node_file(&member.id, data_root)?;
         }
-        // Last, so that a folder without it is known to be unfinished and can be made again.
         operator.config.save(&path, "The operator's settings.")?;
+        operator.update_lists()?;
         Self::open(Config::load(&path)?)
     }
 
@@ -83,14 +89,53 @@ impl Operator {
         self.node_folder(id).join("node.toml")
     }
 
-    /// Issues one more node. It joins once the returned record has reached the registry.
-    pub fn add(&self, spec: &NodeSpec, data_dir: PathBuf) -> Result<Signed<Member>> {
+    /// Signs a record. The same record always gives the same bytes, so it can be sent again.
+    pub fn sign(&self, member: &Member) -> Signed<Member> {
+        self.root.sign(member)
+    }
+
+    /// Issues one more node. It joins once its record has reached the registry.
+    pub fn add(&self, spec: &NodeSpec, data_root: &Path) -> Result<Member> {
         let mut members = self.members()?;
-        ensure!(members.iter().all(|known| known.id != spec.id), "{} is already taken", spec.id);
-        let member = self.enrol(spec)?;
+        let in_use = |known: &Member| {
+            (known.standing != Standing::Expelled).then_some(known.addresses.control)
+        };
+        spec.check(members.iter().map(|known| (&known.id, in_use(known))))
+            .map_err(|e| anyhow!(e))?;
+        let key = SecretKey::generate();
+        let member = spec.member(key.public());
         members.push(member.clone());
-        self.write_node_file(&member, &members, data_dir)?;
-        Ok(self.root.sign(&member))
+        self.write_node_file(&member.id, data_root)?;
+        self.issue(&member, &key, &members)?;
+        self.update_lists()?;
+        Ok(member)
+    }
+
+    /// Gives a node a new key. The old one opens no link once the record has reached the registry.
+    pub fn rotate(&self, member: &Member) -> Result<Member> {
+        let key = SecretKey::generate();
+        let member = Member { key: key.public(), ..successor(member)? };
+        let mut members = self.members()?;
+        members.iter_mut().filter(|old| old.id == member.id).for_each(|old| *old = member.clone());
+        self.issue(&member, &key, &members)?;
+        self.update_lists()?;
+        Ok(member)
+    }
+
+    /// Drains, resumes or expels a node. Asking for the standing that it has changes nothing.
+    pub fn set_standing(&self, member: &Member, standing: Standing) -> Result<Member> {
+        if member.standing == standing {
+            return Ok(member.clone());
+        }
+        let member = Member { standing, ..successor(member)? };
+        self.keep(&member)?;
+        Ok(member)
+    }
+
+    /// Makes this a node's latest record in the folder.
+    pub fn keep(&self, member: &Member) -> Result<()> {
+        self.config.save_member(&member.id, &self.sign(member))?;
+        self.update_lists()
     }
 
     /// Lays TOML over a node's file: tables are merged, and other values replaced.
@@ -105,64 +150,78 @@ impl Operator {
         Ok(())
     }
 
-    fn enrol(&self, spec: &NodeSpec) -> Result<Member> {
-        let NodeSpec { id, role, region, group, addresses } = spec.clone();
-        let key = SecretKey::generate();
-        let standing = Standing::Active;
-        let member =
-            Member { id, role, key: key.public(), region, group, addresses, standing, serial: 1 };
-        self.issue(&member, &key)?;
-        Ok(member)
-    }
-
-    /// Writes a node's key and credential into its folder, and the record into ours.
-    fn issue(&self, member: &Member, key: &SecretKey) -> Result<Signed<Member>> {
-        let (folder, signed) = (self.node_folder(&member.id), self.root.sign(member));
+    /// Writes a node's key, credential and seeds into its folder, and the record into ours.
+    fn issue(&self, member: &Member, key: &SecretKey, all: &[Member]) -> Result<()> {
+        let (folder, signed) = (self.node_folder(&member.id), self.sign(member));
         write_secret(&folder.join("node.key"), key)?;
         let comment = format!("The operator's record of {}. It is not secret.", member.id);
         file::write_toml(&folder.join("credential.toml"), &comment, &signed, Access::Shared)?;
-        self.config.save_member(&member.id, &signed)?;
-        Ok(signed)
+        let members = seeds(member, all).into_iter().map(|seed| self.sign(seed)).collect();
+        let comment = "The members that this node starts from when its disk is empty.";
+        file::write_toml(&folder.join("seeds.toml"), comment, &Seeds { members }, Access::Shared)?;
+        Ok(self.config.save_member(&member.id, &signed)?)
     }
 
-    fn write_node_file(&self, member: &Member, all: &[Member], data_dir: PathBuf) -> Result<()> {
-        let founders = (member.role == Role::Registry).then(|| PathBuf::from("founders.toml"));
-        if let Some(name) = &founders {
-            let members = all.iter().map(|member| self.root.sign(member)).collect();
-            let comment = "The members that a registry with an empty disk starts from.";
-            let path = self.node_folder(&member.id).join(name);
-            file::write_toml(&path, comment, &Founders { members }, Access::Shared)?;
-        }
+    fn write_node_file(&self, id: &Label, data_root: &Path) -> Result<()> {
         let section = NodeSection {
             version: file::Version,
             anchor: self.config.anchor,
             key: "node.key".into(),
             credential: "credential.toml".into(),
-            data_dir,
-            founders,
-            seeds: seeds(member, all),
+            seeds: "seeds.toml".into(),
+            data_dir: data_root.join(id.as_str()),
+            drain_seconds: NodeSection::drain_seconds_default(),
         };
         let table = Table::from_iter([("node".to_owned(), Value::try_from(section)?)]);
-        let comment = format!("The settings of {}.", member.id);
-        Ok(file::write_toml(&self.node_file(&member.id), &comment, &table, Access::Shared)?)
+        let comment = format!("The settings of {id}.");
+        Ok(file::write_toml(&self.node_file(id), &comment, &table, Access::Shared)?)
+    }
+
+    /// Brings the edge list, and the registry addresses in our settings, in line with the records.
+    fn update_lists(&self) -> Result<()> {
+        let (members, path) = (self.members()?, self.config.path());
+        let active = members.iter().filter(|member| member.standing == Standing::Active);
+        let list = EdgeList {
+            serial: members.iter().map(|member| member.serial).sum(),
+            edges: active.filter_map(Edge::of).collect(),
+        };
+        let comment = format!("The operator's list of edges, number {}.", list.serial);
+        let list_path = file::beside(path, Path::new(EDGE_LIST));
+        file::write_toml(&list_path, &comment, &self.root.sign(&list), Access::Shared)?;
+
+        let replicas = members.iter().filter(|member| is_present(member, Role::Registry));
+        let addresses = replicas.filter_map(|member| Some(member.addresses.publish?.to_string()));
+        // Edited in place, so that the operator's own comments stay.
+        let mut settings: DocumentMut = std::fs::read_to_string(path)?.parse()?;
+        settings["registries"] = toml_edit::value(Array::from_iter(addresses));
+        Ok(file::write(path, settings.to_string().as_bytes(), Access::Shared)?)
     }
 }
 
+/// The next record of a node, before the change.
+fn successor(member: &Member) -> Result<Member> {
+    let id = &member.id;
+    ensure!(member.standing != Standing::Expelled, "{id} is expelled: add a node with a new id");
+    Ok(Member { serial: member.serial + 1, ..member.clone() })
+}
+
+fn is_present(member: &Member, role: Role) -> bool {
+    member.role == role && member.standing != Standing::Expelled
+}
+
 /// An edge starts from cores, those of its region first. Cores and origins start from the registry.
-fn seeds(member: &Member, all: &[Member]) -> Vec<SocketAddr> {
+fn seeds<'a>(member: &Member, all: &'a [Member]) -> Vec<&'a Member> {
     let parents = match member.role {
-        Role::Registry => return Vec::new(),
+        Role::Registry => return all.iter().collect(),
         Role::Origin | Role::Core => Role::Registry,
         Role::Edge => Role::Core,
     };
-    let mut seeds: Vec<_> = all
-        .iter()
-        .filter(|node| node.role == parents && node.standing == Standing::Active)
-        .collect();
+    let mut seeds: Vec<_> = all.iter().filter(|node| is_present(node, parents)).collect();
     // Shuffled, so that a region's first start does not land on one core.
     fastrand::shuffle(&mut seeds);
     seeds.sort_by_key(|node| node.region != member.region);
-    seeds.iter().take(SEEDS_MAX).map(|node| node.addresses.control).collect()
+    seeds.truncate(SEEDS_MAX);
+    seeds
 }
 
 fn merge(base: &mut Table, over: Table) {

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, PipeReader, PipeWriter};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::{Command, ExitStatus};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -283,14 +283,15 @@ fn provision(plan: &Plan, ports: &mut Ports) -> Result<Operator> {
     let path = plan.dir.join(Operator::CONFIG);
     if !path.exists() {
         // Relative to the node's file, so that the folder can be moved.
-        let data_dir = |id: &Label| PathBuf::from(format!("../../data/{id}"));
-        Operator::create(&plan.dir, &plan.specs(ports)?, data_dir)?;
+        Operator::create(&plan.dir, &plan.specs(ports)?, Path::new("../../data"))?;
     }
     let mut config: Config = ridgeline_config::file::read_toml(&path)?;
     let members = Config::load(&path)?.members()?;
     ensure!(!members.is_empty(), "{} is not a local cluster's", path.display());
     members.iter().for_each(|member| ports.reclaim(member.addresses.control.port()));
     let present = members.iter().filter(|member| member.standing != Standing::Expelled);
+    // Written out, so that a reader sees the addresses and a test can change them.
+    config.edge_list = None;
     config.edges = present.filter_map(Edge::of).collect();
     config.save(&path, "A local cluster: its operator's, publishers' and players' settings.")?;
     Operator::open(Config::load(&path)?)

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use ridgeline_core::{Label, Member, Role};
 
 use super::ports::Ports;
-use crate::{NodeSpec, addresses_from};
+use crate::NodeSpec;
 
 /// What to start. The counts apply to a new folder: one that holds a cluster keeps its nodes.
 #[derive(Clone, Debug)]
@@ -107,8 +107,11 @@ impl Plan {
             id: Label::try_from(format!("{role}-{number}"))?,
             role,
             region: Label::try_from(format!("region-{}", number % self.regions))?,
-            group: (role == Role::Origin).then(|| "main".parse()).transpose()?,
-            addresses: addresses_from(role, Ipv4Addr::LOCALHOST.into(), ports.claim_free()?),
+            host: Ipv4Addr::LOCALHOST.into(),
+            port: ports.claim_free()?,
+            group: None,
+            https: false,
+            admin_host: None,
         })
     }
 

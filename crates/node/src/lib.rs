@@ -1,0 +1,5 @@
+//! One node.
+
+mod file;
+
+pub use file::NodeFile;

@@ -1,0 +1,220 @@
+//! `ridgeline overlay`: creating an overlay on real hosts, and changing its nodes.
+
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, Result, anyhow};
+use ridgeline_config::file;
+use ridgeline_core::{Label, Member, Role, Standing};
+use ridgeline_node::NodeFile;
+use ridgeline_overlay::{FIRST_PORT_DEFAULT, NodeSpec, Operator, read_layout};
+use ridgeline_registry_client::Error;
+use serde_json::json;
+
+use crate::context::Context;
+use crate::exit::Exit;
+use crate::output::Report;
+use crate::submit::{self, Change, Delivery, Parcel};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Draw a root key and issue the nodes of a layout file
+    Create {
+        /// A TOML file that lists the nodes
+        layout: PathBuf,
+        /// The operator's new folder
+        dir: PathBuf,
+        #[command(flatten)]
+        data: DataRoot,
+    },
+    /// Issue one more node, and admit it
+    Add(NewNode),
+    /// Have others stop choosing a node, which keeps serving whoever still asks
+    Drain { id: Label },
+    /// Put a draining node back in use
+    Resume { id: Label },
+    /// Remove a node for good: its credential opens no link again
+    #[command(visible_alias = "remove")]
+    Expel { id: Label },
+    /// Give a node a new key, and end the old one
+    Rotate { id: Label },
+    /// Send every node's record again, after a change that did not reach the registry
+    Sync,
+    /// Deliver changes that were signed offline
+    Submit {
+        /// Files from the operator's outbox, oldest first
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+        /// The node.toml whose credential opens the link
+        #[arg(long = "as", value_name = "NODE_FILE")]
+        node: PathBuf,
+    },
+    /// Write a folder with only what one kind of user needs
+    #[command(subcommand)]
+    Export(Export),
+}
+
+#[derive(clap::Args)]
+struct DataRoot {
+    /// On its host, each node keeps its state in DIR/ID
+    #[arg(long = "data", value_name = "DIR", default_value = "/var/lib/ridgeline")]
+    root: PathBuf,
+}
+
+#[derive(clap::Args)]
+struct NewNode {
+    /// Such as edge-12
+    id: Label,
+    /// registry, origin, core or edge
+    #[arg(long)]
+    role: Role,
+    /// An edge's parents are the cores of its region
+    #[arg(long)]
+    region: Label,
+    /// The address that others reach it at
+    #[arg(long, value_name = "IP")]
+    host: IpAddr,
+    /// The first of its six ports
+    #[arg(long, default_value_t = FIRST_PORT_DEFAULT)]
+    port: u16,
+    /// An origin's group [default: main]
+    #[arg(long)]
+    group: Option<Label>,
+    /// Have an edge serve HTTPS too
+    #[arg(long)]
+    https: bool,
+    /// A private address for /metrics and /healthz [default: the host]
+    #[arg(long, value_name = "IP")]
+    admin_host: Option<IpAddr>,
+    #[command(flatten)]
+    data: DataRoot,
+}
+
+#[derive(clap::Subcommand)]
+enum Export {
+    /// For downloading: the anchor and the signed list of edges
+    Launcher {
+        dir: PathBuf,
+        /// The region whose edges it tries first
+        #[arg(long)]
+        region: Option<Label>,
+    },
+    /// For publishing: also the registry's addresses and one publisher's private keys
+    Publisher { name: Label, dir: PathBuf },
+    /// For `status`: also every node's record
+    Watcher { dir: PathBuf },
+}
+
+pub fn run(args: Args, context: &Context) -> Result<Report> {
+    match args.action {
+        Action::Create { layout, dir, data } => create(&layout, &dir, &data.root),
+        Action::Add(node) => add(node, context),
+        Action::Drain { id } => set_standing(&id, Standing::Draining, context),
+        Action::Resume { id } => set_standing(&id, Standing::Active, context),
+        Action::Expel { id } => set_standing(&id, Standing::Expelled, context),
+        Action::Rotate { id } => rotate(&id, context),
+        Action::Sync => sync(context),
+        Action::Submit { files, node } => deliver(&files, &node, context),
+        Action::Export(what) => export(what, context),
+    }
+}
+
+fn create(layout: &Path, dir: &Path, data_root: &Path) -> Result<Report> {
+    let specs = read_layout(layout)?;
+    let operator = Operator::create(dir, &specs, data_root)?;
+    let (config, anchor) = (operator.config().path(), operator.config().anchor);
+    let text = format!(
+        "Issued {} nodes. Copy each folder of {} to its host.\nConfig: {}",
+        specs.len(),
+        dir.join("nodes").display(),
+        config.display()
+    );
+    Ok(Report::new(text, json!({"config": config, "anchor": anchor, "nodes": specs.len()})))
+}
+
+fn add(node: NewNode, context: &Context) -> Result<Report> {
+    let NewNode { id, role, region, host, port, group, https, admin_host, data } = node;
+    let operator = open(context)?;
+    let spec = NodeSpec { id, role, region, host, port, group, https, admin_host };
+    report_issued(&operator, &operator.add(&spec, &data.root)?, context)
+}
+
+fn rotate(id: &Label, context: &Context) -> Result<Report> {
+    let operator = open(context)?;
+    report_issued(&operator, &operator.rotate(&find(&operator, id)?)?, context)
+}
+
+fn report_issued(operator: &Operator, member: &Member, context: &Context) -> Result<Report> {
+    let (id, folder) = (&member.id, operator.node_folder(&member.id));
+    let delivery = announce(operator, [member], context)
+        .with_context(|| format!("{id} is issued; send its record with `overlay sync`"))?;
+    let text = format!("Copy {} to the host of {id}, and start it.\n{delivery}", folder.display());
+    Ok(Report::new(text, json!({"member": member, "folder": folder, "parcel": delivery.parcel})))
+}
+
+fn set_standing(id: &Label, standing: Standing, context: &Context) -> Result<Report> {
+    let operator = open(context)?;
+    let before = find(&operator, id)?;
+    let member = operator.set_standing(&before, standing)?;
+    let outcome = announce(&operator, [&member], context);
+    // After a time-out the record may be in force, so only a refusal takes it back.
+    if outcome.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(Error::Refused(_))))
+    {
+        operator.keep(&before)?;
+    }
+    let delivery = outcome?;
+    let text = format!("{id} is {standing}.\n{delivery}");
+    Ok(Report::new(text, json!({"member": member, "parcel": delivery.parcel})))
+}
+
+fn sync(context: &Context) -> Result<Report> {
+    let operator = open(context)?;
+    let members = operator.members()?;
+    let delivery = announce(&operator, &members, context)?;
+    let text = format!("Sent {} records.\n{delivery}", members.len());
+    Ok(Report::new(text, json!({"records": members.len(), "parcel": delivery.parcel})))
+}
+
+fn deliver(files: &[PathBuf], node: &Path, context: &Context) -> Result<Report> {
+    let (identity, mut changes) = (NodeFile::load(node)?.identity()?, 0);
+    for path in files {
+        let parcel: Parcel = file::read_toml(path)?;
+        let delivered = context.block_on(parcel.deliver(identity.clone()));
+        changes += delivered.with_context(|| format!("cannot deliver {}", path.display()))?;
+    }
+    Ok(Report::new(format!("Committed {changes} changes."), json!({"changes": changes})))
+}
+
+fn export(what: Export, context: &Context) -> Result<Report> {
+    let operator = open(context)?;
+    let config = match what {
+        Export::Launcher { dir, region } => operator.export_launcher(&dir, region),
+        Export::Publisher { name, dir } => operator.export_publisher(&dir, &name),
+        Export::Watcher { dir } => operator.export_watcher(&dir),
+    }?;
+    Ok(Report::new(format!("Config: {}", config.display()), json!({"config": config})))
+}
+
+fn open(context: &Context) -> Result<Operator> {
+    Operator::open(context.config()?.clone())
+}
+
+fn find(operator: &Operator, id: &Label) -> Result<Member> {
+    let found = operator.members()?.into_iter().find(|member| member.id == *id);
+    found.ok_or_else(|| Exit::NotFound.because(anyhow!("the overlay has no node {id}")))
+}
+
+fn announce<'a>(
+    operator: &Operator,
+    members: impl IntoIterator<Item = &'a Member>,
+    context: &Context,
+) -> Result<Delivery> {
+    let changes = members.into_iter().map(|member| Change::SetMember(operator.sign(member)));
+    submit::send(context, changes.collect())
+}
