@@ -17,6 +17,7 @@ mod status;
 mod up;
 mod update;
 mod verify;
+mod watch;
 
 use crate::context::Context;
 use crate::output::Report;
@@ -50,6 +51,8 @@ pub enum Command {
     Node(node::Args),
     /// Show the health of every node
     Status(status::Args),
+    /// Serve a live page of the overlay
+    Watch(watch::Args),
     /// Create an overlay on real hosts, and add, drain or expel its nodes
     Overlay(overlay::Args),
     /// Back up, restore or recover the registry
@@ -79,6 +82,7 @@ impl Command {
             Self::Up(args) => up::run(args, context),
             Self::Node(args) => node::run(args, context),
             Self::Status(args) => status::run(args, context),
+            Self::Watch(args) => watch::run(args, context),
             Self::Overlay(args) => overlay::run(args, context),
             Self::Completions(args) => completions::run(args, context),
             Self::Registry(args) => registry::run(args, context),

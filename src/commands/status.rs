@@ -1,11 +1,135 @@
-//! `ridgeline status`.
+//! `ridgeline status`: a line for each role in each region, then each node that needs a look.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, anyhow, ensure};
+use indicatif::DecimalBytes;
+use ridgeline_core::{Member, Standing};
+use ridgeline_watch::probe::Health;
+use ridgeline_watch::{Figures, Reading, Spread, survey};
+use serde_json::json;
 
 use crate::context::Context;
-use crate::output::Report;
+use crate::exit::Exit;
+use crate::output::{Report, table};
+
+/// Nodes named on one line of troubles. The rest are counted.
+const NAMED_MAX: usize = 6;
 
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    /// Print a line for every node
+    #[arg(long)]
+    all: bool,
+    /// Exit with 5 unless every node is healthy
+    #[arg(long)]
+    check: bool,
+}
 
-pub fn run(_args: Args, _context: &Context) -> anyhow::Result<Report> {
-    anyhow::bail!("`status` is not built yet")
+pub fn run(args: Args, context: &Context) -> Result<Report> {
+    let nodes = survey(&members(context)?);
+    let (healthy, spread) = (count_healthy(&nodes), Spread::of(&nodes));
+    let rows = if args.all { by_node(&nodes) } else { by_region(&nodes) };
+    let text = [headline(&nodes, &spread), rows, troubles(&nodes)].join("\n");
+    let json =
+        json!({"healthy": healthy, "total": nodes.len(), "revocation": spread, "nodes": nodes});
+    context.output().report(&Report::new(text, json))?;
+    if nodes.iter().all(|node| matches!(node.health, Health::Down(_))) {
+        Err(Exit::Unavailable.because(anyhow!("no node answers")))
+    } else if args.check && healthy < nodes.len() {
+        Err(Exit::Unavailable.because(anyhow!("not every node is healthy")))
+    } else {
+        Ok(Report::silent())
+    }
+}
+
+/// The nodes to watch. They come from files, so that a lost registry does not blind its operator.
+pub fn members(context: &Context) -> Result<Vec<Member>> {
+    let members = context.config()?.members()?;
+    ensure!(
+        !members.is_empty(),
+        "there is no members folder beside {}: get one with `ridgeline overlay export watcher`",
+        context.config_path().display()
+    );
+    Ok(members)
+}
+
+fn count_healthy<'a>(nodes: impl IntoIterator<Item = &'a Reading>) -> usize {
+    nodes.into_iter().filter(|node| node.health == Health::Healthy).count()
+}
+
+fn headline(nodes: &[Reading], spread: &Spread) -> String {
+    let figures = || nodes.iter().filter_map(|node| Some((&node.id, node.figures.as_ref()?)));
+    let leader = figures().find(|(_, figures)| figures.leader).map(|(id, _)| id.as_str());
+    let versions: BTreeSet<_> = figures().map(|(_, figures)| figures.version.as_str()).collect();
+    let mut text = format!(
+        "{} of {} nodes are healthy. Registry leader: {}.",
+        count_healthy(nodes),
+        nodes.len(),
+        leader.unwrap_or("none")
+    );
+    if versions.len() > 1 {
+        text += &format!(" Versions: {}.", Vec::from_iter(versions).join(", "));
+    }
+    if let Spread { revoked_keys: 1.., reached, of } = spread {
+        text +=
+            &format!("\nThe latest revocation has reached {reached} of {of} origins and relays.");
+    }
+    text + "\n"
+}
+
+fn by_region(nodes: &[Reading]) -> String {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for node in nodes {
+        groups.entry((node.role, &node.region)).or_default().push(node);
+    }
+    let rows = groups.iter().map(|((role, region), nodes)| row(role.to_string(), region, nodes));
+    table(heading("ROLE"), rows)
+}
+
+fn by_node(nodes: &[Reading]) -> String {
+    table(heading("NODE"), nodes.iter().map(|node| row(node.id.to_string(), &node.region, &[node])))
+}
+
+fn heading(first: &str) -> [&str; 8] {
+    [first, "REGION", "HEALTHY", "LEASE AGE", "SENT", "HITS", "REJECTED", "MEMORY"]
+}
+
+/// The lease age and the memory are those of the worst node. The rest are sums since each start.
+fn row(name: String, region: &impl ToString, nodes: &[&Reading]) -> [String; 8] {
+    let figures = || nodes.iter().filter_map(|node| node.figures.as_ref());
+    let sum = |count: fn(&Figures) -> u64| figures().map(count).fold(0, u64::saturating_add);
+    let lease_age = figures().filter_map(|figures| figures.lease_age_seconds).reduce(f64::max);
+    let (hits, misses) = (sum(|node| node.hits) as f64, sum(|node| node.misses) as f64);
+    let hit_ratio = (hits + misses > 0.0).then(|| 100.0 * hits / (hits + misses));
+    let memory = figures().map(|figures| figures.resident_bytes).max();
+    let or_dash = |cell: Option<String>| cell.unwrap_or_else(|| "-".to_owned());
+    [
+        name,
+        region.to_string(),
+        format!("{}/{}", count_healthy(nodes.iter().copied()), nodes.len()),
+        or_dash(lease_age.map(|age| format!("{age:.1} s"))),
+        DecimalBytes(sum(|node| node.sent_bytes)).to_string(),
+        or_dash(hit_ratio.map(|ratio| format!("{ratio:.0}%"))),
+        sum(|node| node.rejected).to_string(),
+        or_dash(memory.map(|bytes| DecimalBytes(bytes).to_string())),
+    ]
+}
+
+/// Nodes with the same trouble share a line, so that a lost region takes one.
+fn troubles(nodes: &[Reading]) -> String {
+    let mut troubles = BTreeMap::<_, Vec<_>>::new();
+    for node in nodes {
+        let draining = (node.standing == Standing::Draining).then(|| "draining".to_owned());
+        for trouble in node.trouble().into_iter().chain(draining) {
+            troubles.entry(trouble).or_default().push(node.id.as_str());
+        }
+    }
+    let line = |(trouble, ids): (String, Vec<&str>)| match ids.split_at_checked(NAMED_MAX) {
+        Some((named, rest @ [_, ..])) => {
+            format!("{} and {} more: {trouble}\n", named.join(", "), rest.len())
+        }
+        _ => format!("{}: {trouble}\n", ids.join(", ")),
+    };
+    troubles.into_iter().map(line).collect()
 }

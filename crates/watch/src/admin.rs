@@ -14,9 +14,10 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 /// Serves the endpoint for ever. `health` says why the node cannot do its job, if it cannot.
 pub async fn serve(
     listener: TcpListener,
-    metrics: Registry,
+    mut metrics: Registry,
     health: impl Fn() -> Result<(), String> + Send + Sync + 'static,
 ) -> Infallible {
+    crate::process::register(&mut metrics);
     server::serve(listener, move |request| match request.uri().path() {
         "/healthz" => match health() {
             Ok(()) => respond(StatusCode::OK, PLAIN, "ok\n"),

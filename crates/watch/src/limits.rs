@@ -16,3 +16,12 @@ pub const PROBE_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// One node's metrics, about a hundred times their usual size. A longer page is a failed probe.
 pub const PAGE_BYTES_MAX: u64 = 2 << 20;
+
+/// Nodes that one survey reads at a time. The rest wait, so 600 silent nodes take 10 s.
+pub const PROBES_AT_ONCE_MAX: usize = 128;
+
+/// The pause between the live page's surveys.
+pub const SURVEY_GAP: Duration = Duration::from_secs(1);
+
+/// Points in the live page's charts, about three minutes. The oldest is dropped.
+pub const HISTORY_POINTS_MAX: usize = 180;

@@ -21,7 +21,8 @@ static AGENT: LazyLock<Agent> = LazyLock::new(|| {
 });
 
 /// What `/healthz` said.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
+#[serde(tag = "health", content = "why", rename_all = "snake_case")]
 pub enum Health {
     /// The node can do its job.
     Healthy,
@@ -35,12 +36,14 @@ pub enum Health {
 pub fn health(admin: SocketAddr) -> Health {
     match get(admin, "healthz") {
         Ok((true, _)) => Health::Healthy,
-        // The reason goes to a terminal, so it is cut to one short line without escapes.
-        Ok((false, why)) => {
-            Health::Unhealthy(why.chars().filter(|c| !c.is_control()).take(200).collect())
-        }
-        Err(error) => Health::Down(error.to_string()),
+        Ok((false, why)) => Health::Unhealthy(printable(&why, 200)),
+        Err(error) => Health::Down(printable(&error.to_string(), 200)),
     }
+}
+
+/// A node's words go to a terminal, so they are cut to one short line without escapes.
+pub(crate) fn printable(text: &str, length_max: usize) -> String {
+    text.chars().filter(|c| !c.is_control()).take(length_max).collect()
 }
 
 /// Reads `/metrics`.
