@@ -12,9 +12,5 @@ pub const PIECE_BYTES: usize = 256 << 10;
 /// The trees of one offer or seal: those of the largest file. More are refused.
 pub const UPLOAD_TREES_MAX: usize = (FILE_BYTES_MAX / TREE_BYTES_MAX as u64) as usize + 1;
 
-/// Requests that may await their replies, so that the network, the hashing and the disk overlap.
-/// The origin reads no further until one is answered.
-pub const REQUESTS_IN_FLIGHT_MAX: usize = 6;
-
 /// The roots of one fetch. More end the link.
 pub const FETCH_TREES_MAX: usize = 256;

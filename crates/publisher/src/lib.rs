@@ -1,0 +1,31 @@
+//! Publishes files: hashes them into trees, streams the trees to every origin of the publisher's
+//! group, and commits the names once a majority has given receipts.
+//!
+//! ```no_run
+//! # use ridgeline_publisher::{Item, Publisher};
+//! # async fn example(config: ridgeline_config::Config) -> Result<(), Box<dyn std::error::Error>> {
+//! let publisher = Publisher::connect(&config, &"studio".parse()?).await?;
+//! publisher.publish(vec![Item::path("/studio/patch-1.4".parse()?, "patch.bin")]).await?;
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! It trusts origins and registry replicas that hold the operator's credential. It does not trust
+//! its files to stay the same while it reads them.
+
+mod error;
+mod item;
+mod ledger;
+mod limits;
+mod plan;
+mod progress;
+mod publisher;
+mod replica;
+mod resign;
+mod upload;
+
+pub use error::{Error, Fault};
+pub use item::Item;
+pub use progress::{Progress, Stage};
+pub use publisher::{Published, Publisher};
+pub use resign::{Resigned, Scope};
