@@ -5,12 +5,13 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 
+use crate::catalogue::Head;
 use crate::limits::{SEGMENT_BYTES, TREE_LEAVES_MAX};
-use crate::merkle::Tree;
+use crate::merkle::{Frontier, Tree};
 use crate::{
-    Addresses, Binding, BoundFile, FileId, Grant, GrantedKey, Hash, KeyRow, Kind, Label, Member,
-    Name, PayloadHash, Role, SecretKey, SignedRoot, Standing, VerifiedRoot, VerifiedSegment,
-    encode_segment, segment_count,
+    Addresses, Attestation, Binding, BoundFile, Bulletin, FileId, Grant, GrantedKey, Hash, KeyRow,
+    Kind, Label, Member, Name, NoncePath, PayloadHash, Revocation, Role, SecretKey, SignedRoot,
+    Standing, Tables, VerifiedRoot, VerifiedSegment, encode_segment, segment_count,
 };
 
 /// The key of whoever is called `owner`.
@@ -61,6 +62,22 @@ pub fn member(id: &str, role: Role, address: SocketAddr) -> Member {
     }
 }
 
+/// A bulletin of era 0 with an empty catalogue.
+pub fn bulletin(nonces: Hash, sequence: u64, tables: &Tables) -> Bulletin {
+    let catalogue = Head::of(&Frontier::default());
+    Bulletin { nonces, era: 0, sequence, tables: tables.head(), catalogue }
+}
+
+/// The bulletin as `registry-0` gives it for its own nonce root.
+pub fn attest(bulletin: Bulletin) -> Attestation {
+    let replica = member("registry-0", Role::Registry, ([127, 0, 0, 1], 1).into());
+    Attestation {
+        bulletin: secret("registry-0").sign(&bulletin),
+        replica: operator().sign(&replica),
+        path: NoncePath::default(),
+    }
+}
+
 /// A key that [`operator`] has granted to a publisher.
 #[derive(Clone, Debug)]
 pub struct TestKey {
@@ -80,6 +97,12 @@ impl TestKey {
         let row = KeyRow { id: secret.public().id(), grant, revocation: None };
         let granted = row.open(&operator().public()).expect("just signed");
         Self { secret, row, granted }
+    }
+
+    /// Its row once the operator has revoked it.
+    pub fn revoked_row(&self) -> KeyRow {
+        let revocation = Some(operator().sign(&Revocation { key: self.row.id }));
+        KeyRow { revocation, ..self.row.clone() }
     }
 
     /// Signs one file, in trees of its own.
