@@ -23,8 +23,19 @@ pub enum Request {
     Query(Query),
 }
 
+impl Request {
+    /// The name of the change or query, for metrics.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Change(_, change) => change.into(),
+            Self::Query(query) => query.into(),
+        }
+    }
+}
+
 /// A change to the registry. It takes effect whole or not at all.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Change {
     /// Opens or replaces a publisher's account.
     SetPublisher(Signed<Publisher>),
@@ -61,7 +72,8 @@ pub struct Commit {
 }
 
 /// A question that changes nothing.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum Query {
     /// Asks for [`Answer::Tables`].
     Tables,

@@ -52,7 +52,9 @@ pub enum Refusal {
     UnknownPublisher(Label),
     #[error("{0} is not published")]
     UnknownName(Name),
-    #[error("{id} already has another record with serial {serial}; a new one needs a higher serial")]
+    #[error(
+        "{id} already has another record with serial {serial}; a new one needs a higher serial"
+    )]
     OldSerial { id: Label, serial: u64 },
     #[error("{0} cannot change its role or origin group; add a node with a new id")]
     RoleFixed(Label),
@@ -68,6 +70,12 @@ pub enum Refusal {
     ChannelClash(Name),
     #[error("{name} cannot be retired while channel {channel} points to it")]
     InUse { name: Name, channel: Name },
+    #[error("{name} is a file of the release {release}; retire the release")]
+    PartOfRelease { name: Name, release: Name },
+    #[error("{channel} cannot point to {release}, which is another publisher's")]
+    ForeignRelease { channel: Name, release: Name },
+    #[error("{publisher} has {limit} channels, and can have no more")]
+    TooManyChannels { publisher: Label, limit: usize },
     #[error("the upload was aborted; start a new one")]
     Aborted,
     #[error("the receipts are too old, or from before an election; get new ones")]

@@ -28,7 +28,11 @@ impl Transport {
         Self { identity, replicas, turn: AtomicUsize::new(0), idle: Mutex::default() }
     }
 
-    pub(crate) async fn call(&self, request: &Request, patience: Duration) -> Result<Answer, Error> {
+    pub(crate) async fn call(
+        &self,
+        request: &Request,
+        patience: Duration,
+    ) -> Result<Answer, Error> {
         let (answer, link) = self.reach_leader(request, patience).await?;
         let mut idle = self.idle.lock();
         if idle.len() < IDLE_LINKS_MAX {

@@ -1,44 +1,34 @@
-//! A replica of the registry.
+//! A replica of the registry: the one Raft group that orders keys, members, names and channels,
+//! and signs the bulletins that relays' leases rest on.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `state` | What the log's entries do, and how the result is stored. No network, no clock. |
+//! | `raft` | openraft's log and links, the start-up rule, and the choice of voters |
+//! | `serve` | Rounds, catalogue pages and requests, with the checks of who asks and who signed |
+//! | [`recovery`] | The operator's ways back from a lost majority |
+//!
+//! A replica trusts the operator's signature, other replicas and origins' receipts. It does not
+//! trust publishers, relays, or that its own disk is as new as when it stopped.
 
-use std::io;
-use std::path::Path;
+mod directory;
+pub mod limits;
+mod metrics;
+mod node;
+mod raft;
+pub mod recovery;
+mod replica;
+mod serve;
+mod state;
 
-use prometheus_client::registry::Registry;
-use ridgeline_control::Identity;
-use ridgeline_core::{Member, Signed};
+pub use replica::{Replica, Settings};
 
-/// What a replica needs beside its identity.
-#[derive(Clone, Debug)]
-pub struct Settings {
-    /// The members that the replica knows of before it has any state.
-    pub members: Vec<Signed<Member>>,
-}
-
-/// A running replica. It has threads of its own, and stops when dropped.
-pub struct Replica;
-
-impl Replica {
-    /// Opens the data folder and listens on the credential's `control` and `publish` addresses.
-    /// Blocks while the disk is read.
-    pub fn start(
-        _identity: Identity,
-        _data_dir: &Path,
-        _settings: Settings,
-        _metrics: &mut Registry,
-    ) -> io::Result<Self> {
-        Err(io::Error::other("the registry is not built yet"))
+/// Runs disk or CPU work where it holds up no link.
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+        Ok(result) => result,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and will drop this task too.
+        Err(Err(_)) => std::future::pending().await,
     }
-
-    /// Why the replica cannot do its job, if it cannot.
-    pub fn health(&self) -> Result<(), String> {
-        Ok(())
-    }
-
-    /// Why the replica has stopped for good, such as a failed disk. The process should then exit.
-    pub fn failure(&self) -> Option<String> {
-        None
-    }
-
-    /// Hands over the leadership, if it has it, and stops. Blocks for up to two seconds.
-    pub fn stop(&self) {}
 }
