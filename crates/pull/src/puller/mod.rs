@@ -161,6 +161,11 @@ impl<T> Puller<T> {
         self.pass = Some(pass);
     }
 
+    /// Changes [`Settings::silence`].
+    pub fn set_silence(&mut self, silence: Duration) {
+        self.settings.silence = silence;
+    }
+
     /// Whether it has a pass, and so can ask.
     pub fn has_pass(&self) -> bool {
         self.pass.is_some()

@@ -1,0 +1,202 @@
+//! A link: one transport to one edge, run by a task of its own. Nothing is verified here.
+
+mod datagram;
+mod http;
+mod stream;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use ridgeline_core::Time;
+use ridgeline_pull::{Failure, Outcome};
+use ridgeline_wire::Ask;
+use tokio::sync::oneshot::error::TryRecvError;
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::AbortHandle;
+use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
+
+use crate::error::Fault;
+use crate::limits::{CONNECT_WITHIN, FALL_BACK_AFTER, IDLE_MAX, STALL_MAX, WAVE};
+use crate::{Config, Via};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Transport {
+    Udp,
+    Http,
+}
+
+impl Transport {
+    /// The transports that may be used, each with how long it yields to better ones.
+    pub fn choices(config: &Config) -> Vec<(Duration, Self)> {
+        match config.via {
+            None => vec![(Duration::ZERO, Self::Udp), (FALL_BACK_AFTER, Self::Http)],
+            Some(Via::Udp) => vec![(Duration::ZERO, Self::Udp)],
+            Some(Via::Http) => vec![(Duration::ZERO, Self::Http)],
+        }
+    }
+}
+
+/// A way to an edge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Route {
+    /// The edge's place in [`Config::edges`].
+    pub edge: usize,
+    pub transport: Transport,
+}
+
+/// Takes one ask's outcome. Dropping it means [`Failure::Silent`].
+type Waiter = oneshot::Sender<Outcome>;
+
+/// What a link's task needs of a transport.
+trait Carrier: Send + 'static {
+    fn ask(&mut self, ask: Ask, waiter: Waiter);
+
+    /// Moves asks and answers, and is ready when it has given some to `deliver`. An error ends
+    /// the link.
+    fn poll_carry(
+        &mut self,
+        context: &mut Context<'_>,
+        deliver: impl FnMut(Waiter, Outcome),
+    ) -> Poll<io::Result<()>>;
+
+    /// Called a few times a second, to forget unsent asks that nobody waits for any more and to
+    /// check time-outs. Says how many asks are open.
+    fn tidy(&mut self, now: Time) -> io::Result<usize>;
+
+    /// How many asks its users should keep open.
+    fn appetite(&self) -> usize;
+}
+
+#[derive(Debug)]
+pub(crate) struct Link {
+    pub route: Route,
+    /// Readers bound what they ask for, so this is bounded too.
+    asks: mpsc::UnboundedSender<(Ask, Waiter)>,
+    appetite: Arc<AtomicUsize>,
+    task: AbortHandle,
+    closed: AtomicBool,
+}
+
+impl Link {
+    /// Returns once the edge has answered on this route.
+    pub async fn open(config: &Config, route: Route) -> io::Result<Self> {
+        let edge = &config.edges[route.edge];
+        let opening = async {
+            Ok(match route.transport {
+                Transport::Udp => Self::start(route, datagram::open(config, edge).await?),
+                Transport::Http => Self::start(route, stream::open(config, edge).await?),
+            })
+        };
+        timeout(CONNECT_WITHIN, opening).await.map_err(|_| io::Error::other(Failure::Silent))?
+    }
+
+    fn start(route: Route, carrier: impl Carrier) -> Self {
+        let (asks, queue) = mpsc::unbounded_channel();
+        let appetite = Arc::new(AtomicUsize::new(carrier.appetite()));
+        let task = tokio::spawn(run(carrier, queue, appetite.clone())).abort_handle();
+        Self { route, asks, appetite, task, closed: AtomicBool::new(false) }
+    }
+
+    pub fn ask(self: &Arc<Self>, ask: Ask) -> Asked {
+        let (waiter, receiver) = oneshot::channel();
+        // A closed link drops the waiter, which is an answer too.
+        let _ = self.asks.send((ask, waiter));
+        Asked { link: self.clone(), receiver, outcome: None }
+    }
+
+    pub fn appetite(&self) -> usize {
+        self.appetite.load(Ordering::Relaxed)
+    }
+
+    pub fn is_open(&self) -> bool {
+        !self.asks.is_closed() && !self.closed.load(Ordering::Relaxed)
+    }
+
+    /// Fails every open ask. Only the first caller gets `true`, so that a link is blamed once.
+    pub fn close(&self) -> bool {
+        self.task.abort();
+        !self.closed.swap(true, Ordering::Relaxed)
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+/// An ask that was made. Dropping it withdraws the ask, unless that is under way.
+#[derive(Debug)]
+pub(crate) struct Asked {
+    pub link: Arc<Link>,
+    receiver: oneshot::Receiver<Outcome>,
+    outcome: Option<Outcome>,
+}
+
+impl Asked {
+    /// The unverified answer, if it has come.
+    pub fn peek(&mut self) -> Option<Result<Bytes, Fault>> {
+        if self.outcome.is_none() {
+            self.outcome = match self.receiver.try_recv() {
+                Ok(outcome) => Some(outcome),
+                Err(TryRecvError::Closed) => Some(Err(Failure::Silent)),
+                Err(TryRecvError::Empty) => None,
+            };
+        }
+        self.outcome.clone().map(|outcome| Ok(outcome?))
+    }
+
+    /// Waits for the unverified answer.
+    pub async fn answer(&mut self) -> Result<Bytes, Fault> {
+        if self.outcome.is_none() {
+            self.outcome = Some((&mut self.receiver).await.unwrap_or(Err(Failure::Silent)));
+        }
+        self.peek().expect("just set")
+    }
+}
+
+/// Carries asks until the link fails, stalls or has long been idle.
+async fn run(
+    mut carrier: impl Carrier,
+    mut queue: mpsc::UnboundedReceiver<(Ask, Waiter)>,
+    appetite: Arc<AtomicUsize>,
+) -> io::Result<()> {
+    let mut ticks = interval_at(Instant::now() + WAVE, WAVE);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    // Counting ticks rather than time spares the edge when it was this process that was paused.
+    let (mut stalled_ticks, mut idle_ticks, mut asks) = (0, 0, Vec::new());
+    std::future::poll_fn(|context| {
+        while let Poll::Ready(1..) = queue.poll_recv_many(context, &mut asks, usize::MAX) {
+            asks.drain(..).for_each(|(ask, waiter)| carrier.ask(ask, waiter));
+            idle_ticks = 0;
+        }
+        let deliver = |waiter: Waiter, outcome: Outcome| {
+            if outcome != Err(Failure::Stalled) {
+                stalled_ticks = 0;
+            }
+            let _ = waiter.send(outcome);
+        };
+        let mut again = carrier.poll_carry(context, deliver)?.is_ready();
+        appetite.store(carrier.appetite(), Ordering::Relaxed);
+        if ticks.poll_tick(context).is_ready() {
+            match carrier.tidy(Time::now())? {
+                0 => idle_ticks += 1,
+                _ => stalled_ticks += 1,
+            }
+            if WAVE * stalled_ticks > STALL_MAX || WAVE * idle_ticks > IDLE_MAX {
+                return Poll::Ready(Ok(()));
+            }
+            again = true;
+        }
+        if again {
+            // Readers get their turn first, and verify the answers while those are in the cache.
+            context.waker().wake_by_ref();
+        }
+        Poll::Pending
+    })
+    .await
+}
