@@ -4,7 +4,7 @@ use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context as _, Result, anyhow};
+use anyhow::{Result, anyhow};
 use indicatif::{HumanBytes, ProgressBar};
 use ridgeline_client::limits::{TIMEOUT, WRITE_BYTES};
 use ridgeline_client::{Client, Config, Error, Reader, Via};
@@ -41,9 +41,9 @@ pub struct PlayerArgs {
     /// Give up after this long without progress [default: 20]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     timeout: Option<Duration>,
-    /// A file with a ticket from the game's login service, which gives priority under a flood
-    #[arg(long, value_name = "FILE")]
-    ticket: Option<PathBuf>,
+    /// A ticket from the game's login service, which gives priority under a flood
+    #[arg(long, env = "RIDGELINE_TICKET", hide_env_values = true)]
+    ticket: Option<String>,
 }
 
 impl PlayerArgs {
@@ -58,10 +58,7 @@ impl PlayerArgs {
                 return Err(Exit::Usage.because(anyhow!("{file} lists no edge {id}")));
             }
         }
-        if let Some(path) = &self.ticket {
-            config.ticket =
-                std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        }
+        config.ticket = self.ticket.clone().unwrap_or_default().into();
         Client::new(config).map_err(failed)
     }
 }

@@ -65,6 +65,6 @@ impl Config {
 
     /// The player's part of a `ridgeline.toml` that is already read.
     pub fn of(file: &ridgeline_config::Config) -> Result<Self, ConfigError> {
-        Ok(Self { region: file.region.clone(), ..Self::new(file.anchor, file.edges.clone()) })
+        Ok(Self { region: file.region.clone(), ..Self::new(file.anchor, file.all_edges()?) })
     }
 }

@@ -36,8 +36,11 @@ pub const WAVE: Duration = Duration::from_millis(250);
 /// Ways to an edge that one search tries. If all fail, the next search takes others.
 pub const ROUTES_PER_SEARCH: usize = 16;
 
-/// How long datagrams may go unanswered before a pass is also asked for over HTTP.
-pub const PASS_OVER_HTTP_AFTER: Duration = Duration::from_millis(50);
+/// The wait before a pass is asked for over HTTP, which spares edges that lose a close race.
+pub const PASS_OVER_HTTP_AFTER: Duration = Duration::from_millis(5);
+
+/// The least time between two such requests on one link.
+pub const PASS_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 /// How long datagrams may go unanswered before HTTP is tried for the content too.
 pub const FALL_BACK_AFTER: Duration = Duration::from_millis(500);
@@ -69,8 +72,12 @@ pub const LINKS_MAX: usize = 4;
 /// A link with asks under way that completes none for this long is closed, whatever trickles in.
 pub const STALL_MAX: Duration = Duration::from_secs(5);
 
-/// A link with nothing to ask closes after this long.
-pub const IDLE_MAX: Duration = Duration::from_secs(30);
+/// How often a link with asks under way checks for that, and forgets cancelled ones.
+pub const TICK: Duration = Duration::from_millis(250);
+
+/// How long an edge may ignore every datagram before another is sought. Stretched on a path with a
+/// long round trip. It is longer than a relay's, because leaving costs a player its seat.
+pub const DATAGRAM_SILENCE: Duration = Duration::from_secs(1);
 
 /// How long a TCP link may deliver no byte. Stretched on a path with a long round trip.
 pub const STREAM_SILENCE: Duration = Duration::from_millis(1200);

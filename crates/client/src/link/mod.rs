@@ -19,8 +19,9 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
+use self::datagram::Datagrams;
 use crate::error::Fault;
-use crate::limits::{CONNECT_WITHIN, FALL_BACK_AFTER, IDLE_MAX, STALL_MAX, WAVE};
+use crate::limits::{CONNECT_WITHIN, FALL_BACK_AFTER, STALL_MAX, TICK};
 use crate::{Config, Via};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,11 +84,11 @@ pub(crate) struct Link {
 
 impl Link {
     /// Returns once the edge has answered on this route.
-    pub async fn open(config: &Config, route: Route) -> io::Result<Self> {
+    pub async fn open(config: &Arc<Config>, route: Route) -> io::Result<Self> {
         let edge = &config.edges[route.edge];
         let opening = async {
             Ok(match route.transport {
-                Transport::Udp => Self::start(route, datagram::open(config, edge).await?),
+                Transport::Udp => Self::start(route, Datagrams::open(config, route.edge).await?),
                 Transport::Http => Self::start(route, stream::open(config, edge).await?),
             })
         };
@@ -159,20 +160,20 @@ impl Asked {
     }
 }
 
-/// Carries asks until the link fails, stalls or has long been idle.
+/// Carries asks until the link fails or stalls.
 async fn run(
     mut carrier: impl Carrier,
     mut queue: mpsc::UnboundedReceiver<(Ask, Waiter)>,
     appetite: Arc<AtomicUsize>,
 ) -> io::Result<()> {
-    let mut ticks = interval_at(Instant::now() + WAVE, WAVE);
+    let mut ticks = interval_at(Instant::now() + TICK, TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     // Counting ticks rather than time spares the edge when it was this process that was paused.
-    let (mut stalled_ticks, mut idle_ticks, mut asks) = (0, 0, Vec::new());
+    let (mut stalled_ticks, mut busy, mut asks) = (0, true, Vec::new());
     std::future::poll_fn(|context| {
         while let Poll::Ready(1..) = queue.poll_recv_many(context, &mut asks, usize::MAX) {
             asks.drain(..).for_each(|(ask, waiter)| carrier.ask(ask, waiter));
-            idle_ticks = 0;
+            busy = true;
         }
         let deliver = |waiter: Waiter, outcome: Outcome| {
             if outcome != Err(Failure::Stalled) {
@@ -182,12 +183,10 @@ async fn run(
         };
         let mut again = carrier.poll_carry(context, deliver)?.is_ready();
         appetite.store(carrier.appetite(), Ordering::Relaxed);
-        if ticks.poll_tick(context).is_ready() {
-            match carrier.tidy(Time::now())? {
-                0 => idle_ticks += 1,
-                _ => stalled_ticks += 1,
-            }
-            if WAVE * stalled_ticks > STALL_MAX || WAVE * idle_ticks > IDLE_MAX {
+        if busy && ticks.poll_tick(context).is_ready() {
+            busy = carrier.tidy(Time::now())? > 0;
+            stalled_ticks = if busy { stalled_ticks + 1 } else { 0 };
+            if TICK * stalled_ticks > STALL_MAX {
                 return Poll::Ready(Ok(()));
             }
             again = true;

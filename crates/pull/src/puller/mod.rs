@@ -186,6 +186,11 @@ impl<T> Puller<T> {
         self.ignored_since.map_or(Duration::ZERO, |since| now - since)
     }
 
+    /// Whether so many time-outs have run out in a row that the pass may have stopped working.
+    pub fn is_ignored(&self) -> bool {
+        self.timeouts >= 3
+    }
+
     /// The smoothed round trip, once the peer has answered anything.
     pub fn rtt(&self) -> Option<Duration> {
         self.rtt.mean()
@@ -228,6 +233,11 @@ impl<T> Puller<T> {
         if loopback {
             self.path.assume_cap();
         }
+    }
+
+    /// Whether we have no pass, or the peer may have forgotten ours.
+    fn needs_pass(&self) -> bool {
+        self.pass.is_none() || self.is_ignored()
     }
 
     /// Moves an ask to another stage, and sets what it takes up in the window.

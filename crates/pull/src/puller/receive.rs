@@ -52,6 +52,10 @@ impl<T> Puller<T> {
         let hello = self.hello.as_ref();
         if let Some(&sent) = hello.and_then(|hello| hello.sent.get((hello.tag ^ tag) as usize)) {
             self.on_rtt(now, now - sent);
+            // A late answer to a hello must not replace a better pass that came another way.
+            if !self.needs_pass() {
+                return;
+            }
         } else if self.pass.is_none_or(|ours| ours.tag() != tag) {
             self.counts.unsolicited += 1;
             return;

@@ -90,7 +90,7 @@ impl<T> Puller<T> {
 
     fn silence_time(&self) -> Option<Time> {
         // Counting time-outs as well spares a peer whose asker was the one that was paused.
-        let since = self.ignored_since.filter(|_| self.timeouts >= 3)?;
+        let since = self.ignored_since.filter(|_| self.is_ignored())?;
         Some(since + self.settings.silence.max(4 * self.timeout()))
     }
 
@@ -98,9 +98,9 @@ impl<T> Puller<T> {
         self.ignored_since.get_or_insert(self.waiting_since);
         self.waiting_since = now;
         self.timeouts += 1;
+        let due = self.needs_pass();
         if let Some(hello) = &mut self.hello {
-            // The peer may have forgotten our pass.
-            hello.due = self.pass.is_none() || self.timeouts >= 3;
+            hello.due = due;
         }
         if self.timeouts == 4 {
             self.path.fall_back();
