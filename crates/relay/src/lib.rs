@@ -1,48 +1,42 @@
 //! The engine behind every face: it answers asks from its caches, and fetches what they lack.
+//!
+//! It owns the memory and disk caches, the verified roots, the pending table and the links to
+//! parents. It trusts its follower for keys, members and the catalogue. It trusts no asker, no
+//! parent and no disk: bytes become a segment only in [`miss`], against a verified root.
+//!
+//! An ask goes only as far down this list as it must:
+//!
+//! | Module | Thread | Answers |
+//! |---|---|---|
+//! | `service`, `cache` | the face's own | hits, false names, revoked keys, indexes past the end |
+//! | `seats` | the face's own | `Busy`, to an asker with too many asks waiting |
+//! | `names`, `lookups` | `lookup` | what needs the catalogue on disk |
+//! | [`miss`], `fetch` | `fetch` | segments from `disk`, a [`Source`] or a parent |
 
+mod cache;
+mod dishonest;
+mod disk;
+mod fair;
+mod fetch;
+mod http;
+mod id;
+pub mod limits;
+mod lookups;
+mod metrics;
+pub mod miss;
+mod names;
+mod pass;
+mod prewarm;
+mod relay;
+mod seats;
+mod service;
 mod settings;
 mod source;
 
-use std::sync::Arc;
-
-use ridgeline_core::{BoundFile, KeyId, Name, Time, VerifiedSegment};
-use ridgeline_wire::{Answer, Ask, Asker, Refusal, Service, Waiter};
-
+pub use cache::SegmentCache;
+pub use id::SegmentId;
+pub use metrics::Metrics;
+pub use relay::Relay;
+pub use seats::{Seat, Seats};
 pub use settings::Settings;
 pub use source::{SegmentBuffer, Source};
-
-/// A running relay. Clones share it.
-#[derive(Clone)]
-pub struct Relay(());
-
-impl Relay {
-    /// The binding of `name`. `NotFound` and `Revoked` are final.
-    pub async fn resolve(&self, _name: &Name) -> Result<Arc<BoundFile>, Refusal> {
-        Err(Refusal::Unavailable)
-    }
-
-    /// Where `channel` points. `NotFound` is final.
-    pub async fn channel(&self, _channel: &Name) -> Result<Name, Refusal> {
-        Err(Refusal::Unavailable)
-    }
-
-    /// One segment. A hit is ready at the first poll.
-    pub async fn segment(
-        &self,
-        _file: &BoundFile,
-        _index: u32,
-        _asker: Asker,
-    ) -> Result<VerifiedSegment, Refusal> {
-        Err(Refusal::Unavailable)
-    }
-}
-
-impl Service for Relay {
-    fn ask(&self, _: Time, _: &Ask, _: Asker, _: &mut dyn FnMut() -> Waiter) -> Option<Answer> {
-        Some(Answer::Refused(Refusal::Unavailable))
-    }
-
-    fn may_send(&self, _: Time, _: KeyId) -> Result<(), Refusal> {
-        Err(Refusal::Unavailable)
-    }
-}

@@ -1,5 +1,7 @@
 //! What an operator can set.
 
+use std::num::NonZeroU32;
+
 use serde::{Deserialize, Serialize};
 
 /// The relay's section of a node file.
@@ -13,9 +15,13 @@ pub struct Settings {
     /// How many verified roots to keep: one for each live tree is enough.
     pub verified_roots: usize,
     /// The most root signatures to check in a second. Each takes about 40 µs.
-    pub signature_checks_per_second: u32,
+    pub signature_checks_per_second: NonZeroU32,
     /// Whether the kernel may hand over a parent's datagrams in batches (GRO).
     pub offload: bool,
+    /// Names published at or under these are fetched at once, before anyone asks for them.
+    pub prewarm: Vec<String>,
+    /// The most that pre-warming fetches in a second, in MiB.
+    pub prewarm_mib_per_second: NonZeroU32,
 }
 
 impl Default for Settings {
@@ -24,8 +30,10 @@ impl Default for Settings {
             memory_mib: 1024,
             disk_mib: 4096,
             verified_roots: 2_200_000,
-            signature_checks_per_second: 16_000,
+            signature_checks_per_second: const { NonZeroU32::new(16_000).unwrap() },
             offload: true,
+            prewarm: Vec::new(),
+            prewarm_mib_per_second: const { NonZeroU32::new(64).unwrap() },
         }
     }
 }

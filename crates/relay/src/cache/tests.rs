@@ -1,0 +1,72 @@
+use ridgeline_core::limits::SEGMENT_BYTES;
+use ridgeline_core::testing::{TestFile, TestKey, content};
+
+use super::*;
+
+fn files(key: &TestKey, count: u64) -> Vec<TestFile> {
+    (0..count).map(|n| key.sign_file(&format!("/game/{n}"), &content(n, SEGMENT_BYTES))).collect()
+}
+
+/// Reads the file's only segment as a relay would, and says whether it was a hit.
+fn read(cache: &SegmentCache, file: &TestFile, reader: u64) -> bool {
+    let hit = cache.get(SegmentId::of(&file.file, 0), reader).is_some();
+    if !hit {
+        cache.insert(&file.file, 0, file.segment(0), reader, || true);
+    }
+    hit
+}
+
+#[test]
+fn a_sweep_of_cold_names_leaves_popular_ones_and_the_budget_alone() {
+    let (capacity, bytes) = (50 * SEGMENT_BYTES as u64, Gauge::default());
+    let cache = SegmentCache::new(capacity, bytes.clone());
+    let files = files(&TestKey::new("game", 0), 400);
+    let (popular, cold) = files.split_at(30);
+    for file in popular {
+        assert_eq!((read(&cache, file, 1), read(&cache, file, 2)), (false, true));
+    }
+    for file in cold {
+        // Asking twice must not make a name look popular.
+        assert_eq!((read(&cache, file, 666), read(&cache, file, 666)), (false, true));
+        assert!(bytes.get() as u64 <= capacity);
+    }
+    assert!(popular.iter().all(|file| read(&cache, file, 3)));
+}
+
+#[test]
+fn one_asker_that_keeps_coming_back_earns_a_place() {
+    let cache = SegmentCache::new(50 * SEGMENT_BYTES as u64, Gauge::default());
+    let files = files(&TestKey::new("game", 0), 400);
+    let misses = files[1..].chunks(60).filter(|cold| {
+        cold.iter().for_each(|file| _ = read(&cache, file, 1));
+        !read(&cache, &files[0], 1)
+    });
+    assert_eq!(misses.count(), 2);
+}
+
+#[test]
+fn a_purge_drops_one_key_and_a_late_insert_is_refused() {
+    let bytes = Gauge::default();
+    let cache = SegmentCache::new(1 << 30, bytes.clone());
+    let stolen = TestKey::new("game", 0).sign_file("/game/old", &content(1, 70 * SEGMENT_BYTES));
+    let kept = TestKey::new("game", 1).sign_file("/game/new", b"new");
+    (0..69).for_each(|index| cache.insert(&stolen.file, index, stolen.segment(index), 1, || true));
+    read(&cache, &kept, 1);
+
+    cache.purge(|_, key| *key == stolen.file.key);
+    cache.insert(&stolen.file, 69, stolen.segment(69), 1, || false);
+    assert!(!cache.holds_any(stolen.file.name_id(), 70));
+    assert!(read(&cache, &kept, 1));
+    cache.purge(|_, _| true);
+    assert_eq!(bytes.get(), 0);
+}
+
+#[test]
+fn indexes_past_the_end_miss() {
+    let cache = SegmentCache::new(1 << 20, Gauge::default());
+    let file = TestKey::new("game", 0).sign_file("/game/empty", b"");
+    read(&cache, &file, 1);
+    for index in [1, 63, 64, u32::MAX] {
+        assert!(cache.get(SegmentId::of(&file.file, index), 1).is_none());
+    }
+}

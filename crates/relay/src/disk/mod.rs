@@ -1,0 +1,164 @@
+//! The disk cache: append-only files, one key to a file, freed oldest first.
+//!
+//! A revocation is thus an unlink. No lock is held while the disk works, and a writer that falls
+//! behind only loses what it was to write, so a slow or full disk holds up nothing else.
+
+mod backlog;
+mod index;
+mod record;
+mod writer;
+
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+
+use parking_lot::{Condvar, Mutex, RwLock};
+use quick_cache::sync::Cache;
+use ridgeline_core::limits::SEGMENT_HEADER_BYTES;
+use ridgeline_core::{BoundFile, KeyId, Time, VerifiedSegment};
+
+use self::backlog::Backlog;
+use self::index::Index;
+use self::record::LogId;
+use self::writer::Writer;
+use crate::limits::{OPEN_LOGS_MAX, UNLINK_PATIENCE};
+use crate::{Metrics, SegmentBuffer, SegmentId, Source};
+
+pub struct Disk {
+    folder: PathBuf,
+    quota: u64,
+    index: RwLock<Index>,
+    open: Cache<u32, Arc<File>>,
+    backlog: Mutex<Backlog>,
+    backlog_grew: Condvar,
+    metrics: Metrics,
+}
+
+impl Disk {
+    /// A cache that is empty until [`Disk::run`] has read the folder. With no quota there is none,
+    /// and what an earlier one left is deleted, since no revocation would reach it.
+    pub fn open(folder: &Path, quota: u64, metrics: Metrics) -> io::Result<Option<Arc<Self>>> {
+        let disk = Self {
+            folder: folder.to_owned(),
+            quota,
+            index: RwLock::default(),
+            open: Cache::new(OPEN_LOGS_MAX),
+            backlog: Mutex::default(),
+            backlog_grew: Condvar::new(),
+            metrics,
+        };
+        if quota == 0 {
+            disk.list().into_iter().for_each(|log| disk.delete(log));
+            return Ok(None);
+        }
+        fs::create_dir_all(folder).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot make {}: {error}", folder.display()))
+        })?;
+        Ok(Some(Arc::new(disk)))
+    }
+
+    /// Reads the folder, then writes what is offered until [`Disk::close`].
+    pub fn run(&self) {
+        Writer::load(self).run();
+    }
+
+    pub fn close(&self) {
+        self.backlog.lock().closed = true;
+        self.backlog_grew.notify_one();
+    }
+
+    pub fn has(&self, file: &BoundFile, index: u32) -> bool {
+        self.index.read().find(file.key, SegmentId::of(file, index)).is_some()
+    }
+
+    /// Queues a segment to be written, unless it is here or the writer is too far behind.
+    pub fn offer(&self, file: &BoundFile, index: u32, segment: VerifiedSegment) {
+        if self.has(file, index) {
+            return;
+        }
+        let mut backlog = self.backlog.lock();
+        let was_empty = backlog.is_empty();
+        if !backlog.add(Time::now(), file, index, segment) {
+            self.metrics.disk_writes_skipped.inc();
+        }
+        if was_empty || backlog.is_ripe() {
+            self.backlog_grew.notify_one();
+        }
+    }
+
+    /// Deletes all that is under these keys, and writes none of it again.
+    pub fn purge(self: &Arc<Self>, keys: HashSet<KeyId>) {
+        self.change_index(|index| index.revoke(&keys));
+        self.backlog.lock().purge(&keys);
+        let (disk, (unlinking, unlinked)) = (self.clone(), mpsc::channel::<()>());
+        std::thread::spawn(move || {
+            // The folder is listed, because a file from before a restart may not be indexed yet.
+            let doomed = disk.list().into_iter().filter(|log| keys.contains(&log.key));
+            doomed.for_each(|log| disk.delete(log));
+            drop(unlinking);
+        });
+        let _ = unlinked.recv_timeout(UNLINK_PATIENCE);
+    }
+
+    fn change_index<T>(&self, change: impl FnOnce(&mut Index) -> T) -> T {
+        let mut index = self.index.write();
+        let result = change(&mut index);
+        self.metrics.disk_cache_bytes.set(index.charge() as i64);
+        result
+    }
+
+    fn path(&self, log: LogId) -> PathBuf {
+        self.folder.join(log.file_name())
+    }
+
+    /// Our files, oldest first. Anything else in the folder is left alone.
+    fn list(&self) -> Vec<LogId> {
+        let entries = fs::read_dir(&self.folder).into_iter().flatten().flatten();
+        let mut logs: Vec<_> =
+            entries.filter_map(|entry| LogId::parse(entry.file_name().to_str()?)).collect();
+        logs.sort_by_key(|log| log.number);
+        logs
+    }
+
+    fn delete(&self, log: LogId) {
+        self.change_index(|index| index.remove(log.number));
+        match fs::remove_file(self.path(log)) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                tracing::warn!(%error, file = %self.path(log).display(), "cannot delete");
+            }
+            _ => {}
+        }
+        self.open.remove(&log.number);
+    }
+}
+
+impl Source for Disk {
+    fn read(
+        &self,
+        file: &BoundFile,
+        index: u32,
+        into: &mut SegmentBuffer,
+    ) -> io::Result<Option<usize>> {
+        let found = self.index.read().find(file.key, SegmentId::of(file, index));
+        let Some((log, offset)) = found else { return Ok(None) };
+        let payload = file.payload_len(index);
+        // The path's length is in the segment's own header, so read as if it were the longest.
+        let most = into.len() - (ridgeline_core::limits::SEGMENT_BYTES - payload);
+        let open =
+            self.open.get_or_insert_with(&log.number, || File::open(self.path(log)).map(Arc::new));
+        let read = open.and_then(|open| open.read_at(&mut into[..most], offset));
+        let read = read.inspect_err(|_| self.damaged(file, index))?;
+        let path = 32 * usize::from(into[SEGMENT_HEADER_BYTES - 1]);
+        Ok(Some(read.min(SEGMENT_HEADER_BYTES + path + payload)))
+    }
+
+    fn damaged(&self, file: &BoundFile, index: u32) {
+        self.index.write().forget(file.key, SegmentId::of(file, index));
+    }
+}
+
+#[cfg(test)]
+mod tests;

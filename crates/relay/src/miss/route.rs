@@ -1,0 +1,160 @@
+//! Where a pending segment goes next, and when it has waited too long.
+
+use std::time::Duration;
+
+use ridgeline_core::{Role, Time};
+use ridgeline_wire::{Asker, Refusal};
+
+use super::{Context, Holder, Misses, ParentId, Pending, Stage};
+use crate::SegmentId;
+use crate::limits::{AVOID_FIRST, DISK_PATIENCE, PENDING_MAX, QUEUE_PATIENCE};
+
+impl<W> Misses<W> {
+    /// Sends an entry whose root is verified to its first holder.
+    pub(super) fn start_fetching(&mut self, now: Time, node: &impl Context, id: SegmentId) {
+        let wanted = &self.pending[&id].wanted;
+        if now >= self.disk_slow_until && node.may_be_local(&wanted.file, wanted.index) {
+            self.enqueue(now, id, Holder::Local);
+        } else {
+            self.try_next_parent(now, id);
+        }
+    }
+
+    pub(super) fn try_next_parent(&mut self, now: Time, id: SegmentId) {
+        let entry = &mut self.pending[&id];
+        match self.parents.choose(now, &entry.wanted.file, id.index, &entry.tried) {
+            Some(parent) => self.enqueue(now, id, Holder::Parent(parent)),
+            None if entry.worth_retrying => entry.stage = Stage::Resting,
+            None if self.me.role == Role::Origin => self.finish(id, Err(Refusal::NotFound)),
+            None => self.finish(id, Err(Refusal::Unavailable)),
+        }
+    }
+
+    fn enqueue(&mut self, now: Time, id: SegmentId, holder: Holder) {
+        let entry = &mut self.pending[&id];
+        (entry.stage, entry.stage_began) = (Stage::Queued(holder), now);
+        let asker = entry.asker;
+        self.queue(holder).push(asker, id);
+    }
+
+    /// Puts an entry in a second asker's line too. Otherwise a bot could delay a popular segment,
+    /// by asking for it first from the back of a long line.
+    pub(super) fn share_turn(&mut self, id: SegmentId, asker: Asker) {
+        let entry = &mut self.pending[&id];
+        if std::mem::replace(&mut entry.asker, asker) == asker {
+            return;
+        }
+        match entry.stage {
+            Stage::Unsigned => self.unsigned.push(asker, id),
+            Stage::Queued(holder) => self.queue(holder).push(asker, id),
+            Stage::Asked(_) | Stage::Resting => {}
+        }
+    }
+
+    /// Chooses again for every entry that waits for its turn at a parent.
+    pub(super) fn requeue_all(&mut self, now: Time) {
+        self.parents.all.iter_mut().for_each(|parent| parent.queue = Default::default());
+        for id in self.find(|entry| matches!(entry.stage, Stage::Queued(Holder::Parent(_)))) {
+            self.try_next_parent(now, id);
+        }
+    }
+
+    /// Passes over a parent that stalled.
+    pub(super) fn avoid(&mut self, now: Time, parent: ParentId) {
+        if self.parents.all[parent.0].avoid(now) {
+            self.metrics.failovers.inc();
+            self.requeue_all(now);
+        }
+    }
+
+    pub(super) fn count_shunned(&self, now: Time) {
+        let shunned = self.parents.all.iter().filter(|parent| parent.is_shunned(now));
+        self.metrics.shunned_parents.set(shunned.count() as i64);
+    }
+
+    pub(super) fn sweep(&mut self, now: Time, node: &impl Context) {
+        for id in self.find(|entry| entry.age(now) >= PENDING_MAX) {
+            self.metrics.count_drop("timed_out");
+            self.finish(id, Err(Refusal::Unavailable));
+        }
+        for id in self.find(|entry| entry.stage == Stage::Resting) {
+            self.retry(now, node, id);
+        }
+        // An origin has nowhere else to go, so it waits for its disk.
+        if self.me.role != Role::Origin {
+            self.bypass_slow_disk(now);
+        }
+        if let Some(parent) = self.find_dawdler(now) {
+            self.avoid(now, parent);
+        }
+        self.tidy_queues();
+    }
+
+    /// Sends everything to the parents for a while, once a read hangs or the queue stands still.
+    fn bypass_slow_disk(&mut self, now: Time) {
+        let overdue = |entry: &Pending<W>| match entry.stage {
+            Stage::Asked(Holder::Local) => now - entry.stage_began > DISK_PATIENCE,
+            Stage::Queued(Holder::Local) => now - entry.stage_began > 2 * DISK_PATIENCE,
+            _ => false,
+        };
+        if !self.pending.values().any(overdue) {
+            return;
+        }
+        self.disk_slow_until = now + AVOID_FIRST;
+        let on_disk = [Stage::Queued(Holder::Local), Stage::Asked(Holder::Local)];
+        for id in self.find(|entry| on_disk.contains(&entry.stage)) {
+            self.metrics.count_drop("disk_slow");
+            self.try_next_parent(now, id);
+        }
+    }
+
+    fn retry(&mut self, now: Time, node: &impl Context, id: SegmentId) {
+        let entry = &mut self.pending[&id];
+        let file = &entry.wanted.file;
+        let current = node.is_current(file).then_some(()).ok_or(Refusal::Busy);
+        match node.may_use(now, file.key).and(current) {
+            Ok(()) => {
+                if self.parents.choose(now, file, id.index, &entry.tried).is_none() {
+                    entry.tried.clear();
+                    entry.worth_retrying = false;
+                }
+                self.try_next_parent(now, id);
+            }
+            Err(refusal) => self.finish(id, Err(refusal)),
+        }
+    }
+
+    /// Finds a parent that answers just often enough not to count as stalling: one that an entry
+    /// has long been queued for, while the entry's next choice has nothing queued.
+    fn find_dawdler(&mut self, now: Time) -> Option<ParentId> {
+        self.pending.values().find_map(|entry| {
+            let Stage::Queued(Holder::Parent(slow)) = entry.stage else { return None };
+            if now - entry.stage_began < QUEUE_PATIENCE
+                || !self.parents.all[slow.0].is_in_favour(now)
+            {
+                return None;
+            }
+            let next = self.parents.choose(now, &entry.wanted.file, entry.wanted.index, &[slow])?;
+            let next = &self.parents.all[next.0];
+            (next.is_in_favour(now) && next.queue.is_empty()).then_some(slow)
+        })
+    }
+
+    /// Drops the ids of entries that have moved on, so that a stuck queue cannot grow for ever.
+    fn tidy_queues(&mut self) {
+        let pending = &self.pending;
+        let at =
+            |stage| move |id: &SegmentId| pending.get(id).is_some_and(|entry| entry.stage == stage);
+        self.unsigned.retain(at(Stage::Unsigned));
+        self.local.retain(at(Stage::Queued(Holder::Local)));
+        for (number, parent) in self.parents.all.iter_mut().enumerate() {
+            parent.queue.retain(at(Stage::Queued(Holder::Parent(ParentId(number)))));
+        }
+    }
+}
+
+impl<W> Pending<W> {
+    pub(super) fn age(&self, now: Time) -> Duration {
+        now - self.began
+    }
+}
