@@ -6,6 +6,7 @@ mod exit;
 #[cfg(feature = "lab")]
 mod lab;
 mod output;
+mod registry;
 mod submit;
 
 use std::io::IsTerminal;

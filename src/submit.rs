@@ -9,11 +9,10 @@ use anyhow::Result;
 use ridgeline_config::file::{self, Access, Version};
 use ridgeline_control::{Credential, Identity};
 use ridgeline_core::{Grant, Member, Publisher, Revocation, Signed};
-use ridgeline_registry_client::{Error, RegistryClient};
+use ridgeline_registry_client::RegistryClient;
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
-use crate::exit::Exit;
 
 /// A change that its signature authorises, whoever delivers it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -64,10 +63,7 @@ impl Parcel {
                 Change::Grant(grant) => client.grant(grant).await,
                 Change::Revoke(revocation) => client.revoke(revocation).await,
             };
-            outcome.map_err(|error| match error {
-                Error::Unavailable { .. } => Exit::Unavailable.because(error),
-                _ => error.into(),
-            })?;
+            outcome.map_err(crate::registry::failed)?;
         }
         Ok(count)
     }

@@ -1,11 +1,167 @@
 //! `ridgeline publisher`.
 
+use std::time::SystemTime;
+
+use anyhow::{Context as _, Result, anyhow, ensure};
+use indicatif::DecimalBytes;
+use ridgeline_core::{KeyRow, Label, Member, Publisher, Standing, Tables};
+use ridgeline_registry_client::{Error, Refusal};
+use serde_json::json;
+
+use super::key;
 use crate::context::Context;
-use crate::output::Report;
+use crate::exit::Exit;
+use crate::output::{Report, table};
+use crate::registry::{self, failed};
+use crate::submit::{self, Change};
+
+/// Roomy for a studio, and still a bound on what a stolen key can pour in.
+const QUOTA_BYTES_DEFAULT: u64 = 10_000_000_000_000;
+const QUOTA_NAMES_DEFAULT: u64 = 10_000_000;
 
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
 
-pub fn run(_args: Args, _context: &Context) -> anyhow::Result<Report> {
-    anyhow::bail!("`publisher` is not built yet")
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Make a publisher and its first key. Its quota is 10 TB and 10 million names unless given
+    Add(Account),
+    /// Change a publisher's quota, or its group while it has no live names
+    Set(Account),
+    /// List publishers, with their quotas and how much of them is used
+    List,
+}
+
+#[derive(clap::Args)]
+struct Account {
+    /// Its names start with /NAME/
+    name: Label,
+    /// The origin group that stores its files; needed only if there are several
+    #[arg(long)]
+    group: Option<Label>,
+    /// The most that its live names may add up to, such as 500GB or 2TiB
+    #[arg(long, value_name = "SIZE", value_parser = |text: &str| parse_size::parse_size(text))]
+    quota_bytes: Option<u64>,
+    /// The most live names
+    #[arg(long, value_name = "N")]
+    quota_names: Option<u64>,
+}
+
+pub fn run(args: Args, context: &Context) -> Result<Report> {
+    match args.action {
+        Action::Add(account) => add(account, context),
+        Action::Set(account) => set(account, context),
+        Action::List => context.block_on(list(context)),
+    }
+}
+
+fn add(args: Account, context: &Context) -> Result<Report> {
+    let (config, tables) = (context.config()?, read_tables(context)?);
+    let Account { name, group, quota_bytes, quota_names } = args;
+    // An account with no key is left by an `add` that was interrupted, and this one finishes it.
+    let is_ours = |row: &KeyRow| row.grant.peek_unverified().is_ok_and(|key| key.publisher == name);
+    let exists = match &tables {
+        Some(tables) => tables.publishers.get(&name).is_some() && tables.keys.rows().any(is_ours),
+        None => !config.key_folder()?.keys(&name)?.is_empty(),
+    };
+    ensure!(!exists, "{name} exists already; for another key, run `ridgeline key add {name}`");
+    let account = Publisher {
+        group: choose_group(context, tables.as_ref(), group)?,
+        quota_bytes: quota_bytes.unwrap_or(QUOTA_BYTES_DEFAULT),
+        quota_names: quota_names.unwrap_or(QUOTA_NAMES_DEFAULT),
+        serial: tables
+            .and_then(|tables| tables.publishers.get(&name).map(next_serial))
+            .unwrap_or(1),
+        name,
+    };
+    key::add(context, &account.name, vec![Change::SetPublisher(config.root_key()?.sign(&account))])
+}
+
+fn set(args: Account, context: &Context) -> Result<Report> {
+    let Account { name, group, quota_bytes, quota_names } = args;
+    let tables = read_tables(context)?;
+    let unknown = || failed(Refusal::UnknownPublisher(name.clone()));
+    let old = tables
+        .as_ref()
+        .map(|tables| tables.publishers.get(&name).ok_or_else(unknown))
+        .transpose()?;
+    let offline = "with no registry to read, give both --quota-bytes and --quota-names";
+    let account = Publisher {
+        group: choose_group(context, tables.as_ref(), group.or(old.map(|old| old.group.clone())))?,
+        quota_bytes: quota_bytes.or(old.map(|old| old.quota_bytes)).context(offline)?,
+        quota_names: quota_names.or(old.map(|old| old.quota_names)).context(offline)?,
+        // Offline the last serial is unknown, and the date is sure to be higher.
+        serial: old.map_or(SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64, next_serial),
+        name,
+    };
+    let signed = context.config()?.root_key()?.sign(&account);
+    let delivery = submit::send(context, vec![Change::SetPublisher(signed)])?;
+    let Publisher { name, group, quota_bytes, quota_names, .. } = &account;
+    let bytes = DecimalBytes(*quota_bytes);
+    Ok(Report::new(
+        format!(
+            "{name} may keep {bytes} and {quota_names} names in the group {group}.\n{delivery}"
+        ),
+        json!({"publisher": account, "parcel": delivery.parcel}),
+    ))
+}
+
+async fn list(context: &Context) -> Result<Report> {
+    let (client, tables) = registry::connect(context.config()?, None).await?;
+    let (mut rows, mut publishers) = (Vec::new(), Vec::new());
+    for Publisher { name, group, quota_bytes, quota_names, .. } in tables.publishers.rows() {
+        let used = match client.usage(name.clone()).await {
+            // A publisher sees only its own account.
+            Err(Error::Refused(Refusal::Forbidden)) => continue,
+            used => used.map_err(failed)?,
+        };
+        let bytes = format!("{} of {}", DecimalBytes(used.bytes), DecimalBytes(*quota_bytes));
+        rows.push([
+            name.to_string(),
+            group.to_string(),
+            format!("{} of {quota_names}", used.names),
+            bytes,
+        ]);
+        publishers.push(json!({
+            "name": name, "group": group, "names": used.names, "bytes": used.bytes,
+            "quota_names": quota_names, "quota_bytes": quota_bytes,
+        }));
+    }
+    let text = table(["PUBLISHER", "GROUP", "NAMES", "BYTES"], rows);
+    Ok(Report::new(text, json!({"publishers": publishers})))
+}
+
+/// `None` where the root key is kept offline.
+fn read_tables(context: &Context) -> Result<Option<Tables>> {
+    let config = context.config()?;
+    if config.outbox.is_some() {
+        return Ok(None);
+    }
+    let client = registry::as_operator(config)?;
+    context.block_on(async { client.tables().await.map(Some).map_err(failed) })
+}
+
+fn next_serial(old: &Publisher) -> u64 {
+    old.serial + 1
+}
+
+fn choose_group(context: &Context, tables: Option<&Tables>, asked: Option<Label>) -> Result<Label> {
+    let members: Vec<Member> = match tables {
+        Some(tables) => tables.members.rows().cloned().collect(),
+        None => context.config()?.members()?,
+    };
+    let origins = members.into_iter().filter(|member| member.standing != Standing::Expelled);
+    let mut groups: Vec<_> = origins.filter_map(|origin| origin.group).collect();
+    groups.sort();
+    groups.dedup();
+    let known = groups.iter().map(Label::as_str).collect::<Vec<_>>().join(", ");
+    match (asked, groups.as_slice()) {
+        (_, []) => Err(anyhow!("the overlay has no origins")),
+        (Some(asked), _) if groups.contains(&asked) => Ok(asked),
+        (None, [only]) => Ok(only.clone()),
+        _ => Err(Exit::Usage.because(anyhow!("--group must name one of: {known}"))),
+    }
 }

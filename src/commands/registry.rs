@@ -1,11 +1,104 @@
 //! `ridgeline registry`.
 
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, Result};
+use indicatif::DecimalBytes;
+use ridgeline_core::Label;
+use ridgeline_node::NodeFile;
+use ridgeline_registry::recovery::{self, Summary};
+use serde_json::json;
+
 use crate::context::Context;
 use crate::output::Report;
+use crate::registry::{self, failed};
 
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
 
-pub fn run(_args: Args, _context: &Context) -> anyhow::Result<Report> {
-    anyhow::bail!("`registry` is not built yet")
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Copy the running registry's state to a file. Needs the root key
+    Backup {
+        /// Replaced only once the copy is whole
+        file: PathBuf,
+    },
+    /// Begin again from a backup, when no replica's state is left
+    Restore {
+        /// From `registry backup`
+        backup: PathBuf,
+        /// The file of a stopped replica whose data folder is empty
+        node_file: PathBuf,
+    },
+    /// Begin again from one replica's state, when too few replicas are left to start
+    Recover {
+        /// The file of a stopped replica
+        node_file: PathBuf,
+        /// Do it. Without this, only say what would be kept and what may be lost
+        #[arg(long)]
+        force: bool,
+    },
+}
+
+pub fn run(args: Args, context: &Context) -> Result<Report> {
+    match args.action {
+        Action::Backup { file } => {
+            backup(context, &file).with_context(|| format!("cannot back up to {}", file.display()))
+        }
+        Action::Restore { backup, node_file } => {
+            let node = NodeFile::load(&node_file)?;
+            let identity = node.identity()?;
+            let restore = || recovery::restore(&identity, node.data_dir(), File::open(&backup)?);
+            let summary =
+                restore().with_context(|| format!("cannot restore {}", backup.display()))?;
+            Ok(report(&summary, true))
+        }
+        Action::Recover { node_file, force } => {
+            let node = NodeFile::load(&node_file)?;
+            let work = if force { recovery::recover } else { recovery::inspect };
+            Ok(report(&work(&node.identity()?, node.data_dir())?, force))
+        }
+    }
+}
+
+fn backup(context: &Context, path: &Path) -> Result<Report> {
+    let client = registry::as_operator(context.config()?)?;
+    let folder = std::path::absolute(path)?.with_file_name("");
+    let mut file = tempfile::NamedTempFile::new_in(&folder)?;
+    context.block_on(async { client.backup(&mut file).await.map_err(failed) })?;
+    file.as_file().sync_all()?;
+    let bytes = file.persist(path)?.metadata()?.len();
+    File::open(folder)?.sync_all()?;
+    let path = path.to_string_lossy();
+    Ok(Report::new(
+        format!("{path}: {}", DecimalBytes(bytes)),
+        json!({"path": path, "bytes": bytes}),
+    ))
+}
+
+fn report(summary: &Summary, done: bool) -> Report {
+    let Summary { era, term, sequence, catalogue_entries, keys, revoked, other_replicas } = summary;
+    let others = other_replicas.iter().map(Label::as_str).collect::<Vec<_>>().join(", ");
+    let next = if done {
+        format!(
+            "Stop the other replicas ({others}) and move their data folders away. Then start this \
+             one, and them."
+        )
+    } else {
+        "Nothing was changed. Run this on each replica that is left, and then with --force on the \
+         one with the highest era, term and entry, in that order."
+            .to_owned()
+    };
+    let text = format!(
+        "Era {era}, term {term}, entry {sequence}: {catalogue_entries} catalogue entries and {keys} \
+         keys, of which {} revoked.\n\
+         Whatever was acknowledged after that entry is lost: publishes, channel moves, new keys, \
+         changes of members, and REVOCATIONS. Check `key list` afterwards and revoke again.\n{next}",
+        revoked.len()
+    );
+    Report::new(text, json!({"done": done, "state": summary}))
 }

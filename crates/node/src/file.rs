@@ -41,6 +41,11 @@ impl NodeFile {
         Ok(identity.member().expect("a node's identity has a record").clone())
     }
 
+    /// Where the node keeps its state.
+    pub fn data_dir(&self) -> &Path {
+        &self.node.data_dir
+    }
+
     /// Reads the node's key and credential, and checks that they belong together.
     pub fn identity(&self) -> Result<Identity> {
         let NodeSection { anchor, key, credential, .. } = &self.node;
