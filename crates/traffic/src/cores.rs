@@ -1,0 +1,125 @@
+//! Who runs on which cores, and how much of them a process uses.
+
+use std::time::Duration;
+use std::{fs, io};
+
+use anyhow::{Context, ensure};
+use rustix::process::Pid;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use serde::Serialize;
+
+/// The cores of each party. On a small machine all but the measured server's overlap.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Layout {
+    /// The measured server, alone.
+    pub server: Vec<usize>,
+    /// The tier above it.
+    pub parent: Vec<usize>,
+    /// Origins and the registry.
+    pub backend: Vec<usize>,
+    /// Honest players.
+    pub players: Vec<usize>,
+    /// Attackers.
+    pub attackers: Vec<usize>,
+}
+
+impl Layout {
+    /// Shares out the cores that this thread may use: `server` of them to the measured server, and
+    /// to attackers up to `attackers`, but no more than `attacker_share` of what is left.
+    pub fn new(server: usize, attackers: usize, attacker_share: f64) -> anyhow::Result<Self> {
+        let mask = sched_getaffinity(None)?;
+        let mut cores: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|&cpu| mask.is_set(cpu)).collect();
+        // A container's quota can be smaller than its mask.
+        cores.truncate(std::thread::available_parallelism()?.get());
+        ensure!(
+            server < cores.len() || server == 1,
+            "{server} workers need more than the {} cores that this process may use",
+            cores.len()
+        );
+        Ok(Self::divide(cores, server, attackers, attacker_share))
+    }
+
+    fn divide(mut rest: Vec<usize>, server: usize, attackers: usize, attacker_share: f64) -> Self {
+        // The last party keeps at least one core, and whoever finds none spare shares its cores.
+        let mut take = |wanted: usize, keep: usize| {
+            let count = wanted.min(rest.len().saturating_sub(keep));
+            (rest.drain(..count).collect::<Vec<_>>(), rest.len())
+        };
+        let (server, left) = take(server, 1);
+        let (parent, _) = take(1, 4);
+        let (backend, _) = take(left / 10, 4);
+        let attackers = attackers.min((take(0, 0).1 as f64 * attacker_share) as usize);
+        let (attackers, _) = take(attackers, 1);
+        let or_rest = |cores: Vec<usize>| if cores.is_empty() { rest.clone() } else { cores };
+        Self {
+            server: or_rest(server),
+            parent: or_rest(parent),
+            backend: or_rest(backend),
+            attackers: or_rest(attackers),
+            players: rest,
+        }
+    }
+}
+
+fn set_of(cores: &[usize]) -> CpuSet {
+    let mut set = CpuSet::new();
+    cores.iter().for_each(|&core| set.set(core));
+    set
+}
+
+/// Runs `work` with this thread confined to `cores`. Threads and processes that it starts stay so.
+pub fn on<T>(cores: &[usize], work: impl FnOnce() -> T) -> io::Result<T> {
+    let before = sched_getaffinity(None)?;
+    sched_setaffinity(None, &set_of(cores))?;
+    let result = work();
+    sched_setaffinity(None, &before)?;
+    Ok(result)
+}
+
+/// Confines every thread of a process to `cores`.
+pub fn confine(pid: u32, cores: &[usize]) -> io::Result<()> {
+    // The second pass catches threads that were started during the first.
+    for _ in 0..2 {
+        for task in fs::read_dir(format!("/proc/{pid}/task"))? {
+            let id = task?.file_name().to_string_lossy().parse().ok().and_then(Pid::from_raw);
+            match id.map(|id| sched_setaffinity(Some(id), &set_of(cores))) {
+                Some(Err(error)) if error != rustix::io::Errno::SRCH => return Err(error.into()),
+                _ => {}
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The user and system time that a process has used.
+pub fn time_used(pid: u32) -> anyhow::Result<Duration> {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).context("a server has died")?;
+    // Fields 14 and 15 of proc_pid_stat(5). Field 2 is in brackets and may hold spaces.
+    let fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
+    let ticks: u64 = fields.skip(11).take(2).map(str::parse::<u64>).sum::<Result<_, _>>()?;
+    Ok(Duration::from_secs_f64(ticks as f64 / rustix::param::clock_ticks_per_second() as f64))
+}
+
+/// The memory that a process has resident, in bytes.
+pub fn memory_used(pid: u32) -> anyhow::Result<u64> {
+    let statm = fs::read_to_string(format!("/proc/{pid}/statm")).context("a server has died")?;
+    let pages: u64 = statm.split_whitespace().nth(1).unwrap_or_default().parse()?;
+    Ok(pages * rustix::param::page_size() as u64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_server_has_its_cores_to_itself_whenever_there_are_two() {
+        for count in 2..70 {
+            let layout = Layout::divide((0..count).collect(), 1, 12, 0.5);
+            assert_eq!(layout.server, [0]);
+            for others in [&layout.parent, &layout.backend, &layout.players, &layout.attackers] {
+                assert!(!others.is_empty() && !others.contains(&0), "{layout:?}");
+            }
+        }
+        assert_eq!(Layout::divide(vec![3], 1, 12, 0.5).server, [3]);
+    }
+}

@@ -1,0 +1,22 @@
+//! The bounds on generated traffic.
+
+use std::time::Duration;
+
+/// The longest attack, so that a forgotten one ends. A longer one is refused.
+pub const ATTACK_SECONDS_MAX: u64 = 3600;
+
+/// The highest rate of one kind of attack, in packets a second. A higher one is refused.
+pub const ATTACK_RATE_MAX: u64 = 100_000_000;
+
+/// What one core can send without offload, in packets a second. It sizes a flood's threads.
+pub const PACKETS_PER_CORE: u64 = 300_000;
+
+/// How long a download may go without a byte before it counts as failed.
+pub const STALL_MAX: Duration = Duration::from_secs(5);
+
+/// How long downloads may run on after the measured window. It is over [`STALL_MAX`], so a stalled
+/// one is counted as failed. One that is still moving then counts with its time so far.
+pub const FINISH_WITHIN: Duration = Duration::from_secs(6);
+
+/// A player's pause after a failure, so that a dead server is not asked in a tight loop.
+pub const FAILURE_PAUSE: Duration = Duration::from_millis(50);

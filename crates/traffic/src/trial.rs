@@ -1,0 +1,222 @@
+//! One measurement: players against a server, with or without a flood.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use serde::Serialize;
+
+use crate::attack::{self, Flood};
+use crate::cores::{self, Layout};
+use crate::library::Library;
+use crate::load::{Load, Order, Player, Players, Tally};
+
+/// The time between the first half of the players, the flood, and the second half.
+const STAGGER: Duration = Duration::from_millis(250);
+
+/// How to measure.
+#[derive(Clone, Debug)]
+pub struct Trial {
+    /// The files.
+    pub library: Arc<Library>,
+    /// Who runs where.
+    pub layout: Layout,
+    /// Players at once.
+    pub players: usize,
+    /// How long the players get to settle once the second half starts to arrive.
+    pub ramp: Duration,
+    /// How long goodput is measured for.
+    pub window: Duration,
+    /// The processes of the measured server.
+    pub server: Vec<u32>,
+}
+
+/// What a trial measured. MB is a million bytes.
+#[derive(Clone, Debug, Serialize)]
+pub struct Figures {
+    /// Checked bytes that reached players.
+    pub megabytes_per_second: f64,
+    /// Downloads that finished.
+    pub downloads_per_second: f64,
+    /// The median time of a download.
+    pub p50_ms: Option<f64>,
+    /// The 99th percentile. Absent if over 1% of downloads failed.
+    pub p99_ms: Option<f64>,
+    /// Downloads that failed, from the first arrival to the last finish.
+    pub failed: u64,
+    /// Those failures, by cause.
+    pub failures: BTreeMap<String, u64>,
+    /// Downloads that were still moving when the trial ended.
+    pub unfinished: usize,
+    /// Jain's index of the bytes that each player got: 1 if all got the same.
+    pub fairness: f64,
+    /// Attack packets that the kernel took.
+    pub attack_per_second: f64,
+    /// The server's processor time, in cores. Well under its workers, it was not the bottleneck.
+    pub server_cores: f64,
+    /// The server's resident memory at the end.
+    pub server_megabytes: f64,
+}
+
+/// Running totals at one moment.
+struct Reading {
+    at: Instant,
+    bytes: u64,
+    downloads: u64,
+    attack: u64,
+    server_time: Duration,
+}
+
+impl Trial {
+    /// Players ask for popular files. Half of them arrive only after `attack` has begun.
+    pub fn steady<P: Player>(
+        &self,
+        players: &Players<P>,
+        attack: Option<&attack::Plan>,
+    ) -> anyhow::Result<Figures> {
+        let early = self.players / 2;
+        let spread = |number: usize| self.ramp.mul_f64(number as f64 / self.players as f64);
+        let arrival = |number: usize| match number.checked_sub(early) {
+            None => spread(number).min(STAGGER),
+            Some(late) => 2 * STAGGER + spread(late),
+        };
+        let arrivals: Vec<_> = (0..self.players).map(arrival).collect();
+        let load = self.load(Order::Popular, players, &arrivals)?;
+        sleep(STAGGER);
+        let flood = self.flood(attack)?;
+        sleep(STAGGER + self.ramp);
+        let before = self.read(Some(&load), flood.as_ref())?;
+        sleep(self.window);
+        let after = self.read(Some(&load), flood.as_ref())?;
+        let tally = load.stop()?;
+        flood.map(Flood::stop).transpose()?;
+        self.figures(&before, &after, tally)
+    }
+
+    /// Players fetch each file once, timed from the first request to the last byte.
+    pub fn each_once<P: Player>(
+        &self,
+        players: &Players<P>,
+        attack: Option<&attack::Plan>,
+    ) -> anyhow::Result<Figures> {
+        let flood = self.flood(attack)?;
+        let before = self.read(None, flood.as_ref())?;
+        let arrivals = vec![Duration::ZERO; self.players.min(self.library.files())];
+        let tally = self.load(Order::EachOnce, players, &arrivals)?.wait()?;
+        let mut after = self.read(None, flood.as_ref())?;
+        (after.bytes, after.downloads) = (tally.shares.iter().sum(), tally.finished.len() as u64);
+        flood.map(Flood::stop).transpose()?;
+        self.figures(&before, &after, tally)
+    }
+
+    fn load<P: Player>(
+        &self,
+        order: Order,
+        players: &Players<P>,
+        arrivals: &[Duration],
+    ) -> anyhow::Result<Load> {
+        let cores = &self.layout.players;
+        cores::on(cores, || Load::start(&self.library, order, players, arrivals, cores.len()))?
+    }
+
+    fn flood(&self, attack: Option<&attack::Plan>) -> anyhow::Result<Option<Flood>> {
+        attack.map(|plan| cores::on(&self.layout.attackers, || Flood::start(plan))?).transpose()
+    }
+
+    fn read(&self, load: Option<&Load>, flood: Option<&Flood>) -> anyhow::Result<Reading> {
+        let times = self.server.iter().map(|&pid| cores::time_used(pid));
+        Ok(Reading {
+            server_time: times.sum::<anyhow::Result<_>>()?,
+            at: Instant::now(),
+            bytes: load.map_or(0, Load::bytes),
+            downloads: load.map_or(0, Load::downloads),
+            attack: flood.map_or(0, Flood::sent),
+        })
+    }
+
+    fn figures(&self, before: &Reading, after: &Reading, tally: Tally) -> anyhow::Result<Figures> {
+        let seconds = (after.at - before.at).as_secs_f64();
+        let millis = |share| tally.percentile(share).map(|time| time.as_secs_f64() * 1e3);
+        let memory = self.server.iter().map(|&pid| cores::memory_used(pid));
+        Ok(Figures {
+            megabytes_per_second: (after.bytes - before.bytes) as f64 / 1e6 / seconds,
+            downloads_per_second: (after.downloads - before.downloads) as f64 / seconds,
+            p50_ms: millis(0.5),
+            p99_ms: millis(0.99),
+            failed: tally.failed(),
+            unfinished: tally.unfinished.len(),
+            fairness: fairness(&tally.shares),
+            failures: tally.failures,
+            attack_per_second: (after.attack - before.attack) as f64 / seconds,
+            server_cores: (after.server_time - before.server_time).as_secs_f64() / seconds,
+            server_megabytes: memory.sum::<anyhow::Result<u64>>()? as f64 / 1e6,
+        })
+    }
+}
+
+fn fairness(shares: &[u64]) -> f64 {
+    let (sum, squares) = shares.iter().fold((0.0, 0.0), |(sum, squares), &share| {
+        (sum + share as f64, squares + (share as f64).powi(2))
+    });
+    if squares == 0.0 { 0.0 } else { sum * sum / (shares.len() as f64 * squares) }
+}
+
+/// A trial without a flood, beside the same trial with one.
+#[derive(Clone, Debug, Serialize)]
+pub struct Comparison {
+    /// Without the flood.
+    pub quiet: Figures,
+    /// With it, if there was one.
+    pub flooded: Option<Figures>,
+    /// Goodput with the flood, as a percentage of goodput without.
+    pub percent_kept: Option<f64>,
+}
+
+impl Comparison {
+    /// Works out the share kept.
+    pub fn new(quiet: Figures, flooded: Option<Figures>) -> Self {
+        let kept = |with: &Figures| 100.0 * with.megabytes_per_second / quiet.megabytes_per_second;
+        Self { percent_kept: flooded.as_ref().map(kept), quiet, flooded }
+    }
+}
+
+impl std::fmt::Display for Comparison {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            f,
+            "              MB/s  files/s   p50 ms   p99 ms  failed  fairness   attack/s  cores     MB"
+        )?;
+        let rows = [("no flood", Some(&self.quiet)), ("flood", self.flooded.as_ref())];
+        for (label, row) in rows.into_iter().filter_map(|(label, row)| Some((label, row?))) {
+            let time = |ms: Option<f64>| ms.map_or("never".into(), |ms| format!("{ms:.1}"));
+            write!(
+                f,
+                "\n{label:<9}{:>9.1}{:>9.0}{:>9}{:>9}{:>8}{:>10.2}{:>11.0}{:>7.2}{:>7.0}",
+                row.megabytes_per_second,
+                row.downloads_per_second,
+                time(row.p50_ms),
+                time(row.p99_ms),
+                row.failed,
+                row.fairness,
+                row.attack_per_second,
+                row.server_cores,
+                row.server_megabytes,
+            )?;
+            for (cause, count) in row.failures.iter().take(3) {
+                write!(f, "\n  {count} failed: {cause}")?;
+            }
+            if row.unfinished > 0 {
+                write!(f, "\n  {} had not finished", row.unfinished)?;
+            }
+        }
+        match (&self.flooded, self.percent_kept) {
+            (Some(flooded), Some(kept)) => write!(
+                f,
+                "\ngoodput under the flood: {:.1} MB/s, {kept:.1}% kept",
+                flooded.megabytes_per_second
+            ),
+            _ => Ok(()),
+        }
+    }
+}
