@@ -19,6 +19,7 @@ use tokio::time::{Sleep, sleep};
 
 use crate::connection::Connection;
 use crate::limits::{BUSY_PAUSE, BUSY_WAIT_MAX, READ_AHEAD_SEGMENTS};
+use crate::metrics::Cut;
 
 /// A stretch of a body.
 pub(crate) enum Piece {
@@ -125,7 +126,10 @@ impl Segments {
         cx: &mut Context<'_>,
         range: &mut Range<u64>,
     ) -> Poll<Result<Bytes, Refusal>> {
-        let segment = ready!(self.poll_take(cx, indexes(range)))?;
+        let segment = ready!(self.poll_take(cx, indexes(range))).inspect_err(|_| {
+            let allowed = self.connection.shared.content.may_send(Time::now(), self.file.key);
+            self.connection.cut(allowed.map_or_else(Cut::barred, |()| Cut::NoSegment));
+        })?;
         self.connection.hold(segment.key());
         let mut bytes = segment.into_payload();
         bytes.advance((range.start % SEGMENT_BYTES as u64) as usize);

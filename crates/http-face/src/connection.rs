@@ -15,7 +15,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use ridgeline_core::{KeyId, Time};
-use ridgeline_wire::{Asker, Priority, Refusal};
+use ridgeline_wire::{Asker, Priority};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -109,7 +109,7 @@ impl Connection {
             self.release_delivered();
             check()
         });
-        verdict.map_err(|why| if why == Refusal::Revoked { Cut::Revoked } else { Cut::NoLease })
+        verdict.map_err(Cut::barred)
     }
 
     fn release_delivered(&self) {

@@ -5,6 +5,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
+use ridgeline_wire::Refusal;
 
 /// Why the face ended a connection that its peer had not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
@@ -20,8 +21,17 @@ pub(crate) enum Cut {
     Evicted,
     /// Its TLS handshake failed.
     Handshake,
-    /// A request did not parse, a body could not be finished, or the socket failed.
+    /// The relay could not get a segment in mid-body.
+    NoSegment,
+    /// A request did not parse, or the socket failed.
     Broken,
+}
+
+impl Cut {
+    /// The reason for a connection whose bytes `Service::may_send` has barred.
+    pub fn barred(why: Refusal) -> Self {
+        if why == Refusal::Revoked { Self::Revoked } else { Self::NoLease }
+    }
 }
 
 #[derive(Clone, Debug, Default)]

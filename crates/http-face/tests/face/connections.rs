@@ -1,0 +1,105 @@
+//! TLS, IPv6, bad requests, a full table and shutting down.
+
+use std::io::Read;
+use std::net::TcpListener;
+use std::sync::Arc;
+
+use ridgeline_http_face::Settings;
+use ridgeline_http_face::limits::HEAD_BYTES_MAX;
+use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+
+use crate::harness::{Client, Edge, PATIENCE, dial, eventually};
+
+#[test]
+fn https_serves_the_same_bytes() {
+    let folder = tempfile::tempdir().unwrap();
+    let issued = rcgen::generate_simple_self_signed(["edge".to_owned()]).unwrap();
+    let write = |name: &str, pem: String| {
+        std::fs::write(folder.path().join(name), pem).unwrap();
+        Some(folder.path().join(name))
+    };
+    let settings = Settings {
+        certificate: write("certificate.pem", issued.cert.pem()),
+        private_key: write("key.pem", issued.signing_key.serialize_pem()),
+        ..Settings::default()
+    };
+    let edge = Edge::start_with("127.0.0.1:0", &settings);
+    let bytes = edge.publish("/studio/patch", 1_000_000);
+    let mut roots = RootCertStore::empty();
+    roots.add(issued.cert.der().clone()).unwrap();
+    let config = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+    let tls = ClientConnection::new(Arc::new(config), "edge".try_into().unwrap()).unwrap();
+    let mut client = Client::over(StreamOwned::new(tls, dial(edge.face.https().unwrap())));
+    assert_eq!(client.fetch("GET", "/studio/patch", &[]).body, bytes);
+    assert_eq!(client.fetch("GET", "/studio/patch", &["Range: bytes=-9"]).body, bytes[999_991..]);
+
+    let mut plain = Client::over(dial(edge.face.https().unwrap()));
+    plain.send("GET", "/studio/patch", &[]);
+    eventually(|| edge.cuts("handshake") == 1);
+}
+
+#[test]
+fn it_serves_over_ipv6_where_the_host_has_it() {
+    let address = if TcpListener::bind("[::1]:0").is_ok() { "[::1]:0" } else { "127.0.0.1:0" };
+    let edge = Edge::start_with(address, &Settings { workers: 2, ..Settings::default() });
+    let bytes = edge.publish("/studio/patch", 100_000);
+    assert_eq!(edge.get("/studio/patch", &[]).body, bytes);
+}
+
+#[test]
+fn pipelined_requests_are_answered_in_order() {
+    let edge = Edge::start();
+    let (large, small) = (edge.publish("/studio/a", 500_000), edge.publish("/studio/b", 5));
+    let mut client = edge.connect();
+    client.write(b"GET /studio/a HTTP/1.1\r\n\r\nGET /studio/b HTTP/1.1\r\n\r\n");
+    assert!(client.reply().body == large && client.reply().body == small);
+}
+
+#[test]
+fn bad_requests_are_refused_with_a_status() {
+    let edge = Edge::start();
+    let reply = edge.connect().fetch("DELETE", "/studio/a", &[]);
+    assert_eq!((reply.status, reply.header("allow")), (405, "GET, HEAD, OPTIONS"));
+    let padding = format!("X-Padding: {}", "x".repeat(HEAD_BYTES_MAX));
+    assert_eq!(edge.get("/studio/a", &[&padding]).status, 431);
+    let mut client = edge.connect();
+    client.write(b"\x01\x02\r\n\r\n");
+    assert_eq!(client.head().status, 400);
+}
+
+#[test]
+fn idle_connections_make_way_for_players() {
+    let settings = Settings { connections_max: 64, ..Settings::default() };
+    let edge = Edge::start_with("127.0.0.1:0", &settings);
+    let bytes = edge.publish("/studio/patch", 8 << 20);
+    let mut early = edge.connect();
+    assert!(early.fetch("GET", "/studio/patch", &[]).body == bytes);
+    let _idle: Vec<_> = (0..200).map(|_| edge.connect()).collect();
+    assert!(edge.get("/studio/patch", &[]).body == bytes);
+    assert_eq!(edge.cuts("evicted"), 202 - 64);
+    assert!(early.fetch("GET", "/studio/patch", &[]).body == bytes);
+}
+
+#[test]
+fn a_request_that_never_ends_is_closed() {
+    let edge = Edge::start();
+    let mut client = edge.connect();
+    client.write(b"GET /studio/a HTTP/1.1\r\nX-Slow: ");
+    assert_eq!(client.0.read(&mut [0]).unwrap(), 0);
+    assert_eq!(edge.cuts("timed_out"), 1);
+}
+
+#[test]
+fn draining_finishes_the_responses_under_way() {
+    let edge = Edge::start();
+    let bytes = edge.publish("/studio/patch", 16 << 20);
+    let (mut client, address) = (edge.connect(), edge.face.http());
+    client.send("GET", "/studio/patch", &[]);
+    client.head();
+    let draining = std::thread::spawn(move || edge.face.drain(PATIENCE));
+    eventually(|| std::net::TcpStream::connect(address).is_err());
+    let mut body = Vec::new();
+    client.0.read_to_end(&mut body).unwrap();
+    assert!(body == bytes);
+    draining.join().unwrap();
+}

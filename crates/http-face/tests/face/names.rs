@@ -1,0 +1,82 @@
+//! Paths, channels and negative answers (P6).
+
+use ridgeline_core::Time;
+use ridgeline_http_face::limits::ROUND_WAITERS_MAX;
+
+use crate::harness::{Edge, eventually};
+
+#[test]
+fn a_path_is_decoded_once_and_never_normalised() {
+    let edge = Edge::start();
+    let bytes = edge.publish("/studio/café 100%+?.bin", 10);
+    assert_eq!(edge.get("/studio/caf%C3%A9%20100%25+%3F.bin?token=1", &[]).body, bytes);
+    edge.publish("/studio/a", 10);
+    for path in ["/", "/studio/A", "/studio//a", "/studio/b/../a", "/studio/%2561", "/studio/%ff"] {
+        assert_eq!(edge.get(path, &[]).status, 404, "{path}");
+    }
+}
+
+#[test]
+fn not_found_never_hides_a_fresh_publish() {
+    let edge = Edge::start();
+    let missing = edge.get("/studio/live/7.ts", &[]);
+    assert_eq!((missing.status, missing.header("cache-control")), (404, "no-store"));
+    edge.shelf.state().unheard.push(Box::new(|state| {
+        state.publish("/studio/live/7.ts", b"piece");
+    }));
+    assert_eq!(edge.get("/studio/live/7.ts", &[]).body, b"piece");
+}
+
+#[test]
+fn a_hit_waits_for_no_round() {
+    let edge = Edge::start();
+    edge.publish("/studio/a", 10);
+    assert_eq!(edge.get("/studio/a", &[]).status, 200);
+    assert_eq!(edge.shelf.state().rounds, 0);
+}
+
+#[test]
+fn a_channel_can_be_read_and_followed() {
+    let edge = Edge::start();
+    let bytes = edge.publish("/studio/v1/video/list.m3u8", 10);
+    edge.shelf.state().point("/studio/stable", "/studio/v1");
+    edge.shelf.state().point("/studio/live", "/studio/v1/video/list.m3u8");
+    assert_eq!(edge.get("/studio/stable/video/list.m3u8", &[]).body, bytes);
+    assert_eq!(edge.get("/studio/live", &[]).body, bytes);
+    let reply = edge.get("/.ridgeline/channels/studio/stable", &[]);
+    let json: serde_json::Value = serde_json::from_slice(&reply.body).unwrap();
+    assert_eq!(json["release"], "/studio/v1");
+    assert_eq!(reply.header("cache-control"), "no-store");
+    assert_eq!(edge.get("/.ridgeline/channels/studio/beta", &[]).status, 404);
+}
+
+#[test]
+fn an_old_round_does_not_answer_for_a_channel() {
+    let edge = Edge::start();
+    edge.publish("/studio/v1/a", 10);
+    let newer = edge.publish("/studio/v2/a", 20);
+    edge.shelf.state().point("/studio/stable", "/studio/v1");
+    let (heard, window) = (Time::now(), ridgeline_core::limits::CHANNEL_WINDOW);
+    edge.shelf.state().known_until = heard;
+    edge.shelf.state().unheard.push(Box::new(|state| state.point("/studio/stable", "/studio/v2")));
+    std::thread::sleep(window);
+    assert_eq!(edge.get("/studio/stable/a", &[]).body, newer);
+}
+
+#[test]
+fn false_names_wait_in_a_bounded_pool_and_block_no_hit() {
+    let edge = Edge::start();
+    edge.publish("/studio/real", 10);
+    edge.shelf.state().rounds_hang = true;
+    let ask = |number| {
+        let mut client = edge.connect();
+        client.send("GET", &format!("/studio/false-{number}"), &[]);
+        client
+    };
+    let mut waiting: Vec<_> = (0..ROUND_WAITERS_MAX).map(ask).collect();
+    eventually(|| edge.shelf.state().rounds == ROUND_WAITERS_MAX);
+    assert_eq!(edge.get("/studio/one-more", &[]).status, 503);
+    assert_eq!(edge.get("/studio/real", &[]).status, 200);
+    assert_eq!(waiting[0].reply().status, 504);
+    assert!(edge.shelf.state().asked.len() == 1);
+}

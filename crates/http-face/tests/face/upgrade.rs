@@ -1,0 +1,56 @@
+//! What Ridgeline's own client uses: first passes, and asks over TCP.
+
+use std::collections::BTreeMap;
+use std::io::Read;
+
+use bytes::BytesMut;
+use ridgeline_core::testing::{TestKey, name};
+use ridgeline_http_face::limits::TICKET_BYTES_MAX;
+use ridgeline_wire::stream::{decode_answer, encode_ask};
+use ridgeline_wire::{Ask, Refusal};
+
+use crate::harness::{Edge, pass_for};
+
+#[test]
+fn a_pass_is_for_the_peers_address_and_ticket() {
+    let edge = Edge::start();
+    let post = |ticket: &[u8]| {
+        let mut client = edge.connect();
+        client.send("POST", "/.ridgeline/pass", &[&format!("Content-Length: {}", ticket.len())]);
+        client.write(ticket);
+        client.reply()
+    };
+    assert_eq!(post(b"ticket").body, pass_for(edge.face.http().ip(), b"ticket").0);
+    assert_eq!(post(&[0; TICKET_BYTES_MAX + 1]).status, 400);
+}
+
+#[test]
+fn asks_sent_behind_the_upgrade_get_segments_with_their_proofs() {
+    let edge = Edge::start();
+    let bytes = edge.publish("/studio/patch", 1 << 20);
+    let signed = TestKey::new("studio", 0).sign_file("/studio/patch", &bytes);
+    assert_eq!(edge.get("/.ridgeline/asks", &[]).status, 426);
+    for cold in [false, true] {
+        edge.shelf.state().cold = cold;
+        let head = "GET /.ridgeline/asks HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: ridgeline/1";
+        let mut request = format!("{head}\r\n\r\n").into_bytes();
+        for index in 0..64 {
+            encode_ask(index, &Ask::Segment { name: signed.file.name_id(), index }, &mut request);
+        }
+        encode_ask(64, &Ask::Segment { name: name("/studio/no").id(), index: 0 }, &mut request);
+        let mut client = edge.connect();
+        client.write(&request);
+        assert_eq!(client.head().status, 101);
+
+        let (mut input, mut answers) = (BytesMut::new(), BTreeMap::new());
+        while answers.len() < 65 {
+            let mut chunk = [0; 4096];
+            let count = client.0.read(&mut chunk).unwrap();
+            assert!(count > 0, "the face closed the connection");
+            input.extend_from_slice(&chunk[..count]);
+            answers.extend(std::iter::from_fn(|| decode_answer(&mut input).unwrap()));
+        }
+        let expected = signed.encoded.iter().cloned().map(Ok).chain([Err(Refusal::NotFound)]);
+        assert!(answers.into_values().eq(expected));
+    }
+}
