@@ -43,6 +43,9 @@ pub struct ClusterNode {
     /// The HTTP face, on edges.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub http: Option<SocketAddr>,
+    /// The same with TLS, on edges that have a certificate.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub https: Option<SocketAddr>,
 }
 
 impl ClusterFile {

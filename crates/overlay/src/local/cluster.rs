@@ -210,6 +210,7 @@ impl Cluster {
             publish: addresses.publish,
             udp: addresses.udp,
             http: addresses.http,
+            https: addresses.https,
         });
         for tweak in self.plan.tweaks.clone().iter().filter(|tweak| tweak.applies_to(member)) {
             self.apply(index, tweak)?;

@@ -31,6 +31,8 @@ pub struct Plan {
     pub threads: usize,
     /// The share of datagrams lost on every segment link.
     pub loss_percent: f64,
+    /// Whether edges get an HTTPS port. A tweak must then name their certificate.
+    pub https: bool,
     /// Changes to some nodes, applied in order.
     pub tweaks: Vec<Tweak>,
     /// How long to wait for nodes to become healthy.
@@ -84,6 +86,7 @@ impl Plan {
             regions: 1,
             threads: 1,
             loss_percent: 0.0,
+            https: false,
             tweaks: Vec::new(),
             patience: Duration::from_secs(120),
         }
@@ -110,7 +113,7 @@ impl Plan {
             host: Ipv4Addr::LOCALHOST.into(),
             port: ports.claim_free()?,
             group: None,
-            https: false,
+            https: self.https && role == Role::Edge,
             admin_host: None,
         })
     }
