@@ -4,7 +4,6 @@ use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::{Context, ensure};
-use rustix::process::Pid;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde::Serialize;
 
@@ -24,9 +23,10 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// Shares out the cores that this thread may use: `server` of them to the measured server, and
-    /// to attackers up to `attackers`, but no more than `attacker_share` of what is left.
-    pub fn new(server: usize, attackers: usize, attacker_share: f64) -> anyhow::Result<Self> {
+    /// Shares out the cores that this thread may use. The measured server gets `server` of them,
+    /// and attackers up to `attackers`. With `cached` content the upper tiers have little to do, so
+    /// players use their cores too.
+    pub fn new(server: usize, attackers: usize, cached: bool) -> anyhow::Result<Self> {
         let mask = sched_getaffinity(None)?;
         let mut cores: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|&cpu| mask.is_set(cpu)).collect();
         // A container's quota can be smaller than its mask.
@@ -36,28 +36,21 @@ impl Layout {
             "{server} workers need more than the {} cores that this process may use",
             cores.len()
         );
-        Ok(Self::divide(cores, server, attackers, attacker_share))
+        Ok(Self::divide(cores, server, attackers, cached))
     }
 
-    fn divide(mut rest: Vec<usize>, server: usize, attackers: usize, attacker_share: f64) -> Self {
-        // The last party keeps at least one core, and whoever finds none spare shares its cores.
-        let mut take = |wanted: usize, keep: usize| {
-            let count = wanted.min(rest.len().saturating_sub(keep));
-            (rest.drain(..count).collect::<Vec<_>>(), rest.len())
+    fn divide(mut rest: Vec<usize>, server: usize, attackers: usize, cached: bool) -> Self {
+        let others = rest.len().saturating_sub(server);
+        let attackers = attackers.min(others * 2 / 3);
+        // Players keep at least one core, and whoever finds none spare shares theirs.
+        let mut take = |wanted: usize, keep: usize| -> Vec<usize> {
+            rest.drain(..wanted.min(rest.len().saturating_sub(keep))).collect()
         };
-        let (server, left) = take(server, 1);
-        let (parent, _) = take(1, 4);
-        let (backend, _) = take(left / 10, 4);
-        let attackers = attackers.min((take(0, 0).1 as f64 * attacker_share) as usize);
-        let (attackers, _) = take(attackers, 1);
-        let or_rest = |cores: Vec<usize>| if cores.is_empty() { rest.clone() } else { cores };
-        Self {
-            server: or_rest(server),
-            parent: or_rest(parent),
-            backend: or_rest(backend),
-            attackers: or_rest(attackers),
-            players: rest,
-        }
+        let (parent, backend) = if cached { (0, 0) } else { (1, (others - attackers) / 4) };
+        let taken = [take(server, 1), take(attackers, 1), take(parent, 2), take(backend, 2)];
+        let [server, attackers, parent, backend] =
+            taken.map(|cores| if cores.is_empty() { rest.clone() } else { cores });
+        Self { server, parent, backend, attackers, players: rest }
     }
 }
 
@@ -74,21 +67,6 @@ pub fn on<T>(cores: &[usize], work: impl FnOnce() -> T) -> io::Result<T> {
     let result = work();
     sched_setaffinity(None, &before)?;
     Ok(result)
-}
-
-/// Confines every thread of a process to `cores`.
-pub fn confine(pid: u32, cores: &[usize]) -> io::Result<()> {
-    // The second pass catches threads that were started during the first.
-    for _ in 0..2 {
-        for task in fs::read_dir(format!("/proc/{pid}/task"))? {
-            let id = task?.file_name().to_string_lossy().parse().ok().and_then(Pid::from_raw);
-            match id.map(|id| sched_setaffinity(Some(id), &set_of(cores))) {
-                Some(Err(error)) if error != rustix::io::Errno::SRCH => return Err(error.into()),
-                _ => {}
-            }
-        }
-    }
-    Ok(())
 }
 
 /// The user and system time that a process has used.
@@ -114,12 +92,12 @@ mod tests {
     #[test]
     fn the_server_has_its_cores_to_itself_whenever_there_are_two() {
         for count in 2..70 {
-            let layout = Layout::divide((0..count).collect(), 1, 12, 0.5);
+            let layout = Layout::divide((0..count).collect(), 1, 12, false);
             assert_eq!(layout.server, [0]);
             for others in [&layout.parent, &layout.backend, &layout.players, &layout.attackers] {
                 assert!(!others.is_empty() && !others.contains(&0), "{layout:?}");
             }
         }
-        assert_eq!(Layout::divide(vec![3], 1, 12, 0.5).server, [3]);
+        assert_eq!(Layout::divide(vec![3], 1, 12, false).server, [3]);
     }
 }

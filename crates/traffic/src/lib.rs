@@ -6,7 +6,10 @@
 
 pub mod attack;
 pub mod cores;
+pub mod http;
 pub mod library;
 pub mod limits;
 pub mod load;
+pub mod native;
+pub mod stage;
 pub mod trial;

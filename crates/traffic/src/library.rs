@@ -2,7 +2,12 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
+
+use ridgeline_core::Name;
+
+/// Whose files these are.
+pub const PUBLISHER: &str = "studio";
 
 /// Every file repeats one random pattern, from a starting point of its own. The pattern fits in a
 /// core's cache, so checking a byte costs no memory traffic. Its length is prime, so a piece from
@@ -13,15 +18,16 @@ const PATTERN_BYTES: usize = 262_139;
 #[derive(Debug)]
 pub struct Library {
     pattern: Vec<u8>,
+    names: Vec<Name>,
     lengths: Vec<u64>,
     /// Running totals of the files' popularity.
     popularity: Vec<f64>,
 }
 
 impl Library {
-    /// `files` files that take `sizes` in turn. File `n` is asked for in proportion to
-    /// `1 / (n + 1)^skew`: Zipf's law.
-    pub fn new(files: usize, sizes: &[u64], skew: f64) -> Self {
+    /// `files` files, named `/studio/LABEL/0` and on, that take `sizes` in turn. File `n` is asked
+    /// for in proportion to `1 / (n + 1)^skew`: Zipf's law.
+    pub fn new(label: &'static str, files: usize, sizes: &[u64], skew: f64) -> Self {
         let mut pattern = vec![0; PATTERN_BYTES];
         fastrand::Rng::with_seed(1).fill(&mut pattern);
         let popularity = (1..=files).scan(0.0, |total, rank| {
@@ -29,12 +35,19 @@ impl Library {
             Some(*total)
         });
         let lengths = sizes.iter().copied().cycle().take(files).collect();
-        Self { pattern, lengths, popularity: popularity.collect() }
+        let name = |file| format!("/{PUBLISHER}/{label}/{file}").parse().expect("a plain label");
+        let names = (0..files).map(name).collect();
+        Self { pattern, names, lengths, popularity: popularity.collect() }
     }
 
     /// The number of files.
     pub fn files(&self) -> usize {
         self.lengths.len()
+    }
+
+    /// The name of each file.
+    pub fn names(&self) -> &[Name] {
+        &self.names
     }
 
     /// The length of one file.
@@ -53,11 +66,16 @@ impl Library {
         self.popularity.partition_point(|&total| total < point)
     }
 
-    /// Writes each file into `folder`, named by its number.
-    pub fn write_to(&self, folder: &Path) -> io::Result<()> {
-        fs::create_dir_all(folder)?;
+    /// Where [`Library::write_to`] puts a file.
+    pub fn path(&self, root: &Path, file: usize) -> PathBuf {
+        root.join(&self.names[file].as_str()[1..])
+    }
+
+    /// Writes each file under `root`, by its name.
+    pub fn write_to(&self, root: &Path) -> io::Result<()> {
+        fs::create_dir_all(self.path(root, 0).with_file_name(""))?;
         (0..self.files()).try_for_each(|file| {
-            let mut out = File::create(folder.join(file.to_string()))?;
+            let mut out = File::create(self.path(root, file))?;
             self.runs(file, 0, self.length(file)).try_for_each(|run| out.write_all(run))
         })
     }
@@ -88,7 +106,7 @@ mod tests {
 
     #[test]
     fn only_the_right_bytes_in_the_right_place_match() {
-        let library = Library::new(2, &[600_000], 1.0);
+        let library = Library::new("a", 2, &[600_000], 1.0);
         let mut bytes = library.runs(1, 0, 600_000).collect::<Vec<_>>().concat();
         assert!(library.holds(1, 0, &bytes) && library.holds(1, 250_000, &bytes[250_000..]));
         assert!(!library.holds(0, 0, &bytes) && !library.holds(1, 16_384, &bytes[..16_384]));
@@ -98,7 +116,7 @@ mod tests {
 
     #[test]
     fn popularity_is_skewed() {
-        let (library, mut rng) = (Library::new(100, &[1], 1.0), fastrand::Rng::with_seed(1));
+        let (library, mut rng) = (Library::new("a", 100, &[1], 1.0), fastrand::Rng::with_seed(1));
         let mut counts = [0; 100];
         (0..100_000).for_each(|_| counts[library.pick(&mut rng)] += 1);
         assert!(counts[0] > 8 * counts[9] && counts[99] > 0);

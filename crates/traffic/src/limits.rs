@@ -11,6 +11,12 @@ pub const ATTACK_RATE_MAX: u64 = 100_000_000;
 /// What one core can send without offload, in packets a second. It sizes a flood's threads.
 pub const PACKETS_PER_CORE: u64 = 300_000;
 
+/// The TCP connections that one core can open and reset in a second.
+pub const CONNECTIONS_PER_CORE: u64 = 40_000;
+
+/// Connections that a flood holds open: more than an edge's table. Past it, the oldest is reset.
+pub const CONNECTIONS_HELD_MAX: usize = 16_384;
+
 /// How long a download may go without a byte before it counts as failed.
 pub const STALL_MAX: Duration = Duration::from_secs(5);
 
@@ -20,3 +26,9 @@ pub const FINISH_WITHIN: Duration = Duration::from_secs(6);
 
 /// A player's pause after a failure, so that a dead server is not asked in a tight loop.
 pub const FAILURE_PAUSE: Duration = Duration::from_millis(50);
+
+/// Players that fill a cache before a trial. More would only queue.
+pub const WARMING_PLAYERS_MAX: usize = 16;
+
+/// Files in one call to the publisher, which holds their bindings in memory.
+pub const FILES_PER_PUBLISH: usize = 20_000;

@@ -7,6 +7,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, ensure};
+use ridgeline_core::Name;
 use tokio::task::{JoinSet, LocalSet};
 use tokio::time::sleep;
 
@@ -15,16 +16,12 @@ use crate::limits::{FAILURE_PAUSE, FINISH_WITHIN};
 
 /// One player's way of downloading.
 pub trait Player: 'static {
-    /// Hands each byte of `file` to `check`, in order.
-    fn download(
-        &mut self,
-        file: usize,
-        check: &mut Check<'_>,
-    ) -> impl Future<Output = anyhow::Result<()>>;
+    /// Hands each byte of the file that `check` names to it, in order.
+    fn download(&mut self, check: &mut Check<'_>) -> impl Future<Output = anyhow::Result<()>>;
 }
 
 /// Makes the player with a given number, on the thread that will run it.
-pub type Players<P> = Arc<dyn Fn(usize) -> P + Send + Sync>;
+pub type Players<P> = Arc<dyn Fn(usize) -> anyhow::Result<P> + Send + Sync>;
 
 /// Which files players ask for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +42,11 @@ pub struct Check<'a> {
 }
 
 impl Check<'_> {
+    /// The file to download.
+    pub fn name(&self) -> &Name {
+        &self.library.names()[self.file]
+    }
+
     /// Takes the next bytes of the file.
     pub fn take(&mut self, bytes: &[u8]) -> anyhow::Result<()> {
         ensure!(self.library.holds(self.file, self.offset, bytes), WRONG_BYTES);
@@ -190,7 +192,12 @@ async fn run_thread<P: Player>(
         let (shared, players) = (shared.clone(), players.clone());
         tasks.spawn_local(async move {
             sleep(arrival).await;
-            play(&shared, &shared.counters[thread], players(number), number).await
+            match players(number) {
+                Ok(player) => play(&shared, &shared.counters[thread], player, number).await,
+                Err(error) => {
+                    Tally { failures: [(format!("{error:#}"), 1)].into(), ..Tally::default() }
+                }
+            }
         });
     }
     let mut tally = Tally::default();
@@ -207,7 +214,7 @@ async fn play(shared: &Shared, counters: &Counters, mut player: impl Player, see
         let mut check = Check { library, counted: &counters.bytes, file, offset: 0 };
         let outcome = tokio::select! {
             biased;
-            outcome = player.download(file, &mut check) => Some(outcome),
+            outcome = player.download(&mut check) => Some(outcome),
             () = &mut overdue => None,
         };
         tally.shares[0] += check.offset;
@@ -255,14 +262,14 @@ mod tests {
     struct Sends(&'static [u8]);
 
     impl Player for Sends {
-        async fn download(&mut self, _: usize, check: &mut Check<'_>) -> anyhow::Result<()> {
+        async fn download(&mut self, check: &mut Check<'_>) -> anyhow::Result<()> {
             check.take(self.0)
         }
     }
 
     fn each_once(length: u64, sent: &'static [u8]) -> anyhow::Result<Tally> {
-        let library = Arc::new(Library::new(5, &[length], 1.0));
-        let players: Players<Sends> = Arc::new(move |_| Sends(sent));
+        let library = Arc::new(Library::new("a", 5, &[length], 1.0));
+        let players: Players<Sends> = Arc::new(move |_| Ok(Sends(sent)));
         Load::start(&library, Order::EachOnce, &players, &[Duration::ZERO; 3], 2)?.wait()
     }
 

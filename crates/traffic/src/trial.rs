@@ -10,9 +10,10 @@ use serde::Serialize;
 use crate::attack::{self, Flood};
 use crate::cores::{self, Layout};
 use crate::library::Library;
+use crate::limits::WARMING_PLAYERS_MAX;
 use crate::load::{Load, Order, Player, Players, Tally};
 
-/// The time between the first half of the players, the flood, and the second half.
+/// The time between the early players, the flood, and the late players.
 const STAGGER: Duration = Duration::from_millis(250);
 
 /// How to measure.
@@ -24,7 +25,9 @@ pub struct Trial {
     pub layout: Layout,
     /// Players at once.
     pub players: usize,
-    /// How long the players get to settle once the second half starts to arrive.
+    /// The percentage of them that arrive only after the flood has begun.
+    pub late_percent: usize,
+    /// How long the players get to settle once the late ones start to arrive.
     pub ramp: Duration,
     /// How long goodput is measured for.
     pub window: Duration,
@@ -69,13 +72,22 @@ struct Reading {
 }
 
 impl Trial {
-    /// Players ask for popular files. Half of them arrive only after `attack` has begun.
+    /// Fetches every file once, to fill the server's cache.
+    pub fn warm<P: Player>(&self, players: &Players<P>) -> anyhow::Result<()> {
+        let few = Self { players: self.players.min(WARMING_PLAYERS_MAX), ..self.clone() };
+        match few.each_once(players, None)?.failures.pop_first() {
+            Some((cause, _)) => anyhow::bail!("cannot warm the cache: {cause}"),
+            None => Ok(()),
+        }
+    }
+
+    /// Players ask for popular files. The late ones arrive after `attack` has begun.
     pub fn steady<P: Player>(
         &self,
         players: &Players<P>,
         attack: Option<&attack::Plan>,
     ) -> anyhow::Result<Figures> {
-        let early = self.players / 2;
+        let early = self.players - self.players * self.late_percent / 100;
         let spread = |number: usize| self.ramp.mul_f64(number as f64 / self.players as f64);
         let arrival = |number: usize| match number.checked_sub(early) {
             None => spread(number).min(STAGGER),

@@ -27,7 +27,13 @@ fn https_serves_the_same_bytes() {
     let bytes = edge.publish("/studio/patch", 1_000_000);
     let mut roots = RootCertStore::empty();
     roots.add(issued.cert.der().clone()).unwrap();
-    let config = ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+    let provider = rustls::crypto::aws_lc_rs::default_provider();
+    let config = ClientConfig::builder_with_provider(provider.into());
+    let config = config
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_root_certificates(roots)
+        .with_no_client_auth();
     let tls = ClientConnection::new(Arc::new(config), "edge".try_into().unwrap()).unwrap();
     let mut client = Client::over(StreamOwned::new(tls, dial(edge.face.https().unwrap())));
     assert_eq!(client.fetch("GET", "/studio/patch", &[]).body, bytes);

@@ -1,16 +1,17 @@
-//! Floods of false packets, aimed at one node of a local cluster.
+//! Floods of false packets and useless connections, aimed at one node of a local cluster.
 
+mod connections;
 mod packets;
 mod sender;
 
-use std::fmt;
-use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use clap::ValueEnum;
@@ -18,7 +19,8 @@ use ridgeline_config::ClusterFile;
 use ridgeline_core::Name;
 use serde::Serialize;
 
-use crate::limits::{ATTACK_RATE_MAX, ATTACK_SECONDS_MAX, PACKETS_PER_CORE};
+use self::connections::Connections;
+use crate::limits::{ATTACK_RATE_MAX, ATTACK_SECONDS_MAX, CONNECTIONS_PER_CORE, PACKETS_PER_CORE};
 
 /// What an attacker sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
@@ -28,6 +30,20 @@ pub enum Kind {
     FakeRoots,
     /// Requests for names that never repeat.
     MissingNames,
+    /// TCP connections that say nothing, on every HTTP, control and publish port.
+    Connections,
+    /// Connections that start a real TLS handshake or an HTTP request, and never finish it.
+    Handshakes,
+    /// HTTP requests for real files that are never read, and half a hello on the TLS ports.
+    SlowReaders,
+    /// HTTP requests for names that never repeat.
+    MissingUrls,
+}
+
+impl Kind {
+    fn is_tcp(self) -> bool {
+        matches!(self, Self::Connections | Self::Handshakes | Self::SlowReaders | Self::MissingUrls)
+    }
 }
 
 /// One kind at one rate, written `KIND=PER_SECOND`.
@@ -35,8 +51,23 @@ pub enum Kind {
 pub struct Stream {
     /// What is sent.
     pub kind: Kind,
-    /// Packets a second.
+    /// Packets or connections a second.
     pub rate: u64,
+}
+
+/// The flood that Ridgeline is built to survive on one relay.
+pub const FULL_FLOOD: [Stream; 2] = [
+    Stream { kind: Kind::FakeRoots, rate: 2_000_000 },
+    Stream { kind: Kind::MissingNames, rate: 1_000_000 },
+];
+
+/// The cores that it takes to send `streams`.
+pub fn cores_for(streams: &[Stream]) -> usize {
+    let cores = streams.iter().map(|stream| {
+        let per_core = if stream.kind.is_tcp() { CONNECTIONS_PER_CORE } else { PACKETS_PER_CORE };
+        stream.rate as f64 / per_core as f64
+    });
+    cores.sum::<f64>().ceil() as usize
 }
 
 impl FromStr for Stream {
@@ -71,12 +102,14 @@ pub struct Plan {
 #[derive(Debug)]
 pub struct Flood {
     progress: Arc<Progress>,
-    threads: Vec<JoinHandle<std::io::Result<()>>>,
+    threads: Vec<JoinHandle<io::Result<()>>>,
 }
 
 #[derive(Debug, Default)]
 struct Progress {
     sent: AtomicU64,
+    /// Open TCP connections.
+    held: AtomicUsize,
     stop: AtomicBool,
 }
 
@@ -91,17 +124,38 @@ impl Flood {
             plan.streams.iter().all(|stream| stream.rate <= ATTACK_RATE_MAX),
             "an attack sends at most {ATTACK_RATE_MAX} packets a second"
         );
-        let target = datagram_address(&plan.config, &plan.target)?;
+        let (cluster, id) = (ClusterFile::load_beside(&plan.config)?, &plan.target);
+        let node = cluster.node(id).with_context(|| format!("the cluster has no node {id}"))?;
         let mut flood = Self { progress: Arc::default(), threads: Vec::new() };
-        for _ in 0..plan.threads {
-            let (plan, progress) = (plan.clone(), flood.progress.clone());
-            let thread = thread::Builder::new().name("attacker".into());
-            flood.threads.push(thread.spawn(move || sender::run(&plan, target, &progress))?);
+        let (tcp, udp): (Vec<_>, Vec<_>) = plan.streams.iter().partition(|s| s.kind.is_tcp());
+        for Stream { kind, rate } in tcp {
+            let aimed = Connections::aim(kind, node, &plan.names);
+            let aimed = aimed.with_context(|| format!("cannot attack {id}"))?;
+            let threads = connections::threads_for(rate, plan);
+            let (plan, share) = (plan.clone(), rate as f64 / threads as f64);
+            flood.spawn(threads, move |progress| aimed.run(share, &plan, progress))?;
+        }
+        if !udp.is_empty() {
+            let target = loopback(node.udp.with_context(|| format!("{id} has no datagram face"))?)?;
+            let plan = Plan { streams: udp, ..plan.clone() };
+            flood.spawn(plan.threads, move |progress| sender::run(&plan, target, progress))?;
         }
         Ok(flood)
     }
 
-    /// Packets that the kernel has taken so far.
+    fn spawn(
+        &mut self,
+        threads: usize,
+        work: impl FnOnce(&Progress) -> io::Result<()> + Clone + Send + 'static,
+    ) -> io::Result<()> {
+        for work in std::iter::repeat_n(work, threads) {
+            let (thread, progress) = (thread::Builder::new(), self.progress.clone());
+            self.threads.push(thread.name("attacker".into()).spawn(move || work(&progress))?);
+        }
+        Ok(())
+    }
+
+    /// Packets and connections that the kernel has taken so far.
     pub fn sent(&self) -> u64 {
         self.progress.sent.load(Ordering::Relaxed)
     }
@@ -127,57 +181,15 @@ impl Drop for Flood {
     }
 }
 
-/// The only way to name a target: a node of the cluster, and only on this machine.
-fn datagram_address(config: &Path, id: &str) -> anyhow::Result<std::net::SocketAddrV4> {
-    let cluster = ClusterFile::load_beside(config)?;
-    let node = cluster.node(id).with_context(|| format!("the cluster has no node {id}"))?;
-    match node.udp.with_context(|| format!("{id} has no datagram face"))? {
+/// Every address that is attacked passes through here, so no attack leaves this machine.
+fn loopback(address: SocketAddr) -> anyhow::Result<SocketAddrV4> {
+    match address {
         SocketAddr::V4(address) if address.ip().is_loopback() => Ok(address),
-        address => bail!("{id} is at {address}, and attacks go only to IPv4 loopback addresses"),
+        _ => bail!("attacks go only to IPv4 loopback addresses, and {address} is not one"),
     }
 }
 
-/// Floods one node of a local cluster.
-#[derive(Debug, clap::Args)]
-pub struct Args {
-    /// What to send.
-    kind: Kind,
-    /// The id of a node in the cluster, such as edge-0.
-    #[arg(long, value_name = "ID")]
-    target: String,
-    /// Packets a second.
-    #[arg(long, value_name = "PER_SECOND")]
-    rate: u64,
-    /// How long to send for.
-    #[arg(long, value_name = "N")]
-    seconds: u64,
-}
-
-/// What an attack delivered.
-#[derive(Debug, Serialize)]
-pub struct Report {
-    sent: u64,
-    per_second: u64,
-}
-
-impl fmt::Display for Report {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "sent {} packets, {} a second", self.sent, self.per_second)
-    }
-}
-
-/// Runs `ridgeline lab attack`.
-pub fn run(args: Args, config: &Path) -> anyhow::Result<Report> {
-    let cores = thread::available_parallelism()?.get();
-    let started = Instant::now();
-    let flood = Flood::start(&Plan {
-        config: config.to_owned(),
-        target: args.target,
-        streams: vec![Stream { kind: args.kind, rate: args.rate }],
-        names: Vec::new(),
-        threads: (args.rate.div_ceil(PACKETS_PER_CORE) as usize).clamp(1, cores),
-        duration: Duration::from_secs(args.seconds),
-    })?;
-    let sent = flood.wait()?;
-    Ok(Report { sent, per_second: (sent as f64 / started.elapsed().as_secs_f64()) as u64 })
+/// One of the 65,536 loopback addresses that attackers use.
+fn source(rng: &mut fastrand::Rng) -> Ipv4Addr {
+    Ipv4Addr::new(127, 66, rng.u8(..), rng.u8(..))
 }

@@ -15,6 +15,7 @@ pub(super) fn forge(kind: Kind, rng: &mut Rng, packet: &mut Vec<u8>) {
     match kind {
         Kind::FakeRoots => fake_root(rng, packet),
         Kind::MissingNames => missing_name(rng, packet),
+        _ => unreachable!("{kind:?} sends no datagrams"),
     }
 }
 

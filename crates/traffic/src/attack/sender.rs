@@ -12,13 +12,10 @@ use std::time::{Duration, Instant};
 use nix::libc::{in_addr, in_pktinfo};
 use nix::sys::socket::{ControlMessage, MsgFlags, MultiHeaders, SockaddrIn, sendmmsg};
 
-use super::{Plan, Progress, packets};
+use super::{Plan, Progress, packets, source};
 
 /// Packets in one system call. They share a source address.
 const BATCH: usize = 32;
-
-/// Sources are the 65,536 addresses from here on.
-const FIRST_SOURCE: Ipv4Addr = Ipv4Addr::new(127, 66, 0, 0);
 
 pub(super) fn run(plan: &Plan, target: SocketAddrV4, progress: &Progress) -> io::Result<()> {
     let mut sender = Sender::new(target)?;
@@ -37,8 +34,7 @@ pub(super) fn run(plan: &Plan, target: SocketAddrV4, progress: &Progress) -> io:
         }
         let batch = &mut batch[..due.min(BATCH)];
         batch.iter_mut().for_each(|packet| packets::forge(plan.streams[at].kind, &mut rng, packet));
-        let source = Ipv4Addr::from_bits(FIRST_SOURCE.to_bits() + u32::from(rng.u16(..)));
-        let count = sender.send(source, batch)? as u64;
+        let count = sender.send(source(&mut rng), batch)? as u64;
         sent[at] += count;
         progress.sent.fetch_add(count, Ordering::Relaxed);
     }
