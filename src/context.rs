@@ -1,5 +1,6 @@
 //! What every command is given.
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -62,6 +63,16 @@ impl Context {
             signal_hook::flag::register(signal, caught.clone())?;
         }
         Ok(move || caught.load(Ordering::Relaxed))
+    }
+
+    /// For a long command that must clean up: the function prints a step on stderr, and fails
+    /// instead once SIGINT or SIGTERM has come.
+    pub fn steps(&self) -> Result<impl Fn(&str) -> Result<()> + use<>> {
+        let interrupted = self.catch_interrupts()?;
+        Ok(move |step: &str| {
+            anyhow::ensure!(!interrupted(), "interrupted");
+            Ok(writeln!(std::io::stderr(), "{step}")?)
+        })
     }
 
     /// Runs a future to its end, on a runtime that lasts as long as the command.

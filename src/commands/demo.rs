@@ -1,11 +1,115 @@
-//! `ridgeline demo`.
+//! `ridgeline demo`: the main job from start to finish, on a throwaway cluster.
+
+use std::net::Ipv4Addr;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use ridgeline_client::{Client, Error};
+use ridgeline_core::{Name, Role};
+use ridgeline_traffic::attack::{self, FULL_FLOOD, Stream};
+use ridgeline_traffic::cores::Layout;
+use ridgeline_traffic::library::{Library, PUBLISHER};
+use ridgeline_traffic::load::Players;
+use ridgeline_traffic::native::{self, Habits};
+use ridgeline_traffic::stage::Stage;
+use ridgeline_traffic::trial::{Comparison, Trial};
+use ridgeline_watch::Dashboard;
+use serde_json::json;
 
 use crate::context::Context;
 use crate::output::Report;
 
-#[derive(clap::Args)]
-pub struct Args {}
+const FILES: usize = 8;
+const FILE_MIB: u64 = 8;
+const PLAYERS: usize = 32;
+const WINDOW: Duration = Duration::from_secs(3);
 
-pub fn run(_args: Args, _context: &Context) -> anyhow::Result<Report> {
-    anyhow::bail!("`demo` is not built yet")
+#[derive(clap::Args)]
+pub struct Args {
+    /// Afterwards keep the players, the flood and the live page running until Ctrl-C
+    #[arg(long)]
+    stay: bool,
+}
+
+pub fn run(args: Args, context: &Context) -> Result<Report> {
+    let step = context.steps()?;
+    let layout = Layout::new(1, attack::cores_for(&FULL_FLOOD), true)?;
+    let flood = flood_that_fits(&layout);
+    step("Starting 3 registries, 3 origins, a core and an edge, each a process")?;
+    let stage = Stage::start(&layout, Role::Edge, &[])?;
+    let members = stage.cluster.config().members()?;
+    let page = Dashboard::start((Ipv4Addr::LOCALHOST, 0).into(), move || members.clone())?;
+    step(&format!("The live page is at {}", page.url()))?;
+
+    step(&format!("Publishing a patch: {FILES} files of {FILE_MIB} MiB"))?;
+    let players = native::players(&stage, Habits::default())?;
+    let trial = publish(&stage, "patch-1", &players)?;
+    step(&format!("{PLAYERS} players download it through one core of the edge"))?;
+    let quiet = trial.steady(&players, None)?;
+    let [fakes, names] = flood.map(|stream| stream.rate);
+    step(&format!("Again, while bots send {fakes} fakes and {names} false names a second"))?;
+    let flooded = trial.steady(&players, Some(&stage.attack(&flood, &trial.library)))?;
+    let comparison = Comparison::new(quiet, Some(flooded));
+
+    step("Revoking the publisher's key")?;
+    let refused_after = revoke(&stage, &players, &trial.library.names()[0], context)?.as_secs_f64();
+    let mut text = format!(
+        "\n{comparison}\nevery byte matched what was published\n\
+         the patch was refused {refused_after:.2} s after its key's revocation began"
+    );
+    if layout.attackers == layout.players {
+        text += "\nplayers and bots had to share a core here, so they set the pace, not the edge";
+    }
+    let json = json!({"comparison": comparison, "refused_after_seconds": refused_after});
+    context.output().report(&Report::new(text, json))?;
+
+    if args.stay {
+        stage.cluster.run(&["key", "add", PUBLISHER])?;
+        let trial = publish(&stage, "patch-2", &players)?;
+        step(&format!("A new key has signed a new patch. Watch {} until Ctrl-C", page.url()))?;
+        let (interrupted, attack) =
+            (context.catch_interrupts()?, stage.attack(&flood, &trial.library));
+        while !interrupted() {
+            trial.steady(&players, Some(&attack))?;
+        }
+    }
+    Ok(Report::silent())
+}
+
+/// The full flood, scaled to the cores that can send it. Bots that have to share the players' core
+/// get a twentieth of it.
+fn flood_that_fits(layout: &Layout) -> [Stream; 2] {
+    let shared = layout.attackers == layout.players;
+    let twentieths = if shared { 1 } else { 20 * layout.attackers.len() as u64 };
+    let needed = 20 * attack::cores_for(&FULL_FLOOD) as u64;
+    FULL_FLOOD.map(|full| Stream { rate: full.rate * twentieths / needed, ..full })
+}
+
+fn publish(stage: &Stage, label: &'static str, players: &Players<Client>) -> Result<Trial> {
+    let library = Library::new(label, FILES, &[FILE_MIB << 20], 1.0);
+    let trial = stage.publish(library, PLAYERS, WINDOW)?;
+    trial.warm(players).map(|()| trial)
+}
+
+/// Revokes the key, and times how long a new player can still open `name`.
+fn revoke(
+    stage: &Stage,
+    players: &Players<Client>,
+    name: &Name,
+    context: &Context,
+) -> Result<Duration> {
+    let started = Instant::now();
+    stage.cluster.run(&["key", "revoke", &stage.key.to_string()])?;
+    context.block_on(async {
+        loop {
+            match players(0)?.open(name).await {
+                Err(Error::Revoked(_)) => return Ok(started.elapsed()),
+                Err(other) => bail!("expected to hear that the key is revoked, but: {other}"),
+                Ok(_) => ensure!(
+                    started.elapsed() < ridgeline_core::limits::REVOCATION_WINDOW,
+                    "{name} is still served"
+                ),
+            }
+        }
+    })
 }

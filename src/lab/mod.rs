@@ -2,17 +2,31 @@
 //!
 //! Each subcommand is a file here with `Args` and `run`. A build without the `lab` feature has none.
 
+mod attack;
+mod bench;
+mod peers;
+
 use crate::context::Context;
 use crate::output::Report;
 
 /// What to run.
 #[derive(clap::Subcommand)]
-pub enum Command {}
+pub enum Command {
+    /// Flood one node of a local cluster
+    Attack(attack::Args),
+    /// Measure downloads through one saturated relay, with and without a flood
+    Bench(bench::Args),
+    /// Measure Ridgeline beside nginx, Varnish and iroh-blobs
+    Peers(peers::Args),
+}
 
 impl Command {
     /// Does it.
     pub fn run(self, context: &Context) -> anyhow::Result<Report> {
-        let _ = context;
-        match self {}
+        match self {
+            Self::Attack(args) => attack::run(args, context),
+            Self::Bench(args) => bench::run(args, context),
+            Self::Peers(args) => peers::run(args, context),
+        }
     }
 }
