@@ -34,6 +34,8 @@ mod settings;
 mod source;
 
 pub use cache::SegmentCache;
+#[doc(hidden)]
+pub use disk::Header as DiskRecord;
 pub use id::SegmentId;
 pub use metrics::Metrics;
 pub use relay::Relay;

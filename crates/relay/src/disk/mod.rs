@@ -22,6 +22,7 @@ use ridgeline_core::{BoundFile, KeyId, Time, VerifiedSegment};
 
 use self::backlog::Backlog;
 use self::index::Index;
+pub use self::record::Header;
 use self::record::LogId;
 use self::writer::Writer;
 use crate::limits::{OPEN_LOGS_MAX, UNLINK_PATIENCE};

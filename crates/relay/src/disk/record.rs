@@ -43,16 +43,17 @@ impl LogId {
     }
 }
 
+/// The start of a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header {
-    pub stripe: StripeId,
-    pub slots: u64,
-    pub body_bytes: u32,
+    pub(super) stripe: StripeId,
+    pub(super) slots: u64,
+    body_bytes: u32,
 }
 
 impl Header {
     /// The header for `segments`, which are in the order of their `slots`.
-    pub fn new(stripe: StripeId, slots: u64, segments: &[VerifiedSegment]) -> Self {
+    pub(super) fn new(stripe: StripeId, slots: u64, segments: &[VerifiedSegment]) -> Self {
         let last = segments.last().map_or(0, |last| last.encoded().len());
         Self {
             stripe,
@@ -66,6 +67,7 @@ impl Header {
         HEADER_BYTES as u64 + u64::from(self.body_bytes)
     }
 
+    /// The encoding, with its check.
     pub fn encode(&self) -> [u8; HEADER_BYTES] {
         let mut bytes = [0; HEADER_BYTES];
         let mut to = &mut bytes[..];
@@ -78,7 +80,8 @@ impl Header {
         bytes
     }
 
-    fn decode(bytes: &[u8; HEADER_BYTES]) -> Option<Self> {
+    /// `None` if it is damaged.
+    pub fn decode(bytes: &[u8; HEADER_BYTES]) -> Option<Self> {
         let (name, mut rest) = bytes.split_first_chunk()?;
         let stripe = StripeId { name: NameId(*name), number: rest.get_u32_le() };
         let header = Self { stripe, slots: rest.get_u64_le(), body_bytes: rest.get_u32_le() };
