@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::io::{self, ErrorKind, IoSliceMut};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::ops::{Deref, DerefMut};
 use std::pin::Pin;
 use std::task::{Context, Poll};
@@ -13,8 +13,7 @@ use tokio::io::Interest;
 use tokio::net::UdpSocket;
 use tokio::time::{Instant, Sleep};
 
-use crate::limits::RECEIVE_BUFFER_BYTES;
-use crate::{Entry, Outcome, Puller, Settings};
+use crate::{Entry, Outcome, Puller, Settings, socket};
 
 /// The most that the kernel joins into one read.
 const READ_BYTES: usize = 1 << 16;
@@ -31,6 +30,8 @@ pub struct Driver<T> {
     puller: Puller<T>,
     socket: UdpSocket,
     state: UdpSocketState,
+    /// The tag prefixes that the kernel lets through.
+    admitted: Option<[u32; 2]>,
     request: Vec<u8>,
     timer: Pin<Box<Sleep>>,
     armed_for: Option<Time>,
@@ -39,30 +40,15 @@ pub struct Driver<T> {
 impl<T> Driver<T> {
     /// Opens the socket. Call it inside a Tokio runtime.
     pub fn connect(peer: SocketAddr, settings: Settings, entry: Entry) -> io::Result<Self> {
-        let any: IpAddr = if peer.is_ipv4() {
-            Ipv4Addr::UNSPECIFIED.into()
-        } else {
-            Ipv6Addr::UNSPECIFIED.into()
-        };
-        let socket = std::net::UdpSocket::bind((settings.source.unwrap_or(any), 0))?;
-        socket.connect(peer)?;
-        let state = UdpSocketState::new((&socket).into())?;
-        let buffer_bytes = grow_receive_buffer(&socket)?;
-        #[cfg(target_os = "linux")]
-        {
-            use nix::sys::socket::{setsockopt, sockopt};
-            // quinn-udp turns both on. Timestamps cost the sender a clock reading per packet.
-            setsockopt(&socket, sockopt::ReceiveTimestampns, &false)?;
-            if !settings.gro && state.gro_segments() > 1 {
-                setsockopt(&socket, sockopt::UdpGroSegment, &false)?;
-            }
-        }
+        let (socket, state) = socket::connect(peer, &settings)?;
+        let buffer_bytes = socket::grow_receive_buffer(&socket)?;
         let mut puller = Puller::new(settings, entry, random_bytes());
         puller.fit_socket(buffer_bytes, cfg!(target_os = "linux") && peer.ip().is_loopback());
         Ok(Self {
             puller,
             socket: UdpSocket::from_std(socket)?,
             state,
+            admitted: None,
             request: Vec::new(),
             timer: Box::pin(tokio::time::sleep_until(Instant::now())),
             armed_for: None,
@@ -141,6 +127,10 @@ impl<T> Driver<T> {
     }
 
     fn transmit(&mut self, now: Time) {
+        let prefixes = self.puller.tag_prefixes();
+        if self.admitted.replace(prefixes) != Some(prefixes) {
+            socket::admit_only(&self.socket, prefixes);
+        }
         while self.puller.poll_transmit(now, &mut self.request) {
             // Not Tokio's `try_send`, which refuses until its reactor has seen the socket writable.
             // A request that finds the buffer full is lost, and recovered like any other.
@@ -169,13 +159,6 @@ impl<T> Driver<T> {
         }
         self.timer.as_mut().poll(context).map(|()| self.armed_for = None)
     }
-}
-
-/// Linux trims a request that is too large; other systems refuse it.
-fn grow_receive_buffer(socket: &std::net::UdpSocket) -> io::Result<usize> {
-    let socket = socket2::SockRef::from(socket);
-    (0..5).find(|halvings| socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES >> halvings).is_ok());
-    socket.recv_buffer_size()
 }
 
 impl<T> Deref for Driver<T> {

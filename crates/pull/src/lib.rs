@@ -15,6 +15,7 @@ pub mod limits;
 mod path;
 mod pending;
 mod puller;
+mod socket;
 
 use std::net::IpAddr;
 use std::time::Duration;

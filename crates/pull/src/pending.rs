@@ -12,8 +12,10 @@ use ridgeline_wire::datagram::{Cut, Tag};
 use crate::congestion::Stamp;
 use crate::limits::PENDING_MAX;
 
-// Under a secret mask, a tag is `random (49) | attempt (4) | slot (11)`. The slot makes the
-// look-up an index, and the attempt tells a late answer from the answer to a repeat.
+// Under a secret mask, a tag is `zeros (24) | random (25) | attempt (4) | slot (11)`. The constant
+// start lets the kernel drop forgeries, the slot makes the look-up an index, and the attempt tells a
+// late answer from the answer to a repeat.
+pub(crate) const PREFIX_BITS: u32 = 24;
 const SLOT_BITS: u32 = PENDING_MAX.ilog2();
 const ATTEMPTS: u8 = 16;
 const RANDOM_MASK: u64 = !(ATTEMPTS as u64 * PENDING_MAX as u64 - 1);
@@ -80,7 +82,12 @@ impl<T> Table<T> {
 
     /// A tag for something that is not an ask.
     pub(crate) fn draw_tag(&mut self) -> Tag {
-        self.random.next_u64()
+        self.random.next_u64() >> PREFIX_BITS ^ self.mask
+    }
+
+    /// A value whose first [`PREFIX_BITS`] all tags share.
+    pub(crate) fn prefix(&self) -> Tag {
+        self.mask
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -89,7 +96,7 @@ impl<T> Table<T> {
 
     /// Adds an ask. The caller keeps [`Table::len`] within [`PENDING_MAX`].
     pub(crate) fn insert(&mut self, pending: Pending<T>) -> usize {
-        let entry = (self.random.next_u64() & RANDOM_MASK, Some(pending));
+        let entry = (self.random.next_u64() >> PREFIX_BITS & RANDOM_MASK, Some(pending));
         if let Some(slot) = self.free.pop_front() {
             self.slots[slot] = entry;
             return slot;

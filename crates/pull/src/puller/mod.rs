@@ -16,7 +16,7 @@ use ridgeline_wire::{ANSWER_BYTES_MAX, Ask};
 use crate::congestion::Congestion;
 use crate::estimate::Delay;
 use crate::path::{PathSize, Probe};
-use crate::pending::{Pending, Sending, Stage, Table};
+use crate::pending::{PREFIX_BITS, Pending, Sending, Stage, Table};
 use crate::{Entry, Failure, Settings};
 
 /// What a puller has seen.
@@ -224,6 +224,13 @@ impl<T> Puller<T> {
         self.lost.clear();
         (self.ignored_since, self.timeouts) = (None, 0);
         self.counts.silences += 1;
+    }
+
+    /// How the tag of every reply that could count begins.
+    pub(crate) fn tag_prefixes(&self) -> [u32; 2] {
+        let ours = self.pending.prefix();
+        [ours, self.pass.map_or(ours, |pass| pass.tag())]
+            .map(|tag| (tag >> (64 - PREFIX_BITS)) as u32)
     }
 
     /// Tells the puller what its socket is: how much it can buffer, and whether the path is local.
