@@ -76,8 +76,8 @@ impl Figures {
         Self {
             version: probe::printable(version.unwrap_or_default(), 20),
             leader: count("registry_leader") > 0,
-            lease_age_seconds: metrics.get("lease_age_seconds"),
-            revoked_keys: metrics.get("revoked_keys").map(|keys| keys as u64),
+            lease_age_seconds: metrics.get("follower_lease_age_seconds"),
+            revoked_keys: metrics.get("follower_keys_revoked").map(|keys| keys as u64),
             sent_bytes: (metrics.sum("udp_bytes_sent") + metrics.sum("http_sent_bytes")) as u64,
             hits: count("relay_hits"),
             misses: count("relay_misses"),

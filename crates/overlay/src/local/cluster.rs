@@ -32,7 +32,7 @@ pub struct Cluster {
     /// In the order of `listed.nodes`.
     processes: Vec<Process>,
     lifeline: (PipeReader, Option<PipeWriter>),
-    _ports: Ports,
+    ports: Ports,
     _lock: File,
 }
 
@@ -57,7 +57,7 @@ impl Cluster {
             listed: ClusterFile { nodes: Vec::new() },
             processes: Vec::new(),
             lifeline: (reader, Some(writer)),
-            _ports: ports,
+            ports,
             _lock: lock,
         };
         let members = cluster.operator.members()?;
@@ -183,6 +183,11 @@ impl Cluster {
             Some((node.id.clone(), format!("{status}: {}", process.last_words())))
         });
         ended.collect()
+    }
+
+    /// The first of a run of free ports, for a node that is yet to be issued.
+    pub fn claim_ports(&mut self) -> Result<u16> {
+        self.ports.claim_free()
     }
 
     /// Starts a node that the operator has issued, and lists it.
