@@ -107,7 +107,7 @@ enum Export {
     },
     /// For publishing: also the registry's addresses and one publisher's private keys
     Publisher { name: Label, dir: PathBuf },
-    /// For `status`: also every node's record
+    /// For `status`, `watch` and Prometheus: also every node's record
     Watcher { dir: PathBuf },
 }
 

@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use ridgeline_config::file::{self, Access};
 use ridgeline_config::{Config, KeyFolder};
-use ridgeline_core::Label;
+use ridgeline_core::{Label, Member, Standing};
+use serde_json::json;
 
 use crate::Operator;
 use crate::operator::EDGE_LIST;
@@ -39,12 +40,21 @@ impl Operator {
         self.finish_export(config, &format!("The settings of the publisher {publisher}."))
     }
 
-    /// A launcher's settings and every node's record, which is what `status` reads.
+    /// A launcher's settings and every node's record, which is what `status` reads, and the same
+    /// nodes as targets for Prometheus.
     pub fn export_watcher(&self, folder: &Path) -> Result<PathBuf> {
         let config = self.begin_export(folder)?;
-        for member in self.members()? {
-            config.save_member(&member.id, &self.sign(&member))?;
+        let members = self.members()?;
+        for member in &members {
+            config.save_member(&member.id, &self.sign(member))?;
         }
+        let target = |Member { id, role, region, addresses, .. }: &Member| {
+            let labels = json!({"node": id, "role": role, "region": region});
+            json!({"targets": [addresses.admin], "labels": labels})
+        };
+        let present = members.iter().filter(|member| member.standing != Standing::Expelled);
+        let targets = serde_json::to_vec_pretty(&Vec::from_iter(present.map(target)))?;
+        file::write(&folder.join("targets.json"), &targets, Access::Shared)?;
         self.finish_export(config, "Settings for watching an overlay.")
     }
 

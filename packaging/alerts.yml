@@ -1,0 +1,84 @@
+# Prometheus alert rules. They expect the job `ridgeline`, scraped every 5 s from the targets.json
+# that `ridgeline overlay export watcher` writes.
+
+groups:
+  - name: ridgeline
+    interval: 5s
+    rules:
+      - alert: RidgelineNodeDown
+        expr: up{job="ridgeline"} == 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} does not answer"
+
+      - alert: RidgelineNoLeader
+        expr: absent(ridgeline_registry_leader == 1)
+        for: 10s
+        labels: { severity: page }
+        annotations:
+          summary: The registry has no leader, and all delivery stops after 8 s without one
+
+      - alert: RidgelineRegistryDegraded
+        expr: count(up{job="ridgeline", role="registry"} == 0) > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Registry replicas down: {{ $value }}. Losing the majority stops delivery"
+
+      # Rounds come twice a second, and a lease lasts 8 s.
+      - alert: RidgelineLeaseAgeing
+        expr: ridgeline_follower_lease_age_seconds > 3 and ridgeline_follower_leased == 1
+        for: 15s
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} gets its bulletins late"
+
+      - alert: RidgelineLeasesLapsed
+        expr: avg by (region, role) (ridgeline_follower_leased) < 0.9
+        for: 15s
+        labels: { severity: page }
+        annotations:
+          summary: "Over a tenth of the {{ $labels.role }} nodes in {{ $labels.region }} have no lease"
+
+      - alert: RidgelineCatalogueBehind
+        expr: min_over_time(ridgeline_follower_catalogue_lag[2m]) > 0
+        for: 3m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} cannot serve the newest names"
+
+      - alert: RidgelineUnderReplicatedTrees
+        expr: ridgeline_under_replicated_trees > 0
+        for: 15m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.node }} still lacks {{ $value }} trees"
+
+      - alert: RidgelineOriginFilling
+        expr: ridgeline_origin_free_bytes < 0.1 * ridgeline_origin_bytes
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} has room for under a tenth more than it holds"
+
+      # Only a member's credential can get a forgery as far as a signature or hash check.
+      - alert: RidgelineParentShunned
+        expr: max_over_time(ridgeline_relay_shunned_parents[5m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "A parent sent {{ $labels.node }} forgeries. Its log names the parent"
+
+      - alert: RidgelineFlood
+        expr: sum by (node, reason) (rate(ridgeline_udp_drops_total{reason!="injected_loss"}[30s])) > 10000
+        for: 30s
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} drops {{ $value | humanize }} packets a second: {{ $labels.reason }}"
+
+      - alert: RidgelineFetchesFailing
+        expr: sum by (node, reason) (rate(ridgeline_relay_drops_total[1m])) > 10
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} cannot get segments from its parents: {{ $labels.reason }}"
