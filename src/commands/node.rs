@@ -1,11 +1,68 @@
-//! `ridgeline node`.
+//! `ridgeline node`: one node, in the foreground.
+
+use std::path::PathBuf;
+use std::{future, io, panic, process, thread};
+
+use anyhow::Result;
+use ridgeline_node::{NodeFile, Stop};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
 
 use crate::context::Context;
+use crate::exit::Exit;
 use crate::output::Report;
 
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    /// The node's node.toml
+    file: PathBuf,
+    /// Check the file, the key and the credential, and start nothing
+    #[arg(long)]
+    check: bool,
+    /// Stop when stdin closes, as the nodes of a local cluster do
+    #[arg(long, hide = true)]
+    until_stdin_closes: bool,
+}
 
-pub fn run(_args: Args, _context: &Context) -> anyhow::Result<Report> {
-    anyhow::bail!("`node` is not built yet")
+pub fn run(args: Args, _: &Context) -> Result<Report> {
+    let file = NodeFile::load(&args.file)?;
+    if args.check {
+        let member = file.check()?;
+        return Ok(Report::new(format!("The files of {} are in order.", member.id), member));
+    }
+    end_on_panic();
+    ridgeline_node::run(&file, async {
+        tokio::select! {
+            () = on(SignalKind::terminate()) => Stop::Gracefully,
+            () = on(SignalKind::interrupt()) => Stop::Now,
+            () = stdin_closes(), if args.until_stdin_closes => Stop::Now,
+        }
+    })?;
+    Ok(Report::silent())
+}
+
+/// A node that has lost one thread would look healthy and serve nothing. One that ends is restarted.
+fn end_on_panic() {
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        process::exit(Exit::Other as i32);
+    }));
+}
+
+async fn on(kind: SignalKind) {
+    match signal(kind) {
+        Ok(mut signals) => drop(signals.recv().await),
+        // The signal keeps its usual effect, and a node survives being killed.
+        Err(_) => future::pending().await,
+    }
+}
+
+async fn stdin_closes() {
+    let (open, closed) = oneshot::channel::<()>();
+    thread::spawn(move || {
+        let _ = io::copy(&mut io::stdin(), &mut io::sink());
+        drop(open);
+    });
+    let _ = closed.await;
 }

@@ -19,6 +19,8 @@ pub struct Edge {
     pub udp: SocketAddr,
     /// Its HTTP face, which also hands out passes for the datagram face.
     pub http: SocketAddr,
+    /// Its HTTPS face, if it has one.
+    pub https: Option<SocketAddr>,
 }
 
 impl Edge {
@@ -29,6 +31,7 @@ impl Edge {
             region: member.region.clone(),
             udp: member.addresses.udp?,
             http: member.addresses.http?,
+            https: member.addresses.https,
         })
     }
 }
@@ -70,7 +73,8 @@ mod tests {
     fn only_the_operators_list_is_believed() {
         let (folder, root) = (tempfile::tempdir().unwrap(), SecretKey::generate());
         let (id, address) = ("edge-0".parse::<Label>().unwrap(), "127.0.0.1:1".parse().unwrap());
-        let edges = vec![Edge { id: id.clone(), region: id, udp: address, http: address }];
+        let edges =
+            vec![Edge { id: id.clone(), region: id, udp: address, http: address, https: None }];
         let (list, path) = (EdgeList { serial: 1, edges }, folder.path().join("edges.toml"));
         let mut config = Config::new(root.public());
         config.edge_list = Some(path.clone());

@@ -20,6 +20,8 @@ pub struct NodeFile {
     pub(crate) udp: ridgeline_udp_face::Settings,
     #[serde(default)]
     pub(crate) http: ridgeline_http_face::Settings,
+    #[serde(default)]
+    pub(crate) origin: ridgeline_origin::Settings,
 }
 
 impl NodeFile {

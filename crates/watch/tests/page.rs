@@ -34,14 +34,22 @@ fn node(runtime: &Runtime, id: &str, revoked: u64, health: Result<(), String>) -
         key: SecretKey::generate().public(),
         region: "north".parse().unwrap(),
         group: None,
-        addresses: Addresses { control: admin, publish: None, udp: None, http: None, https: None, admin },
+        addresses: Addresses {
+            control: admin,
+            publish: None,
+            udp: None,
+            http: None,
+            https: None,
+            admin,
+        },
         standing: Standing::Active,
         serial: 1,
     }
 }
 
 fn fetch(page: &Dashboard, path: &str, host: &str) -> String {
-    let address: SocketAddr = page.url().trim_start_matches("http://").trim_end_matches('/').parse().unwrap();
+    let address: SocketAddr =
+        page.url().trim_start_matches("http://").trim_end_matches('/').parse().unwrap();
     let (mut tcp, mut response) = (TcpStream::connect(address).unwrap(), String::new());
     write!(tcp, "GET {path} HTTP/1.1\r\nHost: {host}\r\n\r\n").unwrap();
     tcp.read_to_string(&mut response).unwrap();
@@ -50,7 +58,8 @@ fn fetch(page: &Dashboard, path: &str, host: &str) -> String {
 
 /// A page that has surveyed a healthy edge and a hostile one twice, so that it has rates.
 fn start(runtime: &Runtime) -> Dashboard {
-    let members = [node(runtime, "edge-0", 1, Ok(())), node(runtime, "edge-1", 0, Err(MARKUP.into()))];
+    let members =
+        [node(runtime, "edge-0", 1, Ok(())), node(runtime, "edge-1", 0, Err(MARKUP.into()))];
     let page = Dashboard::start("127.0.0.1:0".parse().unwrap(), move || members.to_vec()).unwrap();
     let deadline = Instant::now() + Duration::from_secs(60);
     while fetch(&page, "/state.json", "localhost").matches("goodput").count() < 2 {
@@ -64,8 +73,12 @@ fn start(runtime: &Runtime) -> Dashboard {
 fn another_sites_name_cannot_read_the_page() {
     let runtime = Runtime::new().unwrap();
     let page = start(&runtime);
-    for (host, status) in [("localhost:1", "200"), ("[::1]:1", "200"), ("localhost.example", "403")] {
-        assert!(fetch(&page, "/state.json", host).starts_with(&format!("HTTP/1.1 {status}")), "{host}");
+    for (host, status) in [("localhost:1", "200"), ("[::1]:1", "200"), ("localhost.example", "403")]
+    {
+        assert!(
+            fetch(&page, "/state.json", host).starts_with(&format!("HTTP/1.1 {status}")),
+            "{host}"
+        );
     }
 }
 
@@ -75,7 +88,12 @@ fn chromium_draws_the_nodes_and_keeps_their_words_as_text() {
     let (runtime, profile) = (Runtime::new().unwrap(), tempfile::tempdir().unwrap());
     let page = start(&runtime);
     let browser = std::process::Command::new("chromium")
-        .args(["--headless", "--no-sandbox", "--no-proxy-server", "--disable-background-networking"])
+        .args([
+            "--headless",
+            "--no-sandbox",
+            "--no-proxy-server",
+            "--disable-background-networking",
+        ])
         .arg(format!("--user-data-dir={}", profile.path().display()))
         .args(["--virtual-time-budget=3000", "--dump-dom", &page.url()])
         .output()

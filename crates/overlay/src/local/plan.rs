@@ -1,6 +1,6 @@
 //! The shape of a local cluster.
 
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -17,6 +17,8 @@ pub struct Plan {
     pub binary: PathBuf,
     /// Where the cluster's files go.
     pub dir: PathBuf,
+    /// The address of this machine that every node listens on.
+    pub host: IpAddr,
     /// Registry replicas.
     pub registries: usize,
     /// Origins, all in the group `main`.
@@ -79,6 +81,7 @@ impl Plan {
         Self {
             binary: binary.into(),
             dir: dir.into(),
+            host: Ipv4Addr::LOCALHOST.into(),
             registries: 3,
             origins: 3,
             cores: 2,
@@ -110,7 +113,7 @@ impl Plan {
             id: Label::try_from(format!("{role}-{number}"))?,
             role,
             region: Label::try_from(format!("region-{}", number % self.regions))?,
-            host: Ipv4Addr::LOCALHOST.into(),
+            host: self.host,
             port: ports.claim_free()?,
             group: None,
             https: self.https && role == Role::Edge,
