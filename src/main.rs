@@ -5,6 +5,7 @@ mod context;
 mod exit;
 #[cfg(feature = "lab")]
 mod lab;
+mod listing;
 mod output;
 mod registry;
 mod submit;

@@ -1,11 +1,116 @@
 //! `ridgeline publish`.
 
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context as _, Result, anyhow};
+use indicatif::{DecimalBytes, ProgressBar};
+use ridgeline_core::{Kind, Name};
+use ridgeline_publisher::{Error, Item, Progress, Published, Publisher, Stage};
+use serde_json::json;
+
 use crate::context::Context;
-use crate::output::Report;
+use crate::exit::Exit;
+use crate::output::{Report, progress_bar};
+use crate::registry;
 
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    /// A file, or a folder to publish as a release
+    path: PathBuf,
+    /// Such as /studio/game/1.4. A name is bound to its content for ever
+    name: Name,
+    /// Then point this channel at it, such as /studio/stable
+    #[arg(long)]
+    channel: Option<Name>,
+    /// Read and check everything, but send and change nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// Give up when the registry or most origins make no progress for this long
+    #[arg(long, value_name = "SECONDS", default_value_t = 20)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    timeout: u32,
+}
 
-pub fn run(_args: Args, _context: &Context) -> anyhow::Result<Report> {
-    anyhow::bail!("`publish` is not built yet")
+pub fn run(args: Args, context: &Context) -> Result<Report> {
+    let (label, began) = (args.name.publisher(), Instant::now());
+    if let Some(channel) = &args.channel
+        && (channel.publisher() != label || *channel == args.name)
+    {
+        return Err(
+            Exit::Usage.because(anyhow!("the channel must be another name under /{label}/"))
+        );
+    }
+    let patience = Duration::from_secs(args.timeout.into());
+    context.block_on(async {
+        let publisher = Publisher::connect_within(context.config()?, &label, patience).await;
+        let publisher = publisher.map_err(failed)?;
+        let published = send(&args, publisher.clone()).await?;
+        if let Some(channel) = args.channel.as_ref().filter(|_| !args.dry_run) {
+            let moved = publisher.registry().move_channel(channel.clone(), args.name.clone()).await;
+            let what = || format!("{} is published, but {channel} may not have moved", args.name);
+            moved.map_err(registry::failed).with_context(what)?;
+        }
+        Ok(report(&args, &published, began.elapsed()))
+    })
+}
+
+async fn send(args: &Args, publisher: Publisher) -> Result<Published> {
+    let bar = progress_bar("reading");
+    let items = vec![Item::path(args.name.clone(), &args.path)];
+    let publisher = publisher.with_progress(move |progress| show(&bar, progress));
+    match args.dry_run {
+        true => publisher.dry_run(items).await.map_err(failed),
+        false => publisher.publish(items).await.map_err(failed),
+    }
+}
+
+fn show(bar: &ProgressBar, Progress { stage, done, total }: Progress) {
+    let label = match stage {
+        Stage::Hashing => "hashing",
+        Stage::Uploading => "uploading",
+    };
+    if bar.message() != label {
+        bar.set_message(label);
+        bar.reset();
+    }
+    bar.set_length(total);
+    bar.set_position(done);
+}
+
+fn report(args: &Args, published: &Published, took: Duration) -> Report {
+    let Published { bindings, new_names, new_trees, new_bytes, bytes_sent } = published;
+    let (top, inside) = bindings.split_last().expect("the name itself is the last item");
+    let files = if top.kind == Kind::File { &bindings[..] } else { inside };
+    let bytes: u64 = files.iter().map(|file| file.length).sum();
+    let what = match files.len() {
+        1 => format!("{} ({})", args.name, DecimalBytes(bytes)),
+        count => format!("{} ({count} files, {})", args.name, DecimalBytes(bytes)),
+    };
+    let mut text = match (args.dry_run, new_names) {
+        (_, 0) => format!("{what} is already published"),
+        (true, _) => format!("would publish {what}, sending {}", DecimalBytes(*new_bytes)),
+        (false, _) => format!("published {what} in {took:.1?}"),
+    };
+    if let Some(channel) = &args.channel {
+        text +=
+            &format!("\n{channel} {} to it", if args.dry_run { "would point" } else { "points" });
+    }
+    let json = json!({
+        "name": args.name, "kind": top.kind, "digest": top.digest, "key_id": top.key,
+        "files": files.len(), "bytes": bytes, "channel": args.channel, "dry_run": args.dry_run,
+        "new_names": new_names, "new_trees": new_trees, "new_bytes": new_bytes,
+        "bytes_sent": bytes_sent, "seconds": took.as_secs_f64(),
+    });
+    Report::new(text, json)
+}
+
+/// Gives the publisher's error its exit code.
+pub fn failed(error: Error) -> anyhow::Error {
+    match error {
+        Error::Registry(error) => registry::failed(error),
+        Error::Revoked(_) => Exit::Revoked.because(error),
+        error if error.is_temporary() => Exit::Unavailable.because(error),
+        error => error.into(),
+    }
 }

@@ -7,8 +7,8 @@ use std::time::Duration;
 use rayon::prelude::*;
 use ridgeline_config::{Config, PublisherKey};
 use ridgeline_control::{Credential, Identity};
-use ridgeline_core::{Binding, KeyId, Label, Member, Name, Tables};
-use ridgeline_registry_client::{NameState, Refusal, RegistryClient};
+use ridgeline_core::{Binding, KeyId, Label, Member, Name, Publisher as Account, Tables};
+use ridgeline_registry_client::{NameState, Refusal, RegistryClient, Usage};
 use ridgeline_upload::blocking;
 
 use crate::item::Source;
@@ -142,13 +142,18 @@ impl Publisher {
         .await?;
         let (tables, states) = (self.tables().await?, self.registry.look_up(&names).await?);
         let mut bindings = Vec::with_capacity(names.len());
+        let mut added = Usage::default();
         for (ours, state) in std::mem::take(&mut plan.bindings).into_iter().zip(states) {
+            if !matches!(state, NameState::Bound(_)) {
+                added = Usage { names: added.names + 1, bytes: added.bytes + ours.length };
+            }
             let standing = standing_binding(&ours, state, &tables)?;
             if standing.is_none() {
                 plan.bindings.push(ours.clone());
             }
             bindings.push(standing.unwrap_or(ours));
         }
+        self.check_quota(&tables, added).await?;
         plan.trim();
         let (new_names, new_trees, new_bytes) =
             (plan.bindings.len(), plan.trees.len(), plan.bytes());
@@ -166,6 +171,23 @@ impl Publisher {
             name => Ok(name),
         };
         items.iter().map(|item| item.name.clone()).map(check).collect()
+    }
+
+    /// The registry checks each commit too, but that would stop a release halfway.
+    async fn check_quota(&self, tables: &Tables, added: Usage) -> Result<(), Error> {
+        let (account, publisher) = (self.account(tables)?, self.label.clone());
+        let quota = Usage { names: account.quota_names, bytes: account.quota_bytes };
+        let used = self.registry.usage(publisher.clone()).await?;
+        let wanted = Usage { names: used.names + added.names, bytes: used.bytes + added.bytes };
+        if added.names > 0 && (wanted.names > quota.names || wanted.bytes > quota.bytes) {
+            return Err(Refusal::OverQuota { publisher, wanted, quota }.into());
+        }
+        Ok(())
+    }
+
+    fn account<'a>(&self, tables: &'a Tables) -> Result<&'a Account, Refusal> {
+        let account = tables.publishers.get(&self.label);
+        account.ok_or_else(|| Refusal::UnknownPublisher(self.label.clone()))
     }
 
     /// Uploads and commits a plan, and gives the bytes sent.
@@ -225,8 +247,7 @@ impl Publisher {
 
     async fn origins(&self) -> Result<Vec<Member>, Error> {
         let tables = self.tables().await?;
-        let account = tables.publishers.get(&self.label);
-        let group = &account.ok_or_else(|| Refusal::UnknownPublisher(self.label.clone()))?.group;
+        let group = &self.account(&tables)?.group;
         let origins: Vec<_> = ridgeline_upload::replicas(&tables, group).cloned().collect();
         if origins.is_empty() { Err(Error::NoOrigins(group.clone())) } else { Ok(origins) }
     }
