@@ -1,5 +1,6 @@
 //! What a replica counts.
 
+use openraft::{LogIdOptionExt, LogIndexOptionExt};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -50,6 +51,7 @@ pub(crate) struct Metrics {
     voters: Gauge,
     era: Gauge,
     sequence: Gauge,
+    log_entries: Gauge,
     catalogue_entries: Gauge,
 }
 
@@ -72,6 +74,7 @@ impl Metrics {
             voters: add(to, "voters", "Replicas that vote"),
             era: add(to, "era", "Grows with each restore or forced recovery"),
             sequence: add(to, "sequence", "The last log entry applied"),
+            log_entries: add(to, "log_entries", "Entries in the log since it was last cut"),
             catalogue_entries: add(to, "catalogue_entries", "Entries in the catalogue"),
         }
     }
@@ -94,6 +97,8 @@ impl Metrics {
         self.voters.set(report.membership_config.voter_ids().count() as i64);
         self.era.set(ledger.era as i64);
         self.sequence.set(ledger.sequence() as i64);
+        let logged = report.last_log_index.next_index().saturating_sub(report.purged.next_index());
+        self.log_entries.set(logged as i64);
         self.catalogue_entries.set(ledger.catalogue.size as i64);
     }
 }

@@ -139,6 +139,15 @@ impl Node {
         }
     }
 
+    /// Passes on the lead, if this replica has it.
+    pub(crate) async fn resign(&self) {
+        let Some(joined) = self.joined() else { return };
+        let report = joined.report();
+        if report.state.is_leader() {
+            voters::hand_over(&joined.raft, &report, &self.state.ledger()).await;
+        }
+    }
+
     /// The replica to send a client to, if another is known to lead.
     pub(crate) fn other_leader(&self) -> Option<Member> {
         let report = self.joined()?.report();

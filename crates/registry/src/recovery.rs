@@ -11,7 +11,7 @@ use ridgeline_core::{KeyId, Label, Member, Standing};
 use serde::Serialize;
 
 use crate::raft::{Log, seat};
-use crate::replica::{open_folder, own_record};
+use crate::replica::{cannot_open, own_record};
 use crate::state::{Ledger, State};
 
 /// What a replica's state holds. Whatever was acknowledged later is lost if it is recovered.
@@ -67,7 +67,8 @@ pub fn recover(identity: &Identity, data_dir: &Path) -> io::Result<Summary> {
 /// Begins a new era from a backup, in a folder that has no state.
 pub fn restore(identity: &Identity, data_dir: &Path, backup: impl Read) -> io::Result<Summary> {
     let me = own_record(identity)?;
-    let (_lock, state) = open_folder(data_dir)?;
+    let _lock = Log::open(data_dir).map_err(cannot_open(data_dir))?;
+    let state = State::open(data_dir).map_err(cannot_open(data_dir))?;
     if state.ledger().applied.is_some() {
         let folder = data_dir.display();
         return Err(io::Error::other(format!(
@@ -87,7 +88,8 @@ fn replay(data_dir: &Path) -> io::Result<(Log, State)> {
     if !data_dir.is_dir() {
         return Err(empty());
     }
-    let (log, state) = open_folder(data_dir)?;
+    let log = Log::open(data_dir).map_err(cannot_open(data_dir))?;
+    let state = State::open_for_trial(data_dir).map_err(cannot_open(data_dir))?;
     let saved = state.ledger().applied.clone();
     saved.as_ref().ok_or_else(empty)?;
     for entry in log.entries(saved.next_index()..) {

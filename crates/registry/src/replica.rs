@@ -10,10 +10,10 @@ use ridgeline_control::{Admission, Identity, Listener};
 use ridgeline_core::{Member, Role, Signed};
 use tokio::runtime::Runtime;
 
-use crate::limits::{BULK_THREADS, CALL_TIMEOUT};
+use crate::limits::BULK_THREADS;
 use crate::metrics::Metrics;
 use crate::node::{Node, explain};
-use crate::raft::{Log, voters};
+use crate::raft::Log;
 use crate::serve;
 use crate::state::State;
 
@@ -51,7 +51,8 @@ impl Replica {
         let members: Vec<_> = settings.members.iter().map(open).collect::<Result<_, _>>().or(
             Err(io::Error::other("a founder's record was not signed by this overlay's operator")),
         )?;
-        let (log, state) = open_folder(data_dir)?;
+        let log = Log::open(data_dir).map_err(cannot_open(data_dir))?;
+        let state = State::open(data_dir).map_err(cannot_open(data_dir))?;
         let node = Arc::new(Node::new(identity, me, log, state, Metrics::register(metrics)));
         node.directory.learn(&members);
 
@@ -75,7 +76,7 @@ impl Replica {
         let Some(threads) = self.threads.lock().take() else { return };
         let has_failed = self.failure().is_some();
         off_runtime(|| {
-            threads.control.block_on(hand_over(&self.node));
+            threads.control.block_on(self.node.resign());
             drop(threads);
         });
         let state = &self.node.state;
@@ -117,30 +118,16 @@ impl Threads {
     }
 }
 
-/// Spares the others an election's wait.
-async fn hand_over(node: &Node) {
-    let Some(joined) = node.joined() else { return };
-    let report = joined.report();
-    if report.state.is_leader()
-        && let Some(successor) = voters::successor(&report)
-    {
-        // If either step fails, the others elect a leader as they would after a crash.
-        let _ = joined.raft.trigger().transfer_leader(successor.clone()).await;
-        let _ = joined.raft.wait(Some(CALL_TIMEOUT)).current_leader(successor, "handed over").await;
-    }
-}
-
 pub(crate) fn own_record(identity: &Identity) -> io::Result<Member> {
     let me = identity.member().filter(|member| member.role == Role::Registry);
     me.cloned().ok_or_else(|| io::Error::other("the credential is not a registry replica's"))
 }
 
-pub(crate) fn open_folder(folder: &Path) -> io::Result<(Log, State)> {
-    let open = || Ok((Log::open(folder)?, State::open(folder)?));
-    open().map_err(|error: io::Error| {
+pub(crate) fn cannot_open(folder: &Path) -> impl Fn(io::Error) -> io::Error {
+    move |error| {
         let cause = explain(&error, folder);
         io::Error::new(error.kind(), format!("cannot open {}: {cause}", folder.display()))
-    })
+    }
 }
 
 /// tokio refuses to block on or drop a runtime from inside another, where our caller may be.

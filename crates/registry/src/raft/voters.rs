@@ -9,11 +9,15 @@ use openraft::{ChangeMembers, Instant, LogIdOptionExt};
 use ridgeline_core::{Label, Member, Standing};
 
 use super::{Raft, Report};
-use crate::limits::{ENTRIES_KEPT, SILENCE_MAX, WRITE_TIMEOUT};
+use crate::limits::{CALL_TIMEOUT, ENTRIES_KEPT, SILENCE_MAX, WRITE_TIMEOUT};
 use crate::state::Ledger;
 
 /// Takes the next step, if there is one. `ledger` must be current.
 pub(crate) async fn adjust(raft: &Raft, report: &Report, ledger: &Ledger) {
+    // openraft lets a leader that has become a learner go on leading.
+    if !is_active(ledger, &report.id) && hand_over(raft, report, ledger).await {
+        return;
+    }
     let Some(step) = next_step(report, ledger) else { return };
     let change = tokio::time::timeout(WRITE_TIMEOUT, raft.change_membership(step, true)).await;
     if let Ok(Ok(_)) = change {
@@ -22,11 +26,20 @@ pub(crate) async fn adjust(raft: &Raft, report: &Report, ledger: &Ledger) {
     }
 }
 
-/// The other voter that is best placed to lead.
-pub(crate) fn successor(report: &Report) -> Option<Label> {
-    let voters = report.membership_config.voter_ids();
-    let candidates = voters.filter(|id| *id != report.id && is_up(report, id));
-    candidates.max_by_key(|id| matched(report, id))
+/// Passes the lead to the voter that is best placed, which spares an election's wait. False if
+/// there is none.
+pub(crate) async fn hand_over(raft: &Raft, report: &Report, ledger: &Ledger) -> bool {
+    let is_fit = |id: &Label| *id != report.id && is_up(report, id) && is_active(ledger, id);
+    let candidates = report.membership_config.voter_ids().filter(is_fit);
+    let Some(successor) = candidates.max_by_key(|id| matched(report, id)) else { return false };
+    // If either step fails, the others elect a leader as they would after a crash.
+    let _ = raft.trigger().transfer_leader(successor.clone()).await;
+    let _ = raft.wait(Some(CALL_TIMEOUT)).current_leader(successor, "handed over").await;
+    true
+}
+
+fn is_active(ledger: &Ledger, id: &Label) -> bool {
+    ledger.tables.members.get(id).is_some_and(|member| member.standing == Standing::Active)
 }
 
 fn next_step(report: &Report, ledger: &Ledger) -> Option<ChangeMembers<Label, Member>> {

@@ -36,6 +36,7 @@ use crate::raft::{LogEntry, StoredMembership};
 
 /// The format of `ledger`.
 const FORMAT: u8 = 1;
+const INDEX: &str = "names.redb";
 
 /// What became of a change.
 pub(crate) type Outcome = Result<(), Refusal>;
@@ -57,12 +58,26 @@ pub(crate) struct State {
 impl State {
     /// Opens the state as it was last saved.
     pub(crate) fn open(folder: &Path) -> io::Result<Self> {
+        Self::open_with_index(folder, &folder.join(INDEX))
+    }
+
+    /// Opens the state for entries that may never be committed. The index cannot forget an entry,
+    /// so they go into a nameless copy of it.
+    pub(crate) fn open_for_trial(folder: &Path) -> io::Result<Self> {
+        let copy = tempfile::NamedTempFile::new_in(folder)?;
+        if folder.join(INDEX).exists() {
+            std::fs::copy(folder.join(INDEX), &copy)?;
+        }
+        Self::open_with_index(folder, copy.path())
+    }
+
+    fn open_with_index(folder: &Path, index: &Path) -> io::Result<Self> {
         let ledger: Ledger = state_file::read(&folder.join("ledger"), FORMAT)?.unwrap_or_default();
         let catalogue = Catalogue::open(&folder.join("catalogue"))?;
         catalogue.truncate(ledger.catalogue.size)?;
         check_head(&catalogue, &ledger.catalogue)?;
         let open_index = if ledger.applied.is_some() { Index::open } else { Index::afresh };
-        let index = open_index(&folder.join("names.redb"))?;
+        let index = open_index(index)?;
         while let Some(first) = Some(index.size()?).filter(|&size| size < catalogue.size()) {
             index.add(first, &decode(&catalogue.page(first, catalogue.size())?.entries)?)?;
         }

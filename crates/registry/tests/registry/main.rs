@@ -1,0 +1,8 @@
+//! Replicas in one process, with real sockets and disks.
+
+mod access;
+mod faults;
+mod group;
+mod names;
+mod recovery;
+mod rounds;

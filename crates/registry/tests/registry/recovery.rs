@@ -1,0 +1,64 @@
+//! Backups and forced recovery.
+
+use ridgeline_registry::recovery::{inspect, recover, restore};
+use ridgeline_registry_client::NameState;
+
+use crate::group::{Group, eventually, files, identity, is_revoked};
+
+#[tokio::test]
+async fn a_backup_brings_back_its_moment_in_a_new_era() {
+    let mut group = Group::start(3).await;
+    group.commit(&group.key, &files(&group.key, "/studio/r", 4000)).await.unwrap();
+    let (mut backup, before) = (Vec::new(), group.next_round().await.1);
+    group.operator().backup(&mut backup).await.unwrap();
+    let lost = group.publish("/studio/lost").await;
+    let (me, folder) = (identity(&group.replica_record(1)), group.folder(1));
+    group.crash(0..3);
+    let error = restore(&me, &folder, backup.as_slice()).unwrap_err().to_string();
+    assert!(error.ends_with("holds a replica's state; move it away first"), "{error}");
+    (0..3).for_each(|at| group.wipe(at));
+
+    for at in [3, 100, backup.len() / 2, backup.len() - 1] {
+        let mut flipped = backup.clone();
+        flipped[at] ^= 1;
+        assert!(restore(&me, &folder, flipped.as_slice()).is_err());
+        assert!(restore(&me, &folder, &backup[..at]).is_err());
+    }
+    assert_eq!(restore(&me, &folder, backup.as_slice()).unwrap().catalogue_entries, 4000);
+    group.start_each(0..3);
+    group.wait_for_voters(3).await;
+    group.wait_until_healthy().await;
+    group.crash([1]);
+
+    let after = group.next_round().await.1;
+    assert!(after.era > before.era);
+    assert_eq!((after.tables, after.catalogue), (before.tables, before.catalogue));
+    assert_eq!(group.operator().look_up(&[lost.name]).await.unwrap(), [NameState::Unknown]);
+}
+
+#[tokio::test]
+async fn one_survivor_is_recovered_and_the_old_era_cannot_come_back() {
+    let mut group = Group::start(3).await;
+    group.publish("/studio/a").await;
+    group.revoke(&group.key).await;
+    let survivor = group.leader().await;
+    let [stale, lost] = [(survivor + 1) % 3, (survivor + 2) % 3];
+    group.crash(0..3);
+    group.wipe(lost);
+
+    let (me, folder) = (identity(&group.replica_record(survivor)), group.folder(survivor));
+    let seen = inspect(&me, &folder).unwrap();
+    assert_eq!((seen.era, seen.catalogue_entries, seen.revoked), (0, 1, vec![group.key.row.id]));
+    let era = recover(&me, &folder).unwrap().era;
+    group.start_each([survivor]);
+    let (_, bulletin, tables) = group.next_round().await;
+    assert_eq!((bulletin.era, bulletin.catalogue.size), (era, 1));
+    assert!(era > 0 && is_revoked(&tables, &group.key));
+
+    group.start_each([stale, lost]);
+    let failure = eventually(async || group.replica(stale).failure()).await;
+    assert!(failure.contains("was restored or recovered"), "{failure}");
+    group.wipe(stale);
+    group.start_each([stale]);
+    group.wait_for_voters(3).await;
+}
