@@ -4,7 +4,6 @@ use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use bytesize::ByteSize;
 use clap::builder::RangedU64ValueParser;
 use ridgeline_core::Role;
 use ridgeline_traffic::attack::{self, Stream};
@@ -63,7 +62,8 @@ pub struct Args {
     files: usize,
     /// Their size, or a list of sizes that they take in turn
     #[arg(long, value_name = "SIZE", value_delimiter = ',', default_value = "16MiB")]
-    file_size: Vec<ByteSize>,
+    #[arg(value_parser = |text: &str| parse_size::parse_size(text))]
+    file_size: Vec<u64>,
     /// File n is asked for in proportion to 1/n^SKEW; 0 is even
     #[arg(long, default_value_t = 1.0)]
     skew: f64,
@@ -155,8 +155,7 @@ fn compare<P: Player>(
 ) -> Result<Comparison> {
     let prepare = |label| {
         step("publishing")?;
-        let sizes: Vec<_> = args.file_size.iter().map(ByteSize::as_u64).collect();
-        let library = Library::new(label, args.files, &sizes, args.skew);
+        let library = Library::new(label, args.files, &args.file_size, args.skew);
         let trial =
             stage.publish(library, args.players, Duration::from_secs(args.seconds as u64))?;
         if args.cache == Cache::Warm {
