@@ -26,12 +26,16 @@ pub(crate) struct Shared {
     pub keys: Keys,
     /// The readers that share the read-ahead.
     pub readers: AtomicUsize,
-    /// When any call last got verified content, in [`Time::as_nanos`].
-    pub progressed: AtomicU64,
-    pub bytes_received: AtomicU64,
+    progressed: AtomicU64,
+    bytes_received: AtomicU64,
 }
 
 impl Shared {
+    /// When any call last got verified content.
+    pub fn progressed(&self) -> Time {
+        Time::from_nanos(self.progressed.load(Ordering::Relaxed))
+    }
+
     /// Counts an answer that verified.
     pub fn progress(&self, now: Time, bytes: usize) {
         self.progressed.store(now.as_nanos(), Ordering::Relaxed);

@@ -14,7 +14,7 @@ use crate::limits::TIMEOUT;
 pub enum Via {
     /// The datagram face.
     Udp,
-    /// An upgraded connection to the HTTP face.
+    /// An upgraded connection to the HTTP face, or to the HTTPS face if that alone answers.
     Http,
 }
 

@@ -38,7 +38,7 @@ struct State {
 #[derive(Clone, Copy, Debug, Default)]
 struct Grudge {
     latest: Time,
-    /// Searches that it did not answer, and lies.
+    /// Searches that it did not answer, links that died, and lies.
     failures: u32,
     /// Datagram links that opened and then died, as where a firewall lets a few packets through.
     datagram_failures: u32,
@@ -112,7 +112,7 @@ impl Edges {
             let (own, best) = (grudge(edge), edges[0]);
             let worse = own.failures > grudge(best).failures || abroad(edge) != abroad(best);
             let waves = (rank / EDGES_PER_WAVE) as u32 + u32::from(worse);
-            for (delay, transport) in Transport::choices(config) {
+            for (delay, transport) in Transport::choices(config, &config.edges[edge]) {
                 let doubts = own.datagram_failures.saturating_sub(1).min(4);
                 let doubted = transport == Transport::Udp && config.via.is_none();
                 let waves = waves + if doubted { 3 * doubts } else { 0 };
@@ -144,8 +144,11 @@ impl Edges {
 
     /// Gives up a link that has gone silent.
     pub fn close(&self, link: &Link) {
-        if link.close() && link.route.transport == Transport::Udp {
-            self.begrudge(link.route.edge, |grudge| grudge.datagram_failures += 1);
+        if link.close() {
+            self.begrudge(link.route.edge, |grudge| {
+                grudge.failures += 1;
+                grudge.datagram_failures += u32::from(link.route.transport == Transport::Udp);
+            });
         }
     }
 

@@ -1,7 +1,6 @@
 //! One wait for progress: its deadline, and what it does after each setback.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use ridgeline_core::Time;
@@ -36,8 +35,8 @@ impl<'a> Effort<'a> {
     pub async fn bounded<T>(&self, work: impl Future<Output = T>) -> Result<T, Error> {
         let expiry = async {
             loop {
-                let progressed = Time::from_nanos(self.shared.progressed.load(Ordering::Relaxed));
-                let left = self.began.max(progressed) + self.shared.config.timeout - Time::now();
+                let since = self.began.max(self.shared.progressed());
+                let left = since + self.shared.config.timeout - Time::now();
                 if left.is_zero() {
                     break;
                 }
@@ -66,6 +65,10 @@ impl<'a> Effort<'a> {
         match fault {
             Fault::Lied(_) => edges.shun(link),
             Fault::Failed(Failure::Silent) => edges.close(link),
+            // A path may carry short datagrams and no full ones, which only a new search cures.
+            Fault::Failed(Failure::Stalled) if self.shared.progressed() < self.began => {
+                edges.close(link);
+            }
             Fault::Failed(Failure::Refused(Refusal::Busy | Refusal::Stale))
                 if self.delays < DELAYS_MAX =>
             {

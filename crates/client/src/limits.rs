@@ -45,6 +45,9 @@ pub const PASS_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// How long datagrams may go unanswered before HTTP is tried for the content too.
 pub const FALL_BACK_AFTER: Duration = Duration::from_millis(500);
 
+/// How long HTTP may go unanswered before HTTPS, which costs the edge more, is tried too.
+pub const TLS_AFTER: Duration = Duration::from_millis(250);
+
 /// How long one way to an edge may take to open.
 pub const CONNECT_WITHIN: Duration = Duration::from_secs(4);
 

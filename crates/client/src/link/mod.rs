@@ -3,14 +3,17 @@
 mod datagram;
 mod http;
 mod stream;
+mod tls;
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
+use ridgeline_config::Edge;
 use ridgeline_core::Time;
 use ridgeline_pull::{Failure, Outcome};
 use ridgeline_wire::Ask;
@@ -20,24 +23,29 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 
 use self::datagram::Datagrams;
+use self::stream::Stream;
 use crate::error::Fault;
-use crate::limits::{CONNECT_WITHIN, FALL_BACK_AFTER, STALL_MAX, TICK};
+use crate::limits::{CONNECT_WITHIN, FALL_BACK_AFTER, STALL_MAX, TICK, TLS_AFTER};
 use crate::{Config, Via};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Transport {
     Udp,
     Http,
+    Https(SocketAddr),
 }
 
 impl Transport {
     /// The transports that may be used, each with how long it yields to better ones.
-    pub fn choices(config: &Config) -> Vec<(Duration, Self)> {
-        match config.via {
-            None => vec![(Duration::ZERO, Self::Udp), (FALL_BACK_AFTER, Self::Http)],
-            Some(Via::Udp) => vec![(Duration::ZERO, Self::Udp)],
-            Some(Via::Http) => vec![(Duration::ZERO, Self::Http)],
-        }
+    pub fn choices(config: &Config, edge: &Edge) -> Vec<(Duration, Self)> {
+        let (mut choices, fall_back) = match config.via {
+            Some(Via::Udp) => return vec![(Duration::ZERO, Self::Udp)],
+            Some(Via::Http) => (Vec::new(), Duration::ZERO),
+            None => (vec![(Duration::ZERO, Self::Udp)], FALL_BACK_AFTER),
+        };
+        choices.push((fall_back, Self::Http));
+        choices.extend(edge.https.map(|address| (fall_back + TLS_AFTER, Self::Https(address))));
+        choices
     }
 }
 
@@ -89,7 +97,15 @@ impl Link {
         let opening = async {
             Ok(match route.transport {
                 Transport::Udp => Self::start(route, Datagrams::open(config, route.edge).await?),
-                Transport::Http => Self::start(route, stream::open(config, edge).await?),
+                Transport::Http => {
+                    let socket = http::connect(config, edge.http).await?;
+                    Self::start(route, Stream::upgrade(socket, edge.http).await?)
+                }
+                Transport::Https(address) => {
+                    let socket =
+                        tls::secure(http::connect(config, address).await?, address).await?;
+                    Self::start(route, Stream::upgrade(socket, address).await?)
+                }
             })
         };
         timeout(CONNECT_WITHIN, opening).await.map_err(|_| io::Error::other(Failure::Silent))?

@@ -7,23 +7,16 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
-use ridgeline_config::Edge;
 use ridgeline_core::Time;
 use ridgeline_pull::{Failure, Outcome};
 use ridgeline_wire::stream::{decode_answer, encode_ask};
 use ridgeline_wire::{ANSWER_BYTES_MAX, Ask};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
-use tokio::net::TcpStream;
 
 use super::{Carrier, Waiter, http};
-use crate::Config;
 use crate::limits::{STALL_MAX, STREAM_ASKS_MAX, STREAM_SILENCE};
 
 const READ_BYTES: usize = 256 * 1024;
-
-pub(super) async fn open(config: &Config, edge: &Edge) -> io::Result<Stream<TcpStream>> {
-    Stream::upgrade(http::connect(config, edge.http).await?, edge.http).await
-}
 
 pub(super) struct Stream<S> {
     socket: S,
@@ -62,7 +55,7 @@ impl Pace {
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Stream<S> {
-    async fn upgrade(mut socket: S, address: std::net::SocketAddr) -> io::Result<Self> {
+    pub async fn upgrade(mut socket: S, address: std::net::SocketAddr) -> io::Result<Self> {
         let began = Time::now();
         let input = http::upgrade(&mut socket, address).await?;
         Ok(Self {

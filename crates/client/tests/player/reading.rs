@@ -1,0 +1,123 @@
+//! Files and ranges from an honest edge.
+
+use std::collections::BTreeSet;
+use std::net::{Ipv6Addr, UdpSocket};
+
+use futures_util::future::try_join_all;
+use proptest::prelude::*;
+use ridgeline_client::{Client, Error, Via};
+use ridgeline_wire::Ask;
+
+use crate::edge::{TestEdge, client, config, fetch};
+use crate::overlay::{Overlay, SEGMENT};
+
+async fn every_length_arrives(overlay: &Overlay, edge: &TestEdge) {
+    for via in [Via::Udp, Via::Http] {
+        let mut config = config(&[edge]);
+        config.via = Some(via);
+        let client = Client::new(config).unwrap();
+        for length in [0, 1, SEGMENT - 1, SEGMENT, SEGMENT + 1, 1030 * SEGMENT + 5] {
+            let (name, bytes) = overlay.publish(&format!("/studio/{via:?} é {length}"), length);
+            assert!(fetch(&client, &name).await.unwrap() == bytes, "{name}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn files_of_every_length_arrive_by_either_transport() {
+    let overlay = Overlay::default();
+    every_length_arrives(&overlay, &TestEdge::start(&overlay, "a")).await;
+}
+
+#[tokio::test]
+async fn files_arrive_over_ipv6() {
+    if UdpSocket::bind((Ipv6Addr::LOCALHOST, 0)).is_err() {
+        return eprintln!("skipped: this host has no IPv6");
+    }
+    let overlay = Overlay::default();
+    let edge = TestEdge::start_on(&overlay, "a", Ipv6Addr::LOCALHOST.into());
+    every_length_arrives(&overlay, &edge).await;
+}
+
+#[tokio::test]
+async fn a_small_range_fetches_one_segment() {
+    let overlay = Overlay::default();
+    let (edge, (name, bytes)) =
+        (TestEdge::start(&overlay, "a"), overlay.publish("/studio/f", 4 << 20));
+    let file = client(&[&edge]).open(&name).await.unwrap();
+    let got = file.read(2_000_000..2_000_010).unwrap().to_vec().await.unwrap();
+    assert_eq!(got, bytes[2_000_000..2_000_010]);
+    assert_eq!(BTreeSet::from_iter(edge.take_segments()), [(2_000_000 / SEGMENT) as u32].into());
+}
+
+#[tokio::test]
+async fn a_range_across_a_segment_or_tree_boundary_is_whole() {
+    let overlay = Overlay::default();
+    let (edge, (name, bytes)) =
+        (TestEdge::start(&overlay, "a"), overlay.publish("/studio/f", 17 << 20));
+    let file = client(&[&edge]).open(&name).await.unwrap();
+    for boundary in [SEGMENT, 16 << 20] {
+        for (before, after) in [(1, 0), (0, 1), (1, 1), (SEGMENT, SEGMENT + 1)] {
+            let (start, end) = (boundary - before, boundary + after);
+            let got = file.read(start as u64..end as u64).unwrap().to_vec().await.unwrap();
+            assert!(got == bytes[start..end], "{start}..{end}");
+        }
+    }
+    assert!(matches!(file.read(5..=17 << 20), Err(Error::Range { .. })));
+}
+
+#[test]
+fn any_list_of_ranges_comes_back_in_order() {
+    const LENGTH: u64 = 5 * SEGMENT as u64 + 100;
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let overlay = Overlay::default();
+    let (edge, (name, bytes)) =
+        (TestEdge::start(&overlay, "a"), overlay.publish("/studio/f", LENGTH as usize));
+    let file = runtime.block_on(client(&[&edge]).open(&name)).unwrap();
+    let range = (0..=LENGTH, prop_oneof![0..3u64, 0..LENGTH]);
+    let range = range.prop_map(|(start, length)| start..LENGTH.min(start + length));
+    proptest!(|(ranges in prop::collection::vec(range, 0..12))| {
+        let parts = ranges.iter().map(|range| &bytes[range.start as usize..range.end as usize]);
+        let expected = parts.collect::<Vec<_>>().concat();
+        let got = runtime.block_on(file.read_ranges(ranges).unwrap().to_vec()).unwrap();
+        prop_assert!(got == expected);
+    });
+}
+
+#[tokio::test]
+async fn neighbouring_ranges_share_a_segment() {
+    let overlay = Overlay::default();
+    let (edge, (name, _)) = (TestEdge::start(&overlay, "a"), overlay.publish("/studio/f", 1 << 20));
+    let client = client(&[&edge]);
+    let (file, before) = (client.open(&name).await.unwrap(), client.bytes_received());
+    file.read_ranges((0..100).map(|n| 100 * n..100 * n + 10)).unwrap().to_vec().await.unwrap();
+    assert!(client.bytes_received() - before < 2 * SEGMENT as u64);
+}
+
+#[tokio::test]
+async fn many_files_at_once_share_a_bulletin_and_a_key_proof() {
+    let overlay = Overlay::default();
+    let files: Vec<_> = (0..200).map(|n| overlay.publish(&format!("/studio/{n}"), n)).collect();
+    let edge = TestEdge::start(&overlay, "a");
+    let client = client(&[&edge]);
+    let got = try_join_all(files.iter().map(|(name, _)| fetch(&client, name))).await.unwrap();
+    assert!(got.iter().eq(files.iter().map(|(_, bytes)| bytes)));
+    let mut shared = edge.take_asks();
+    shared.retain(|ask| matches!(ask, Ask::Bulletin { .. } | Ask::Key { .. }));
+    shared.dedup();
+    assert!(shared.len() < 10, "{shared:?}");
+}
+
+#[tokio::test]
+async fn a_reader_that_is_not_read_stops_asking() {
+    let overlay = Overlay::default();
+    let (edge, (name, _)) =
+        (TestEdge::start(&overlay, "a"), overlay.publish("/studio/f", 16 << 20));
+    let client = client(&[&edge]);
+    let mut reader = client.get(&name).await.unwrap();
+    reader.next().await.unwrap();
+    drop(reader);
+    let (other, bytes) = overlay.publish("/studio/g", 1 << 20);
+    assert!(fetch(&client, &other).await.unwrap() == bytes);
+    assert!(edge.take_segments().into_iter().all(|index| index < 512));
+}
