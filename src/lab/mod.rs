@@ -4,7 +4,10 @@
 
 mod attack;
 mod bench;
+mod check;
 mod peers;
+mod seeds;
+mod sim;
 
 use crate::context::Context;
 use crate::output::Report;
@@ -18,6 +21,10 @@ pub enum Command {
     Bench(bench::Args),
     /// Measure Ridgeline beside nginx, Varnish and iroh-blobs
     Peers(peers::Args),
+    /// Hold real processes to the promises, under seeded faults
+    Check(check::Args),
+    /// Hold the lease and miss logic to the promises, in a seeded simulation
+    Sim(sim::Args),
 }
 
 impl Command {
@@ -27,6 +34,8 @@ impl Command {
             Self::Attack(args) => attack::run(args, context),
             Self::Bench(args) => bench::run(args, context),
             Self::Peers(args) => peers::run(args, context),
+            Self::Check(args) => check::run(args, context),
+            Self::Sim(args) => sim::run(args, context),
         }
     }
 }

@@ -1,0 +1,189 @@
+//! The traffic that runs from the first fault to the last. Each loop ends when it is told to stop.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use futures_util::{StreamExt, stream};
+use fastrand::Rng;
+use futures_util::future::join_all;
+use ridgeline_core::limits::SEGMENT_BYTES;
+use ridgeline_core::{Name, segment_count};
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use super::player::{Pace, Reader};
+use super::publisher::Publisher;
+use super::witness::Witness;
+use crate::history::What;
+use crate::judge::Promise;
+use crate::limits::{PLAYER_PAUSE, PUBLISHER_PAUSE, READ_BACK_WIDTH, WRITE_PATIENCE};
+use crate::scene::{Scene, Title, persist};
+
+const CHANNEL: &str = "stable";
+const FIRST: &str = "first";
+
+/// The clients of a run. Clones share them.
+#[derive(Clone)]
+pub struct Load {
+    pub scene: Arc<Scene>,
+    /// A publisher whose key stays valid while faults go on.
+    pub studio: Publisher,
+    pub readers: Arc<[Reader]>,
+    pub witnesses: Arc<[Arc<Witness>]>,
+    pub tasks: TaskTracker,
+    pub stop: CancellationToken,
+}
+
+impl Load {
+    /// Opens the studio's account and publishes its first name.
+    pub async fn prepare(
+        scene: &Arc<Scene>,
+        readers: Vec<Reader>,
+        witnesses: &[Arc<Witness>],
+        random: &mut Rng,
+    ) -> Result<Self> {
+        let load = Self {
+            scene: scene.clone(),
+            studio: Publisher::add(scene, "studio").await?,
+            readers: readers.into(),
+            witnesses: witnesses.into(),
+            tasks: TaskTracker::new(),
+            stop: CancellationToken::new(),
+        };
+        load.publish_surely(&load.studio, &load.studio.title(FIRST, 100_000, random)).await?;
+        Ok(load)
+    }
+
+    /// A name that exists and is valid for as long as faults go on.
+    pub fn live_name(&self) -> Name {
+        self.studio.name_for(FIRST)
+    }
+
+    pub async fn publish_surely(&self, publisher: &Publisher, title: &Title) -> Result<()> {
+        let goal = (Promise::Progress, format!("{} can be published", title.name));
+        let published = self.scene.demand(goal, WRITE_PATIENCE, || publisher.publish(title)).await;
+        ensure!(published, "{} could not be published", title.name);
+        self.scene.learn_binding(&title.name).await;
+        self.scene.list(title);
+        Ok(())
+    }
+
+    /// Marks the end of all faults, and reads every acknowledged name.
+    pub async fn read_back(&self, patience: Duration) {
+        self.scene.recorder.note(What::Healed);
+        let deadline = Instant::now() + patience;
+        let read = |(turn, title): (usize, Title)| async move {
+            let mut readers = self.readers.iter().cycle().skip(turn);
+            let mut next = || readers.next().expect("a run has readers");
+            persist(deadline, || next().read(&title.name, None, Pace::Full)).await;
+        };
+        let titles = self.scene.acked().into_iter().enumerate();
+        stream::iter(titles).for_each_concurrent(READ_BACK_WIDTH, read).await;
+    }
+
+    pub fn start(&self, random: &mut Rng) {
+        for writer in 0..2 {
+            self.tasks.spawn(self.clone().publish(writer, random.fork()));
+        }
+        self.tasks.spawn(self.clone().move_channel(random.fork()));
+        for reader in self.readers.iter() {
+            self.tasks.spawn(self.clone().play(reader.clone(), random.fork()));
+        }
+        for witness in self.witnesses.iter() {
+            self.tasks.spawn(self.clone().listen(witness.clone(), random.fork()));
+        }
+    }
+
+    /// Waits for every operation under way, so that each is recorded.
+    pub async fn finish(&self) {
+        self.stop.cancel();
+        self.tasks.close();
+        self.tasks.wait().await;
+    }
+
+    async fn publish(self, writer: u32, mut random: Rng) {
+        for number in (0..).take_while(|_| !self.stop.is_cancelled()) {
+            let path = format!("{writer}/{number}");
+            let title = self.studio.title(&path, draw_length(&mut random), &mut random);
+            let rival = self.studio.title(&path, title.content.length.max(16), &mut random);
+            // A third of the names are first read after healing, so no cache can hide their loss.
+            let is_read = random.u8(..3) > 0;
+            if is_read {
+                self.scene.list(&title);
+                self.read_everywhere(&title);
+            }
+            let acked = match random.u8(..8) {
+                0 => tokio::join!(self.studio.publish(&title), self.studio.publish(&rival)).0,
+                1 => self.studio.publish(&title).await & self.studio.publish(&title).await,
+                _ => self.studio.publish(&title).await,
+            };
+            if acked && is_read {
+                self.read_everywhere(&title);
+                let scene = self.scene.clone();
+                self.tasks.spawn(async move { scene.learn_binding(&title.name).await });
+            }
+            sleep(PUBLISHER_PAUSE).await;
+        }
+    }
+
+    /// Just before and just after a publish is when a remembered "not found" would show.
+    fn read_everywhere(&self, title: &Title) {
+        let (readers, name) = (self.readers.clone(), title.name.clone());
+        self.tasks.spawn(async move {
+            join_all(readers.iter().map(|reader| reader.read(&name, None, Pace::Full))).await;
+        });
+    }
+
+    async fn move_channel(self, mut random: Rng) {
+        let channel = self.studio.name_for(CHANNEL);
+        while !self.stop.is_cancelled() {
+            let acked = self.scene.acked();
+            if let Some(newest) = acked.iter().rfind(|it| it.name.publisher() == self.studio.name) {
+                self.studio.move_channel(&channel, &newest.name).await;
+            }
+            sleep(PUBLISHER_PAUSE * random.u32(1..8)).await;
+        }
+    }
+
+    async fn play(self, reader: Reader, mut random: Rng) {
+        let channel = self.studio.name_for(CHANNEL);
+        while !self.stop.is_cancelled() {
+            match self.scene.pick(&mut random) {
+                Some(title) if random.u8(..5) > 0 => {
+                    let range = draw_range(title.content.length, &mut random);
+                    reader.read(&title.name, range, Pace::Full).await;
+                }
+                _ => reader.resolve(&channel).await,
+            }
+            sleep(PLAYER_PAUSE).await;
+        }
+    }
+
+    async fn listen(self, witness: Arc<Witness>, mut random: Rng) {
+        while !self.stop.is_cancelled() {
+            if let Some(Title { name, content }) = self.scene.pick(&mut random) {
+                _ = witness.segment(&name, random.u32(..segment_count(content.length))).await;
+            }
+            sleep(PLAYER_PAUSE).await;
+        }
+    }
+}
+
+/// Empty, small, at a segment's boundary, or of many segments.
+fn draw_length(random: &mut Rng) -> u64 {
+    let segment = SEGMENT_BYTES as u64;
+    match random.u8(..10) {
+        0 => 0,
+        1 | 2 => random.u64(1..segment),
+        3 | 4 => random.u64(1..4) * segment + random.u64(..3) - 1,
+        _ => random.u64(segment..32 * segment),
+    }
+}
+
+/// Large files are read in parts, to keep a run light.
+fn draw_range(length: u64, random: &mut Rng) -> Option<(u64, u64)> {
+    let is_part = length > 1 << 19 || (length > 0 && random.bool());
+    is_part.then(|| (random.u64(..length), random.u64(1..100_000)))
+}

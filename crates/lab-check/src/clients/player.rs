@@ -1,0 +1,171 @@
+//! Players: plain HTTP, and the client library.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use hyper::{Method, StatusCode};
+use ridgeline_client::Client;
+use ridgeline_config::Edge;
+use ridgeline_core::{Hash, Name};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::history::{Failure, Micros, Player, Read, Recorder, What};
+use crate::limits::READ_PATIENCE;
+use crate::scene::Scene;
+use crate::wire::http;
+
+/// How fast a player takes its bytes.
+#[derive(Clone)]
+pub enum Pace {
+    Full,
+    /// It waits this long after each piece, until the token lets it take the rest at once.
+    Slow(Duration, CancellationToken),
+}
+
+/// One player. Clones share its connections and what it has verified.
+#[derive(Clone)]
+pub struct Reader {
+    scene: Arc<Scene>,
+    player: Player,
+    via: Via,
+}
+
+#[derive(Clone)]
+enum Via {
+    Http(SocketAddr),
+    Library(Client),
+}
+
+impl Reader {
+    pub fn http(scene: &Arc<Scene>, edge: &Edge) -> Self {
+        Self { scene: scene.clone(), player: Player::Http(edge.id.clone()), via: Via::Http(edge.http) }
+    }
+
+    /// A library player that knows only `edges`.
+    pub fn library(scene: &Arc<Scene>, player: Player, edges: &[Edge]) -> Result<Self> {
+        let via = Via::Library(client(scene, edges, READ_PATIENCE)?);
+        Ok(Self { scene: scene.clone(), player, via })
+    }
+
+    /// Whether the download ended well. `range` is an offset and a length.
+    pub async fn read(&self, name: &Name, range: Option<(u64, u64)>, pace: Pace) -> bool {
+        let recorder = &self.scene.recorder;
+        let (start, hasher) = (recorder.now(), blake3::Hasher::new());
+        let mut sink = Sink { recorder, pace, hasher, flow: Vec::new() };
+        let (ending, buffered) = match &self.via {
+            Via::Http(edge) => (read_http(*edge, name, range, &mut sink).await, http::BUFFERED_BYTES_MAX),
+            Via::Library(client) => (read_library(client, name, range, &mut sink).await, 0),
+        };
+        sink.mark();
+        let (name, player, succeeded) = (name.clone(), self.player.clone(), ending.is_ok());
+        let (digest, flow) = (Hash(sink.hasher.finalize().into()), sink.flow);
+        recorder.record(start, What::Read(Read { name, player, range, digest, flow, buffered, ending }));
+        succeeded
+    }
+
+    pub async fn resolve(&self, channel: &Name) {
+        let start = self.scene.recorder.now();
+        let found = match &self.via {
+            Via::Http(edge) => resolve_http(*edge, channel).await,
+            Via::Library(client) => client.channel(channel).await.map_err(failure),
+        };
+        let (channel, player) = (channel.clone(), self.player.clone());
+        self.scene.recorder.record(start, What::Resolve { channel, player, found });
+    }
+}
+
+/// The client library, on these edges.
+pub fn client(scene: &Scene, edges: &[Edge], timeout: Duration) -> Result<Client> {
+    let mut config = ridgeline_client::Config::new(scene.config.anchor, edges.to_vec());
+    config.timeout = timeout;
+    Ok(Client::new(config)?)
+}
+
+/// Takes a download's bytes.
+struct Sink<'a> {
+    recorder: &'a Recorder,
+    pace: Pace,
+    hasher: blake3::Hasher,
+    flow: Vec<(Micros, u64)>,
+}
+
+impl Sink<'_> {
+    async fn take(&mut self, bytes: &[u8]) {
+        self.hasher.update(bytes);
+        if let Pace::Slow(pause, hurry) = &self.pace {
+            hurry.run_until_cancelled(sleep(*pause)).await;
+            self.mark();
+        }
+    }
+
+    fn mark(&mut self) {
+        self.flow.push((self.recorder.now(), self.hasher.count()));
+    }
+}
+
+async fn read_http(
+    edge: SocketAddr,
+    name: &Name,
+    range: Option<(u64, u64)>,
+    sink: &mut Sink<'_>,
+) -> Result<(), Failure> {
+    let mut body = get(edge, name.as_str(), range).await?;
+    while let Some(frame) = patiently(async { body.frame().await.transpose() }).await? {
+        sink.take(&frame.into_data().unwrap_or_default()).await;
+    }
+    Ok(())
+}
+
+async fn resolve_http(edge: SocketAddr, channel: &Name) -> Result<Name, Failure> {
+    let body = get(edge, &format!("/.ridgeline/channels{channel}"), None).await?;
+    let json = patiently(body.collect()).await?.to_bytes();
+    let mut json: serde_json::Value = serde_json::from_slice(&json).unwrap_or_default();
+    serde_json::from_value(json["release"].take()).map_err(|_| Failure::Unavailable)
+}
+
+async fn get(edge: SocketAddr, path: &str, range: Option<(u64, u64)>) -> Result<Incoming, Failure> {
+    let response = patiently(http::request(edge, Method::GET, path, range)).await?;
+    match response.status() {
+        StatusCode::OK | StatusCode::PARTIAL_CONTENT => Ok(response.into_body()),
+        StatusCode::NOT_FOUND => Err(Failure::NotFound),
+        StatusCode::GONE => Err(Failure::Revoked),
+        _ => Err(Failure::Unavailable),
+    }
+}
+
+async fn patiently<T, E>(step: impl Future<Output = Result<T, E>>) -> Result<T, Failure> {
+    timeout(READ_PATIENCE, step).await.ok().and_then(Result::ok).ok_or(Failure::Unavailable)
+}
+
+async fn read_library(
+    client: &Client,
+    name: &Name,
+    range: Option<(u64, u64)>,
+    sink: &mut Sink<'_>,
+) -> Result<(), Failure> {
+    let mut reader = match range {
+        None => client.get(name).await,
+        Some((offset, count)) => {
+            let file = client.open(name).await.map_err(failure)?;
+            file.read(offset..file.len().min(offset + count))
+        }
+    }
+    .map_err(failure)?;
+    while let Some(chunk) = reader.next().await.map_err(failure)? {
+        sink.take(&chunk.bytes).await;
+    }
+    Ok(())
+}
+
+fn failure(error: ridgeline_client::Error) -> Failure {
+    match error {
+        ridgeline_client::Error::NotFound(_) => Failure::NotFound,
+        ridgeline_client::Error::Revoked(_) => Failure::Revoked,
+        _ => Failure::Unavailable,
+    }
+}

@@ -1,0 +1,129 @@
+//! A publisher, or a thief with its key, at the `ridgeline` command line.
+
+use std::fs::{self, File};
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use ridgeline_config::KeyFolder;
+use ridgeline_core::{KeyId, Label, Name};
+use serde_json::Value;
+use tokio::process::Command;
+use tokio::time::{sleep, timeout};
+
+use crate::content::Content;
+use crate::history::What;
+use crate::limits::{COMMAND_PATIENCE, RETRY, WRITE_PATIENCE};
+use crate::scene::{Scene, Title};
+
+#[derive(Clone)]
+pub struct Publisher {
+    scene: Arc<Scene>,
+    pub name: Label,
+    pub key: KeyId,
+    config: PathBuf,
+    is_thief: bool,
+}
+
+impl Publisher {
+    /// Opens an account. Its name is new, so a deployed overlay can be checked many times.
+    pub async fn add(scene: &Arc<Scene>, stem: &str) -> Result<Self> {
+        let name = format!("check-{stem}-{:08x}", fastrand::u32(..)).parse()?;
+        let config = scene.config.path().to_owned();
+        let blank =
+            Self { scene: scene.clone(), name, key: KeyId([0; 16]), config, is_thief: false };
+        blank.with_new_key("publisher").await
+    }
+
+    /// The same publisher with a further key.
+    pub async fn successor(&self) -> Result<Self> {
+        self.with_new_key("key").await
+    }
+
+    async fn with_new_key(&self, command: &str) -> Result<Self> {
+        let deadline = Instant::now() + WRITE_PATIENCE;
+        loop {
+            if let Some(mut reply) = self.run(&[command, "add", self.name.as_str()]).await {
+                return Ok(Self { key: serde_json::from_value(reply["key_id"].take())?, ..self.clone() });
+            }
+            ensure!(Instant::now() < deadline, "`{command} add` fails: see {}", self.log().display());
+            sleep(RETRY).await;
+        }
+    }
+
+    /// Someone who has copied the key, and none of the owner's records.
+    pub fn thief(&self) -> Result<Self> {
+        let (mut config, folder) = (self.scene.config.clone(), self.scene.dir.join("thief"));
+        let stolen = config.key_folder()?.newest(&self.name)?;
+        KeyFolder::new(folder.join("keys")).save(&self.name, &stolen)?;
+        (config.keys, config.root_key) = (Some("keys".into()), None);
+        let path = folder.join("ridgeline.toml");
+        config.save(&path, "A thief's settings.")?;
+        Ok(Self { config: path, is_thief: true, ..self.clone() })
+    }
+
+    pub fn name_for(&self, path: &str) -> Name {
+        format!("/{}/{path}", self.name).parse().expect("the checker's paths are plain")
+    }
+
+    pub fn title(&self, path: &str, length: u64, random: &mut fastrand::Rng) -> Title {
+        Title { name: self.name_for(path), content: Content { seed: random.u64(..), length } }
+    }
+
+    /// Whether the publish was acknowledged.
+    pub async fn publish(&self, title: &Title) -> bool {
+        let Title { name, content } = title.clone();
+        let source = self.scene.dir.join(format!("source-{:x}", content.seed));
+        if fs::write(&source, content.bytes()).is_err() {
+            return false;
+        }
+        let start = self.scene.recorder.now();
+        let acked = self.run(&["publish", &source.to_string_lossy(), name.as_str()]).await.is_some();
+        let (key, by_thief) = (self.key, self.is_thief);
+        self.scene.recorder.record(start, What::Publish { name, content, key, by_thief, acked });
+        _ = fs::remove_file(source);
+        if acked && !by_thief {
+            self.scene.acknowledge(title);
+        }
+        acked
+    }
+
+    pub async fn move_channel(&self, channel: &Name, release: &Name) {
+        let start = self.scene.recorder.now();
+        let reply = self.run(&["channel", "set", channel.as_str(), release.as_str()]).await;
+        let (channel, release) = (channel.clone(), release.clone());
+        self.scene.recorder.record(start, What::Move { channel, release, acked: reply.is_some() });
+    }
+
+    pub async fn revoke(&self) -> bool {
+        let start = self.scene.recorder.now();
+        let acked = self.run(&["key", "revoke", &self.key.to_string()]).await.is_some();
+        self.scene.recorder.record(start, What::Revoke { key: self.key, acked });
+        acked
+    }
+
+    /// Signs again what was published under `old`.
+    pub async fn resign(&self, old: KeyId) -> bool {
+        let start = self.scene.recorder.now();
+        let acked = self.run(&["key", "resign", self.name.as_str()]).await.is_some();
+        self.scene.recorder.record(start, What::Resign { old, new: self.key, acked });
+        acked
+    }
+
+    /// The command's JSON, if it exits with 0 in time.
+    async fn run(&self, arguments: &[&str]) -> Option<Value> {
+        let log = File::options().create(true).append(true).open(self.log()).ok()?;
+        let mut command = Command::new(&self.scene.binary);
+        command.arg("--json").arg("--config").arg(&self.config).args(arguments);
+        command.env("RIDGELINE_LAB", &self.scene.planted).kill_on_drop(true);
+        let child = command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log).spawn().ok()?;
+        let output = timeout(COMMAND_PATIENCE, child.wait_with_output()).await.ok()?.ok()?;
+        serde_json::from_slice(&output.stdout).ok().filter(|_| output.status.success())
+    }
+
+    fn log(&self) -> PathBuf {
+        self.scene.dir.join("commands.log")
+    }
+}

@@ -1,0 +1,76 @@
+//! The promise checker. It runs publishers and players against real processes under seeded faults,
+//! records what each client sent and got, and holds that record to the promises.
+//!
+//! It trusts the registry's bindings and nothing else that a node says: content is compared with
+//! what was published, and segments seen on links go through a verifier of its own. A seed repeats
+//! a run's faults and load, but not the timing of real processes.
+
+mod clients;
+mod content;
+mod deployed;
+mod faults;
+mod history;
+mod judge;
+mod limits;
+mod local;
+mod rig;
+mod scene;
+mod summary;
+mod theft;
+pub mod timing;
+mod wire;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use clap::ValueEnum;
+pub use deployed::check_deployed;
+pub use faults::{Episode, Scenario};
+pub use judge::{Promise, Violation};
+pub use summary::{Run, Summary};
+
+/// A bug that a lab build can be told to have, to show that the checker sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, strum::IntoStaticStr)]
+#[strum(serialize_all = "kebab-case")]
+pub enum Bug {
+    /// Relays accept any segment
+    SkipVerification,
+    /// One origin's receipt is enough
+    AckOneReplica,
+    /// A relay serves on without bulletins
+    LeaseNeverLapses,
+    /// An edge says "not found" without waiting for a round
+    StaleNotFound,
+}
+
+/// What runs on local clusters have in common.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The `ridgeline` program, built with the `lab` feature.
+    pub binary: PathBuf,
+    /// The episodes to draw from.
+    pub faults: Vec<Episode>,
+    /// The revocation scenario, or the one that each seed stands for.
+    pub scenario: Option<Scenario>,
+    /// The percentage of datagrams that every face loses.
+    pub loss: f64,
+    /// Attack packets a second at one edge.
+    pub flood: Option<u32>,
+    /// Bugs for every process to have.
+    pub plant: Vec<Bug>,
+}
+
+impl Options {
+    fn planted(&self) -> String {
+        self.plant.iter().map(<&str>::from).collect::<Vec<_>>().join(",")
+    }
+}
+
+/// Does one run in `dir`, which must not exist. It blocks, and many may run side by side.
+pub fn check(options: &Options, seed: u64, dir: &Path) -> Result<Run> {
+    std::fs::create_dir(dir).with_context(|| format!("cannot make {}", dir.display()))?;
+    let scenario = options.scenario.unwrap_or(Scenario::of_seed(seed));
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let outcome = runtime.block_on(local::run(options, seed, scenario, dir));
+    Ok(Run::judge(seed, Some(scenario), dir, outcome))
+}

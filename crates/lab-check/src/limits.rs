@@ -1,0 +1,36 @@
+//! How long the checker waits, and how hard it works.
+
+use std::time::Duration;
+
+/// A download or look-up that makes no progress for this long is recorded as unavailable.
+pub const READ_PATIENCE: Duration = Duration::from_secs(3);
+
+/// A command that runs this long is killed, so its write may or may not take effect.
+pub const COMMAND_PATIENCE: Duration = Duration::from_secs(6);
+
+/// What a healed overlay has not done in this time is a violation.
+pub const RECOVERY_PATIENCE: Duration = Duration::from_secs(30);
+
+/// The same for a write that a run needs while faults go on.
+pub const WRITE_PATIENCE: Duration = Duration::from_secs(90);
+
+/// The pause between two tries.
+pub const RETRY: Duration = Duration::from_millis(100);
+
+/// The pause between a player's requests, so that many runs fit on one machine.
+pub const PLAYER_PAUSE: Duration = Duration::from_millis(25);
+
+/// The pause between a publisher's commands.
+pub const PUBLISHER_PAUSE: Duration = Duration::from_millis(200);
+
+/// Downloads that run side by side when everything is read back.
+pub const READ_BACK_WIDTH: usize = 16;
+
+/// Asks that an impostor answers at once. It drops further ones, as a busy relay does.
+pub const IMPOSTOR_ASKS_MAX: usize = 512;
+
+/// Violations of one promise that a run's report lists. The rest are counted.
+pub const VIOLATIONS_SHOWN_MAX: usize = 3;
+
+/// The edges of a deployed overlay that one run plays through. Of more, the seed picks some.
+pub const DEPLOYED_EDGES_MAX: usize = 8;

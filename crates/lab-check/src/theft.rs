@@ -1,0 +1,82 @@
+//! The story in every run: a key is stolen and revoked while downloads are under way, and its
+//! owner signs its own content again.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use fastrand::Rng;
+use futures_util::future::join_all;
+use ridgeline_core::limits::REVOCATION_WINDOW;
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use crate::clients::load::Load;
+use crate::clients::player::Pace;
+use crate::clients::publisher::Publisher;
+use crate::judge::Promise;
+use crate::limits::WRITE_PATIENCE;
+use crate::scene::Title;
+
+/// The second fits in a server's socket buffer, and the third does not.
+const LENGTHS: [u64; 3] = [40_000, 1 << 20, 6 << 20];
+
+/// A download under way, and a reader that has stopped reading.
+const SLOW_READERS: [(usize, Duration); 3] =
+    [(2, Duration::from_millis(100)), (1, Duration::MAX), (2, Duration::MAX)];
+
+pub struct Theft {
+    load: Load,
+    /// With its newest key.
+    pub owner: Publisher,
+    thief: Publisher,
+    titles: Vec<Title>,
+    hurry: CancellationToken,
+    random: Rng,
+}
+
+impl Theft {
+    /// The owner and the thief publish, and every edge caches it all.
+    pub async fn prepare(load: &Load, mut random: Rng) -> Result<Self> {
+        let owner = Publisher::add(&load.scene, "victim").await?;
+        let thief = owner.thief()?;
+        let mut titles: Vec<_> =
+            LENGTHS.map(|length| owner.title(&length.to_string(), length, &mut random)).into();
+        titles.push(thief.title("loot", LENGTHS[0], &mut random));
+        for (title, publisher) in titles.iter().zip([&owner, &owner, &owner, &thief]) {
+            load.publish_surely(publisher, title).await?;
+            let reads = load.readers.iter().map(|reader| reader.read(&title.name, None, Pace::Full));
+            join_all(reads).await;
+        }
+        Ok(Self { load: load.clone(), owner, thief, titles, hurry: load.stop.child_token(), random })
+    }
+
+    /// Starts slow downloads, revokes the key, and returns when nobody may use it any more.
+    pub async fn revoke(&mut self) -> Result<()> {
+        for reader in self.load.readers.iter() {
+            for (title, pause) in SLOW_READERS {
+                let (reader, name) = (reader.clone(), self.titles[title].name.clone());
+                let pace = Pace::Slow(pause, self.hurry.clone());
+                self.load.tasks.spawn(async move { reader.read(&name, None, pace).await });
+            }
+        }
+        sleep(Duration::from_millis(self.random.u64(300..1300))).await;
+        let goal = (Promise::Progress, "a revocation is acknowledged".to_owned());
+        let revoked = self.load.scene.demand(goal, WRITE_PATIENCE, || self.owner.revoke()).await;
+        ensure!(revoked, "the key could not be revoked");
+        sleep(REVOCATION_WINDOW).await;
+        self.hurry.cancel();
+        let (thief, title) = (self.thief.clone(), self.thief.title("late", 100, &mut self.random));
+        self.load.tasks.spawn(async move { thief.publish(&title).await });
+        Ok(())
+    }
+
+    /// Gives the owner a new key, under which its names come back and the thief's do not.
+    pub async fn resign(&mut self) -> Result<()> {
+        let (scene, old) = (&self.load.scene, self.owner.key);
+        self.owner = self.owner.successor().await?;
+        let goal = (Promise::Progress, "the owner can sign its content again".to_owned());
+        scene.demand(goal, WRITE_PATIENCE, || self.owner.resign(old)).await;
+        join_all(self.titles.iter().map(|title| scene.learn_binding(&title.name))).await;
+        Ok(())
+    }
+}

@@ -1,0 +1,52 @@
+//! A deterministic simulation: the real rounds, lease, pending table and memory cache of five
+//! relays, on a seeded network with false clocks, crashes and a lying core.
+//!
+//! The registry, the origins, the catalogue and the disks are models. One seed always gives the
+//! same run, so a failure replays exactly.
+
+mod faults;
+mod invariants;
+mod lies;
+mod limits;
+mod network;
+mod registry;
+mod relay;
+mod summary;
+mod world;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+pub use summary::{Run, Summary, Tally};
+
+/// Simulates one seed. With `trace`, every fault and answer is described to it.
+pub fn simulate(seed: u64, trace: Option<&mut dyn FnMut(String)>) -> Run {
+    let mut world = world::World::new(seed, trace);
+    let outcome = catch_unwind(AssertUnwindSafe(|| world.run()));
+    let violation = outcome.unwrap_or_else(|_| Err("the code panicked".into())).err();
+    let at = world.network.now.as_secs_f64();
+    Run { violation: violation.map(|detail| format!("at {at:.3} s: {detail}")), ..world.report }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_seed_breaks_a_promise() {
+        for seed in 0..40 {
+            let run = simulate(seed, None);
+            assert_eq!(run.violation, None, "replay with `ridgeline lab sim --seed {seed} --trace`");
+            assert!(run.operations.of("segment") > 0 && run.faults.total() > 0);
+        }
+    }
+
+    #[test]
+    fn a_seed_replays_exactly() {
+        let traced = |seed| {
+            let mut lines = Vec::new();
+            (simulate(seed, Some(&mut |line| lines.push(line))), lines)
+        };
+        assert!((0..5).all(|seed| traced(seed) == traced(seed)));
+        assert_ne!(traced(1).1, traced(2).1);
+    }
+}

@@ -1,0 +1,165 @@
+//! `ridgeline lab check`.
+
+use std::env::current_exe;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+use ridgeline_check::timing::{self, Victim};
+use ridgeline_check::{Bug, Episode, Options, Run, Scenario, Summary};
+use ridgeline_overlay::local::Plan;
+use serde_json::json;
+use tempfile::TempDir;
+
+use super::seeds::Seeds;
+use crate::context::Context;
+use crate::output::{Report, table};
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
+pub struct Args {
+    #[command(subcommand)]
+    other: Option<Other>,
+    #[command(flatten)]
+    seeds: Seeds,
+    /// Only these faults [default: all]
+    #[arg(long, value_delimiter = ',')]
+    faults: Vec<Episode>,
+    /// What hides the revocation [default: consecutive seeds take each in turn]
+    #[arg(long)]
+    scenario: Option<Scenario>,
+    /// The percentage of datagrams lost on every segment link
+    #[arg(long, default_value_t = 1.0, value_name = "PERCENT")]
+    loss: f64,
+    /// Also flood an edge of each cluster, with this many packets a second
+    #[arg(long, value_name = "PER_SECOND")]
+    flood: Option<u32>,
+    /// Plant these bugs, to see them caught
+    #[arg(long, value_delimiter = ',')]
+    plant: Vec<Bug>,
+    /// Keep every run's history and logs here [default: only failed runs', in a temporary folder]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+}
+
+#[derive(clap::Subcommand)]
+enum Other {
+    /// Run the clients and the judge against the overlay of the operator's config file
+    ///
+    /// It adds two publishers and injects no faults. End yours within the given time: every
+    /// acknowledged name is then read back.
+    Deployed {
+        /// How long to publish and play
+        #[arg(long, default_value_t = 60)]
+        seconds: u64,
+        /// Where the history goes
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Judge the history that a run left in a folder
+    Judge {
+        /// The run's folder
+        dir: PathBuf,
+    },
+    /// Time how long revocations take to reach connected relays
+    Revocations {
+        /// How many keys to revoke
+        #[arg(long, default_value_t = 200)]
+        keys: usize,
+    },
+    /// Time how long downloads stall when a node is killed at full load
+    Stalls {
+        /// Whom to kill [default: each in turn]
+        #[arg(long, value_delimiter = ',')]
+        victims: Vec<Victim>,
+        /// Trials of each, every one on a new cluster
+        #[arg(long, default_value_t = 3)]
+        trials: usize,
+        /// Freeze the node instead, so that it dies as a machine without power does
+        #[arg(long)]
+        silent: bool,
+    },
+}
+
+pub fn run(args: Args, context: &Context) -> Result<Report> {
+    let runs = match &args.other {
+        None => local_runs(&args)?,
+        Some(Other::Deployed { seconds, dir }) => {
+            let (config, span) = (context.config()?.clone(), Duration::from_secs(*seconds));
+            let (binary, seed) = (current_exe()?, fastrand::u32(..).into());
+            vec![announce(context.block_on(ridgeline_check::check_deployed(config, &binary, dir, seed, span))?)]
+        }
+        Some(Other::Judge { dir }) => vec![announce(Run::judge(0, None, dir, Ok(())))],
+        Some(Other::Revocations { keys }) => return revocations(*keys),
+        Some(Other::Stalls { victims, trials, silent }) => return stalls(victims, *trials, *silent),
+    };
+    let summary: Summary = runs.into_iter().collect();
+    context.output().report(&Report::new(&summary, &summary))?;
+    ensure!(summary.failed.is_empty(), "{} of {} runs failed", summary.failed.len(), summary.runs);
+    Ok(Report::silent())
+}
+
+fn local_runs(args: &Args) -> Result<Vec<Run>> {
+    let options = Options {
+        binary: current_exe()?,
+        faults: or_all(&args.faults).to_vec(),
+        scenario: args.scenario,
+        loss: args.loss,
+        flood: args.flood,
+        plant: args.plant.clone(),
+    };
+    let folder = args.dir.as_deref().map_or_else(|| Ok(scratch()?.keep()), std::path::absolute)?;
+    std::fs::create_dir_all(&folder)?;
+    let runs = args.seeds.each(2, |seed| {
+        let run = announce(ridgeline_check::check(&options, seed, &folder.join(seed.to_string()))?);
+        if run.passed() && args.dir.is_none() {
+            std::fs::remove_dir_all(&run.dir)?;
+        }
+        Ok(run)
+    });
+    // This fails, as it should, if any run is left in it.
+    _ = std::fs::remove_dir(folder);
+    runs.into_iter().collect()
+}
+
+fn announce(run: Run) -> Run {
+    eprintln!("{run}");
+    run
+}
+
+fn revocations(keys: usize) -> Result<Report> {
+    let spread = timing::revocation_spread(plan(scratch()?.path())?, keys)?;
+    let timing::Spread { samples, p50_ms, p99_ms, max_ms } = spread;
+    let text = format!("{samples} samples: median {p50_ms} ms, p99 {p99_ms} ms, longest {max_ms} ms");
+    Ok(Report::new(text, spread))
+}
+
+fn stalls(victims: &[Victim], trials: usize, silent: bool) -> Result<Report> {
+    let victims = or_all(victims).iter().flat_map(|&victim| std::iter::repeat_n(victim, trials));
+    let stalls = victims.map(|victim| timing::stall(plan(scratch()?.path())?, victim, silent));
+    let stalls = stalls.collect::<Result<Vec<_>>>()?;
+    let rows = stalls.iter().map(|stall| {
+        [
+            stall.victim.to_string(),
+            format!("{:.1}", stall.gbit_per_second),
+            stall.downloads.to_string(),
+            stall.failures.values().sum::<u64>().to_string(),
+            format!("{} ms", stall.longest_ms),
+        ]
+    });
+    let text = table(["KILLED", "GBIT/S", "DOWNLOADS", "FAILED", "LONGEST STALL"], rows);
+    Ok(Report::new(text, json!({ "trials": stalls })))
+}
+
+fn or_all<T: ValueEnum>(chosen: &[T]) -> &[T] {
+    if chosen.is_empty() { T::value_variants() } else { chosen }
+}
+
+fn scratch() -> std::io::Result<TempDir> {
+    tempfile::Builder::new().prefix("ridgeline-check-").tempdir()
+}
+
+fn plan(dir: &Path) -> Result<Plan> {
+    Ok(Plan::new(current_exe()?, dir))
+}

@@ -1,0 +1,28 @@
+//! `ridgeline lab sim`.
+
+use anyhow::{Result, ensure};
+use ridgeline_sim::{Summary, simulate};
+
+use super::seeds::Seeds;
+use crate::context::Context;
+use crate::output::Report;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    seeds: Seeds,
+    /// Print every fault, change and answer on stderr
+    #[arg(long)]
+    trace: bool,
+}
+
+pub fn run(args: Args, context: &Context) -> Result<Report> {
+    let runs = args.seeds.each(1, |seed| {
+        let mut print = |line| eprintln!("{line}");
+        simulate(seed, args.trace.then_some(&mut print))
+    });
+    let summary: Summary = runs.into_iter().collect();
+    context.output().report(&Report::new(&summary, &summary))?;
+    ensure!(summary.failed.is_empty(), "replay a failed run with `--seed SEED --trace`");
+    Ok(Report::silent())
+}
