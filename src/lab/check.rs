@@ -88,11 +88,16 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         Some(Other::Deployed { seconds, dir }) => {
             let (config, span) = (context.config()?.clone(), Duration::from_secs(*seconds));
             let (binary, seed) = (current_exe()?, fastrand::u32(..).into());
-            vec![announce(context.block_on(ridgeline_check::check_deployed(config, &binary, dir, seed, span))?)]
+            vec![announce(
+                context
+                    .block_on(ridgeline_check::check_deployed(config, &binary, dir, seed, span))?,
+            )]
         }
         Some(Other::Judge { dir }) => vec![announce(Run::judge(0, None, dir, Ok(())))],
         Some(Other::Revocations { keys }) => return revocations(*keys),
-        Some(Other::Stalls { victims, trials, silent }) => return stalls(victims, *trials, *silent),
+        Some(Other::Stalls { victims, trials, silent }) => {
+            return stalls(victims, *trials, *silent);
+        }
     };
     let summary: Summary = runs.into_iter().collect();
     context.output().report(&Report::new(&summary, &summary))?;
@@ -131,7 +136,8 @@ fn announce(run: Run) -> Run {
 fn revocations(keys: usize) -> Result<Report> {
     let spread = timing::revocation_spread(plan(scratch()?.path())?, keys)?;
     let timing::Spread { samples, p50_ms, p99_ms, max_ms } = spread;
-    let text = format!("{samples} samples: median {p50_ms} ms, p99 {p99_ms} ms, longest {max_ms} ms");
+    let text =
+        format!("{samples} samples: median {p50_ms} ms, p99 {p99_ms} ms, longest {max_ms} ms");
     Ok(Report::new(text, spread))
 }
 

@@ -20,7 +20,13 @@ use crate::theft::Theft;
 
 /// Publishes and plays for `span`, revoking a key a third of the way in, and then reads everything
 /// back. Faults must have ended by then. `config` is the operator's, and `dir` gets the history.
-pub async fn check_deployed(config: Config, binary: &Path, dir: &Path, seed: u64, span: Duration) -> Result<Run> {
+pub async fn check_deployed(
+    config: Config,
+    binary: &Path,
+    dir: &Path,
+    seed: u64,
+    span: Duration,
+) -> Result<Run> {
     std::fs::create_dir_all(dir)?;
     let scene = Arc::new(Scene::new(config, binary.into(), dir.into(), String::new())?);
     let outcome = play(&scene, &mut Rng::with_seed(seed), span).await;

@@ -107,7 +107,9 @@ impl Track {
             (three(Role::Origin), true, [&common[..], &[RestartAll, BitRot, LoneOrigin]].concat()),
             (relays.map(node).collect(), false, [&common[..], &[BitRot]].concat()),
         ];
-        tracks.extend(DISHONEST.into_iter().filter(is_free).map(|id| (vec![node(id)], false, vec![Lies])));
+        tracks.extend(
+            DISHONEST.into_iter().filter(is_free).map(|id| (vec![node(id)], false, vec![Lies])),
+        );
         let track = |(mut nodes, replicas, mut episodes): (Vec<Label>, bool, Vec<Episode>)| {
             let (mut random, mut lies) = (random.fork(), Lie::iter().collect::<Vec<_>>());
             random.shuffle(&mut nodes);
@@ -139,7 +141,8 @@ impl Track {
             Episode::RestartAll => during(on(Fault::Kill, &self.nodes), []),
             Episode::Amnesia => self.amnesia(),
             Episode::LoneOrigin => {
-                let alone = during(on(Fault::OldDisk, &[lossy]), [Step::Wait(Duration::from_secs(3))]);
+                let alone =
+                    during(on(Fault::OldDisk, &[lossy]), [Step::Wait(Duration::from_secs(3))]);
                 during(on(Fault::Kill, &self.nodes[1..]), alone)
             }
             Episode::Lies => {
@@ -230,7 +233,10 @@ impl Scenario {
         let (linger, target) = (Step::Wait(Duration::from_millis(1500)), node(TARGET));
         let cut = (Fault::CutOff, target.clone());
         let lying_parent = |switch| {
-            vec![(Fault::Switch(switch), node("core-0")), (Fault::CutFrom(node("core-1")), node(TARGET))]
+            vec![
+                (Fault::Switch(switch), node("core-0")),
+                (Fault::CutFrom(node("core-1")), node(TARGET)),
+            ]
         };
         let faults = match self {
             Self::Connected => Vec::new(),
@@ -242,7 +248,8 @@ impl Scenario {
             }
             Self::ClockOff => {
                 // Backwards is the direction that would stretch the target's lease.
-                let mut hours = |node: &Label| if *node == target || random.bool() { -1 } else { 1 };
+                let mut hours =
+                    |node: &Label| if *node == target || random.bool() { -1 } else { 1 };
                 nodes.map(|node| (Fault::ClockOff(hours(&node)), node)).chain([cut]).collect()
             }
             Self::ReplayBulletins => lying_parent("replay-bulletins"),

@@ -70,7 +70,8 @@ impl Options {
 pub fn check(options: &Options, seed: u64, dir: &Path) -> Result<Run> {
     std::fs::create_dir(dir).with_context(|| format!("cannot make {}", dir.display()))?;
     let scenario = options.scenario.unwrap_or(Scenario::of_seed(seed));
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let outcome = runtime.block_on(local::run(options, seed, scenario, dir));
     Ok(Run::judge(seed, Some(scenario), dir, outcome))
 }

@@ -110,7 +110,9 @@ async fn empty_caches(rig: &Rig) -> Result<()> {
 /// Each origin must come to hold every segment, or the next lost disk could take the last copy.
 async fn require_repair(rig: &Rig) {
     let (scene, deadline) = (&rig.scene, Instant::now() + RECOVERY_PATIENCE);
-    let segments = |title: Title| (0..segment_count(title.content.length)).map(move |index| (title.name.clone(), index));
+    let segments = |title: Title| {
+        (0..segment_count(title.content.length)).map(move |index| (title.name.clone(), index))
+    };
     let check = async |origin: &Witness| {
         let start = scene.recorder.now();
         let lacks = async |(name, index)| {

@@ -37,7 +37,12 @@ pub struct Run {
 
 impl Run {
     /// Judges the history in `dir`, of a run that ended with `outcome`.
-    pub fn judge(seed: u64, scenario: Option<Scenario>, dir: &Path, outcome: anyhow::Result<()>) -> Self {
+    pub fn judge(
+        seed: u64,
+        scenario: Option<Scenario>,
+        dir: &Path,
+        outcome: anyhow::Result<()>,
+    ) -> Self {
         let mut run = Self { seed, scenario, dir: dir.into(), ..Self::default() };
         let judged = history::load(dir).map(|events| {
             events.iter().for_each(|event| run.count(event));
@@ -65,14 +70,22 @@ impl Run {
             What::Publish { acked, .. }
             | What::Revoke { acked, .. }
             | What::Resign { acked, .. }
-            | What::Move { acked, .. } => if *acked { "ok" } else { "unacknowledged" },
+            | What::Move { acked, .. } => {
+                if *acked {
+                    "ok"
+                } else {
+                    "unacknowledged"
+                }
+            }
             What::Read(read) => ending(&read.ending),
             What::Resolve { found, .. } => ending(found),
             What::Probe { answer, .. } => ending(answer),
             What::Scan { .. } => "ok",
             What::Fault { kind, .. } => return self.faults.add(kind, 1),
             What::Lied { answers, .. } => return self.lies += answers,
-            What::Mended { .. } | What::Absent { .. } | What::Healed | What::Demand { .. } => return,
+            What::Mended { .. } | What::Absent { .. } | What::Healed | What::Demand { .. } => {
+                return;
+            }
         };
         let kind: &str = (&event.what).into();
         self.operations.add(&format!("{kind} {outcome}"), 1);
@@ -114,8 +127,8 @@ impl FromIterator<Run> for Summary {
     fn from_iter<I: IntoIterator<Item = Run>>(runs: I) -> Self {
         let mut sum = Self::default();
         for run in runs {
-sum.operations.absorb(&run.operations);
-sum.faults.absorb(&run.faults);
+            sum.operations.absorb(&run.operations);
+            sum.faults.absorb(&run.faults);
             sum.runs += 1;
             sum.lies += run.lies;
             sum.failed.extend((!run.passed()).then_some(run));

@@ -44,10 +44,18 @@ impl Theft {
         titles.push(thief.title("loot", LENGTHS[0], &mut random));
         for (title, publisher) in titles.iter().zip([&owner, &owner, &owner, &thief]) {
             load.publish_surely(publisher, title).await?;
-            let reads = load.readers.iter().map(|reader| reader.read(&title.name, None, Pace::Full));
+            let reads =
+                load.readers.iter().map(|reader| reader.read(&title.name, None, Pace::Full));
             join_all(reads).await;
         }
-        Ok(Self { load: load.clone(), owner, thief, titles, hurry: load.stop.child_token(), random })
+        Ok(Self {
+            load: load.clone(),
+            owner,
+            thief,
+            titles,
+            hurry: load.stop.child_token(),
+            random,
+        })
     }
 
     /// Starts slow downloads, revokes the key, and returns when nobody may use it any more.

@@ -17,7 +17,9 @@ fn require(holds: bool, node: usize, broken: &str) -> Verdict {
 impl World<'_> {
     pub fn judge(&mut self, node: usize, deed: Deed) -> Verdict {
         match deed {
-            Deed::Round { succeeded } => self.count(if succeeded { "round" } else { "round failed" }),
+            Deed::Round { succeeded } => {
+                self.count(if succeeded { "round" } else { "round failed" })
+            }
             Deed::Stored(id, segment) | Deed::Answered(Waiter::Child(..), id, Ok(segment)) => {
                 self.judge_segment(node, id, &segment)?;
             }
@@ -49,9 +51,18 @@ impl World<'_> {
         require(!is_dead, node, "broke P4: it took or gave a segment under a revoked key")
     }
 
-    fn judge_refusal(&self, node: usize, publisher: usize, refusal: Refusal, is_settled: bool) -> Verdict {
-        let is_revoked = |sequence| self.registry.is_revoked(self.registry.edition(publisher, sequence).file.key);
-        let is_false = refusal == Refusal::NotFound || (refusal == Refusal::Revoked && !is_revoked(0));
+    fn judge_refusal(
+        &self,
+        node: usize,
+        publisher: usize,
+        refusal: Refusal,
+        is_settled: bool,
+    ) -> Verdict {
+        let is_revoked = |sequence| {
+            self.registry.is_revoked(self.registry.edition(publisher, sequence).file.key)
+        };
+        let is_false =
+            refusal == Refusal::NotFound || (refusal == Refusal::Revoked && !is_revoked(0));
         require(!is_false, node, "broke P6: it passed on a parent's false refusal")?;
         let is_right = refusal == Refusal::Revoked && is_revoked(u64::MAX);
         require(is_right || !is_settled, node, "refused a valid name after every fault had ended")
@@ -62,13 +73,22 @@ impl World<'_> {
         let (node, lease, clock) = (relay.process.node, &relay.rounds.lease, relay.machine.clock);
         let now = clock.read(self.network.now);
         if let Some(view) = lease.view() {
-            let is_fresh = view.bulletin.sequence >= self.registry.sequence_at(clock.when(view.drawn));
+            let is_fresh =
+                view.bulletin.sequence >= self.registry.sequence_at(clock.when(view.drawn));
             require(is_fresh, node, "broke P6: its state is older than its nonce")?;
         }
         for key in self.dead_keys() {
-            require(lease.permits().granted(now, key).is_err(), node, "broke P4: it accepts a revoked key")?;
+            require(
+                lease.permits().granted(now, key).is_err(),
+                node,
+                "broke P4: it accepts a revoked key",
+            )?;
             let serves = lease.permits().leased(now);
-            require(!serves || !holds(relay, key), node, "broke P4: it serves before it has purged")?;
+            require(
+                !serves || !holds(relay, key),
+                node,
+                "broke P4: it serves before it has purged",
+            )?;
         }
         Ok(())
     }
@@ -79,13 +99,16 @@ impl World<'_> {
 
     fn dead_keys(&self) -> impl Iterator<Item = KeyId> {
         let revocations = self.registry.revocations.iter();
-        revocations.filter(|(_, at)| *at + REVOCATION_WINDOW <= self.network.now).map(|(key, _)| *key)
+        revocations
+            .filter(|(_, at)| *at + REVOCATION_WINDOW <= self.network.now)
+            .map(|(key, _)| *key)
     }
 }
 
 fn holds(relay: &Relay, key: KeyId) -> bool {
     let files = CAST.editions.iter().flatten().map(|it| &it.file).filter(|file| file.key == key);
-    let mut ids = files.flat_map(|file| (0..file.segments()).map(|index| SegmentId::of(file, index)));
+    let mut ids =
+        files.flat_map(|file| (0..file.segments()).map(|index| SegmentId::of(file, index)));
     ids.any(|id| {
         relay.machine.disk.segments.contains_key(&(key, id))
             || relay.cache.get(id, 0).is_some_and(|segment| segment.key() == key)

@@ -35,7 +35,10 @@ mod tests {
     fn no_seed_breaks_a_promise() {
         for seed in 0..40 {
             let run = simulate(seed, None);
-            assert_eq!(run.violation, None, "replay with `ridgeline lab sim --seed {seed} --trace`");
+            assert_eq!(
+                run.violation, None,
+                "replay with `ridgeline lab sim --seed {seed} --trace`"
+            );
             assert!(run.operations.of("segment") > 0 && run.faults.total() > 0);
         }
     }

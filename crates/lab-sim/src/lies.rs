@@ -37,7 +37,13 @@ impl Liar {
         Self { lie, first: None }
     }
 
-    pub fn twist_round(&mut self, me: usize, asked: &RoundRequest, round: &mut Round, random: &mut Rng) {
+    pub fn twist_round(
+        &mut self,
+        me: usize,
+        asked: &RoundRequest,
+        round: &mut Round,
+        random: &mut Rng,
+    ) {
         match self.lie {
             Lie::ReplayBulletins => *round = self.first.get_or_insert(round.clone()).clone(),
             Lie::WithholdKeys => round.changes.keys.clear(),
@@ -48,7 +54,10 @@ impl Liar {
                 let real = round.attestation.bulletin.peek_unverified().expect("a true bulletin");
                 let bulletin = Bulletin { nonces: asked.nonce, tables: asked.have, ..real };
                 let shown = if random.bool() { me } else { REPLICAS.start };
-                *round = Round { attestation: attest(me, shown, &bulletin), changes: Default::default() };
+                *round = Round {
+                    attestation: attest(me, shown, &bulletin),
+                    changes: Default::default(),
+                };
             }
             Lie::FlipBits | Lie::SwapSegments | Lie::Deny => {}
         }

@@ -23,7 +23,11 @@ pub struct Process {
 #[expect(clippy::large_enum_variant, reason = "few are queued at once")]
 pub enum Event {
     /// For a node, whichever life it is in.
-    Request { from: Process, to: usize, request: Request },
+    Request {
+        from: Process,
+        to: usize,
+        request: Request,
+    },
     /// For the process that caused it.
     Reply(Process, Reply),
     Begin(Fault),

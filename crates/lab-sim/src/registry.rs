@@ -128,7 +128,8 @@ impl Registry {
         let (key, keys) = (first.key.row.id, &self.tables.keys);
         if publisher > 0 && !self.is_revoked(key) {
             let revocation = Some(first.key.secret.sign(&Revocation { key }));
-            self.tables.keys = keys.with(KeyRow { revocation, ..first.key.row.clone() }).expect("room");
+            self.tables.keys =
+                keys.with(KeyRow { revocation, ..first.key.row.clone() }).expect("room");
             self.revocations.push((key, now));
             "revoke"
         } else if publisher > 1 && self.resigned[publisher].is_none() {
@@ -161,6 +162,7 @@ impl Registry {
 
 /// `bulletin`, signed by one node and shown with the credential of another, or of the same.
 pub fn attest(signer: usize, shown: usize, bulletin: &Bulletin) -> Attestation {
-    let (bulletin, replica) = (CAST.secrets[signer].sign(bulletin), CAST.credentials[shown].clone());
+    let (bulletin, replica) =
+        (CAST.secrets[signer].sign(bulletin), CAST.credentials[shown].clone());
     Attestation { bulletin, replica, path: NoncePath::default() }
 }

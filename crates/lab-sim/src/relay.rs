@@ -130,8 +130,9 @@ impl Relay {
         rounds.set_parents(parents_of(me, &CAST.tables));
         // The memory cache holds less than all the files, and some relays check few signatures.
         let signature_checks_per_second = if random.bool() { 16_000 } else { 5 };
-let signature_checks_per_second = signature_checks_per_second.try_into().expect("not zero");
-        let settings = Settings { verified_roots: 64, signature_checks_per_second, ..Settings::default() };
+        let signature_checks_per_second = signature_checks_per_second.try_into().expect("not zero");
+        let settings =
+            Settings { verified_roots: 64, signature_checks_per_second, ..Settings::default() };
         let cache = Arc::new(SegmentCache::new(600_000, Default::default()));
         Self {
             process,
@@ -165,7 +166,13 @@ let signature_checks_per_second = signature_checks_per_second.try_into().expect(
         }
     }
 
-    pub fn handle_request(&mut self, network: &mut Network, registry: &Registry, from: Process, request: Request) {
+    pub fn handle_request(
+        &mut self,
+        network: &mut Network,
+        registry: &Registry,
+        from: Process,
+        request: Request,
+    ) {
         match request {
             Request::Round(attempt, request) => {
                 if request.urgent {
@@ -174,7 +181,12 @@ let signature_checks_per_second = signature_checks_per_second.try_into().expect(
                 self.rounds.join(request.nonce, (from, attempt, request));
             }
             Request::Segment(number, id) => {
-                match self.machine.liar.as_ref().and_then(|liar| liar.answer(id, &mut network.random)) {
+                match self
+                    .machine
+                    .liar
+                    .as_ref()
+                    .and_then(|liar| liar.answer(id, &mut network.random))
+                {
                     Some(lie) => self.reply(network, from, Reply::Fetch(number, lie)),
                     None => self.want(network, registry, id, Waiter::Child(from, number)),
                 }
@@ -189,7 +201,8 @@ let signature_checks_per_second = signature_checks_per_second.try_into().expect(
             Reply::Round(attempt, reply) => _ = self.rounds.handle_reply(now, attempt, reply),
             Reply::Fetch(number, outcome) => {
                 let Some((holder, id)) = self.fetches.remove(&number) else { return };
-                let node = Surroundings { lease: &self.rounds.lease, disk: &self.machine.disk, registry };
+                let node =
+                    Surroundings { lease: &self.rounds.lease, disk: &self.machine.disk, registry };
                 self.misses.handle_outcome(now, &node, holder, id, outcome);
             }
             Reply::Purged(keys) => {
@@ -229,7 +242,11 @@ let signature_checks_per_second = signature_checks_per_second.try_into().expect(
         while let Some(action) = self.rounds.poll_action(now) {
             let finished = match action {
                 Action::Send(attempt, request) => {
-                    self.request(network, attempt.parent.port().into(), Request::Round(attempt, request));
+                    self.request(
+                        network,
+                        attempt.parent.port().into(),
+                        Request::Round(attempt, request),
+                    );
                     continue;
                 }
                 Action::Finish(finished) => finished,
@@ -257,8 +274,11 @@ let signature_checks_per_second = signature_checks_per_second.try_into().expect(
 
     fn start_fetches(&mut self, now: Time, network: &mut Network) {
         let parents = self.misses.parents();
-        let parents = parents.map(|(id, row)| (Holder::Parent(id), row.addresses.control.port().into()));
-        for (holder, node) in parents.chain([(Holder::Local, self.process.node)]).collect::<Vec<_>>() {
+        let parents =
+            parents.map(|(id, row)| (Holder::Parent(id), row.addresses.control.port().into()));
+        for (holder, node) in
+            parents.chain([(Holder::Local, self.process.node)]).collect::<Vec<_>>()
+        {
             while let Some(wanted) = self.misses.poll_fetch(now, holder) {
                 let (id, key, number) = (wanted.id(), wanted.file.key, self.fetches_begun);
                 self.fetches_begun += 1;
@@ -294,10 +314,13 @@ let signature_checks_per_second = signature_checks_per_second.try_into().expect(
                     deeds.push(Deed::Answered(waiter, id, answer));
                 }
                 miss::Event::Fetched(wanted, segment) => {
-let id = wanted.id();
+                    let id = wanted.id();
                     // The disk keeps only some, so that parents stay busy.
                     if id.index % 3 == 0 {
-                        self.machine.disk.segments.insert((segment.key(), id), segment.encoded().clone());
+                        self.machine
+                            .disk
+                            .segments
+                            .insert((segment.key(), id), segment.encoded().clone());
                     }
                     deeds.push(Deed::Stored(id, segment));
                 }

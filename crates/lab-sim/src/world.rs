@@ -34,7 +34,8 @@ pub struct World<'a> {
 impl<'a> World<'a> {
     pub fn new(seed: u64, trace: Option<&'a mut dyn FnMut(String)>) -> Self {
         let mut network = Network::new(Rng::with_seed(seed));
-        let boot = |node| Relay::boot(Process { node, life: 0 }, Machine::default(), &mut network.random);
+        let boot =
+            |node| Relay::boot(Process { node, life: 0 }, Machine::default(), &mut network.random);
         let relays: Vec<_> = RELAYS.map(boot).collect();
         let wakes = relays.iter().map(|relay| Event::Reply(relay.process, Reply::Wake));
         for event in wakes.chain([Event::Player, Event::Inspect]) {
@@ -73,7 +74,9 @@ impl<'a> World<'a> {
 
     fn handle(&mut self, event: Event) -> Verdict {
         match event {
-            Event::Request { from, to, request } if !RELAYS.contains(&to) => self.model(from, to, request),
+            Event::Request { from, to, request } if !RELAYS.contains(&to) => {
+                self.model(from, to, request)
+            }
             Event::Request { to: node, .. } | Event::Reply(Process { node, .. }, _) => {
                 return self.deliver(node, event);
             }
@@ -148,7 +151,8 @@ impl<'a> World<'a> {
             self.network.after(pause, Event::Player);
         }
         let random = &mut self.network.random;
-        let (edge, file) = (random.usize(EDGES), &CAST.editions[random.usize(..PUBLISHERS)][0].file);
+        let (edge, file) =
+            (random.usize(EDGES), &CAST.editions[random.usize(..PUBLISHERS)][0].file);
         let id = SegmentId::of(file, random.u32(..file.segments()));
         let (relay, number) = (&mut self.relays[edge], self.report.events);
         if relay.machine.down || relay.machine.paused {

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use futures_util::{StreamExt, stream};
 use fastrand::Rng;
 use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
 use ridgeline_core::limits::SEGMENT_BYTES;
 use ridgeline_core::{Name, segment_count};
 use tokio::time::sleep;

@@ -43,7 +43,11 @@ enum Via {
 
 impl Reader {
     pub fn http(scene: &Arc<Scene>, edge: &Edge) -> Self {
-        Self { scene: scene.clone(), player: Player::Http(edge.id.clone()), via: Via::Http(edge.http) }
+        Self {
+            scene: scene.clone(),
+            player: Player::Http(edge.id.clone()),
+            via: Via::Http(edge.http),
+        }
     }
 
     /// A library player that knows only `edges`.
@@ -58,13 +62,18 @@ impl Reader {
         let (start, hasher) = (recorder.now(), blake3::Hasher::new());
         let mut sink = Sink { recorder, pace, hasher, flow: Vec::new() };
         let (ending, buffered) = match &self.via {
-            Via::Http(edge) => (read_http(*edge, name, range, &mut sink).await, http::BUFFERED_BYTES_MAX),
+            Via::Http(edge) => {
+                (read_http(*edge, name, range, &mut sink).await, http::BUFFERED_BYTES_MAX)
+            }
             Via::Library(client) => (read_library(client, name, range, &mut sink).await, 0),
         };
         sink.mark();
         let (name, player, succeeded) = (name.clone(), self.player.clone(), ending.is_ok());
         let (digest, flow) = (Hash(sink.hasher.finalize().into()), sink.flow);
-        recorder.record(start, What::Read(Read { name, player, range, digest, flow, buffered, ending }));
+        recorder.record(
+            start,
+            What::Read(Read { name, player, range, digest, flow, buffered, ending }),
+        );
         succeeded
     }
 

@@ -46,9 +46,16 @@ impl Publisher {
         let deadline = Instant::now() + WRITE_PATIENCE;
         loop {
             if let Some(mut reply) = self.run(&[command, "add", self.name.as_str()]).await {
-                return Ok(Self { key: serde_json::from_value(reply["key_id"].take())?, ..self.clone() });
+                return Ok(Self {
+                    key: serde_json::from_value(reply["key_id"].take())?,
+                    ..self.clone()
+                });
             }
-            ensure!(Instant::now() < deadline, "`{command} add` fails: see {}", self.log().display());
+            ensure!(
+                Instant::now() < deadline,
+                "`{command} add` fails: see {}",
+                self.log().display()
+            );
             sleep(RETRY).await;
         }
     }
@@ -80,7 +87,8 @@ impl Publisher {
             return false;
         }
         let start = self.scene.recorder.now();
-        let acked = self.run(&["publish", &source.to_string_lossy(), name.as_str()]).await.is_some();
+        let acked =
+            self.run(&["publish", &source.to_string_lossy(), name.as_str()]).await.is_some();
         let (key, by_thief) = (self.key, self.is_thief);
         self.scene.recorder.record(start, What::Publish { name, content, key, by_thief, acked });
         _ = fs::remove_file(source);

@@ -7,8 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use ridgeline_config::Edge;
 use ridgeline_control::{Credential, Identity};
-use ridgeline_core::{Label, Member, Name, Role, SecretKey};
-use ridgeline_overlay::addresses_from;
+use ridgeline_core::{Addresses, Label, Member, Name, Role, SecretKey};
 use ridgeline_wire::{Ask, Refusal, Reply};
 
 use crate::history::{Failure, What};
@@ -37,7 +36,8 @@ impl Witness {
             return Self::of_edge(scene, &edge).await;
         }
         let role = if node.role == Role::Origin { Role::Core } else { Role::Edge };
-        let (secret, addresses) = (SecretKey::generate(), addresses_from(role, host, 1));
+        let addresses = Addresses { control: (host, 1).into(), ..node.addresses.clone() };
+        let secret = SecretKey::generate();
         let (id, key) = ("witness".parse()?, secret.public());
         let child = Member { id, role, key, group: None, addresses, ..node.clone() };
         let credential = Credential::Node(scene.config.root_key()?.sign(&child));
@@ -60,7 +60,9 @@ impl Witness {
                 Err(Refusal::Revoked) => Err(Failure::Revoked),
                 Err(_) => Err(Failure::Unavailable),
             };
-            self.scene.recorder.record(start, What::Probe { node: self.node.clone(), name, index, answer });
+            self.scene
+                .recorder
+                .record(start, What::Probe { node: self.node.clone(), name, index, answer });
         }
         reply
     }

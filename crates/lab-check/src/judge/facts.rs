@@ -136,15 +136,20 @@ impl Facts {
     /// Whether a look-up during `span` may find `channel` at `release`, or unset for `None`.
     pub fn may_point(&self, channel: &Name, release: Option<&Name>, span: Range<Micros>) -> bool {
         let moves = self.moves.get(channel).map_or(&[][..], Vec::as_slice);
-        let settled = |write: &Write| write.acked.saturating_add(micros(CHANNEL_WINDOW)) <= span.start;
+        let settled =
+            |write: &Write| write.acked.saturating_add(micros(CHANNEL_WINDOW)) <= span.start;
         let replaced =
             |acked| moves.iter().any(|(_, later)| later.tried >= acked && settled(later));
         let Some(release) = release else { return !replaced(0) };
-        moves.iter().any(|(to, write)| to == release && write.tried < span.end && !replaced(write.acked))
+        moves
+            .iter()
+            .any(|(to, write)| to == release && write.tried < span.end && !replaced(write.acked))
     }
 
     /// Whether `node` was stopped or dead at some time in `span`.
     pub fn was_absent(&self, node: &Label, span: Range<Micros>) -> bool {
-        self.absences.iter().any(|(who, gap)| who == node && gap.start < span.end && span.start < gap.end)
+        self.absences
+            .iter()
+            .any(|(who, gap)| who == node && gap.start < span.end && span.start < gap.end)
     }
 }

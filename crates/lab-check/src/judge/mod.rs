@@ -109,7 +109,9 @@ impl<'a> Court<'a> {
             self.broke(Promise::P3, format!("{player:?} got wrong bytes for {name} {range:?}"));
         }
         match ending {
-            Ok(()) if range.is_none() && self.facts.healed.is_some_and(|at| at <= self.span.start) => {
+            Ok(())
+                if range.is_none() && self.facts.healed.is_some_and(|at| at <= self.span.start) =>
+            {
                 self.recovered.insert(name);
             }
             Err(failure) if *player != Player::Exposed => self.refusal(name, player, failure),
@@ -137,7 +139,8 @@ impl<'a> Court<'a> {
         }
         let dead = |pair: &&[(Micros, u64)]| self.facts.is_dead(name, pair[0].0..pair[1].0);
         let late: u64 = flow.windows(2).filter(dead).map(|pair| pair[1].1 - pair[0].1).sum();
-        let excused = matches!(player, Player::Http(edge) if self.facts.was_absent(edge, self.span.clone()));
+        let excused =
+            matches!(player, Player::Http(edge) if self.facts.was_absent(edge, self.span.clone()));
         if late > *buffered && !excused {
             let detail = format!("{player:?} got {late} more bytes of the revoked {name}");
             self.broke(Promise::P4, detail);
@@ -158,12 +161,15 @@ impl<'a> Court<'a> {
     fn probe(&mut self, node: &Label, name: &'a Name, index: u32, served: &Served) {
         let sent = format!("{node} sent segment {index} of {name}");
         let offset = u64::from(index) * SEGMENT_BYTES as u64;
-        let signed = |(key, write): (_, facts::Write)| key == served.key && write.tried < self.span.end;
+        let signed =
+            |(key, write): (_, facts::Write)| key == served.key && write.tried < self.span.end;
         if let Some(Err(flaw)) = &served.verdict {
             self.broke(Promise::P1, format!("{sent}, but {flaw}"));
         } else if !self.facts.signers(name).any(signed) {
             self.broke(Promise::P1, format!("{sent} under {}, which never signed it", served.key));
-        } else if !self.narrow(name, |content| content.matches(offset, served.bytes, &served.digest)) {
+        } else if !self
+            .narrow(name, |content| content.matches(offset, served.bytes, &served.digest))
+        {
             self.broke(Promise::P1, format!("{sent} with other bytes than were published"));
         } else if self.facts.deadline(&served.key) <= self.span.start {
             self.broke(Promise::P4, format!("{sent} under the revoked key {}", served.key));

@@ -77,7 +77,10 @@ fn a_name_has_one_meaning() {
     assert_eq!(after_publish([at(2, publish(OTHER, false, false))]), []);
     assert_eq!(after_publish([at(2, publish(OTHER, false, true))]), [Promise::P3]);
     let race = [OURS, OTHER].map(|content| at(1, publish(content, false, false)));
-    assert_eq!(broken(race.into_iter().chain([at(3, got(OTHER)), at(4, got(OURS))])), [Promise::P3]);
+    assert_eq!(
+        broken(race.into_iter().chain([at(3, got(OTHER)), at(4, got(OURS))])),
+        [Promise::P3]
+    );
 }
 
 #[test]
@@ -86,7 +89,10 @@ fn a_negative_answer_is_fresh() {
     assert_eq!(after_publish([at(3, told(Failure::NotFound))]), [Promise::P6]);
     assert_eq!(after_publish([revoke(false), at(11, told(Failure::Revoked))]), []);
     assert_eq!(after_publish([at(9, told(Failure::Revoked)), revoke(true)]), [Promise::P6]);
-    assert_eq!(after_publish([revoke(true), resign(), at(31, told(Failure::Revoked))]), [Promise::P6]);
+    assert_eq!(
+        after_publish([revoke(true), resign(), at(31, told(Failure::Revoked))]),
+        [Promise::P6]
+    );
 }
 
 #[test]
@@ -130,9 +136,18 @@ fn signing_again_restores_the_owner_and_not_the_thief() {
 #[test]
 fn a_channel_settles_two_seconds_after_a_move() {
     let channel = name("/studio/stable");
-    let set = |second, to, acked| at(second, What::Move { channel: channel.clone(), release: name(to), acked });
+    let set = |second, to, acked| {
+        at(second, What::Move { channel: channel.clone(), release: name(to), acked })
+    };
     let found = |second, to| {
-        at(second, What::Resolve { channel: channel.clone(), player: Player::Exposed, found: Ok(name(to)) })
+        at(
+            second,
+            What::Resolve {
+                channel: channel.clone(),
+                player: Player::Exposed,
+                found: Ok(name(to)),
+            },
+        )
     };
     let moved = |acked, read| broken([set(1, "/studio/1", true), set(5, "/studio/2", acked), read]);
     assert_eq!(moved(true, found(7, "/studio/1")), []);

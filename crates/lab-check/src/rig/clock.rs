@@ -9,8 +9,13 @@ use ridgeline_overlay::local::Tweak;
 
 /// Runs a node under libfaketime, which reads the wall clock's offset from a file once a second.
 pub fn preload(dir: &Path, id: &Label) -> Result<Tweak> {
-    let folders = [format!("/usr/lib/{}-linux-gnu", std::env::consts::ARCH), "/usr/lib64".into(), "/usr/lib".into()];
-    let mut libraries = folders.iter().map(|folder| format!("{folder}/faketime/libfaketimeMT.so.1"));
+    let folders = [
+        format!("/usr/lib/{}-linux-gnu", std::env::consts::ARCH),
+        "/usr/lib64".into(),
+        "/usr/lib".into(),
+    ];
+    let mut libraries =
+        folders.iter().map(|folder| format!("{folder}/faketime/libfaketimeMT.so.1"));
     let library = libraries.find(|path| Path::new(path).exists());
     set(dir, id, 0)?;
     let env = [

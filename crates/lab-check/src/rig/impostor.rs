@@ -55,7 +55,13 @@ impl Impostor {
     /// Takes the address. It tells the truth until [`Impostor::tell`].
     pub async fn bind(address: SocketAddr, truth: Arc<Witness>) -> Result<Self> {
         let socket = UdpSocket::bind(address).await?;
-        Ok(Self { socket, truth, lie: Mutex::default(), lies_told: 0.into(), hoard: Mutex::default() })
+        Ok(Self {
+            socket,
+            truth,
+            lie: Mutex::default(),
+            lies_told: 0.into(),
+            hoard: Mutex::default(),
+        })
     }
 
     /// Starts or stops lying.

@@ -1,12 +1,12 @@
 //! The rig's nodes and their addresses.
 
 use std::net::{IpAddr, Ipv4Addr, TcpListener};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, Result};
 use ridgeline_config::file::{self, Access};
 use ridgeline_core::{Member, Role};
-use ridgeline_overlay::{NodeSpec, Operator, addresses_from};
+use ridgeline_overlay::{NodeSpec, Operator};
 
 /// The edge whose datagram face is an impostor's.
 pub const DISHONEST_EDGE: &str = "edge-2";
@@ -21,7 +21,7 @@ const COUNTS: [(Role, u8); 4] =
     [(Role::Registry, 3), (Role::Origin, 3), (Role::Core, 2), (Role::Edge, 3)];
 
 /// Below the ports that other local clusters draw on.
-const FIRST_PORT: u16 = 7400;
+const FIRST_PORT: u16 = 6200;
 
 /// From an advertised port to the one behind it.
 const BEHIND: u16 = 100;
@@ -51,12 +51,15 @@ pub fn provision(subnet: &Subnet, folder: &Path) -> Result<Operator> {
             id: format!("{role}-{number}").parse()?,
             role,
             region: "main".parse()?,
-            group: (role == Role::Origin).then(|| "main".parse()).transpose()?,
-            addresses: addresses_from(role, subnet.host(host), FIRST_PORT),
+            host: subnet.host(host),
+            port: FIRST_PORT,
+            group: None,
+            https: false,
+            admin_host: None,
         })
     };
     let specs = nodes.zip(1..).map(spec).collect::<Result<Vec<_>>>()?;
-    let operator = Operator::create(folder, &specs, |id| PathBuf::from(format!("../../data/{id}")))?;
+    let operator = Operator::create(folder, &specs, &folder.join("data"))?;
     let root = operator.config().root_key()?;
     for member in operator.members()? {
         let path = operator.node_folder(&member.id).join("credential.toml");

@@ -58,14 +58,20 @@ struct Machines {
 
 impl Rig {
     /// Returns once every node is healthy. Clocks can be moved only if `false_clocks` is set.
-    pub async fn start(options: &Options, dir: &Path, seed: u64, false_clocks: bool) -> Result<Self> {
+    pub async fn start(
+        options: &Options,
+        dir: &Path,
+        seed: u64,
+        false_clocks: bool,
+    ) -> Result<Self> {
         let (subnet, folder) = (Subnet::claim()?, dir.join("cluster"));
         let operator = layout::provision(&subnet, &folder)?;
         let (config, planted) = (operator.config().clone(), options.planted());
         let scene = Arc::new(Scene::new(config, options.binary.clone(), dir.to_owned(), planted)?);
         let mut plan = Plan { loss_percent: options.loss, ..Plan::new(&options.binary, folder) };
         plan.tweaks.push(Tweak::env("", "RIDGELINE_LAB", &scene.planted));
-        plan.tweaks.extend(["core", "edge"].map(|role| Tweak::settings(role, layout::SMALL_CACHES)));
+        plan.tweaks
+            .extend(["core", "edge"].map(|role| Tweak::settings(role, layout::SMALL_CACHES)));
 
         let (mut gates, mut serving) = (Gates::default(), JoinSet::new());
         let (mut witnesses, mut impostors) = (Vec::new(), HashMap::new());
@@ -79,7 +85,9 @@ impl Rig {
                 continue;
             }
             let witness = Witness::of(&scene, &behind, subnet.host(1)).await?;
-            if let Some(front) = member.addresses.udp.filter(|&udp| Some(udp) != behind.addresses.udp) {
+            if let Some(front) =
+                member.addresses.udp.filter(|&udp| Some(udp) != behind.addresses.udp)
+            {
                 let impostor = Arc::new(Impostor::bind(front, witness.clone()).await?);
                 serving.spawn(impostor.clone().serve());
                 impostors.insert(member.id, impostor);
@@ -89,7 +97,16 @@ impl Rig {
         let cluster = block_in_place(|| Cluster::start(plan))?;
         let (nodes, random) = (cluster.nodes().to_vec(), fastrand::Rng::with_seed(seed));
         let machines = Mutex::new(Machines { cluster, absent_since: HashMap::new(), random });
-        Ok(Self { scene, nodes, witnesses, impostors, machines, gates, _serving: serving, _subnet: subnet })
+        Ok(Self {
+            scene,
+            nodes,
+            witnesses,
+            impostors,
+            machines,
+            gates,
+            _serving: serving,
+            _subnet: subnet,
+        })
     }
 
     pub async fn perform(&self, steps: &[Step]) -> Result<()> {
@@ -221,14 +238,19 @@ impl Rig {
             self.scene.recorder.note(What::Fault { kind: "flood".into(), node: "edge-0".parse()? });
             Ok(command.spawn()?)
         };
-        [("fake-roots", per_second / 3 * 2), ("missing-names", per_second / 3)].map(attack).into_iter().collect()
+        [("fake-roots", per_second / 3 * 2), ("missing-names", per_second / 3)]
+            .map(attack)
+            .into_iter()
+            .collect()
     }
 
     /// Records what only shows at the end of a run.
     pub async fn close_books(&self) {
         self.note_deaths(&mut *self.machines.lock().await);
         for (node, impostor) in &self.impostors {
-            self.scene.recorder.note(What::Lied { node: node.clone(), answers: impostor.lies_told() });
+            self.scene
+                .recorder
+                .note(What::Lied { node: node.clone(), answers: impostor.lies_told() });
         }
     }
 
@@ -239,4 +261,3 @@ impl Rig {
         }
     }
 }
-

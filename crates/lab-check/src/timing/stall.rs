@@ -66,7 +66,7 @@ pub fn stall(mut plan: Plan, victim: Victim, silent: bool) -> Result<Stall> {
     let files = plan.dir.join("files");
     let mut cluster = Cluster::start(plan)?;
     cluster.add_publisher(PUBLISHER)?;
-    let library = Arc::new(Library::new(FILES, &[FILE_BYTES], 0.5));
+    let library = Arc::new(Library::new("stall", FILES, &[FILE_BYTES], 0.5));
     library.write_to(&files)?;
     let names = library.names().iter().enumerate();
     let items = names.map(|(file, name)| Item::path(name.clone(), library.path(&files, file)));
@@ -77,9 +77,16 @@ pub fn stall(mut plan: Plan, victim: Victim, silent: bool) -> Result<Stall> {
 
     let (config, longest_ms) = (Config::of(cluster.config())?, Arc::<AtomicU64>::default());
     let shared = longest_ms.clone();
-    let players: Players<Timed> =
-        Arc::new(move |_| Ok(Timed { client: Client::new(config.clone())?, longest_ms: shared.clone() }));
-    let load = Load::start(&library, Order::Popular, &players, &[Duration::ZERO; PLAYERS], PLAYER_THREADS)?;
+    let players: Players<Timed> = Arc::new(move |_| {
+        Ok(Timed { client: Client::new(config.clone())?, longest_ms: shared.clone() })
+    });
+    let load = Load::start(
+        &library,
+        Order::Popular,
+        &players,
+        &[Duration::ZERO; PLAYERS],
+        PLAYER_THREADS,
+    )?;
     sleep(BEFORE);
     let gbit_per_second = load.bytes() as f64 * 8e-9 / BEFORE.as_secs_f64();
     let doomed = find(&cluster, victim)?;
@@ -104,9 +111,13 @@ fn find(cluster: &Cluster, victim: Victim) -> Result<Option<String>> {
         Victim::Core => (Role::Core, "ridgeline_relay_misses_total"),
         Victim::Edge => (Role::Edge, "ridgeline_relay_misses_total"),
     };
-    let ids = cluster.nodes().iter().filter(|node| node.role == role).map(|node| node.id.to_string());
+    let ids =
+        cluster.nodes().iter().filter(|node| node.role == role).map(|node| node.id.to_string());
     let scores = ids.filter_map(|id| Some((cluster.metrics(&id).ok()?.sum(metric) as u64, id)));
-    let (_, id) = scores.max().filter(|(score, _)| *score > 0).with_context(|| format!("no {victim} is at work"))?;
+    let (_, id) = scores
+        .max()
+        .filter(|(score, _)| *score > 0)
+        .with_context(|| format!("no {victim} is at work"))?;
     Ok(Some(id))
 }
 

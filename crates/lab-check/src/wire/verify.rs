@@ -74,8 +74,11 @@ fn leaf(binding: &Binding, index: u32, payload: &[u8]) -> Node {
     let file = keyed("file", &codec::encode(&(name, kind, length, digest)));
     let mut hasher = blake3::Hasher::new();
     hasher.set_input_offset(u64::from(index) * SEGMENT_BYTES).update(payload);
-    let payload =
-        if *length <= SEGMENT_BYTES { hasher.finalize().into() } else { hasher.finalize_non_root() };
+    let payload = if *length <= SEGMENT_BYTES {
+        hasher.finalize().into()
+    } else {
+        hasher.finalize_non_root()
+    };
     keyed("segment leaf", &[&file[..], &payload, &index.to_le_bytes()].concat())
 }
 
