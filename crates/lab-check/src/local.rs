@@ -143,7 +143,7 @@ async fn require_purge(rig: &Rig, load: &Load, theft: &Theft) {
             let page = rig.node(&node).ok().and_then(|node| {
                 block_in_place(|| ridgeline_watch::probe::metrics(node.admin)).ok()
             });
-            let cached = page.and_then(|page| page.get("ridgeline_relay_memory_cache_bytes"));
+            let cached = page.and_then(|page| page.get("relay_memory_cache_bytes"));
             std::future::ready(cached == Some(0.0) && rig.search_disk(&node).0.is_empty())
         })
     };

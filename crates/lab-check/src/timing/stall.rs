@@ -106,10 +106,10 @@ pub fn stall(mut plan: Plan, victim: Victim, silent: bool) -> Result<Stall> {
 fn find(cluster: &Cluster, victim: Victim) -> Result<Option<String>> {
     let (role, metric) = match victim {
         Victim::Nobody => return Ok(None),
-        Victim::Leader => (Role::Registry, "ridgeline_registry_leader"),
-        Victim::Origin => (Role::Origin, "ridgeline_relay_misses_total"),
-        Victim::Core => (Role::Core, "ridgeline_relay_misses_total"),
-        Victim::Edge => (Role::Edge, "ridgeline_relay_misses_total"),
+        Victim::Leader => (Role::Registry, "registry_leader"),
+        Victim::Origin => (Role::Origin, "relay_misses_total"),
+        Victim::Core => (Role::Core, "relay_misses_total"),
+        Victim::Edge => (Role::Edge, "relay_misses_total"),
     };
     let ids =
         cluster.nodes().iter().filter(|node| node.role == role).map(|node| node.id.to_string());
