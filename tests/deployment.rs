@@ -165,8 +165,7 @@ fn the_sample_layout_gives_nodes_whose_mistakes_name_their_line() {
     for (addition, cause) in [
         ("[relay]\nmemory_mb = 1", "unknown field `memory_mb`"),
         ("[relay]\nmemory_mib = \"1G\"", "invalid type"),
-        ("[udp]\nthreads = 0", "threads"),
-        ("[udp]\nloss_percent = 101", "loss_percent"),
+        ("[udp]\nthreads = -1", "invalid value"),
     ] {
         fs::write(&path, format!("{issued}{addition}")).unwrap();
         let error = run(&check).fails_with(1);

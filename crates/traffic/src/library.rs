@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use ridgeline_core::Name;
+use ridgeline_core::{Label, Name};
 
 /// Whose files these are.
 pub const PUBLISHER: &str = "studio";
@@ -38,6 +38,20 @@ impl Library {
         let name = |file| format!("/{PUBLISHER}/{label}/{file}").parse().expect("a plain label");
         let names = (0..files).map(name).collect();
         Self { pattern, names, lengths, popularity: popularity.collect() }
+    }
+
+    /// Deals the files out over `publishers`, in turn.
+    pub fn shared_by(mut self, publishers: &[Label]) -> Self {
+        for (name, publisher) in self.names.iter_mut().zip(publishers.iter().cycle()) {
+            let moved = name.as_str().replacen(PUBLISHER, publisher.as_str(), 1);
+            *name = moved.parse().expect("a label is a valid first part");
+        }
+        self
+    }
+
+    /// The whole of one file.
+    pub fn content(&self, file: usize) -> Vec<u8> {
+        self.runs(file, 0, self.length(file)).collect::<Vec<_>>().concat()
     }
 
     /// The number of files.
