@@ -9,6 +9,5 @@ mod files;
 mod index;
 pub mod limits;
 mod log;
-pub mod state_file;
 
 pub use log::Catalogue;

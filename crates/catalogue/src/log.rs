@@ -11,12 +11,12 @@ use ridgeline_core::catalogue::{Entry, EntryProof, Head, Page, leaf};
 use ridgeline_core::limits::ENTRY_BYTES_MAX;
 use ridgeline_core::merkle::{self, Frontier};
 use ridgeline_core::{Hash, NameId, codec, random_bytes};
+use ridgeline_state_file as state_file;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{Files, Slot};
 use crate::index::{Fingerprint, Index};
 use crate::limits::{ENTRIES_MAX, PAGE_BYTES, SLOTS_PER_READ};
-use crate::state_file;
 
 /// The format of the folder as a whole.
 const FORMAT: u8 = 1;

@@ -5,8 +5,9 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::path::Path;
 
-use ridgeline_catalogue::{Catalogue, state_file};
+use ridgeline_catalogue::Catalogue;
 use ridgeline_core::{KeyId, PublicKey};
+use ridgeline_state_file as state_file;
 use serde::{Deserialize, Serialize};
 
 const FORMAT: u8 = 1;

@@ -21,10 +21,11 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use openraft::EntryPayload;
 use parking_lot::{Mutex, RwLock};
-use ridgeline_catalogue::{Catalogue, state_file};
+use ridgeline_catalogue::Catalogue;
 use ridgeline_core::catalogue::{Entry, Head};
 use ridgeline_core::{ChannelRow, codec};
 use ridgeline_registry_client::Refusal;
+use ridgeline_state_file as state_file;
 
 pub(crate) use self::image::ImageWriter;
 use self::index::Index;

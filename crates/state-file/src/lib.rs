@@ -35,5 +35,6 @@ pub fn write<T: Serialize>(path: &Path, format: u8, value: &T) -> io::Result<()>
     file.write_all(&[&Hash::of(&body).0[..], &body].concat())?;
     file.as_file().sync_data()?;
     file.persist(path)?;
-    File::open(folder)?.sync_all()
+    // Only Unix can open a folder to sync the rename.
+    if cfg!(unix) { File::open(folder)?.sync_all() } else { Ok(()) }
 }
