@@ -8,6 +8,7 @@ mod check;
 mod peers;
 mod seeds;
 mod sim;
+mod registry;
 
 use crate::context::Context;
 use crate::output::Report;
@@ -25,6 +26,8 @@ pub enum Command {
     Check(check::Args),
     /// Hold the lease and miss logic to the promises, in a seeded simulation
     Sim(sim::Args),
+    /// Measure the registry while it is filled, flooded and killed
+    Registry(registry::Args),
 }
 
 impl Command {
@@ -36,6 +39,7 @@ impl Command {
             Self::Peers(args) => peers::run(args, context),
             Self::Check(args) => check::run(args, context),
             Self::Sim(args) => sim::run(args, context),
+            Self::Registry(args) => registry::run(args, context),
         }
     }
 }
