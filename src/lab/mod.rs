@@ -6,9 +6,9 @@ mod attack;
 mod bench;
 mod check;
 mod peers;
+mod registry;
 mod seeds;
 mod sim;
-mod registry;
 
 use crate::context::Context;
 use crate::output::Report;
