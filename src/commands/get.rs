@@ -8,9 +8,11 @@ use anyhow::{Result, anyhow};
 use indicatif::{HumanBytes, ProgressBar};
 use ridgeline_client::limits::{TIMEOUT, WRITE_BYTES};
 use ridgeline_client::{Client, Config, Error, Reader, Via};
-use ridgeline_core::{Label, Name};
+use ridgeline_core::{Kind, Label, Name};
+use ridgeline_install::Install;
 use serde_json::json;
 
+use super::update::carry_out;
 use crate::context::Context;
 use crate::exit::{self, Exit};
 use crate::output::{Report, progress_bar};
@@ -84,6 +86,12 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     context.block_on(async {
         let reader = start(&client, &args).await?;
         let (binding, bytes) = (reader.file().binding().clone(), reader.remaining());
+        // On stdout or by range, a release is its manifest.
+        if binding.kind == Kind::Release && !to_stdout && args.range.is_none() {
+            drop(reader);
+            let download = async |install: Install| install.download(&args.name).await;
+            return Ok(carry_out(&client, &args.output, download).await?.report("written"));
+        }
         let bar = progress_bar(&args.name);
         bar.set_length(bytes);
         if to_stdout {

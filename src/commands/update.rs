@@ -1,11 +1,92 @@
-//! `ridgeline update`.
+//! `ridgeline update`, and what `verify` and `get` of a release share with it.
 
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+
+use anyhow::Result;
+use indicatif::HumanBytes;
+use ridgeline_client::Client;
+use ridgeline_core::Name;
+use ridgeline_install::{Error, Install, Outcome, Progress};
+use serde_json::json;
+
+use super::get::{self, PlayerArgs};
 use crate::context::Context;
-use crate::output::Report;
+use crate::exit::Exit;
+use crate::output::{Report, progress_bar};
 
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    /// Such as /studio/stable
+    channel: Name,
+    /// The install's folder
+    dir: PathBuf,
+    #[command(flatten)]
+    player: PlayerArgs,
+}
 
-pub fn run(_args: Args, _context: &Context) -> anyhow::Result<Report> {
-    anyhow::bail!("`update` is not built yet")
+pub fn run(args: Args, context: &Context) -> Result<Report> {
+    let client = args.player.client(context)?;
+    let update = async |install: Install| install.update(&args.channel).await;
+    Ok(context.block_on(carry_out(&client, &args.dir, update))?.report("changed"))
+}
+
+/// An [`Outcome`], and what it cost.
+pub struct Done {
+    pub outcome: Outcome,
+    bytes_downloaded: u64,
+    seconds: f64,
+}
+
+/// Makes one call on the install in `folder`, with a progress bar and the right exit code.
+pub async fn carry_out(
+    client: &Client,
+    folder: &Path,
+    call: impl AsyncFnOnce(Install) -> Result<Outcome, Error>,
+) -> Result<Done> {
+    let (bar, began) = (progress_bar(""), Instant::now());
+    let show = move |Progress { step, done, total }| {
+        if done == 0 {
+            bar.reset();
+            bar.set_length(total);
+            bar.set_message(format!("{step:?}"));
+        }
+        bar.set_position(done);
+    };
+    let outcome = call(Install::new(client.clone(), folder).with_progress(show)).await;
+    let outcome = outcome.map_err(|error| match error {
+        Error::Download(error) => get::failed(error),
+        Error::NotARelease(_) | Error::NotInstalled(_) => Exit::Usage.because(error),
+        error => error.into(),
+    })?;
+    Ok(Done {
+        outcome,
+        bytes_downloaded: client.bytes_received(),
+        seconds: began.elapsed().as_secs_f64(),
+    })
+}
+
+impl Done {
+    /// `verb` says what happened to the paths that were missing or wrong.
+    pub fn report(&self, verb: &str) -> Report {
+        let Self { outcome, bytes_downloaded, seconds } = self;
+        let Outcome { release, files, bytes, changed, removed, displaced } = outcome;
+        let displaced: Vec<_> = displaced.iter().map(|path| path.to_string_lossy()).collect();
+        let mut text = format!(
+            "{release}: {files} files, {}; {} paths {verb}, {} removed; {} downloaded in {seconds:.2} s",
+            HumanBytes(*bytes),
+            changed.len(),
+            removed.len(),
+            HumanBytes(*bytes_downloaded),
+        );
+        text.extend(
+            displaced.iter().map(|to| format!("\na file of yours was in the way, and is now {to}")),
+        );
+        let json = json!({
+            "release": release, "files": files, "bytes": bytes, "changed": changed,
+            "removed": removed, "displaced": displaced, "bytes_downloaded": bytes_downloaded,
+            "seconds": seconds,
+        });
+        Report::new(text, json)
+    }
 }

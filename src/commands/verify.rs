@@ -1,11 +1,40 @@
 //! `ridgeline verify`.
 
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use ridgeline_install::Install;
+
+use super::get::PlayerArgs;
+use super::update::carry_out;
 use crate::context::Context;
 use crate::output::Report;
 
-#[derive(clap::Args)]
-pub struct Args {}
+/// Damaged paths named in an error. The rest are counted.
+const PATHS_SHOWN: usize = 10;
 
-pub fn run(_args: Args, _context: &Context) -> anyhow::Result<Report> {
-    anyhow::bail!("`verify` is not built yet")
+#[derive(clap::Args)]
+pub struct Args {
+    /// The install's folder
+    dir: PathBuf,
+    /// Repair nothing, and fail if there is damage
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    player: PlayerArgs,
+}
+
+pub fn run(args: Args, context: &Context) -> Result<Report> {
+    let client = args.player.client(context)?;
+    let verify = async |install: Install| match args.dry_run {
+        true => install.inspect().await,
+        false => install.repair().await,
+    };
+    let done = context.block_on(carry_out(&client, &args.dir, verify))?;
+    let wrong: Vec<_> = done.outcome.changed.iter().chain(&done.outcome.removed).collect();
+    if args.dry_run && !wrong.is_empty() {
+        let (release, shown) = (&done.outcome.release, &wrong[..wrong.len().min(PATHS_SHOWN)]);
+        bail!("{} paths differ from {release}, among them {shown:?}", wrong.len());
+    }
+    Ok(done.report("repaired"))
 }

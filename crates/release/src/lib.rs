@@ -17,7 +17,7 @@ mod pack;
 pub use chunk::{Chunk, ChunkHash, Content, placed};
 pub use draft::{Draft, DraftError, Part};
 pub use encoding::Header;
-pub use manifest::{Entry, Manifest, ManifestError, Node, is_executable, portable};
+pub use manifest::{Entry, Manifest, ManifestError, Node, folded, is_executable, portable};
 pub use pack::Unpacker;
 
 /// The folder at the top of an install where its state is kept. No release has this path.

@@ -165,6 +165,7 @@ fn is_plain_part(part: &str) -> bool {
     alone && !foreign && !part.contains(char::is_control)
 }
 
-fn folded(path: &str) -> String {
+/// A spelling that is the same for paths that a case-insensitive disk takes for one.
+pub fn folded(path: &str) -> String {
     path.to_uppercase().to_lowercase().nfd().collect()
 }

@@ -1,0 +1,36 @@
+//! Brings a folder to a release, downloading only what the folder lacks.
+//!
+//! ```no_run
+//! use ridgeline_client::{Client, Config};
+//! use ridgeline_install::Install;
+//!
+//! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::new(Config::load("launcher.toml".as_ref())?)?;
+//! let install = Install::new(client, "games/fern").with_progress(|now| println!("{now:?}"));
+//! let outcome = install.update(&"/studio/stable".parse()?).await?;
+//! println!("{} is installed", outcome.release);
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! To cancel a call, drop its future. Whether it is cancelled, killed or loses power, the next call
+//! keeps what was fetched and finishes the job. Nothing on the disk is trusted: each new file must
+//! match the signed manifest's digest before it replaces anything.
+//!
+//! The steps, one module each: fetch the `manifest`, `survey` the folder, `stage` each changed file
+//! from local chunks, `download` the rest, then `commit`. `site` is the install's own folder.
+
+mod commit;
+mod download;
+mod error;
+mod install;
+mod limits;
+mod manifest;
+mod progress;
+mod site;
+mod stage;
+mod survey;
+
+pub use error::Error;
+pub use install::{Install, Outcome};
+pub use progress::{Progress, Step};

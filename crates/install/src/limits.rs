@@ -1,0 +1,26 @@
+//! Bounds on an install's memory and parallel work.
+
+/// The most bytes of a file that are gathered for one write. A kill loses only unwritten runs.
+pub const RUN_BYTES_MAX: u64 = 256 << 10;
+
+/// Runs handed to a writer at a time.
+pub const RUNS_PER_WRITE: usize = 32;
+
+/// Writers at work at once. The download waits for them.
+pub const WRITERS_MAX: usize = 4;
+
+/// Files downloaded at once, if they are short: enough to hide their round trips.
+pub const DOWNLOADS_MAX: usize = 512;
+
+/// A download counts once more against [`DOWNLOADS_MAX`] for each of this many bytes.
+pub const DOWNLOAD_WEIGHT_BYTES: u64 = 64 << 10;
+
+/// The most that one download counts, so that four long ones run at once.
+pub const DOWNLOAD_WEIGHT_MAX: u64 = DOWNLOADS_MAX as u64 / 4;
+
+/// The space that a file is assumed to take is rounded up to this.
+pub const BLOCK_BYTES: u64 = 4096;
+
+/// Past this many files, Linux syncs their whole filesystem once, which is faster than each alone.
+#[cfg(target_os = "linux")]
+pub const SEPARATE_SYNCS_MAX: usize = 64;
