@@ -1,0 +1,174 @@
+//! Relays as real processes: what they check, what they keep, and whom they turn to.
+
+mod common;
+
+use std::path::PathBuf;
+
+use common::{Overlay, eventually, noise};
+use ridgeline_overlay::local::{Plan, Tweak};
+
+const MIB: usize = 1 << 20;
+
+/// One edge, so that its counters tell the whole story.
+fn start(shape: impl FnOnce(&mut Plan)) -> Overlay {
+    Overlay::start_with(|plan| {
+        (plan.registries, plan.edges) = (1, 1);
+        shape(plan);
+    })
+}
+
+fn count(overlay: &Overlay, node: &str, metric: &str) -> usize {
+    overlay.metrics(node).unwrap().sum(metric) as usize
+}
+
+fn cache_files(overlay: &Overlay, node: &str) -> Vec<PathBuf> {
+    let folder = overlay.node(node).unwrap().data_dir.join("cache");
+    folder.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+#[track_caller]
+fn assert_serves(overlay: &Overlay, name: &str, bytes: &[u8]) {
+    assert!(overlay.get(name, &[]).unwrap() == bytes, "{name} came back changed");
+}
+
+#[test]
+fn a_tree_costs_one_signature_check_and_traffic_costs_the_registry_nothing() {
+    let (overlay, bytes) = (start(|plan| plan.cores = 1), noise(1, 40 * MIB));
+    overlay.publish("/studio/patch", &bytes);
+    let requests = || count(&overlay, "registry-0", "registry_requests");
+    let before = requests();
+    for _ in 0..3 {
+        assert_serves(&overlay, "/studio/patch", &bytes);
+        assert!(overlay.curl("edge-0", "/studio/patch", &[]) == (200, bytes.clone()));
+    }
+    for relay in ["edge-0", "core-0"] {
+        assert_eq!(count(&overlay, relay, "relay_signature_checks"), 3, "{relay}");
+        assert_eq!(count(&overlay, relay, "relay_upstream_segments"), 40 * 64, "{relay}");
+    }
+    assert_eq!(requests(), before);
+}
+
+#[test]
+fn false_names_reach_neither_the_disk_nor_a_parent() {
+    let overlay = start(|_| {});
+    overlay.publish("/studio/patch", b"real");
+    for number in 0..10 {
+        let name = format!("/studio/false-{number}");
+        assert_eq!((overlay.get(&name, &[]), overlay.curl("edge-0", &name, &[]).0), (Err(3), 404));
+    }
+    for metric in ["relay_lookups", "relay_pending_created", "relay_upstream_asks"] {
+        assert_eq!(count(&overlay, "edge-0", metric), 0, "{metric}");
+    }
+}
+
+/// Plain HTTP, because Ridgeline's own client would hide a forgery that the edge let through.
+#[cfg(feature = "lab")]
+#[test]
+fn a_dishonest_parent_gets_nothing_through_and_the_other_takes_over() {
+    let mut overlay = start(|_| {});
+    let vices = [
+        ("alter-payloads", "bad_path"),
+        ("invent-roots", "unknown_root"),
+        ("say-not-found", "parent_refused"),
+        ("stall", "parent_stalled"),
+    ];
+    for (seed, (vice, reason)) in (0..).zip(vices) {
+        overlay.tweak(&Tweak::env("core-0", "RIDGELINE_LAB", vice)).unwrap();
+        for node in ["core-0", "edge-0"] {
+            overlay.restart(node).unwrap();
+            overlay.wait_until_healthy(node).unwrap();
+        }
+        let (name, bytes) = (format!("/studio/{vice}"), noise(seed, 12 * MIB));
+        overlay.publish(&name, &bytes);
+        assert!(overlay.curl("edge-0", &name, &[]) == (200, bytes), "{vice}");
+
+        let edge = overlay.metrics("edge-0").unwrap();
+        assert!(edge.sum_where("relay_drops", "reason", reason) > 0.0, "{vice}");
+        assert_eq!(edge.sum("relay_signature_checks"), 1.0, "{vice}");
+    }
+}
+
+#[cfg(feature = "lab")]
+#[test]
+fn with_only_a_forger_for_a_parent_nothing_is_cached_or_sent() {
+    let overlay = start(|plan| {
+        plan.cores = 1;
+        plan.tweaks.push(Tweak::env("core-0", "RIDGELINE_LAB", "alter-payloads"));
+    });
+    overlay.publish("/studio/patch", &noise(1, MIB));
+    assert_eq!(overlay.curl("edge-0", "/studio/patch", &[]).0, 503);
+    assert_eq!(count(&overlay, "edge-0", "relay_shunned_parents"), 1);
+    for metric in ["relay_upstream_segments", "relay_memory_cache_bytes", "relay_disk_cache_bytes"]
+    {
+        assert_eq!(count(&overlay, "edge-0", metric), 0, "{metric}");
+    }
+}
+
+#[test]
+fn downloads_outlive_parents_and_parents_are_taken_back() {
+    let mut overlay = start(|_| {});
+    let files: Vec<_> = (0..4).map(|n| (format!("/studio/{n}"), noise(n, 12 * MIB))).collect();
+    files.iter().for_each(|(name, bytes)| overlay.publish(name, bytes));
+    assert_serves(&overlay, &files[0].0, &files[0].1);
+
+    overlay.kill("core-0").unwrap();
+    overlay.pause("origin-1").unwrap();
+    assert_serves(&overlay, &files[1].0, &files[1].1);
+
+    // The restarted core knows none of the passes that it gave.
+    overlay.resume("origin-1").unwrap();
+    overlay.restart("core-0").unwrap();
+    overlay.wait_until_healthy("core-0").unwrap();
+    overlay.pause("core-1").unwrap();
+    assert_serves(&overlay, &files[2].0, &files[2].1);
+
+    overlay.kill("core-0").unwrap();
+    overlay.kill("core-1").unwrap();
+    assert_eq!(overlay.get(&files[3].0, &["--timeout", "2"]).err(), Some(5));
+}
+
+#[test]
+fn the_disk_cache_outlives_restarts_and_damage_but_not_a_revocation() {
+    let (mut overlay, bytes) = (start(|_| {}), noise(1, 8 * MIB));
+    overlay.publish("/studio/patch", &bytes);
+    let restart_and_fetch = |overlay: &mut Overlay| {
+        overlay.stop("edge-0").unwrap();
+        overlay.restart("edge-0").unwrap();
+        overlay.wait_until_healthy("edge-0").unwrap();
+        assert!(overlay.curl("edge-0", "/studio/patch", &[]) == (200, bytes.clone()));
+        count(overlay, "edge-0", "relay_upstream_segments")
+    };
+    assert_eq!([restart_and_fetch(&mut overlay), restart_and_fetch(&mut overlay)], [8 * 64, 0]);
+
+    let damaged = &cache_files(&overlay, "edge-0")[0];
+    let mut stored = std::fs::read(damaged).unwrap();
+    stored[5000] ^= 1;
+    std::fs::write(damaged, stored).unwrap();
+    assert!((1..=64).contains(&restart_and_fetch(&mut overlay)));
+
+    // One relay hears of it at once, and one only after a restart.
+    overlay.stop("edge-0").unwrap();
+    overlay.ridgeline(&["key", "revoke", &overlay.key.to_string()]).succeeds();
+    overlay.restart("edge-0").unwrap();
+    overlay.wait_until_healthy("edge-0").unwrap();
+    assert_eq!(cache_files(&overlay, "edge-0"), [] as [PathBuf; 0]);
+    for core in ["core-0", "core-1"] {
+        eventually("the core has purged", || {
+            count(&overlay, core, "relay_memory_cache_bytes") + cache_files(&overlay, core).len()
+                == 0
+        });
+    }
+}
+
+#[test]
+fn new_names_under_a_prewarm_prefix_are_fetched_unasked() {
+    let overlay = start(|plan| {
+        plan.tweaks.push(Tweak::settings("edge", r#"relay.prewarm = ["/studio/game/"]"#));
+    });
+    let bytes = noise(1, 3 * MIB);
+    overlay.publish("/studio/game-2/patch", &bytes);
+    overlay.publish("/studio/game/patch", &bytes);
+    eventually("the patch is warm", || count(&overlay, "edge-0", "relay_prewarmed") >= 3 * 64);
+    assert_serves(&overlay, "/studio/game/patch", &bytes);
+    assert_eq!(count(&overlay, "edge-0", "relay_upstream_segments"), 3 * 64);
+}
