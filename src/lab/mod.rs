@@ -9,6 +9,7 @@ mod peers;
 mod registry;
 mod seeds;
 mod sim;
+mod relay;
 
 use crate::context::Context;
 use crate::output::Report;
@@ -28,6 +29,8 @@ pub enum Command {
     Sim(sim::Args),
     /// Measure the registry while it is filled, flooded and killed
     Registry(registry::Args),
+    /// Measure relays with failing parents, millions of trees, or a launch
+    Relay(relay::Args),
 }
 
 impl Command {
@@ -40,6 +43,7 @@ impl Command {
             Self::Check(args) => check::run(args, context),
             Self::Sim(args) => sim::run(args, context),
             Self::Registry(args) => registry::run(args, context),
+            Self::Relay(args) => relay::run(args, context),
         }
     }
 }

@@ -94,6 +94,11 @@ impl Library {
         })
     }
 
+    /// All of one file.
+    pub fn contents(&self, file: usize) -> Vec<u8> {
+        self.runs(file, 0, self.length(file)).collect::<Vec<_>>().concat()
+    }
+
     /// Whether `bytes` are what `file` holds at `offset`.
     pub fn holds(&self, file: usize, offset: u64, mut bytes: &[u8]) -> bool {
         offset + bytes.len() as u64 <= self.length(file)

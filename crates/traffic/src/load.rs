@@ -30,6 +30,8 @@ pub enum Order {
     Popular,
     /// Each file once, between them.
     EachOnce,
+    /// The first file, once for each player.
+    FirstOnly,
 }
 
 /// Compares one download with the library, and counts the bytes that match.
@@ -209,7 +211,7 @@ async fn play(shared: &Shared, counters: &Counters, mut player: impl Player, see
     let (library, mut rng) = (&*shared.library, fastrand::Rng::with_seed(seed as u64));
     let mut tally = Tally { shares: vec![0], ..Tally::default() };
     let mut overdue = std::pin::pin!(shared.overdue());
-    while let Some(file) = shared.next_file(&mut rng) {
+    while let Some(file) = shared.next_file(&mut rng, &tally) {
         let started = Instant::now();
         let mut check = Check { library, counted: &counters.bytes, file, offset: 0 };
         let outcome = tokio::select! {
@@ -238,10 +240,13 @@ async fn play(shared: &Shared, counters: &Counters, mut player: impl Player, see
 }
 
 impl Shared {
-    fn next_file(&self, rng: &mut fastrand::Rng) -> Option<usize> {
+    fn next_file(&self, rng: &mut fastrand::Rng, so_far: &Tally) -> Option<usize> {
         let file = match self.order {
             Order::Popular => self.library.pick(rng),
             Order::EachOnce => self.next_file.fetch_add(1, Ordering::Relaxed),
+            Order::FirstOnly => {
+                (so_far.finished.is_empty() && so_far.failures.is_empty()).then_some(0)?
+            }
         };
         (file < self.library.files() && !self.stop.load(Ordering::Relaxed)).then_some(file)
     }

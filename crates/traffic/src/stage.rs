@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use ridgeline_config::ClusterNode;
 use ridgeline_core::{KeyId, Role};
 use ridgeline_overlay::local::{Cluster, Plan, Tweak};
@@ -38,6 +39,16 @@ impl Stage {
     /// Starts the nodes in the system's temporary folder. The first `target` relay gets the
     /// layout's server cores, a worker on each, and `settings`, which are lines of TOML.
     pub fn start(layout: &Layout, target: Role, settings: &[String]) -> Result<Self> {
+        Self::start_shaped(layout, target, settings, |_| {})
+    }
+
+    /// Like [`Stage::start`], with the last word on the cluster given to `shape`.
+    pub fn start_shaped(
+        layout: &Layout,
+        target: Role,
+        settings: &[String],
+        shape: impl FnOnce(&mut Plan),
+    ) -> Result<Self> {
         let scratch = tempfile::Builder::new().prefix("ridgeline-").tempdir()?;
         let certificate = Certificate::issue(scratch.path())?;
         let mut plan = Plan::new(std::env::current_exe()?, scratch.path().join("cluster"));
@@ -62,6 +73,7 @@ impl Stage {
             plan.tweaks.push(Tweak::settings("edge", FORGETFUL));
         }
         plan.tweaks.extend(settings.iter().map(|line| Tweak::settings(&id, line)));
+        shape(&mut plan);
         let cluster = Cluster::start(plan).context("cannot start the cluster")?;
         let (key, target) = (cluster.add_publisher(PUBLISHER)?, cluster.node(&id)?.clone());
         Ok(Self { cluster, key, certificate, layout: layout.clone(), target, scratch })
@@ -96,7 +108,32 @@ impl Stage {
             }
             anyhow::Ok(())
         })?;
-        Ok(Trial {
+        Ok(self.trial(library, players, window))
+    }
+
+    /// Like [`Stage::publish`] for small files, each in a tree of its own. It writes none out.
+    pub fn publish_trees(
+        &self,
+        library: Library,
+        players: usize,
+        window: Duration,
+    ) -> Result<Trial> {
+        let names = library.names().iter().enumerate();
+        let mut items = names.map(|(file, name)| Item::bytes(name.clone(), library.contents(file)));
+        let batches = std::iter::from_fn(|| {
+            (items.len() > 0).then(|| items.by_ref().take(FILES_PER_PUBLISH).collect())
+        });
+        tokio::runtime::Runtime::new()?.block_on(async {
+            let publisher = Publisher::connect(self.cluster.config(), &PUBLISHER.parse()?).await?;
+            let publisher = publisher.with_separate_trees();
+            let calls = stream::iter(batches).map(|batch| publisher.publish(batch));
+            anyhow::Ok(calls.buffer_unordered(4).try_for_each(async |_| Ok(())).await?)
+        })?;
+        Ok(self.trial(library, players, window))
+    }
+
+    fn trial(&self, library: Library, players: usize, window: Duration) -> Trial {
+        Trial {
             library: Arc::new(library),
             layout: self.layout.clone(),
             players,
@@ -104,7 +141,7 @@ impl Stage {
             ramp: Duration::from_millis(500 + players as u64 / 4),
             window,
             server: vec![self.target.pid],
-        })
+        }
     }
 
     /// An attack on the measured relay, by bots that know the names in `library`.
