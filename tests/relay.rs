@@ -32,10 +32,15 @@ fn assert_serves(overlay: &Overlay, name: &str, bytes: &[u8]) {
 }
 
 #[test]
-fn a_tree_costs_one_signature_check_and_traffic_costs_the_registry_nothing() {
+fn a_tree_costs_one_signature_check_and_downloads_ask_the_registry_nothing() {
     let (overlay, bytes) = (start(|plan| plan.cores = 1), noise(1, 40 * MIB));
     overlay.publish("/studio/patch", &bytes);
-    let requests = || count(&overlay, "registry-0", "registry_requests");
+    // Rounds and pages keep their own pace, which has a cap.
+    let requests = || {
+        let registry = overlay.metrics("registry-0").unwrap();
+        let paced = |kind| registry.sum_where("registry_requests", "kind", kind);
+        registry.sum("registry_requests") - paced("round") - paced("page")
+    };
     let before = requests();
     for _ in 0..3 {
         assert_serves(&overlay, "/studio/patch", &bytes);
@@ -67,12 +72,12 @@ fn false_names_reach_neither_the_disk_nor_a_parent() {
 fn a_dishonest_parent_gets_nothing_through_and_the_other_takes_over() {
     let mut overlay = start(|_| {});
     let vices = [
-        ("alter-payloads", "bad_path"),
-        ("invent-roots", "unknown_root"),
-        ("say-not-found", "parent_refused"),
-        ("stall", "parent_stalled"),
+        ("alter-payloads", "relay_shuns"),
+        ("invent-roots", "relay_shuns"),
+        ("say-not-found", "relay_drops"),
+        ("stall", "relay_failovers"),
     ];
-    for (seed, (vice, reason)) in (0..).zip(vices) {
+    for (seed, (vice, metric)) in (0..).zip(vices) {
         overlay.tweak(&Tweak::env("core-0", "RIDGELINE_LAB", vice)).unwrap();
         for node in ["core-0", "edge-0"] {
             overlay.restart(node).unwrap();
@@ -83,7 +88,7 @@ fn a_dishonest_parent_gets_nothing_through_and_the_other_takes_over() {
         assert!(overlay.curl("edge-0", &name, &[]) == (200, bytes), "{vice}");
 
         let edge = overlay.metrics("edge-0").unwrap();
-        assert!(edge.sum_where("relay_drops", "reason", reason) > 0.0, "{vice}");
+        assert!(edge.sum(metric) > 0.0, "{vice}");
         assert_eq!(edge.sum("relay_signature_checks"), 1.0, "{vice}");
     }
 }

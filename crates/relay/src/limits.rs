@@ -59,7 +59,7 @@ pub const SWEEP_EVERY: Duration = Duration::from_millis(50);
 /// How long a read of the disk cache may take before parents are asked instead.
 pub const DISK_PATIENCE: Duration = Duration::from_millis(200);
 
-/// How long a segment waits for its turn at one parent while another has nothing to do.
+/// How long a segment waits for one parent while its next choice is prompt.
 pub const QUEUE_PATIENCE: Duration = Duration::from_millis(700);
 
 /// How long a segment keeps to a parent that says it is busy.

@@ -61,8 +61,7 @@ fn measure(
     load: impl FnOnce() -> Result<Figures>,
 ) -> Result<[(&'static str, f64); 8]> {
     let counts = || -> Result<_> {
-        let registry = |metric| total(stage, Role::Registry, metric);
-        let asked = registry("registry_bulletins")? + registry("registry_requests")?;
+        let asked = total(stage, Role::Registry, "registry_requests")?;
         Ok((Instant::now(), total(stage, Role::Edge, "relay_signature_checks")?, asked))
     };
     let (before, figures, after) = (counts()?, load()?, counts()?);

@@ -14,7 +14,7 @@ use ridgeline_wire::datagram::Pass;
 
 use super::Waiting;
 use crate::cache::slab;
-use crate::limits::{self, DIAL_PAUSE, LINK_QUEUE_MAX, PASS_DOUBT, PASS_RENEWAL};
+use crate::limits::{self, DIAL_PAUSE, LINK_QUEUE_MAX, PASS_DOUBT, PASS_RENEWAL, SWEEP_EVERY};
 use crate::miss::{Holder, Misses, Outcome, ParentId};
 use crate::{Relay, SegmentId, Settings, pass};
 
@@ -52,6 +52,8 @@ pub struct ParentLink {
     driver: Option<Driver<SegmentId>>,
     /// Asks that the driver holds.
     asked: usize,
+    /// When those that it had not sent were last checked for being still wanted.
+    tidied: Time,
     /// When we got the pass, unless the parent has since fallen silent.
     pass_since: Option<Time>,
     dial: Option<LocalBoxFuture<'static, Result<Pass, LinkError>>>,
@@ -68,6 +70,7 @@ impl ParentLink {
             parent,
             driver: None,
             asked: 0,
+            tidied: Time::ZERO,
             pass_since: None,
             dial: None,
             dialled: None,
@@ -119,6 +122,11 @@ impl ParentLink {
         let Some(driver) = self.driver.as_mut().filter(|_| self.pass_since.is_some()) else {
             return false;
         };
+        if now - self.tidied > SWEEP_EVERY {
+            let queued = driver.queued();
+            driver.retain_queued(|&id| misses.awaits(holder, id));
+            (self.asked, self.tidied) = (self.asked + driver.queued() - queued, now);
+        }
         while driver.queued() < LINK_QUEUE_MAX
             && let Some(id) = misses.poll_fetch(now, holder).map(|wanted| wanted.id())
         {

@@ -255,6 +255,11 @@ impl<W> Misses<W> {
         Some(&entry.wanted)
     }
 
+    /// Whether a fetch that has begun is still wanted. One that is not need not be ended.
+    pub fn awaits(&self, holder: Holder, id: SegmentId) -> bool {
+        self.pending.get(&id).is_some_and(|entry| entry.stage == Stage::Asked(holder))
+    }
+
     /// The next thing to do.
     pub fn poll_event(&mut self) -> Option<Event<W>> {
         self.events.pop_front()

@@ -91,6 +91,7 @@ impl<W> Misses<W> {
     fn blame(&mut self, now: Time, parent: ParentId, id: SegmentId, failure: Failure) {
         self.metrics.count_drop(failure.reason());
         let entry = &mut self.pending[&id];
+        entry.stage = Stage::Resting;
         entry.tried.push(parent);
         entry.worth_retrying |= failure.may_pass();
         match failure {
@@ -101,7 +102,7 @@ impl<W> Misses<W> {
                 if self.parents.all[parent.0].shun(now) {
                     self.metrics.shuns.inc();
                     self.count_shunned(now);
-                    self.requeue_all(now);
+                    self.turn_from(now, parent);
                 }
             }
         }

@@ -63,8 +63,26 @@ impl<W> Misses<W> {
     pub(super) fn avoid(&mut self, now: Time, parent: ParentId) {
         if self.parents.all[parent.0].avoid(now) {
             self.metrics.failovers.inc();
-            self.requeue_all(now);
+            self.turn_from(now, parent);
         }
+    }
+
+    /// Moves what waits for a parent that has fallen out of favour. What it was asked already moves
+    /// too, if there is a better one, or each ask would have to stall in its turn.
+    pub(super) fn turn_from(&mut self, now: Time, parent: ParentId) {
+        self.requeue_all(now);
+        for id in self.find(|entry| entry.stage == Stage::Asked(Holder::Parent(parent))) {
+            if let Some(better) = self.better_parent(now, id, parent) {
+                self.enqueue(now, id, Holder::Parent(better));
+            }
+        }
+    }
+
+    fn better_parent(&mut self, now: Time, id: SegmentId, than: ParentId) -> Option<ParentId> {
+        let entry = &self.pending[&id];
+        let passed_over = [&entry.tried[..], &[than]].concat();
+        let next = self.parents.choose(now, &entry.wanted.file, id.index, &passed_over);
+        next.filter(|next| self.parents.all[next.0].is_in_favour(now))
     }
 
     pub(super) fn count_shunned(&self, now: Time) {
@@ -125,18 +143,23 @@ impl<W> Misses<W> {
     }
 
     /// Finds a parent that answers just often enough not to count as stalling: one that an entry
-    /// has long been queued for, while the entry's next choice has nothing queued.
+    /// has long waited for, while none has waited long for that entry's next choice.
     fn find_dawdler(&mut self, now: Time) -> Option<ParentId> {
-        self.pending.values().find_map(|entry| {
-            let Stage::Queued(Holder::Parent(slow)) = entry.stage else { return None };
-            if now - entry.stage_began < QUEUE_PATIENCE
-                || !self.parents.all[slow.0].is_in_favour(now)
+        let mut longest = vec![(Duration::ZERO, None); self.parents.all.len()];
+        for (id, entry) in &self.pending {
+            if let Stage::Queued(Holder::Parent(parent)) | Stage::Asked(Holder::Parent(parent)) =
+                entry.stage
             {
-                return None;
+                longest[parent.0] = longest[parent.0].max((now - entry.stage_began, Some(*id)));
             }
-            let next = self.parents.choose(now, &entry.wanted.file, entry.wanted.index, &[slow])?;
-            let next = &self.parents.all[next.0];
-            (next.is_in_favour(now) && next.queue.is_empty()).then_some(slow)
+        }
+        (0..longest.len()).map(ParentId).find(|&slow| match longest[slow.0] {
+            (wait, Some(id))
+                if wait > QUEUE_PATIENCE && self.parents.all[slow.0].is_in_favour(now) =>
+            {
+                self.better_parent(now, id, slow).is_some_and(|next| longest[next.0].0 < wait / 4)
+            }
+            _ => false,
         })
     }
 

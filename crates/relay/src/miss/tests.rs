@@ -341,3 +341,12 @@ fn only_a_sequential_reader_is_read_ahead_of() {
     edge.misses.read_ahead(edge.now, &edge.node, &wanted(&file, 32), asker(1));
     assert_eq!(edge.fetches().len(), 2 * STRIPE_SEGMENTS as usize - 1);
 }
+
+#[test]
+fn all_that_was_asked_of_a_dawdler_moves_at_once() {
+    let (mut edge, file) = (Edge::new(), file(0, 10));
+    (0..10).for_each(|index| edge.want(&file, index, 1));
+    let dawdler = edge.fetches()[0].0;
+    edge.wait(Duration::from_millis(750));
+    assert_eq!(Vec::from_iter(edge.fetches().iter().map(|(core, _)| *core)), [other(dawdler); 10]);
+}
