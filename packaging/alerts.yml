@@ -70,7 +70,20 @@ groups:
           summary: "A parent sent {{ $labels.node }} forgeries. Its log names the parent"
 
       - alert: RidgelineFlood
-        expr: sum by (node, reason) (rate(ridgeline_udp_drops_total{reason!="injected_loss"}[30s])) > 10000
+        expr: sum by (node) (rate(ridgeline_udp_kernel_drops_total[30s])) > 10000
+        for: 30s
+        labels: { severity: ticket }
+        annotations:
+          summary: "The kernel drops {{ $value | humanize }} packets a second for {{ $labels.node }}"
+
+      - alert: RidgelineLanesFailing
+        expr: increase(ridgeline_udp_lane_failures_total[5m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} cannot open sockets to sort a flood. Raise its limit on open files"
+
+      - alert: RidgelineDropping
+        expr: rate(ridgeline_udp_drops_total{reason!="injected_loss"}[30s]) > 1000
         for: 30s
         labels: { severity: ticket }
         annotations:

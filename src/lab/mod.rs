@@ -5,7 +5,9 @@
 mod attack;
 mod bench;
 mod check;
+mod load;
 mod peers;
+mod scale;
 mod registry;
 mod seeds;
 mod sim;
@@ -23,6 +25,10 @@ pub enum Command {
     Bench(bench::Args),
     /// Measure Ridgeline beside nginx, Varnish and iroh-blobs
     Peers(peers::Args),
+    /// Measure an overlay of hundreds of relays on this machine
+    Scale(scale::Args),
+    /// Have players download from an overlay that is already running
+    Load(load::Args),
     /// Hold real processes to the promises, under seeded faults
     Check(check::Args),
     /// Hold the lease and miss logic to the promises, in a seeded simulation
@@ -39,6 +45,8 @@ impl Command {
         match self {
             Self::Attack(args) => attack::run(args, context),
             Self::Bench(args) => bench::run(args, context),
+            Self::Scale(args) => scale::run(args, context),
+            Self::Load(args) => load::run(args, context),
             Self::Peers(args) => peers::run(args, context),
             Self::Check(args) => check::run(args, context),
             Self::Sim(args) => sim::run(args, context),

@@ -72,6 +72,7 @@ impl Figures {
             metrics.by_label("udp_drops", "reason").filter(|(why, _)| !OWN_DROPS.contains(why));
         let false_names =
             ["not_found", "past_end"].map(|why| metrics.sum_where("relay_refusals", "reason", why));
+        let in_kernel = metrics.sum("udp_kernel_drops");
         let version = metrics.by_label("build_info", "version").next().map(|(version, _)| version);
         Self {
             version: probe::printable(version.unwrap_or_default(), 20),
@@ -81,7 +82,11 @@ impl Figures {
             sent_bytes: (metrics.sum("udp_bytes_sent") + metrics.sum("http_sent_bytes")) as u64,
             hits: count("relay_hits"),
             misses: count("relay_misses"),
-            rejected: hostile.map(|(_, drops)| drops).chain(false_names).sum::<f64>() as u64,
+            rejected: hostile
+                .map(|(_, drops)| drops)
+                .chain(false_names)
+                .chain([in_kernel])
+                .sum::<f64>() as u64,
             shunned_parents: count("relay_shunned_parents"),
             missing_trees: count("under_replicated_trees"),
             resident_bytes: count("resident_bytes"),
