@@ -227,3 +227,16 @@ fn floods_on_the_leaders_ports_stop_no_round() {
         overlay.metrics(id).unwrap().sum_where("control_port_drops", "reason", "not_member") > 0.0
     );
 }
+
+/// Each vote takes as long to sync as the longest wait between campaigns.
+#[cfg(feature = "lab")]
+#[test]
+fn slow_disks_still_elect_a_leader() {
+    use ridgeline_overlay::local::Tweak;
+    let mut overlay = small();
+    overlay.tweak(&Tweak::env("registry", "RIDGELINE_LAB", "slow-sync")).unwrap();
+    REPLICAS.iter().for_each(|id| overlay.restart(id).unwrap());
+    let first = leader(&mut overlay);
+    overlay.kill(first).unwrap();
+    overlay.ridgeline(&["key", "revoke", &overlay.key.to_string()]).succeeds();
+}

@@ -14,7 +14,10 @@ pub const ELECTION_MIN: Duration = Duration::from_millis(250);
 /// The longest wait before a campaign. The round trip between replicas must be well below it.
 pub const ELECTION_MAX: Duration = Duration::from_millis(500);
 
-/// How long a replica may take over a vote, a heartbeat or a question about its log.
+/// The longest pause between the campaigns of failed elections: enough for syncs of a second.
+pub const CAMPAIGN_PAUSE_MAX: Duration = Duration::from_secs(4);
+
+/// How long a replica may take over a heartbeat or a question about its log.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How long a peer may take over one large frame or one write to its disk. Then its link is closed.
@@ -29,7 +32,7 @@ pub const IDLE_LINKS_MAX: usize = 3;
 /// How long a starting replica that has heard from enough others still waits for the rest.
 pub const STRAGGLER_WAIT: Duration = Duration::from_secs(1);
 
-/// The pause before a starting replica asks the others again.
+/// The pause before a starting replica asks the others again, and between looks at its own vote.
 pub const POLL_PAUSE: Duration = Duration::from_millis(40);
 
 /// A replica that has not been heard for this long counts as down.

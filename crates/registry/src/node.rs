@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use crate::directory::Directory;
 use crate::limits::{CALL_TIMEOUT, HEARTBEAT, SILENCE_MAX, UNSAVED_BYTES_MAX, WRITE_TIMEOUT};
 use crate::metrics::Metrics;
-use crate::raft::{Log, LogId, Peers, Raft, Report, startup, voters};
+use crate::raft::{Log, LogId, Peers, Raft, Report, campaigns, startup, voters};
 use crate::state::{Encoded, Ledger, Outcome, State};
 
 pub(crate) struct Node {
@@ -77,13 +77,10 @@ impl Node {
             Err(error) => return self.fail(error),
         };
         self.set_phase(Phase::Joined(joined.clone()));
-        let steer = async {
-            startup::allow_campaigns(&self, &joined).await;
-            self.steer(&joined).await
-        };
         tokio::select! {
             error = self.watch(&joined) => self.fail(error),
-            never = steer => match never {},
+            never = self.steer(&joined) => match never {},
+            never = campaigns::pace(&self, &joined) => match never {},
         }
         // A replica that has failed must not go on voting.
         let _ = joined.raft.shutdown().await;
@@ -124,6 +121,7 @@ impl Node {
     pub(crate) async fn confirm(&self) -> Result<Arc<Ledger>, NotLeading> {
         let raft = self.joined().ok_or(NotLeading)?.raft;
         let read = LinearizerOption::from(ReadPolicy::ReadIndex).with_relaxed(true);
+        let read = read.with_wait_timeout(CALL_TIMEOUT);
         match timeout(CALL_TIMEOUT, raft.ensure_linearizable(read)).await {
             Ok(Ok(_)) => Ok(self.state.ledger()),
             _ => Err(NotLeading),

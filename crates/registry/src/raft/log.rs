@@ -18,7 +18,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
 
 use super::{LogEntry, LogId, StoredMembership, Types, Vote};
-use crate::limits::{APPEND_BYTES, LOG_CACHE_BYTES};
+use crate::limits::{APPEND_BYTES, ELECTION_MAX, LOG_CACHE_BYTES};
 use crate::state::attempt;
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries/1");
@@ -198,6 +198,9 @@ fn write_until_closed(database: &Database, queue: &mpsc::Receiver<Job>) {
     while let Ok(first) = queue.recv() {
         let batch: Vec<_> = std::iter::once(first).chain(queue.try_iter()).collect();
         health = health.and_then(|()| commit(database, batch.iter().map(|(write, _)| write)));
+        if ridgeline_core::lab::switch("slow-sync") {
+            std::thread::sleep(ELECTION_MAX);
+        }
         for (_, durable) in batch {
             let failed = |error| io::Error::other(format!("cannot write the log: {error}"));
             durable(health.as_ref().copied().map_err(failed));

@@ -1,5 +1,6 @@
 //! openraft, fitted to the state machine and to control links.
 
+pub(crate) mod campaigns;
 mod log;
 mod machine;
 mod network;

@@ -162,7 +162,7 @@ impl RaftNetworkV2<Types> for Caller {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.call(CALL_TIMEOUT, Call::Vote(request)).await
+        self.call(TRANSFER_TIMEOUT, Call::Vote(request)).await
     }
 
     async fn pre_vote(

@@ -112,7 +112,7 @@ impl Survey {
     }
 }
 
-/// Follows the rule, starts Raft, and lets it campaign once its log has reached the floor.
+/// Asks the others, takes on their highest vote, and starts Raft.
 pub(crate) async fn join(node: &Node, members: Vec<Member>) -> io::Result<Joined> {
     let survey = take_survey(node, &members).await?;
     if survey.furthest().is_none() && survey.others().iter().all(|other| other.id > node.me.id) {
@@ -125,14 +125,6 @@ pub(crate) async fn join(node: &Node, members: Vec<Member>) -> io::Result<Joined
     }
     let floor = survey.furthest().and_then(|furthest| furthest.last.clone());
     Ok(Joined { raft: super::start(node).await?, era: survey.era(), floor })
-}
-
-/// Waits for the log to reach the floor. The replica may then vote for itself too.
-pub(crate) async fn allow_campaigns(node: &Node, joined: &Joined) {
-    while Progress::of(node).last < joined.floor {
-        tokio::time::sleep(POLL_PAUSE).await;
-    }
-    joined.raft.runtime_config().elect(true);
 }
 
 pub(super) fn superseded(node: &Node, by: &Label) -> io::Error {
