@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ridgeline_core::{Hash, Role, Standing, Tables, Time, UploadId};
+use ridgeline_follower::View;
 use ridgeline_registry_client::RegistryClient;
 use tokio::time::sleep;
 
@@ -50,31 +51,27 @@ fn judge(row: &TreeRow, live: &[UploadId], idle: Duration, abandon_after: Durati
 
 pub async fn run(replica: &Replica) -> Infallible {
     loop {
+        let view = replica.follower.view().filter(|_| replica.follower.caught_up());
         sleep(COLLECT_PAUSE).await;
-        let began = Time::now();
-        if let Err(error) = pass(replica).await {
+        if let Some(view) = view
+            && let Err(error) = pass(replica, &view).await
+        {
             tracing::warn!(%error, "cannot collect unused trees");
         }
-        // A million unfinished trees must not keep a core busy for the day that they stay.
-        sleep(4 * (Time::now() - began)).await;
     }
 }
 
-async fn pass(replica: &Replica) -> io::Result<()> {
-    // An index that is being rebuilt, or is far behind, may not yet know that a tree is live.
-    let Some(view) = replica.follower.view().filter(|_| replica.follower.caught_up()) else {
-        return Ok(());
-    };
-    if replica.store.summary().to_review.is_empty() {
-        return Ok(());
-    }
-    sleep(COLLECT_PAUSE).await;
+async fn pass(replica: &Replica, view: &View) -> io::Result<()> {
     let mut after = None;
+    // An index that is being rebuilt, or is far behind, may not yet know that a tree is live.
     while replica.indexed().size >= view.bulletin.catalogue.size {
-        let batch = replica.store.summary().review_after(after, REVIEW_BATCH);
+        let (batch, began) =
+            (replica.store.summary().review_after(after, REVIEW_BATCH), Time::now());
         let Some(&(last, _)) = batch.last() else { break };
         after = Some(last);
         let uploads = replica.blocking(move |replica| review(replica, batch)).await?;
+        // A million unfinished trees must not keep a core busy for the day that they stay.
+        sleep(4 * (Time::now() - began)).await;
         abort(replica, &view.tables, uploads).await?;
     }
     Ok(())

@@ -8,10 +8,11 @@ use ridgeline_core::catalogue::{self, Entry, Head};
 use ridgeline_core::merkle::Frontier;
 use ridgeline_core::{Binding, Hash, Label, Name, UploadId, codec};
 use ridgeline_follower::View;
-use tokio::time::sleep;
+use ridgeline_upload::Refused;
+use tokio::time::{sleep, timeout};
 
 use crate::Replica;
-use crate::limits::{INDEX_BATCH_BYTES, INDEX_PAUSE, RETRY_PAUSE};
+use crate::limits::{CATCH_UP_TIME_MAX, INDEX_BATCH_BYTES, INDEX_PAUSE, RETRY_PAUSE};
 use crate::store::{Edit, Indexed, TreeRow};
 
 pub async fn run(replica: &Replica) -> Infallible {
@@ -40,13 +41,24 @@ impl Replica {
         self.store.summary().cursor
     }
 
+    /// Waits until the view and the index hold all that was acknowledged before the call.
+    pub async fn catch_up(&self) -> Result<(), Refused> {
+        let view = self.follower.fresh().await.or(Err(Refused::Unavailable))?;
+        let indexed = async {
+            while self.indexed().size < view.bulletin.catalogue.size {
+                sleep(INDEX_PAUSE).await;
+            }
+        };
+        timeout(CATCH_UP_TIME_MAX, indexed).await.or(Err(Refused::Unavailable))
+    }
+
     fn update_gauges(&self) {
         let (metrics, summary) = (&self.metrics, self.store.summary());
         let size = self.follower.view().map_or(0, |view| view.bulletin.catalogue.size);
         metrics.missing.set(summary.missing.len() as i64);
         metrics.entries_behind.set(size.saturating_sub(summary.cursor.size) as i64);
         metrics.trees.set(summary.held as i64);
-        metrics.bytes.set(summary.usage.values().map(|usage| usage.bytes as i64).sum());
+        metrics.bytes.set(summary.held_bytes as i64);
         drop(summary);
         metrics.free_bytes.set(self.store.free_bytes().unwrap_or(0) as i64);
     }

@@ -50,8 +50,18 @@ pub const PINS_MAX: usize = 8 * PINS_KEPT_MAX;
 /// The catalogue bytes that one commit of the index covers.
 pub const INDEX_BATCH_BYTES: usize = 2 << 20;
 
+/// How often an idle origin looks for new catalogue entries and updates its gauges.
+pub const INDEX_PAUSE: Duration = Duration::from_millis(100);
+
+/// How long an offer that seems over the quota waits for the index, in case a retire has made room.
+/// The publisher is then told to try again.
+pub const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(5);
+
 /// The pause between passes of repair, which also lets a slow upload finish by itself.
 pub const REPAIR_PAUSE: Duration = Duration::from_secs(1);
+
+/// The pause that repair backs off to while this replica's disk is full or failing.
+pub const REPAIR_PAUSE_MAX: Duration = Duration::from_secs(30);
 
 /// Fetches from peers that run side by side. Each holds two trees in memory.
 pub const REPAIR_LINKS: usize = 3;
@@ -65,6 +75,9 @@ pub const COLLECT_PAUSE: Duration = Duration::from_secs(1);
 /// How long a tree stays after its last name, or its upload's abort, in case a rerun wants it.
 pub const COLLECT_GRACE: Duration = Duration::from_secs(2);
 
+/// Aborts that the collector has under way at the registry.
+pub const ABORTS_IN_FLIGHT: usize = 4;
+
 /// Trees that the collector or the scrubber takes from the index at once.
 pub const REVIEW_BATCH: usize = 4096;
 
@@ -77,12 +90,3 @@ pub const SUSPECTS_MAX: usize = 256;
 
 /// The pause before background work that failed is tried again.
 pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
-
-/// How often an idle origin looks for new catalogue entries and updates its gauges.
-pub const INDEX_PAUSE: Duration = Duration::from_millis(100);
-
-/// Aborts that the collector has under way at the registry.
-pub const ABORTS_IN_FLIGHT: usize = 4;
-
-/// The pause that repair backs off to while this replica's disk is full or failing.
-pub const REPAIR_PAUSE_MAX: Duration = Duration::from_secs(30);

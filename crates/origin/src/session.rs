@@ -61,12 +61,24 @@ impl Session<'_> {
     }
 
     async fn offer(&mut self, upload: UploadId, trees: Vec<Offered>) -> Reply {
-        let account = self.authorize().await?;
         if trees.len() > UPLOAD_TREES_MAX {
             return Err(invalid("the offer has too many trees"));
         }
         (self.upload, self.sealed) = (Some(upload), None);
-        let offer = move |replica: &Replica| {
+        match self.weigh(upload, trees.clone()).await {
+            // The quota may just have been raised, or names retired.
+            Err(Refused::OverQuota { .. }) => {
+                self.replica.catch_up().await?;
+                self.weigh(upload, trees).await
+            }
+            reply => reply,
+        }
+    }
+
+    /// Pins the offered trees that are here, and checks that there is room for the rest.
+    async fn weigh(&self, upload: UploadId, trees: Vec<Offered>) -> Reply {
+        let account = self.authorize().await?;
+        let weigh = move |replica: &Replica| {
             let roots: Vec<_> = trees.iter().map(|tree| tree.root).collect();
             let held = pin(&replica.store, &account, &roots, upload)?;
             let lacking: Vec<_> =
@@ -76,7 +88,7 @@ impl Session<'_> {
             replica.store.check_room(bytes).map_err(disk)?;
             Ok(Success::Lacking(lacking))
         };
-        self.replica.blocking(offer).await
+        self.replica.blocking(weigh).await
     }
 
     async fn put(&mut self, root: Hash, layout: Layout) -> Result<Pending, LinkError> {

@@ -14,6 +14,8 @@ mod record;
 mod row;
 mod salvage;
 mod summary;
+#[cfg(test)]
+mod tests;
 
 use std::path::Path;
 use std::sync::Arc;

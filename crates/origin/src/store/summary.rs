@@ -11,7 +11,7 @@ use super::row::TreeRow;
 /// What one publisher's trees take on this replica.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
-    /// Payload bytes, of finished and unfinished uploads alike.
+    /// Payload bytes, of finished and unfinished uploads alike. Retired trees no longer count.
     pub bytes: u64,
     /// Trees that no name has yet been bound to.
     pub unfinished_trees: u64,
@@ -24,6 +24,8 @@ pub struct Summary {
     pub cursor: Head,
     /// The number of good copies.
     pub held: u64,
+    /// The length of their payloads.
+    pub held_bytes: u64,
     /// Trees that names need, and of which there is no good copy.
     pub missing: BTreeSet<Hash>,
     /// Trees for the collector to look at, and when each last changed or the store was opened.
@@ -35,7 +37,7 @@ pub struct Summary {
 impl Summary {
     pub(super) fn new(cursor: Head) -> Self {
         let (missing, to_review, usage) = Default::default();
-        Self { cursor, held: 0, missing, to_review, usage }
+        Self { cursor, held: 0, held_bytes: 0, missing, to_review, usage }
     }
 
     /// The next missing trees in order.
@@ -70,8 +72,11 @@ impl Summary {
         let Some(stored) = row.stored.filter(|stored| !stored.damaged) else { return };
         let usage = self.usage.entry(row.publisher.clone()).or_default();
         apply(&mut self.held, 1);
-        apply(&mut usage.bytes, stored.bytes.into());
-        apply(&mut usage.unfinished_trees, u64::from(row.names == 0 && !row.retired));
+        apply(&mut self.held_bytes, stored.bytes.into());
+        if !row.retired {
+            apply(&mut usage.bytes, stored.bytes.into());
+            apply(&mut usage.unfinished_trees, u64::from(row.names == 0));
+        }
     }
 }
 
