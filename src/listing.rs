@@ -1,8 +1,9 @@
 //! Reading the registry's live names as a tree of folders.
 
 use anyhow::Result;
-use ridgeline_core::Binding;
+use ridgeline_core::{Binding, Name};
 use ridgeline_registry_client::{NameState, RegistryClient};
+use ridgeline_release::PACK_PATH;
 
 use crate::registry::failed;
 
@@ -32,4 +33,10 @@ pub async fn visit(
 /// The folders that `name` is in, nearest first.
 pub fn folders(name: &str) -> impl Iterator<Item = &str> {
     name.rmatch_indices('/').map(|(at, _)| &name[..at])
+}
+
+/// Whether `name` is the pack of `release`, which is not one of the user's files.
+pub fn is_pack(release: &Name, name: &Name) -> bool {
+    let inside = name.as_str().strip_prefix(release.as_str());
+    inside.and_then(|path| path.strip_prefix('/')) == Some(PACK_PATH)
 }

@@ -18,7 +18,7 @@ pub struct Args {
     /// A publisher, a folder or a release, such as /studio/game. By default, every publisher whose
     /// key is at hand
     path: Option<String>,
-    /// List the files of every release too
+    /// List every name, the files and the pack of each release included
     #[arg(long)]
     all: bool,
 }
@@ -70,8 +70,12 @@ async fn list(context: &Context, path: &str, all: bool) -> Result<Vec<Row>> {
             releases.insert(name.to_owned(), rows.len());
         } else if let Some(&at) = listing::folders(name).find_map(|folder| releases.get(folder)) {
             let release = &mut rows[at];
-            (release.files, release.bytes) = (release.files + 1, release.bytes + binding.length);
-            if !all && release.name.as_str() != path {
+            let is_pack = listing::is_pack(&release.name, &binding.name);
+            if !is_pack {
+                release.files += 1;
+                release.bytes += binding.length;
+            }
+            if !all && (is_pack || release.name.as_str() != path) {
                 return;
             }
         }

@@ -7,12 +7,14 @@ use anyhow::{Context as _, Result, anyhow};
 use indicatif::{DecimalBytes, ProgressBar};
 use ridgeline_core::{Kind, Name};
 use ridgeline_publisher::{Error, Item, Progress, Published, Publisher, Stage};
+use ridgeline_registry_client::{Error as RegistryError, NameState, Refusal};
+use ridgeline_release::Draft;
 use serde_json::json;
 
 use crate::context::Context;
 use crate::exit::Exit;
 use crate::output::{Report, progress_bar};
-use crate::registry;
+use crate::{listing, registry};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -45,6 +47,9 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     context.block_on(async {
         let publisher = Publisher::connect_within(context.config()?, &label, patience).await;
         let publisher = publisher.map_err(failed)?;
+        if let Some(channel) = &args.channel {
+            check_free(&publisher, channel).await.map_err(registry::failed)?;
+        }
         let published = send(&args, publisher.clone()).await?;
         if let Some(channel) = args.channel.as_ref().filter(|_| !args.dry_run) {
             let moved = publisher.registry().move_channel(channel.clone(), args.name.clone()).await;
@@ -55,21 +60,44 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     })
 }
 
+/// Finds a channel that clashes with a published name before the upload, and not after it.
+async fn check_free(publisher: &Publisher, channel: &Name) -> Result<(), RegistryError> {
+    match publisher.registry().look_up(std::slice::from_ref(channel)).await?[..] {
+        [NameState::Unknown] => Ok(()),
+        _ => Err(Refusal::ChannelClash(channel.clone()).into()),
+    }
+}
+
 async fn send(args: &Args, publisher: Publisher) -> Result<Published> {
-    let bar = progress_bar("reading");
-    let items = vec![Item::path(args.name.clone(), &args.path)];
-    let publisher = publisher.with_progress(move |progress| show(&bar, progress));
+    let bar = progress_bar("");
+    // The draft owns a temporary file, so it must outlive the upload.
+    let (items, _draft) = match args.path.is_dir() {
+        true => release(args, &bar).map(|(items, draft)| (items, Some(draft)))?,
+        false => (vec![Item::path(args.name.clone(), &args.path)], None),
+    };
+    let publisher = publisher.with_progress(move |Progress { stage, done, total }| {
+        show(&bar, if stage == Stage::Hashing { "hashing" } else { "uploading" }, done, total);
+    });
     match args.dry_run {
         true => publisher.dry_run(items).await.map_err(failed),
         false => publisher.publish(items).await.map_err(failed),
     }
 }
 
-fn show(bar: &ProgressBar, Progress { stage, done, total }: Progress) {
-    let label = match stage {
-        Stage::Hashing => "hashing",
-        Stage::Uploading => "uploading",
-    };
+/// The manifest is the last item, so the release appears only once all of its files have.
+fn release(args: &Args, bar: &ProgressBar) -> Result<(Vec<Item>, Draft)> {
+    let progress = |done, total| show(bar, "scanning", done, total);
+    let mut draft = Draft::scan(&args.path, &args.name, progress)?;
+    if let Err(clash) = draft.manifest.check_folded() {
+        bar.suspend(|| tracing::warn!("{clash}"));
+    }
+    let manifest = Item::bytes(args.name.clone(), draft.manifest.encode()?).of_kind(Kind::Release);
+    let parts = std::mem::take(&mut draft.parts).into_iter();
+    let files = parts.map(|part| Item::path(part.name, part.path).expecting(part.digest));
+    Ok((files.chain([manifest]).collect(), draft))
+}
+
+fn show(bar: &ProgressBar, label: &'static str, done: u64, total: u64) {
     if bar.message() != label {
         bar.set_message(label);
         bar.reset();
@@ -81,7 +109,12 @@ fn show(bar: &ProgressBar, Progress { stage, done, total }: Progress) {
 fn report(args: &Args, published: &Published, took: Duration) -> Report {
     let Published { bindings, new_names, new_trees, new_bytes, bytes_sent } = published;
     let (top, inside) = bindings.split_last().expect("the name itself is the last item");
-    let files = if top.kind == Kind::File { &bindings[..] } else { inside };
+    let files: Vec<_> = match top.kind {
+        Kind::File => vec![top],
+        Kind::Release => {
+            inside.iter().filter(|file| !listing::is_pack(&top.name, &file.name)).collect()
+        }
+    };
     let bytes: u64 = files.iter().map(|file| file.length).sum();
     let what = match files.len() {
         1 => format!("{} ({})", args.name, DecimalBytes(bytes)),

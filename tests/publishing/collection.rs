@@ -1,0 +1,80 @@
+//! Unfinished uploads resume or are collected, and retired names give their space back.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+
+use ridgeline_core::testing::name;
+use ridgeline_overlay::local::Tweak;
+use ridgeline_publisher::Item;
+
+use crate::common::{Overlay, eventually, noise};
+use crate::{ORIGINS, THREE_TREES, block_on, start, studio};
+
+fn disk_bytes(overlay: &Overlay, id: &str) -> u64 {
+    overlay.packs(id).iter().flat_map(fs::metadata).map(|pack| pack.blocks() * 512).sum()
+}
+
+#[test]
+fn an_upload_resumes_across_a_crash_and_repeating_it_sends_nothing() {
+    let (mut overlay, bytes) = (start(&[]), noise(1, THREE_TREES));
+    overlay.upload_to_a_minority("/studio/a", &bytes, 3);
+    assert_eq!(overlay.get("/studio/a", &[]), Err(3));
+    overlay.revive("origin-0");
+    overlay.revive("origin-1");
+
+    fs::write(overlay.path("a"), &bytes).unwrap();
+    let publish = || overlay.ridgeline(&["publish", "a", "/studio/a"]).succeeds();
+    assert_eq!(publish()["bytes_sent"], THREE_TREES);
+    assert_eq!(overlay.metric("origin-0", "origin_bytes_uploaded"), 0);
+    let again = publish();
+    assert_eq!((&again["bytes_sent"], &again["new_names"]), (&0.into(), &0.into()));
+    assert!(overlay.get("/studio/a", &[]).unwrap() == bytes);
+}
+
+#[test]
+fn an_abandoned_upload_is_deleted_and_its_name_stays_free() {
+    let mut overlay = start(&[]);
+    overlay.upload_to_a_minority("/studio/a", b"abandoned", 1);
+    overlay.tweak(&Tweak::settings("origin", "origin.abandon_after_seconds = 1")).unwrap();
+    ORIGINS.iter().for_each(|id| overlay.revive(id));
+    eventually("its pack is gone", || overlay.packs("origin-0").is_empty());
+    overlay.publish("/studio/a", b"other");
+    assert_eq!(overlay.get("/studio/a", &[]).unwrap(), b"other");
+}
+
+#[test]
+fn retiring_frees_the_disk_and_the_name_can_only_mean_the_same_bytes_again() {
+    let (overlay, bytes) = (start(&[]), noise(1, THREE_TREES));
+    overlay.publish("/studio/kept", b"kept");
+    overlay.publish("/studio/a", &bytes);
+    overlay.settle(&ORIGINS, 4);
+    overlay.ridgeline(&["retire", "/studio/a"]).succeeds();
+    assert_eq!(overlay.get("/studio/a", &[]), Err(3));
+    for id in ORIGINS {
+        eventually("the space is back", || disk_bytes(&overlay, id) < 1 << 20);
+    }
+    assert_eq!(overlay.get("/studio/kept", &[]).unwrap(), b"kept");
+
+    fs::write(overlay.path("other"), "other").unwrap();
+    overlay.ridgeline(&["publish", "other", "/studio/a"]).fails_with(1);
+    overlay.publish("/studio/a", &bytes);
+    assert!(overlay.get("/studio/a", &[]).unwrap() == bytes);
+}
+
+#[test]
+fn a_shared_tree_stays_until_its_last_name_is_retired() {
+    let overlay = start(&[]);
+    let item = |text: &'static str| Item::bytes(name(text), text);
+    let items = vec![item("/studio/a"), item("/studio/b")];
+    let published = block_on(async { studio(&overlay).await.publish(items).await.unwrap() });
+    assert_eq!(published.new_trees, 1);
+    overlay.publish("/studio/marker", b"retired after /studio/a, so collected no earlier");
+    overlay.settle(&ORIGINS, 2);
+    for name in ["/studio/a", "/studio/marker"] {
+        overlay.ridgeline(&["retire", name]).succeeds();
+    }
+    overlay.settle(&ORIGINS, 1);
+    assert_eq!(overlay.get("/studio/b", &[]).unwrap(), b"/studio/b");
+    overlay.ridgeline(&["retire", "/studio/b"]).succeeds();
+    overlay.settle(&ORIGINS, 0);
+}
