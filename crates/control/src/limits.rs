@@ -5,6 +5,9 @@ use std::time::Duration;
 /// The longest frame: a full tree with room to spare. A longer one ends the link.
 pub const FRAME_BYTES_MAX: usize = 32 << 20;
 
+/// The longest request to the registry: 4,096 of the longest names. A longer one ends the link.
+pub const REGISTRY_FRAME_BYTES_MAX: usize = 5 << 20;
+
 /// The longest frame before the peer has shown a credential, and on links that carry only short
 /// requests. A longer one ends the link.
 pub const SHORT_FRAME_BYTES_MAX: usize = 4096;
@@ -21,6 +24,9 @@ pub const STRANGER_HANDSHAKES_PER_SECOND: u32 = 200;
 
 /// Handshakes a second for familiar addresses: a region's relays all reconnect within seconds.
 pub const FAMILIAR_HANDSHAKES_PER_SECOND: u32 = 2000;
+
+/// Handshakes a second for one familiar address, so that a stolen host cannot shut out the rest.
+pub const ADDRESS_HANDSHAKES_PER_SECOND: u32 = FAMILIAR_HANDSHAKES_PER_SECOND / 4;
 
 /// Addresses remembered for having shown a credential. The coldest is forgotten.
 pub const FAMILIAR_ADDRESSES_MAX: usize = 4096;

@@ -14,7 +14,9 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsStream;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
-use crate::limits::{FRAME_BYTES_MAX, HANDSHAKE_TIME_MAX, KEEPALIVE, SHORT_FRAME_BYTES_MAX};
+use crate::limits::{
+    FRAME_BYTES_MAX, HANDSHAKE_TIME_MAX, KEEPALIVE, REGISTRY_FRAME_BYTES_MAX, SHORT_FRAME_BYTES_MAX,
+};
 use crate::listener::Slot;
 use crate::{Credential, Identity, Peer, tls};
 
@@ -42,7 +44,8 @@ impl Purpose {
     fn request_bytes_max(self) -> usize {
         match self {
             Self::Rounds | Self::Catalogue | Self::Pass => SHORT_FRAME_BYTES_MAX,
-            Self::Raft | Self::Registry | Self::Upload | Self::Repair => FRAME_BYTES_MAX,
+            Self::Registry => REGISTRY_FRAME_BYTES_MAX,
+            Self::Raft | Self::Upload | Self::Repair => FRAME_BYTES_MAX,
         }
     }
 }

@@ -17,24 +17,30 @@ use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
 use crate::limits::{
-    ACCEPT_QUEUE_MAX, FAMILIAR_ADDRESSES_MAX, FAMILIAR_HANDSHAKES_PER_SECOND, HANDSHAKES_MAX,
-    LINKS_PER_KEY_MAX, STRANGER_HANDSHAKES_PER_SECOND,
+    ACCEPT_QUEUE_MAX, ADDRESS_HANDSHAKES_PER_SECOND, FAMILIAR_ADDRESSES_MAX,
+    FAMILIAR_HANDSHAKES_PER_SECOND, HANDSHAKES_MAX, LINKS_PER_KEY_MAX,
+    STRANGER_HANDSHAKES_PER_SECOND,
 };
 use crate::{Identity, Link, link};
 
 /// Which addresses may start a handshake.
 #[derive(Clone)]
-pub enum Admission {
-    /// Any: for the port that publishers use. Addresses that have shown a credential go first.
-    Anyone,
-    /// Those for which the function holds. Others are reset unread.
-    Members(Arc<dyn Fn(IpAddr) -> bool + Send + Sync>),
+pub struct Admission {
+    is_member: Arc<dyn Fn(IpAddr) -> bool + Send + Sync>,
+    strangers: bool,
 }
 
 impl Admission {
-    /// Admits the addresses for which `is_member` holds. It runs once for each connection.
+    /// Admits the addresses for which `is_member` holds, and resets others unread. It runs once
+    /// for each connection.
     pub fn members(is_member: impl Fn(IpAddr) -> bool + Send + Sync + 'static) -> Self {
-        Self::Members(Arc::new(is_member))
+        Self { is_member: Arc::new(is_member), strangers: false }
+    }
+
+    /// Admits every other address too: for the port that publishers use. Until it has shown a
+    /// credential, an address shares one small budget with every flood.
+    pub fn and_strangers(self) -> Self {
+        Self { strangers: true, ..self }
     }
 }
 
@@ -43,6 +49,7 @@ impl Admission {
 enum DropReason {
     NotMember,
     OverBudget,
+    OverShare,
     Displaced,
     BadHandshake,
     TooManyLinks,
@@ -89,10 +96,7 @@ impl Listener {
         let address = listener.local_addr()?;
 
         let drops = Family::default();
-        let name = match admission {
-            Admission::Anyone => "publish_port_drops",
-            Admission::Members(_) => "control_port_drops",
-        };
+        let name = if admission.strangers { "publish_port_drops" } else { "control_port_drops" };
         metrics.register(name, "Connections turned away", drops.clone());
         let (accepted, links) = mpsc::channel(ACCEPT_QUEUE_MAX);
         let familiar = quick_cache::sync::Cache::new(FAMILIAR_ADDRESSES_MAX);
@@ -162,6 +166,20 @@ impl Queue {
     }
 }
 
+/// Each familiar address's part of their common budget.
+struct Shares(quick_cache::unsync::Cache<IpAddr, Budget>);
+
+impl Shares {
+    fn take(&mut self, now: Time, from: IpAddr) -> bool {
+        let fresh =
+            || Budget::new(ADDRESS_HANDSHAKES_PER_SECOND, 2 * ADDRESS_HANDSHAKES_PER_SECOND);
+        let mut share = self.0.get(&from).copied().unwrap_or_else(fresh);
+        let granted = share.take(now);
+        self.0.insert(from, share);
+        granted
+    }
+}
+
 struct Door {
     identity: Identity,
     accepted: mpsc::Sender<Link>,
@@ -174,6 +192,7 @@ impl Door {
     async fn run(self: Arc<Self>, listener: TcpListener, admission: Admission) {
         let mut familiar = Queue::new(FAMILIAR_HANDSHAKES_PER_SECOND);
         let mut strangers = Queue::new(STRANGER_HANDSHAKES_PER_SECOND);
+        let mut shares = Shares(quick_cache::unsync::Cache::new(FAMILIAR_ADDRESSES_MAX));
         loop {
             let (tcp, from) = match listener.accept().await {
                 Ok((tcp, from)) => (tcp, from.ip().to_canonical()),
@@ -183,14 +202,18 @@ impl Door {
                     continue;
                 }
             };
-            match &admission {
-                Admission::Members(is_member) if !is_member(from) => {
-                    self.reset(&tcp, DropReason::NotMember);
+            if (admission.is_member)(from)
+                || admission.strangers && self.familiar.get(&from).is_some()
+            {
+                if shares.take(Time::now(), from) {
+                    self.start(&mut familiar, tcp, from);
+                } else {
+                    self.reset(&tcp, DropReason::OverShare);
                 }
-                Admission::Anyone if self.familiar.get(&from).is_none() => {
-                    self.start(&mut strangers, tcp, from);
-                }
-                _ => self.start(&mut familiar, tcp, from),
+            } else if admission.strangers {
+                self.start(&mut strangers, tcp, from);
+            } else {
+                self.reset(&tcp, DropReason::NotMember);
             }
         }
     }

@@ -3,16 +3,22 @@
 use std::net::SocketAddr;
 
 use prometheus_client::registry::Registry;
-use ridgeline_control::limits::{HANDSHAKES_MAX, SHORT_FRAME_BYTES_MAX};
+use ridgeline_control::limits::{
+    FAMILIAR_HANDSHAKES_PER_SECOND, HANDSHAKES_MAX, SHORT_FRAME_BYTES_MAX,
+};
 use ridgeline_control::{
     Admission, Credential, Identity, IdentityError, LinkError, Listener, Peer, Purpose, dial,
 };
 use ridgeline_core::testing::{TestKey, content, member, operator, secret};
 use ridgeline_core::{Role, SecretKey};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 
 fn any_port() -> SocketAddr {
     ([127, 0, 0, 1], 0).into()
+}
+
+fn anyone() -> Admission {
+    Admission::members(|_| false).and_strangers()
 }
 
 fn node(id: &str, operator: &SecretKey) -> Identity {
@@ -39,7 +45,7 @@ async fn until_counted(metrics: &Registry, reason: &str) {
 
 #[tokio::test]
 async fn both_ends_learn_who_the_other_is_and_exchange_large_frames() {
-    let (mut listener, _) = listen(Admission::Anyone).await;
+    let (mut listener, _) = listen(anyone()).await;
     let key = TestKey::new("fern", 0);
     let credential = Credential::Publisher(key.row.grant);
     let publisher = Identity::new(operator().public(), key.secret, credential).unwrap();
@@ -59,7 +65,7 @@ async fn both_ends_learn_who_the_other_is_and_exchange_large_frames() {
 
 #[tokio::test]
 async fn a_credential_from_another_operator_opens_nothing() {
-    let (listener, metrics) = listen(Admission::Anyone).await;
+    let (listener, metrics) = listen(anyone()).await;
     let outsider = node("edge-0", &secret("another operator"));
     assert!(dial(&outsider, listener.local_addr(), Purpose::Rounds).await.is_err());
     until_counted(&metrics, "bad_handshake").await;
@@ -84,7 +90,7 @@ async fn a_members_port_resets_other_addresses() {
 
 #[tokio::test]
 async fn an_oversized_round_request_ends_the_link() {
-    let (mut listener, _) = listen(Admission::Anyone).await;
+    let (mut listener, _) = listen(anyone()).await;
     let edge = node("edge-0", &operator());
     let mut ours = dial(&edge, listener.local_addr(), Purpose::Rounds).await.unwrap();
     ours.send_bytes(&[0; SHORT_FRAME_BYTES_MAX + 1]).await.unwrap();
@@ -101,4 +107,30 @@ async fn stalled_handshakes_make_way_for_an_honest_one() {
     let edge = node("edge-0", &operator());
     let _link = dial(&edge, listener.local_addr(), Purpose::Rounds).await.unwrap();
     assert_eq!(listener.accept().await.peer(), edge.peer());
+}
+
+#[tokio::test]
+async fn a_flood_from_a_stranger_or_from_one_member_leaves_other_members_their_turn() {
+    let flooder = SocketAddr::from(([127, 0, 0, 2], 0));
+    for (is_member, reason) in [(false, "over_budget"), (true, "over_share")] {
+        let members = Admission::members(move |from| is_member || from != flooder.ip());
+        let (mut listener, metrics) = listen(members.and_strangers()).await;
+        let flood = async {
+            for _ in 0..10 * FAMILIAR_HANDSHAKES_PER_SECOND {
+                let socket = TcpSocket::new_v4().unwrap();
+                socket.bind(flooder).unwrap();
+                drop(socket.connect(listener.local_addr()).await);
+            }
+        };
+        let edge = node("edge-0", &operator());
+        let honest = async {
+            until_counted(&metrics, reason).await;
+            dial(&edge, listener.local_addr(), Purpose::Rounds).await.unwrap()
+        };
+        let _link = tokio::select! {
+            () = flood => panic!("the flood was never turned away"),
+            link = honest => link,
+        };
+        assert_eq!(listener.accept().await.peer(), edge.peer());
+    }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::thread::available_parallelism;
 
 use prometheus_client::registry::Registry;
-use ridgeline_control::{Admission, Link, Listener, Purpose};
+use ridgeline_control::{Link, Listener, Purpose};
 use ridgeline_core::Addresses;
 use ridgeline_follower::Follower;
 use ridgeline_origin::Origin;
@@ -40,7 +40,7 @@ impl Switchboard {
         if let Some((origin, address)) = board.origin.clone().zip(addresses.publish) {
             let threads = available_parallelism()?.get().clamp(2, UPLOAD_THREADS_MAX);
             let uploads = runtime("origin", threads)?;
-            let publishers = bind(&uploads, address, Admission::Anyone)?;
+            let publishers = bind(&uploads, address, board.follower.admission().and_strangers())?;
             uploads.spawn(origin.clone().run());
             uploads.spawn(take_uploads(publishers, origin));
             bulk = uploads.handle().clone();

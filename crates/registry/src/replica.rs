@@ -109,11 +109,15 @@ impl Threads {
             on.block_on(Listener::bind(address, node.identity.clone(), admission, metrics))
         };
         let members = Admission::members(move |address| directory.admits_address(address));
-        control.spawn(serve::control(node.clone(), bind(&control, addresses.control, members)?));
+        control.spawn(serve::control(
+            node.clone(),
+            bind(&control, addresses.control, members.clone())?,
+        ));
         let address = addresses
             .publish
             .ok_or_else(|| io::Error::other("the credential has no publish address"))?;
-        publish.spawn(serve::publish(node.clone(), bind(&publish, address, Admission::Anyone)?));
+        publish
+            .spawn(serve::publish(node.clone(), bind(&publish, address, members.and_strangers())?));
         Ok(Self { _publish: publish, control })
     }
 }
