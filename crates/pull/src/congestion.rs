@@ -8,12 +8,17 @@ use std::time::Duration;
 use ridgeline_core::Time;
 use ridgeline_wire::ANSWER_BYTES_MAX;
 
-use crate::limits::{RECEIVE_BUFFER_BYTES, ROUND_MIN, TIMER_SLACK, WINDOW_BYTES_MIN};
+use crate::limits::{
+    FIRST_WINDOW_BYTES, HOLD_WAIT_MAX, RECEIVE_BUFFER_BYTES, ROUND_MIN, TIMER_SLACK, TURN_BYTES,
+    TURN_WAIT_MAX, WINDOW_BYTES_MIN,
+};
 
 /// Doubles the rate each round.
 const STARTUP_GAIN: f64 = 2.77;
 /// One round tries for more, the next drains the queue that this made, and the rest hold.
 const CYCLE_GAINS: [f64; 8] = [1.25, 0.75, 1.0, 1.0, 1.0, 1.0, 1.0, 1.0];
+/// Leaves a short path to the window.
+const SHORT_PATH_GAIN: f64 = 8.0;
 /// The window, in units of rate times round trip. What is above one can stand in a queue.
 const WINDOW_GAIN: f64 = 1.75;
 /// The rate is the best of this many rounds, which is more than one cycle.
@@ -99,7 +104,7 @@ impl Congestion {
 
     pub(crate) fn rate(&self) -> f64 {
         let measured = self.rates.into_iter().fold(0.0, f64::max);
-        let first_window = WINDOW_BYTES_MIN as f64 / self.rtt_min().max(ROUND_MIN).as_secs_f64();
+        let first_window = FIRST_WINDOW_BYTES as f64 / self.rtt_min().max(ROUND_MIN).as_secs_f64();
         match self.phase {
             Phase::Startup { .. } => measured.max(first_window),
             _ => measured.max(ANSWER_BYTES_MAX as f64),
@@ -114,21 +119,42 @@ impl Congestion {
     /// The most bytes to have asked for and not received.
     pub(crate) fn window(&self) -> usize {
         let for_path = match self.phase {
-            Phase::Startup { .. } => {
-                (2.0 * self.pipe()).min((WINDOW_BYTES_MIN as u64 + self.delivered) as f64)
-            }
             Phase::MeasureRtt { .. } => self.pipe() / 2.0,
-            _ => (WINDOW_GAIN * self.pipe()).min(self.ceiling),
+            Phase::Startup { .. } => 2.0 * self.pipe(),
+            _ => WINDOW_GAIN * self.pipe() + ANSWER_BYTES_MAX as f64,
         };
-        let for_scheduler = (2.0 * self.rate() * ROUND_MIN.as_secs_f64())
-            .min(self.burst_bytes_max as f64)
-            .min((WINDOW_BYTES_MIN as u64 + self.delivered) as f64);
-        (for_path.max(for_scheduler) as usize).max(WINDOW_BYTES_MIN)
+        let earned = (FIRST_WINDOW_BYTES as u64 + self.delivered) as f64;
+        let window = for_path.max(self.scheduler_window()).min(self.ceiling).min(earned);
+        (window as usize).max(WINDOW_BYTES_MIN)
+    }
+
+    /// What covers the pauses of two busy machines, which on a short path are longer than the trip.
+    fn scheduler_window(&self) -> f64 {
+        let mut window = 2.0 * self.rate() * ROUND_MIN.as_secs_f64();
+        if self.is_short() {
+            let turn = self.rate() * TURN_WAIT_MAX.as_secs_f64();
+            window = window.max(turn.min(TURN_BYTES as f64));
+        }
+        window.min(self.burst_bytes_max as f64)
+    }
+
+    /// On so short a path the window alone keeps the queue small.
+    fn is_short(&self) -> bool {
+        self.rtt_min() < ROUND_MIN / 2
+    }
+
+    /// The bytes that may wait at the peer for its own parent, which takes `hold` to answer.
+    pub(crate) fn hold_allowance(&self, hold: Duration) -> usize {
+        let wanted = self.rate() * (2 * hold).clamp(TURN_WAIT_MAX, HOLD_WAIT_MAX).as_secs_f64();
+        // They may all be answered at once.
+        let window = self.window();
+        (wanted as usize).clamp(window, self.burst_bytes_max.max(4 * window))
     }
 
     /// How much to ask for at once. Larger batches cost the peer fewer system calls.
     pub(crate) fn batch(&self) -> usize {
-        ((self.rate() * TIMER_SLACK.as_secs_f64()) as usize).min(self.window() / 4)
+        let paced = (self.rate() * TIMER_SLACK.as_secs_f64()) as usize;
+        (self.window() / 4).min(if self.is_short() { usize::MAX } else { paced })
     }
 
     /// When the pacer lets the next batch go.
@@ -142,9 +168,8 @@ impl Congestion {
             (self.delivered_at, self.answered_sent) = (now, now);
         }
         let gain = match self.phase {
+            _ if self.is_short() => SHORT_PATH_GAIN,
             Phase::Startup { .. } => STARTUP_GAIN,
-            // On so short a path the window alone keeps the queue small.
-            _ if self.rtt_min() < ROUND_MIN / 2 => 2.0,
             Phase::Drain => 0.5,
             Phase::Cruise { step } => CYCLE_GAINS[step],
             Phase::MeasureRtt { .. } => 1.0,

@@ -8,7 +8,17 @@ use ridgeline_wire::ANSWER_BYTES_MAX;
 pub const PENDING_MAX: usize = 2048;
 
 /// The window never closes below this, so that a later answer can reveal a lost one.
-pub const WINDOW_BYTES_MIN: usize = 4 * ANSWER_BYTES_MAX;
+pub const WINDOW_BYTES_MIN: usize = 2 * ANSWER_BYTES_MAX;
+
+/// The window before anything is known of the path. It grows by each byte that arrives.
+pub const FIRST_WINDOW_BYTES: usize = 4 * ANSWER_BYTES_MAX;
+
+/// What a puller on a short path keeps asked for, so that a busy peer that serves its askers in
+/// turn always finds a full turn's worth.
+pub const TURN_BYTES: usize = 32 * ANSWER_BYTES_MAX;
+
+/// A puller whose turns come more slowly than this asks for less.
+pub const TURN_WAIT_MAX: Duration = Duration::from_millis(50);
 
 /// What a puller asks the kernel for. It may get less, and then keeps smaller bursts.
 pub const RECEIVE_BUFFER_BYTES: usize = 8 << 20;
@@ -28,3 +38,6 @@ pub const BACKOFF_MAX: Duration = Duration::from_millis(100);
 /// The longest wait before asking again for an answer that the peer is still fetching. A peer
 /// that dies while it holds every ask is noticed this much later.
 pub const HOLD_WAIT_MAX: Duration = Duration::from_millis(250);
+
+/// Overdue held asks that may be repeated at once. Each repeat that was needed earns two.
+pub const NUDGES_MAX: u8 = 32;

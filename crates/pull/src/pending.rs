@@ -49,6 +49,8 @@ pub(crate) struct Pending<T> {
     pub(crate) token: T,
     pub(crate) stage: Stage,
     pub(crate) order: u64,
+    /// The sending just before its first.
+    pub(crate) follows: Option<Sending>,
     pub(crate) attempt: u8,
     /// When it was first sent, or last got bytes.
     pub(crate) progressed: Time,

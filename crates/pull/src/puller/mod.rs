@@ -58,8 +58,13 @@ pub struct Puller<T> {
     overtaken: VecDeque<(Time, Sending)>,
     lost: VecDeque<Sending>,
     sendings: u64,
+    /// The latest sending that was not a repeat.
+    latest_new: Option<Sending>,
     /// The held ask whose fragments are coming in.
     arriving: Option<Sending>,
+    /// How many overdue held asks may be repeated now, and when one more may be in any case.
+    nudges: u8,
+    next_nudge: Time,
 
     congestion: Congestion,
     path: PathSize,
@@ -121,7 +126,10 @@ impl<T> Puller<T> {
             overtaken: VecDeque::new(),
             lost: VecDeque::new(),
             sendings: 0,
+            latest_new: None,
             arriving: None,
+            nudges: 0,
+            next_nudge: Time::ZERO,
             congestion: Congestion::new(),
             in_flight: 0,
             on_hold: 0,
@@ -178,7 +186,7 @@ impl<T> Puller<T> {
 
     /// How many asks the owner should keep open to fill the path. More would only queue here.
     pub fn appetite(&self) -> usize {
-        (2 * self.congestion.window() + self.on_hold) / ANSWER_BYTES_MAX
+        (2 * (self.congestion.window() + self.on_hold)) / ANSWER_BYTES_MAX + 4
     }
 
     /// How long the peer has ignored all that it was sent.

@@ -9,7 +9,7 @@ use ridgeline_wire::Ask;
 use ridgeline_wire::datagram::{Cut, FromRelay, Pass, REPLY_HEADER_BYTES, Tag};
 
 use super::{Puller, class};
-use crate::limits::{HOLD_WAIT_MAX, ROUND_MIN};
+use crate::limits::{HOLD_WAIT_MAX, NUDGES_MAX, ROUND_MIN};
 use crate::path::Probe;
 use crate::pending::{Sending, Stage};
 use crate::{Failure, Outcome};
@@ -142,10 +142,16 @@ impl<T> Puller<T> {
             self.path.end_probe(if full { Probe::Arrived(size) } else { Probe::Inconclusive });
         }
         let was_held = ask.stage == Stage::Held;
+        if ask.held_since.is_some() && !was_held {
+            self.nudges = (self.nudges + 2).min(NUDGES_MAX);
+        }
         match (ask.held_since, ask.ask) {
             (_, Ask::Bulletin { .. }) => {}
             (Some(since), _) if was_held => self.hold.add(now - since),
             _ => self.on_rtt(now, now - stamp.sent),
+        }
+        if was_held {
+            self.suspect_gap_before(now, sending.slot);
         }
         self.congestion.on_answer(now, stamp, self.in_flight);
         if let Some(previous) = std::mem::replace(&mut self.arriving, was_held.then_some(sending)) {

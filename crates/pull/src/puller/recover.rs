@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use ridgeline_core::Time;
+use ridgeline_wire::Ask;
 
 use super::Puller;
 use crate::Failure;
@@ -49,7 +50,7 @@ impl<T> Puller<T> {
             }
             self.held.pop();
             if held {
-                self.repeat(now, sending);
+                self.on_hold_expired(now, sending);
             }
         }
         if self.probe_time().is_some_and(|due| due <= now) {
@@ -58,12 +59,54 @@ impl<T> Puller<T> {
         while self.sent.pop_front_if(|at| self.pending.at(*at, Stage::Sent).is_none()).is_some() {}
     }
 
+    /// A held answer is overdue: lost, or still not there. Asking again for one that is not there
+    /// makes the peer send it twice, so few are asked for again until that turns out to help.
+    fn on_hold_expired(&mut self, now: Time, sending: Sending) {
+        let (patience, timeout) = (self.patience(), self.timeout());
+        let Some(ask) = self.pending.get(sending.slot) else { return };
+        if now - ask.progressed >= patience {
+            self.fail(sending.slot, Failure::Stalled);
+        } else if now >= self.next_nudge || matches!(ask.ask, Ask::Bulletin { .. }) {
+            self.next_nudge = now + timeout;
+            self.repeat(now, sending);
+        } else if self.nudges > 0 {
+            self.nudges -= 1;
+            self.repeat(now, sending);
+        } else {
+            self.held.push(Reverse((self.next_nudge, sending)));
+        }
+    }
+
+    fn patience(&self) -> Duration {
+        self.settings.patience.max(8 * self.timeout())
+    }
+
     pub(super) fn mark_overtaken(&mut self, now: Time, sending: Sending) {
         let Some(ask) = self.pending.get(sending.slot) else { return };
         if ask.order == sending.order && matches!(ask.stage, Stage::Sent | Stage::Held) {
             let charge = ask.charge;
             self.restage(sending.slot, Stage::Overtaken, charge);
             self.overtaken.push_back((now, sending));
+        }
+    }
+
+    /// Held answers come in no fixed order, so overtaking alone shows no loss. But a peer gets a
+    /// file's segments in runs, and a gap of one or two in a run is almost surely on our path.
+    pub(super) fn suspect_gap_before(&mut self, now: Time, slot: usize) {
+        let Some(mut later) = self.pending.get(slot).map(|ask| (ask.ask, ask.follows)) else {
+            return;
+        };
+        let mut gap = [None; 3];
+        for place in &mut gap {
+            let (Ask::Segment { name, index }, Some(sending)) = later else { break };
+            let Some(earlier) = self.pending.at(sending, Stage::Held) else { break };
+            if earlier.ask != (Ask::Segment { name, index: index.wrapping_sub(1) }) {
+                break;
+            }
+            (later, *place) = ((earlier.ask, earlier.follows), Some(sending));
+        }
+        if let [.., None] = gap {
+            gap.into_iter().flatten().for_each(|sending| self.mark_overtaken(now, sending));
         }
     }
 
@@ -116,7 +159,7 @@ impl<T> Puller<T> {
     }
 
     fn repeat(&mut self, now: Time, sending: Sending) {
-        let patience = self.settings.patience.max(8 * self.timeout());
+        let patience = self.patience();
         let Some(ask) = self.pending.get(sending.slot) else { return };
         if std::mem::take(&mut ask.probe) {
             self.path.end_probe(Probe::Vanished);

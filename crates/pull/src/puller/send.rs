@@ -6,7 +6,7 @@ use ridgeline_wire::datagram::{self, DATAGRAM_BYTES_MIN, Item, RequestHeader};
 use ridgeline_wire::{ANSWER_BYTES_MAX, Ask};
 
 use super::{HELLO_TAGS, Puller, class};
-use crate::limits::{HOLD_WAIT_MAX, PENDING_MAX};
+use crate::limits::PENDING_MAX;
 use crate::pending::{Pending, Reassembly, Sending, Stage};
 
 impl<T> Puller<T> {
@@ -48,11 +48,9 @@ impl<T> Puller<T> {
     /// The bytes that may still be asked for. Asks on hold are not on the path, so they have an
     /// allowance of their own: without it, a cache miss would slow us as if it were a queue.
     fn room(&self) -> usize {
-        let window = self.congestion.window();
-        let hold = self.hold.mean().unwrap_or_default().min(HOLD_WAIT_MAX);
-        let allowance = (self.congestion.rate() * hold.as_secs_f64()) as usize;
-        let beyond = self.on_hold.saturating_sub(allowance.clamp(window, 4 * window));
-        window.saturating_sub(self.in_flight + beyond)
+        let allowance = self.congestion.hold_allowance(self.hold.mean().unwrap_or_default());
+        let beyond = self.on_hold.saturating_sub(allowance);
+        self.congestion.window().saturating_sub(self.in_flight + beyond)
     }
 
     /// Whether something waits, and only the pacer could hold it back.
@@ -104,6 +102,7 @@ impl<T> Puller<T> {
             token,
             stage: Stage::Lost,
             order: 0,
+            follows: None,
             attempt: 0,
             progressed: now,
             held_since: None,
@@ -130,7 +129,11 @@ impl<T> Puller<T> {
         }
         let usual = self.usual_bytes[class(&ask.ask)];
         let charge = ask.answer.missing_bytes().unwrap_or(usual).clamp(1, ANSWER_BYTES_MAX);
-        self.counts.repeats += u64::from(ask.order != 0);
+        if ask.order == 0 {
+            ask.follows = self.latest_new.replace(Sending { order: self.sendings, slot });
+        } else {
+            self.counts.repeats += 1;
+        }
         (ask.order, ask.attempt) = (self.sendings, ask.attempt.wrapping_add(1));
         ask.stamp = Some(self.congestion.on_sent(now, charge, idle));
         let (attempt, fragments, ask) = (ask.attempt, ask.answer.missing(), ask.ask);
