@@ -21,7 +21,10 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::face::Shared;
-use crate::limits::{EVICTION_CREDIT_BYTES, FIRST_ANSWER_WITHIN, PROVEN_AFTER_BYTES};
+use crate::limits::{
+    ESTABLISHED_AFTER_BYTES, EVICTION_CREDIT_BYTES, EVICTION_CREDIT_TIME, FIRST_ANSWER_WITHIN,
+    PROVEN_AFTER_BYTES, TURN_BYTES, UNSENT_BYTES_MAX,
+};
 use crate::metrics::Cut;
 
 /// Bytes under one key that may not have reached the peer.
@@ -39,6 +42,7 @@ pub(crate) struct Connection {
     opened: Time,
     last_write: Cell<Time>,
     written: Cell<u64>,
+    written_this_turn: Cell<u64>,
     holds: RefCell<Vec<Hold>>,
     cut: Cell<Option<Cut>>,
 }
@@ -55,6 +59,7 @@ impl Connection {
             opened: now,
             last_write: now.into(),
             written: Cell::new(0),
+            written_this_turn: Cell::new(0),
             holds: RefCell::default(),
             cut: Cell::new(None),
         }
@@ -66,10 +71,20 @@ impl Connection {
         Asker { id: self.id, priority: if proven { Priority::Proven } else { Priority::Newcomer } }
     }
 
+    /// Whether the peer has shown that it reads what it asks for.
+    pub fn is_established(&self) -> bool {
+        self.written.get() >= ESTABLISHED_AFTER_BYTES
+    }
+
+    /// Lets the connection write another [`TURN_BYTES`].
+    pub fn start_turn(&self) {
+        self.written_this_turn.set(0);
+    }
+
     /// Bytes sent for each second open.
     pub fn usefulness(&self, now: Time) -> u64 {
         let bytes = self.written.get() + EVICTION_CREDIT_BYTES;
-        (bytes as f64 / (now - self.opened).as_secs_f64()) as u64
+        (bytes as f64 / (now - self.opened + EVICTION_CREDIT_TIME).as_secs_f64()) as u64
     }
 
     /// Records that bytes under `key` are about to be handed to this connection.
@@ -110,6 +125,18 @@ impl Connection {
             check()
         });
         verdict.map_err(Cut::barred)
+    }
+
+    fn wrote(&self, now: Time, bytes: u64) -> io::Result<()> {
+        let was_established = self.is_established();
+        self.last_write.set(now);
+        self.written.update(|written| written + bytes);
+        self.written_this_turn.update(|written| written + bytes);
+        self.shared.metrics.sent_bytes.inc_by(bytes);
+        if self.is_established() && !was_established {
+            SockRef::from(&*self.stream.borrow()).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
+        }
+        Ok(())
     }
 
     fn release_delivered(&self) {
@@ -176,12 +203,14 @@ impl AsyncWrite for Wire {
             connection.cut(reason);
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
         }
-        let mut stream = connection.stream.borrow_mut();
-        let count = ready!(Pin::new(&mut *stream).poll_write_vectored(cx, slices))?;
-        connection.last_write.set(now);
-        connection.written.update(|written| written + count as u64);
-        connection.shared.metrics.sent_bytes.inc_by(count as u64);
-        Poll::Ready(Ok(count))
+        if connection.written_this_turn.get() >= TURN_BYTES {
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let written =
+            Pin::new(&mut *connection.stream.borrow_mut()).poll_write_vectored(cx, slices);
+        let count = ready!(written)?;
+        Poll::Ready(connection.wrote(now, count as u64).map(|()| count))
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -17,7 +17,7 @@ use socket2::{Domain, Socket, Type};
 use tokio::sync::{Semaphore, watch};
 use tokio_rustls::TlsAcceptor;
 
-use crate::limits::{BACKLOG, ROUND_WAITERS_MAX, UNSENT_BYTES_MAX};
+use crate::limits::{BACKLOG, ROUND_WAITERS_MAX, UNSENT_BYTES_MAX_NEW};
 use crate::metrics::Metrics;
 use crate::worker::{Port, Worker};
 use crate::{Content, Settings};
@@ -147,7 +147,7 @@ fn listen(address: SocketAddr) -> Result<TcpListener, StartError> {
         socket.set_reuse_address(true)?;
         socket.set_nonblocking(true)?;
         socket.set_tcp_nodelay(true)?;
-        socket.set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
+        socket.set_tcp_notsent_lowat(UNSENT_BYTES_MAX_NEW)?;
         // Closing resets unless `Connection` says otherwise. So even a killed process leaves no
         // bytes in the kernel for a slow reader to collect after a revocation.
         socket.set_linger(Some(Duration::ZERO))?;

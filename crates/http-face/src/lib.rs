@@ -4,7 +4,7 @@
 //! It owns its listeners, connections and worker threads. It trusts its [`Content`], which hands
 //! it only verified segments, and nothing that arrives on a socket.
 //!
-//! A request goes from `worker` (accepting, time-outs, eviction) through `session` (TLS and
+//! A request goes from `door` and `worker` (accepting, time-outs, eviction) through `session` (TLS and
 //! HTTP/1.1) to `routes`, `resolve` (names and channels), `file` (status and headers) and `body`
 //! (segments). Every byte leaves through `connection`, which is where a revocation stops it.
 
@@ -12,6 +12,7 @@ mod asks;
 mod body;
 mod connection;
 mod content;
+mod door;
 mod face;
 mod file;
 pub mod limits;
@@ -25,4 +26,6 @@ mod worker;
 
 pub use content::Content;
 pub use face::{HttpFace, StartError};
+#[doc(hidden)]
+pub use range::select as select_ranges;
 pub use settings::Settings;

@@ -14,12 +14,29 @@ pub const EVICTION_SAMPLE: usize = 16;
 /// Bytes that a new connection is credited with, so that it has time for its first request.
 pub const EVICTION_CREDIT_BYTES: u64 = 16 * 1024;
 
+/// The time that those bytes count as having taken. Without it, a flood's newest connections would
+/// seem faster than any download.
+pub const EVICTION_CREDIT_TIME: Duration = Duration::from_secs(1);
+
 /// Connections that the kernel holds until they are accepted. Past it, it answers with SYN cookies
 /// or drops, and clients try again.
 pub const BACKLOG: i32 = 4096;
 
-/// Connections accepted in a row before those already open get a turn.
-pub const ACCEPTS_PER_TURN: usize = 16;
+/// Bytes sent before a connection counts as established: more than a peer takes without reading.
+pub const ESTABLISHED_AFTER_BYTES: u64 = 256 * 1024;
+
+/// The share of a busy worker for accepting, handshakes and all else before a connection is
+/// established. Closing them comes on top. Past it, new connections wait in the kernel's queue.
+pub const NEWCOMER_PERCENT: u32 = 15;
+
+/// The time that newcomers may have at once after a quiet spell.
+pub const NEWCOMER_BURST: Duration = Duration::from_millis(5);
+
+/// What a new connection is expected to cost. A wrong guess is made up for in later turns.
+pub const NEWCOMER_COST: Duration = Duration::from_micros(20);
+
+/// Bytes that one connection writes before the others get a turn.
+pub const TURN_BYTES: u64 = 512 * 1024;
 
 /// How long to stop accepting when the process has no descriptor or memory left.
 pub const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
@@ -33,8 +50,8 @@ pub const TICKET_BYTES_MAX: usize = 512;
 /// Ranges in one request. With more, the header is ignored and the whole file sent.
 pub const RANGES_MAX: usize = 32;
 
-/// Requests that wait for a round before a negative answer or a channel. Past it, 503. It is well
-/// under [`CONNECTIONS_MAX`], so that false names cannot hold every connection.
+/// Requests that wait for a round before a negative answer or a channel. Past it, 503 and the
+/// connection closes. It is well under [`CONNECTIONS_MAX`], so false names cannot hold them all.
 pub const ROUND_WAITERS_MAX: usize = 1024;
 
 /// How long a request waits for that round. Past it, 504.
@@ -58,6 +75,9 @@ pub const ANSWERS_PER_WRITE: usize = 32;
 /// Bytes that the kernel holds unsent for a connection before writes wait. It bounds what a slow
 /// reader costs, without limiting bytes in flight on a fast, long path.
 pub const UNSENT_BYTES_MAX: u32 = 256 * 1024;
+
+/// [`UNSENT_BYTES_MAX`] until a connection is established, so that never reading wastes little.
+pub const UNSENT_BYTES_MAX_NEW: u32 = 16 * 1024;
 
 /// Bytes sent before a connection's asks rank with those of proven players.
 pub const PROVEN_AFTER_BYTES: u64 = 16 << 20;

@@ -6,7 +6,7 @@ use crate::limits::RANGES_MAX;
 
 /// The parts of a file of `length` bytes that `header` selects, in the order asked, leaving out
 /// those past the end. `None` means that the header is to be ignored.
-pub(crate) fn select(header: &str, length: u64) -> Option<Vec<Range<u64>>> {
+pub fn select(header: &str, length: u64) -> Option<Vec<Range<u64>>> {
     let (unit, list) = header.split_once('=')?;
     let specs = list.split(',').map(str::trim).filter(|spec| !spec.is_empty());
     if !unit.eq_ignore_ascii_case("bytes") || !(1..=RANGES_MAX).contains(&specs.clone().count()) {

@@ -113,6 +113,8 @@ pub(crate) fn failure(status: StatusCode) -> Response {
     let mut response = small(status, "text/plain; charset=utf-8", why.into());
     if status.is_server_error() {
         set(&mut response, header::RETRY_AFTER, "1");
+        // A client that asks again at once has to queue at the door, where its cost is capped.
+        set(&mut response, header::CONNECTION, "close");
     } else if status == StatusCode::METHOD_NOT_ALLOWED {
         set(&mut response, header::ALLOW, METHODS);
     }

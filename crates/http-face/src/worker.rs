@@ -1,10 +1,13 @@
 //! One thread's table of connections: who gets in, and who has to go.
 
 use std::cell::RefCell;
-use std::io::ErrorKind;
+use std::future::poll_fn;
+use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -12,15 +15,14 @@ use ridgeline_core::Time;
 use slab::Slab;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
-use tokio::task::{AbortHandle, spawn_local, yield_now};
+use tokio::task::{AbortHandle, spawn_local, unconstrained, yield_now};
 use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 
 use crate::connection::Connection;
+use crate::door::{Door, processor_time};
 use crate::face::Shared;
-use crate::limits::{
-    ACCEPT_PAUSE, ACCEPTS_PER_TURN, EVICTION_SAMPLE, QUIET_MAX, QUIET_MAX_DRAINING, SWEEP_EVERY,
-};
+use crate::limits::{ACCEPT_PAUSE, EVICTION_SAMPLE, QUIET_MAX, QUIET_MAX_DRAINING, SWEEP_EVERY};
 use crate::metrics::Cut;
 use crate::session;
 
@@ -37,18 +39,20 @@ struct Entry {
 pub(crate) struct Worker {
     shared: Arc<Shared>,
     capacity: usize,
+    door: Rc<Door>,
     table: Rc<RefCell<Slab<Entry>>>,
 }
 
 impl Worker {
     pub fn new(shared: Arc<Shared>, capacity: usize) -> Self {
-        Self { shared, capacity, table: Rc::default() }
+        Self { shared, capacity, door: Rc::default(), table: Rc::default() }
     }
 
     /// Serves until `stop_by` names a time, then drains until that time.
     pub async fn run(self, ports: Vec<Port>, mut stop_by: watch::Receiver<Option<Time>>) {
         let deadline = tokio::select! {
-            _ = join_all(ports.iter().map(|port| self.accept(port))) => None,
+            // The door sets the limit, not the runtime's own budget for a task.
+            _ = unconstrained(join_all(ports.iter().map(|port| self.accept(port)))) => None,
             () = self.sweep_while(QUIET_MAX, || true) => None,
             stop = stop_by.wait_for(Option::is_some) => stop.ok().and_then(|deadline| *deadline),
         };
@@ -59,15 +63,22 @@ impl Worker {
 
     async fn accept(&self, port: &Port) {
         loop {
-            for _ in 0..ACCEPTS_PER_TURN {
-                match port.listener.accept().await {
-                    Ok((stream, peer)) => self.admit(stream, peer, port.tls.clone()),
-                    Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
-                    Err(_) => sleep(ACCEPT_PAUSE).await,
+            match poll_fn(|cx| self.door.charged(|| self.poll_admit(cx, port))).await {
+                Err(error) if error.kind() != ErrorKind::ConnectionAborted => {
+                    sleep(ACCEPT_PAUSE).await
                 }
+                _ => yield_now().await,
             }
-            yield_now().await;
         }
+    }
+
+    /// Admits as many as the door allows. It is pending if fewer were waiting.
+    fn poll_admit(&self, cx: &mut Context<'_>, port: &Port) -> Poll<io::Result<()>> {
+        for _ in 0..self.door.width(processor_time()) {
+            let (stream, peer) = ready!(port.listener.poll_accept(cx))?;
+            self.admit(stream, peer, port.tls.clone());
+        }
+        Poll::Ready(Ok(()))
     }
 
     fn admit(&self, stream: TcpStream, peer: SocketAddr, tls: Option<TlsAcceptor>) {
@@ -79,8 +90,15 @@ impl Worker {
         let mut table = self.table.borrow_mut();
         let slot = table.vacant_entry();
         let (key, own_table, own) = (slot.key(), self.table.clone(), connection.clone());
+        let door = self.door.clone();
         let task = spawn_local(async move {
-            session::serve(own, tls).await;
+            let mut session = pin!(session::serve(own.clone(), tls));
+            poll_fn(|cx| {
+                own.start_turn();
+                let mut poll = || session.as_mut().poll(cx);
+                if own.is_established() { poll() } else { door.charged(poll) }
+            })
+            .await;
             own_table.borrow_mut().remove(key);
         });
         slot.insert(Entry { connection, task: task.abort_handle() });
