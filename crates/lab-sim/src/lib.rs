@@ -4,6 +4,7 @@
 //! The registry, the origins, the catalogue and the disks are models. One seed always gives the
 //! same run, so a failure replays exactly.
 
+pub mod decoders;
 mod faults;
 mod invariants;
 mod lies;
