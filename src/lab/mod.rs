@@ -9,9 +9,9 @@ mod load;
 mod peers;
 mod scale;
 mod registry;
+mod relay;
 mod seeds;
 mod sim;
-mod relay;
 
 use crate::context::Context;
 use crate::output::Report;

@@ -9,7 +9,7 @@ pub const READ_PATIENCE: Duration = Duration::from_secs(3);
 pub const COMMAND_PATIENCE: Duration = Duration::from_secs(6);
 
 /// What a healed overlay has not done in this time is a violation.
-pub const RECOVERY_PATIENCE: Duration = Duration::from_secs(30);
+pub const RECOVERY_PATIENCE: Duration = Duration::from_secs(20);
 
 /// The same for a write that a run needs while faults go on.
 pub const WRITE_PATIENCE: Duration = Duration::from_secs(90);
@@ -24,7 +24,7 @@ pub const PLAYER_PAUSE: Duration = Duration::from_millis(25);
 pub const PUBLISHER_PAUSE: Duration = Duration::from_millis(200);
 
 /// Downloads that run side by side when everything is read back.
-pub const READ_BACK_WIDTH: usize = 16;
+pub const READ_BACK_WIDTH: usize = 32;
 
 /// Asks that an impostor answers at once. It drops further ones, as a busy relay does.
 pub const IMPOSTOR_ASKS_MAX: usize = 512;

@@ -64,8 +64,7 @@ async fn play(rig: &Rig, options: &Options, scenario: Scenario, random: &mut Rng
 
     scan_relays(rig, &load).await;
     empty_caches(rig).await?;
-    load.read_back(RECOVERY_PATIENCE).await;
-    require_repair(rig).await;
+    tokio::join!(load.read_back(RECOVERY_PATIENCE), require_repair(rig));
     require_purge(rig, &load, &theft).await;
     Ok(())
 }

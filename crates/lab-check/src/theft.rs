@@ -73,9 +73,31 @@ impl Theft {
         ensure!(revoked, "the key could not be revoked");
         sleep(REVOCATION_WINDOW).await;
         self.hurry.cancel();
+        self.insist();
         let (thief, title) = (self.thief.clone(), self.thief.title("late", 100, &mut self.random));
         self.load.tasks.spawn(async move { thief.publish(&title).await });
         Ok(())
+    }
+
+    /// Every player and witness asks for the dead names, again and again until the run ends.
+    fn insist(&self) {
+        let names = [&self.titles[0], &self.titles[3]].map(|title| title.name.clone());
+        for name in names {
+            for reader in self.load.readers.iter().cloned() {
+                let name = name.clone();
+                self.load.repeat(move || {
+                    let (reader, name) = (reader.clone(), name.clone());
+                    async move { reader.read(&name, None, Pace::Full).await }
+                });
+            }
+            for witness in self.load.witnesses.iter().cloned() {
+                let name = name.clone();
+                self.load.repeat(move || {
+                    let (witness, name) = (witness.clone(), name.clone());
+                    async move { witness.segment(&name, 0).await }
+                });
+            }
+        }
     }
 
     /// Gives the owner a new key, under which its names come back and the thief's do not.

@@ -18,8 +18,8 @@ use super::publisher::Publisher;
 use super::witness::Witness;
 use crate::history::What;
 use crate::judge::Promise;
-use crate::limits::{PLAYER_PAUSE, PUBLISHER_PAUSE, READ_BACK_WIDTH, WRITE_PATIENCE};
-use crate::scene::{Scene, Title, persist};
+use crate::limits::{PLAYER_PAUSE, PUBLISHER_PAUSE, READ_BACK_WIDTH, RETRY, WRITE_PATIENCE};
+use crate::scene::{Scene, Title};
 
 const CHANNEL: &str = "stable";
 const FIRST: &str = "first";
@@ -74,13 +74,18 @@ impl Load {
     pub async fn read_back(&self, patience: Duration) {
         self.scene.recorder.note(What::Healed);
         let deadline = Instant::now() + patience;
-        let read = |(turn, title): (usize, Title)| async move {
-            let mut readers = self.readers.iter().cycle().skip(turn);
-            let mut next = || readers.next().expect("a run has readers");
-            persist(deadline, || next().read(&title.name, None, Pace::Full)).await;
-        };
-        let titles = self.scene.acked().into_iter().enumerate();
-        stream::iter(titles).for_each_concurrent(READ_BACK_WIDTH, read).await;
+        let (mut unread, mut turn) = (self.scene.acked(), 0);
+        // In passes, so that a lost name does not use up the time of those behind it.
+        while !unread.is_empty() && Instant::now() < deadline {
+            turn += 1;
+            let reads = unread.into_iter().zip(turn..).map(|(title, turn)| async move {
+                let reader = &self.readers[turn % self.readers.len()];
+                (!reader.read(&title.name, None, Pace::Full).await).then_some(title)
+            });
+            let outcomes = stream::iter(reads).buffer_unordered(READ_BACK_WIDTH);
+            unread = outcomes.filter_map(std::future::ready).collect().await;
+            sleep(RETRY).await;
+        }
     }
 
     pub fn start(&self, random: &mut Rng) {
@@ -94,6 +99,20 @@ impl Load {
         for witness in self.witnesses.iter() {
             self.tasks.spawn(self.clone().listen(witness.clone(), random.fork()));
         }
+    }
+
+    /// Adds a client that does one thing ten times a second.
+    pub fn repeat<F: Future<Output: Send> + Send>(
+        &self,
+        operation: impl Fn() -> F + Send + 'static,
+    ) {
+        let stop = self.stop.clone();
+        self.tasks.spawn(async move {
+            while !stop.is_cancelled() {
+                operation().await;
+                sleep(RETRY).await;
+            }
+        });
     }
 
     /// Waits for every operation under way, so that each is recorded.

@@ -5,7 +5,9 @@ use ridgeline_core::testing::{label, name, operator};
 use ridgeline_core::{
     Binding, Challenge, Hash, Kind, PayloadHash, Receipt, Revocation, Tables, UploadId, codec,
 };
-use ridgeline_registry_client::{self as registry, Answer, Change, ChangeId, Commit, NameState, Query};
+use ridgeline_registry_client::{
+    self as registry, Answer, Change, ChangeId, Commit, NameState, Query,
+};
 use ridgeline_upload::limits::TREE_BYTES_MAX;
 use ridgeline_upload::{self as upload, Fetch, Fetched, Layout, Offered, Refused, Run, Success};
 use ridgeline_wire::follow::{PageRequest, RoundRequest};
@@ -69,11 +71,16 @@ fn registry_requests() -> Vec<Vec<u8>> {
         Change::Grant(key.grant.clone()),
         Change::Revoke(operator().sign(&Revocation { key: key.id })),
         Change::SetMember(CAST.credentials[0].clone()),
-        Change::Commit(Commit { upload: UPLOAD, bindings: vec![binding()], receipts: vec![receipt()] }),
+        Change::Commit(Commit {
+            upload: UPLOAD,
+            bindings: vec![binding()],
+            receipts: vec![receipt()],
+        }),
         Change::Retire(vec![name("/a/b")]),
         Change::MoveChannel { channel: name("/a/stable"), release: name("/a/b") },
     ];
-    let queries = [Query::LookUp(vec![name("/a/b")]), Query::List { prefix: "/a/".into(), after: None }];
+    let queries =
+        [Query::LookUp(vec![name("/a/b")]), Query::List { prefix: "/a/".into(), after: None }];
     let changes = changes.map(|change| registry::Request::Change(ChangeId([1; 16]), change));
     encode_each(changes.into_iter().chain(queries.map(registry::Request::Query)))
 }
@@ -103,21 +110,31 @@ fn registry_replies() -> Vec<Vec<u8>> {
 
 fn registry_reply(bytes: &[u8]) -> bool {
     match message::<registry::Reply>(bytes) {
-        Some(registry::Reply::Answered(Answer::Tables(rows))) => Tables::default().merge(rows).is_ok(),
+        Some(registry::Reply::Answered(Answer::Tables(rows))) => {
+            Tables::default().merge(rows).is_ok()
+        }
         other => other.is_some(),
     }
 }
 
 fn layout() -> Layout {
-    let run = |path, length, first, count| {
-        Run { name: name(path), kind: Kind::File, length, digest: Hash::ZERO, first, count }
+    let run = |path, length, first, count| Run {
+        name: name(path),
+        kind: Kind::File,
+        length,
+        digest: Hash::ZERO,
+        first,
+        count,
     };
     vec![run("/a/large", 40_000, 1, 2), run("/a/empty", 0, 0, 1)].try_into().expect("a true layout")
 }
 
 fn upload_requests() -> Vec<Vec<u8>> {
     let requests = [
-        upload::Request::Offer { upload: UPLOAD, trees: vec![Offered { root: Hash::ZERO, bytes: 9 }] },
+        upload::Request::Offer {
+            upload: UPLOAD,
+            trees: vec![Offered { root: Hash::ZERO, bytes: 9 }],
+        },
         upload::Request::Put { root: Hash::ZERO, layout: layout() },
         upload::Request::Seal(vec![binding()]),
         upload::Request::Sign(CHALLENGE),
@@ -134,7 +151,11 @@ fn upload_request(bytes: &[u8]) -> bool {
 }
 
 fn upload_replies() -> Vec<Vec<u8>> {
-    let replies = [Ok(Success::Lacking(vec![1])), Ok(Success::Receipt(receipt())), Err(Refused::Disk("full".into()))];
+    let replies = [
+        Ok(Success::Lacking(vec![1])),
+        Ok(Success::Receipt(receipt())),
+        Err(Refused::Disk("full".into())),
+    ];
     [encode_each(replies), encode_each([Some(layout())])].concat()
 }
 

@@ -39,8 +39,10 @@ fn is_plain(path: &str) -> bool {
 fn settings_files() -> Vec<Vec<u8>> {
     let user = "registries = [\"10.0.0.1:7401\"]\nkeys = \"keys\"\n\
         edges = [{ id = \"e\", region = \"eu\", udp = \"[::1]:1\", http = \"[::1]:2\" }]";
-    let node = "key = \"k\"\ncredential = \"c\"\ndata_dir = \"d\"\nseeds = [\"10.0.0.1:7400\"]";
-    [user, node].map(|rest| format!("version = 1\nanchor = \"{}\"\n{rest}", CAST.anchor).into()).into()
+    let node = "key = \"k\"\ncredential = \"c\"\ndata_dir = \"d\"\nseeds = \"s\"";
+    [user, node]
+        .map(|rest| format!("version = 1\nanchor = \"{}\"\n{rest}", CAST.anchor).into())
+        .into()
 }
 
 fn settings(bytes: &[u8]) -> bool {
@@ -74,7 +76,12 @@ fn manifest(bytes: &[u8]) -> bool {
 
 /// Follows `path` from the folder `at` as a file system would, for at most `links` links. `None`
 /// if it climbs out of the release.
-fn resolve<'a>(manifest: &'a Manifest, mut at: Vec<&'a str>, path: &'a str, links: &mut u32) -> Option<Vec<&'a str>> {
+fn resolve<'a>(
+    manifest: &'a Manifest,
+    mut at: Vec<&'a str>,
+    path: &'a str,
+    links: &mut u32,
+) -> Option<Vec<&'a str>> {
     if path.starts_with('/') {
         return None;
     }

@@ -62,7 +62,9 @@ mod tests {
                 2 => bytes.insert(at, random.u8(..)),
                 3 => bytes[at..end].fill(if random.bool() { 0 } else { 0xff }),
                 4 => random.fill(&mut bytes[at..end]),
-                _ => bytes.iter_mut().skip(at).take(1).for_each(|byte| *byte ^= 1 << random.u8(..8)),
+                _ => {
+                    bytes.iter_mut().skip(at).take(1).for_each(|byte| *byte ^= 1 << random.u8(..8))
+                }
             }
         }
         bytes

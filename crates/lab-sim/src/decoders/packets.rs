@@ -12,8 +12,16 @@ use super::Decoder;
 pub const ALL: &[Decoder] = &[
     Decoder { name: "datagram-to-relay", samples: requests, feed: to_relay },
     Decoder { name: "datagram-from-relay", samples: replies, feed: from_relay },
-    Decoder { name: "stream-asks", samples: ask_frames, feed: |bytes| frames(bytes, stream::decode_ask) },
-    Decoder { name: "stream-answers", samples: answer_frames, feed: |bytes| frames(bytes, stream::decode_answer) },
+    Decoder {
+        name: "stream-asks",
+        samples: ask_frames,
+        feed: |bytes| frames(bytes, stream::decode_ask),
+    },
+    Decoder {
+        name: "stream-answers",
+        samples: answer_frames,
+        feed: |bytes| frames(bytes, stream::decode_answer),
+    },
 ];
 
 const NAME: NameId = NameId([7; 32]);
@@ -79,7 +87,10 @@ fn answer_frames() -> Vec<Vec<u8>> {
 }
 
 /// However TCP cuts a stream up, the same frames come out.
-fn frames<T: PartialEq>(bytes: &[u8], decode: fn(&mut BytesMut) -> Result<Option<T>, Invalid>) -> bool {
+fn frames<T: PartialEq>(
+    bytes: &[u8],
+    decode: fn(&mut BytesMut) -> Result<Option<T>, Invalid>,
+) -> bool {
     let read = |piece_bytes: usize| {
         let (mut buffer, mut frames) = (BytesMut::new(), Vec::new());
         for piece in bytes.chunks(piece_bytes) {

@@ -18,9 +18,17 @@ use crate::registry::{CAST, Registry};
 
 pub const ALL: &[Decoder] = &[
     Decoder { name: "segment", samples: segments, feed: segment },
-    Decoder { name: "attestation", samples: || encode_each([&ROUND.attestation]), feed: attestation },
+    Decoder {
+        name: "attestation",
+        samples: || encode_each([&ROUND.attestation]),
+        feed: attestation,
+    },
     Decoder { name: "round-reply", samples: rounds, feed: round },
-    Decoder { name: "row-proof", samples: row_proofs, feed: |bytes| row(bytes, &CAST.tables.keys) | row(bytes, &CHANNELS) },
+    Decoder {
+        name: "row-proof",
+        samples: row_proofs,
+        feed: |bytes| row(bytes, &CAST.tables.keys) | row(bytes, &CHANNELS),
+    },
     Decoder { name: "catalogue-entry", samples: || encode_each(entries()), feed: entry },
     Decoder { name: "entry-proof", samples: entry_proofs, feed: entry_proof },
     Decoder { name: "catalogue-page", samples: pages, feed: page },
@@ -33,7 +41,8 @@ static ROOTS: LazyLock<Vec<VerifiedRoot>> =
 
 static ROUND: LazyLock<Round> = LazyLock::new(|| {
     let tree = NonceTree::new(vec![Hash::ZERO, NONCE.value, Hash([1; 32])]);
-    let request = RoundRequest { nonce: tree.root(), have: Tables::default().head(), urgent: false };
+    let request =
+        RoundRequest { nonce: tree.root(), have: Tables::default().head(), urgent: false };
     let round = Registry::new().round(REPLICAS.start, &request).expect("it leads");
     Round { attestation: tree.attest(1, &round.attestation), ..round }
 });
@@ -96,7 +105,8 @@ fn row_proofs() -> Vec<Vec<u8>> {
 
 fn row<R: Row + PartialEq>(bytes: &[u8], table: &Table<R>) -> bool {
     let truth = table.rows().next().expect("the table has rows");
-    let proved = message::<RowProof<R>>(bytes).and_then(|it| it.check(&truth.key(), &table.head()).ok());
+    let proved =
+        message::<RowProof<R>>(bytes).and_then(|it| it.check(&truth.key(), &table.head()).ok());
     proved.inspect(|row| assert_eq!(row, truth)).is_some()
 }
 
@@ -120,18 +130,24 @@ fn entry(bytes: &[u8]) -> bool {
 
 fn entry_proofs() -> Vec<Vec<u8>> {
     let (encoded, tree, _) = &*LOG;
-    encode_each([EntryProof { position: 1, path: tree.path(1).collect(), entry: encoded[1].clone() }])
+    encode_each([EntryProof {
+        position: 1,
+        path: tree.path(1).collect(),
+        entry: encoded[1].clone(),
+    }])
 }
 
 fn entry_proof(bytes: &[u8]) -> bool {
     let truth = &*CAST.editions[1][0].file;
-    let proved = message::<EntryProof>(bytes).and_then(|it| it.check(&truth.name_id(), &LOG.2).ok());
+    let proved =
+        message::<EntryProof>(bytes).and_then(|it| it.check(&truth.name_id(), &LOG.2).ok());
     proved.inspect(|file| assert_eq!(file, truth)).is_some()
 }
 
 fn pages() -> Vec<Vec<u8>> {
     let (encoded, tree, _) = &*LOG;
-    let page = |last| Ok(Page { entries: encoded[..=last].to_vec(), path: tree.path(last).collect() });
+    let page =
+        |last| Ok(Page { entries: encoded[..=last].to_vec(), path: tree.path(last).collect() });
     encode_each::<PageReply>([0, 2, encoded.len() - 1].map(page))
 }
 

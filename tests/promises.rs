@@ -1,0 +1,53 @@
+//! A few runs of the promise checker and the simulation, and proof that both see planted bugs.
+
+#![cfg(feature = "lab")]
+
+mod common;
+
+use std::process::Command;
+
+use common::{BINARY, Outcome};
+use serde_json::Value;
+
+fn lab(arguments: &str) -> Command {
+    let mut command = Command::new(BINARY);
+    command.arg("lab").args(arguments.split(' '));
+    command
+}
+
+fn count(report: &Value, tally: &str, kind: &str) -> u64 {
+    report[tally][kind].as_u64().unwrap_or(0)
+}
+
+#[test]
+fn real_processes_keep_the_promises() {
+    // A paused edge, and one that restarts from an old disk. A failed run keeps its folder.
+    let report = Outcome::of(&mut lab("check --seed 2 --runs 2 --jobs 2")).succeeds();
+    for kind in ["publish ok", "read ok", "read revoked", "probe ok", "resolve ok", "scan ok"] {
+        assert!(count(&report, "operations", kind) > 0, "no {kind} in {report}");
+    }
+    assert!(count(&report, "faults", "old-disk") > 0 && report["lies"].as_u64() > Some(0));
+}
+
+#[test]
+fn the_checker_catches_each_planted_bug() {
+    let folder = tempfile::tempdir().unwrap();
+    let bugs = "skip-verification,ack-one-replica,lease-never-lapses,stale-not-found";
+    let mut command = lab("check --seed 1 --scenario cut-off --faults lies,lone-origin");
+    let outcome = Outcome::of(command.args(["--plant", bugs, "--dir"]).arg(folder.path()));
+    assert_eq!(outcome.code, 1);
+    for promise in ["P1", "P2", "P4", "P6"] {
+        let broken = &outcome.json["failed"][0]["broken"];
+        assert!(broken[promise].is_u64(), "{promise} seemed to hold: {}", outcome.stderr);
+    }
+}
+
+#[test]
+fn the_simulation_catches_the_planted_bugs_in_its_code() {
+    for (bug, promise) in [("skip-verification", "P1"), ("lease-never-lapses", "P4")] {
+        let outcome = Outcome::of(lab("sim --seed 0 --runs 30").env("RIDGELINE_LAB", bug));
+        assert_eq!(outcome.code, 1);
+        let failures = outcome.json["failed"].to_string();
+        assert!(failures.contains(&format!("broke {promise}")), "{bug}: {failures}");
+    }
+}
