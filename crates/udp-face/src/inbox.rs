@@ -52,7 +52,7 @@ impl Inbox {
         self.closed.load(Ordering::Acquire)
     }
 
-    fn wake(&self) {
+    pub fn wake(&self) {
         if let Err(error) = self.waker.wake() {
             tracing::error!(%error, "cannot wake a datagram worker");
         }

@@ -1,15 +1,37 @@
 //! The server side of the datagram face: UDP in, a [`Service`]'s answers out.
 //!
-//! It owns the sockets, the worker threads and the passes that prove an asker's address. It trusts
-//! no packet, and leaves what may be served to the service.
+//! It owns the sockets, the worker threads and the defence against floods. It trusts no packet, and
+//! leaves what may be served to the service. A request meets these, in order:
+//!
+//! | Step | Modules | Stops |
+//! |---|---|---|
+//! | The kernel steers it to a *lane*, whose filter lists the *seats* given out | `port`, `filter`, `seating` | Junk, spoofed and evicted senders |
+//! | A worker reads that lane within its share of time | `worker`, `backlog`, `shares` | Floods of the *lobby*, the one lane that needs no seat |
+//! | Its *pass* must be sealed for its source address | `pass`, `door` | Amplification, even with no filter |
+//! | Its sender, a *guest*, pays with credit that only receipts earn | `hall`, `conduct` | Bots with real addresses |
+//! | It waits for that guest's turn | `guest`, `turns` | Greed |
+//!
+//! Answers leave through `outbox`.
 
+mod backlog;
+mod conduct;
+mod door;
+mod filter;
+mod guest;
+mod hall;
 mod inbox;
 mod limits;
+mod marks;
 mod metrics;
 mod outbox;
 mod pass;
+mod port;
+mod seating;
 mod settings;
+mod shares;
 mod socket;
+pub mod ticket;
+mod turns;
 mod worker;
 
 use std::io;
@@ -19,20 +41,20 @@ use std::thread::{self, JoinHandle};
 
 use prometheus_client::registry::Registry;
 use ridgeline_core::{Label, Time};
+use ridgeline_wire::Service;
 use ridgeline_wire::datagram::Pass;
-use ridgeline_wire::{Asker, Priority, Service};
 
-use crate::inbox::Inbox;
+use crate::door::Door;
 use crate::metrics::Metrics;
-use crate::pass::Mint;
+use crate::pass::GuestId;
+use crate::port::{KernelDrops, Port};
 pub use crate::settings::Settings;
-use crate::worker::Worker;
+use crate::worker::{Handle, Shared, Worker};
 
 /// A running datagram face. Dropping it stops its threads.
 pub struct UdpFace {
-    address: SocketAddr,
-    mint: Arc<Mint>,
-    workers: Vec<(Arc<Inbox>, JoinHandle<()>)>,
+    shared: Shared,
+    workers: Vec<(Handle, JoinHandle<()>)>,
 }
 
 impl UdpFace {
@@ -43,44 +65,53 @@ impl UdpFace {
         service: Arc<impl Service>,
         registry: &mut Registry,
     ) -> io::Result<Self> {
-        settings.check()?;
-        let sockets = socket::bind_group(address, settings.threads).map_err(|error| {
+        let port = Arc::new(Port::bind(address, &settings).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot bind UDP {address}: {error}"))
-        })?;
-        let (address, metrics) = (sockets[0].local_addr()?, Metrics::register(registry));
-        let mut face = Self { address, mint: Arc::new(Mint::new()), workers: Vec::new() };
-        for (number, socket) in sockets.into_iter().enumerate() {
-            let (mint, service) = (face.mint.clone(), service.clone());
-            let worker = Worker::new(socket, &settings, mint, service, metrics.clone())?;
-            let inbox = worker.inbox();
+        })?);
+        let metrics = Metrics::register(registry);
+        registry.register_collector(Box::new(KernelDrops(Arc::downgrade(&port))));
+        let door = Arc::new(Door::new(settings.ticket_keys.clone(), metrics.clone()));
+        let mut face = Self { shared: Shared { settings, port, door, metrics }, workers: vec![] };
+        for number in 0..face.shared.settings.threads {
+            let worker = Worker::new(number, face.shared.clone(), service.clone())?;
             let thread = thread::Builder::new().name(format!("udp-{number}"));
-            face.workers.push((inbox, thread.spawn(|| worker.run())?));
+            face.workers.push((worker.handle(), thread.spawn(|| worker.run())?));
         }
         Ok(face)
     }
 
     /// The bound address.
     pub fn local_addr(&self) -> SocketAddr {
-        self.address
+        self.shared.port.address()
     }
 
-    /// A first pass for a player whose address the caller has proven, as a TCP handshake does.
-    pub fn pass_for_player(&self, address: IpAddr, _ticket: &[u8]) -> Pass {
-        self.mint.first_pass(Time::now(), address)
+    /// A pass for a player whose address the caller has proven, as a TCP handshake does. It comes
+    /// with a seat, so it works while the lobby is flooded. `ticket` may be empty.
+    pub fn pass_for_player(&self, address: IpAddr, ticket: &[u8]) -> Pass {
+        self.welcome(self.shared.door.player(Time::now(), Some(address), ticket), address)
     }
 
     /// A pass for a child relay that the caller has authenticated. It holds for any port of
     /// `address`, lasts ten minutes and is not renewed over UDP, so an expelled member's lapses.
     pub fn pass_for_member(&self, id: &Label, address: SocketAddr) -> Pass {
-        let asker = Asker { id: self.mint.id_of(id), priority: Priority::Member };
-        self.mint.issue(Time::now(), address.ip(), asker)
+        self.welcome(self.shared.door.member(id), address.ip())
+    }
+
+    fn welcome(&self, id: GuestId, address: IpAddr) -> Pass {
+        let (Handle { hall, inbox }, _) = &self.workers[id.worker(self.workers.len())];
+        let mut hall = hall.lock();
+        let pass = hall.welcome(Time::now(), id, address);
+        if !hall.chores.passes.is_empty() {
+            inbox.wake();
+        }
+        pass
     }
 }
 
 impl Drop for UdpFace {
     fn drop(&mut self) {
-        for (inbox, thread) in self.workers.drain(..) {
-            inbox.close();
+        for (handle, thread) in self.workers.drain(..) {
+            handle.inbox.close();
             // A worker that panicked has already said so.
             let _ = thread.join();
         }

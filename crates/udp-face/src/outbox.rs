@@ -25,6 +25,7 @@ pub struct ReplyTo {
     /// Bit `i` asks for fragment `i`.
     pub fragments: u16,
     pub datagram_bytes: u16,
+    pub receipt: u16,
 }
 
 /// What the datagrams of one send have in common.
@@ -80,7 +81,7 @@ impl<S: Service> Outbox<S> {
     }
 
     /// Queues the asked fragments of an answer.
-    pub fn answer(&mut self, to: ReplyTo, receipt: u16, answer: Answer) {
+    pub fn answer(&mut self, to: ReplyTo, answer: Answer) {
         let (bytes, key) = match answer {
             Answer::Segment(segment) => (segment.encoded().clone(), Some(segment.key())),
             Answer::Record(record) if record.len() <= ANSWER_BYTES_MAX => (record, None),
@@ -92,7 +93,7 @@ impl<S: Service> Outbox<S> {
         for index in (0..cut.count).filter(|index| to.fragments >> index & 1 == 1) {
             self.push(
                 batch,
-                cut.header(index, receipt, to.tag),
+                cut.header(index, to.receipt, to.tag),
                 (to.tag, &bytes),
                 cut.range(index),
             );

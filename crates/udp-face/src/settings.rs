@@ -1,8 +1,11 @@
 //! What an operator can set.
 
-use std::io;
+use std::fmt::Display;
+use std::ops::RangeInclusive;
 
-use serde::{Deserialize, Serialize};
+use ridgeline_core::PublicKey;
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::limits::WORKERS_MAX;
 
@@ -11,11 +14,15 @@ use crate::limits::WORKERS_MAX;
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// Worker threads. Each can keep one core busy.
+    #[serde(deserialize_with = "threads")]
     pub threads: usize,
     /// Whether one system call may send many datagrams (GSO).
     pub offload: bool,
     /// The share of datagrams to drop on purpose, in each direction, to stand in for a bad link.
+    #[serde(deserialize_with = "loss_percent")]
     pub loss_percent: f64,
+    /// The Ed25519 public keys, in hex, of the login services whose tickets give priority.
+    pub ticket_keys: Vec<PublicKey>,
     /// Whether only child relays are served, as on cores and origins. It follows from the node's
     /// role, so no file sets it.
     #[serde(skip)]
@@ -24,19 +31,33 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { threads: 1, offload: true, loss_percent: 0.0, members_only: false }
+        Self {
+            threads: 1,
+            offload: true,
+            loss_percent: 0.0,
+            ticket_keys: Vec::new(),
+            members_only: false,
+        }
     }
 }
 
-impl Settings {
-    pub(crate) fn check(&self) -> io::Result<()> {
-        let mistake = if !(1..=WORKERS_MAX).contains(&self.threads) {
-            format!("threads must be from 1 to {WORKERS_MAX}, not {}", self.threads)
-        } else if !(0.0..=100.0).contains(&self.loss_percent) {
-            format!("loss_percent must be from 0 to 100, not {}", self.loss_percent)
-        } else {
-            return Ok(());
-        };
-        Err(io::Error::new(io::ErrorKind::InvalidInput, mistake))
+fn threads<'de, D: Deserializer<'de>>(from: D) -> Result<usize, D::Error> {
+    within("threads", 1..=WORKERS_MAX, from)
+}
+
+fn loss_percent<'de, D: Deserializer<'de>>(from: D) -> Result<f64, D::Error> {
+    within("loss_percent", 0.0..=100.0, from)
+}
+
+/// Refuses a value while it is parsed, so that the error can name its line.
+fn within<'de, T, D>(name: &str, range: RangeInclusive<T>, from: D) -> Result<T, D::Error>
+where
+    T: Deserialize<'de> + PartialOrd + Display,
+    D: Deserializer<'de>,
+{
+    let (value, (least, most)) = (T::deserialize(from)?, (range.start(), range.end()));
+    if range.contains(&value) {
+        return Ok(value);
     }
+    Err(D::Error::custom(format!("{name} must be from {least} to {most}, not {value}")))
 }

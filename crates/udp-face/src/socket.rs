@@ -1,38 +1,63 @@
-//! The system calls: binding, batched reads and offloaded sends.
+//! The system calls: binding, filters, batched reads and offloaded sends.
 
 use std::io::{self, IoSlice, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 
 use arrayvec::ArrayVec;
 use nix::sys::socket::{self, ControlMessage, MsgFlags, MultiHeaders, SockaddrStorage};
 use ridgeline_wire::datagram::DATAGRAM_BYTES_MIN;
 use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery};
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockFilter, SockRef, Socket, Type};
 
-use crate::limits::{READ_BATCH, SEND_WAIT_MAX, SOCKET_BUFFER_BYTES};
+use crate::filter::Program;
+use crate::limits::{READ_BATCH, RECEIVE_BUFFER_BYTES, SEND_BUFFER_BYTES, SEND_WAIT_MAX};
 
-/// Binds `count` sockets to one port.
-pub fn bind_group(address: SocketAddr, count: usize) -> io::Result<Vec<UdpSocket>> {
-    // The first binds alone, so a port that another node holds is an error rather than shared.
-    let first = open(address)?;
-    first.bind(&address.into())?;
-    first.set_reuse_port(count > 1)?;
-    let bound = first.local_addr()?;
-    let mut sockets = vec![first.into()];
-    for _ in 1..count {
-        let socket = open(address)?;
-        socket.set_reuse_port(true)?;
-        socket.bind(&bound)?;
-        sockets.push(socket.into());
-    }
-    Ok(sockets)
+/// Binds a port that nobody else holds, and lets later sockets of this user join it.
+pub fn bind_first(address: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = open(address)?;
+    socket.bind(&address.into())?;
+    socket.set_reuse_port(true)?;
+    Ok(socket.into())
+}
+
+/// Adds a socket to the group on `address`. Its filter is in place before any datagram comes.
+pub fn bind_another(address: SocketAddr, filter: Option<&Program>) -> io::Result<UdpSocket> {
+    let socket = open(address)?;
+    socket.set_reuse_port(true)?;
+    filter.map_or(Ok(()), |filter| set_filter(&socket, filter))?;
+    socket.bind(&address.into())?;
+    Ok(socket.into())
+}
+
+/// Replaces a socket's filter in one step.
+pub fn set_filter(socket: &impl AsFd, program: &Program) -> io::Result<()> {
+    let program: Vec<_> =
+        program.iter().map(|i| SockFilter::new(i.code, i.jt, i.jf, i.k)).collect();
+    SockRef::from(socket).attach_filter(&program)
+}
+
+/// Has `program` choose among the sockets of `member`'s group.
+pub fn steer_group(member: &UdpSocket, program: &mut Program) -> io::Result<()> {
+    let program = libc::sock_fprog { len: program.len() as u16, filter: program.as_mut_ptr() };
+    Ok(socket::setsockopt(member, socket::sockopt::AttachReusePortCbpf, &program)?)
+}
+
+/// How many datagrams the kernel has dropped at this socket, or zero if it will not say.
+#[expect(unsafe_code, reason = "no socket library wraps SO_MEMINFO")]
+pub fn drops(socket: &UdpSocket) -> u32 {
+    let mut info = [0_u32; libc::SK_MEMINFO_DROPS as usize + 1];
+    let mut length = size_of_val(&info) as libc::socklen_t;
+    let (socket, into) = (socket.as_raw_fd(), info.as_mut_ptr().cast());
+    // SAFETY: the kernel writes at most `length` bytes, which is the size of `info`.
+    unsafe { libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_MEMINFO, into, &mut length) };
+    info[libc::SK_MEMINFO_DROPS as usize]
 }
 
 fn open(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
-    socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
-    socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
+    socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
+    socket.set_send_buffer_size(SEND_BUFFER_BYTES)?;
     socket.set_write_timeout(Some(SEND_WAIT_MAX))?;
     // Askers probe for the path's size, so never fragment, and believe no ICMP about it.
     sockopt::set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::PROBE)?;
@@ -56,7 +81,10 @@ impl Reader {
     }
 
     /// Takes what is waiting, up to a batch, without blocking.
-    pub fn read(&mut self, from: &UdpSocket) -> impl ExactSizeIterator<Item = (SocketAddr, &[u8])> {
+    pub fn read(
+        &mut self,
+        from: &UdpSocket,
+    ) -> impl ExactSizeIterator<Item = (SocketAddr, &[u8])> + use<'_> {
         let mut slices = self.buffers.each_mut().map(|buffer| [IoSliceMut::new(buffer)]);
         let flags = MsgFlags::MSG_DONTWAIT;
         // An unconnected UDP socket reports no errors of the network's, only that it is empty.

@@ -11,7 +11,7 @@ use ridgeline_core::testing::{TestKey, content};
 use ridgeline_core::{KeyId, NameId, Time, VerifiedSegment};
 use ridgeline_udp_face::{Settings, UdpFace};
 use ridgeline_wire::datagram::{self, FromRelay, Item, Pass, RequestHeader, Tag};
-use ridgeline_wire::{Answer, Ask, Asker, Refusal, Service, Waiter};
+use ridgeline_wire::{Answer, Ask, Asker, Priority, Refusal, Service, Waiter};
 
 pub const LOCALHOST: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 pub const HIT: NameId = NameId([1; 32]);
@@ -30,8 +30,11 @@ pub static SEGMENTS: LazyLock<Vec<VerifiedSegment>> = LazyLock::new(|| {
 #[derive(Default)]
 pub struct Shelf {
     pub revoked: AtomicBool,
+    /// Whether any ask has come.
+    pub entered: AtomicBool,
     pub waiters: Mutex<Vec<Waiter>>,
-    pub last_asker: Mutex<Option<Asker>>,
+    /// Who made each ask, in order. Holding the lock holds up the face.
+    pub askers: Mutex<Vec<Asker>>,
 }
 
 impl Service for Shelf {
@@ -42,7 +45,8 @@ impl Service for Shelf {
         asker: Asker,
         later: &mut dyn FnMut() -> Waiter,
     ) -> Option<Answer> {
-        *self.last_asker.lock() = Some(asker);
+        self.entered.store(true, Ordering::Relaxed);
+        self.askers.lock().push(asker);
         match *ask {
             Ask::Segment { name: HIT, index } => {
                 Some(Answer::Segment(SEGMENTS[index as usize].clone()))
@@ -83,6 +87,14 @@ impl Relay {
         prometheus_client::encoding::text::encode(&mut text, &self.registry).unwrap();
         let line = text.lines().find(|line| line.starts_with(series)).expect(series);
         line.rsplit(' ').next().unwrap().parse().unwrap()
+    }
+
+    pub fn kernel_drops(&self, lanes: &str) -> u64 {
+        self.metric(&format!("udp_kernel_drops_total{{lanes=\"{lanes}\"}}"))
+    }
+
+    pub fn priority(&self) -> Priority {
+        self.shelf.askers.lock().last().expect("someone has asked").priority
     }
 
     pub fn drops(&self, reason: &str) -> u64 {
@@ -196,6 +208,15 @@ impl Peer {
     pub fn fetch(&mut self, index: u32) {
         self.ask(HIT, [index], u16::MAX);
         self.expect_segment(index);
+    }
+
+    /// Waits for a replacement pass and takes it, skipping whatever comes first.
+    pub fn take_pass(&mut self) {
+        loop {
+            if let (_, Got::Pass(pass), _) = self.receive() {
+                return self.header.pass = pass;
+            }
+        }
     }
 
     pub fn assert_silence(&self) {

@@ -45,20 +45,8 @@ fn a_pass_is_useless_from_another_address() {
     thief.header.pass = relay.face.pass_for_player(LOCALHOST, &[]);
     thief.ask(HIT, [0], u16::MAX);
     eventually("the request is dropped", || relay.drops("bad_pass") == 1);
-    assert_eq!(*relay.shelf.last_asker.lock(), None);
-}
-
-#[test]
-fn a_restarted_relay_replaces_old_passes_at_once() {
-    let relay = Relay::start(Settings::default());
-    let (mut peer, address) = (Peer::player(&relay, LOCALHOST), relay.face.local_addr());
-    drop(relay);
-    let _relay = Relay::start_at(address, Settings::default());
-    let sent = peer.ask(HIT, [0], u16::MAX);
-    let (tag, Got::Pass(pass), received) = peer.receive() else { panic!("no pass") };
-    assert!(tag == peer.header.pass.tag() && received <= sent);
-    peer.header.pass = pass;
-    peer.fetch(0);
+    assert!(relay.shelf.askers.lock().is_empty());
+    thief.assert_silence();
 }
 
 #[test]
@@ -99,12 +87,12 @@ fn a_core_serves_only_members() {
     let relay = Relay::start(Settings { members_only: true, ..Settings::default() });
     let mut peer = Peer::stranger(&relay, LOCALHOST);
     peer.hello(1, &[]);
-    eventually("the hello is dropped", || relay.drops("not_member") == 1);
+    eventually("the hello is dropped", || relay.kernel_drops("lobby") == 1);
     peer.assert_silence();
     peer.header.pass =
         relay.face.pass_for_member(&label("edge-0"), peer.socket.local_addr().unwrap());
     peer.fetch(0);
-    assert_eq!(relay.shelf.last_asker.lock().unwrap().priority, Priority::Member);
+    assert_eq!(relay.priority(), Priority::Member);
 }
 
 #[test]
