@@ -14,6 +14,7 @@ mod registry;
 mod resign;
 mod retire;
 mod status;
+mod ticket;
 mod up;
 mod update;
 mod verify;
@@ -45,6 +46,8 @@ pub enum Command {
     Publisher(publisher::Args),
     /// Manage publishers' keys
     Key(key::Args),
+    /// Make and check the tickets that give players priority under a flood
+    Ticket(ticket::Args),
     /// Run a local cluster in the foreground
     Up(up::Args),
     /// Run one node from its file
@@ -79,6 +82,7 @@ impl Command {
             Self::Retire(args) => retire::run(args, context),
             Self::Publisher(args) => publisher::run(args, context),
             Self::Key(args) => key::run(args, context),
+            Self::Ticket(args) => ticket::run(args),
             Self::Up(args) => up::run(args, context),
             Self::Node(args) => node::run(args, context),
             Self::Status(args) => status::run(args, context),

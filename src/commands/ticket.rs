@@ -1,0 +1,80 @@
+//! `ridgeline ticket`.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context as _, Result};
+use ed25519_dalek::SigningKey;
+use ed25519_dalek::pkcs8::spki::der::pem::LineEnding;
+use ed25519_dalek::pkcs8::{DecodePrivateKey, EncodePrivateKey, KeypairBytes};
+use ridgeline_config::file::{self, Access};
+use ridgeline_core::{PublicKey, SecretKey, random_bytes};
+use ridgeline_udp_face::ticket;
+use serde_json::json;
+
+use crate::output::Report;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Print the public half of a login service's key, first making the key if there is none
+    Key {
+        /// An Ed25519 private key, as PKCS #8 in PEM
+        file: PathBuf,
+    },
+    /// Print a ticket for one player
+    Mint {
+        /// Any text that is the same for all of this player's tickets
+        player: String,
+        /// The login service's private key
+        #[arg(long, value_name = "FILE")]
+        key: PathBuf,
+        /// How long it holds
+        #[arg(long, value_name = "N", default_value_t = 60)]
+        minutes: u32,
+    },
+    /// Say whether an edge would accept a ticket, and if not, why
+    Check {
+        /// The ticket
+        ticket: String,
+        /// The public key that edges list, in hex
+        #[arg(long, value_name = "KEY")]
+        public_key: PublicKey,
+    },
+}
+
+pub fn run(args: Args) -> Result<Report> {
+    match args.action {
+        Action::Key { file } => {
+            if !file.exists() {
+                // Without the public half, which some libraries cannot read past.
+                let key = KeypairBytes { secret_key: random_bytes(), public_key: None };
+                file::write(&file, key.to_pkcs8_pem(LineEnding::LF)?.as_bytes(), Access::Secret)?;
+            }
+            let key = read_key(&file)?.public();
+            Ok(Report::new(format!("[udp]\nticket_keys = [\"{key}\"]"), json!({"public_key": key})))
+        }
+        Action::Mint { player, key, minutes } => {
+            let expires = ticket::unix_time() + 60 * u64::from(minutes);
+            let ticket = ticket::mint(&read_key(&key)?, &player, expires)?;
+            Ok(Report::new(&ticket, json!({"ticket": ticket, "expires": expires})))
+        }
+        Action::Check { ticket, public_key } => {
+            let player = ticket::check(ticket.as_bytes(), &[public_key], ticket::unix_time())?;
+            Ok(Report::new(format!("a valid ticket for {player:?}"), json!({"player": player})))
+        }
+    }
+}
+
+fn read_key(path: &Path) -> Result<SecretKey> {
+    let pem =
+        fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let key = SigningKey::from_pkcs8_pem(&pem)
+        .with_context(|| format!("{} is not an Ed25519 private key in PEM", path.display()))?;
+    Ok(SecretKey::from_seed(key.to_bytes()))
+}
