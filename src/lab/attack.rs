@@ -25,6 +25,9 @@ pub struct Args {
     /// A published name, for kinds that imitate real traffic; may be repeated
     #[arg(long = "name", value_name = "NAME")]
     names: Vec<Name>,
+    /// A revoked name, or one about to be published, to ask for among false ones; may be repeated
+    #[arg(long, value_name = "NAME")]
+    unserved: Vec<Name>,
 }
 
 pub fn run(args: Args, context: &Context) -> anyhow::Result<Report> {
@@ -35,6 +38,7 @@ pub fn run(args: Args, context: &Context) -> anyhow::Result<Report> {
         threads: attack::cores_for(&streams).clamp(1, std::thread::available_parallelism()?.get()),
         streams,
         names: args.names,
+        unserved: args.unserved,
         duration: Duration::from_secs(args.seconds),
     })?;
     let started = Instant::now();

@@ -49,6 +49,7 @@ fn chromium_plays_and_seeks_during_a_flood_and_runs_no_published_script() {
         target: "edge-0".into(),
         streams: rates.map(|(kind, rate)| Stream { kind, rate }).into(),
         names: vec!["/studio/match.mp4".parse().unwrap()],
+        unserved: Vec::new(),
         threads: 1,
         duration: Duration::from_secs(90),
     })

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::builder::RangedU64ValueParser;
 use ridgeline_core::Role;
-use ridgeline_traffic::attack::{self, Stream};
+use ridgeline_traffic::attack::{self, Kind, Stream};
 use ridgeline_traffic::cores::Layout;
 use ridgeline_traffic::library::Library;
 use ridgeline_traffic::load::{Player, Players};
@@ -57,6 +57,12 @@ pub struct Args {
     /// Make them read datagrams one by one, as players without GRO do
     #[arg(long)]
     no_gro: bool,
+    /// The largest UDP payload that they ask for; 1452 fits a 1,500-byte MTU
+    #[arg(long, value_name = "BYTES", default_value_t = u16::MAX)]
+    datagram_bytes: u16,
+    /// Give each of them a ticket
+    #[arg(long)]
+    tickets: bool,
     /// Published files
     #[arg(long, value_name = "N", value_parser = within(1, 10_000_000), default_value_t = 32)]
     files: usize,
@@ -130,10 +136,10 @@ pub fn run(args: &Args, step: Steps<'_>) -> Result<Report> {
     let cores = Layout::new(args.workers, attackers, args.cache == Cache::Warm)?;
     step("starting a cluster")?;
     let role = if args.target == Target::Edge { Role::Edge } else { Role::Core };
-    let stage = Stage::start(&cores, role, &args.settings)?;
+    let ticket_keys = format!("udp.ticket_keys = [\"{}\"]", native::login_key().public());
+    let stage = Stage::start(&cores, role, &[&[ticket_keys], &args.settings[..]].concat())?;
     let (edge, tls) = (stage.target(), Some(&stage.certificate));
-    let (gro, per_address) = (!args.no_gro, args.players_per_address);
-    let client = |via| native::players(&stage, native::Habits { via, gro, per_address });
+    let client = |via| native::players(&stage, habits(args, via));
     let comparison = match args.via {
         Via::Udp => compare(args, &stage, &client(native::Via::Udp)?, step),
         Via::Http => compare(args, &stage, &client(native::Via::Http)?, step),
@@ -145,6 +151,17 @@ pub fn run(args: &Args, step: Steps<'_>) -> Result<Report> {
         }
     }?;
     Ok(Report { cores, comparison })
+}
+
+fn habits(args: &Args, via: native::Via) -> native::Habits {
+    native::Habits {
+        via,
+        gro: !args.no_gro,
+        per_address: args.players_per_address,
+        datagram_bytes_max: args.datagram_bytes,
+        tickets: args.tickets,
+        spare_last_edge: args.streams.iter().any(|stream| stream.kind == Kind::DishonestChild),
+    }
 }
 
 fn compare<P: Player>(

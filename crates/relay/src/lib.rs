@@ -38,6 +38,7 @@ pub use cache::SegmentCache;
 pub use disk::Header as DiskRecord;
 pub use id::SegmentId;
 pub use metrics::Metrics;
+pub use pass::request as request_pass;
 pub use relay::Relay;
 pub use seats::{Seat, Seats};
 pub use settings::Settings;

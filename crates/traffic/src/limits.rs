@@ -11,6 +11,18 @@ pub const ATTACK_RATE_MAX: u64 = 100_000_000;
 /// What one core can send without offload, in packets a second. It sizes a flood's threads.
 pub const PACKETS_PER_CORE: u64 = 300_000;
 
+/// An attack with real passes has one bot for this many packets a second.
+pub const PACKETS_PER_BOT: u64 = 30;
+
+/// The most bots with real passes: half of the askers that an edge remembers.
+pub const BOTS_MAX: u64 = 32_768;
+
+/// The time over which the second half of the bots join in.
+pub const BOTS_JOIN_OVER: Duration = Duration::from_secs(10);
+
+/// How long bots may take to earn their good name. Past it, the attack fails to start.
+pub const SEATING_TIME_MAX: Duration = Duration::from_secs(60);
+
 /// The TCP connections that one core can open and reset in a second.
 pub const CONNECTIONS_PER_CORE: u64 = 40_000;
 

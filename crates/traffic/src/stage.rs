@@ -151,6 +151,7 @@ impl Stage {
             target: self.target.id.to_string(),
             streams: streams.to_vec(),
             names: library.names().to_vec(),
+            unserved: vec![format!("/{PUBLISHER}/next").parse().expect("a plain name")],
             threads: self.layout.attackers.len(),
             duration: Duration::from_secs(ATTACK_SECONDS_MAX),
         }

@@ -94,6 +94,7 @@ impl Trial {
             Some(late) => 2 * STAGGER + spread(late),
         };
         let arrivals: Vec<_> = (0..self.players).map(arrival).collect();
+        let attack = attack.map(Flood::aim).transpose()?;
         let load = self.load(Order::Popular, players, &arrivals)?;
         sleep(STAGGER);
         let flood = self.flood(attack)?;
@@ -112,7 +113,7 @@ impl Trial {
         players: &Players<P>,
         attack: Option<&attack::Plan>,
     ) -> anyhow::Result<Figures> {
-        let flood = self.flood(attack)?;
+        let flood = self.flood(attack.map(Flood::aim).transpose()?)?;
         let before = self.read(None, flood.as_ref())?;
         let arrivals = vec![Duration::ZERO; self.players.min(self.library.files())];
         let tally = self.load(Order::EachOnce, players, &arrivals)?.wait()?;
@@ -132,8 +133,8 @@ impl Trial {
         cores::on(cores, || Load::start(&self.library, order, players, arrivals, cores.len()))?
     }
 
-    fn flood(&self, attack: Option<&attack::Plan>) -> anyhow::Result<Option<Flood>> {
-        attack.map(|plan| cores::on(&self.layout.attackers, || Flood::start(plan))?).transpose()
+    fn flood(&self, attack: Option<attack::Aimed>) -> std::io::Result<Option<Flood>> {
+        attack.map(|aimed| cores::on(&self.layout.attackers, || aimed.start())?).transpose()
     }
 
     fn read(&self, load: Option<&Load>, flood: Option<&Flood>) -> anyhow::Result<Reading> {

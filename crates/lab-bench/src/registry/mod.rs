@@ -196,6 +196,7 @@ impl Bench<'_> {
             target: self.begin(&what)?,
             streams: vec![stream],
             names: Vec::new(),
+            unserved: Vec::new(),
             threads: attack::cores_for(&[stream]),
             duration: WINDOW,
         })?;

@@ -69,6 +69,7 @@ impl Rig<'_> {
         let flood = Flood::start(&attack::Plan {
             config: self.cluster.config_path().to_owned(),
             target: "edge-0".to_owned(),
+            unserved: Vec::new(),
             threads: attack::cores_for(&streams),
             streams,
             names: self.library.names().iter().take(1000).cloned().collect(),

@@ -1,7 +1,11 @@
 //! Floods of false packets and useless connections, aimed at one node of a local cluster.
 
+mod bots;
 mod connections;
+mod datagrams;
+mod doorman;
 mod packets;
+mod scout;
 mod sender;
 
 use std::io;
@@ -20,7 +24,11 @@ use ridgeline_core::Name;
 use serde::Serialize;
 
 use self::connections::Connections;
+use self::datagrams::Datagrams;
 use crate::limits::{ATTACK_RATE_MAX, ATTACK_SECONDS_MAX, CONNECTIONS_PER_CORE, PACKETS_PER_CORE};
+
+/// Attackers' addresses count up from here.
+const FIRST_SOURCE: Ipv4Addr = Ipv4Addr::new(127, 66, 0, 0);
 
 /// What an attacker sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
@@ -28,8 +36,26 @@ use crate::limits::{ATTACK_RATE_MAX, ATTACK_SECONDS_MAX, CONNECTIONS_PER_CORE, P
 pub enum Kind {
     /// Well-formed segments, each under a newly invented root.
     FakeRoots,
-    /// Requests for names that never repeat.
+    /// Fragments of real segments: replayed, with one bit changed, or cut short.
+    Replays,
+    /// Requests, with invented passes, for names that never repeat and indexes past the end.
     MissingNames,
+    /// First contacts from addresses that never answer, half of them with false tickets.
+    Hellos,
+    /// Fakes, replays and false names, from bots with real passes.
+    Bots,
+    /// The same, from bots that first download enough to be trusted.
+    Turncoats,
+    /// Bots with real passes that ask for bulletins.
+    Nonces,
+    /// Bots with real passes that ask for the first name and never read it.
+    Unread,
+    /// Bots with real passes that ask for every segment of every name in turn, and never read it.
+    Sweep,
+    /// Bots that download every name as players would. Only tickets tell them apart.
+    Mimics,
+    /// Fakes, false names and unread asks, under the credentials of the target's last child relay.
+    DishonestChild,
     /// TCP connections that say nothing, on every HTTP, control and publish port.
     Connections,
     /// Connections that start a real TLS handshake or an HTTP request, and never finish it.
@@ -43,6 +69,17 @@ pub enum Kind {
 impl Kind {
     fn is_tcp(self) -> bool {
         matches!(self, Self::Connections | Self::Handshakes | Self::SlowReaders | Self::MissingUrls)
+    }
+
+    /// Whether its senders hold real passes.
+    fn has_bots(self) -> bool {
+        self == Self::Nonces || self.needs_content() && self != Self::Replays
+    }
+
+    /// Whether it imitates real content.
+    fn needs_content(self) -> bool {
+        use Kind::{Bots, DishonestChild, Mimics, Replays, Sweep, Turncoats, Unread};
+        matches!(self, Replays | Bots | Turncoats | Unread | Sweep | Mimics | DishonestChild)
     }
 }
 
@@ -92,10 +129,41 @@ pub struct Plan {
     pub streams: Vec<Stream>,
     /// Published names, for kinds that imitate real traffic.
     pub names: Vec<Name>,
+    /// Names that are revoked or not published yet, to be asked for among the false ones.
+    pub unserved: Vec<Name>,
     /// Sending threads. They run on the cores of the thread that starts the flood.
     pub threads: usize,
     /// When it ends, if nobody has stopped it.
     pub duration: Duration,
+}
+
+/// An attack that is ready to start.
+#[derive(Debug)]
+pub struct Aimed {
+    plan: Plan,
+    connections: Vec<(Connections, u64)>,
+    datagrams: Option<Arc<Datagrams>>,
+}
+
+impl Aimed {
+    /// Starts sending.
+    pub fn start(self) -> io::Result<Flood> {
+        let mut flood = Flood { progress: Arc::default(), threads: Vec::new() };
+        for (aimed, rate) in self.connections {
+            let threads = connections::threads_for(rate, &self.plan);
+            let (plan, share) = (self.plan.clone(), rate as f64 / threads as f64);
+            flood.spawn(threads, move |progress| aimed.run(share, &plan, progress))?;
+        }
+        if let Some(aimed) = self.datagrams {
+            let supported = aimed.clone();
+            flood.spawn(self.plan.threads, move |progress| aimed.run(progress))?;
+            flood.spawn(1, move |progress| {
+                supported.support(progress);
+                Ok(())
+            })?;
+        }
+        Ok(flood)
+    }
 }
 
 /// An attack under way. Dropping it stops it.
@@ -114,8 +182,13 @@ struct Progress {
 }
 
 impl Flood {
-    /// Starts sending.
+    /// Aims and starts sending.
     pub fn start(plan: &Plan) -> anyhow::Result<Self> {
+        Ok(Self::aim(plan)?.start()?)
+    }
+
+    /// Does all that comes before the first packet, which can take seconds: bots get their passes.
+    pub fn aim(plan: &Plan) -> anyhow::Result<Aimed> {
         ensure!(
             plan.duration.as_secs() <= ATTACK_SECONDS_MAX,
             "an attack lasts at most {ATTACK_SECONDS_MAX} seconds"
@@ -126,21 +199,18 @@ impl Flood {
         );
         let (cluster, id) = (ClusterFile::load_beside(&plan.config)?, &plan.target);
         let node = cluster.node(id).with_context(|| format!("the cluster has no node {id}"))?;
-        let mut flood = Self { progress: Arc::default(), threads: Vec::new() };
         let (tcp, udp): (Vec<_>, Vec<_>) = plan.streams.iter().partition(|s| s.kind.is_tcp());
-        for Stream { kind, rate } in tcp {
-            let aimed = Connections::aim(kind, node, &plan.names);
-            let aimed = aimed.with_context(|| format!("cannot attack {id}"))?;
-            let threads = connections::threads_for(rate, plan);
-            let (plan, share) = (plan.clone(), rate as f64 / threads as f64);
-            flood.spawn(threads, move |progress| aimed.run(share, &plan, progress))?;
-        }
-        if !udp.is_empty() {
-            let target = loopback(node.udp.with_context(|| format!("{id} has no datagram face"))?)?;
-            let plan = Plan { streams: udp, ..plan.clone() };
-            flood.spawn(plan.threads, move |progress| sender::run(&plan, target, progress))?;
-        }
-        Ok(flood)
+        let aim = || {
+            let connections = tcp.into_iter().map(|Stream { kind, rate }| {
+                Connections::aim(kind, node, &plan.names).map(|aimed| (aimed, rate))
+            });
+            let connections = connections.collect::<anyhow::Result<_>>()?;
+            let datagrams = (!udp.is_empty())
+                .then(|| Datagrams::aim(Plan { streams: udp, ..plan.clone() }, &cluster, node));
+            let datagrams = datagrams.transpose()?.map(Arc::new);
+            anyhow::Ok(Aimed { plan: plan.clone(), connections, datagrams })
+        };
+        aim().with_context(|| format!("cannot attack {id}"))
     }
 
     fn spawn(
@@ -191,5 +261,5 @@ fn loopback(address: SocketAddr) -> anyhow::Result<SocketAddrV4> {
 
 /// One of the 65,536 loopback addresses that attackers use.
 fn source(rng: &mut fastrand::Rng) -> Ipv4Addr {
-    Ipv4Addr::new(127, 66, rng.u8(..), rng.u8(..))
+    Ipv4Addr::from_bits(FIRST_SOURCE.to_bits() + u32::from(rng.u16(..)))
 }
