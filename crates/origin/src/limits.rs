@@ -14,6 +14,15 @@ pub const OPEN_PACKS_MAX: usize = 512;
 /// The header of a tree of one-segment files with the longest names. A longer one is damage.
 pub const RECORD_HEADER_BYTES_MAX: usize = TREE_LEAVES_MAX as usize * (NAME_BYTES_MAX + 128);
 
+/// The longest record, with room for its prefix and padding.
+pub const RECORD_BYTES_MAX: usize = RECORD_HEADER_BYTES_MAX + TREE_BYTES_MAX + (8 << 10);
+
+/// From this length on, a record goes through a reused buffer and past the page cache.
+pub const LARGE_RECORD_BYTES: usize = 4 << 20;
+
+/// Large buffers kept for the next record: as many as one upload uses. Further ones are freed.
+pub const SPARE_BUFFERS_MAX: usize = INTAKE_BYTES_PER_PUBLISHER_MAX / TREE_BYTES_MAX;
+
 /// The index's page cache.
 pub const INDEX_CACHE_BYTES: usize = 32 << 20;
 

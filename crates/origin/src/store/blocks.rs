@@ -2,9 +2,16 @@
 
 use std::ops::{Deref, DerefMut};
 
+use parking_lot::Mutex;
+
+use crate::limits::{LARGE_RECORD_BYTES, RECORD_BYTES_MAX, SPARE_BUFFERS_MAX};
+
 /// Records start and end on multiples of this. So a torn write never damages a neighbour, and
 /// freeing a record frees all of its space.
 pub const BLOCK_BYTES: usize = 4096;
+
+/// Large buffers are used again, because faulting one in costs more than hashing it.
+static SPARE: Mutex<Vec<Vec<u8>>> = Mutex::new(Vec::new());
 
 /// Bytes that start on a block boundary in memory, as direct I/O needs.
 pub struct Blocks {
@@ -14,11 +21,27 @@ pub struct Blocks {
 }
 
 impl Blocks {
-    /// A buffer of `len` bytes.
+    /// A buffer of `len` bytes, which may still hold another record's.
     pub fn new(len: usize) -> Self {
-        let memory = vec![0; len + BLOCK_BYTES];
+        let memory = if (LARGE_RECORD_BYTES..=RECORD_BYTES_MAX).contains(&len) {
+            let spare = SPARE.lock().pop();
+            spare.unwrap_or_else(|| vec![0; RECORD_BYTES_MAX + BLOCK_BYTES])
+        } else {
+            vec![0; len + BLOCK_BYTES]
+        };
         let start = memory.as_ptr().align_offset(BLOCK_BYTES);
         Self { memory, start, len }
+    }
+}
+
+impl Drop for Blocks {
+    fn drop(&mut self) {
+        if self.memory.len() == RECORD_BYTES_MAX + BLOCK_BYTES {
+            let mut spare = SPARE.lock();
+            if spare.len() < SPARE_BUFFERS_MAX {
+                spare.push(std::mem::take(&mut self.memory));
+            }
+        }
     }
 }
 
