@@ -39,6 +39,8 @@ use crate::metrics::Metrics;
 use crate::scrubber::Suspects;
 pub use crate::settings::Settings;
 use crate::store::Store;
+#[doc(hidden)]
+pub use crate::store::fuzzing;
 
 /// An origin. Clones share it.
 #[derive(Clone)]

@@ -17,7 +17,7 @@ pub const RECORD_HEADER_BYTES_MAX: usize = TREE_LEAVES_MAX as usize * (NAME_BYTE
 /// The longest record, with room for its prefix and padding.
 pub const RECORD_BYTES_MAX: usize = RECORD_HEADER_BYTES_MAX + TREE_BYTES_MAX + (8 << 10);
 
-/// From this length on, a record goes through a reused buffer and past the page cache.
+/// From this length on, a record goes through a reused buffer.
 pub const LARGE_RECORD_BYTES: usize = 4 << 20;
 
 /// Large buffers kept for the next record: as many as one upload uses. Further ones are freed.

@@ -8,6 +8,7 @@
 
 mod blocks;
 mod committer;
+pub mod fuzzing;
 mod index;
 mod packs;
 mod record;
