@@ -12,6 +12,7 @@ use crate::limits::{
     FIRST_WINDOW_BYTES, HOLD_WAIT_MAX, RECEIVE_BUFFER_BYTES, ROUND_MIN, TIMER_SLACK, TURN_BYTES,
     TURN_WAIT_MAX, WINDOW_BYTES_MIN,
 };
+use crate::loss::{Loss, Pattern, Verdict};
 
 /// Doubles the rate each round.
 const STARTUP_GAIN: f64 = 2.77;
@@ -19,8 +20,12 @@ const STARTUP_GAIN: f64 = 2.77;
 const CYCLE_GAINS: [f64; 8] = [1.25, 0.75, 1.0, 1.0, 1.0, 1.0, 1.0, 1.0];
 /// Leaves a short path to the window.
 const SHORT_PATH_GAIN: f64 = 8.0;
+/// The window does not space out answers that were held, so the pace must.
+const HELD_GAIN: f64 = 1.5;
 /// The window, in units of rate times round trip. What is above one can stand in a queue.
 const WINDOW_GAIN: f64 = 1.75;
+/// What each round trip adds to the pace, the window and the ceiling, whatever their size.
+const EXTRA_BYTES: f64 = ANSWER_BYTES_MAX as f64 / 2.0;
 /// The rate is the best of this many rounds, which is more than one cycle.
 const RATE_ROUNDS: usize = 10;
 /// How long the lowest round trip is believed before the queue is drained to measure it again.
@@ -51,7 +56,6 @@ enum Phase {
 struct Round {
     began: Time,
     delivered_before: u64,
-    lost: usize,
     rtt_min: Option<Duration>,
 }
 
@@ -63,8 +67,7 @@ pub(crate) struct Congestion {
     /// The best rate in each recent round, the current one first.
     rates: [f64; RATE_ROUNDS],
     rtt_min: Option<(Duration, Time)>,
-    /// The share of bytes that the path loses when it has no queue.
-    random_loss: f64,
+    loss: Loss,
     /// The window that congestion has left us.
     ceiling: f64,
     delivered: u64,
@@ -83,7 +86,7 @@ impl Congestion {
             round: Round::default(),
             rates: [0.0; RATE_ROUNDS],
             rtt_min: None,
-            random_loss: 0.0,
+            loss: Loss::default(),
             ceiling: f64::INFINITY,
             delivered: 0,
             delivered_at: Time::ZERO,
@@ -121,7 +124,7 @@ impl Congestion {
         let for_path = match self.phase {
             Phase::MeasureRtt { .. } => self.pipe() / 2.0,
             Phase::Startup { .. } => 2.0 * self.pipe(),
-            _ => WINDOW_GAIN * self.pipe() + ANSWER_BYTES_MAX as f64,
+            _ => WINDOW_GAIN * self.pipe() + EXTRA_BYTES,
         };
         let earned = (FIRST_WINDOW_BYTES as u64 + self.delivered) as f64;
         let window = for_path.max(self.scheduler_window()).min(self.ceiling).min(earned);
@@ -162,12 +165,19 @@ impl Congestion {
         self.next_send
     }
 
-    /// Records an ask for about `bytes`. `idle` says that no other was under way.
-    pub(crate) fn on_sent(&mut self, now: Time, bytes: usize, idle: bool) -> Stamp {
-        if idle {
+    /// Records an ask for about `bytes`, given what was due over the path and what was held.
+    pub(crate) fn on_sent(
+        &mut self,
+        now: Time,
+        bytes: usize,
+        in_flight: usize,
+        on_hold: usize,
+    ) -> Stamp {
+        if in_flight + on_hold == 0 {
             (self.delivered_at, self.answered_sent) = (now, now);
         }
         let gain = match self.phase {
+            _ if self.is_short() && on_hold > in_flight => HELD_GAIN,
             _ if self.is_short() => SHORT_PATH_GAIN,
             Phase::Startup { .. } => STARTUP_GAIN,
             Phase::Drain => 0.5,
@@ -175,7 +185,10 @@ impl Congestion {
             Phase::MeasureRtt { .. } => 1.0,
         };
         let overdue = (now - self.next_send).saturating_sub(TIMER_SLACK);
-        self.next_send += overdue + Duration::from_secs_f64(bytes as f64 / (gain * self.rate()));
+        // Asking for a little more than our share, the same for all, is what evens shares out.
+        let extra = EXTRA_BYTES / self.rtt_min().max(ROUND_MIN).as_secs_f64();
+        let pace = (gain * self.rate() + extra) / (1.0 - self.loss.random());
+        self.next_send += overdue + Duration::from_secs_f64(bytes as f64 / pace);
         Stamp {
             sent: now,
             delivered: self.delivered,
@@ -195,8 +208,8 @@ impl Congestion {
         self.delivered_at = now;
     }
 
-    pub(crate) fn on_lost(&mut self, bytes: usize) {
-        self.round.lost += bytes;
+    pub(crate) fn on_lost(&mut self, bytes: usize, pattern: Pattern) {
+        self.loss.on_lost(bytes, pattern);
     }
 
     /// Records a round trip that includes no wait at the peer.
@@ -256,15 +269,15 @@ impl Congestion {
 
     /// Moves the ceiling, and says whether this round's loss came from a full queue.
     fn judge_loss(&mut self) -> bool {
-        let Round { lost, delivered_before, rtt_min, .. } = self.round;
-        let loss = lost as f64 / (lost as f64 + (self.delivered - delivered_before) as f64 + 1.0);
+        let Round { delivered_before, rtt_min, .. } = self.round;
         let queued = rtt_min.is_some_and(|rtt| rtt > self.rtt_min().mul_f64(1.25) + TIMER_SLACK);
-        if !queued {
-            self.random_loss += (loss - self.random_loss) / 4.0;
-        }
-        let congested = queued && loss > 2.0 * self.random_loss;
-        let window = self.window() as f64;
-        self.ceiling = if congested { 0.8 * window } else { self.ceiling * 1.02 };
-        congested
+        let verdict = self.loss.judge_round(self.delivered - delivered_before, queued);
+        let smaller = 0.8 * self.window() as f64;
+        self.ceiling = match verdict {
+            Verdict::Usual => self.ceiling * 1.02 + EXTRA_BYTES / 2.0,
+            Verdict::FullQueue => smaller,
+            Verdict::Heavy => smaller.max(self.pipe()),
+        };
+        verdict != Verdict::Usual
     }
 }

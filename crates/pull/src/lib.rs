@@ -12,6 +12,7 @@ mod congestion;
 mod driver;
 mod estimate;
 pub mod limits;
+mod loss;
 mod path;
 mod pending;
 mod puller;

@@ -7,8 +7,8 @@ use ridgeline_wire::ANSWER_BYTES_MAX;
 /// Asks under way to one peer: 32 MiB, which fills 2.5 Gbit/s at 100 ms. Others wait their turn.
 pub const PENDING_MAX: usize = 2048;
 
-/// The window never closes below this, so that a later answer can reveal a lost one.
-pub const WINDOW_BYTES_MIN: usize = 2 * ANSWER_BYTES_MAX;
+/// The window never closes below this. The next ask leaves as soon as any of it is free.
+pub const WINDOW_BYTES_MIN: usize = ANSWER_BYTES_MAX;
 
 /// The window before anything is known of the path. It grows by each byte that arrives.
 pub const FIRST_WINDOW_BYTES: usize = 4 * ANSWER_BYTES_MAX;

@@ -13,6 +13,7 @@ use ridgeline_wire::Ask;
 use super::Puller;
 use crate::Failure;
 use crate::limits::{BACKOFF_MAX, FIRST_TIMEOUT, ROUND_MIN, TIMER_SLACK};
+use crate::loss::Pattern;
 use crate::path::Probe;
 use crate::pending::{Sending, Stage};
 
@@ -39,7 +40,13 @@ impl<T> Puller<T> {
         while let Some((_, sending)) = self.overtaken.pop_front_if(|(at, _)| *at + wait <= now) {
             if let Some(ask) = self.pending.at(sending, Stage::Overtaken) {
                 // A probe that was too large says nothing of congestion.
-                self.congestion.on_lost(if ask.probe { 0 } else { ask.charge });
+                let bytes = if ask.probe { 0 } else { ask.charge };
+                let pattern = match ask.answer.missing() {
+                    _ if bytes <= 2 * usize::from(ask.datagram_bytes) => Pattern::Scattered,
+                    u16::MAX => Pattern::Whole,
+                    _ => Pattern::Run,
+                };
+                self.congestion.on_lost(bytes, pattern);
                 self.repeat(now, sending);
             }
         }

@@ -116,7 +116,6 @@ impl<T> Puller<T> {
     }
 
     fn send(&mut self, now: Time, slot: usize) -> Item {
-        let idle = self.in_flight + self.on_hold == 0;
         if self.in_flight == 0 {
             self.waiting_since = now;
         }
@@ -135,7 +134,7 @@ impl<T> Puller<T> {
             self.counts.repeats += 1;
         }
         (ask.order, ask.attempt) = (self.sendings, ask.attempt.wrapping_add(1));
-        ask.stamp = Some(self.congestion.on_sent(now, charge, idle));
+        ask.stamp = Some(self.congestion.on_sent(now, charge, self.in_flight, self.on_hold));
         let (attempt, fragments, ask) = (ask.attempt, ask.answer.missing(), ask.ask);
         self.batch_left = self.batch_left.saturating_sub(charge);
         self.restage(slot, Stage::Sent, charge);
