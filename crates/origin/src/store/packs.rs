@@ -15,7 +15,7 @@ use rustix::fs::{FallocateFlags, Mode, OFlags, SeekFrom};
 use serde::{Deserialize, Serialize};
 
 use super::blocks::{BLOCK_BYTES, Blocks};
-use crate::limits::{LARGE_RECORD_BYTES, OPEN_PACKS_MAX, PACK_BYTES};
+use crate::limits::{OPEN_PACKS_MAX, PACK_BYTES};
 
 /// A range of one pack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -39,17 +39,10 @@ impl Extent {
 pub struct Written {
     number: u32,
     file: File,
-    /// The same file past the page cache, if the file system allows that.
-    direct: Option<File>,
     failed: AtomicBool,
 }
 
 impl Written {
-    fn write(&self, record: &Blocks, offset: u32) -> io::Result<()> {
-        let direct = self.direct.as_ref().filter(|_| record.len() >= LARGE_RECORD_BYTES);
-        past_cache(direct, &self.file, |file| file.write_all_at(record, offset.into()))
-    }
-
     /// Makes all finished writes durable. Linux reports a lost write to one sync only and lets
     /// the next succeed, so a pack that has failed once stays failed. Only one thread calls this.
     pub fn sync(&self) -> io::Result<()> {
@@ -120,7 +113,8 @@ impl Packs {
     /// Writes a record, without syncing it. Several threads may write at once.
     pub fn append(&self, record: &Blocks) -> io::Result<(Arc<Written>, Extent)> {
         let (pack, extent) = self.reserve(record.len() as u32)?;
-        pack.write(record, extent.offset).inspect_err(|_| self.release(extent))?;
+        let written = pack.file.write_all_at(record, extent.offset.into());
+        written.inspect_err(|_| self.release(extent))?;
         Ok((pack, extent))
     }
 
@@ -145,20 +139,14 @@ impl Packs {
     fn create(&self, number: u32) -> io::Result<Written> {
         let file = File::create_new(self.path(number))?;
         File::open(&self.folder)?.sync_all()?;
-        let direct = self.open_direct(number, OFlags::WRONLY);
-        Ok(Written { number, file, direct, failed: AtomicBool::new(false) })
+        Ok(Written { number, file, failed: AtomicBool::new(false) })
     }
 
     /// Counts a record that was found in an unlisted range as in use, and gives its pack to sync.
     pub fn adopt(&self, extent: Extent) -> io::Result<Arc<Written>> {
         let file = File::open(self.path(extent.pack))?;
         *self.allocator.lock().users.entry(extent.pack).or_default() += 1;
-        Ok(Arc::new(Written {
-            number: extent.pack,
-            file,
-            direct: None,
-            failed: AtomicBool::new(false),
-        }))
+        Ok(Arc::new(Written { number: extent.pack, file, failed: AtomicBool::new(false) }))
     }
 
     /// Gives an extent's space back.
@@ -202,11 +190,16 @@ impl Packs {
     /// Reads a whole extent from the disk itself, so that a scrub checks what a restart would find
     /// and evicts nothing.
     pub fn read_whole(&self, extent: Extent) -> io::Result<Blocks> {
-        let mut blocks = Blocks::new(extent.len as usize);
-        let cached = File::open(self.path(extent.pack))?;
-        let direct = self.open_direct(extent.pack, OFlags::RDONLY);
-        let read = |file: &File| file.read_exact_at(&mut blocks, extent.offset.into());
-        past_cache(direct.as_ref(), &cached, read)?;
+        let (path, mut blocks) = (self.path(extent.pack), Blocks::new(extent.len as usize));
+        let mut read = |flags| {
+            let file = File::from(rustix::fs::open(&path, flags | OFlags::CLOEXEC, Mode::empty())?);
+            file.read_exact_at(&mut blocks, extent.offset.into())
+        };
+        match read(OFlags::RDONLY | OFlags::DIRECT) {
+            // The file system has no direct I/O, or only in blocks larger than ours.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => read(OFlags::RDONLY)?,
+            outcome => outcome?,
+        }
         Ok(blocks)
     }
 
@@ -229,26 +222,8 @@ impl Packs {
         self.readers.get_or_insert_with(&pack, || File::open(self.path(pack)).map(Arc::new))
     }
 
-    fn open_direct(&self, pack: u32, access: OFlags) -> Option<File> {
-        let flags = access | OFlags::DIRECT | OFlags::CLOEXEC;
-        rustix::fs::open(self.path(pack), flags, Mode::empty()).ok().map(File::from)
-    }
-
     fn path(&self, pack: u32) -> PathBuf {
         self.folder.join(format!("{pack:08}.pack"))
-    }
-}
-
-/// Some file systems allow direct I/O only in blocks larger than ours.
-fn past_cache(
-    direct: Option<&File>,
-    cached: &File,
-    mut transfer: impl FnMut(&File) -> io::Result<()>,
-) -> io::Result<()> {
-    match direct.map(&mut transfer) {
-        Some(Err(error)) if error.kind() == io::ErrorKind::InvalidInput => transfer(cached),
-        Some(outcome) => outcome,
-        None => transfer(cached),
     }
 }
 
