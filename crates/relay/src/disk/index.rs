@@ -9,7 +9,6 @@ use smallvec::SmallVec;
 
 use super::record::{HEADER_BYTES, Header, LogId, MAGIC, STRIDE};
 use crate::id::{SegmentId, StripeId};
-use crate::limits::RECORD_CHARGE_MIN;
 
 /// One record.
 #[derive(Clone, Copy)]
@@ -35,11 +34,6 @@ pub struct Index {
     revoked: HashSet<KeyId>,
     charge: u64,
     hasher: RandomState,
-}
-
-/// What a record counts against the quota.
-pub fn charge(header: &Header) -> u64 {
-    header.record_bytes().max(RECORD_CHARGE_MIN)
 }
 
 impl Index {
@@ -88,8 +82,8 @@ impl Index {
             self.extents.entry(hash).or_default().push(extent);
             log.stripes.push(hash);
             log.length += header.record_bytes();
-            log.charge += charge(header);
-            self.charge += charge(header);
+            log.charge += header.charge();
+            self.charge += header.charge();
         }
         true
     }

@@ -63,7 +63,10 @@ impl Disk {
 
     /// Reads the folder, then writes what is offered until [`Disk::close`].
     pub fn run(&self) {
-        Writer::load(self).run();
+        match Writer::load(self) {
+            Ok(writer) => writer.run(),
+            Err(error) => tracing::error!(%error, "the disk cache takes nothing new"),
+        }
     }
 
     pub fn close(&self) {

@@ -2,26 +2,31 @@
 //!
 //! A file is [`MAGIC`], then records. A record is part or all of one stripe: `name (32) |
 //! stripe (4) | slots (8) | body length (4) | check (4)`, then a body with one encoded segment for
-//! each bit of `slots`. All but the last are padded to [`STRIDE`]. Numbers are little-endian.
+//! each bit of `slots`. All but the last are padded to [`STRIDE`], and the last body of each write
+//! to the end of a block. Numbers are little-endian.
 //!
 //! Nothing is synced. A crash leaves a torn record, which ends the file, or a body that does not
 //! verify when it is read.
 
 use std::fs::File;
-use std::io::{self, IoSlice};
+use std::io;
 use std::os::unix::fs::FileExt;
 
 use bytes::{Buf, BufMut};
+use memmap2::MmapMut;
 use ridgeline_core::limits::SEGMENT_ENCODED_BYTES_MAX;
-use ridgeline_core::{Hash, KeyId, NameId, VerifiedSegment};
+use ridgeline_core::{Hash, KeyId, NameId};
 
+use super::backlog::Gathered;
 use crate::id::StripeId;
+use crate::limits::{RECORD_CHARGE_MIN, STRIPE_SEGMENTS};
 
 /// Names the format and its version. A file that starts otherwise is deleted.
 pub const MAGIC: [u8; 8] = *b"RLCACHE1";
 
 pub const STRIDE: usize = SEGMENT_ENCODED_BYTES_MAX;
 pub const HEADER_BYTES: usize = 52;
+const BLOCK_BYTES: usize = 4096;
 const CHECKED_BYTES: usize = HEADER_BYTES - 4;
 
 /// One file.
@@ -52,19 +57,20 @@ pub struct Header {
 }
 
 impl Header {
-    /// The header for `segments`, which are in the order of their `slots`.
-    pub(super) fn new(stripe: StripeId, slots: u64, segments: &[VerifiedSegment]) -> Self {
-        let last = segments.last().map_or(0, |last| last.encoded().len());
-        Self {
-            stripe,
-            slots,
-            body_bytes: (segments.len().saturating_sub(1) * STRIDE + last) as u32,
-        }
+    fn new(stripe: &Gathered) -> Self {
+        let last = stripe.segments.last().map_or(0, |last| last.encoded().len());
+        let body_bytes = (stripe.segments.len().saturating_sub(1) * STRIDE + last) as u32;
+        Self { stripe: stripe.stripe, slots: stripe.slots, body_bytes }
     }
 
     /// The length of the whole record.
     pub fn record_bytes(&self) -> u64 {
         HEADER_BYTES as u64 + u64::from(self.body_bytes)
+    }
+
+    /// What the record counts against the quota.
+    pub fn charge(&self) -> u64 {
+        self.record_bytes().max(RECORD_CHARGE_MIN)
     }
 
     /// The encoding, with its check.
@@ -89,15 +95,57 @@ impl Header {
     }
 }
 
-/// The pieces of a record's body, without a copy.
-pub fn body(segments: &[VerifiedSegment]) -> impl Iterator<Item = IoSlice<'_>> {
-    static ZEROS: [u8; STRIDE] = [0; STRIDE];
-    let padded = segments.iter().flat_map(|segment| {
-        let bytes = &segment.encoded()[..];
-        [bytes, &ZEROS[bytes.len()..]]
-    });
-    let pieces = padded.take((2 * segments.len()).saturating_sub(1));
-    pieces.filter(|piece| !piece.is_empty()).map(IoSlice::new)
+/// One write: records that fill whole blocks, in memory that is aligned for direct I/O.
+pub struct Batch {
+    buffer: MmapMut,
+    length: usize,
+    pub headers: Vec<Header>,
+}
+
+impl Batch {
+    /// Room for two whole stripes.
+    const CAPACITY: usize =
+        2 * (STRIPE_SEGMENTS as usize * STRIDE).next_multiple_of(BLOCK_BYTES) + BLOCK_BYTES;
+
+    pub fn new() -> io::Result<Self> {
+        Ok(Self { buffer: MmapMut::map_anon(Self::CAPACITY)?, length: 0, headers: Vec::new() })
+    }
+
+    /// Takes the first of `stripes`, and more while there is room and they are charged less than
+    /// `charge_max`. Returns their charge.
+    pub fn fill(&mut self, starts_file: bool, stripes: &[Gathered], charge_max: u64) -> u64 {
+        let start = if starts_file { &MAGIC[..] } else { &[] };
+        let (mut end, mut charged) = (start.len(), 0);
+        self.headers.clear();
+        for header in stripes.iter().map(Header::new) {
+            if charged > charge_max || end + header.record_bytes() as usize > Self::CAPACITY {
+                break;
+            }
+            (end, charged) = (end + header.record_bytes() as usize, charged + header.charge());
+            self.headers.push(header);
+        }
+        self.length = end.next_multiple_of(BLOCK_BYTES);
+        self.headers.last_mut().expect("any one stripe fits").body_bytes +=
+            (self.length - end) as u32;
+
+        let mut to = &mut self.buffer[..self.length];
+        to.put_slice(start);
+        for (header, stripe) in self.headers.iter().zip(stripes) {
+            to.put_slice(&header.encode());
+            let body = to.split_off_mut(..header.body_bytes as usize).expect("measured above");
+            // Padding is zeroed, so that no revoked bytes linger in another key's file.
+            let mut segments = stripe.segments.iter();
+            for mut slot in body.chunks_mut(STRIDE) {
+                slot.put_slice(segments.next().map_or(&[], |segment| &segment.encoded()[..]));
+                slot.fill(0);
+            }
+        }
+        start.len() as u64 + self.headers.iter().map(Header::charge).sum::<u64>()
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.buffer[..self.length]
+    }
 }
 
 /// The header of each whole record of a file of `length` bytes, up to the first that is damaged.

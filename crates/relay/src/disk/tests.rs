@@ -95,7 +95,7 @@ fn a_purge_unlinks_one_key_even_before_the_folder_is_read() {
     disk.close();
     disk.run();
     assert!(!disk.has(&files[0].file, 0) && holds(&disk, &files[1]));
-    assert!(bytes_in(folder.path()) < 1000);
+    assert!(bytes_in(folder.path()) <= 4096);
 }
 
 #[test]

@@ -2,27 +2,35 @@
 
 use std::collections::HashMap;
 use std::fs::File;
-use std::io::{self, IoSlice, Write};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
 
 use ridgeline_core::{KeyId, Time};
 
 use super::Disk;
 use super::backlog::Gathered;
-use super::index::charge;
-use super::record::{self, Header, LogId, MAGIC};
+use super::record::{self, Batch, LogId};
 use crate::limits::{GATHER_MAX, LOG_BYTES_MAX, LOGS_PER_QUOTA};
+
+/// What was just fetched is in the memory cache, so a copy in the page cache would only cost time
+/// and memory. A file system that refuses direct I/O gets ordinary writes.
+#[cfg(target_os = "linux")]
+const DIRECT: i32 = libc::O_DIRECT;
+#[cfg(not(target_os = "linux"))]
+const DIRECT: i32 = 0;
 
 pub struct Writer<'a> {
     disk: &'a Disk,
     /// The file that each key's records go to. Files from before the start are never added to.
     current: HashMap<KeyId, LogId>,
     next_number: u32,
+    batch: Batch,
     failing: bool,
 }
 
 impl<'a> Writer<'a> {
     /// Indexes the files that an earlier run left.
-    pub fn load(disk: &'a Disk) -> Self {
+    pub fn load(disk: &'a Disk) -> io::Result<Self> {
         let logs = disk.list();
         let next_number = logs.last().map_or(0, |log| log.number.wrapping_add(1));
         for log in logs {
@@ -32,9 +40,15 @@ impl<'a> Writer<'a> {
                 disk.delete(log);
             }
         }
-        let writer = Self { disk, current: HashMap::new(), next_number, failing: false };
+        let writer = Self {
+            disk,
+            current: HashMap::new(),
+            next_number,
+            batch: Batch::new()?,
+            failing: false,
+        };
         writer.make_room(0);
-        writer
+        Ok(writer)
     }
 
     pub fn run(mut self) {
@@ -52,7 +66,7 @@ impl<'a> Writer<'a> {
         }
     }
 
-    pub fn write(&mut self, mut stripes: Vec<Gathered>) {
+    fn write(&mut self, mut stripes: Vec<Gathered>) {
         stripes.sort_by_key(|stripe| stripe.key);
         for mut rest in stripes.chunk_by(|a, b| a.key == b.key) {
             while !rest.is_empty() {
@@ -61,45 +75,41 @@ impl<'a> Writer<'a> {
         }
     }
 
-    /// Writes the first of these stripes of one key, and as many more as fit its current file.
+    /// Writes the first of these stripes of one key, and as many more as fit. Returns how many.
     fn write_some(&mut self, stripes: &[Gathered]) -> usize {
-        let (mut headers, mut bytes) = (Vec::new(), 0);
-        for stripe in stripes {
-            headers.push(Header::new(stripe.stripe, stripe.slots, &stripe.segments));
-            bytes += headers.last().map_or(0, charge);
-            if bytes >= self.log_bytes() {
-                break;
-            }
+        let (log, is_new) = self.log_for(stripes[0].key);
+        let charge = self.batch.fill(is_new, stripes, self.log_bytes());
+        let taken = &stripes[..self.batch.headers.len()];
+        let fits = self.make_room(charge) && !self.disk.index.read().is_revoked(log.key);
+        if fits && !is_new && self.disk.index.read().charge_of(log).is_none() {
+            // The room came from this very file.
+            return 0;
         }
-        let (key, stripes) = (stripes[0].key, &stripes[..headers.len()]);
-        let written = self.make_room(bytes + MAGIC.len() as u64)
-            && !self.disk.index.read().is_revoked(key)
-            && self.append(key, &headers, stripes);
-        if !written {
-            let segments = stripes.iter().map(|stripe| stripe.segments.len() as u64);
+        if !(fits && self.append(log, is_new)) {
+            let segments = taken.iter().map(|stripe| stripe.segments.len() as u64);
             self.disk.metrics.disk_writes_skipped.inc_by(segments.sum());
         }
-        headers.len()
+        taken.len()
     }
 
-    /// Says whether the records are now in the cache.
-    fn append(&mut self, key: KeyId, headers: &[Header], stripes: &[Gathered]) -> bool {
-        let (log, is_new) = self.log_for(key);
-        let encoded: Vec<_> = headers.iter().map(Header::encode).collect();
-        let mut pieces = Vec::from_iter(is_new.then(|| IoSlice::new(&MAGIC)));
-        for (header, stripe) in encoded.iter().zip(stripes) {
-            pieces.push(IoSlice::new(header));
-            pieces.extend(record::body(&stripe.segments));
-        }
-        let file = File::options().append(true).create_new(is_new).open(self.disk.path(log));
-        let result = file.and_then(|file| write_all(file, &mut pieces));
-        if let (Err(error), false) =
-            (&result, std::mem::replace(&mut self.failing, result.is_err()))
-        {
+    /// Says whether the batch is now in the cache.
+    fn append(&mut self, log: LogId, is_new: bool) -> bool {
+        let write = |flags| {
+            let mut options = File::options();
+            options.append(true).create(is_new).custom_flags(flags);
+            options.open(self.disk.path(log))?.write_all(self.batch.bytes())
+        };
+        let result = match write(DIRECT) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => write(0),
+            result => result,
+        };
+        let was_failing = std::mem::replace(&mut self.failing, result.is_err());
+        if let (Err(error), false) = (&result, was_failing) {
             tracing::warn!(%error, folder = %self.disk.folder.display(), "cannot write to the cache");
         }
         // The index refuses a key that was revoked during the write.
-        let kept = result.is_ok() && self.disk.change_index(|index| index.add(log, headers));
+        let kept =
+            result.is_ok() && self.disk.change_index(|index| index.add(log, &self.batch.headers));
         if !kept {
             self.disk.delete(log);
         }
@@ -136,14 +146,4 @@ impl<'a> Writer<'a> {
     fn log_bytes(&self) -> u64 {
         (self.disk.quota / LOGS_PER_QUOTA).min(LOG_BYTES_MAX)
     }
-}
-
-fn write_all(mut file: File, mut pieces: &mut [IoSlice<'_>]) -> io::Result<()> {
-    while !pieces.is_empty() {
-        match file.write_vectored(pieces)? {
-            0 => return Err(io::ErrorKind::WriteZero.into()),
-            written => IoSlice::advance_slices(&mut pieces, written),
-        }
-    }
-    Ok(())
 }
