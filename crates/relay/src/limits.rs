@@ -11,8 +11,8 @@ pub const STRIPE_SEGMENTS: u32 = 64;
 /// Classes do not share, so none can lock another out. This bounds every queue between threads.
 pub const fn seats(class: Priority) -> u32 {
     match class {
-        Priority::Newcomer => 4096,
-        Priority::Proven | Priority::Ticketed => 16_384,
+        Priority::Newcomer => 16_384,
+        Priority::Proven | Priority::Ticketed => 32_768,
         Priority::Member => 65_536,
     }
 }

@@ -39,8 +39,8 @@ macro_rules! metrics {
 metrics! {
     /// Asks for segments that the memory cache answered.
     hits: HotCounter,
-    /// Asks for segments that had to wait.
-    misses: Counter,
+    /// Asks for real segments that it did not.
+    misses: HotCounter,
     /// Asks that got no data, by reason.
     refusals: ByReason<HotCounter>,
     /// Asks refused because the asker or its class had too many waiting.
@@ -58,7 +58,7 @@ metrics! {
     /// Verified segments from parents.
     upstream_segments: Counter,
     /// Verified segments from the disk cache or the origin's store.
-    disk_segments: Counter,
+    disk_segments: HotCounter,
     /// Fetches that gave no verified segment, by reason.
     drops: ByReason<Counter>,
     /// Root signatures checked.

@@ -16,11 +16,11 @@ use ridgeline_wire::Refusal;
 use tokio::sync::mpsc;
 
 use crate::disk::Disk;
-use crate::fetch::{Command, Fetcher};
+use crate::fetch::{Command, Fetcher, LinkSettings};
 use crate::limits::LOOKUP_THREADS;
 use crate::lookups::Lookups;
 use crate::metrics::RefusalCounters;
-use crate::miss::Context;
+use crate::miss::{Context, Misses, VerifiedRoots};
 use crate::names::Names;
 use crate::prewarm::Prewarm;
 use crate::{Metrics, Seats, SegmentCache, Settings, Source};
@@ -30,6 +30,9 @@ pub struct Relay {
     pub(crate) follower: Follower,
     pub(crate) role: Role,
     pub(crate) cache: Arc<SegmentCache>,
+    pub(crate) roots: Arc<VerifiedRoots>,
+    /// The disk cache, or an origin's store.
+    pub(crate) store: Option<Arc<dyn Source>>,
     pub(crate) disk: Option<Arc<Disk>>,
     pub(crate) names: Names,
     pub(crate) seats: Arc<Seats>,
@@ -59,13 +62,20 @@ impl Relay {
         let metrics = Metrics::register(registry);
         let disk_bytes = if source.is_some() { 0 } else { mebibytes(settings.disk_mib) };
         let disk = Disk::open(&data_dir.join("cache"), disk_bytes, metrics.clone())?;
-        let cache_bytes = metrics.memory_cache_bytes.clone();
+        let cache = Arc::new(SegmentCache::new(
+            mebibytes(settings.memory_mib),
+            metrics.memory_cache_bytes.clone(),
+        ));
+        let misses = Misses::new(me.clone(), settings, cache.clone(), metrics.clone());
+        let links = LinkSettings::new(follower.identity().clone(), &me, settings);
         let (commands, inbox) = mpsc::unbounded_channel();
         let relay = Arc::new(Self {
             follower,
             role: me.role,
-            cache: Arc::new(SegmentCache::new(mebibytes(settings.memory_mib), cache_bytes)),
-            disk: disk.clone(),
+            cache,
+            roots: misses.verified_roots(),
+            store: source.or_else(|| Some(disk.clone()? as Arc<dyn Source>)),
+            disk,
             names: Names::new(metrics.lookups.clone()),
             seats: Seats::new(u64::from_le_bytes(random_bytes())),
             lookups: Lookups::default(),
@@ -76,15 +86,12 @@ impl Relay {
             commands,
             threads: Mutex::default(),
         });
-        let store = source.or_else(|| Some(disk? as Arc<dyn Source>));
-        let settings = settings.clone();
         let runtime = tokio::runtime::Builder::new_current_thread()
             .thread_name("read")
             .enable_all()
             .build()?;
         relay.spawn("fetch", move |relay| {
-            runtime
-                .block_on(async { Fetcher::new(relay, me, &settings, store, inbox).run().await });
+            runtime.block_on(async { Fetcher::new(relay, misses, links, inbox).run().await });
             // A read that hangs on a bad disk must not hang the shutdown.
             runtime.shutdown_background();
         })?;

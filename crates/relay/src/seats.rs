@@ -75,13 +75,13 @@ mod tests {
     #[test]
     fn a_full_class_blocks_no_other_and_frees_up_again() {
         let seats = Seats::new(1);
-        let bots: Vec<_> = (0..50_000)
+        let bots: Vec<_> = (0..500_000)
             .filter_map(|id| seats.take(Asker { id, priority: Priority::Newcomer }))
             .collect();
         assert_eq!(bots.len(), limits::seats(Priority::Newcomer) as usize);
-        assert!(take_all(&seats, 50_000, Priority::Newcomer).is_empty());
-        assert!(take_all(&seats, 50_000, Priority::Proven).len() > 4000);
+        assert!(take_all(&seats, 500_000, Priority::Newcomer).is_empty());
+        assert!(take_all(&seats, 500_000, Priority::Proven).len() > 4000);
         drop(bots);
-        assert!(!take_all(&seats, 50_000, Priority::Newcomer).is_empty());
+        assert!(!take_all(&seats, 500_000, Priority::Newcomer).is_empty());
     }
 }

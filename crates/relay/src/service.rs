@@ -5,12 +5,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use ridgeline_core::{BoundFile, Hash, KeyId, NameId, Role, Row, Table, Tables, Time, codec, lab};
+use ridgeline_core::{
+    BoundFile, Hash, KeyId, NameId, Role, Row, Table, Tables, Time, VerifiedSegment, codec, lab,
+};
 use ridgeline_wire::{Answer, Ask, Asker, BINDING_PAGE_BYTES, Priority, Refusal, Service, Waiter};
 
+use crate::cache::slab::Slot;
 use crate::fetch::{Command, Waiting};
-use crate::limits::{HURRY_PAUSE, READ_AHEAD_SLOT};
-use crate::miss::Wanted;
+use crate::limits::{HURRY_PAUSE, READ_AHEAD_SLOT, STRIPE_SEGMENTS};
+use crate::miss::{Context, Wanted};
 use crate::names::{Lack, Reach};
 use crate::{Relay, Seat, SegmentId, dishonest};
 
@@ -98,7 +101,10 @@ impl Relay {
         let mut wait = || self.seat(asker).map(|seat| Waiting::new(seat, later()));
         match self.step(now, ask, Reach::Memory) {
             Ok(Step::Record(record)) => return Ok(Some(Answer::Record(record))),
-            Ok(Step::Fetch(wanted)) => self.command(Command::Want(wanted, asker, wait()?)),
+            Ok(Step::Fetch(wanted)) => match self.read_at_hand(now, &wanted, asker) {
+                Some(segment) => return Ok(Some(Answer::Segment(segment))),
+                None => self.command(Command::Want(wanted, asker, wait()?)),
+            },
             Err(Lack::Refused(Refusal::NotFound)) if lab::switch("no-name-filter") => {
                 dishonest::hold(&mut wait)?;
             }
@@ -116,6 +122,25 @@ impl Relay {
             }
         }
         Ok(None)
+    }
+
+    /// Reads and verifies a stored segment here and now, if that needs no signature check and no
+    /// wait for the disk. It saves three hops between threads, and scales with the face's workers.
+    fn read_at_hand(&self, now: Time, wanted: &Wanted, asker: Asker) -> Option<VerifiedSegment> {
+        let (Wanted { file, index }, store) = (wanted, self.store.as_ref()?);
+        if !self.may_be_local(file, *index) {
+            return None;
+        }
+        let root = self.roots.get(file.place(*index).ok()?.tree, file.key)?;
+        let mut slot = Slot::take();
+        let length = store.read_at_hand(file, *index, slot.buffer())?;
+        // Damage is left for the reader threads to find again and report.
+        let segment = root.admit(file, *index, slot.freeze(length)).ok()?;
+        let still_valid = || self.may_use(now, file.key).is_ok() && self.is_current(file);
+        self.cache.insert(file, *index, segment.clone(), asker.id, still_valid);
+        self.metrics.misses.inc();
+        self.metrics.disk_segments.inc();
+        Some(segment)
     }
 
     fn consult_disk(&self, ask: Ask, asker: Asker, waiting: Waiting) {
@@ -216,6 +241,7 @@ impl Relay {
         if self.role == Role::Edge
             && self.cache.may_lack_next_stripe(id)
             && let Ok(file) = self.file(now, &id.name, Reach::Memory)
+            && !self.may_be_local(&file, id.index + STRIPE_SEGMENTS)
             && let Some(seat) = self.seats.take(asker)
         {
             self.command(Command::ReadAhead(Wanted { file, index: id.index }, asker, seat));

@@ -17,7 +17,6 @@ use std::sync::{Arc, mpsc};
 
 use parking_lot::{Condvar, Mutex, RwLock};
 use quick_cache::sync::Cache;
-use ridgeline_core::limits::SEGMENT_HEADER_BYTES;
 use ridgeline_core::{BoundFile, KeyId, Time, VerifiedSegment};
 
 use self::backlog::Backlog;
@@ -26,7 +25,7 @@ pub use self::record::Header;
 use self::record::LogId;
 use self::writer::Writer;
 use crate::limits::{OPEN_LOGS_MAX, UNLINK_PATIENCE};
-use crate::{Metrics, SegmentBuffer, SegmentId, Source};
+use crate::{Metrics, SegmentBuffer, SegmentId, Source, read_without_waiting};
 
 pub struct Disk {
     folder: PathBuf,
@@ -148,15 +147,24 @@ impl Source for Disk {
     ) -> io::Result<Option<usize>> {
         let found = self.index.read().find(file.key, SegmentId::of(file, index));
         let Some((log, offset)) = found else { return Ok(None) };
-        let payload = file.payload_len(index);
-        // The path's length is in the segment's own header, so read as if it were the longest.
-        let most = into.len() - (ridgeline_core::limits::SEGMENT_BYTES - payload);
-        let open =
-            self.open.get_or_insert_with(&log.number, || File::open(self.path(log)).map(Arc::new));
-        let read = open.and_then(|open| open.read_at(&mut into[..most], offset));
-        let read = read.inspect_err(|_| self.damaged(file, index))?;
-        let path = 32 * usize::from(into[SEGMENT_HEADER_BYTES - 1]);
-        Ok(Some(read.min(SEGMENT_HEADER_BYTES + path + payload)))
+        let open = || File::open(self.path(log)).map(Arc::new);
+        let read = |into: &mut [u8]| {
+            self.open.get_or_insert_with(&log.number, open)?.read_at(into, offset)
+        };
+        let length = record::read_segment(file.payload_len(index), into, read);
+        length.map(Some).inspect_err(|_| self.damaged(file, index))
+    }
+
+    fn read_at_hand(
+        &self,
+        file: &BoundFile,
+        index: u32,
+        into: &mut SegmentBuffer,
+    ) -> Option<usize> {
+        let (log, offset) = self.index.read().find(file.key, SegmentId::of(file, index))?;
+        let open = self.open.get(&log.number)?;
+        let read = |into: &mut [u8]| read_without_waiting(&open, into, offset);
+        record::read_segment(file.payload_len(index), into, read).ok()
     }
 
     fn damaged(&self, file: &BoundFile, index: u32) {

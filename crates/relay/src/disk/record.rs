@@ -14,10 +14,11 @@ use std::os::unix::fs::FileExt;
 
 use bytes::{Buf, BufMut};
 use memmap2::MmapMut;
-use ridgeline_core::limits::SEGMENT_ENCODED_BYTES_MAX;
+use ridgeline_core::limits::{SEGMENT_BYTES, SEGMENT_ENCODED_BYTES_MAX, SEGMENT_HEADER_BYTES};
 use ridgeline_core::{Hash, KeyId, NameId};
 
 use super::backlog::Gathered;
+use crate::SegmentBuffer;
 use crate::id::StripeId;
 use crate::limits::{RECORD_CHARGE_MIN, STRIPE_SEGMENTS};
 
@@ -146,6 +147,19 @@ impl Batch {
     pub fn bytes(&self) -> &[u8] {
         &self.buffer[..self.length]
     }
+}
+
+/// Reads a segment with a payload of this length, and gives its encoded length.
+pub fn read_segment(
+    payload_bytes: usize,
+    into: &mut SegmentBuffer,
+    read: impl FnOnce(&mut [u8]) -> io::Result<usize>,
+) -> io::Result<usize> {
+    // The hash path's length is in the segment's own header, so read as if it were the longest.
+    let read = read(&mut into[..STRIDE - SEGMENT_BYTES + payload_bytes])?;
+    let length =
+        SEGMENT_HEADER_BYTES + 32 * usize::from(into[SEGMENT_HEADER_BYTES - 1]) + payload_bytes;
+    if length <= read { Ok(length) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
 }
 
 /// The header of each whole record of a file of `length` bytes, up to the first that is damaged.

@@ -15,7 +15,7 @@ use crate::limits::{GATHER_MAX, LOG_BYTES_MAX, LOGS_PER_QUOTA};
 /// What was just fetched is in the memory cache, so a copy in the page cache would only cost time
 /// and memory. A file system that refuses direct I/O gets ordinary writes.
 #[cfg(target_os = "linux")]
-const DIRECT: i32 = libc::O_DIRECT;
+const DIRECT: i32 = rustix::fs::OFlags::DIRECT.bits() as i32;
 #[cfg(not(target_os = "linux"))]
 const DIRECT: i32 = 0;
 

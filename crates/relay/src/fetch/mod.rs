@@ -9,16 +9,17 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use ridgeline_core::{KeyId, Member, Time};
+use ridgeline_core::{KeyId, Time};
 use ridgeline_wire::{Answer, Asker, Waiter};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::{Instant, Sleep};
 
-use self::link::{LinkSettings, ParentLink};
+pub use self::link::LinkSettings;
+use self::link::ParentLink;
 use self::readers::Readers;
 use crate::limits::{COMMAND_BATCH, TICK};
 use crate::miss::{Event, Misses, ParentId, Wanted};
-use crate::{Relay, Seat, Settings, Source};
+use crate::{Relay, Seat};
 
 /// An ask that waits, with its right to.
 pub struct Waiting {
@@ -64,19 +65,18 @@ impl Fetcher {
     /// Call it inside a Tokio runtime.
     pub fn new(
         relay: Arc<Relay>,
-        me: Member,
-        settings: &Settings,
-        store: Option<Arc<dyn Source>>,
+        misses: Misses<Waiting>,
+        link_settings: LinkSettings,
         inbox: UnboundedReceiver<Command>,
     ) -> Self {
         Self {
-            link_settings: LinkSettings::new(relay.follower.identity().clone(), &me, settings),
-            misses: Misses::new(me, settings, relay.cache.clone(), relay.metrics.clone()),
+            readers: relay.store.clone().map(Readers::new),
+            misses,
+            link_settings,
             relay,
             inbox,
             commands: Vec::new(),
             links: BTreeMap::new(),
-            readers: store.map(Readers::new),
             timer: Box::pin(tokio::time::sleep_until(Instant::now())),
             armed_for: None,
         }
@@ -157,8 +157,8 @@ impl Fetcher {
                     }
                 }
                 Event::Damaged(wanted) => {
-                    if let Some(readers) = &self.readers {
-                        readers.store.damaged(&wanted.file, wanted.index);
+                    if let Some(store) = &self.relay.store {
+                        store.damaged(&wanted.file, wanted.index);
                     }
                 }
             }

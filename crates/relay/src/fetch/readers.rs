@@ -14,7 +14,7 @@ use crate::miss::{Holder, Misses, Outcome, Wanted};
 use crate::{Relay, SegmentId, Source};
 
 pub struct Readers {
-    pub store: Arc<dyn Source>,
+    store: Arc<dyn Source>,
     batches: JoinSet<Vec<(SegmentId, Outcome)>>,
 }
 

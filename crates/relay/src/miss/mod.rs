@@ -31,6 +31,7 @@ pub use self::outcome::Outcome;
 pub use self::parents::ParentId;
 use self::parents::Parents;
 use self::roots::Roots;
+pub(crate) use self::roots::VerifiedRoots;
 use crate::fair::FairQueue;
 use crate::limits::{READ_AHEAD_PENDING_MAX, SWEEP_EVERY};
 use crate::{Metrics, SegmentCache, SegmentId, Settings};
@@ -174,6 +175,11 @@ impl<W> Misses<W> {
         }
     }
 
+    /// The roots that it has verified, for other threads to read.
+    pub(crate) fn verified_roots(&self) -> Arc<VerifiedRoots> {
+        self.roots.verified.clone()
+    }
+
     /// The current parents.
     pub fn parents(&self) -> impl Iterator<Item = (ParentId, &Member)> {
         let numbered = self.parents.all.iter().enumerate();
@@ -217,7 +223,9 @@ impl<W> Misses<W> {
         let (name, stripe, segments) = (at.file.name_id(), at.id().stripe(), at.file.segments());
         let is_coming = |this: &Self, index| {
             let id = SegmentId { name, index };
-            this.pending.contains_key(&id) || this.cache.contains(id)
+            this.pending.contains_key(&id)
+                || this.cache.contains(id)
+                || node.may_be_local(&at.file, index)
         };
         if !(stripe.indexes(segments).start..at.index).all(|index| is_coming(self, index)) {
             return;
@@ -300,7 +308,7 @@ impl<W> Misses<W> {
     ) {
         let id = wanted.id();
         let tree = wanted.file.place(wanted.index).expect("an index within the file").tree;
-        let root = self.roots.get(tree, wanted.file.key);
+        let root = self.roots.verified.get(tree, wanted.file.key);
         let entry = Pending {
             wanted,
             asker,
@@ -336,7 +344,7 @@ impl<W> Misses<W> {
             };
             let Wanted { file, index } = &entry.wanted;
             let tree = file.place(*index).expect("an index within the file").tree;
-            let root = self.roots.get(tree, file.key).map(Ok).unwrap_or_else(|| {
+            let root = self.roots.verified.get(tree, file.key).map(Ok).unwrap_or_else(|| {
                 self.roots.check(now, tree, &node.granted(now, file.key)?).map_err(|invalid| {
                     self.metrics.count_drop(invalid.into());
                     Refusal::Unavailable
