@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use ridgeline_core::catalogue::{Entry, EntryProof, Head, Page, leaf};
 use ridgeline_core::limits::ENTRY_BYTES_MAX;
 use ridgeline_core::merkle::{self, Frontier};
-use ridgeline_core::{Hash, NameId, codec, random_bytes};
+use ridgeline_core::{Hash, Invalid, NameId, codec, random_bytes};
 use ridgeline_state_file as state_file;
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +35,24 @@ struct Tail {
     frontier: Frontier,
     entries_end: u64,
     slots: blake3::Hasher,
+}
+
+/// The tree after some entries that are not stored yet, and the nodes that they complete.
+struct Growth {
+    frontier: Frontier,
+    nodes: Vec<u8>,
+}
+
+impl Growth {
+    fn of(frontier: &Frontier, encoded: &[Bytes]) -> Self {
+        let mut growth = Self { frontier: frontier.clone(), nodes: Vec::new() };
+        encoded.iter().for_each(|bytes| growth.push(leaf(bytes)));
+        growth
+    }
+
+    fn push(&mut self, leaf: Hash) {
+        self.frontier.push(leaf, |_, node| self.nodes.extend(node.0));
+    }
 }
 
 /// A catalogue in a folder. One thread writes at a time, and readers never wait for it.
@@ -157,25 +175,23 @@ impl Catalogue {
     /// Appends encoded entries. They are durable only after [`Catalogue::sync`].
     pub fn append(&self, encoded: &[Bytes]) -> io::Result<()> {
         let mut tail = self.tail.lock();
-        let first = tail.frontier.size();
-        if first + encoded.len() as u64 > ENTRIES_MAX {
-            return Err(io::Error::new(ErrorKind::FileTooLarge, "the catalogue is full"));
-        }
-        let (mut frontier, mut end) = (tail.frontier.clone(), tail.entries_end);
-        let (mut slots, mut nodes) = (Vec::new(), Vec::new());
-        for bytes in encoded {
-            end += bytes.len() as u64;
-            let name = name_of(&decode(bytes)?).map(|name| self.index.fingerprint(&name));
-            slots.push(Slot { end, name });
-            frontier.push(leaf(bytes), |_, node| nodes.extend(node.0));
-        }
-        let slot_bytes: Vec<u8> = slots.iter().flat_map(|slot| slot.to_bytes()).collect();
-        self.files.append(first, tail.entries_end, [&encoded.concat(), &slot_bytes, &nodes])?;
+        let growth = Growth::of(&tail.frontier, encoded);
+        self.store(&mut tail, encoded, growth).map(drop)
+    }
 
-        self.size.store(frontier.size(), Ordering::Release);
-        tail.slots.update(&slot_bytes);
-        (tail.frontier, tail.entries_end) = (frontier, end);
-        self.index_slots(first, &slots).inspect_err(|_| self.damaged.store(true, Ordering::Relaxed))
+    /// Appends a page if its entries are the next ones of the catalogue at `head`, and returns them
+    /// decoded. Each is hashed once, for both the check and the tree.
+    pub fn append_page(&self, page: &Page, head: &Head) -> io::Result<Result<Vec<Entry>, Invalid>> {
+        let Some((last, earlier)) = page.entries.split_last() else {
+            return Ok(Err(Invalid::Malformed));
+        };
+        let mut tail = self.tail.lock();
+        let (mut growth, last) = (Growth::of(&tail.frontier, earlier), leaf(last));
+        if let Err(invalid) = growth.frontier.check_next(last, head.size, &page.path, &head.root) {
+            return Ok(Err(invalid));
+        }
+        growth.push(last);
+        self.store(&mut tail, &page.entries, growth).map(Ok)
     }
 
     /// Makes every appended entry durable.
@@ -205,6 +221,33 @@ impl Catalogue {
         state_file::write(&self.synced_path, FORMAT, &self.describe(&tail))?;
         *synced_size = size;
         self.files.truncate(size, tail.entries_end)
+    }
+
+    fn store(&self, tail: &mut Tail, encoded: &[Bytes], growth: Growth) -> io::Result<Vec<Entry>> {
+        if growth.frontier.size() > ENTRIES_MAX {
+            return Err(io::Error::new(ErrorKind::FileTooLarge, "the catalogue is full"));
+        }
+        let entries: Vec<_> =
+            encoded.iter().map(|bytes| decode(bytes)).collect::<Result<_, _>>()?;
+        let (first, mut end, mut slots) = (tail.frontier.size(), tail.entries_end, Vec::new());
+        for (bytes, entry) in encoded.iter().zip(&entries) {
+            end += bytes.len() as u64;
+            slots
+                .push(Slot { end, name: name_of(entry).map(|name| self.index.fingerprint(&name)) });
+        }
+        let slot_bytes: Vec<u8> = slots.iter().flat_map(|slot| slot.to_bytes()).collect();
+        self.files.append(
+            first,
+            tail.entries_end,
+            [&encoded.concat(), &slot_bytes, &growth.nodes],
+        )?;
+
+        self.size.store(growth.frontier.size(), Ordering::Release);
+        tail.slots.update(&slot_bytes);
+        (tail.frontier, tail.entries_end) = (growth.frontier, end);
+        self.index_slots(first, &slots)
+            .inspect_err(|_| self.damaged.store(true, Ordering::Relaxed))?;
+        Ok(entries)
     }
 
     fn describe(&self, tail: &Tail) -> Synced {

@@ -65,8 +65,9 @@ fn a_follower_copies_it_page_by_page_and_refuses_an_altered_page() {
         let mut altered = page.clone();
         altered.entries.swap(0, 1);
         assert!(altered.check(&frontier, &head).is_err());
+        assert!(copy.append_page(&altered, &head).unwrap().is_err());
         page.check(&frontier, &head).unwrap();
-        copy.append(&page.entries).unwrap();
+        assert_eq!(copy.append_page(&page, &head).unwrap().unwrap().len(), page.entries.len());
         pages += 1;
     }
     assert!(pages > 1);

@@ -7,8 +7,8 @@ use std::sync::atomic::Ordering;
 
 use ridgeline_catalogue::limits::PAGE_BYTES;
 use ridgeline_control::{Link, LinkError, Purpose, dial};
-use ridgeline_core::catalogue::{Entry, Head, Page};
-use ridgeline_core::{Bulletin, codec};
+use ridgeline_core::Bulletin;
+use ridgeline_core::catalogue::{Head, Page};
 use ridgeline_wire::follow::{PageReply, PageRequest};
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
@@ -165,12 +165,7 @@ fn append(
     head: &Head,
 ) -> io::Result<bool> {
     let catalogue = &shared.catalogue;
-    if page.check(&catalogue.frontier(catalogue.size())?, head).is_err() {
-        return Ok(false);
-    }
-    let entries = page.entries.iter().map(|encoded| codec::decode::<Entry>(encoded));
-    let entries = entries.collect::<Result<Vec<_>, _>>().map_err(io::Error::other)?;
-    catalogue.append(&page.entries)?;
+    let Ok(entries) = catalogue.append_page(page, head)? else { return Ok(false) };
     observer.appended(&entries);
     shared.metrics.pages.inc();
     let bytes: usize = page.entries.iter().map(|encoded| encoded.len()).sum();

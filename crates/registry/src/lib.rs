@@ -21,6 +21,8 @@ mod replica;
 mod serve;
 mod state;
 
+#[cfg(feature = "testing")]
+pub use raft::fuzzing;
 pub use replica::{Replica, Settings};
 
 /// Runs disk or CPU work where it holds up no link.

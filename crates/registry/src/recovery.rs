@@ -67,9 +67,9 @@ pub fn recover(identity: &Identity, data_dir: &Path) -> io::Result<Summary> {
 /// Begins a new era from a backup, in a folder that has no state.
 pub fn restore(identity: &Identity, data_dir: &Path, backup: impl Read) -> io::Result<Summary> {
     let me = own_record(identity)?;
-    let _lock = Log::open(data_dir).map_err(cannot_open(data_dir))?;
+    let log = Log::open(data_dir).map_err(cannot_open(data_dir))?;
     let state = State::open(data_dir).map_err(cannot_open(data_dir))?;
-    if state.ledger().applied.is_some() {
+    if state.ledger().applied.is_some() || log.last().is_some() {
         let folder = data_dir.display();
         return Err(io::Error::other(format!(
             "{folder} holds a replica's state; move it away first"

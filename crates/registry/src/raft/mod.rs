@@ -1,6 +1,8 @@
 //! openraft, fitted to the state machine and to control links.
 
 pub(crate) mod campaigns;
+#[cfg(feature = "testing")]
+pub mod fuzzing;
 mod log;
 mod machine;
 mod network;

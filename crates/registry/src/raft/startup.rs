@@ -166,7 +166,7 @@ async fn take_survey(node: &Node, members: &[Member]) -> io::Result<Survey> {
 
 /// Every founder has answered and none has state, so the one with the lowest id begins.
 async fn found(node: &Node, members: Vec<Member>, others: Vec<Member>) -> io::Result<()> {
-    tracing::info!("no replica has any state: founding the registry");
+    tracing::warn!("no replica has any state: founding the registry");
     let members = (1..).zip(members.into_iter().chain([node.me.clone()])).collect();
     let mut ledger = Ledger::default();
     ledger.tables = Tables::default()

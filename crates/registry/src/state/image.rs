@@ -7,7 +7,7 @@ use std::io::{self, ErrorKind, Read};
 use std::sync::Arc;
 
 use ridgeline_catalogue::Catalogue;
-use ridgeline_core::catalogue::{Page, leaf};
+use ridgeline_core::catalogue::{Entry, Page};
 use ridgeline_core::{Hash, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -42,23 +42,25 @@ impl ImageWriter {
     }
 }
 
-/// Reads an image, and hands `each` every page and its position once it is checked against the
-/// ledger's head. `catalogue` must hold the entries that come before the first page.
+/// Reads an image, appends the entries that `catalogue` lacks, and tells `appended` of them and of
+/// their position. The catalogue must reach at least as far as the image's first page.
 pub(super) fn read(
     mut from: impl Read,
     catalogue: &Catalogue,
-    mut each: impl FnMut(u64, Page) -> io::Result<()>,
+    mut appended: impl FnMut(u64, Vec<Entry>) -> io::Result<()>,
 ) -> io::Result<Ledger> {
     if take(&mut from, MAGIC.len() as u64).ok().as_deref() != Some(MAGIC) {
         return Err(io::Error::new(ErrorKind::InvalidData, "it is not a backup of this version"));
     }
-    let (ledger, first): (Ledger, u64) = read_frame(&mut from)?;
-    let mut frontier = catalogue.frontier(first)?;
-    while frontier.size() < ledger.catalogue.size {
-        let (position, page): (_, Page) = (frontier.size(), read_frame(&mut from)?);
-        page.check(&frontier, &ledger.catalogue).map_err(|_| damaged())?;
-        page.entries.iter().for_each(|entry| frontier.push(leaf(entry), |_, _| {}));
-        each(position, page)?;
+    let (ledger, mut position): (Ledger, u64) = read_frame(&mut from)?;
+    while position < ledger.catalogue.size {
+        let (mut page, size): (Page, _) = (read_frame(&mut from)?, catalogue.size());
+        let known = size.checked_sub(position).ok_or_else(damaged)? as usize;
+        position += page.entries.len() as u64;
+        if known < page.entries.len() {
+            page.entries.drain(..known);
+            appended(size, catalogue.append_page(&page, &ledger.catalogue)?.or(Err(damaged()))?)?;
+        }
     }
     Ok(ledger)
 }

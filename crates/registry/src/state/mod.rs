@@ -14,8 +14,8 @@ mod proposal;
 
 use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, mpsc};
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
@@ -169,10 +169,15 @@ impl State {
     /// Appends the entries of an image that the catalogue lacks, and returns the image's ledger.
     /// The state is unusable until that ledger is given to [`State::replace`].
     pub(crate) fn load_image(&self, image: impl Read) -> io::Result<Ledger> {
-        image::read(image, &self.catalogue, |position, page| {
-            let known = (self.catalogue.size() - position) as usize;
-            let fresh = page.entries.get(known..).unwrap_or_default();
-            self.append(&decode(fresh)?, fresh)
+        std::thread::scope(|scope| {
+            // The index is half of the work, so it has a thread of its own, a page behind.
+            let (pages, queue) = mpsc::sync_channel::<(u64, Vec<Entry>)>(1);
+            let indexing = scope.spawn(|| {
+                queue.into_iter().try_for_each(|(first, entries)| self.index.add(first, &entries))
+            });
+            let send = move |first, entries| pages.send((first, entries)).map_err(io::Error::other);
+            let ledger = image::read(image, &self.catalogue, send);
+            indexing.join().expect("indexing does not panic").and(ledger)
         })
     }
 
@@ -211,16 +216,12 @@ impl State {
         }
         if !entries.is_empty() {
             let encoded: Vec<_> = entries.iter().map(|entry| codec::encode(entry).into()).collect();
-            self.append(&entries, &encoded)?;
+            self.index.add(self.catalogue.size(), &entries)?;
+            self.catalogue.append(&encoded)?;
             ledger.catalogue = self.catalogue.head();
         }
         ledger.remember(proposal.id);
         Ok(ledger)
-    }
-
-    fn append(&self, entries: &[Entry], encoded: &[Bytes]) -> io::Result<()> {
-        self.index.add(self.catalogue.size(), entries)?;
-        self.catalogue.append(encoded)
     }
 }
 
