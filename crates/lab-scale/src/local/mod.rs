@@ -23,6 +23,9 @@ use crate::crowd::Crowd;
 use crate::limits::{EDGE_CACHES, PARENT_CACHES};
 use crate::table::Phase;
 
+/// The files that stand for current patches.
+const POPULAR_FILES: usize = 1000;
+
 /// The options of `lab scale`.
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -38,9 +41,13 @@ pub struct Args {
     /// Publishers
     #[arg(long, value_name = "N", value_parser = count(), default_value_t = 50)]
     publishers: usize,
-    /// Files of one full segment, each in a tree of its own, asked for by Zipf's law
+    /// Files, each in a tree of its own, asked for by Zipf's law
     #[arg(long, value_name = "N", value_parser = count(), default_value_t = 200_000)]
     trees: usize,
+    /// Full segments in each of the 1,000 most popular files. The others have one
+    #[arg(long, value_name = "N", default_value_t = 16)]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=1024))]
+    popular_segments: u64,
     /// Players at once
     #[arg(long, value_name = "N", value_parser = count(), default_value_t = 2200)]
     players: usize,
@@ -146,7 +153,9 @@ impl<'a> Rig<'a> {
         })?;
         let labels = (0..args.publishers).map(|number| Label::try_from(format!("studio-{number}")));
         let publishers = labels.collect::<Result<Vec<_>, _>>()?;
-        let library = Library::new("scale", args.trees, &[SEGMENT_BYTES as u64], 1.0);
+        let segments = |file| if file < POPULAR_FILES { args.popular_segments } else { 1 };
+        let sizes = (0..args.trees).map(|file| segments(file) * SEGMENT_BYTES as u64);
+        let library = Library::new("scale", args.trees, &Vec::from_iter(sizes), 1.0);
         let library = Arc::new(library.shared_by(&publishers));
         Ok(Self { args, cluster, publishers, library, runtime: Runtime::new()?, scratch })
     }
