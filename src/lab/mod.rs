@@ -6,6 +6,7 @@ mod attack;
 mod bench;
 mod check;
 mod load;
+mod link;
 mod peers;
 mod scale;
 mod registry;
@@ -23,6 +24,8 @@ pub enum Command {
     Attack(attack::Args),
     /// Measure downloads through one saturated relay, with and without a flood
     Bench(bench::Args),
+    /// Measure one player behind an emulated link, beside curl
+    Link(link::Args),
     /// Measure Ridgeline beside nginx, Varnish and iroh-blobs
     Peers(peers::Args),
     /// Measure an overlay of hundreds of relays on this machine
@@ -47,6 +50,7 @@ impl Command {
             Self::Bench(args) => bench::run(args, context),
             Self::Scale(args) => scale::run(args, context),
             Self::Load(args) => load::run(args, context),
+            Self::Link(args) => link::run(args, context),
             Self::Peers(args) => peers::run(args, context),
             Self::Check(args) => check::run(args, context),
             Self::Sim(args) => sim::run(args, context),
