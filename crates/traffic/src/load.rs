@@ -49,6 +49,11 @@ impl Check<'_> {
         &self.library.names()[self.file]
     }
 
+    /// Whether the whole file has come.
+    pub fn is_complete(&self) -> bool {
+        self.offset == self.library.length(self.file)
+    }
+
     /// Takes the next bytes of the file.
     pub fn take(&mut self, bytes: &[u8]) -> anyhow::Result<()> {
         ensure!(self.library.holds(self.file, self.offset, bytes), WRONG_BYTES);
@@ -221,7 +226,7 @@ async fn play(shared: &Shared, counters: &Counters, mut player: impl Player, see
         };
         tally.shares[0] += check.offset;
         let cause = match outcome {
-            Some(Ok(())) if check.offset == library.length(file) => {
+            Some(Ok(())) if check.is_complete() => {
                 tally.finished.push(started.elapsed());
                 counters.downloads.fetch_add(1, Ordering::Relaxed);
                 continue;

@@ -72,13 +72,9 @@ impl Daemon {
         Ok((self, address))
     }
 
-    pub fn pid(&self) -> u32 {
-        self.child.id()
-    }
-
     /// The process and its workers.
     pub fn pids(&self) -> Result<Vec<u32>> {
-        let pid = self.pid();
+        let pid = self.child.id();
         let children = fs::read_to_string(format!("/proc/{pid}/task/{pid}/children"))?;
         Ok(children.split_whitespace().flat_map(str::parse).chain([pid]).collect())
     }

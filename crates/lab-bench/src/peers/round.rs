@@ -51,8 +51,8 @@ impl Round {
             Server::Https => self.run(trial, &http::players(edge.https.context("no HTTPS")?, tls)),
             Server::Nginx | Server::NginxHttps | Server::Varnish => self.measure_proxy(server),
             Server::Iroh => {
-                let (servers, players) = iroh::start(stage, trial)?;
-                self.run(&self.aimed_at(&servers)?, &players)
+                let (server, players) = iroh::start(stage, trial)?;
+                self.run(&self.aimed_at(&server)?, &players)
             }
         }
         .with_context(|| format!("cannot measure {server}"))
@@ -79,12 +79,11 @@ impl Round {
             Server::Varnish => varnish::cache(stage, &layout.server, upstream)?,
             _ => nginx::cache(stage, &layout.server, upstream, tls)?,
         };
-        self.run(&self.aimed_at(std::slice::from_ref(&edge))?, &http::players(address, tls))
+        self.run(&self.aimed_at(&edge)?, &http::players(address, tls))
     }
 
-    fn aimed_at(&self, servers: &[Daemon]) -> Result<Trial> {
-        let pids = servers.iter().map(Daemon::pids).collect::<Result<Vec<_>>>()?;
-        Ok(Trial { server: pids.concat(), ..self.trial.clone() })
+    fn aimed_at(&self, server: &Daemon) -> Result<Trial> {
+        Ok(Trial { server: server.pids()?, ..self.trial.clone() })
     }
 
     fn run<P: Player>(&self, trial: &Trial, players: &Players<P>) -> Result<Figures> {

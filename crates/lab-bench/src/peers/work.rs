@@ -113,7 +113,7 @@ impl Server {
         match self {
             Self::Nginx | Self::NginxHttps => &["setpriv", "nginx"],
             Self::Varnish => &["setpriv", "nginx", "varnishd"],
-            Self::Iroh => &["setpriv", "unshare", "nsenter", "ip", "sendme"],
+            Self::Iroh => &["setpriv", "iroh-peer"],
             _ => &[],
         }
     }
