@@ -50,6 +50,8 @@ pub struct Guest {
     pub heard: Time,
     pub requests: VecDeque<Request>,
     pub request_bytes: usize,
+    /// Requests since its last turn that its class had no room for.
+    pub turned_away: usize,
     /// The line that it waits in, and the number that it drew there.
     pub in_line: Option<(Class, u64)>,
 }
@@ -71,6 +73,7 @@ impl Guest {
             heard: now,
             requests: VecDeque::new(),
             request_bytes: 0,
+            turned_away: 0,
             in_line: None,
         }
     }
@@ -115,7 +118,7 @@ impl Guest {
     pub fn may_queue(&self) -> bool {
         let window = self.conduct.window();
         self.request_bytes < window as usize * Item::ENCODED_BYTES_MAX
-            && (self.requests.len() as u64) < window / WINDOW_ASKS_PER_REQUEST
+            && ((self.requests.len() + self.turned_away) as u64) < window / WINDOW_ASKS_PER_REQUEST
     }
 
     /// Of several guests, the one for which this is earliest is displaced.

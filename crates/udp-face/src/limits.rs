@@ -98,8 +98,14 @@ pub const DISPLACEMENT_DRAWS: usize = 8;
 /// waiting may add a request, and up to twice as much, those that keep up with their receipts.
 pub const CLASS_QUEUE_BYTES_MAX: usize = 4 << 20;
 
-/// Asks served to one guest before the next has its turn: four or five full offloaded sends.
-pub const TURN_ASKS: usize = 15;
+/// Asks served to one guest before the next has its turn. Long turns wake the asker less often.
+pub const TURN_ASKS_MAX: usize = 45;
+
+/// Turns shrink so that all who wait in a class are served within this many asks, or about 50 ms.
+pub const ROUND_ASKS: usize = 16_384;
+
+/// They shrink no further than two full offloaded sends.
+pub const TURN_ASKS_MIN: usize = 6;
 
 /// Bits in each of the two generations of marks. 100,000 marks wrongly hit 0.6% of addresses,
 /// whose players then start as suspects.

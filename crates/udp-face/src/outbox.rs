@@ -32,10 +32,26 @@ pub struct ReplyTo {
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct Batch {
     address: SocketAddr,
-    /// The length of each after its header.
+    /// The length of each after its header. The kernel lets the last be shorter.
     body_bytes: usize,
     /// The key that must still be valid when they leave.
     key: Option<KeyId>,
+}
+
+impl Batch {
+    /// Whether one datagram of `next` can end this send.
+    fn can_end_with(self, next: Self) -> bool {
+        self.address == next.address
+            && next.body_bytes < self.body_bytes
+            && (next.key.is_none() || next.key == self.key)
+    }
+}
+
+/// An answer that queued datagrams point into.
+struct Queued {
+    tag: Tag,
+    bytes: Bytes,
+    is_segment: bool,
 }
 
 struct Datagram {
@@ -43,6 +59,7 @@ struct Datagram {
     /// An index into [`Outbox::answers`].
     answer: usize,
     range: Range<usize>,
+    padding: usize,
 }
 
 /// One worker's datagrams on their way out. Nothing is sure to leave before [`Outbox::flush`].
@@ -54,7 +71,7 @@ pub struct Outbox<S> {
     loss: Loss,
     batch: Option<Batch>,
     datagrams: Vec<Datagram>,
-    answers: Vec<(Tag, Bytes)>,
+    answers: Vec<Queued>,
     held_for: Option<SocketAddr>,
     held: Vec<Tag>,
 }
@@ -118,13 +135,7 @@ impl<S: Service> Outbox<S> {
     /// Sends everything queued.
     pub fn flush(&mut self) {
         self.flush_held();
-        let Some(batch) = self.batch.take() else { return };
-        match batch.key.map_or(Ok(()), |key| self.service.may_send(Time::now(), key)) {
-            Ok(()) => self.send_batch(batch),
-            Err(refusal) => self.withdraw(batch.address, refusal),
-        }
-        self.datagrams.clear();
-        self.answers.clear();
+        self.flush_batch();
     }
 
     fn refuse(&mut self, to: ReplyTo, refusal: Refusal) {
@@ -143,17 +154,40 @@ impl<S: Service> Outbox<S> {
             return;
         }
         let count = self.datagrams.len() + 1;
-        let fits = count <= SEND_DATAGRAMS_MAX
-            && count * (REPLY_HEADER_BYTES + batch.body_bytes) <= SEND_BYTES_MAX;
-        if self.batch.is_some_and(|open| open != batch || !fits) {
-            self.flush();
+        let fits = |open: &Batch| {
+            count <= SEND_DATAGRAMS_MAX
+                && count * (REPLY_HEADER_BYTES + open.body_bytes) <= SEND_BYTES_MAX
+        };
+        let open = self.batch.filter(fits);
+        let ends = open.is_some_and(|open| open.can_end_with(batch));
+        if !ends && open != Some(batch) {
+            self.flush_batch();
+            self.batch = Some(batch);
         }
-        self.batch = Some(batch);
-        let same = |last: &(Tag, Bytes)| last.0 == tag && std::ptr::eq(&*last.1, &**bytes);
+        let same = |last: &Queued| last.tag == tag && std::ptr::eq(&*last.bytes, &**bytes);
         if !self.answers.last().is_some_and(same) {
-            self.answers.push((tag, bytes.clone()));
+            self.answers.push(Queued {
+                tag,
+                bytes: bytes.clone(),
+                is_segment: batch.key.is_some(),
+            });
         }
-        self.datagrams.push(Datagram { header, answer: self.answers.len() - 1, range });
+        let (answer, padding) = (self.answers.len() - 1, batch.body_bytes - range.len());
+        self.datagrams.push(Datagram { header, answer, range, padding });
+        if ends {
+            self.flush_batch();
+        }
+    }
+
+    fn flush_batch(&mut self) {
+        let Some(batch) = self.batch.take() else { return };
+        self.flush_held();
+        match batch.key.map_or(Ok(()), |key| self.service.may_send(Time::now(), key)) {
+            Ok(()) => self.send_batch(batch),
+            Err(refusal) => self.withdraw(batch.address, refusal),
+        }
+        self.datagrams.clear();
+        self.answers.clear();
     }
 
     fn flush_held(&mut self) {
@@ -165,11 +199,11 @@ impl<S: Service> Outbox<S> {
         }
     }
 
-    /// Sends refusals in place of the queued segments.
+    /// Sends refusals in place of the queued segments. Anything that rode with them is asked again.
     fn withdraw(&mut self, address: SocketAddr, refusal: Refusal) {
         self.metrics.dropped(DropReason::Withdrawn, self.answers.len());
-        for (tag, _) in std::mem::take(&mut self.answers) {
-            self.send_alone(address, &datagram::encode_refusal(tag, refusal));
+        for queued in std::mem::take(&mut self.answers).iter().filter(|queued| queued.is_segment) {
+            self.send_alone(address, &datagram::encode_refusal(queued.tag, refusal));
         }
     }
 
@@ -195,9 +229,9 @@ impl<S: Service> Outbox<S> {
     fn send_together(&self, batch: Batch, datagrams: &[Datagram]) -> nix::Result<usize> {
         const PADDING: [u8; FRAGMENTS_MAX] = [0; FRAGMENTS_MAX];
         let mut parts = ArrayVec::<_, { 3 * SEND_DATAGRAMS_MAX }>::new();
-        for Datagram { header, answer, range } in datagrams {
-            let body = &self.answers[*answer].1[range.clone()];
-            let pieces = [&header[..], body, &PADDING[..batch.body_bytes - body.len()]];
+        for Datagram { header, answer, range, padding } in datagrams {
+            let body = &self.answers[*answer].bytes[range.clone()];
+            let pieces = [&header[..], body, &PADDING[..*padding]];
             parts.extend(pieces.into_iter().filter(|piece| !piece.is_empty()).map(IoSlice::new));
         }
         let cut_at =

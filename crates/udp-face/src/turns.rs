@@ -11,7 +11,7 @@ use ridgeline_wire::{Ask, Asker};
 use strum::EnumCount;
 
 use crate::guest::{Class, Guest, Request};
-use crate::limits::{CLASS_QUEUE_BYTES_MAX, GUESTS_MAX, TURN_ASKS};
+use crate::limits::{CLASS_QUEUE_BYTES_MAX, GUESTS_MAX, ROUND_ASKS, TURN_ASKS_MAX, TURN_ASKS_MIN};
 use crate::metrics::{DropReason, Metrics};
 use crate::outbox::ReplyTo;
 use crate::pass::GuestId;
@@ -19,7 +19,7 @@ use crate::pass::GuestId;
 pub type Guests = indexmap::IndexMap<GuestId, Guest, foldhash::fast::RandomState>;
 
 /// The asks of one turn.
-pub type Asks = ArrayVec<(ReplyTo, Ask), TURN_ASKS>;
+pub type Asks = ArrayVec<(ReplyTo, Ask), TURN_ASKS_MAX>;
 
 /// A bulletin, a key and a binding: what a player needs before its first segment.
 const OPENING_ASKS: u64 = 3;
@@ -52,6 +52,7 @@ impl Turns {
         if !guest.may_queue() {
             return Err(DropReason::OverWindow);
         } else if *bytes >= bytes_max && !guest.requests.is_empty() {
+            guest.turned_away += 1;
             return Err(DropReason::QueueFull);
         }
         *bytes += request.items.len();
@@ -64,8 +65,10 @@ impl Turns {
     pub fn next(&mut self, class: Class, guests: &mut Guests, asks: &mut Asks) -> Option<Asker> {
         let (id, number) = self.lines[class as usize].pop_front()?;
         let guest = guests.get_mut(&id).filter(|guest| guest.in_line == Some((class, number)))?;
-        guest.in_line = None;
-        while !asks.is_full() && !guest.requests.is_empty() {
+        (guest.in_line, guest.turned_away) = (None, 0);
+        let waiting = self.lines[class as usize].len() + 1;
+        let turn = (ROUND_ASKS / waiting).clamp(TURN_ASKS_MIN, TURN_ASKS_MAX);
+        while asks.len() < turn && !guest.requests.is_empty() {
             match self.take_ask(guest) {
                 Some(ask) => asks.push(ask),
                 None => self.metrics.dropped(DropReason::Malformed, 1),

@@ -22,7 +22,7 @@ use crate::guest::Class;
 use crate::hall::Hall;
 use crate::inbox::Inbox;
 use crate::limits::{
-    ADMISSION_REFUND, LANES_MAX, NOISY_DATAGRAMS_MIN, POLL_INTERVAL, READ_BATCH, TURN_ASKS,
+    ADMISSION_REFUND, LANES_MAX, NOISY_DATAGRAMS_MIN, POLL_INTERVAL, READ_BATCH, TURN_ASKS_MAX,
 };
 use crate::metrics::{DropReason, Metrics};
 use crate::outbox::{Loss, Outbox, ReplyTo};
@@ -213,6 +213,10 @@ impl<S: Service> Worker<S> {
         let (mut asks, mut delivery) = (Asks::new(), Delivery::default());
         let Handle { hall, inbox } = &self.handle;
         let Some(asker) = hall.lock().start_turn(class, &mut asks) else { return self.do_chores() };
+        // A small file's binding can end the send of its segment, but not begin it.
+        if let [(_, Ask::Binding { .. }), (_, Ask::Segment { .. })] = asks[..] {
+            asks.reverse();
+        }
         for (to, ask) in &asks {
             let mut later = || -> Waiter {
                 let (inbox, to) = (inbox.clone(), *to);
@@ -240,7 +244,7 @@ impl<S: Service> Worker<S> {
             self.late.sort_by_key(|(to, _)| to.address);
             self.late.reverse();
         }
-        for (to, answer) in self.late.drain(self.late.len().saturating_sub(TURN_ASKS)..).rev() {
+        for (to, answer) in self.late.drain(self.late.len().saturating_sub(TURN_ASKS_MAX)..).rev() {
             self.outbox.answer(to, answer);
         }
         self.outbox.flush();
