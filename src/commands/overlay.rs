@@ -154,8 +154,17 @@ fn report_issued(operator: &Operator, member: &Member, context: &Context) -> Res
     let (id, folder) = (&member.id, operator.node_folder(&member.id));
     let delivery = announce(operator, [member], context)
         .with_context(|| format!("{id} is issued; send its record with `overlay sync`"))?;
-    let text = format!("Copy {} to the host of {id}, and start it.\n{delivery}", folder.display());
+    let copy = format!("Copy {} to the host of {id}, and start it.", folder.display());
+    let text = format!("{copy}\n{}{delivery}", seeds_advice(member));
     Ok(Report::new(text, json!({"member": member, "folder": folder, "parcel": delivery.parcel})))
+}
+
+/// A replica that lost its disk asks only its seeds. If they lack the others, it founds a registry.
+fn seeds_advice(changed: &Member) -> &'static str {
+    match changed.role {
+        Role::Registry => "Copy each other replica's new seeds.toml to its host too.\n",
+        _ => "",
+    }
 }
 
 fn set_standing(id: &Label, standing: Standing, context: &Context) -> Result<Report> {
@@ -169,7 +178,7 @@ fn set_standing(id: &Label, standing: Standing, context: &Context) -> Result<Rep
         operator.keep(&before)?;
     }
     let delivery = outcome?;
-    let text = format!("{id} is {standing}.\n{delivery}");
+    let text = format!("{id} is {standing}.\n{}{delivery}", seeds_advice(&member));
     Ok(Report::new(text, json!({"member": member, "parcel": delivery.parcel})))
 }
 

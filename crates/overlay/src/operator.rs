@@ -56,7 +56,8 @@ impl Operator {
         let members: Vec<_> =
             specs.iter().zip(&keys).map(|(spec, key)| spec.member(key.public())).collect();
         for (member, key) in members.iter().zip(&keys) {
-            operator.issue(member, key, &members)?;
+            operator.issue(member, key)?;
+            operator.write_seeds(member, &members)?;
             operator.write_node_file(&member.id, data_root)?;
         }
         operator.config.save(&path, "The operator's settings.")?;
@@ -106,8 +107,9 @@ impl Operator {
         let member = spec.member(key.public());
         members.push(member.clone());
         self.write_node_file(&member.id, data_root)?;
-        self.issue(&member, &key, &members)?;
-        self.update_lists()?;
+        self.write_seeds(&member, &members)?;
+        self.issue(&member, &key)?;
+        self.follow_change(member.role)?;
         Ok(member)
     }
 
@@ -115,10 +117,8 @@ impl Operator {
     pub fn rotate(&self, member: &Member) -> Result<Member> {
         let key = SecretKey::generate();
         let member = Member { key: key.public(), ..successor(member)? };
-        let mut members = self.members()?;
-        members.iter_mut().filter(|old| old.id == member.id).for_each(|old| *old = member.clone());
-        self.issue(&member, &key, &members)?;
-        self.update_lists()?;
+        self.issue(&member, &key)?;
+        self.follow_change(member.role)?;
         Ok(member)
     }
 
@@ -135,7 +135,7 @@ impl Operator {
     /// Makes this a node's latest record in the folder.
     pub fn keep(&self, member: &Member) -> Result<()> {
         self.config.save_member(&member.id, &self.sign(member))?;
-        self.update_lists()
+        self.follow_change(member.role)
     }
 
     /// Lays TOML over a node's file: tables are merged, and other values replaced.
@@ -150,16 +150,28 @@ impl Operator {
         Ok(())
     }
 
-    /// Writes a node's key, credential and seeds into its folder, and the record into ours.
-    fn issue(&self, member: &Member, key: &SecretKey, all: &[Member]) -> Result<()> {
+    /// Writes a node's key and credential into its folder, and the record into ours.
+    fn issue(&self, member: &Member, key: &SecretKey) -> Result<()> {
         let (folder, signed) = (self.node_folder(&member.id), self.sign(member));
         write_secret(&folder.join("node.key"), key)?;
         let comment = format!("The operator's record of {}. It is not secret.", member.id);
         file::write_toml(&folder.join("credential.toml"), &comment, &signed, Access::Shared)?;
-        let members = seeds(member, all).into_iter().map(|seed| self.sign(seed)).collect();
-        let comment = "The members that this node starts from when its disk is empty.";
-        file::write_toml(&folder.join("seeds.toml"), comment, &Seeds { members }, Access::Shared)?;
         Ok(self.config.save_member(&member.id, &signed)?)
+    }
+
+    fn write_seeds(&self, member: &Member, all: &[Member]) -> Result<()> {
+        let members = seeds(member, all).into_iter().map(|seed| self.sign(seed)).collect();
+        let path = self.node_folder(&member.id).join("seeds.toml");
+        let comment = "The members that this node starts from when its disk is empty.";
+        Ok(file::write_toml(&path, comment, &Seeds { members }, Access::Shared)?)
+    }
+
+    /// Rewrites the files that list nodes of this role.
+    fn follow_change(&self, role: Role) -> Result<()> {
+        let members = self.members()?;
+        let mut children = members.iter().filter(|member| seed_role(member) == role);
+        children.try_for_each(|child| self.write_seeds(child, &members))?;
+        self.update_lists()
     }
 
     fn write_node_file(&self, id: &Label, data_root: &Path) -> Result<()> {
@@ -209,14 +221,18 @@ fn is_present(member: &Member, role: Role) -> bool {
     member.role == role && member.standing != Standing::Expelled
 }
 
-/// An edge starts from cores, those of its region first. Cores and origins start from the registry.
+/// Whom a node with an empty disk asks first.
+fn seed_role(member: &Member) -> Role {
+    if member.role == Role::Edge { Role::Core } else { Role::Registry }
+}
+
+/// Parents in the node's own region come first. A replica gets every member, since it may be the
+/// one that founds the registry.
 fn seeds<'a>(member: &Member, all: &'a [Member]) -> Vec<&'a Member> {
-    let parents = match member.role {
-        Role::Registry => return all.iter().collect(),
-        Role::Origin | Role::Core => Role::Registry,
-        Role::Edge => Role::Core,
-    };
-    let mut seeds: Vec<_> = all.iter().filter(|node| is_present(node, parents)).collect();
+    if member.role == Role::Registry {
+        return all.iter().collect();
+    }
+    let mut seeds: Vec<_> = all.iter().filter(|node| is_present(node, seed_role(member))).collect();
     // Shuffled, so that a region's first start does not land on one core.
     fastrand::shuffle(&mut seeds);
     seeds.sort_by_key(|node| node.region != member.region);
@@ -230,5 +246,28 @@ fn merge(base: &mut Table, over: Table) {
             (Some(Value::Table(base)), Value::Table(over)) => merge(base, over),
             (_, value) => drop(base.insert(key, value)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn earlier_nodes_get_a_new_replica_as_a_seed() {
+        let spec = |id: &str, role: &str, host: u8| -> NodeSpec {
+            let text = format!("id='{id}'\nrole='{role}'\nregion='r'\nhost='192.0.2.{host}'");
+            toml::from_str(&text).unwrap()
+        };
+        let (folder, data) = (tempfile::tempdir().unwrap(), Path::new("data"));
+        let founders = [spec("first", "registry", 1), spec("core", "core", 2)];
+        let operator = Operator::create(folder.path(), &founders, data).unwrap();
+        let second = operator.add(&spec("second", "registry", 3), data).unwrap();
+        for NodeSpec { id, .. } in &founders {
+            let seeds: Seeds =
+                file::read_toml(&operator.node_folder(id).join("seeds.toml")).unwrap();
+            assert!(seeds.members.contains(&operator.sign(&second)), "{id}");
+        }
+        assert_eq!(Config::load(operator.config().path()).unwrap().registries.len(), 2);
     }
 }
