@@ -11,4 +11,6 @@ static DECODER: LazyLock<Decoder> = LazyLock::new(|| {
     decoders::all().find(|decoder| decoder.name == name).expect("DECODER names a decoder")
 });
 
-libfuzzer_sys::fuzz_target!(|bytes: &[u8]| _ = (DECODER.feed)(bytes));
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    (DECODER.feed)(bytes);
+});

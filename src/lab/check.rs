@@ -144,6 +144,7 @@ fn revocations(keys: usize) -> Result<Report> {
 fn stalls(victims: &[Victim], trials: usize, silent: bool) -> Result<Report> {
     let victims = or_all(victims).iter().flat_map(|&victim| std::iter::repeat_n(victim, trials));
     let stalls = victims.map(|victim| timing::stall(plan(scratch()?.path())?, victim, silent));
+    let stalls = stalls.inspect(|stall| stall.iter().for_each(|stall| tracing::info!("{stall:?}")));
     let stalls = stalls.collect::<Result<Vec<_>>>()?;
     let rows = stalls.iter().map(|stall| {
         [

@@ -8,9 +8,9 @@ mod check;
 mod load;
 mod link;
 mod peers;
-mod scale;
 mod registry;
 mod relay;
+mod scale;
 mod seeds;
 mod sim;
 

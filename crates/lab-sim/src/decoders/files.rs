@@ -4,6 +4,7 @@ use std::path::{Component, Path};
 
 use ridgeline_config::{Config, NodeSection};
 use ridgeline_core::{Hash, Name, codec};
+use ridgeline_origin::fuzzing::{read_record, sample_record};
 use ridgeline_relay::DiskRecord;
 use ridgeline_release::{Chunk, ChunkHash, Content, Entry, Header, Manifest, Node, Unpacker};
 
@@ -11,16 +12,13 @@ use super::Decoder;
 use crate::registry::CAST;
 
 pub const ALL: &[Decoder] = &[
-    Decoder { name: "name", samples: || texts(&["/studio/patch 1.4/é"]), feed: name },
+    Decoder { name: "name", samples: || vec!["/studio/patch 1.4/é".into()], feed: name },
     Decoder { name: "settings", samples: settings_files, feed: settings },
     Decoder { name: "manifest", samples: manifests, feed: manifest },
     Decoder { name: "release-pack", samples: packs, feed: pack },
     Decoder { name: "cache-record", samples: cache_records, feed: cache_record },
+    Decoder { name: "origin-record", samples: || vec![sample_record()], feed: read_record },
 ];
-
-fn texts(texts: &[&str]) -> Vec<Vec<u8>> {
-    texts.iter().map(|text| text.as_bytes().to_vec()).collect()
-}
 
 fn name(bytes: &[u8]) -> bool {
     let Some(name) = str::from_utf8(bytes).ok().and_then(|text| text.parse::<Name>().ok()) else {

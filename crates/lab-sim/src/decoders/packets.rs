@@ -1,7 +1,12 @@
 //! The data path's framings, which anyone on the internet can send.
 
+use std::sync::LazyLock;
+
 use bytes::BytesMut;
-use ridgeline_core::{Hash, Invalid, KeyId, NameId};
+use ridgeline_core::limits::FILE_BYTES_MAX;
+use ridgeline_core::testing::secret;
+use ridgeline_core::{Hash, Invalid, KeyId, NameId, PublicKey};
+use ridgeline_udp_face::ticket;
 use ridgeline_wire::datagram::{
     self, Cut, FRAGMENTS_MAX, FromRelay, Item, Pass, RequestHeader, ToRelay,
 };
@@ -22,7 +27,14 @@ pub const ALL: &[Decoder] = &[
         samples: answer_frames,
         feed: |bytes| frames(bytes, stream::decode_answer),
     },
+    Decoder { name: "http-range", samples: || vec![b"bytes=0-9, 500-, -20".into()], feed: range },
+    Decoder { name: "ticket", samples: || vec![TICKET.1.clone().into()], feed: ticket },
 ];
+
+static TICKET: LazyLock<(PublicKey, String)> = LazyLock::new(|| {
+    let key = secret("login");
+    (key.public(), ticket::mint(&key, "player", 2000).expect("it is short"))
+});
 
 const NAME: NameId = NameId([7; 32]);
 const ASKS: [Ask; 5] = [
@@ -109,4 +121,21 @@ fn frames<T: PartialEq>(
     let whole = read(usize::MAX);
     assert!(whole == read(1) && whole == read(13));
     whole.1
+}
+
+fn range(bytes: &[u8]) -> bool {
+    let Ok(header) = str::from_utf8(bytes) else { return false };
+    let select = |length: u64| {
+        let parts = ridgeline_http_face::select_ranges(header, length).unwrap_or_default();
+        assert!(parts.iter().all(|part| part.start < part.end && part.end <= length));
+        assert!(parts.iter().map(|part| part.end - part.start).sum::<u64>() <= length);
+        !parts.is_empty()
+    };
+    select(0) | select(1) | select(1000) | select(FILE_BYTES_MAX)
+}
+
+fn ticket(bytes: &[u8]) -> bool {
+    let accepted = ticket::check(bytes, &[TICKET.0], 1000).is_ok();
+    assert!(!accepted || String::from_utf8_lossy(bytes).trim() == TICKET.1);
+    accepted
 }
