@@ -79,9 +79,7 @@ fn on_own_thread<T: Send>(work: impl FnOnce() -> io::Result<T> + Send) -> io::Re
 }
 
 fn device(address: Ipv4Addr, shape: Shape) -> io::Result<SyncDevice> {
-    let builder = DeviceBuilder::new().ipv4(address, 30, None).mtu(shape.mtu as u16);
-    // The wire's queue is the only one that may overflow.
-    let device = builder.with(|linux| _ = linux.tx_queue_len(10_000)).build_sync()?;
+    let device = DeviceBuilder::new().ipv4(address, 30, None).mtu(shape.mtu as u16).build_sync()?;
     device.set_nonblocking(true)?;
     Ok(device)
 }
