@@ -1,0 +1,104 @@
+/* Ridgeline's player library. Link with ridgeline_ffi.
+ *
+ * Every call blocks until it is done, so make it from a worker thread. Any number of threads may
+ * share one client, and should. Strings are UTF-8 and end in a zero byte. No pointer is kept after
+ * a call returns. Every byte that a call hands over or stores has been verified. */
+
+#ifndef RIDGELINE_H
+#define RIDGELINE_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+/* Changes whenever anything here changes its meaning. Compare it with ridgeline_abi_version(). */
+#define RIDGELINE_ABI_VERSION 1
+
+/* Room for any name and its zero byte. */
+#define RIDGELINE_NAME_CAPACITY 1025
+
+/* The first six are also the exit codes of the ridgeline command. */
+typedef int32_t ridgeline_status;
+enum {
+    RIDGELINE_OK = 0,
+    RIDGELINE_ERROR = 1, /* such as a full disk or a mistake in the config file */
+    RIDGELINE_BAD_ARGUMENT = 2,
+    RIDGELINE_NOT_FOUND = 3,
+    RIDGELINE_REVOKED = 4,
+    RIDGELINE_UNAVAILABLE = 5, /* no progress within the time-out; trying again may work */
+    RIDGELINE_CANCELLED = 6
+};
+
+/* What a call is doing. Only updates and repairs have more steps than downloading. */
+typedef int32_t ridgeline_step;
+enum {
+    RIDGELINE_SCANNING = 0,
+    RIDGELINE_COPYING = 1,
+    RIDGELINE_DOWNLOADING = 2,
+    RIDGELINE_CHECKING = 3
+};
+
+/* Hears how many bytes of the step are done; total is 0 until it is known. It runs on the calling
+ * thread: at the start, about 20 times a second even if nothing moves, and after a success.
+ * Return 0 to go on, or anything else to cancel. It must not throw or call this library.
+ * Every call takes NULL in its place. */
+typedef int32_t (*ridgeline_progress)(void *user, ridgeline_step step, uint64_t done,
+                                      uint64_t total);
+
+typedef struct ridgeline_client ridgeline_client;
+
+typedef struct ridgeline_info {
+    uint64_t length;
+    uint8_t digest[32]; /* BLAKE3, as b3sum prints it */
+    int32_t is_release; /* then length and digest are those of its manifest */
+} ridgeline_info;
+
+uint32_t ridgeline_abi_version(void);
+
+/* Why this thread's last call failed. The text lasts until this thread's next call. */
+const char *ridgeline_last_error(void);
+
+/* Makes a client from a ridgeline.toml. It connects when it is first used. ticket may be NULL.
+ * timeout_ms bounds the time without progress; 0 means 20 seconds. */
+ridgeline_status ridgeline_open(const char *config_path, const char *ticket, uint32_t timeout_ms,
+                                ridgeline_client **client);
+
+/* Frees a client that no call is using. NULL is allowed. */
+void ridgeline_close(ridgeline_client *client);
+
+/* Says what a name stands for, and fetches none of it. */
+ridgeline_status ridgeline_stat(const ridgeline_client *client, const char *name,
+                                ridgeline_info *info, ridgeline_progress progress, void *user);
+
+/* Writes the name of the release that a channel points to. */
+ridgeline_status ridgeline_channel(const ridgeline_client *client, const char *channel,
+                                   char release[RIDGELINE_NAME_CAPACITY],
+                                   ridgeline_progress progress, void *user);
+
+/* Fills buffer with the length bytes from offset, which must all be within the file. */
+ridgeline_status ridgeline_read(const ridgeline_client *client, const char *name, uint64_t offset,
+                                uint8_t *buffer, size_t length, ridgeline_progress progress,
+                                void *user);
+
+/* Stores a file at path, which appears only when it is complete, or a release in the folder path.
+ * After a cancel, a time-out or a crash, the same call carries on. */
+ridgeline_status ridgeline_get(const ridgeline_client *client, const char *name, const char *path,
+                               ridgeline_progress progress, void *user);
+
+/* Brings a folder to the channel's release, fetching only what the folder lacks. After any failure,
+ * the same call carries on. */
+ridgeline_status ridgeline_update(const ridgeline_client *client, const char *channel,
+                                  const char *folder, ridgeline_progress progress, void *user);
+
+/* Reads every file of an installed release, and fetches what is damaged or missing. */
+ridgeline_status ridgeline_repair(const ridgeline_client *client, const char *folder,
+                                  ridgeline_progress progress, void *user);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif

@@ -1,0 +1,254 @@
+//! The player's library behind a C ABI. `include/ridgeline.h` documents each call, and is the
+//! contract that makes it safe.
+//!
+//! It owns a small runtime for each client. It trusts its caller's pointers as far as the header
+//! says, and checks them for null. No panic crosses the boundary.
+//!
+//! This file only turns pointers into references. `session` does the work in safe code.
+
+#![expect(unsafe_code, reason = "C callers pass raw pointers")]
+#![expect(clippy::missing_safety_doc, reason = "the header states what each call requires")]
+
+mod session;
+mod status;
+
+use std::ffi::{CStr, c_char, c_void};
+use std::path::Path;
+use std::time::Duration;
+
+use ridgeline_client::{Kind, Name};
+use ridgeline_install::Progress;
+
+use crate::session::Session;
+use crate::status::{Failure, Status, guard};
+
+/// `ridgeline_progress`. It is safe to call because the caller of each entry point vouches for it.
+type Callback = Option<extern "C" fn(user: *mut c_void, step: i32, done: u64, total: u64) -> i32>;
+
+/// `ridgeline_info`.
+#[repr(C)]
+pub struct Info {
+    length: u64,
+    digest: [u8; 32],
+    is_release: i32,
+}
+
+/// `RIDGELINE_ABI_VERSION`.
+#[unsafe(no_mangle)]
+pub extern "C" fn ridgeline_abi_version() -> u32 {
+    1
+}
+
+/// Why this thread's last call failed.
+#[unsafe(no_mangle)]
+pub extern "C" fn ridgeline_last_error() -> *const c_char {
+    status::last_error()
+}
+
+/// Makes a client.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ridgeline_open(
+    config_path: *const c_char,
+    ticket: *const c_char,
+    timeout_ms: u32,
+    client: *mut *mut Session,
+) -> Status {
+    guard(|| {
+        let (client, ticket) =
+            (given(client)?, if ticket.is_null() { c"".as_ptr() } else { ticket });
+        // SAFETY: the caller passes strings.
+        let (path, ticket) = unsafe { (text(config_path)?, text(ticket)?) };
+        let timeout = (timeout_ms > 0).then(|| Duration::from_millis(timeout_ms.into()));
+        let session = Box::new(Session::open(Path::new(path), ticket, timeout)?);
+        // SAFETY: the caller passes room for a pointer.
+        unsafe { client.write(Box::into_raw(session)) };
+        Ok(())
+    })
+}
+
+/// Frees a client.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ridgeline_close(client: *mut Session) {
+    guard(|| {
+        if !client.is_null() {
+            // SAFETY: it came from `ridgeline_open`, and no call is using it.
+            drop(unsafe { Box::from_raw(client) });
+        }
+        Ok(())
+    });
+}
+
+/// Says what a name stands for.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ridgeline_stat(
+    client: Option<&Session>,
+    name: *const c_char,
+    info: *mut Info,
+    progress: Callback,
+    user: *mut c_void,
+) -> Status {
+    guard(|| {
+        // SAFETY: the caller passes a string.
+        let (name, info) = (unsafe { parse_name(name)? }, given(info)?);
+        let found = client.ok_or_else(null)?.stat(&name, listener(progress, user))?;
+        let is_release = (found.kind == Kind::Release).into();
+        // SAFETY: the caller passes room for an `Info`.
+        unsafe { info.write(Info { length: found.length, digest: found.digest.0, is_release }) };
+        Ok(())
+    })
+}
+
+/// Reads a channel.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ridgeline_channel(
+    client: Option<&Session>,
+    channel: *const c_char,
+    release: *mut u8,
+    progress: Callback,
+    user: *mut c_void,
+) -> Status {
+    guard(|| {
+        // SAFETY: the caller passes a string.
+        let (channel, release) = (unsafe { parse_name(channel)? }, given(release)?);
+        let found = client.ok_or_else(null)?.channel(&channel, listener(progress, user))?;
+        let found = format!("{found}\0");
+        // SAFETY: the caller passes room for the longest name and a zero byte.
+        unsafe { release.copy_from_nonoverlapping(found.as_ptr(), found.len()) };
+        Ok(())
+    })
+}
+
+/// Reads a range into memory.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ridgeline_read(
+    client: Option<&Session>,
+    name: *const c_char,
+    offset: u64,
+    buffer: *mut u8,
+    length: usize,
+    progress: Callback,
+    user: *mut c_void,
+) -> Status {
+    guard(|| {
+        // SAFETY: the caller passes a string.
+        let name = unsafe { parse_name(name)? };
+        let buffer = if length == 0 { buffer } else { given(buffer)? };
+        let store = |at: usize, bytes: &[u8]| {
+            assert!(at + bytes.len() <= length);
+            // SAFETY: the caller passes room for `length` bytes.
+            unsafe { buffer.add(at).copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) };
+        };
+        let range = offset..offset.saturating_add(length as u64);
+        client.ok_or_else(null)?.read(&name, range, store, listener(progress, user))
+    })
+}
+
+/// Stores a file or a release.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ridgeline_get(
+    client: Option<&Session>,
+    name: *const c_char,
+    path: *const c_char,
+    progress: Callback,
+    user: *mut c_void,
+) -> Status {
+    guard(|| {
+        // SAFETY: the caller passes strings.
+        let (name, path) = unsafe { (parse_name(name)?, text(path)?) };
+        client.ok_or_else(null)?.get(&name, Path::new(path), listener(progress, user))
+    })
+}
+
+/// Brings a folder to a channel's release.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ridgeline_update(
+    client: Option<&Session>,
+    channel: *const c_char,
+    folder: *const c_char,
+    progress: Callback,
+    user: *mut c_void,
+) -> Status {
+    guard(|| {
+        // SAFETY: the caller passes strings.
+        let (channel, folder) = unsafe { (parse_name(channel)?, text(folder)?) };
+        client.ok_or_else(null)?.update(&channel, Path::new(folder), listener(progress, user))
+    })
+}
+
+/// Repairs an install.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ridgeline_repair(
+    client: Option<&Session>,
+    folder: *const c_char,
+    progress: Callback,
+    user: *mut c_void,
+) -> Status {
+    guard(|| {
+        // SAFETY: the caller passes a string.
+        let folder = unsafe { text(folder)? };
+        client.ok_or_else(null)?.repair(Path::new(folder), listener(progress, user))
+    })
+}
+
+fn listener(callback: Callback, user: *mut c_void) -> impl Fn(Progress) -> bool {
+    move |now| callback.is_none_or(|call| call(user, now.step as i32, now.done, now.total) == 0)
+}
+
+fn null() -> Failure {
+    Failure::new(Status::BadArgument, "a required pointer is null")
+}
+
+fn given<T>(pointer: *mut T) -> Result<*mut T, Failure> {
+    if pointer.is_null() { Err(null()) } else { Ok(pointer) }
+}
+
+/// `pointer` must be null, or a string that ends in a zero byte and outlives the call.
+unsafe fn text<'a>(pointer: *const c_char) -> Result<&'a str, Failure> {
+    // SAFETY: as above, and `given` refuses null.
+    let text = unsafe { CStr::from_ptr(given(pointer.cast_mut())?) };
+    text.to_str().map_err(|_| Failure::new(Status::BadArgument, "a string is not UTF-8"))
+}
+
+/// As for [`text`].
+unsafe fn parse_name(pointer: *const c_char) -> Result<Name, Failure> {
+    // SAFETY: as above.
+    unsafe { text(pointer)? }.parse().map_err(|why| Failure::new(Status::BadArgument, why))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ptr::{null, null_mut};
+
+    use ridgeline_install::Step;
+
+    use super::*;
+
+    #[test]
+    fn bad_arguments_are_refused_with_a_reason() {
+        for (name, reason) in [
+            (null(), "a required pointer is null"),
+            (c"/studio/\xff".as_ptr(), "a string is not UTF-8"),
+            (c"patch".as_ptr(), "a name looks like /publisher/path"),
+            (c"/studio/patch".as_ptr(), "a required pointer is null"),
+        ] {
+            // SAFETY: each pointer is null or a string.
+            let (status, error) = unsafe {
+                let status = ridgeline_get(None, name, c"out".as_ptr(), None, null_mut());
+                (status, CStr::from_ptr(ridgeline_last_error()).to_str().unwrap())
+            };
+            assert_eq!((status, error), (Status::BadArgument, reason));
+        }
+    }
+
+    #[test]
+    fn the_headers_numbers_are_ours() {
+        let header = include_str!("../include/ridgeline.h");
+        let steps = [Step::Scanning, Step::Copying, Step::Downloading, Step::Checking];
+        let lines =
+            steps.map(|step| format!("RIDGELINE_{step:?} = {}", step as i32).to_uppercase());
+        assert!(lines.iter().all(|line| header.contains(line)), "{lines:?}");
+        let longest = format!("/s/{}", "n".repeat(1021));
+        assert!(header.contains("NAME_CAPACITY 1025") && longest.parse::<Name>().is_ok());
+        assert!(format!("{longest}n").parse::<Name>().is_err());
+    }
+}

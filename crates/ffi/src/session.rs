@@ -1,0 +1,149 @@
+//! Blocking calls over the asynchronous library, with progress and cancelling by one callback.
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use ridgeline_client::{Binding, Client, Config, Kind, Name};
+use ridgeline_install::{Install, Progress, Step};
+use tokio::runtime::{Builder, Runtime};
+use tokio::time::{MissedTickBehavior, interval};
+
+use crate::status::{Failure, Status};
+
+/// How often the caller hears of progress, and so how long a cancel may take.
+const REPORT_EVERY: Duration = Duration::from_millis(50);
+
+/// One receives while the other verifies for an update, and a game keeps the rest of the cores.
+const THREADS: usize = 2;
+
+/// Hears of progress, and says whether to go on.
+pub(crate) trait Listener: Fn(Progress) -> bool {}
+
+impl<F: Fn(Progress) -> bool> Listener for F {}
+
+/// `ridgeline_client`.
+pub struct Session {
+    client: Client,
+    runtime: Runtime,
+}
+
+/// A call's latest progress. Any thread sets it, and the calling thread reports it.
+#[derive(Clone)]
+struct Gauge(Arc<Mutex<Progress>>);
+
+impl Gauge {
+    fn downloaded(&self, done: u64, total: u64) {
+        *self.0.lock() = Progress { step: Step::Downloading, done, total };
+    }
+
+    fn read(&self) -> Progress {
+        *self.0.lock()
+    }
+}
+
+impl Session {
+    pub(crate) fn open(
+        path: &Path,
+        ticket: &str,
+        timeout: Option<Duration>,
+    ) -> Result<Self, Failure> {
+        let mut config = Config::load(path).map_err(|why| Failure::new(Status::Error, why))?;
+        (config.ticket, config.timeout) = (ticket.into(), timeout.unwrap_or(config.timeout));
+        let mut builder = Builder::new_multi_thread();
+        let runtime = builder.worker_threads(THREADS).thread_name("ridgeline").enable_all().build();
+        let runtime = runtime.map_err(|why| Failure::new(Status::Error, why))?;
+        Ok(Self { client: Client::new(config)?, runtime })
+    }
+
+    pub(crate) fn stat(&self, name: &Name, listener: impl Listener) -> Result<Binding, Failure> {
+        self.run(listener, async |_| Ok(self.client.open(name).await?.binding().clone()))
+    }
+
+    pub(crate) fn channel(&self, name: &Name, listener: impl Listener) -> Result<Name, Failure> {
+        self.run(listener, async |_| Ok(self.client.channel(name).await?))
+    }
+
+    /// `store` gets each piece with its place in the range.
+    pub(crate) fn read(
+        &self,
+        name: &Name,
+        range: Range<u64>,
+        store: impl Fn(usize, &[u8]),
+        listener: impl Listener,
+    ) -> Result<(), Failure> {
+        self.run(listener, async |gauge| {
+            let (mut reader, mut done) = (self.client.open(name).await?.read(range.clone())?, 0);
+            while let Some(chunk) = reader.next().await? {
+                store(done, &chunk.bytes);
+                done += chunk.bytes.len();
+                gauge.downloaded(done as u64, range.end - range.start);
+            }
+            Ok(())
+        })
+    }
+
+    pub(crate) fn get(
+        &self,
+        name: &Name,
+        path: &Path,
+        listener: impl Listener,
+    ) -> Result<(), Failure> {
+        self.run(listener, async |gauge| {
+            let reader = self.client.get(name).await?;
+            if reader.file().binding().kind == Kind::File {
+                return Ok(reader.save(path, |done, total| gauge.downloaded(done, total)).await?);
+            }
+            drop(reader);
+            Ok(self.install(path, gauge).download(name).await.map(drop)?)
+        })
+    }
+
+    pub(crate) fn update(
+        &self,
+        channel: &Name,
+        folder: &Path,
+        listener: impl Listener,
+    ) -> Result<(), Failure> {
+        self.run(listener, async |gauge| {
+            Ok(self.install(folder, gauge).update(channel).await.map(drop)?)
+        })
+    }
+
+    pub(crate) fn repair(&self, folder: &Path, listener: impl Listener) -> Result<(), Failure> {
+        self.run(listener, async |gauge| {
+            Ok(self.install(folder, gauge).repair().await.map(drop)?)
+        })
+    }
+
+    fn install(&self, folder: &Path, gauge: Gauge) -> Install {
+        Install::new(self.client.clone(), folder).with_progress(move |now| *gauge.0.lock() = now)
+    }
+
+    fn run<T>(
+        &self,
+        listener: impl Listener,
+        work: impl AsyncFnOnce(Gauge) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        let gauge =
+            Gauge(Arc::new(Mutex::new(Progress { step: Step::Downloading, done: 0, total: 0 })));
+        let cancelled = async {
+            let mut ticks = interval(REPORT_EVERY);
+            ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+            ticks.tick().await;
+            while listener(gauge.read()) {
+                ticks.tick().await;
+            }
+        };
+        let outcome = self.runtime.block_on(async {
+            tokio::select! {
+                biased;
+                () = cancelled => Err(Failure::new(Status::Cancelled, "cancelled")),
+                outcome = work(gauge.clone()) => outcome,
+            }
+        });
+        outcome.inspect(|_| _ = listener(gauge.read()))
+    }
+}
