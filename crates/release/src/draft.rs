@@ -143,7 +143,7 @@ impl Job<'_> {
         let content = File::open(&self.path).and_then(|file| {
             Content::cut(file, |chunks, pieces| {
                 read(pieces.iter().map(|bytes| bytes.len() as u64).sum());
-                packed = pack::append(chunks, pieces, pack);
+                packed = pack::append(self.length, chunks, pieces, pack);
                 packed.as_ref().copied().map_err(|error| error.kind().into())
             })
         });

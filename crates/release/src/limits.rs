@@ -25,7 +25,7 @@ pub const SAVING_PERCENT_MIN: usize = 10;
 pub const SAMPLE_EVERY: usize = 8;
 
 /// A file up to this long is always packed, because asking for its name would cost more than it.
-pub const SMALL_FILE_BYTES: usize = SEGMENT_BYTES;
+pub const SMALL_FILE_BYTES: u64 = SEGMENT_BYTES as u64;
 
 /// zstd's default level. On game data, level 9 saves only 2% more.
 pub const COMPRESSION_LEVEL: i32 = 3;

@@ -10,13 +10,14 @@ use zstd::bulk::{Compressor, Decompressor};
 use crate::Chunk;
 use crate::limits::{COMPRESSION_LEVEL, SAMPLE_EVERY, SAVING_PERCENT_MIN, SMALL_FILE_BYTES};
 
-/// Appends a stretch of chunks to the pack if that is worth it, and records their packed lengths.
+/// Appends a stretch of a file to the pack if that is worth it, and records the packed lengths.
 pub(crate) fn append(
+    file_length: u64,
     chunks: &mut [Chunk],
     pieces: &[&[u8]],
     pack: &mut impl Write,
 ) -> io::Result<()> {
-    if !is_worth_packing(pieces) {
+    if file_length > SMALL_FILE_BYTES && !compresses(pieces) {
         return Ok(());
     }
     let packed: Vec<_> = pieces.par_iter().map(|bytes| squeezed(bytes)).collect();
@@ -27,10 +28,7 @@ pub(crate) fn append(
     Ok(())
 }
 
-fn is_worth_packing(pieces: &[&[u8]]) -> bool {
-    if pieces.iter().map(|bytes| bytes.len()).sum::<usize>() <= SMALL_FILE_BYTES {
-        return true;
-    }
+fn compresses(pieces: &[&[u8]]) -> bool {
     let sample = || pieces.par_iter().step_by(SAMPLE_EVERY);
     let plain: usize = sample().map(|bytes| bytes.len()).sum();
     let packed: usize = sample().map(|bytes| squeezed(bytes).len()).sum();

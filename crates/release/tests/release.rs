@@ -70,7 +70,8 @@ fn an_insert_changes_only_the_chunks_around_it() {
 fn the_pack_holds_what_compresses_or_is_small_and_unpacks_to_it() {
     let folder = tempfile::tempdir().unwrap();
     let text: Vec<u8> = (0..1_000_000).flat_map(|n| format!("{n}\n").into_bytes()).collect();
-    let files = [("noise", content(1, 100_000)), ("small", content(2, 100)), ("text", text)];
+    let files =
+        [("noise", content(1, STRETCH_BYTES + 1)), ("small", content(2, 100)), ("text", text)];
     files.iter().for_each(|(path, bytes)| fs::write(folder.path().join(path), bytes).unwrap());
 
     let draft = Draft::scan(folder.path(), &name("/fern/1.0"), |_, _| {}).unwrap();
