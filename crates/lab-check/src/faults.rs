@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 use fastrand::Rng;
+use ridgeline_core::limits::LEASE;
 use ridgeline_core::{Label, Role};
 use serde::Serialize;
 use strum::IntoEnumIterator;
@@ -67,13 +68,15 @@ pub enum Episode {
     Pause,
     /// A node's control links carry nothing
     CutOff,
+    /// Two registry replicas lose their link, and both still reach the third
+    Split,
     /// A node restarts with nothing
     EmptyDisk,
     /// A node restarts from an earlier copy of its disk
     OldDisk,
     /// Bits flip in a node's stored segments
     BitRot,
-    /// Every registry replica, or every origin, is killed at once
+    /// Every registry replica, or every origin, is killed at once, at times for longer than a lease
     RestartAll,
     /// A replica forgets what it and only one other hold, and that other is killed
     Amnesia,
@@ -103,7 +106,7 @@ impl Track {
         let relays = ["core-0", "core-1", "edge-1", "edge-2"].into_iter().filter(is_free);
         let common = [Kill, Pause, CutOff, EmptyDisk, OldDisk];
         let mut tracks = vec![
-            (three(Role::Registry), true, [&common[..], &[RestartAll, Amnesia]].concat()),
+            (three(Role::Registry), true, [&common[..], &[RestartAll, Amnesia, Split]].concat()),
             (three(Role::Origin), true, [&common[..], &[RestartAll, BitRot, LoneOrigin]].concat()),
             (relays.map(node).collect(), false, [&common[..], &[BitRot]].concat()),
         ];
@@ -138,7 +141,14 @@ impl Track {
             Episode::EmptyDisk => during(on(Fault::EmptyDisk, &[lossy]), [hold]),
             Episode::OldDisk => during(on(Fault::OldDisk, &[lossy]), [hold]),
             Episode::BitRot => during(on(Fault::BitRot, &[lossy]), []),
-            Episode::RestartAll => during(on(Fault::Kill, &self.nodes), []),
+            Episode::Split => {
+                let other = self.nodes.iter().find(|node| **node != any).expect("three replicas");
+                during(on(Fault::CutFrom(other.clone()), &[any]), [hold, self.wait(500..1000)])
+            }
+            Episode::RestartAll => {
+                let outage = (self.random.u8(..4) == 0).then_some(Step::Wait(LEASE));
+                during(on(Fault::Kill, &self.nodes), outage)
+            }
             Episode::Amnesia => self.amnesia(),
             Episode::LoneOrigin => {
                 let alone =

@@ -92,6 +92,7 @@ impl Load {
         for writer in 0..2 {
             self.tasks.spawn(self.clone().publish(writer, random.fork()));
         }
+        self.tasks.spawn(self.clone().tempt_collection(random.fork()));
         self.tasks.spawn(self.clone().move_channel(random.fork()));
         for reader in self.readers.iter() {
             self.tasks.spawn(self.clone().play(reader.clone(), random.fork()));
@@ -124,7 +125,7 @@ impl Load {
 
     async fn publish(self, writer: u32, mut random: Rng) {
         for number in (0..).take_while(|_| !self.stop.is_cancelled()) {
-            let path = format!("{writer}/{number}");
+            let path = format!("{writer}-{number}/file");
             let title = self.studio.title(&path, draw_length(&mut random), &mut random);
             let rival = self.studio.title(&path, title.content.length.max(16), &mut random);
             // A third of the names are first read after healing, so no cache can hide their loss.
@@ -136,6 +137,7 @@ impl Load {
             let acked = match random.u8(..8) {
                 0 => tokio::join!(self.studio.publish(&title), self.studio.publish(&rival)).0,
                 1 => self.studio.publish(&title).await & self.studio.publish(&title).await,
+                2 => self.publish_in_release(&title, &mut random).await,
                 _ => self.studio.publish(&title).await,
             };
             if acked && is_read {
@@ -143,6 +145,35 @@ impl Load {
                 let scene = self.scene.clone();
                 self.tasks.spawn(async move { scene.learn_binding(&title.name).await });
             }
+            sleep(PUBLISHER_PAUSE).await;
+        }
+    }
+
+    async fn publish_in_release(&self, title: &Title, random: &mut Rng) -> bool {
+        let folder = title.name.as_str().split('/').nth(2).expect("a title is in a folder");
+        let sibling =
+            |number| self.studio.title(&format!("{folder}/{number}"), random.u64(..30_000), random);
+        let titles: Vec<_> = (0..4).map(sibling).chain([title.clone()]).collect();
+        self.studio.publish_as(&self.studio.name_for(folder), &titles).await
+    }
+
+    /// Leaves trees for origins to delete, and publishes them again at about the time that they do.
+    async fn tempt_collection(self, mut random: Rng) {
+        for number in (0..).take_while(|_| !self.stop.is_cancelled()) {
+            let title =
+                self.studio.title(&format!("again-{number}"), random.u64(..100_000), &mut random);
+            let is_usable = if random.bool() {
+                self.studio.publish_and_retire(&title).await
+            } else {
+                let doomed = self.studio.killed_after(Duration::from_millis(random.u64(5..60)));
+                !doomed.publish(&title).await
+            };
+            let (load, pause) = (self.clone(), Duration::from_millis(random.u64(1500..4500)));
+            self.tasks.spawn(async move {
+                if is_usable && load.stop.run_until_cancelled(sleep(pause)).await.is_some() {
+                    load.studio.publish(&title).await;
+                }
+            });
             sleep(PUBLISHER_PAUSE).await;
         }
     }

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use ridgeline_config::KeyFolder;
@@ -25,6 +25,7 @@ pub struct Publisher {
     pub key: KeyId,
     config: PathBuf,
     is_thief: bool,
+    patience: Duration,
 }
 
 impl Publisher {
@@ -32,8 +33,14 @@ impl Publisher {
     pub async fn add(scene: &Arc<Scene>, stem: &str) -> Result<Self> {
         let name = format!("check-{stem}-{:08x}", fastrand::u32(..)).parse()?;
         let config = scene.config.path().to_owned();
-        let blank =
-            Self { scene: scene.clone(), name, key: KeyId([0; 16]), config, is_thief: false };
+        let blank = Self {
+            scene: scene.clone(),
+            name,
+            key: KeyId([0; 16]),
+            config,
+            is_thief: false,
+            patience: COMMAND_PATIENCE,
+        };
         blank.with_new_key("publisher").await
     }
 
@@ -81,21 +88,47 @@ impl Publisher {
 
     /// Whether the publish was acknowledged.
     pub async fn publish(&self, title: &Title) -> bool {
-        let Title { name, content } = title.clone();
-        let source = self.scene.dir.join(format!("source-{:x}", content.seed));
-        if fs::write(&source, content.bytes()).is_err() {
-            return false;
-        }
+        self.publish_as(&title.name, std::slice::from_ref(title)).await
+    }
+
+    /// Publishes one file as `top`, or files whose names extend it as a release, in shared trees.
+    pub async fn publish_as(&self, top: &Name, titles: &[Title]) -> bool {
         let start = self.scene.recorder.now();
-        let acked =
-            self.run(&["publish", &source.to_string_lossy(), name.as_str()]).await.is_some();
-        let (key, by_thief) = (self.key, self.is_thief);
-        self.scene.recorder.record(start, What::Publish { name, content, key, by_thief, acked });
-        _ = fs::remove_file(source);
-        if acked && !by_thief {
-            self.scene.acknowledge(title);
+        let acked = self.upload(top, titles).await.is_some();
+        for title in titles {
+            let (Title { name, content }, key, by_thief) = (title.clone(), self.key, self.is_thief);
+            self.scene
+                .recorder
+                .record(start, What::Publish { name, content, key, by_thief, acked });
+            if acked && !by_thief {
+                self.scene.acknowledge(title);
+            }
         }
         acked
+    }
+
+    /// Publishes and retires a title off the record, so that origins are about to delete its tree.
+    /// Unless this succeeds, the retire may yet take effect, and the name must not be used.
+    pub async fn publish_and_retire(&self, title: &Title) -> bool {
+        self.upload(&title.name, std::slice::from_ref(title)).await.is_some()
+            && self.run(&["retire", title.name.as_str()]).await.is_some()
+    }
+
+    /// The same publisher, with each command killed after `patience`.
+    pub fn killed_after(&self, patience: Duration) -> Self {
+        Self { patience, ..self.clone() }
+    }
+
+    async fn upload(&self, top: &Name, titles: &[Title]) -> Option<Value> {
+        let folder = tempfile::tempdir_in(&self.scene.dir).ok()?;
+        let source = format!("{}/source", folder.path().display());
+        for Title { name, content } in titles {
+            let file = PathBuf::from(source.clone() + name.as_str().strip_prefix(top.as_str())?);
+            fs::create_dir_all(file.parent()?)
+                .and_then(|()| fs::write(file, content.bytes()))
+                .ok()?;
+        }
+        self.run(&["publish", &source, top.as_str()]).await
     }
 
     pub async fn move_channel(&self, channel: &Name, release: &Name) {
@@ -127,7 +160,7 @@ impl Publisher {
         command.arg("--json").arg("--config").arg(&self.config).args(arguments);
         command.env("RIDGELINE_LAB", &self.scene.planted).kill_on_drop(true);
         let child = command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log).spawn().ok()?;
-        let output = timeout(COMMAND_PATIENCE, child.wait_with_output()).await.ok()?.ok()?;
+        let output = timeout(self.patience, child.wait_with_output()).await.ok()?.ok()?;
         serde_json::from_slice(&output.stdout).ok().filter(|_| output.status.success())
     }
 

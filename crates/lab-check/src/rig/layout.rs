@@ -17,6 +17,10 @@ pub const DISHONEST: [&str; 3] = ["origin-2", "core-1", DISHONEST_EDGE];
 /// Less memory than a run publishes, so that the disk cache is used too.
 pub const SMALL_CACHES: &str = "relay = { memory_mib = 16, disk_mib = 256 }";
 
+/// Origins collect and scrub within a run, and not days later.
+pub const HASTY_ORIGINS: &str =
+    "origin = { abandon_after_seconds = 2, scrub_interval_seconds = 5 }";
+
 const COUNTS: [(Role, u8); 4] =
     [(Role::Registry, 3), (Role::Origin, 3), (Role::Core, 2), (Role::Edge, 3)];
 

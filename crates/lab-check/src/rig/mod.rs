@@ -72,6 +72,7 @@ impl Rig {
         plan.tweaks.push(Tweak::env("", "RIDGELINE_LAB", &scene.planted));
         plan.tweaks
             .extend(["core", "edge"].map(|role| Tweak::settings(role, layout::SMALL_CACHES)));
+        plan.tweaks.push(Tweak::settings("origin", layout::HASTY_ORIGINS));
 
         let (mut gates, mut serving) = (Gates::default(), JoinSet::new());
         let (mut witnesses, mut impostors) = (Vec::new(), HashMap::new());

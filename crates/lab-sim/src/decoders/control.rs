@@ -5,6 +5,7 @@ use ridgeline_core::testing::{label, name, operator};
 use ridgeline_core::{
     Binding, Challenge, Hash, Kind, PayloadHash, Receipt, Revocation, Tables, UploadId, codec,
 };
+use ridgeline_registry::fuzzing;
 use ridgeline_registry_client::{
     self as registry, Answer, Change, ChangeId, Commit, NameState, Query,
 };
@@ -22,6 +23,7 @@ pub const ALL: &[Decoder] = &[
     Decoder { name: "registry-reply", samples: registry_replies, feed: registry_reply },
     Decoder { name: "upload-request", samples: upload_requests, feed: upload_request },
     Decoder { name: "upload-reply", samples: upload_replies, feed: upload_reply },
+    Decoder { name: "raft", samples: fuzzing::samples, feed: fuzzing::read },
 ];
 
 const UPLOAD: UploadId = UploadId([4; 16]);
