@@ -1,15 +1,18 @@
 //! `ridgeline publish`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, anyhow};
 use indicatif::{DecimalBytes, ProgressBar};
+use ridgeline_config::Config;
 use ridgeline_core::{Kind, Name};
 use ridgeline_publisher::{Error, Item, Progress, Published, Publisher, Stage};
 use ridgeline_registry_client::{Error as RegistryError, NameState, Refusal};
 use ridgeline_release::Draft;
 use serde_json::json;
+use tempfile::TempDir;
+use tokio::task::spawn_blocking;
 
 use crate::context::Context;
 use crate::exit::Exit;
@@ -35,29 +38,45 @@ pub struct Args {
 }
 
 pub fn run(args: Args, context: &Context) -> Result<Report> {
-    let (label, began) = (args.name.publisher(), Instant::now());
-    if let Some(channel) = &args.channel
-        && (channel.publisher() != label || *channel == args.name)
-    {
+    let label = args.name.publisher();
+    if args.channel.as_ref().is_some_and(|it| it.publisher() != label || *it == args.name) {
         return Err(
             Exit::Usage.because(anyhow!("the channel must be another name under /{label}/"))
         );
     }
-    let patience = Duration::from_secs(args.timeout.into());
+    let interrupted = context.catch_interrupts()?;
+    // A release's pack can be gigabytes, so it goes in a folder that an interrupt removes too.
+    let scratch = args.path.is_dir().then(|| TempDir::with_prefix("ridgeline-")).transpose();
+    let scratch = scratch.context("cannot make a temporary folder")?;
+    scratch.iter().for_each(|it| _ = tempfile::env::override_temp_dir(it.path()));
     context.block_on(async {
-        let publisher = Publisher::connect_within(context.config()?, &label, patience).await;
-        let publisher = publisher.map_err(failed)?;
-        if let Some(channel) = &args.channel {
-            check_free(&publisher, channel).await.map_err(registry::failed)?;
+        tokio::select! {
+            report = publish(&args, context.config()?) => report,
+            () = until(interrupted) => Err(anyhow!("interrupted; the same command resumes")),
         }
-        let published = send(&args, publisher.clone()).await?;
-        if let Some(channel) = args.channel.as_ref().filter(|_| !args.dry_run) {
-            let moved = publisher.registry().move_channel(channel.clone(), args.name.clone()).await;
-            let what = || format!("{} is published, but {channel} may not have moved", args.name);
-            moved.map_err(registry::failed).with_context(what)?;
-        }
-        Ok(report(&args, &published, began.elapsed()))
     })
+}
+
+async fn publish(args: &Args, config: &Config) -> Result<Report> {
+    let (patience, began) = (Duration::from_secs(args.timeout.into()), Instant::now());
+    let publisher = Publisher::connect_within(config, &args.name.publisher(), patience).await;
+    let publisher = publisher.map_err(failed)?;
+    if let Some(channel) = &args.channel {
+        check_free(&publisher, channel).await.map_err(registry::failed)?;
+    }
+    let published = send(args, publisher.clone()).await?;
+    if let Some(channel) = args.channel.as_ref().filter(|_| !args.dry_run) {
+        let moved = publisher.registry().move_channel(channel.clone(), args.name.clone()).await;
+        let what = || format!("{} is published, but {channel} may not have moved", args.name);
+        moved.map_err(registry::failed).with_context(what)?;
+    }
+    Ok(report(args, &published, began.elapsed()))
+}
+
+async fn until(holds: impl Fn() -> bool) {
+    while !holds() {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
 }
 
 /// Finds a channel that clashes with a published name before the upload, and not after it.
@@ -72,7 +91,11 @@ async fn send(args: &Args, publisher: Publisher) -> Result<Published> {
     let bar = progress_bar("");
     // The draft owns a temporary file, so it must outlive the upload.
     let (items, _draft) = match args.path.is_dir() {
-        true => release(args, &bar).map(|(items, draft)| (items, Some(draft)))?,
+        true => {
+            let (path, name, bar) = (args.path.clone(), args.name.clone(), bar.clone());
+            let (items, draft) = spawn_blocking(move || release(&path, &name, &bar)).await??;
+            (items, Some(draft))
+        }
         false => (vec![Item::path(args.name.clone(), &args.path)], None),
     };
     let publisher = publisher.with_progress(move |Progress { stage, done, total }| {
@@ -85,13 +108,13 @@ async fn send(args: &Args, publisher: Publisher) -> Result<Published> {
 }
 
 /// The manifest is the last item, so the release appears only once all of its files have.
-fn release(args: &Args, bar: &ProgressBar) -> Result<(Vec<Item>, Draft)> {
+fn release(folder: &Path, name: &Name, bar: &ProgressBar) -> Result<(Vec<Item>, Draft)> {
     let progress = |done, total| show(bar, "scanning", done, total);
-    let mut draft = Draft::scan(&args.path, &args.name, progress)?;
+    let mut draft = Draft::scan(folder, name, progress)?;
     if let Err(clash) = draft.manifest.check_folded() {
         bar.suspend(|| tracing::warn!("{clash}"));
     }
-    let manifest = Item::bytes(args.name.clone(), draft.manifest.encode()?).of_kind(Kind::Release);
+    let manifest = Item::bytes(name.clone(), draft.manifest.encode()?).of_kind(Kind::Release);
     let parts = std::mem::take(&mut draft.parts).into_iter();
     let files = parts.map(|part| Item::path(part.name, part.path).expecting(part.digest));
     Ok((files.chain([manifest]).collect(), draft))

@@ -5,6 +5,7 @@ mod common;
 
 mod collection;
 mod commands;
+mod groups;
 mod protocol;
 mod refusals;
 mod releases;

@@ -3,9 +3,10 @@
 use std::fs;
 
 use ridgeline_registry_client::limits::NAMES_MAX;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
-use crate::common::{Overlay, noise};
+use crate::common::{Overlay, eventually, noise};
 use crate::{ORIGINS, start};
 
 fn write(overlay: &Overlay, path: &str, bytes: impl AsRef<[u8]>) {
@@ -57,4 +58,23 @@ fn retiring_a_release_spares_one_that_is_published_under_it() {
     overlay.ridgeline(&["retire", "/studio/1.0"]).succeeds();
     assert_eq!(overlay.get("/studio/1.0/a", &[]), Err(3));
     assert_eq!(overlay.get("/studio/1.0/dlc/a", &[]).unwrap(), b"dlc");
+}
+
+#[test]
+fn an_interrupted_release_does_not_appear_and_leaves_no_temporary_file() {
+    let (mut overlay, temporary) = (start(&[]), tempfile::tempdir().unwrap());
+    write(&overlay, "game/a", "a");
+    ORIGINS[1..].iter().for_each(|id| overlay.kill(id).unwrap());
+    let mut publish = overlay.command();
+    publish.arg("publish").arg(overlay.path("game")).arg("/studio/1.0");
+    let mut child = publish.env("TMPDIR", temporary.path()).spawn().unwrap();
+    eventually("it is uploading", || overlay.metric("origin-0", "origin_trees") > 0);
+    kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+    assert_eq!(child.wait().unwrap().code(), Some(1));
+    assert_eq!(fs::read_dir(temporary.path()).unwrap().count(), 0);
+    assert_eq!(overlay.get("/studio/1.0/a", &[]), Err(3));
+
+    overlay.revive("origin-1");
+    overlay.ridgeline(&["publish", "game", "/studio/1.0"]).succeeds();
+    assert_eq!(overlay.get("/studio/1.0/a", &[]).unwrap(), b"a");
 }

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-/// The longest frame: a full tree with room to spare. A longer one ends the link.
+/// The longest frame: a batch of Raft entries, with room to spare. A longer one ends the link.
 pub const FRAME_BYTES_MAX: usize = 32 << 20;
 
-/// The longest request to the registry: 4,096 of the longest names. A longer one ends the link.
-pub const REGISTRY_FRAME_BYTES_MAX: usize = 5 << 20;
+/// The longest request to the registry or an origin: 4,096 of the longest names. A longer one ends
+/// the link.
+pub const REQUEST_FRAME_BYTES_MAX: usize = 5 << 20;
 
 /// The longest frame before the peer has shown a credential, and on links that carry only short
 /// requests. A longer one ends the link.

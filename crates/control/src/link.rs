@@ -15,7 +15,7 @@ use tokio_rustls::TlsStream;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 use crate::limits::{
-    FRAME_BYTES_MAX, HANDSHAKE_TIME_MAX, KEEPALIVE, REGISTRY_FRAME_BYTES_MAX, SHORT_FRAME_BYTES_MAX,
+    FRAME_BYTES_MAX, HANDSHAKE_TIME_MAX, KEEPALIVE, REQUEST_FRAME_BYTES_MAX, SHORT_FRAME_BYTES_MAX,
 };
 use crate::listener::Slot;
 use crate::{Credential, Identity, Peer, tls};
@@ -44,8 +44,8 @@ impl Purpose {
     fn request_bytes_max(self) -> usize {
         match self {
             Self::Rounds | Self::Catalogue | Self::Pass => SHORT_FRAME_BYTES_MAX,
-            Self::Registry => REGISTRY_FRAME_BYTES_MAX,
-            Self::Raft | Self::Upload | Self::Repair => FRAME_BYTES_MAX,
+            Self::Registry | Self::Upload | Self::Repair => REQUEST_FRAME_BYTES_MAX,
+            Self::Raft => FRAME_BYTES_MAX,
         }
     }
 }

@@ -24,7 +24,7 @@ pub async fn serve(replica: &Replica, link: Link, key: GrantedKey) -> Result<(),
     let (replies, mut pending) = mpsc::channel(REPLIES_PENDING_MAX);
     let mut session = Session { replica, reader, key, upload: None, sealed: None };
     let reading = async move {
-        while replies.send(session.next().await?).await.is_ok() {}
+        while replies.send(session.next(&replies).await?).await.is_ok() {}
         Ok(())
     };
     let writing = async {
@@ -50,8 +50,13 @@ struct Session<'a> {
 }
 
 impl Session<'_> {
-    async fn next(&mut self) -> Result<Pending, LinkError> {
-        let reply = match self.reader.recv().await? {
+    async fn next(&mut self, replies: &mpsc::Sender<Pending>) -> Result<Pending, LinkError> {
+        let request = self.reader.recv().await?;
+        if !matches!(request, Request::Put { .. }) {
+            // Only puts overlap, so a publisher that reads no replies piles up no long ones.
+            drop(replies.reserve_many(REPLIES_PENDING_MAX).await);
+        }
+        let reply = match request {
             Request::Put { root, layout } => return self.put(root, layout).await,
             Request::Offer { upload, trees } => self.offer(upload, trees).await,
             Request::Seal(bindings) => self.seal(bindings).await,

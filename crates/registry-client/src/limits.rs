@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use postcard::ser_flavors::Size;
-use ridgeline_control::limits::REGISTRY_FRAME_BYTES_MAX;
+use ridgeline_control::limits::REQUEST_FRAME_BYTES_MAX;
 use ridgeline_core::Binding;
 use ridgeline_core::limits::NAME_BYTES_MAX;
 
@@ -36,7 +36,7 @@ pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(40);
 /// Links kept open between calls. Any more are closed.
 pub(crate) const IDLE_LINKS_MAX: usize = 4;
 
-const _: () = assert!(NAMES_MAX * (NAME_BYTES_MAX + 8) < REGISTRY_FRAME_BYTES_MAX);
+const _: () = assert!(NAMES_MAX * (NAME_BYTES_MAX + 8) < REQUEST_FRAME_BYTES_MAX);
 
 /// Counts bindings into one commit or reply.
 #[derive(Debug, Default)]
