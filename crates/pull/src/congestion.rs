@@ -16,14 +16,20 @@ use crate::loss::{Loss, Pattern, Verdict};
 
 /// Doubles the rate each round.
 const STARTUP_GAIN: f64 = 2.77;
-/// One round tries for more, the next drains the queue that this made, and the rest hold.
-const CYCLE_GAINS: [f64; 8] = [1.25, 0.75, 1.0, 1.0, 1.0, 1.0, 1.0, 1.0];
+/// A cycle tries for more in its first round, drains the queue that this made, and then holds.
+const PROBE_GAIN: f64 = 1.25;
+const DRAIN_GAIN: f64 = 0.75;
+const CYCLE_ROUNDS: usize = 8;
+/// The round of a cycle by which a queue of our own making is gone.
+const DRAINED_BY: usize = 4;
 /// Leaves a short path to the window.
 const SHORT_PATH_GAIN: f64 = 8.0;
 /// The window does not space out answers that were held, so the pace must.
 const HELD_GAIN: f64 = 1.5;
 /// The window, in units of rate times round trip. What is above one can stand in a queue.
 const WINDOW_GAIN: f64 = 1.75;
+/// The same while someone else keeps a queue, in which we need a place to keep our rate.
+const CONTESTED_WINDOW_GAIN: f64 = 2.5;
 /// What each round trip adds to the pace, the window and the ceiling, whatever their size.
 const EXTRA_BYTES: f64 = ANSWER_BYTES_MAX as f64 / 2.0;
 /// The rate is the best of this many rounds, which is more than one cycle.
@@ -45,10 +51,19 @@ pub(crate) struct Stamp {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Phase {
-    Startup { best: f64, flat_rounds: u8 },
+    Startup {
+        best: f64,
+        flat_rounds: u8,
+    },
     Drain,
-    Cruise { step: usize },
-    MeasureRtt { until: Time },
+    /// `drained` says that the queue has been seen empty since this cycle's probe.
+    Cruise {
+        step: usize,
+        drained: bool,
+    },
+    MeasureRtt {
+        until: Time,
+    },
 }
 
 /// One round trip's observations.
@@ -68,6 +83,8 @@ pub(crate) struct Congestion {
     rates: [f64; RATE_ROUNDS],
     rtt_min: Option<(Duration, Time)>,
     loss: Loss,
+    /// Whether the queue outlasted our latest draining.
+    contested: bool,
     /// The window that congestion has left us.
     ceiling: f64,
     delivered: u64,
@@ -87,6 +104,7 @@ impl Congestion {
             rates: [0.0; RATE_ROUNDS],
             rtt_min: None,
             loss: Loss::default(),
+            contested: false,
             ceiling: f64::INFINITY,
             delivered: 0,
             delivered_at: Time::ZERO,
@@ -124,6 +142,7 @@ impl Congestion {
         let for_path = match self.phase {
             Phase::MeasureRtt { .. } => self.pipe() / 2.0,
             Phase::Startup { .. } => 2.0 * self.pipe(),
+            _ if self.contested => CONTESTED_WINDOW_GAIN * self.pipe() + EXTRA_BYTES,
             _ => WINDOW_GAIN * self.pipe() + EXTRA_BYTES,
         };
         let earned = (FIRST_WINDOW_BYTES as u64 + self.delivered) as f64;
@@ -142,7 +161,7 @@ impl Congestion {
     }
 
     /// On so short a path the window alone keeps the queue small.
-    fn is_short(&self) -> bool {
+    pub(crate) fn is_short(&self) -> bool {
         self.rtt_min() < ROUND_MIN / 2
     }
 
@@ -181,12 +200,14 @@ impl Congestion {
             _ if self.is_short() => SHORT_PATH_GAIN,
             Phase::Startup { .. } => STARTUP_GAIN,
             Phase::Drain => 0.5,
-            Phase::Cruise { step } => CYCLE_GAINS[step],
-            Phase::MeasureRtt { .. } => 1.0,
+            Phase::Cruise { step: 0, .. } => PROBE_GAIN,
+            Phase::Cruise { step: ..DRAINED_BY, drained: false } => DRAIN_GAIN,
+            Phase::Cruise { .. } | Phase::MeasureRtt { .. } => 1.0,
         };
         let overdue = (now - self.next_send).saturating_sub(TIMER_SLACK);
         // Asking for a little more than our share, the same for all, is what evens shares out.
         let extra = EXTRA_BYTES / self.rtt_min().max(ROUND_MIN).as_secs_f64();
+        let extra = if gain < 1.0 { 0.0 } else { extra };
         let pace = (gain * self.rate() + extra) / (1.0 - self.loss.random());
         self.next_send += overdue + Duration::from_secs_f64(bytes as f64 / pace);
         Stamp {
@@ -234,11 +255,14 @@ impl Congestion {
         if stamp.delivered >= self.round.delivered_before && now - self.round.began >= ROUND_MIN {
             self.end_round(now, stamp.underused);
         }
+        let no_queue = in_flight as f64 <= self.pipe() + 2.0 * ANSWER_BYTES_MAX as f64;
+        let holding = Phase::Cruise { step: DRAINED_BY, drained: true };
         match self.phase {
-            Phase::Drain if in_flight as f64 <= self.pipe().max(WINDOW_BYTES_MIN as f64) => {
-                self.phase = Phase::Cruise { step: 2 };
+            Phase::Drain if no_queue => self.phase = holding,
+            Phase::Cruise { step: step @ 1.., drained: false } if no_queue => {
+                (self.phase, self.contested) = (Phase::Cruise { step, drained: true }, false);
             }
-            Phase::MeasureRtt { until } if now >= until => self.phase = Phase::Cruise { step: 2 },
+            Phase::MeasureRtt { until } if now >= until => self.phase = holding,
             Phase::MeasureRtt { .. } => self.on_underuse(in_flight),
             _ => {}
         }
@@ -256,8 +280,13 @@ impl Congestion {
             Phase::Startup { best, flat_rounds } if !underused => {
                 Phase::Startup { best, flat_rounds: flat_rounds + 1 }
             }
-            Phase::Drain if self.rtt_min() < ROUND_MIN => Phase::Cruise { step: 0 },
-            Phase::Cruise { step } => Phase::Cruise { step: (step + 1) % CYCLE_GAINS.len() },
+            // It goes on draining, but no longer than a cycle would: the queue may not be ours.
+            Phase::Drain => Phase::Cruise { step: 1, drained: false },
+            Phase::Cruise { step, drained } => {
+                self.contested |= step + 1 == DRAINED_BY && !drained;
+                let step = (step + 1) % CYCLE_ROUNDS;
+                Phase::Cruise { step, drained: drained && step > 0 }
+            }
             phase => phase,
         };
         if !underused {

@@ -41,3 +41,6 @@ pub const HOLD_WAIT_MAX: Duration = Duration::from_millis(250);
 
 /// Overdue held asks that may be repeated at once. Each repeat that was needed earns two.
 pub const NUDGES_MAX: u8 = 32;
+
+/// When large datagrams are due and none comes for this long, the least size is used again.
+pub const BLACK_HOLE_AFTER: Duration = Duration::from_millis(120);

@@ -15,6 +15,8 @@ const PROBES_MAX: u8 = 3;
 pub(crate) struct PathSize {
     proven: u16,
     cap: u16,
+    /// The size that worked before the last fall. It is tried first, in case the alarm was false.
+    former: Option<u16>,
     probing: bool,
     vanished: u8,
 }
@@ -22,7 +24,7 @@ pub(crate) struct PathSize {
 impl PathSize {
     pub(crate) fn new(cap: u16) -> Self {
         let cap = cap.clamp(STEPS[0], STEPS[STEPS.len() - 1]);
-        Self { proven: STEPS[0], cap, probing: false, vanished: 0 }
+        Self { proven: STEPS[0], cap, former: None, probing: false, vanished: 0 }
     }
 
     pub(crate) fn proven(&self) -> u16 {
@@ -34,13 +36,15 @@ impl PathSize {
         self.proven = self.cap;
     }
 
-    /// The size to try, if a probe is due. [`PathSize::end_probe`] must follow.
-    pub(crate) fn start_probe(&mut self) -> Option<u16> {
-        if self.probing || self.vanished >= PROBES_MAX || self.proven >= self.cap {
-            return None;
-        }
+    pub(crate) fn wants_probe(&self) -> bool {
+        !self.probing && self.vanished < PROBES_MAX && self.proven < self.cap
+    }
+
+    /// The size to try. [`PathSize::end_probe`] must follow.
+    pub(crate) fn start_probe(&mut self) -> u16 {
         self.probing = true;
-        STEPS.into_iter().find(|&step| step > self.proven).map(|step| step.min(self.cap))
+        let next = STEPS.into_iter().find(|&step| step > self.proven).unwrap_or(self.cap);
+        self.former.take().unwrap_or(next.min(self.cap))
     }
 
     pub(crate) fn end_probe(&mut self, result: Probe) {
@@ -55,7 +59,7 @@ impl PathSize {
     /// Starts over, because nothing arrives: the route may have changed to a narrower one.
     pub(crate) fn fall_back(&mut self) {
         if self.proven > STEPS[0] {
-            (self.proven, self.vanished) = (STEPS[0], 0);
+            (self.former, self.proven, self.vanished) = (Some(self.proven), STEPS[0], 0);
         }
     }
 }

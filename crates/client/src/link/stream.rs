@@ -37,20 +37,23 @@ pub(super) struct Stream<S> {
 #[derive(Default)]
 struct Pace {
     period_began: Time,
-    /// Answers in this period and in the one before.
-    answers: [usize; 2],
+    /// Answers in this period, and the most in an earlier one, fading.
+    answers: usize,
+    peak: usize,
 }
 
 impl Pace {
     fn on_answer(&mut self, now: Time, rtt: Duration) {
         if now - self.period_began > 2 * rtt + Duration::from_millis(10) {
-            *self = Self { period_began: now, answers: [0, self.answers[0]] };
+            *self = Self { period_began: now, answers: 0, peak: self.peak * 7 / 8 };
         }
-        self.answers[0] += 1;
+        self.answers += 1;
+        self.peak = self.peak.max(self.answers);
     }
 
+    /// About six round trips' worth, since TCP holds up asks and answers alike after a loss.
     fn window(&self) -> usize {
-        (16 + 2 * self.answers[0].max(self.answers[1])).min(STREAM_ASKS_MAX)
+        (16 + 3 * self.peak).min(STREAM_ASKS_MAX)
     }
 }
 
@@ -136,6 +139,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin + Send + 'static> Carrier for Stream<S> {
     }
 
     fn appetite(&self) -> usize {
-        2 * self.pace.window()
+        self.pace.window() * 5 / 4
     }
 }

@@ -68,6 +68,8 @@ pub struct Puller<T> {
 
     congestion: Congestion,
     path: PathSize,
+    /// When a datagram above the least size last came.
+    large_arrived: Time,
     /// Bytes that are due over the path, and bytes that the peer is still fetching.
     in_flight: usize,
     on_hold: usize,
@@ -131,6 +133,7 @@ impl<T> Puller<T> {
             nudges: 0,
             next_nudge: Time::ZERO,
             congestion: Congestion::new(),
+            large_arrived: Time::ZERO,
             in_flight: 0,
             on_hold: 0,
             batch_left: 0,
@@ -186,7 +189,9 @@ impl<T> Puller<T> {
 
     /// How many asks the owner should keep open to fill the path. More would only queue here.
     pub fn appetite(&self) -> usize {
-        (2 * (self.congestion.window() + self.on_hold)) / ANSWER_BYTES_MAX + 4
+        // An owner that takes answers in order must see past one that is lost twice.
+        let windows = if self.congestion.is_short() { 2 } else { 4 };
+        (windows * self.congestion.window() + 2 * self.on_hold) / ANSWER_BYTES_MAX + 4
     }
 
     /// How long the peer has ignored all that it was sent.

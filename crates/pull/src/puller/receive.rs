@@ -6,7 +6,7 @@ use std::time::Duration;
 use ridgeline_core::Time;
 use ridgeline_core::limits::SEGMENT_BYTES;
 use ridgeline_wire::Ask;
-use ridgeline_wire::datagram::{Cut, FromRelay, Pass, REPLY_HEADER_BYTES, Tag};
+use ridgeline_wire::datagram::{Cut, DATAGRAM_BYTES_MIN, FromRelay, Pass, REPLY_HEADER_BYTES, Tag};
 
 use super::{Puller, class};
 use crate::limits::{HOLD_WAIT_MAX, NUDGES_MAX, ROUND_MIN};
@@ -33,6 +33,9 @@ impl<T> Puller<T> {
         match reply {
             FromRelay::Fragment { cut, index, receipt, bytes } => {
                 self.receipt = receipt;
+                if datagram.len() > DATAGRAM_BYTES_MIN {
+                    self.large_arrived = now;
+                }
                 return self.on_fragment(now, slot, latest, cut, index, bytes);
             }
             FromRelay::Refusal(refusal) => {

@@ -12,7 +12,7 @@ use ridgeline_wire::Ask;
 
 use super::Puller;
 use crate::Failure;
-use crate::limits::{BACKOFF_MAX, FIRST_TIMEOUT, ROUND_MIN, TIMER_SLACK};
+use crate::limits::{BACKOFF_MAX, BLACK_HOLE_AFTER, FIRST_TIMEOUT, ROUND_MIN, TIMER_SLACK};
 use crate::loss::Pattern;
 use crate::path::Probe;
 use crate::pending::{Sending, Stage};
@@ -152,9 +152,6 @@ impl<T> Puller<T> {
         if let Some(hello) = &mut self.hello {
             hello.due = due;
         }
-        if self.timeouts == 4 {
-            self.path.fall_back();
-        }
         while let Some(oldest) = self.sent.pop_front() {
             if self.pending.at(oldest, Stage::Sent).is_some() {
                 return self.repeat(now, oldest);
@@ -166,12 +163,13 @@ impl<T> Puller<T> {
     }
 
     fn repeat(&mut self, now: Time, sending: Sending) {
-        let patience = self.patience();
+        let (patience, doubt) = (self.patience(), BLACK_HOLE_AFTER.max(2 * self.timeout()));
         let Some(ask) = self.pending.get(sending.slot) else { return };
         if std::mem::take(&mut ask.probe) {
             self.path.end_probe(Probe::Vanished);
         }
-        if ask.attempt % 4 == 0 && ask.held_since.is_none() && ask.answer.missing() == u16::MAX {
+        let quiet = now - ask.progressed.max(self.large_arrived);
+        if ask.held_since.is_none() && ask.answer.missing() == u16::MAX && quiet >= doubt {
             // Short replies may get through while those that fill a datagram never do.
             self.path.fall_back();
         }

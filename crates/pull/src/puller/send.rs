@@ -83,7 +83,7 @@ impl<T> Puller<T> {
         self.admit_queued(now, size.is_none())
     }
 
-    fn admit_queued(&mut self, now: Time, may_probe: bool) -> Option<(usize, u16)> {
+    fn admit_queued(&mut self, now: Time, first_in_request: bool) -> Option<(usize, u16)> {
         if self.queued() == 0 && self.in_flight < self.congestion.window() {
             self.congestion.on_underuse(self.in_flight + self.on_hold);
         }
@@ -93,9 +93,14 @@ impl<T> Puller<T> {
         if self.batch_left == 0 {
             return None;
         }
+        let (next, _) = self.records.front().or(self.segments.front())?;
+        let probing = self.path.wants_probe() && self.usual_bytes[class(next)] > SEGMENT_BYTES / 2;
+        // A request names one size, so a probe starts another.
+        if probing && !first_in_request {
+            return None;
+        }
         let (ask, token) = self.records.pop_front().or_else(|| self.segments.pop_front())?;
-        let full_size = self.usual_bytes[class(&ask)] > SEGMENT_BYTES / 2;
-        let probe = (may_probe && full_size).then(|| self.path.start_probe()).flatten();
+        let probe = probing.then(|| self.path.start_probe());
         let datagram_bytes = probe.unwrap_or(self.path.proven());
         let slot = self.pending.insert(Pending {
             ask,

@@ -41,6 +41,16 @@ fn datagrams_grow_to_fit_the_path_and_shrink_with_it() {
 }
 
 #[test]
+fn datagrams_grow_again_after_a_false_alarm() {
+    let mut world = World::new(Shape { mtu: 9000, ..lossy(100.0, 10, 0.0) }, 1);
+    for (loss_percent, span, size) in [(0.0, 1000, 8952), (100.0, 300, 1232), (0.0, 1000, 8952)] {
+        world.reshape(|shape| shape.loss_percent = loss_percent);
+        world.run(millis(span));
+        assert_eq!(world.players[0].puller.datagram_bytes(), size);
+    }
+}
+
+#[test]
 fn a_peer_that_restarts_gives_a_new_pass_and_fails_nothing() {
     let mut world = World::new(lossy(100.0, 10, 0.0), 1);
     world.run(millis(1000));

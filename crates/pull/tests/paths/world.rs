@@ -1,6 +1,6 @@
 //! Pullers and a stateless peer on either side of an emulated link, on a virtual clock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ridgeline_core::{NameId, Time};
@@ -32,6 +32,8 @@ pub struct Player {
     /// How many more segments it will ask for.
     pub wanted: u32,
     asked: u32,
+    /// Like a reader, it gets no further ahead of the first of these than the puller suggests.
+    open: BTreeSet<u32>,
     pub answered: u32,
     pub failures: Vec<Failure>,
 }
@@ -74,8 +76,15 @@ impl World {
     pub fn add_player(&mut self) {
         let seed = [self.players.len() as u8; 32];
         let puller = Puller::new(Settings::default(), Entry::Hello(Vec::new()), seed);
-        let failures = Vec::new();
-        self.players.push(Player { puller, wanted: u32::MAX, asked: 0, answered: 0, failures });
+        let (open, failures) = Default::default();
+        self.players.push(Player {
+            puller,
+            wanted: u32::MAX,
+            asked: 0,
+            open,
+            answered: 0,
+            failures,
+        });
     }
 
     pub fn reshape(&mut self, change: impl Fn(&mut Shape)) {
@@ -131,6 +140,7 @@ impl World {
             if let Some((index, outcome)) = player.puller.handle_datagram(self.now, &reply) {
                 assert!(outcome.unwrap() == answer_to(&self.content, index), "segment {index}");
                 player.answered += 1;
+                assert!(player.open.remove(&index));
             }
         }
         while let Some(number) = self.rival.as_mut().and_then(|rival| rival.poll(self.now)) {
@@ -138,11 +148,14 @@ impl World {
         }
         for (number, player) in self.players.iter_mut().enumerate() {
             player.puller.handle_timeout(self.now);
-            let failures = std::iter::from_fn(|| player.puller.poll_failure());
-            player.failures.extend(failures.map(|(_, failure)| failure));
-            let ended = player.answered + player.failures.len() as u32;
-            while player.wanted > 0 && ((player.asked - ended) as usize) < player.puller.appetite()
+            while let Some((index, failure)) = player.puller.poll_failure() {
+                assert!(player.open.remove(&index));
+                player.failures.push(failure);
+            }
+            let first = player.open.first().copied().unwrap_or(player.asked);
+            while player.wanted > 0 && ((player.asked - first) as usize) < player.puller.appetite()
             {
+                player.open.insert(player.asked);
                 player.puller.ask(segment(player.asked), player.asked);
                 (player.asked, player.wanted) = (player.asked + 1, player.wanted - 1);
             }
