@@ -1,10 +1,11 @@
-//! `ridgeline status`: a line for each role in each region, then each node that needs a look.
+//! `ridgeline status`: a line for the registry, each origin group and each region's cores and
+//! edges, then each node that needs a look.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, anyhow, ensure};
 use indicatif::DecimalBytes;
-use ridgeline_core::{Member, Standing};
+use ridgeline_core::{Member, Role, Standing};
 use ridgeline_watch::probe::Health;
 use ridgeline_watch::{Figures, Reading, Spread, survey};
 use serde_json::json;
@@ -81,9 +82,14 @@ fn headline(nodes: &[Reading], spread: &Spread) -> String {
 fn by_region(nodes: &[Reading]) -> String {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for node in nodes {
-        groups.entry((node.role, &node.region)).or_default().push(node);
+        let place = match (node.role, &node.group) {
+            (Role::Registry, _) => "-".to_owned(),
+            (_, Some(group)) => format!("group {group}"),
+            _ => node.region.to_string(),
+        };
+        groups.entry((node.role, place)).or_default().push(node);
     }
-    let rows = groups.iter().map(|((role, region), nodes)| row(role.to_string(), region, nodes));
+    let rows = groups.iter().map(|((role, place), nodes)| row(role.to_string(), place, nodes));
     table(heading("ROLE"), rows)
 }
 
@@ -92,11 +98,11 @@ fn by_node(nodes: &[Reading]) -> String {
 }
 
 fn heading(first: &str) -> [&str; 8] {
-    [first, "REGION", "HEALTHY", "LEASE AGE", "SENT", "HITS", "REJECTED", "MEMORY"]
+    [first, "WHERE", "HEALTHY", "LEASE AGE", "SENT", "HITS", "REJECTED", "MEMORY"]
 }
 
 /// The lease age and the memory are those of the worst node. The rest are sums since each start.
-fn row(name: String, region: &impl ToString, nodes: &[&Reading]) -> [String; 8] {
+fn row(name: String, place: &impl ToString, nodes: &[&Reading]) -> [String; 8] {
     let figures = || nodes.iter().filter_map(|node| node.figures.as_ref());
     let sum = |count: fn(&Figures) -> u64| figures().map(count).fold(0, u64::saturating_add);
     let lease_age = figures().filter_map(|figures| figures.lease_age_seconds).reduce(f64::max);
@@ -106,7 +112,7 @@ fn row(name: String, region: &impl ToString, nodes: &[&Reading]) -> [String; 8] 
     let or_dash = |cell: Option<String>| cell.unwrap_or_else(|| "-".to_owned());
     [
         name,
-        region.to_string(),
+        place.to_string(),
         format!("{}/{}", count_healthy(nodes.iter().copied()), nodes.len()),
         or_dash(lease_age.map(|age| format!("{age:.1} s"))),
         DecimalBytes(sum(|node| node.sent_bytes)).to_string(),
