@@ -57,6 +57,17 @@ fn a_new_region_serves_a_launcher_and_drained_edges_leave_the_list() {
 }
 
 #[test]
+fn a_refused_change_leaves_the_operators_records_alone() {
+    let overlay = Overlay::start();
+    let record = overlay.path("cluster/members/edge-0.toml");
+    let stale = fs::read(&record).unwrap();
+    operate(&overlay, "drain edge-0").succeeds();
+    fs::write(&record, &stale).unwrap();
+    assert!(operate(&overlay, "expel edge-0").fails_with(1).contains("higher serial"));
+    assert_eq!(fs::read(&record).unwrap(), stale);
+}
+
+#[test]
 fn an_expelled_or_replaced_credential_loses_its_lease() {
     let mut overlay = Overlay::start();
     operate(&overlay, "expel core-0").succeeds();
@@ -165,7 +176,7 @@ fn the_sample_layout_gives_nodes_whose_mistakes_name_their_line() {
     for (addition, cause) in [
         ("[relay]\nmemory_mb = 1", "unknown field `memory_mb`"),
         ("[relay]\nmemory_mib = \"1G\"", "invalid type"),
-        ("[udp]\nthreads = -1", "invalid value"),
+        ("[udp]\nthreads = 0", "from 1 to"),
     ] {
         fs::write(&path, format!("{issued}{addition}")).unwrap();
         let error = run(&check).fails_with(1);

@@ -4,11 +4,11 @@ use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, anyhow};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use ridgeline_config::file;
 use ridgeline_core::{Label, Member, Role, Standing};
 use ridgeline_node::NodeFile;
 use ridgeline_overlay::{FIRST_PORT_DEFAULT, NodeSpec, Operator, read_layout};
-use ridgeline_registry_client::Error;
 use serde_json::json;
 
 use crate::context::Context;
@@ -71,8 +71,8 @@ struct DataRoot {
 struct NewNode {
     /// Such as edge-12
     id: Label,
-    /// registry, origin, core or edge
-    #[arg(long)]
+    /// Its job
+    #[arg(long, value_parser = role())]
     role: Role,
     /// An edge's parents are the cores of its region
     #[arg(long)]
@@ -94,6 +94,11 @@ struct NewNode {
     admin_host: Option<IpAddr>,
     #[command(flatten)]
     data: DataRoot,
+}
+
+fn role() -> impl TypedValueParser<Value = Role> {
+    PossibleValuesParser::new(["registry", "origin", "core", "edge"])
+        .try_map(|role| role.parse::<Role>())
 }
 
 #[derive(clap::Subcommand)]
@@ -169,13 +174,11 @@ fn seeds_advice(changed: &Member) -> &'static str {
 
 fn set_standing(id: &Label, standing: Standing, context: &Context) -> Result<Report> {
     let operator = open(context)?;
-    let before = find(&operator, id)?;
-    let member = operator.set_standing(&before, standing)?;
+    let member = operator.with_standing(&find(&operator, id)?, standing)?;
     let outcome = announce(&operator, [&member], context);
-    // After a time-out the record may be in force, so only a refusal takes it back.
-    if outcome.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(Error::Refused(_))))
-    {
-        operator.keep(&before)?;
+    // After a time-out the record may be in force, so its serial must not be used again.
+    if outcome.as_ref().err().is_none_or(|error| Exit::of(error) == Exit::Unavailable) {
+        operator.keep(&member)?;
     }
     let delivery = outcome?;
     let text = format!("{id} is {standing}.\n{}{delivery}", seeds_advice(&member));

@@ -122,14 +122,23 @@ impl Operator {
         Ok(member)
     }
 
-    /// Drains, resumes or expels a node. Asking for the standing that it has changes nothing.
-    pub fn set_standing(&self, member: &Member, standing: Standing) -> Result<Member> {
+    /// The record that drains, resumes or expels a node, for [`Operator::keep`]. Asking for the
+    /// standing that it has gives the record that it has.
+    pub fn with_standing(&self, member: &Member, standing: Standing) -> Result<Member> {
         if member.standing == standing {
             return Ok(member.clone());
         }
-        let member = Member { standing, ..successor(member)? };
-        self.keep(&member)?;
-        Ok(member)
+        // The registry would refuse this too, but a machine with no network never hears of that.
+        let stands_in = |other: &Member| {
+            other.id != member.id && other.role == member.role && other.standing == Standing::Active
+        };
+        let is_last = member.role == Role::Registry && !self.members()?.iter().any(stands_in);
+        ensure!(
+            !is_last || standing == Standing::Active,
+            "{} is the last active registry replica",
+            member.id
+        );
+        Ok(Member { standing, ..successor(member)? })
     }
 
     /// Makes this a node's latest record in the folder.
@@ -254,7 +263,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn earlier_nodes_get_a_new_replica_as_a_seed() {
+    fn a_new_replica_becomes_a_seed_and_lets_the_first_go() {
         let spec = |id: &str, role: &str, host: u8| -> NodeSpec {
             let text = format!("id='{id}'\nrole='{role}'\nregion='r'\nhost='192.0.2.{host}'");
             toml::from_str(&text).unwrap()
@@ -262,6 +271,8 @@ mod tests {
         let (folder, data) = (tempfile::tempdir().unwrap(), Path::new("data"));
         let founders = [spec("first", "registry", 1), spec("core", "core", 2)];
         let operator = Operator::create(folder.path(), &founders, data).unwrap();
+        let first = operator.members().unwrap().remove(0);
+        assert!(operator.with_standing(&first, Standing::Expelled).is_err());
         let second = operator.add(&spec("second", "registry", 3), data).unwrap();
         for NodeSpec { id, .. } in &founders {
             let seeds: Seeds =
@@ -269,5 +280,6 @@ mod tests {
             assert!(seeds.members.contains(&operator.sign(&second)), "{id}");
         }
         assert_eq!(Config::load(operator.config().path()).unwrap().registries.len(), 2);
+        operator.with_standing(&first, Standing::Expelled).unwrap();
     }
 }
