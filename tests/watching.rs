@@ -32,7 +32,16 @@ fn status_reports_traffic_the_leader_and_a_revocation() {
 
 #[test]
 fn every_metric_in_the_alert_rules_is_exported() {
-    let overlay = Overlay::start();
+    let mut overlay = Overlay::start();
+    // A metric by reason appears with its first count, so a fetch has to fail.
+    overlay.publish("/studio/patch", b"out of reach");
+    for origin in ["origin-0", "origin-1", "origin-2"] {
+        overlay.kill(origin).unwrap();
+    }
+    assert_ne!(overlay.curl("edge-0", "/studio/patch", &[]).0, 200);
+    overlay.restart("origin-0").unwrap();
+    overlay.wait_until_healthy("origin-0").unwrap();
+
     let urls = overlay.nodes().iter().map(|node| format!("http://{}/metrics", node.admin));
     let pages = Command::new("curl").args(["-sS", "--noproxy", "*"]).args(urls).output().unwrap();
     let pages = String::from_utf8(pages.stdout).unwrap();
