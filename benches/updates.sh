@@ -6,7 +6,8 @@
 #   benches/updates.sh packs          two 512 MB packs; 20 inserts, 10 deletions and 10 moves
 #   benches/updates.sh small-files    100,000 files of up to 8 KB; 100 of them change
 #
-# Needs GNU time, jq, nginx, rsync and zsync. Works in TMPDIR. RIDGELINE names the binary.
+# Needs GNU time, jq, nginx, rsync and zsync. Works in TMPDIR. RIDGELINE names the binary, and
+# ORIGINS=1 saves disk space.
 set -euo pipefail
 
 ridgeline=$(realpath "${RIDGELINE:-target/release/ridgeline}")
@@ -84,7 +85,7 @@ rsync_bytes() {
   rm -rf "$work/rsync"
 }
 
-"$ridgeline" up --dir "$work/cluster" >/dev/null 2>&1 &
+"$ridgeline" up --dir "$work/cluster" --origins "${ORIGINS:-3}" >/dev/null 2>&1 &
 started+=($!)
 old=$work/old new=$work/new
 mkdir "$old" "$new"
