@@ -1,0 +1,62 @@
+//! What earlier versions stored must open, whole. `fixtures/make-cluster.sh` says what each archive
+//! holds. This is the only test in its program, because a stored cluster has fixed ports.
+
+mod common;
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use common::{BINARY, Outcome, text};
+use ridgeline_overlay::local::{Cluster, Plan};
+use serde_json::json;
+
+#[test]
+fn every_stored_cluster_opens_with_all_that_it_held() {
+    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures");
+    let files = fs::read_dir(fixtures).unwrap().map(|file| file.unwrap().path());
+    let archives: Vec<_> = files.filter(|path| text(path).ends_with(".tar.gz")).collect();
+    assert!(!archives.is_empty());
+    archives.iter().for_each(|archive| reopen(archive));
+}
+
+fn reopen(archive: &Path) {
+    let folder = tempfile::tempdir().unwrap();
+    let unpacked =
+        Command::new("tar").args(["-xzf", text(archive), "-C", text(folder.path())]).status();
+    assert!(unpacked.unwrap().success());
+    let plan = Plan { cores: 1, edges: 1, ..Plan::new(BINARY, folder.path().join("cluster")) };
+    let mut cluster = Cluster::start(plan).unwrap();
+    let run = |cluster: &Cluster, arguments: &[&str]| {
+        Outcome::of(cluster.command().current_dir(folder.path()).args(arguments))
+    };
+    let numbers: String = (1..=10_000).map(|n| format!("{n}\n")).collect();
+    let assert_serves = |cluster: &Cluster, name| {
+        run(cluster, &["get", name, "-o", "got"]).succeeds();
+        assert!(fs::read_to_string(folder.path().join("got")).unwrap() == numbers);
+    };
+
+    // The edge's disk cache has this one, and only the origins have the next.
+    assert_serves(&cluster, "/studio/numbers");
+    assert_eq!(cluster.metrics("edge-0").unwrap().sum("relay_upstream_segments"), 0.0);
+    assert_serves(&cluster, "/studio/2/data/numbers");
+    run(&cluster, &["get", "/studio/retired", "-o", "got"]).fails_with(3);
+    run(&cluster, &["get", "/robbed/numbers", "-o", "got"]).fails_with(4);
+
+    run(&cluster, &["verify", "game", "--dry-run"]).succeeds();
+    let update = run(&cluster, &["update", "/studio/stable", "game"]).succeeds();
+    assert_eq!((&update["changed"], &update["removed"]), (&json!(["moved"]), &json!(["dropped"])));
+
+    // The publisher's keys and its record of what it signed still work, and names stay bound.
+    run(&cluster, &["publish", "game/moved", "/studio/numbers"]).fails_with(1);
+    run(&cluster, &["key", "add", "robbed"]).succeeds();
+    run(&cluster, &["key", "resign", "robbed"]).succeeds();
+    assert_serves(&cluster, "/robbed/numbers");
+
+    for replica in ["registry-0", "registry-1", "registry-2"] {
+        cluster.kill(replica).unwrap();
+    }
+    fs::remove_dir_all(&cluster.node("registry-0").unwrap().data_dir).unwrap();
+    run(&cluster, &["registry", "restore", "backup", "cluster/nodes/registry-0/node.toml"])
+        .succeeds();
+}
