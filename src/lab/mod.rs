@@ -5,8 +5,8 @@
 mod attack;
 mod bench;
 mod check;
-mod load;
 mod link;
+mod load;
 mod peers;
 mod registry;
 mod relay;

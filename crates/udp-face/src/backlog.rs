@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 
+use ridgeline_core::Time;
 use strum::EnumCount;
 
-use crate::limits::LANES_MAX;
+use crate::limits::{LANES_MAX, NOISE_MEMORY};
 use crate::port::LaneKind;
 use crate::shares::Task;
 
@@ -14,19 +15,23 @@ pub struct Backlog {
     quiet: [VecDeque<usize>; LaneKind::COUNT],
     noisy: VecDeque<usize>,
     is_listed: [bool; LANES_MAX],
-    is_noisy: [bool; LANES_MAX],
+    noisy_until: [Time; LANES_MAX],
 }
 
 impl Backlog {
     pub fn new() -> Self {
         let (quiet, noisy) = Default::default();
-        Self { quiet, noisy, is_listed: [false; LANES_MAX], is_noisy: [false; LANES_MAX] }
+        Self { quiet, noisy, is_listed: [false; LANES_MAX], noisy_until: [Time::ZERO; LANES_MAX] }
     }
 
-    pub fn add(&mut self, lane: usize, kind: LaneKind) {
+    pub fn add(&mut self, now: Time, lane: usize, kind: LaneKind) {
         if !std::mem::replace(&mut self.is_listed[lane], true) {
-            if self.is_noisy[lane] { &mut self.noisy } else { &mut self.quiet[kind as usize] }
-                .push_back(lane);
+            if self.noisy_until[lane] > now {
+                &mut self.noisy
+            } else {
+                &mut self.quiet[kind as usize]
+            }
+            .push_back(lane);
         }
     }
 
@@ -44,8 +49,7 @@ impl Backlog {
         line.pop_front().inspect(|&lane| self.is_listed[lane] = false)
     }
 
-    /// Sets the line that a lane joins from now on.
-    pub fn set_noisy(&mut self, lane: usize, noisy: bool) {
-        self.is_noisy[lane] = noisy;
+    pub fn note_noise(&mut self, now: Time, lane: usize) {
+        self.noisy_until[lane] = now + NOISE_MEMORY;
     }
 }

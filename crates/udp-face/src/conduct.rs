@@ -36,6 +36,8 @@ pub struct Conduct {
     /// Asks served under that receipt, and what they yielded.
     asked: u64,
     sent: Delivery,
+    /// Requests since the last true receipt that its class had no room for.
+    pub turned_away: usize,
     /// All that it has echoed a receipt for.
     received: Delivery,
     proved: Time,
@@ -44,7 +46,16 @@ pub struct Conduct {
 impl Conduct {
     pub fn new(now: Time, receipt: u16) -> Self {
         let (sent, received) = Default::default();
-        Self { credit: CREDIT_FIRST, refilled: now, receipt, asked: 0, sent, received, proved: now }
+        Self {
+            credit: CREDIT_FIRST,
+            refilled: now,
+            receipt,
+            asked: 0,
+            sent,
+            turned_away: 0,
+            received,
+            proved: now,
+        }
     }
 
     /// The account of a child relay, whose first asks are those of many players.
@@ -72,17 +83,13 @@ impl Conduct {
         if receipt == self.receipt {
             self.credit = (self.credit + self.sent.answers * CREDIT_PER_ANSWER).min(CREDIT_MAX);
             self.received += std::mem::take(&mut self.sent);
-            (self.receipt, self.asked, self.proved) = (next(), 0, now);
+            (self.receipt, self.asked, self.turned_away, self.proved) = (next(), 0, 0, now);
         }
     }
 
-    /// Counts asks that are about to be served.
-    pub fn asked(&mut self, count: usize) {
-        self.asked += count as u64;
-    }
-
-    /// Counts what they yielded.
-    pub fn sent(&mut self, delivery: Delivery) {
+    /// Counts a turn's asks, and what they yielded.
+    pub fn served(&mut self, asks: usize, delivery: Delivery) {
+        self.asked += asks as u64;
         self.sent += delivery;
     }
 
@@ -97,6 +104,11 @@ impl Conduct {
     /// Asks served since the last true receipt.
     pub fn unreceipted(&self) -> u64 {
         self.asked
+    }
+
+    /// Those of them that yielded nothing.
+    pub fn wasted(&self) -> u64 {
+        self.asked.saturating_sub(self.sent.answers)
     }
 
     /// How many asks an honest guest with this history could have under way.
@@ -122,14 +134,12 @@ mod tests {
     fn only_a_true_receipt_for_answers_earns_credit() {
         let mut conduct = Conduct::new(Time::ZERO, 7);
         assert_eq!(datagrams_left(&mut conduct, Time::ZERO), CREDIT_FIRST);
-        conduct.asked(30);
-        conduct.sent(Delivery { answers: 10, bytes: 100 });
+        conduct.served(30, Delivery { answers: 10, bytes: 100 });
         conduct.echo(Time::ZERO, 8, || 9);
         assert_eq!(datagrams_left(&mut conduct, Time::ZERO), 0);
         conduct.echo(Time::ZERO, 7, || 9);
         assert_eq!(datagrams_left(&mut conduct, Time::ZERO), 10 * CREDIT_PER_ANSWER);
-        conduct.asked(10);
-        conduct.sent(Delivery { answers: 10, bytes: 100 });
+        conduct.served(10, Delivery { answers: 10, bytes: 100 });
         conduct.echo(Time::ZERO, 7, || 1);
         assert_eq!((datagrams_left(&mut conduct, Time::ZERO), conduct.unreceipted()), (0, 10));
     }

@@ -10,14 +10,14 @@ use ridgeline_wire::Priority;
 use ridgeline_wire::datagram::{Item, Pass};
 
 use crate::conduct::Conduct;
-use crate::limits::{PROVEN_ANSWERS, WINDOW_ASKS_PER_REQUEST};
+use crate::limits::{PROVEN_ANSWERS, WASTED_ASKS_MAX, WINDOW_ASKS_PER_REQUEST};
 use crate::pass::{Credential, GuestId, Holder, Seat};
 use crate::port::LaneKind;
 
 /// Guests of one class take turns, and each class has a share of the worker's time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::EnumCount)]
 pub enum Class {
-    /// Admitted while marked, or served far ahead of its receipts.
+    /// Admitted while marked, served far ahead of its receipts, or asking for what is not there.
     Suspect,
     Newcomer,
     Proven,
@@ -50,8 +50,6 @@ pub struct Guest {
     pub heard: Time,
     pub requests: VecDeque<Request>,
     pub request_bytes: usize,
-    /// Requests since its last turn that its class had no room for.
-    pub turned_away: usize,
     /// The line that it waits in, and the number that it drew there.
     pub in_line: Option<(Class, u64)>,
 }
@@ -73,7 +71,6 @@ impl Guest {
             heard: now,
             requests: VecDeque::new(),
             request_bytes: 0,
-            turned_away: 0,
             in_line: None,
         }
     }
@@ -91,6 +88,7 @@ impl Guest {
             _ if lab::switch("no-classes") => Class::Proven,
             _ if self.suspect || overdrawn => Class::Suspect,
             Credential::Ticket | Credential::Member => Class::Trusted,
+            Credential::None if self.conduct.wasted() > WASTED_ASKS_MAX => Class::Suspect,
             Credential::None if self.conduct.received().answers >= PROVEN_ANSWERS => Class::Proven,
             Credential::None => Class::Newcomer,
         }
@@ -118,7 +116,8 @@ impl Guest {
     pub fn may_queue(&self) -> bool {
         let window = self.conduct.window();
         self.request_bytes < window as usize * Item::ENCODED_BYTES_MAX
-            && ((self.requests.len() + self.turned_away) as u64) < window / WINDOW_ASKS_PER_REQUEST
+            && ((self.requests.len() + self.conduct.turned_away) as u64)
+                < window / WINDOW_ASKS_PER_REQUEST
     }
 
     /// Of several guests, the one for which this is earliest is displaced.

@@ -12,7 +12,9 @@ use strum::EnumCount;
 use crate::conduct::Delivery;
 use crate::door::Door;
 use crate::guest::{Class, Guest, Request};
-use crate::limits::{DISPLACEMENT_DRAWS, GUESTS_MAX, IDLE_MAX, MOVE_BYTES, PARDON_BYTES};
+use crate::limits::{
+    DISPLACEMENT_DRAWS, GUESTS_MAX, IDLE_MAX, MOVE_BYTES, NOISE_MEMORY, PARDON_BYTES,
+};
 use crate::metrics::{DropReason, Metrics};
 use crate::pass::{GuestId, Holder, Seat};
 use crate::seating::Seating;
@@ -83,8 +85,17 @@ impl Hall {
         outcome
     }
 
+    /// Notes that a lane is noisy. If that is new, those who were downloading in it are told of
+    /// another seat at once, since their own requests may no longer get through.
     pub fn note_noise(&mut self, now: Time, lane: usize) {
-        self.seating.note_noise(now, lane);
+        for id in self.seating.note_noise(now, lane) {
+            let Some((place, _, guest)) = self.guests.get_full(&id) else { continue };
+            let active = guest.class() >= Class::Proven && now - guest.heard < NOISE_MEMORY;
+            if let Some((to, pass)) = guest.contact.filter(|_| active) {
+                self.move_up(place);
+                self.show_to_seat(now, place, to, pass);
+            }
+        }
     }
 
     /// Which classes have someone in line.
@@ -98,9 +109,10 @@ impl Hall {
     }
 
     /// Notes what a turn's asks yielded.
-    pub fn end_turn(&mut self, asker: Asker, delivery: Delivery) {
+    pub fn end_turn(&mut self, asker: Asker, asks: usize, delivery: Delivery) {
         if let Some(guest) = self.guests.get_mut(&GuestId(asker.id)) {
-            guest.conduct.sent(delivery);
+            guest.conduct.served(asks, delivery);
+            self.turns.rejoin(guest);
         }
     }
 
@@ -154,7 +166,7 @@ impl Hall {
     fn remove(&mut self, place: usize) {
         let Some((_, guest)) = self.guests.swap_remove_index(place) else { return };
         self.metrics.guests.dec();
-        self.turns.forget(&guest, &self.guests);
+        self.turns.forget(&guest);
         guest.seat.into_iter().chain(guest.old_seat).for_each(|seat| self.seating.free(seat));
         let lobby = Seat::lobby(self.worker);
         self.chores.passes.extend(guest.contact.map(|(to, pass)| (to, lobby.put_in(pass))));
@@ -176,25 +188,29 @@ impl Hall {
         if received / PARDON_BYTES > before / PARDON_BYTES {
             self.door.pardon(guest.id, from.ip());
         }
-        if received > before && received - guest.moved_at_bytes >= MOVE_BYTES {
-            self.move_up(now, place);
+        if received > before
+            && (guest.suspect
+                || guest.seat.is_some_and(|seat| self.seating.is_noisy(now, seat.lane())))
+        {
+            self.move_up(place);
         }
         self.show_to_seat(now, place, from, pass);
         if items.is_empty() {
             return Err(DropReason::Malformed);
         }
+        self.turns.tidy(&self.guests);
         let guest = &mut self.guests[place];
         let (items, class) = (Bytes::copy_from_slice(items), guest.class());
         self.turns.push(guest, Request { from, datagram_bytes, items, class })
     }
 
     /// Takes a guest that is plainly downloading out of the suspects' lanes, or out of a noisy one.
-    fn move_up(&mut self, now: Time, place: usize) {
+    fn move_up(&mut self, place: usize) {
         let guest = &mut self.guests[place];
-        let noisy = guest.seat.is_some_and(|seat| self.seating.is_noisy(now, seat));
-        if (guest.suspect || noisy) && guest.old_seat.is_none() {
-            (guest.suspect, guest.old_seat) = (false, guest.seat.take());
-            guest.moved_at_bytes = guest.conduct.received().bytes;
+        let received = guest.conduct.received().bytes;
+        if received - guest.moved_at_bytes >= MOVE_BYTES && guest.old_seat.is_none() {
+            (guest.suspect, guest.moved_at_bytes) = (false, received);
+            guest.old_seat = guest.seat.take();
             self.metrics.moves.inc();
         }
     }

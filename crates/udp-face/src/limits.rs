@@ -71,10 +71,10 @@ pub const REFILL_SEATS_MIN: usize = LANE_SEATS / 8;
 /// then, reading them has cost as much as compiling one.
 pub const STALE_DATAGRAMS_MAX: usize = 128;
 
-/// A lane is noisy once a batch from it is mostly abuse, with at least this many such datagrams.
+/// A lane is noisy once a quarter of a batch from it is abuse, and at least this many datagrams.
 pub const NOISY_DATAGRAMS_MIN: usize = 4;
 
-/// For this long after, others are seated elsewhere: more bots may be asleep in it.
+/// For this long after, it is read last and others are seated elsewhere: more bots may sleep in it.
 pub const NOISE_MEMORY: Duration = Duration::from_secs(10);
 
 /// Lanes that the face may open, beyond what a full house needs, to get away from noisy ones. Past
@@ -95,8 +95,8 @@ pub const IDLE_MAX: Duration = Duration::from_secs(120);
 pub const DISPLACEMENT_DRAWS: usize = 8;
 
 /// Bytes of requests that wait at one worker in one class. Past it, only guests with nothing
-/// waiting may add a request, and up to twice as much, those that keep up with their receipts.
-pub const CLASS_QUEUE_BYTES_MAX: usize = 4 << 20;
+/// waiting may add a request, and up to twice as much, newcomers that keep up with their receipts.
+pub const CLASS_QUEUE_BYTES_MAX: usize = 8 << 20;
 
 /// Asks served to one guest before the next has its turn. Long turns wake the asker less often.
 pub const TURN_ASKS_MAX: usize = 45;
@@ -143,6 +143,14 @@ pub const WINDOW_GROWTH: u64 = 4;
 
 /// The widest window: two round trips of a full puller, on each of four sockets.
 pub const WINDOW_ASKS_MAX: u64 = 16_384;
+
+/// A newcomer goes first in its class until it has had this many asks served with no receipt: room
+/// for a bulletin, a binding and a player's first segments.
+pub const OPENING_ASKS: u64 = 24;
+
+/// Asks that a player may waste between two receipts. Past it, it is served as a suspect. A player
+/// wastes 15 on a short file, whose segments it asks for before it knows the length.
+pub const WASTED_ASKS_MAX: u64 = 24;
 
 /// Answers received before a newcomer is proven.
 pub const PROVEN_ANSWERS: u64 = 16;

@@ -83,15 +83,16 @@ impl Seating {
         holder
     }
 
-    pub fn note_noise(&mut self, now: Time, lane: usize) {
-        if let Some(row) = self.row_of(lane) {
-            self.rows[row].avoided_until = now + NOISE_MEMORY;
-        }
+    /// Has a lane avoided for a while. Returns who sits there, unless it was avoided already.
+    pub fn note_noise(&mut self, now: Time, lane: usize) -> Vec<GuestId> {
+        let Some(row) = self.row_of(lane).map(|row| &mut self.rows[row]) else { return Vec::new() };
+        let known = std::mem::replace(&mut row.avoided_until, now + NOISE_MEMORY) > now;
+        let seats = if known { &[][..] } else { &row.listed };
+        seats.iter().filter_map(|seat| self.holders.get(seat).copied()).collect()
     }
 
-    /// Whether a seat's lane has been noisy lately.
-    pub fn is_noisy(&self, now: Time, seat: Seat) -> bool {
-        self.row_of(seat.lane()).is_some_and(|row| self.rows[row].avoided_until > now)
+    pub fn is_noisy(&self, now: Time, lane: usize) -> bool {
+        self.row_of(lane).is_some_and(|row| self.rows[row].avoided_until > now)
     }
 
     fn note_stale(&mut self, row: usize, seat: Seat) {

@@ -11,7 +11,9 @@ use ridgeline_wire::{Ask, Asker};
 use strum::EnumCount;
 
 use crate::guest::{Class, Guest, Request};
-use crate::limits::{CLASS_QUEUE_BYTES_MAX, GUESTS_MAX, ROUND_ASKS, TURN_ASKS_MAX, TURN_ASKS_MIN};
+use crate::limits::{
+    CLASS_QUEUE_BYTES_MAX, GUESTS_MAX, OPENING_ASKS, ROUND_ASKS, TURN_ASKS_MAX, TURN_ASKS_MIN,
+};
 use crate::metrics::{DropReason, Metrics};
 use crate::outbox::ReplyTo;
 use crate::pass::GuestId;
@@ -20,9 +22,6 @@ pub type Guests = indexmap::IndexMap<GuestId, Guest, foldhash::fast::RandomState
 
 /// The asks of one turn.
 pub type Asks = ArrayVec<(ReplyTo, Ask), TURN_ASKS_MAX>;
-
-/// A bulletin, a key and a binding: what a player needs before its first segment.
-const OPENING_ASKS: u64 = 3;
 
 /// A line for each class, of the guests that have requests waiting.
 pub struct Turns {
@@ -44,15 +43,15 @@ impl Turns {
 
     /// Queues a request that is not empty.
     pub fn push(&mut self, guest: &mut Guest, request: Request) -> Result<(), DropReason> {
-        if guest.in_line.is_none_or(|(class, _)| class < guest.class()) {
+        if goes_first(guest) || guest.in_line.is_none_or(|(class, _)| class < guest.class()) {
             self.join(guest);
         }
         let bytes = &mut self.bytes[request.class as usize];
-        let bytes_max = CLASS_QUEUE_BYTES_MAX * if keeps_up(guest) { 2 } else { 1 };
+        let bytes_max = CLASS_QUEUE_BYTES_MAX * if goes_first(guest) { 2 } else { 1 };
         if !guest.may_queue() {
             return Err(DropReason::OverWindow);
         } else if *bytes >= bytes_max && !guest.requests.is_empty() {
-            guest.turned_away += 1;
+            guest.conduct.turned_away += 1;
             return Err(DropReason::QueueFull);
         }
         *bytes += request.items.len();
@@ -65,28 +64,38 @@ impl Turns {
     pub fn next(&mut self, class: Class, guests: &mut Guests, asks: &mut Asks) -> Option<Asker> {
         let (id, number) = self.lines[class as usize].pop_front()?;
         let guest = guests.get_mut(&id).filter(|guest| guest.in_line == Some((class, number)))?;
-        (guest.in_line, guest.turned_away) = (None, 0);
+        guest.in_line = None;
         let waiting = self.lines[class as usize].len() + 1;
         let turn = (ROUND_ASKS / waiting).clamp(TURN_ASKS_MIN, TURN_ASKS_MAX);
         while asks.len() < turn && !guest.requests.is_empty() {
             match self.take_ask(guest) {
                 Some(ask) => asks.push(ask),
-                None => self.metrics.dropped(DropReason::Malformed, 1),
+                None => {
+                    self.metrics.dropped(DropReason::Malformed, 1);
+                    guest.conduct.fine();
+                }
             }
-        }
-        guest.conduct.asked(asks.len());
-        if !guest.requests.is_empty() {
-            self.join(guest);
         }
         Some(Asker { id: id.0, priority: guest.priority() })
     }
 
-    /// Drops the requests of a guest that is no longer among `guests`.
-    pub fn forget(&mut self, guest: &Guest, guests: &Guests) {
+    /// Ends a turn. The guest goes back in line if it has more waiting.
+    pub fn rejoin(&mut self, guest: &mut Guest) {
+        if !guest.requests.is_empty() {
+            self.join(guest);
+        }
+    }
+
+    /// Drops the requests of a guest that has left.
+    pub fn forget(&mut self, guest: &Guest) {
         self.metrics.dropped(DropReason::SenderGone, guest.requests.len());
         for request in &guest.requests {
             self.bytes[request.class as usize] -= request.items.len();
         }
+    }
+
+    /// Keeps void entries from piling up in a line that moves slowly.
+    pub fn tidy(&mut self, guests: &Guests) {
         for line in self.lines.iter_mut().filter(|line| line.len() > 2 * GUESTS_MAX) {
             let drawn = |id: &GuestId| Some(guests.get(id)?.in_line?.1);
             line.retain(|(id, number)| drawn(id) == Some(*number));
@@ -97,9 +106,7 @@ impl Turns {
         self.numbers += 1;
         let (class, entry) = (guest.class(), (guest.id, self.numbers));
         guest.in_line = Some((class, self.numbers));
-        // A newcomer that keeps up with its receipts goes first, so that it is proven within a few
-        // round trips however many bots wait in its class.
-        if class == Class::Newcomer && keeps_up(guest) {
+        if goes_first(guest) {
             self.lines[class as usize].push_front(entry);
         } else {
             self.lines[class as usize].push_back(entry);
@@ -120,6 +127,8 @@ impl Turns {
     }
 }
 
-fn keeps_up(guest: &Guest) -> bool {
-    guest.conduct.unreceipted() <= OPENING_ASKS
+/// A newcomer that keeps up with its receipts goes first, so that it is proven within a few round
+/// trips however many bots wait in its class.
+fn goes_first(guest: &Guest) -> bool {
+    guest.class() == Class::Newcomer && guest.conduct.unreceipted() <= OPENING_ASKS
 }

@@ -116,8 +116,7 @@ impl<S: Service> Worker<S> {
                 }
                 Err(wait) => wait,
             };
-            self.watch(&mut events, wait);
-            now = Time::now();
+            now = self.watch(&mut events, wait);
             polled = now;
         }
     }
@@ -130,15 +129,18 @@ impl<S: Service> Worker<S> {
         }
     }
 
-    fn watch(&mut self, events: &mut Events, wait: Option<Duration>) {
+    /// Asks the kernel what has arrived, and returns the time afterwards.
+    fn watch(&mut self, events: &mut Events, wait: Option<Duration>) -> Time {
         // Only a signal makes this fail, and then the loop goes round again.
         let _ = self.poll.poll(events, wait);
+        let now = Time::now();
         for event in events.iter() {
             match event.token() {
                 INBOX => self.woken = true,
-                Token(lane) => self.backlog.add(lane, self.shared.port.lane(lane).kind),
+                Token(lane) => self.backlog.add(now, lane, self.shared.port.lane(lane).kind),
             }
         }
+        now
     }
 
     fn read(&mut self, now: Time, task: Task, reader: &mut Reader) {
@@ -154,16 +156,13 @@ impl<S: Service> Worker<S> {
             }
         }
         // The other kinds have a cap, which holds them back further.
-        if matches!(kind, LaneKind::Players | LaneKind::Trusted) && count > 0 {
-            let noisy =
-                abuse >= NOISY_DATAGRAMS_MIN && 2 * abuse > count && !lab::switch("no-moves");
-            self.backlog.set_noisy(lane, noisy);
-            if noisy {
-                self.handle.hall.lock().note_noise(now, lane);
-            }
+        let uncapped = matches!(kind, LaneKind::Players | LaneKind::Trusted);
+        if uncapped && abuse >= NOISY_DATAGRAMS_MIN.max(count / 4) && !lab::switch("no-moves") {
+            self.backlog.note_noise(now, lane);
+            self.handle.hall.lock().note_noise(now, lane);
         }
         if count == READ_BATCH {
-            self.backlog.add(lane, kind);
+            self.backlog.add(now, lane, kind);
         }
         self.do_chores();
     }
@@ -231,7 +230,7 @@ impl<S: Service> Worker<S> {
         }
         self.outbox.flush();
         let mut hall = hall.lock();
-        hall.end_turn(asker, delivery);
+        hall.end_turn(asker, asks.len(), delivery);
         self.waiting = hall.waiting();
     }
 
