@@ -22,6 +22,8 @@ use crate::output::Report;
 const FILES: usize = 8;
 const FILE_MIB: u64 = 8;
 const PLAYERS: usize = 32;
+/// The part of its core that the edge must use for its speed to be what is measured.
+const SATURATED: f64 = 0.85;
 const WINDOW: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
@@ -57,8 +59,8 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         "\n{comparison}\nevery byte matched what was published\n\
          the patch was refused {refused_after:.2} s after its key's revocation began"
     );
-    if layout.attackers == layout.players {
-        text += "\nplayers and bots had to share a core here, so they set the pace, not the edge";
+    if comparison.quiet.server_cores < SATURATED {
+        text += "\nthe players ran out of cores before the edge did, so the share kept is rough";
     }
     let json = json!({"comparison": comparison, "refused_after_seconds": refused_after});
     context.output().report(&Report::new(text, json))?;

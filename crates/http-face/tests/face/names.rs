@@ -75,8 +75,9 @@ fn false_names_wait_in_a_bounded_pool_and_block_no_hit() {
     };
     let mut waiting: Vec<_> = (0..ROUND_WAITERS_MAX).map(ask).collect();
     eventually(|| edge.shelf.state().rounds == ROUND_WAITERS_MAX);
-    assert_eq!(edge.get("/studio/one-more", &[]).status, 503);
+    let refused = edge.get("/studio/one-more", &[]);
+    assert_eq!((refused.status, refused.header("connection")), (503, "close"));
     assert_eq!(edge.get("/studio/real", &[]).status, 200);
     assert_eq!(waiting[0].reply().status, 504);
-    assert!(edge.shelf.state().asked.len() == 1);
+    assert_eq!(edge.shelf.state().asked, [0]);
 }

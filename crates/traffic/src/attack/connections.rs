@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use ridgeline_config::ClusterNode;
 use ridgeline_control::{Credential, Identity, Purpose};
-use ridgeline_core::{Name, SecretKey};
+use ridgeline_core::{Name, Role, SecretKey};
 use rustix::process::{Resource, getrlimit};
 use rustls::RootCertStore;
 use socket2::{Domain, Socket, Type};
@@ -41,7 +41,9 @@ pub(super) struct Connections(Vec<(SocketAddrV4, Opening)>);
 
 impl Connections {
     pub fn aim(kind: Kind, node: &ClusterNode, names: &[Name]) -> anyhow::Result<Self> {
-        let control = [Some(node.control), node.publish].into_iter().flatten();
+        // An edge has no children, so it does not listen for control links.
+        let control =
+            [(node.role != Role::Edge).then_some(node.control), node.publish].into_iter().flatten();
         let (control_hello, https_hello) = (control_hello()?, https_hello()?);
         let hellos = control.map(|port| (port, &control_hello[..]));
         let hellos = hellos.chain(node.https.map(|port| (port, &https_hello[..])));
