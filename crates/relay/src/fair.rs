@@ -1,64 +1,122 @@
-//! A queue in which askers take turns, so that a long backlog delays only its owner.
+//! A queue in which classes take turns, and so do the askers of each class. A long backlog then
+//! delays only its owner, and any number of newcomers get only their class's share.
 
 use std::collections::{HashMap, VecDeque};
+use std::hash::Hash;
 
 use foldhash::fast::RandomState;
 use ridgeline_core::lab;
-use ridgeline_wire::Asker;
+use ridgeline_wire::{Asker, Priority};
 
-use crate::limits;
+use crate::limits::{self, ASKER_TURN};
 
-pub struct FairQueue<T> {
-    /// No line is empty.
-    lines: HashMap<Asker, VecDeque<T>, RandomState>,
-    /// The owner of each line, with the one whose turn it is in front.
-    turns: VecDeque<Asker>,
-    taken_this_turn: u32,
-}
+type Class<T> = Turns<u64, VecDeque<T>>;
+
+pub struct FairQueue<T>(Turns<Priority, Class<T>>);
 
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
-        Self { lines: HashMap::default(), turns: VecDeque::new(), taken_this_turn: 0 }
+        Self(Turns::default())
     }
 }
 
 impl<T> FairQueue<T> {
     pub fn is_empty(&self) -> bool {
-        self.turns.is_empty()
+        self.0.is_empty()
     }
 
     pub fn push(&mut self, mut asker: Asker, item: T) {
         if lab::switch("no-fair-queues") {
-            asker.id = 0;
+            asker = Asker { id: 0, priority: Priority::Newcomer };
         }
-        let line = self.lines.entry(asker).or_default();
-        if line.is_empty() {
-            self.turns.push_back(asker);
-        }
-        line.push_back(item);
+        self.0.line(asker.priority).line(asker.id).push_back(item);
     }
 
     pub fn pop(&mut self) -> Option<T> {
-        let asker = *self.turns.front()?;
-        let line = self.lines.get_mut(&asker)?;
-        let item = line.pop_front();
+        let from_line = |line: &mut VecDeque<T>| (line.pop_front(), line.is_empty());
+        let from_class =
+            |class: &mut Class<T>| (class.serve(|_| ASKER_TURN, from_line), class.is_empty());
+        self.0.serve(limits::class_turn, from_class)
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(&T) -> bool) {
+        self.0.retain(|class| {
+            class.retain(|line| {
+                line.retain(&keep);
+                !line.is_empty()
+            });
+            !class.is_empty()
+        });
+    }
+}
+
+/// Lines that are served in rotation. None is empty.
+struct Turns<K, L> {
+    lines: HashMap<K, L, RandomState>,
+    /// The owner of each line, with the one whose turn it is in front.
+    order: VecDeque<K>,
+    taken_this_turn: u32,
+}
+
+impl<K, L> Default for Turns<K, L> {
+    fn default() -> Self {
+        Self { lines: HashMap::default(), order: VecDeque::new(), taken_this_turn: 0 }
+    }
+}
+
+impl<K: Copy + Eq + Hash, L: Default> Turns<K, L> {
+    fn is_empty(&self) -> bool {
+        self.order.is_empty()
+    }
+
+    /// The caller adds to it.
+    fn line(&mut self, owner: K) -> &mut L {
+        self.lines.entry(owner).or_insert_with(|| {
+            self.order.push_back(owner);
+            L::default()
+        })
+    }
+
+    /// `take` gives an item of the line whose turn it is, and says whether that emptied the line.
+    fn serve<T>(
+        &mut self,
+        turn: fn(K) -> u32,
+        take: impl FnOnce(&mut L) -> (Option<T>, bool),
+    ) -> Option<T> {
+        let owner = *self.order.front()?;
+        let (item, emptied) = take(self.lines.get_mut(&owner)?);
         self.taken_this_turn += 1;
-        if line.is_empty() {
-            self.lines.remove(&asker);
-            self.turns.pop_front();
+        if emptied {
+            self.lines.remove(&owner);
+            self.order.pop_front();
             self.taken_this_turn = 0;
-        } else if self.taken_this_turn >= limits::turn(asker.priority) {
-            self.turns.rotate_left(1);
+        } else if self.taken_this_turn >= turn(owner) {
+            self.order.rotate_left(1);
             self.taken_this_turn = 0;
         }
         item
     }
 
-    pub fn retain(&mut self, keep: impl Fn(&T) -> bool) {
-        self.lines.retain(|_, line| {
-            line.retain(&keep);
-            !line.is_empty()
-        });
-        self.turns.retain(|asker| self.lines.contains_key(asker));
+    fn retain(&mut self, mut keep: impl FnMut(&mut L) -> bool) {
+        self.lines.retain(|_, line| keep(line));
+        self.order.retain(|owner| self.lines.contains_key(owner));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crowd_of_newcomers_gets_only_its_classs_share() {
+        let mut queue = FairQueue::default();
+        (0..10_000).for_each(|id| queue.push(Asker { id, priority: Priority::Newcomer }, "bot"));
+        (0..1000).for_each(|_| queue.push(Asker { id: 0, priority: Priority::Proven }, "player"));
+        let first: Vec<_> = std::iter::from_fn(|| queue.pop()).take(900).collect();
+        assert_eq!(first.iter().filter(|&&who| who == "bot").count(), 100);
+
+        queue.retain(|&who| who == "player");
+        assert_eq!(std::iter::from_fn(|| queue.pop()).count(), 200);
+        assert!(queue.is_empty());
     }
 }

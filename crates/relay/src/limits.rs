@@ -11,8 +11,7 @@ pub const STRIPE_SEGMENTS: u32 = 64;
 /// Classes do not share, so none can lock another out. This bounds every queue between threads.
 pub const fn seats(class: Priority) -> u32 {
     match class {
-        Priority::Newcomer => 16_384,
-        Priority::Proven | Priority::Ticketed => 32_768,
+        Priority::Newcomer | Priority::Proven | Priority::Ticketed => 32_768,
         Priority::Member => 65_536,
     }
 }
@@ -21,14 +20,17 @@ pub const fn seats(class: Priority) -> u32 {
 pub const SEATS_PER_ASKER: u32 = 4096;
 
 /// Counters that askers are hashed onto. Two that collide share one allowance.
-pub const SEAT_COUNTERS: usize = 16_384;
+pub const SEAT_COUNTERS: usize = 131_072;
 
-/// Segments that an asker may start fetching in one turn of a fair queue.
-pub const fn turn(class: Priority) -> u32 {
+/// Items that an asker takes from a fair queue in one turn. A run of them is one read of a disk.
+pub const ASKER_TURN: u32 = 8;
+
+/// Items that a whole class takes from a fair queue in one turn.
+pub const fn class_turn(class: Priority) -> u32 {
     match class {
-        Priority::Newcomer => 2,
-        Priority::Proven => 8,
-        Priority::Ticketed | Priority::Member => 32,
+        Priority::Newcomer => 4,
+        Priority::Proven => 32,
+        Priority::Ticketed | Priority::Member => 128,
     }
 }
 
@@ -135,6 +137,9 @@ pub const GATHER_MAX: Duration = Duration::from_millis(250);
 
 /// The disk cache's quota is split over about this many files, and freed one file at a time.
 pub const LOGS_PER_QUOTA: u64 = 64;
+
+/// What is read from the oldest part in this many of a full disk cache is written again.
+pub const FADING_PARTS: u32 = 8;
 
 /// The largest file of the disk cache, so that an offset fits 32 bits.
 pub const LOG_BYTES_MAX: u64 = 1 << 30;

@@ -75,7 +75,7 @@ mod tests {
     #[test]
     fn a_full_class_blocks_no_other_and_frees_up_again() {
         let seats = Seats::new(1);
-        let bots: Vec<_> = (0..500_000)
+        let bots: Vec<_> = (0..200_000)
             .filter_map(|id| seats.take(Asker { id, priority: Priority::Newcomer }))
             .collect();
         assert_eq!(bots.len(), limits::seats(Priority::Newcomer) as usize);

@@ -138,6 +138,9 @@ impl Relay {
         let segment = root.admit(file, *index, slot.freeze(length)).ok()?;
         let still_valid = || self.may_use(now, file.key).is_ok() && self.is_current(file);
         self.cache.insert(file, *index, segment.clone(), asker.id, still_valid);
+        if let Some(disk) = &self.disk {
+            disk.offer(file, *index, &segment);
+        }
         self.metrics.misses.inc();
         self.metrics.disk_segments.inc();
         Some(segment)
@@ -239,6 +242,7 @@ impl Relay {
     /// Only edges read ahead: to a core, the next stripe is another core's.
     fn read_ahead(&self, now: Time, id: SegmentId, asker: Asker) {
         if self.role == Role::Edge
+            && !lab::switch("no-read-ahead")
             && self.cache.may_lack_next_stripe(id)
             && let Ok(file) = self.file(now, &id.name, Reach::Memory)
             && !self.may_be_local(&file, id.index + STRIPE_SEGMENTS)

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 use super::record::{HEADER_BYTES, Header, LogId, MAGIC, STRIDE};
 use crate::id::{SegmentId, StripeId};
+use crate::limits::FADING_PARTS;
 
 /// One record.
 #[derive(Clone, Copy)]
@@ -61,6 +62,17 @@ impl Index {
             LogId { number: extent.log, key },
             u64::from(extent.body_at) + before * STRIDE as u64,
         ))
+    }
+
+    /// Whether the segment is here, and not in the part of a full cache that goes next.
+    pub fn will_keep(&self, key: KeyId, id: SegmentId, quota: u64) -> bool {
+        let Some((log, _)) = self.find(key, id) else { return false };
+        let mut numbers = self.logs.keys().copied();
+        let (Some(oldest), Some(newest)) = (numbers.next(), numbers.next_back()) else {
+            return true;
+        };
+        self.charge < quota - quota / u64::from(FADING_PARTS)
+            || log.number - oldest >= (newest - oldest) / FADING_PARTS
     }
 
     /// Notes records that were appended to a file. Returns false if its key is revoked.

@@ -77,14 +77,15 @@ impl Disk {
         self.index.read().find(file.key, SegmentId::of(file, index)).is_some()
     }
 
-    /// Queues a segment to be written, unless it is here or the writer is too far behind.
-    pub fn offer(&self, file: &BoundFile, index: u32, segment: VerifiedSegment) {
-        if self.has(file, index) {
+    /// Queues a segment to be written, unless the writer is too far behind. One that is here is
+    /// written again only if it is about to go, which is what keeps content that is in use.
+    pub fn offer(&self, file: &BoundFile, index: u32, segment: &VerifiedSegment) {
+        if self.index.read().will_keep(file.key, SegmentId::of(file, index), self.quota) {
             return;
         }
         let mut backlog = self.backlog.lock();
         let was_empty = backlog.is_empty();
-        if !backlog.add(Time::now(), file, index, segment) {
+        if !backlog.add(Time::now(), file, index, segment.clone()) {
             self.metrics.disk_writes_skipped.inc();
         }
         if was_empty || backlog.is_ripe() {

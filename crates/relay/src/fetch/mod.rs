@@ -153,7 +153,7 @@ impl Fetcher {
                 Event::Answer(waiting, Err(refusal)) => waiting.answer(self.relay.refuse(refusal)),
                 Event::Fetched(wanted, segment) => {
                     if let Some(disk) = &self.relay.disk {
-                        disk.offer(&wanted.file, wanted.index, segment);
+                        disk.offer(&wanted.file, wanted.index, &segment);
                     }
                 }
                 Event::Damaged(wanted) => {

@@ -81,7 +81,7 @@ impl Wanted {
 pub enum Event<W> {
     /// Answer this waiter. Each is answered exactly once.
     Answer(W, Result<VerifiedSegment, Refusal>),
-    /// A parent delivered this, so the disk cache may want it.
+    /// This has just verified, so the disk cache may want it, or a newer copy of it.
     Fetched(Wanted, VerifiedSegment),
     /// The local store's copy did not verify.
     Damaged(Wanted),

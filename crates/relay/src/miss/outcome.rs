@@ -83,8 +83,8 @@ impl<W> Misses<W> {
             self.metrics.disk_segments.inc();
         } else {
             self.metrics.upstream_segments.inc();
-            self.events.push_back(Event::Fetched(entry.wanted.clone(), segment.clone()));
         }
+        self.events.push_back(Event::Fetched(entry.wanted.clone(), segment.clone()));
         self.finish(id, Ok(segment));
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ridgeline_core::{Role, Time};
-use ridgeline_wire::{Asker, Refusal};
+use ridgeline_wire::{Asker, Priority, Refusal};
 
 use super::{Context, Holder, Misses, ParentId, Pending, Stage};
 use crate::SegmentId;
@@ -112,7 +112,9 @@ impl<W> Misses<W> {
     fn bypass_slow_disk(&mut self, now: Time) {
         let overdue = |entry: &Pending<W>| match entry.stage {
             Stage::Asked(Holder::Local) => now - entry.stage_began > DISK_PATIENCE,
-            Stage::Queued(Holder::Local) => now - entry.stage_began > 2 * DISK_PATIENCE,
+            Stage::Queued(Holder::Local) if entry.asker.priority > Priority::Newcomer => {
+                now - entry.stage_began > 2 * DISK_PATIENCE
+            }
             _ => false,
         };
         if !self.pending.values().any(overdue) {
@@ -147,11 +149,17 @@ impl<W> Misses<W> {
     fn find_dawdler(&mut self, now: Time) -> Option<ParentId> {
         let mut longest = vec![(Duration::ZERO, None); self.parents.all.len()];
         for (id, entry) in &self.pending {
-            if let Stage::Queued(Holder::Parent(parent)) | Stage::Asked(Holder::Parent(parent)) =
-                entry.stage
-            {
-                longest[parent.0] = longest[parent.0].max((now - entry.stage_began, Some(*id)));
-            }
+            let parent = match entry.stage {
+                Stage::Asked(Holder::Parent(parent)) => parent,
+                // Bots can make their own queue as long as they like.
+                Stage::Queued(Holder::Parent(parent))
+                    if entry.asker.priority > Priority::Newcomer =>
+                {
+                    parent
+                }
+                _ => continue,
+            };
+            longest[parent.0] = longest[parent.0].max((now - entry.stage_began, Some(*id)));
         }
         (0..longest.len()).map(ParentId).find(|&slow| match longest[slow.0] {
             (wait, Some(id))
