@@ -17,7 +17,8 @@ use crate::port::LaneKind;
 /// Guests of one class take turns, and each class has a share of the worker's time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::EnumCount)]
 pub enum Class {
-    /// Admitted while marked, served far ahead of its receipts, or asking for what is not there.
+    /// Admitted while marked, served far ahead of its receipts, asking for what is not there, or
+    /// left behind in a noisy lane.
     Suspect,
     Newcomer,
     Proven,
@@ -41,6 +42,8 @@ pub struct Guest {
     /// Whether it was admitted while marked, and has not been cleared since.
     pub suspect: bool,
     pub seat: Option<Seat>,
+    /// Whether its lane turned noisy, and it has not echoed a receipt since.
+    pub in_bad_company: bool,
     /// The bytes that it had received when it was last moved.
     pub moved_at_bytes: u64,
     /// The seat that it was moved from, which holds until it uses the new one.
@@ -65,6 +68,7 @@ impl Guest {
             conduct,
             suspect,
             seat: None,
+            in_bad_company: false,
             moved_at_bytes: 0,
             old_seat: None,
             contact: None,
@@ -88,6 +92,7 @@ impl Guest {
             _ if lab::switch("no-classes") => Class::Proven,
             _ if self.suspect || overdrawn => Class::Suspect,
             Credential::Ticket | Credential::Member => Class::Trusted,
+            Credential::None if self.in_bad_company => Class::Suspect,
             Credential::None if self.conduct.wasted() > WASTED_ASKS_MAX => Class::Suspect,
             Credential::None if self.conduct.received().answers >= PROVEN_ANSWERS => Class::Proven,
             Credential::None => Class::Newcomer,

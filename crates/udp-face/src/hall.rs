@@ -91,9 +91,11 @@ impl Hall {
         for id in self.seating.note_noise(now, lane) {
             let Some((place, _, guest)) = self.guests.get_full(&id) else { continue };
             let active = guest.class() >= Class::Proven && now - guest.heard < NOISE_MEMORY;
-            if let Some((to, pass)) = guest.contact.filter(|_| active) {
-                self.move_up(place);
-                self.show_to_seat(now, place, to, pass);
+            match guest.contact.filter(|_| active) {
+                Some((to, pass)) if self.move_up(place) => {
+                    self.show_to_seat(now, place, to, pass);
+                }
+                _ => self.guests[place].in_bad_company = true,
             }
         }
     }
@@ -185,6 +187,7 @@ impl Hall {
         let before = guest.conduct.received().bytes;
         guest.conduct.echo(now, receipt, || draw_receipt(&self.door, now, guest.id));
         let received = guest.conduct.received().bytes;
+        guest.in_bad_company &= received == before;
         if received / PARDON_BYTES > before / PARDON_BYTES {
             self.door.pardon(guest.id, from.ip());
         }
@@ -204,15 +207,17 @@ impl Hall {
         self.turns.push(guest, Request { from, datagram_bytes, items, class })
     }
 
-    /// Takes a guest that is plainly downloading out of the suspects' lanes, or out of a noisy one.
-    fn move_up(&mut self, place: usize) {
+    /// Frees a guest for a better seat, if it has downloaded enough in this one. Says whether it had.
+    fn move_up(&mut self, place: usize) -> bool {
         let guest = &mut self.guests[place];
         let received = guest.conduct.received().bytes;
-        if received - guest.moved_at_bytes >= MOVE_BYTES && guest.old_seat.is_none() {
+        let earned = received - guest.moved_at_bytes >= MOVE_BYTES && guest.old_seat.is_none();
+        if earned {
             (guest.suspect, guest.moved_at_bytes) = (false, received);
             guest.old_seat = guest.seat.take();
             self.metrics.moves.inc();
         }
+        earned
     }
 
     /// Tells a guest its seat for as long as it uses another, since any datagram may be lost.

@@ -104,8 +104,8 @@ pub const TURN_ASKS_MAX: usize = 45;
 /// Turns shrink so that all who wait in a class are served within this many asks, or about 50 ms.
 pub const ROUND_ASKS: usize = 16_384;
 
-/// They shrink no further than two full offloaded sends.
-pub const TURN_ASKS_MIN: usize = 6;
+/// They shrink no further than one full offloaded send.
+pub const TURN_ASKS_MIN: usize = 3;
 
 /// Bits in each of the two generations of marks. 100,000 marks wrongly hit 0.6% of addresses,
 /// whose players then start as suspects.
@@ -135,8 +135,9 @@ pub const CREDIT_INTERVAL: Duration = Duration::from_millis(500);
 /// it is served as a suspect; past the second its requests are dropped.
 pub const WINDOW_ASKS_FIRST: u64 = 64;
 
-/// A guest may have one request waiting for this many asks of its window.
-pub const WINDOW_ASKS_PER_REQUEST: u64 = 8;
+/// A guest may have one request waiting for this many asks of its window. For a new one that is 16:
+/// the repeats of an honest asker that is kept waiting for a second.
+pub const WINDOW_ASKS_PER_REQUEST: u64 = 4;
 
 /// The window grows by this much for each answer received, faster than a puller's does.
 pub const WINDOW_GROWTH: u64 = 4;

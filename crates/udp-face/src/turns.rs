@@ -64,6 +64,10 @@ impl Turns {
     pub fn next(&mut self, class: Class, guests: &mut Guests, asks: &mut Asks) -> Option<Asker> {
         let (id, number) = self.lines[class as usize].pop_front()?;
         let guest = guests.get_mut(&id).filter(|guest| guest.in_line == Some((class, number)))?;
+        if guest.class() < class {
+            self.join(guest);
+            return None;
+        }
         guest.in_line = None;
         let waiting = self.lines[class as usize].len() + 1;
         let turn = (ROUND_ASKS / waiting).clamp(TURN_ASKS_MIN, TURN_ASKS_MAX);

@@ -66,7 +66,7 @@ impl Datagrams {
 
     fn poll_pass(&mut self, context: &mut Context<'_>) {
         let idle = self.fetching.is_none();
-        if idle && self.driver.is_ignored() && Time::now() - self.fetched >= PASS_AGAIN_AFTER {
+        if idle && self.driver.doubts_pass() && Time::now() - self.fetched >= PASS_AGAIN_AFTER {
             self.fetch_pass();
         }
         let Some(Poll::Ready(outcome)) = self.fetching.as_mut().map(|it| it.poll_unpin(context))

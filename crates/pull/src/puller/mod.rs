@@ -199,9 +199,10 @@ impl<T> Puller<T> {
         self.ignored_since.map_or(Duration::ZERO, |since| now - since)
     }
 
-    /// Whether so many time-outs have run out in a row that the pass may have stopped working.
-    pub fn is_ignored(&self) -> bool {
-        self.timeouts >= 3
+    /// Whether the pass may have stopped working. A busy peer can take many time-outs to give us a
+    /// turn, and a new pass would only add to its work, so this takes time as well.
+    pub fn doubts_pass(&self) -> bool {
+        self.is_ignored() && self.ignored_for(self.waiting_since) >= self.settings.silence / 3
     }
 
     /// The smoothed round trip, once the peer has answered anything.
@@ -257,7 +258,11 @@ impl<T> Puller<T> {
 
     /// Whether we have no pass, or the peer may have forgotten ours.
     fn needs_pass(&self) -> bool {
-        self.pass.is_none() || self.is_ignored()
+        self.pass.is_none() || self.doubts_pass()
+    }
+
+    fn is_ignored(&self) -> bool {
+        self.timeouts >= 3
     }
 
     /// Moves an ask to another stage, and sets what it takes up in the window.
