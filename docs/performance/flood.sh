@@ -24,7 +24,7 @@ soak() {
   key=$("$ridgeline" publisher add studio --json | jq -r .key_id)
   head -c 32M /dev/urandom >file
   "$ridgeline" publish file /studio/patch >/dev/null
-  for stream in fake-roots=2000000 missing-names=1000000 bots=600000; do
+  for stream in fake-roots=300000 missing-names=300000 bots=300000; do
     "$ridgeline" lab attack "${stream%=*}" --rate "${stream#*=}" --target edge-0 --seconds 615 \
       --name /studio/patch &
   done
@@ -86,6 +86,7 @@ case $1 in
       RIDGELINE_LAB=$off bench --files 8 --seconds 3 --attack bots=3000000
     done
     ;;
+  small) for size in 65535 1452; do bench --no-flood --file-size 16KiB --files 16000 --players 192 --datagram-bytes $size; done ;;
   breaking) bench --files 8 --seconds 3 --attack-cores 20 $(flood 9000000) ;;
   rps)
     for rate in 150000 600000 3000000; do with_rps 1 --files 8 --seconds 3 $(flood $rate); done
