@@ -55,6 +55,12 @@ pub const SIGNATURE_BURST: Duration = Duration::from_millis(20);
 /// How long a segment may be pending before its waiters get `Unavailable`.
 pub const PENDING_MAX: Duration = Duration::from_secs(3);
 
+/// The same, for one that is only waiting its turn while others arrive, as behind a slow disk.
+pub const BACKLOGGED_MAX: Duration = Duration::from_secs(12);
+
+/// How recently another segment must have arrived for that.
+pub const FLOWING_WITHIN: Duration = Duration::from_secs(2);
+
 /// How often a pending table that is not empty is checked for overdue entries.
 pub const SWEEP_EVERY: Duration = Duration::from_millis(50);
 

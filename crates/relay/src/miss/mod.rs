@@ -113,6 +113,8 @@ struct Pending<W> {
     tried: Vec<ParentId>,
     /// One of them failed in a way that may pass, such as a catalogue that lags.
     worth_retrying: bool,
+    /// A parent has refused it, so it is more than slow.
+    was_refused: bool,
 }
 
 /// The pending table, the parents and the verified roots. `W` stands for a waiter.
@@ -131,6 +133,7 @@ pub struct Misses<W> {
     cache: Arc<SegmentCache>,
     events: VecDeque<Event<W>>,
     next_sweep: Time,
+    last_delivery: Time,
     metrics: Metrics,
 }
 
@@ -153,6 +156,7 @@ impl<W> Misses<W> {
             cache,
             events: VecDeque::new(),
             next_sweep: Time::ZERO,
+            last_delivery: Time::ZERO,
             metrics,
         }
     }
@@ -319,6 +323,7 @@ impl<W> Misses<W> {
             began: now,
             tried: Vec::new(),
             worth_retrying: false,
+            was_refused: false,
         };
         self.pending.insert(id, entry);
         self.metrics.pending_created.inc();

@@ -70,6 +70,7 @@ impl<W> Misses<W> {
         id: SegmentId,
         segment: VerifiedSegment,
     ) {
+        self.last_delivery = now;
         let entry = &self.pending[&id];
         let file = &entry.wanted.file;
         // The key may have been revoked, or the lease lapsed, since the root was checked.
@@ -94,6 +95,7 @@ impl<W> Misses<W> {
         entry.stage = Stage::Resting;
         entry.tried.push(parent);
         entry.worth_retrying |= failure.may_pass();
+        entry.was_refused |= matches!(failure, Failure::Refused);
         match failure {
             // One side has yet to hear that the name exists, or was signed again.
             Failure::Refused | Failure::Invalid(Invalid::OtherKey) => {}

@@ -7,7 +7,9 @@ use ridgeline_wire::{Asker, Priority, Refusal};
 
 use super::{Context, Holder, Misses, ParentId, Pending, Stage};
 use crate::SegmentId;
-use crate::limits::{AVOID_FIRST, DISK_PATIENCE, PENDING_MAX, QUEUE_PATIENCE};
+use crate::limits::{
+    AVOID_FIRST, BACKLOGGED_MAX, DISK_PATIENCE, FLOWING_WITHIN, PENDING_MAX, QUEUE_PATIENCE,
+};
 
 impl<W> Misses<W> {
     /// Sends an entry whose root is verified to its first holder.
@@ -91,7 +93,11 @@ impl<W> Misses<W> {
     }
 
     pub(super) fn sweep(&mut self, now: Time, node: &impl Context) {
-        for id in self.find(|entry| entry.age(now) >= PENDING_MAX) {
+        let flowing = now - self.last_delivery < FLOWING_WITHIN;
+        let patience = |entry: &Pending<W>| {
+            if flowing && !entry.was_refused { BACKLOGGED_MAX } else { PENDING_MAX }
+        };
+        for id in self.find(|entry| entry.age(now) >= patience(entry)) {
             self.metrics.count_drop("timed_out");
             self.finish(id, Err(Refusal::Unavailable));
         }

@@ -350,3 +350,15 @@ fn all_that_was_asked_of_a_dawdler_moves_at_once() {
     edge.wait(Duration::from_millis(750));
     assert_eq!(Vec::from_iter(edge.fetches().iter().map(|(core, _)| *core)), [other(dawdler); 10]);
 }
+
+#[test]
+fn a_backlog_that_moves_fails_nobody() {
+    let (mut edge, file) = (Edge::new(), file(0, 8));
+    edge.set_member(Member { standing: Standing::Expelled, ..row("core-1", Role::Core) });
+    (0..8).for_each(|index| edge.want(&file, index, 1));
+    for (core, id) in edge.fetches() {
+        edge.wait(Duration::from_secs(1));
+        edge.misses.handle_outcome(edge.now, &edge.node, core, id, honest(&file, id.index));
+    }
+    assert_eq!(edge.answers(), [(1, Ok(())); 8]);
+}
