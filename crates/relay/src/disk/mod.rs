@@ -30,6 +30,8 @@ use crate::{Metrics, SegmentBuffer, SegmentId, Source, read_without_waiting};
 pub struct Disk {
     folder: PathBuf,
     quota: u64,
+    /// The folder is in memory, where no read waits and the kernel refuses to promise so.
+    on_tmpfs: bool,
     index: RwLock<Index>,
     open: Cache<u32, Arc<File>>,
     backlog: Mutex<Backlog>,
@@ -44,6 +46,7 @@ impl Disk {
         let disk = Self {
             folder: folder.to_owned(),
             quota,
+            on_tmpfs: false,
             index: RwLock::default(),
             open: Cache::new(OPEN_LOGS_MAX),
             backlog: Mutex::default(),
@@ -57,7 +60,7 @@ impl Disk {
         fs::create_dir_all(folder).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot make {}: {error}", folder.display()))
         })?;
-        Ok(Some(Arc::new(disk)))
+        Ok(Some(Arc::new(Self { on_tmpfs: is_tmpfs(folder), ..disk })))
     }
 
     /// Reads the folder, then writes what is offered until [`Disk::close`].
@@ -164,13 +167,25 @@ impl Source for Disk {
     ) -> Option<usize> {
         let (log, offset) = self.index.read().find(file.key, SegmentId::of(file, index))?;
         let open = self.open.get(&log.number)?;
-        let read = |into: &mut [u8]| read_without_waiting(&open, into, offset);
+        let read = |into: &mut [u8]| {
+            if self.on_tmpfs {
+                open.read_at(into, offset)
+            } else {
+                read_without_waiting(&open, into, offset)
+            }
+        };
         record::read_segment(file.payload_len(index), into, read).ok()
     }
 
     fn damaged(&self, file: &BoundFile, index: u32) {
         self.index.write().forget(file.key, SegmentId::of(file, index));
     }
+}
+
+fn is_tmpfs(folder: &Path) -> bool {
+    const TMPFS_MAGIC: u32 = 0x0102_1994;
+    cfg!(target_os = "linux")
+        && rustix::fs::statfs(folder).is_ok_and(|fs| fs.f_type as u32 == TMPFS_MAGIC)
 }
 
 #[cfg(test)]

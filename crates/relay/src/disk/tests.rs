@@ -152,3 +152,18 @@ fn what_stays_in_use_outlives_a_sweep() {
         writer.run();
     }
 }
+
+#[test]
+fn a_read_that_may_not_wait_gives_the_same_bytes_or_nothing() {
+    let (folder, file) = (tempdir().unwrap(), file(0, 0, 3 * SEGMENT_BYTES));
+    let (disk, mut buffer) = (
+        fill(folder.path(), 64 * MIB, std::slice::from_ref(&file)),
+        [0; SEGMENT_ENCODED_BYTES_MAX],
+    );
+    // Opening a file may wait.
+    assert_eq!(disk.read_at_hand(&file.file, 1, &mut buffer), None);
+    assert!(holds(&disk, &file));
+    let length = disk.read_at_hand(&file.file, 1, &mut buffer);
+    assert!(length.is_none_or(|length| buffer[..length] == file.encoded[1]));
+    assert!(length.is_some() || !disk.on_tmpfs);
+}
