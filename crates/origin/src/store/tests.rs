@@ -118,3 +118,18 @@ fn a_tree_that_would_eat_the_reserve_is_refused() {
     let refused = store.put(&tree(1, 10).1, None).err().unwrap();
     assert_eq!((refused.kind(), store.summary().held), (io::ErrorKind::StorageFull, 0));
 }
+
+#[test]
+fn the_store_carries_on_after_a_failed_commit_and_keeps_none_of_it() {
+    let (folder, trees) = (tempfile::tempdir().unwrap(), [1, 2].map(|seed| tree(seed, 1000)));
+    let (store, first) = (Store::open(folder.path(), 0).unwrap(), trees[0].1.root());
+    put(&store, &trees[0].1);
+    let failed = store.change(move |edit| {
+        edit.update(first, |row| *row = None)?;
+        Err(redb::Error::Io(io::ErrorKind::StorageFull.into()))
+    });
+    assert_eq!(failed.unwrap_err().kind(), io::ErrorKind::StorageFull);
+    put(&store, &trees[1].1);
+    trees.iter().for_each(|(signed, _)| assert_serves(&store, signed));
+    assert_eq!(store.summary().held, 2);
+}
