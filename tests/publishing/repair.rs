@@ -95,3 +95,18 @@ fn a_lost_index_is_rebuilt_from_the_packs_with_no_peer() {
     overlay.settle(&["origin-0"], 3);
     assert_serves_alone(&mut overlay, "/studio/a", &bytes);
 }
+
+#[test]
+fn publishing_again_mends_what_every_origin_has_lost() {
+    let (mut overlay, bytes) = (start(&[]), noise(1, 1 << 20));
+    overlay.publish("/studio/a", &bytes);
+    for id in ORIGINS {
+        overlay.kill(id).unwrap();
+        fs::remove_dir_all(overlay.store(id)).unwrap();
+    }
+    ORIGINS.iter().for_each(|id| overlay.revive(id));
+    eventually("it is counted", || overlay.metric("origin-0", "under_replicated_trees") == 1);
+    overlay.publish("/studio/a", &bytes);
+    overlay.settle(&ORIGINS, 1);
+    assert_serves_alone(&mut overlay, "/studio/a", &bytes);
+}

@@ -24,6 +24,7 @@ use crate::{Error, Progress, Stage};
 const WINDOW_SEGMENTS: u32 = HASH_WINDOW_TREES * TREE_LEAVES_MAX;
 
 /// A tree, and where its payloads are.
+#[derive(Clone)]
 pub(crate) struct PlannedTree {
     pub(crate) root: Hash,
     pub(crate) layout: Layout,
@@ -40,11 +41,11 @@ pub(crate) struct Plan {
 }
 
 impl Plan {
-    /// Drops the trees that no binding lists.
-    pub(crate) fn trim(&mut self) {
-        let listed = self.bindings.iter().flat_map(|binding| &binding.trees);
+    /// The trees that any of `bindings` lists.
+    pub(crate) fn trees_of(&self, bindings: &[Binding]) -> impl Iterator<Item = &PlannedTree> {
+        let listed = bindings.iter().flat_map(|binding| &binding.trees);
         let listed: HashSet<_> = listed.map(|tree| tree.root).collect();
-        self.trees.retain(|tree| listed.contains(&tree.root));
+        self.trees.iter().filter(move |tree| listed.contains(&tree.root))
     }
 
     /// The length of all payloads.

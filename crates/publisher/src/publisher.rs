@@ -119,7 +119,7 @@ impl Publisher {
     /// committed in order, a few thousand at a time, so the last name implies the rest.
     pub async fn publish(&self, items: Vec<Item>) -> Result<Published, Error> {
         let (sources, plan, mut published) = self.prepare(items).await?;
-        if !plan.bindings.is_empty() {
+        if !plan.trees.is_empty() {
             published.bytes_sent = self.carry_out(plan, sources).await?;
         }
         Ok(published)
@@ -154,9 +154,11 @@ impl Publisher {
             bindings.push(standing.unwrap_or(ours));
         }
         self.check_quota(&tables, added).await?;
-        plan.trim();
-        let (new_names, new_trees, new_bytes) =
-            (plan.bindings.len(), plan.trees.len(), plan.bytes());
+        let new: Vec<_> =
+            plan.trees_of(&plan.bindings).map(|it| it.layout.bytes() as u64).collect();
+        let (new_names, new_trees, new_bytes) = (plan.bindings.len(), new.len(), new.iter().sum());
+        // The trees of standing names are offered too, which mends one that every origin has lost.
+        plan.trees = plan.trees_of(&bindings).cloned().collect();
         let published = Published { bindings, new_names, new_trees, new_bytes, bytes_sent: 0 };
         Ok((sources.into(), plan, published))
     }
@@ -214,7 +216,7 @@ impl Publisher {
         sources: &Sources,
     ) -> Result<(), Error> {
         upload.store().await?;
-        if !sources.is_empty() {
+        if !sources.is_empty() && !plan.bindings.is_empty() {
             let (ledger, plan, sources) = (self.ledger.clone(), plan.clone(), sources.clone());
             blocking(move || vouch(&ledger, &plan, &sources)).await?;
         }
