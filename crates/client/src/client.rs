@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use ridgeline_core::{ChannelRow, Name, RowProof, Time, codec};
 use ridgeline_wire::Ask;
+use ridgeline_wire::datagram::TICKET_BYTES_MAX;
 
 use crate::edges::Edges;
 use crate::effort::Effort;
@@ -48,6 +49,9 @@ impl Client {
     pub fn new(config: Config) -> Result<Self, Error> {
         if config.edges.is_empty() {
             return Err(Error::NoEdges);
+        }
+        if config.ticket.len() > TICKET_BYTES_MAX {
+            return Err(Error::TicketTooLong(config.ticket.len()));
         }
         let config = Arc::new(config);
         Ok(Self(Arc::new(Shared {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use ridgeline_core::{Invalid, Name};
 use ridgeline_pull::Failure;
 use ridgeline_wire::Refusal;
+use ridgeline_wire::datagram::TICKET_BYTES_MAX;
 
 /// Why a call failed. Only [`Error::Unavailable`] is worth trying again unchanged.
 #[derive(Debug, thiserror::Error)]
@@ -40,6 +41,9 @@ pub enum Error {
     /// The settings name no edge.
     #[error("the settings list no edge to download from")]
     NoEdges,
+    /// The ticket is longer than any edge reads.
+    #[error("a ticket has at most {TICKET_BYTES_MAX} bytes, and this one has {0}")]
+    TicketTooLong(usize),
     /// The download could not be stored.
     #[error("cannot write {path}: {cause}")]
     Disk {

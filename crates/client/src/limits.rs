@@ -97,4 +97,7 @@ pub const WRITE_BYTES: usize = 1 << 20;
 /// How long gathered bytes may wait for that write on a slow link.
 pub const WRITE_AFTER: Duration = Duration::from_millis(100);
 
+/// How long a download waits for another to let go of the same destination. Past it, an error.
+pub const LOCK_WAIT_MAX: Duration = Duration::from_secs(1);
+
 const _: () = assert!(RENEW_AFTER.as_millis() * 2 < LEASE.as_millis());

@@ -55,7 +55,11 @@ impl Reader {
         effort: &mut Effort<'_>,
     ) -> Result<Self, Error> {
         let mut reader = file.read(..)?;
-        for asked in early {
+        for mut asked in early {
+            // The edge may have refused only because it had yet to hear of a new name.
+            if matches!(asked.peek(), Some(Err(_))) {
+                break;
+            }
             let index = reader.next_unasked();
             reader.window.extend(index.map(|index| (index, asked)));
         }

@@ -8,7 +8,7 @@ use ridgeline_core::{Hash, Time};
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::effort::Effort;
-use crate::limits::{WRITE_AFTER, WRITE_BYTES};
+use crate::limits::{LOCK_WAIT_MAX, WRITE_AFTER, WRITE_BYTES};
 use crate::resume::{self, Kept};
 use crate::{Chunk, Error, File, Reader};
 
@@ -103,7 +103,7 @@ impl Part {
         let file =
             fs::File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
         // A download that held the lock until just now has renamed the file that we opened.
-        if matches!(file.try_lock(), Err(TryLockError::WouldBlock)) || !path.exists() {
+        if !lock(&file) || !path.exists() {
             return Err(io::Error::other("another download is writing it"));
         }
         if !keep {
@@ -149,6 +149,19 @@ impl Part {
         self.file.sync_data()?;
         fs::rename(&self.path, &self.target)
     }
+}
+
+/// Says whether no other download holds the file. One that was just cancelled may still be
+/// finishing a write. On a disk that has no locks, there is no telling.
+fn lock(file: &fs::File) -> bool {
+    let began = Time::now();
+    while matches!(file.try_lock(), Err(TryLockError::WouldBlock)) {
+        if Time::now() - began > LOCK_WAIT_MAX {
+            return false;
+        }
+        std::thread::sleep(LOCK_WAIT_MAX / 100);
+    }
+    true
 }
 
 /// Writes one batch on another thread while the next gathers.

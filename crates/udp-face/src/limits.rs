@@ -46,7 +46,7 @@ pub const EPOCH: Duration = Duration::from_secs(60);
 pub const PROOF_EPOCHS: u16 = 10;
 
 /// The longest ticket. A longer one is ignored.
-pub const TICKET_BYTES_MAX: usize = 512;
+pub const TICKET_BYTES_MAX: usize = ridgeline_wire::datagram::TICKET_BYTES_MAX;
 
 /// Ticket signatures checked in a second, at 40 µs each, for proven addresses with no mark. Past
 /// it, a ticket is ignored.

@@ -31,6 +31,9 @@ pub const REQUEST_HEADER_BYTES: usize = 22;
 /// A hello is padded to the length of its answer, so a spoofed one amplifies nothing.
 pub const HELLO_BYTES_MIN: usize = REPLY_HEADER_BYTES + 16;
 
+/// The longest ticket, in a hello or in a request for a pass.
+pub const TICKET_BYTES_MAX: usize = 512;
+
 /// The most fragments in one answer: one for each bit of [`Item::fragments`].
 pub const FRAGMENTS_MAX: usize = 16;
 

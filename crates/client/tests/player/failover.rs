@@ -88,6 +88,17 @@ async fn one_edges_denial_is_final_when_no_other_answers() {
 }
 
 #[tokio::test]
+async fn edges_of_the_players_region_come_first() {
+    let overlay = Overlay::default();
+    let (home, abroad) = (TestEdge::start(&overlay, "a"), TestEdge::start(&overlay, "b"));
+    let (name, _) = overlay.publish("/studio/f", 100);
+    let mut config = config(&[&home]);
+    config.edges.splice(..0, std::iter::repeat_n(abroad.edge.clone(), 50));
+    fetch(&Client::new(config).unwrap(), &name).await.unwrap();
+    assert!(abroad.take_segments().is_empty());
+}
+
+#[tokio::test]
 async fn one_live_edge_is_found_among_many_dead_ones() {
     let overlay = Overlay::default();
     let (alive, (name, bytes)) =

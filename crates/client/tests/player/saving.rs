@@ -104,6 +104,24 @@ async fn a_revocation_leaves_nothing_and_spares_the_old_file() {
 }
 
 #[tokio::test]
+async fn a_cancelled_download_can_be_started_again_at_once() {
+    let download = Interrupted::new().await;
+    download.damage(Vec::clear);
+    let file = client(&[&download.edge]).open(&download.name).await.unwrap();
+    let (path, far_enough) = (download.folder.path().join("out"), tokio::sync::Notify::new());
+    let watch = |done, _| {
+        if done > 8 << 20 {
+            far_enough.notify_one();
+        }
+    };
+    tokio::select! {
+        _ = file.download(&path, watch) => panic!("it was not cancelled"),
+        () = far_enough.notified() => assert!(!path.exists()),
+    }
+    assert!(download.finish().await >= 448);
+}
+
+#[tokio::test]
 async fn a_second_download_to_the_same_place_is_refused() {
     let download = Interrupted::new().await;
     let first = fs::File::open(&download.part).unwrap();
