@@ -50,7 +50,7 @@ second. The machine was busy, and the baseline moved between 2,600 and 3,900 MB/
 That last version gave newcomers 6% of the worker, and then 10,000 honest players **with no flood**
 failed 7,977 downloads. Starved of turns, they repeated their requests, were fined, fetched new passes
 and became newcomers again. Now bots are kept out of the newcomers' class by the lane that they sit in,
-the class gets a third, and a player doubts its pass only after a third of a second.
+the class weighs as much as the proven, and a player doubts its pass only after a third of a second.
 
 ## Shared addresses
 

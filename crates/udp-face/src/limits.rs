@@ -145,8 +145,11 @@ pub const WINDOW_GROWTH: u64 = 4;
 /// The widest window: two round trips of a full puller, on each of four sockets.
 pub const WINDOW_ASKS_MAX: u64 = 16_384;
 
-/// A newcomer goes first in its class until it has had this many asks served with no receipt: room
-/// for a bulletin, a binding and a player's first segments.
+/// Newcomers wait in order up to this many. Past it the latest goes first, or all would time out.
+pub const NEWCOMERS_LINE_MAX: usize = 2048;
+
+/// Only a newcomer with at most this many asks served since its last receipt goes first: room for
+/// a bulletin, a binding and a player's first segments.
 pub const OPENING_ASKS: u64 = 24;
 
 /// Asks that a player may waste between two receipts. Past it, it is served as a suspect. A player

@@ -58,7 +58,7 @@ impl Shares {
             (Task::Late, 64, None),
             (Task::Read(LaneKind::Players), 32, None),
             (Task::Serve(Class::Proven), 32, None),
-            (Task::Serve(Class::Newcomer), 16, None),
+            (Task::Serve(Class::Newcomer), 32, None),
             (Task::ReadNoisy, 3, None),
             (Task::Read(LaneKind::Lobby), lobby_weight, lobby_cap),
             (Task::Read(LaneKind::Suspects), 1, Some(SUSPECTS_ONE_IN)),
@@ -132,7 +132,7 @@ mod tests {
 
     #[test]
     fn time_follows_weight_whatever_a_step_costs() {
-        assert_eq!(percentages([(PROVEN, 32), (Task::Serve(Class::Newcomer), 400)]), [67, 33]);
+        assert_eq!(percentages([(PROVEN, 32), (Task::Serve(Class::Newcomer), 400)]), [50, 50]);
     }
 
     #[test]

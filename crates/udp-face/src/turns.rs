@@ -12,7 +12,8 @@ use strum::EnumCount;
 
 use crate::guest::{Class, Guest, Request};
 use crate::limits::{
-    CLASS_QUEUE_BYTES_MAX, GUESTS_MAX, OPENING_ASKS, ROUND_ASKS, TURN_ASKS_MAX, TURN_ASKS_MIN,
+    CLASS_QUEUE_BYTES_MAX, GUESTS_MAX, NEWCOMERS_LINE_MAX, OPENING_ASKS, ROUND_ASKS, TURN_ASKS_MAX,
+    TURN_ASKS_MIN,
 };
 use crate::metrics::{DropReason, Metrics};
 use crate::outbox::ReplyTo;
@@ -43,11 +44,11 @@ impl Turns {
 
     /// Queues a request that is not empty.
     pub fn push(&mut self, guest: &mut Guest, request: Request) -> Result<(), DropReason> {
-        if goes_first(guest) || guest.in_line.is_none_or(|(class, _)| class < guest.class()) {
+        if self.goes_first(guest) || guest.in_line.is_none_or(|(class, _)| class < guest.class()) {
             self.join(guest);
         }
+        let bytes_max = CLASS_QUEUE_BYTES_MAX * if self.goes_first(guest) { 2 } else { 1 };
         let bytes = &mut self.bytes[request.class as usize];
-        let bytes_max = CLASS_QUEUE_BYTES_MAX * if goes_first(guest) { 2 } else { 1 };
         if !guest.may_queue() {
             return Err(DropReason::OverWindow);
         } else if *bytes >= bytes_max && !guest.requests.is_empty() {
@@ -106,11 +107,19 @@ impl Turns {
         }
     }
 
+    /// Once their line is long, a newcomer that keeps up with its receipts goes first, so that it is
+    /// proven within a few round trips however many bots wait there.
+    fn goes_first(&self, guest: &Guest) -> bool {
+        self.lines[Class::Newcomer as usize].len() > NEWCOMERS_LINE_MAX
+            && guest.class() == Class::Newcomer
+            && guest.conduct.unreceipted() <= OPENING_ASKS
+    }
+
     fn join(&mut self, guest: &mut Guest) {
         self.numbers += 1;
         let (class, entry) = (guest.class(), (guest.id, self.numbers));
         guest.in_line = Some((class, self.numbers));
-        if goes_first(guest) {
+        if self.goes_first(guest) {
             self.lines[class as usize].push_front(entry);
         } else {
             self.lines[class as usize].push_back(entry);
@@ -129,10 +138,4 @@ impl Turns {
         let Item { tag, fragments, ask } = item?;
         Some((ReplyTo { address, tag, fragments, datagram_bytes, receipt }, ask))
     }
-}
-
-/// A newcomer that keeps up with its receipts goes first, so that it is proven within a few round
-/// trips however many bots wait in its class.
-fn goes_first(guest: &Guest) -> bool {
-    guest.class() == Class::Newcomer && guest.conduct.unreceipted() <= OPENING_ASKS
 }
