@@ -4,10 +4,14 @@
 //! honest players with the bots. So the door opens as wide as the share allows.
 
 use std::cell::Cell;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::connection::Connection;
 use crate::limits::{NEWCOMER_BURST, NEWCOMER_COST, NEWCOMER_PERCENT};
 
 /// One worker's account of the processor time that goes to connections not yet established.
@@ -38,6 +42,40 @@ impl Door {
         let stretched = |time: Duration| time * 100 / NEWCOMER_PERCENT;
         let paid_at = self.paid_at.get().max(now) + stretched(cost);
         self.paid_at.set(paid_at.min(now + stretched(NEWCOMER_BURST * 16)));
+    }
+}
+
+/// A connection's session. Until it is established, its work is charged, and so is closing it.
+pub(crate) struct Guest<F> {
+    door: Rc<Door>,
+    /// Present until the guest is dropped.
+    visit: Option<(Rc<Connection>, Pin<Box<F>>)>,
+}
+
+impl<F> Guest<F> {
+    pub fn new(door: Rc<Door>, connection: Rc<Connection>, session: F) -> Self {
+        Self { door, visit: Some((connection, Box::pin(session))) }
+    }
+}
+
+impl<F: Future<Output = ()>> Future for Guest<F> {
+    type Output = ();
+
+    fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
+        let Self { door, visit: Some((connection, session)) } = self.get_mut() else {
+            return Poll::Ready(());
+        };
+        connection.start_turn();
+        let mut poll = || session.as_mut().poll(cx);
+        if connection.is_established() { poll() } else { door.charged(poll) }
+    }
+}
+
+impl<F> Drop for Guest<F> {
+    fn drop(&mut self) {
+        if let Some(visit) = self.visit.take_if(|(connection, _)| !connection.is_established()) {
+            self.door.charged(|| drop(visit));
+        }
     }
 }
 

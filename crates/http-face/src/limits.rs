@@ -26,7 +26,7 @@ pub const BACKLOG: i32 = 4096;
 pub const ESTABLISHED_AFTER_BYTES: u64 = 256 * 1024;
 
 /// The share of a busy worker for accepting, handshakes and all else before a connection is
-/// established. Closing them comes on top. Past it, new connections wait in the kernel's queue.
+/// established, and for closing it if it never is. Past it, new connections wait in the kernel's queue.
 pub const NEWCOMER_PERCENT: u32 = 15;
 
 /// The time that newcomers may have at once after a quiet spell.

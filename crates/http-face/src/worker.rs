@@ -4,7 +4,6 @@ use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -20,7 +19,7 @@ use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 
 use crate::connection::Connection;
-use crate::door::{Door, processor_time};
+use crate::door::{Door, Guest, processor_time};
 use crate::face::Shared;
 use crate::limits::{ACCEPT_PAUSE, EVICTION_SAMPLE, QUIET_MAX, QUIET_MAX_DRAINING, SWEEP_EVERY};
 use crate::metrics::Cut;
@@ -89,16 +88,11 @@ impl Worker {
         let connection = Rc::new(Connection::new(self.shared.clone(), stream, peer, now));
         let mut table = self.table.borrow_mut();
         let slot = table.vacant_entry();
-        let (key, own_table, own) = (slot.key(), self.table.clone(), connection.clone());
-        let door = self.door.clone();
+        let (key, own_table) = (slot.key(), self.table.clone());
+        let session = session::serve(connection.clone(), tls);
+        let mut guest = Guest::new(self.door.clone(), connection.clone(), session);
         let task = spawn_local(async move {
-            let mut session = pin!(session::serve(own.clone(), tls));
-            poll_fn(|cx| {
-                own.start_turn();
-                let mut poll = || session.as_mut().poll(cx);
-                if own.is_established() { poll() } else { door.charged(poll) }
-            })
-            .await;
+            (&mut guest).await;
             own_table.borrow_mut().remove(key);
         });
         slot.insert(Entry { connection, task: task.abort_handle() });
