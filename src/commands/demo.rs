@@ -12,7 +12,7 @@ use ridgeline_traffic::library::{Library, PUBLISHER};
 use ridgeline_traffic::load::Players;
 use ridgeline_traffic::native::{self, Habits};
 use ridgeline_traffic::stage::Stage;
-use ridgeline_traffic::trial::{Comparison, Trial};
+use ridgeline_traffic::trial::Comparison;
 use ridgeline_watch::Dashboard;
 use serde_json::json;
 
@@ -21,7 +21,7 @@ use crate::output::Report;
 
 const FILES: usize = 8;
 const FILE_MIB: u64 = 8;
-const PLAYERS: usize = 32;
+const PLAYERS_PER_CORE: usize = 4;
 /// The part of its core that the edge must use for its speed to be what is measured.
 const SATURATED: f64 = 0.85;
 const WINDOW: Duration = Duration::from_secs(3);
@@ -35,7 +35,11 @@ pub struct Args {
 
 pub fn run(args: Args, context: &Context) -> Result<Report> {
     let step = context.steps()?;
-    let layout = Layout::new(1, attack::cores_for(&FULL_FLOOD), true)?;
+    let mut layout = Layout::new(1, attack::cores_for(&FULL_FLOOD), true)?;
+    if layout.attackers == layout.players {
+        // With no core to spare, the flood should cost the edge and not those who measure it.
+        layout.attackers.clone_from(&layout.server);
+    }
     let flood = flood_that_fits(&layout);
     step("Starting 3 registries, 3 origins, a core and an edge, each a process")?;
     let stage = Stage::start(&layout, Role::Edge, &[])?;
@@ -45,8 +49,13 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
 
     step(&format!("Publishing a patch: {FILES} files of {FILE_MIB} MiB"))?;
     let players = native::players(&stage, Habits::default())?;
-    let trial = publish(&stage, "patch-1", &players)?;
-    step(&format!("{PLAYERS} players download it through one core of the edge"))?;
+    let publish = |label| {
+        let library = Library::new(label, FILES, &[FILE_MIB << 20], 1.0);
+        let trial = stage.publish(library, PLAYERS_PER_CORE * layout.players.len(), WINDOW)?;
+        trial.warm(&players).map(|()| trial)
+    };
+    let trial = publish("patch-1")?;
+    step(&format!("{} players download it through one core of the edge", trial.players))?;
     let quiet = trial.steady(&players, None)?;
     let [fakes, names] = flood.map(|stream| stream.rate);
     step(&format!("Again, while bots send {fakes} fakes and {names} false names a second"))?;
@@ -67,7 +76,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
 
     if args.stay {
         stage.cluster.run(&["key", "add", PUBLISHER])?;
-        let trial = publish(&stage, "patch-2", &players)?;
+        let trial = publish("patch-2")?;
         step(&format!("A new key has signed a new patch. Watch {} until Ctrl-C", page.url()))?;
         let (interrupted, attack) =
             (context.catch_interrupts()?, stage.attack(&flood, &trial.library));
@@ -78,19 +87,13 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     Ok(Report::silent())
 }
 
-/// The full flood, scaled to the cores that can send it. Bots that have to share the players' core
+/// The full flood, scaled to the cores that can send it. Bots that have to share the edge's core
 /// get a twentieth of it.
 fn flood_that_fits(layout: &Layout) -> [Stream; 2] {
-    let shared = layout.attackers == layout.players;
+    let shared = layout.attackers == layout.server;
     let twentieths = if shared { 1 } else { 20 * layout.attackers.len() as u64 };
     let needed = 20 * attack::cores_for(&FULL_FLOOD) as u64;
     FULL_FLOOD.map(|full| Stream { rate: full.rate * twentieths / needed, ..full })
-}
-
-fn publish(stage: &Stage, label: &'static str, players: &Players<Client>) -> Result<Trial> {
-    let library = Library::new(label, FILES, &[FILE_MIB << 20], 1.0);
-    let trial = stage.publish(library, PLAYERS, WINDOW)?;
-    trial.warm(players).map(|()| trial)
 }
 
 /// Revokes the key, and times how long a new player can still open `name`.

@@ -34,7 +34,7 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = within(1, 100), default_value_t = 3)]
     repeats: usize,
     /// How long each trial on cached files is measured for
-    #[arg(long, value_name = "N", value_parser = within(1, 600), default_value_t = 3)]
+    #[arg(long, value_name = "N", value_parser = within(1, 600), default_value_t = 2)]
     seconds: usize,
     /// Divide the number of files by this, for a quick look
     #[arg(long, value_name = "N", value_parser = within(1, 16), default_value_t = 1)]
