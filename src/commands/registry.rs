@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use indicatif::DecimalBytes;
 use ridgeline_core::Label;
 use ridgeline_node::NodeFile;
@@ -68,6 +68,8 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
 fn backup(context: &Context, path: &Path) -> Result<Report> {
     let client = registry::as_operator(context.config()?)?;
     let folder = std::path::absolute(path)?.with_file_name("");
+    ensure!(!path.is_dir(), "it is a folder");
+    ensure!(folder.is_dir(), "there is no folder {}", folder.display());
     let mut file = tempfile::NamedTempFile::new_in(&folder)?;
     context.block_on(async { client.backup(&mut file).await.map_err(failed) })?;
     file.as_file().sync_all()?;

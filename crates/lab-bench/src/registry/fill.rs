@@ -13,7 +13,7 @@ use ridgeline_traffic::library::PUBLISHER;
 const FILES_PER_CALL: u64 = 20_000;
 const CALLS_AT_ONCE: usize = 6;
 
-/// A thousand releases of a few hundred folders, about as long as a game's paths.
+/// Each call is one release with a few hundred folders, so names do not arrive in order.
 fn name(file: u64) -> Name {
     let (release, folder) = (file / FILES_PER_CALL, file * 7919 % 331);
     let text = format!("/{PUBLISHER}/game-{}/{release}/assets/{folder}/{file}.pak", release % 7);
