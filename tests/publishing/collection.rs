@@ -78,3 +78,19 @@ fn a_shared_tree_stays_until_its_last_name_is_retired() {
     overlay.ridgeline(&["retire", "/studio/b"]).succeeds();
     overlay.settle(&ORIGINS, 0);
 }
+
+#[test]
+fn after_a_restore_only_the_trees_that_the_backup_lacks_are_collected() {
+    let mut overlay = start(&[Tweak::settings("origin", "origin.abandon_after_seconds = 1")]);
+    overlay.publish("/studio/kept", b"kept");
+    overlay.ridgeline(&["registry", "backup", "backup"]).succeeds();
+    overlay.publish("/studio/lost", b"lost");
+    overlay.settle(&ORIGINS, 2);
+    overlay.kill("registry-0").unwrap();
+    let registry = overlay.node("registry-0").unwrap().clone();
+    fs::remove_dir_all(&registry.data_dir).unwrap();
+    overlay.ridgeline(&["registry", "restore", "backup", &registry.command[2]]).succeeds();
+    overlay.revive("registry-0");
+    overlay.settle(&ORIGINS, 1);
+    assert_eq!(overlay.get("/studio/kept", &[]).unwrap(), b"kept");
+}

@@ -1,6 +1,7 @@
 //! Folders.
 
 use std::fs;
+use std::process::Stdio;
 
 use ridgeline_registry_client::limits::NAMES_MAX;
 use rustix::process::{Pid, Signal, kill_process};
@@ -67,7 +68,7 @@ fn an_interrupted_release_does_not_appear_and_leaves_no_temporary_file() {
     ORIGINS[1..].iter().for_each(|id| overlay.kill(id).unwrap());
     let mut publish = overlay.command();
     publish.arg("publish").arg(overlay.path("game")).arg("/studio/1.0");
-    let mut child = publish.env("TMPDIR", temporary.path()).spawn().unwrap();
+    let mut child = publish.env("TMPDIR", temporary.path()).stderr(Stdio::null()).spawn().unwrap();
     eventually("it is uploading", || overlay.metric("origin-0", "origin_trees") > 0);
     kill_process(Pid::from_child(&child), Signal::INT).unwrap();
     assert_eq!(child.wait().unwrap().code(), Some(1));
