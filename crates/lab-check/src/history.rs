@@ -106,18 +106,27 @@ pub struct Read {
     pub range: Option<(u64, u64)>,
     /// The hash of every byte that was handed to the player.
     pub digest: Hash,
-    /// At each of these times, exactly so many bytes had been taken. The last is the total.
-    pub flow: Vec<(Micros, u64)>,
-    /// The most bytes that could have been waiting on the player's own side.
-    pub buffered: u64,
+    /// Its progress. The last mark has the total.
+    pub flow: Vec<Mark>,
     /// How it ended.
     pub ending: Result<(), Failure>,
+}
+
+/// How far a download had come.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Mark {
+    /// When.
+    pub at: Micros,
+    /// The player had taken exactly so many bytes.
+    pub taken: u64,
+    /// No more than this had been given to it, counting what waited in its own socket.
+    pub given: u64,
 }
 
 impl Read {
     /// The number of bytes received.
     pub fn bytes(&self) -> u64 {
-        self.flow.last().map_or(0, |&(_, bytes)| bytes)
+        self.flow.last().map_or(0, |mark| mark.taken)
     }
 }
 

@@ -14,7 +14,7 @@ use ridgeline_core::{Hash, Name};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::history::{Failure, Micros, Player, Read, Recorder, What};
+use crate::history::{Failure, Mark, Player, Read, Recorder, What};
 use crate::limits::READ_PATIENCE;
 use crate::scene::Scene;
 use crate::wire::http;
@@ -50,9 +50,13 @@ impl Reader {
         }
     }
 
-    /// A library player that knows only `edges`.
+    /// A library player that knows only `edges`. An exposed one is kept to datagrams, since a
+    /// dishonest edge lies only there.
     pub fn library(scene: &Arc<Scene>, player: Player, edges: &[Edge]) -> Result<Self> {
-        let via = Via::Library(client(scene, edges, READ_PATIENCE)?);
+        let mut config = ridgeline_client::Config::new(scene.config.anchor, edges.to_vec());
+        config.timeout = READ_PATIENCE;
+        config.via = (player == Player::Exposed).then_some(ridgeline_client::Via::Udp);
+        let via = Via::Library(Client::new(config)?);
         Ok(Self { scene: scene.clone(), player, via })
     }
 
@@ -60,20 +64,15 @@ impl Reader {
     pub async fn read(&self, name: &Name, range: Option<(u64, u64)>, pace: Pace) -> bool {
         let recorder = &self.scene.recorder;
         let (start, hasher) = (recorder.now(), blake3::Hasher::new());
-        let mut sink = Sink { recorder, pace, hasher, flow: Vec::new() };
-        let (ending, buffered) = match &self.via {
-            Via::Http(edge) => {
-                (read_http(*edge, name, range, &mut sink).await, http::BUFFERED_BYTES_MAX)
-            }
-            Via::Library(client) => (read_library(client, name, range, &mut sink).await, 0),
+        let mut sink = Sink { recorder, pace, hasher, flow: Vec::new(), meter: None };
+        let ending = match &self.via {
+            Via::Http(edge) => read_http(*edge, name, range, &mut sink).await,
+            Via::Library(client) => read_library(client, name, range, &mut sink).await,
         };
         sink.mark();
         let (name, player, succeeded) = (name.clone(), self.player.clone(), ending.is_ok());
         let (digest, flow) = (Hash(sink.hasher.finalize().into()), sink.flow);
-        recorder.record(
-            start,
-            What::Read(Read { name, player, range, digest, flow, buffered, ending }),
-        );
+        recorder.record(start, What::Read(Read { name, player, range, digest, flow, ending }));
         succeeded
     }
 
@@ -88,19 +87,13 @@ impl Reader {
     }
 }
 
-/// The client library, on these edges.
-pub fn client(scene: &Scene, edges: &[Edge], timeout: Duration) -> Result<Client> {
-    let mut config = ridgeline_client::Config::new(scene.config.anchor, edges.to_vec());
-    config.timeout = timeout;
-    Ok(Client::new(config)?)
-}
-
 /// Takes a download's bytes.
 struct Sink<'a> {
     recorder: &'a Recorder,
     pace: Pace,
     hasher: blake3::Hasher,
-    flow: Vec<(Micros, u64)>,
+    flow: Vec<Mark>,
+    meter: Option<http::Meter>,
 }
 
 impl Sink<'_> {
@@ -113,7 +106,9 @@ impl Sink<'_> {
     }
 
     fn mark(&mut self) {
-        self.flow.push((self.recorder.now(), self.hasher.count()));
+        let (at, taken) = (self.recorder.now(), self.hasher.count());
+        let given = self.meter.as_ref().map_or(taken, http::Meter::arrived);
+        self.flow.push(Mark { at, taken, given });
     }
 }
 
@@ -123,7 +118,8 @@ async fn read_http(
     range: Option<(u64, u64)>,
     sink: &mut Sink<'_>,
 ) -> Result<(), Failure> {
-    let mut body = get(edge, name.as_str(), range).await?;
+    let (mut body, meter) = get(edge, name.as_str(), range).await?;
+    sink.meter = Some(meter);
     while let Some(frame) = patiently(async { body.frame().await.transpose() }).await? {
         sink.take(&frame.into_data().unwrap_or_default()).await;
     }
@@ -131,16 +127,20 @@ async fn read_http(
 }
 
 async fn resolve_http(edge: SocketAddr, channel: &Name) -> Result<Name, Failure> {
-    let body = get(edge, &format!("/.ridgeline/channels{channel}"), None).await?;
+    let (body, _) = get(edge, &format!("/.ridgeline/channels{channel}"), None).await?;
     let json = patiently(body.collect()).await?.to_bytes();
     let mut json: serde_json::Value = serde_json::from_slice(&json).unwrap_or_default();
     serde_json::from_value(json["release"].take()).map_err(|_| Failure::Unavailable)
 }
 
-async fn get(edge: SocketAddr, path: &str, range: Option<(u64, u64)>) -> Result<Incoming, Failure> {
-    let response = patiently(http::request(edge, Method::GET, path, range)).await?;
+async fn get(
+    edge: SocketAddr,
+    path: &str,
+    range: Option<(u64, u64)>,
+) -> Result<(Incoming, http::Meter), Failure> {
+    let (response, meter) = patiently(http::request(edge, Method::GET, path, range)).await?;
     match response.status() {
-        StatusCode::OK | StatusCode::PARTIAL_CONTENT => Ok(response.into_body()),
+        StatusCode::OK | StatusCode::PARTIAL_CONTENT => Ok((response.into_body(), meter)),
         StatusCode::NOT_FOUND => Err(Failure::NotFound),
         StatusCode::GONE => Err(Failure::Revoked),
         _ => Err(Failure::Unavailable),

@@ -133,15 +133,17 @@ impl<'a> Court<'a> {
 
     /// Bytes that arrived while the name had no valid key, beyond those already on the player's side.
     fn late_bytes(&mut self, read: &Read) {
-        let Read { name, player, flow, buffered, .. } = read;
+        let Read { name, player, flow, .. } = read;
         if self.is_dead(name) && (read.bytes() > 0 || read.ending.is_ok()) {
             return self.broke(Promise::P4, format!("{player:?} got the revoked {name}"));
         }
-        let dead = |pair: &&[(Micros, u64)]| self.facts.is_dead(name, pair[0].0..pair[1].0);
-        let late: u64 = flow.windows(2).filter(dead).map(|pair| pair[1].1 - pair[0].1).sum();
+        let dead_from = flow.iter().find(|mark| self.facts.is_dead(name, mark.at..mark.at));
+        let Some(first) = dead_from else { return };
+        let last = flow.iter().rfind(|mark| self.facts.is_dead(name, first.at..mark.at));
+        let late = last.map_or(0, |last| last.taken.saturating_sub(first.given));
         let excused =
             matches!(player, Player::Http(edge) if self.facts.was_absent(edge, self.span.clone()));
-        if late > *buffered && !excused {
+        if late > 0 && !excused {
             let detail = format!("{player:?} got {late} more bytes of the revoked {name}");
             self.broke(Promise::P4, detail);
         }

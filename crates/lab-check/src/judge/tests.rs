@@ -4,6 +4,7 @@ use ridgeline_core::testing::{label, name};
 use ridgeline_core::{Hash, KeyId};
 
 use super::*;
+use crate::history::Mark;
 
 const FILE: &str = "/studio/patch";
 const OURS: Content = Content { seed: 1, length: 100 };
@@ -25,8 +26,7 @@ fn download(bytes: &[u8], ending: Result<(), Failure>) -> Read {
         player: Player::Http(label("edge-0")),
         range: None,
         digest: Hash::of(bytes),
-        flow: vec![(0, bytes.len() as u64)],
-        buffered: 10,
+        flow: vec![Mark { at: 0, taken: bytes.len() as u64, given: bytes.len() as u64 }],
         ending,
     }
 }
@@ -117,12 +117,14 @@ fn a_revoked_key_dies_after_ten_seconds() {
 #[test]
 fn a_slow_reader_gets_only_what_it_had_buffered() {
     let slow = |by_deadline| {
-        let flow = vec![(5_000_000, 0), (21_000_000, by_deadline), (25_000_000, 100)];
+        let flow = [(5, 0, 10), (21, 30, by_deadline), (25, 100, 100)];
+        let flow =
+            flow.map(|(second, taken, given)| Mark { at: second * 1_000_000, taken, given }).into();
         let what = What::Read(Read { flow, ..download(&OURS.bytes(), Ok(())) });
         Event { start: 5_000_000, end: 25_000_000, what }
     };
-    assert_eq!(after_publish([revoke(true), slow(90)]), []);
-    assert_eq!(after_publish([revoke(true), slow(89)]), [Promise::P4]);
+    assert_eq!(after_publish([revoke(true), slow(100)]), []);
+    assert_eq!(after_publish([revoke(true), slow(99)]), [Promise::P4]);
 }
 
 #[test]
