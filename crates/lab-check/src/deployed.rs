@@ -53,6 +53,7 @@ async fn play(scene: &Arc<Scene>, random: &mut Rng, span: Duration) -> Result<()
     tracing::info!("the load has begun: end every fault within {} s", span.as_secs());
     let story = async {
         sleep_until(began + span / 3).await;
+        theft.begin_downloads().await;
         theft.revoke().await?;
         sleep_until((began + span * 2 / 3).max(Instant::now() + Duration::from_secs(2))).await;
         theft.resign().await?;

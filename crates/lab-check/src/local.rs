@@ -48,6 +48,7 @@ async fn play(rig: &Rig, options: &Options, scenario: Scenario, random: &mut Rng
     let calm = CancellationToken::new();
     let story = async {
         let _calm_at_the_end = calm.drop_guard_ref();
+        theft.begin_downloads().await;
         rig.perform(&script.before).await?;
         theft.revoke().await?;
         rig.perform(&script.after).await?;

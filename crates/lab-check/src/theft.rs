@@ -58,8 +58,8 @@ impl Theft {
         })
     }
 
-    /// Starts slow downloads, revokes the key, and returns when nobody may use it any more.
-    pub async fn revoke(&mut self) -> Result<()> {
+    /// Starts the slow downloads, and gives them a moment to get under way.
+    pub async fn begin_downloads(&mut self) {
         for reader in self.load.readers.iter() {
             for (title, pause) in SLOW_READERS {
                 let (reader, name) = (reader.clone(), self.titles[title].name.clone());
@@ -67,7 +67,11 @@ impl Theft {
                 self.load.tasks.spawn(async move { reader.read(&name, None, pace).await });
             }
         }
-        sleep(Duration::from_millis(self.random.u64(300..1300))).await;
+        sleep(Duration::from_millis(self.random.u64(500..1300))).await;
+    }
+
+    /// Revokes the key, and returns when nobody may use it any more.
+    pub async fn revoke(&mut self) -> Result<()> {
         let goal = (Promise::Progress, "a revocation is acknowledged".to_owned());
         let revoked = self.load.scene.demand(goal, WRITE_PATIENCE, || self.owner.revoke()).await;
         ensure!(revoked, "the key could not be revoked");
