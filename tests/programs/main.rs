@@ -5,6 +5,7 @@ mod browser;
 #[path = "../common/mod.rs"]
 mod common;
 mod downloaders;
+mod link;
 mod peers;
 mod video;
 
