@@ -11,8 +11,8 @@ with a virtual clock. Those marked *real* come from `ridgeline lab link`, in sin
 
 ## The options
 
-**Back off on every loss, as CUBIC does.** Our model of it got 1% of 300 Mbit/s at 1% loss, and 2-3% of
-15 Mbit/s at 3%. Rejected.
+**Back off on every loss, as CUBIC does.** Our model of it, run beside the puller, got 1% of
+300 Mbit/s at 1% loss and 2-3% of 15 Mbit/s at 3%. Rejected.
 
 **Borrow QUIC's controller.** It runs at the sender and needs its acknowledgements. Not built.
 

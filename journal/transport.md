@@ -45,8 +45,8 @@ flood delivered 2.4 to 2.6 million packets a second.
 ## The choice
 
 Datagrams are the default: they are as cheap, faster on lossy links, and keep more under a mixed
-flood. They also do not depend on the edge's kernel offering BBR. In a simulation, CUBIC got 1% to 3%
-of the two lossy links.
+flood. They also do not depend on the edge's kernel offering BBR. In a simulation, a CUBIC flow beside
+ours got 1% to 3% of the two lossy links.
 
 TCP starts 0.5 s after datagrams and the first to answer wins, so a network that blocks UDP costs half
 a second. Starting both at once would sometimes leave a player on the worse one for no reason.

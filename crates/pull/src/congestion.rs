@@ -1,7 +1,7 @@
 //! How fast to ask: a model of the path's rate and round trip, after BBR.
 //!
-//! Loss alone never slows it, since players' radio links lose packets at any speed. The window
-//! shrinks only when loss comes together with a standing queue.
+//! Scattered loss does not slow it, since players' radio links lose packets at any speed. The
+//! window shrinks only for loss that [`crate::loss`] puts down to a full queue.
 
 use std::time::Duration;
 

@@ -42,8 +42,11 @@ impl<T> Driver<T> {
     pub fn connect(peer: SocketAddr, settings: Settings, entry: Entry) -> io::Result<Self> {
         let (socket, state) = socket::connect(peer, &settings)?;
         let buffer_bytes = socket::grow_receive_buffer(&socket)?;
+        let first_hop = socket::first_hop_bytes(&socket, peer);
+        let datagram_bytes_max = settings.datagram_bytes_max.min(first_hop.unwrap_or(u16::MAX));
+        let settings = Settings { datagram_bytes_max, ..settings };
         let mut puller = Puller::new(settings, entry, random_bytes());
-        puller.fit_socket(buffer_bytes, cfg!(target_os = "linux") && peer.ip().is_loopback());
+        puller.fit_socket(buffer_bytes, first_hop.is_some() && peer.ip().is_loopback());
         Ok(Self {
             puller,
             socket: UdpSocket::from_std(socket)?,

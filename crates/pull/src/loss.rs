@@ -9,6 +9,8 @@ const SEGMENT: f64 = ANSWER_BYTES_MAX as f64;
 const RANDOM_MAX: f64 = 0.1;
 /// Nor is this, in a round with a standing queue, which may be dropping datagrams one by one.
 const RANDOM_MAX_QUEUED: f64 = 0.02;
+/// One lost request, or one lost word that asks are held, takes many whole answers with it.
+const WHOLE_WEIGHT: f64 = 0.125;
 /// With no queue in sight, loss is judged over at least this many bytes.
 const SAMPLE_BYTES: f64 = 32.0 * SEGMENT;
 
@@ -68,7 +70,7 @@ impl Loss {
 
     pub(crate) fn judge_round(&mut self, delivered: u64, queued: bool) -> Verdict {
         let [scattered, runs, whole] = take(&mut self.lost).map(|bytes| bytes as f64);
-        let lost = scattered + runs + whole;
+        let lost = scattered + runs + WHOLE_WEIGHT * whole;
         let round = Sample { lost, total: lost + delivered as f64 };
         let own = if queued { scattered.min(RANDOM_MAX_QUEUED * round.total) } else { scattered };
         self.usual = Sample { lost: own, ..round }.after(self.usual, 0.95);

@@ -56,11 +56,14 @@ impl PathSize {
         }
     }
 
-    /// Starts over, because nothing arrives: the route may have changed to a narrower one.
-    pub(crate) fn fall_back(&mut self) {
-        if self.proven > STEPS[0] {
+    /// Starts over, because nothing arrives: the route may have changed to a narrower one. Says
+    /// whether that made a difference.
+    pub(crate) fn fall_back(&mut self) -> bool {
+        let falls = self.proven > STEPS[0];
+        if falls {
             (self.former, self.proven, self.vanished) = (Some(self.proven), STEPS[0], 0);
         }
+        falls
     }
 }
 

@@ -29,6 +29,19 @@ pub(crate) fn connect(
     Ok((socket, state))
 }
 
+/// The largest UDP payload that our own interface carries to `peer`.
+#[cfg(target_os = "linux")]
+pub(crate) fn first_hop_bytes(socket: &UdpSocket, peer: SocketAddr) -> Option<u16> {
+    use rustix::net::sockopt::{ip_mtu, ipv6_mtu};
+    let (mtu, headers) = if peer.is_ipv4() { (ip_mtu(socket), 28) } else { (ipv6_mtu(socket), 48) };
+    Some(mtu.ok()?.saturating_sub(headers).try_into().unwrap_or(u16::MAX))
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn first_hop_bytes(_socket: &UdpSocket, _peer: SocketAddr) -> Option<u16> {
+    None
+}
+
 /// Linux trims a request that is too large; other systems refuse it.
 pub(crate) fn grow_receive_buffer(socket: &UdpSocket) -> io::Result<usize> {
     let socket = socket2::SockRef::from(socket);

@@ -115,7 +115,8 @@ impl<T> Puller<T> {
             return None;
         };
         ask.progressed = now;
-        let (sending, stage, charge) = (Sending { order: ask.order, slot }, ask.stage, ask.charge);
+        let (sending, mut stage, charge) =
+            (Sending { order: ask.order, slot }, ask.stage, ask.charge);
         let missing = ask.answer.missing();
         let first = latest && ask.stamp.is_some();
         self.congestion.on_delivered(now, bytes.len() + REPLY_HEADER_BYTES);
@@ -127,6 +128,11 @@ impl<T> Puller<T> {
             let usual = &mut self.usual_bytes[class(&ask.ask)];
             *usual = (7 * *usual + usize::from(cut.answer_bytes) + REPLY_HEADER_BYTES) / 8;
             return Some((ask.token, Ok(ask.answer.take())));
+        }
+        if stage == Stage::Held {
+            // The rest is on the path now, so it is due as soon as any other reply.
+            self.sent.push_front(sending);
+            stage = Stage::Sent;
         }
         self.restage(slot, stage, charge.saturating_sub(bytes.len()).max(1));
         // Fragments leave in order, so a gap behind the last is not worth a longer wait.
@@ -153,7 +159,8 @@ impl<T> Puller<T> {
             (Some(since), _) if was_held => self.hold.add(now - since),
             _ => self.on_rtt(now, now - stamp.sent),
         }
-        if was_held {
+        // An answer of many datagrams is hardly ever lost whole.
+        if was_held && cut.count == 1 {
             self.suspect_gap_before(now, sending.slot);
         }
         self.congestion.on_answer(now, stamp, self.in_flight);

@@ -15,7 +15,7 @@ use crate::Failure;
 use crate::limits::{BACKOFF_MAX, BLACK_HOLE_AFTER, FIRST_TIMEOUT, ROUND_MIN, TIMER_SLACK};
 use crate::loss::Pattern;
 use crate::path::Probe;
-use crate::pending::{Sending, Stage};
+use crate::pending::{Pending, Sending, Stage};
 
 impl<T> Puller<T> {
     /// When to call [`Puller::handle_timeout`] and [`Puller::poll_transmit`] next.
@@ -119,12 +119,14 @@ impl<T> Puller<T> {
 
     /// Waits longer from now on, because something that we took for lost has come.
     pub(super) fn widen_reordering(&mut self) {
-        let rtt = self.rtt.mean().unwrap_or_default();
+        // Not the mean: one pause of the peer would stretch every later wait.
+        let rtt = self.congestion.rtt_min();
         self.reordering = (self.reordering + rtt / 16).min(rtt);
     }
 
     fn reorder_wait(&self) -> Duration {
-        self.congestion.rtt_min() / 8 + self.reordering
+        let rtt = self.congestion.rtt_min();
+        rtt / 8 + self.reordering.min(rtt)
     }
 
     /// How long a reply may take.
@@ -168,14 +170,32 @@ impl<T> Puller<T> {
         if std::mem::take(&mut ask.probe) {
             self.path.end_probe(Probe::Vanished);
         }
-        let quiet = now - ask.progressed.max(self.large_arrived);
-        if ask.held_since.is_none() && ask.answer.missing() == u16::MAX && quiet >= doubt {
-            // Short replies may get through while those that fill a datagram never do.
-            self.path.fall_back();
-        }
+        let unanswered = ask.stage != Stage::Held && ask.answer.missing() == u16::MAX;
+        let black_hole = unanswered && now - ask.progressed.max(self.large_arrived) >= doubt;
         if ask.attempt > 2 && now - ask.progressed >= patience {
-            return self.fail(sending.slot, Failure::Stalled);
+            self.fail(sending.slot, Failure::Stalled);
+        } else {
+            self.mark_lost(sending);
         }
+        // Short replies may get through while those that fill a datagram never do.
+        if black_hole && self.path.fall_back() {
+            self.repeat_oversized();
+        }
+    }
+
+    /// Asks again for all that was asked for in a size that no longer arrives.
+    fn repeat_oversized(&mut self) {
+        for slot in self.pending.taken() {
+            let doomed = |ask: &&mut Pending<T>| {
+                ask.datagram_bytes > self.path.proven() && ask.stage != Stage::Lost && !ask.probe
+            };
+            if let Some(&mut Pending { order, .. }) = self.pending.get(slot).filter(doomed) {
+                self.mark_lost(Sending { order, slot });
+            }
+        }
+    }
+
+    fn mark_lost(&mut self, sending: Sending) {
         self.restage(sending.slot, Stage::Lost, 0);
         self.lost.push_back(sending);
     }

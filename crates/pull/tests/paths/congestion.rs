@@ -84,5 +84,6 @@ fn cache_misses_at_the_peer_do_not_close_the_window() {
     let mut world = World::new(Shape { queue: millis(20), ..lossy(300.0, 2, 0.0) }, 1);
     world.miss = millis(50);
     world.run(millis(2000));
-    assert!(world.run(millis(2000))[0] > 0.85);
+    let share = world.run(millis(2000))[0];
+    assert!(share > 0.85, "{share}, {:?}", world.players[0].puller.counts());
 }

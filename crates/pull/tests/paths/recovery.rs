@@ -41,6 +41,17 @@ fn datagrams_grow_to_fit_the_path_and_shrink_with_it() {
 }
 
 #[test]
+fn a_path_that_narrows_while_asks_are_held_fails_none_of_them() {
+    let mut world = World::new(Shape { mtu: 9000, queue: millis(20), ..lossy(300.0, 2, 0.0) }, 1);
+    world.miss = millis(30);
+    world.run(millis(1000));
+    world.reshape(|shape| shape.mtu = 1280);
+    world.run(millis(1500));
+    assert_eq!(world.players[0].failures, []);
+    assert!(world.run(millis(1000))[0] > 0.8);
+}
+
+#[test]
 fn datagrams_grow_again_after_a_false_alarm() {
     let mut world = World::new(Shape { mtu: 9000, ..lossy(100.0, 10, 0.0) }, 1);
     for (loss_percent, span, size) in [(0.0, 1000, 8952), (100.0, 300, 1232), (0.0, 1000, 8952)] {
