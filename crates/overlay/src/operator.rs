@@ -144,7 +144,11 @@ impl Operator {
     /// Makes this a node's latest record in the folder.
     pub fn keep(&self, member: &Member) -> Result<()> {
         self.config.save_member(&member.id, &self.sign(member))?;
-        self.follow_change(member.role)
+        match member.standing {
+            Standing::Expelled => self.follow_change(member.role),
+            // A draining node is still a seed.
+            Standing::Active | Standing::Draining => self.update_lists(),
+        }
     }
 
     /// Lays TOML over a node's file: tables are merged, and other values replaced.
