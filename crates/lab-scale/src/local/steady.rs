@@ -58,7 +58,7 @@ impl Rig<'_> {
         let [hits, misses] =
             ["relay_hits", "relay_misses"].map(|name| after.rate(&before, Role::Edge, name));
         let mut phase = window.figures().and(playing.stop()?).and(registry_load(&before, &after));
-        for role in [Role::Edge, Role::Core, Role::Origin] {
+        for role in [Role::Edge, Role::Core, Role::Origin, Role::Registry] {
             phase = phase.with(format!("{role}_cpus"), after.rate(&before, role, "cpu_seconds"));
         }
         Ok(phase.with("edge_hit_percent", 100.0 * hits / (hits + misses)))
