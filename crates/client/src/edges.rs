@@ -10,12 +10,12 @@ use parking_lot::Mutex;
 use ridgeline_core::Time;
 use tokio::time::{sleep, timeout};
 
-use crate::Config;
 use crate::limits::{
-    EDGES_PER_WAVE, GRUDGE, LINKS_MAX, OTHER_EDGE_WITHIN, PAUSE_MAX, ROUTES_PER_SEARCH, SHUN_FIRST,
-    WAVE,
+    EDGES_PER_WAVE, GRUDGE, HOMECOMING_EVERY, LINKS_MAX, OTHER_EDGE_WITHIN, PAUSE_MAX,
+    ROUTES_PER_SEARCH, SHUN_FIRST, WAVE,
 };
 use crate::link::{Link, Route, Transport};
+use crate::{Config, Via};
 
 #[derive(Debug)]
 pub(crate) struct Edges {
@@ -31,6 +31,7 @@ struct State {
     links: Vec<Arc<Link>>,
     /// By edge. Empty until something goes wrong.
     grudges: Vec<Grudge>,
+    next_homecoming: Time,
     trouble: Option<(Time, String)>,
 }
 
@@ -102,7 +103,7 @@ impl Edges {
     fn routes(&self, avoided: &[usize]) -> Vec<(Duration, Route)> {
         let (now, config, state) = (Time::now(), &self.config, self.state.lock());
         let grudge = |edge: usize| state.grudge(now, edge);
-        let abroad = |edge: usize| config.region.as_ref() != Some(&config.edges[edge].region);
+        let abroad = |edge: usize| self.is_abroad(edge);
         let mut edges: Vec<_> = (0..config.edges.len()).filter(|e| !avoided.contains(e)).collect();
         fastrand::shuffle(&mut edges);
         edges.sort_by_key(|&edge| (grudge(edge).failures, abroad(edge)));
@@ -127,11 +128,42 @@ impl Edges {
         routes
     }
 
+    fn is_abroad(&self, edge: usize) -> bool {
+        self.config.region.as_ref().is_some_and(|home| *home != self.config.edges[edge].region)
+    }
+
+    /// Leaves a link that was only the best to be had, if a better one opens now.
+    pub async fn come_home(&self) {
+        if let Some(route) = self.better_route()
+            && let Ok(link) = Link::open(&self.config, route).await
+        {
+            self.adopt(link);
+        }
+    }
+
+    /// A route that beats the preferred link's, to an edge that has done nothing wrong lately.
+    fn better_route(&self) -> Option<Route> {
+        let (now, current) = (Time::now(), self.open_link(&[])?.route);
+        let transport =
+            if self.config.via == Some(Via::Http) { Transport::Http } else { Transport::Udp };
+        let fell_back = transport == Transport::Udp && current.transport != Transport::Udp;
+        let state = &mut *self.state.lock();
+        if now < state.next_homecoming || !(fell_back || self.is_abroad(current.edge)) {
+            return None;
+        }
+        state.next_homecoming = now + HOMECOMING_EVERY;
+        let good = |&edge: &usize| !self.is_abroad(edge) && state.grudge(now, edge).failures == 0;
+        let edges: Vec<_> = (0..self.config.edges.len()).filter(good).collect();
+        let edge =
+            if edges.contains(&current.edge) { current.edge } else { fastrand::choice(edges)? };
+        Some(Route { edge, transport })
+    }
+
     fn adopt(&self, link: Link) -> Arc<Link> {
         let Route { edge, transport } = link.route;
         tracing::debug!(edge = %self.config.edges[edge].id, ?transport, "connected");
         let (link, links) = (Arc::new(link), &mut self.state.lock().links);
-        links.retain(|other| other.is_open());
+        links.retain(|other| other.is_open() && other.route != link.route);
         links.insert(0, link.clone());
         links.truncate(LINKS_MAX);
         link

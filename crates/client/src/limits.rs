@@ -39,7 +39,16 @@ pub const ROUTES_PER_SEARCH: usize = 16;
 /// The wait before a pass is asked for over HTTP, which spares edges that lose a close race.
 pub const PASS_OVER_HTTP_AFTER: Duration = Duration::from_millis(5);
 
-/// The least time between two such requests on one link.
+/// How long that request's connection may take before more are tried beside it.
+pub const REDIAL_AFTER: Duration = Duration::from_millis(250);
+
+/// The time between those further attempts.
+pub const REDIAL_EVERY: Duration = Duration::from_millis(30);
+
+/// Attempts pending at once, each holding a socket. Past it, the kernel's own repeats remain.
+pub const DIALS_MAX: usize = 48;
+
+/// The least time between two requests for a pass on one link.
 pub const PASS_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
 /// How long datagrams may go unanswered before HTTP is tried for the content too.
@@ -50,6 +59,9 @@ pub const TLS_AFTER: Duration = Duration::from_millis(250);
 
 /// How long one way to an edge may take to open.
 pub const CONNECT_WITHIN: Duration = Duration::from_secs(4);
+
+/// How often a client that is on TCP, or in another region, tries UDP in its own again.
+pub const HOMECOMING_EVERY: Duration = Duration::from_secs(30);
 
 /// How long a call looks for another edge before it returns to one that refused it.
 pub const OTHER_EDGE_WITHIN: Duration = Duration::from_secs(1);

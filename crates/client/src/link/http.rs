@@ -4,13 +4,16 @@ use std::io;
 use std::net::SocketAddr;
 
 use bytes::{Buf, BytesMut};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use ridgeline_config::Edge;
 use ridgeline_wire::datagram::Pass;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
+use tokio::time::timeout;
 
 use crate::Config;
-use crate::limits::RESPONSE_BYTES_MAX;
+use crate::limits::{DIALS_MAX, REDIAL_AFTER, REDIAL_EVERY, RESPONSE_BYTES_MAX};
 
 pub(super) async fn connect(config: &Config, address: SocketAddr) -> io::Result<TcpStream> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
@@ -21,9 +24,24 @@ pub(super) async fn connect(config: &Config, address: SocketAddr) -> io::Result<
     socket.connect(address).await
 }
 
+/// A flood of connections makes the edge drop most attempts, and the kernel repeats one only after
+/// a second. So further attempts are started until one ends.
+async fn connect_insistently(config: &Config, address: SocketAddr) -> io::Result<TcpStream> {
+    let mut attempts = FuturesUnordered::from_iter([connect(config, address)]);
+    let mut wait = REDIAL_AFTER;
+    loop {
+        match timeout(wait, attempts.next()).await {
+            Ok(ended) => return ended.expect("an attempt is pending"),
+            Err(_) if attempts.len() < DIALS_MAX => attempts.push(connect(config, address)),
+            Err(_) => {}
+        }
+        wait = REDIAL_EVERY;
+    }
+}
+
 /// A first pass for the datagram face, from a connection whose handshake proves our address.
 pub(super) async fn pass(config: &Config, edge: &Edge) -> io::Result<Pass> {
-    let mut stream = connect(config, edge.http).await?;
+    let mut stream = connect_insistently(config, edge.http).await?;
     let head = format!(
         "POST /.ridgeline/pass HTTP/1.1\r\nhost: {}\r\ncontent-length: {}\r\n\
          connection: close\r\n\r\n",

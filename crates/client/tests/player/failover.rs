@@ -1,8 +1,10 @@
 //! Edges that die, freeze or cannot be reached by UDP.
 
+use std::time::Duration;
+
 use ridgeline_client::{Client, Error, Via};
 use ridgeline_core::testing::name;
-use ridgeline_wire::Ask;
+use ridgeline_wire::{Ask, Refusal};
 
 use crate::edge::{TestEdge, client, config, fetch, honestly, impatient};
 use crate::overlay::{Overlay, SEGMENT};
@@ -64,7 +66,7 @@ async fn http_takes_over_where_udp_is_blocked_unless_that_is_forbidden() {
     let _wall = edge.block_udp();
     assert!(fetch(&client(&[&edge]), &name).await.unwrap() == bytes);
     let mut config = config(&[&edge]);
-    (config.via, config.timeout) = (Some(Via::Udp), std::time::Duration::from_secs(1));
+    (config.via, config.timeout) = (Some(Via::Udp), Duration::from_secs(1));
     let outcome = fetch(&Client::new(config).unwrap(), &name).await;
     assert!(matches!(outcome, Err(Error::Unavailable { .. })));
 }
@@ -96,6 +98,26 @@ async fn edges_of_the_players_region_come_first() {
     config.edges.splice(..0, std::iter::repeat_n(abroad.edge.clone(), 50));
     fetch(&Client::new(config).unwrap(), &name).await.unwrap();
     assert!(abroad.take_segments().is_empty());
+}
+
+#[tokio::test]
+async fn a_player_that_was_sent_abroad_comes_home() {
+    let overlay = Overlay::default();
+    let (home, abroad) = (TestEdge::start(&overlay, "a"), TestEdge::start(&overlay, "b"));
+    let (client, (name, _)) = (client(&[&home, &abroad]), overlay.publish("/studio/f", 100));
+    home.behave(|_, _| Some(Err(Refusal::Unavailable)));
+    fetch(&client, &name).await.unwrap();
+    home.behave(honestly);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    home.take_asks();
+    for _ in 0..200 {
+        fetch(&client, &name).await.unwrap();
+        if !home.take_segments().is_empty() {
+            return;
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    panic!("it stayed abroad");
 }
 
 #[tokio::test]
