@@ -72,9 +72,8 @@ fn backup(context: &Context, path: &Path) -> Result<Report> {
     ensure!(folder.is_dir(), "there is no folder {}", folder.display());
     let mut file = tempfile::NamedTempFile::new_in(&folder)?;
     context.block_on(async { client.backup(&mut file).await.map_err(failed) })?;
-    file.as_file().sync_all()?;
-    let bytes = file.persist(path)?.metadata()?.len();
-    File::open(folder)?.sync_all()?;
+    let bytes = file.as_file().metadata()?.len();
+ridgeline_disk::replace(path, file)?;
     let path = path.to_string_lossy();
     Ok(Report::new(
         format!("{path}: {}", DecimalBytes(bytes)),

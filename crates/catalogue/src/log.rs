@@ -11,7 +11,7 @@ use ridgeline_core::catalogue::{Entry, EntryProof, Head, Page, leaf};
 use ridgeline_core::limits::ENTRY_BYTES_MAX;
 use ridgeline_core::merkle::{self, Frontier};
 use ridgeline_core::{Hash, Invalid, NameId, codec, random_bytes};
-use ridgeline_state_file as state_file;
+use ridgeline_disk::state_file;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{Files, Slot};

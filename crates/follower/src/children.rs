@@ -7,7 +7,7 @@ use ridgeline_core::{Budget, Member, Role, Time, lab};
 use ridgeline_wire::Priority;
 use ridgeline_wire::follow::{Elsewhere, PageReply, PageRequest, Round, RoundReply, RoundRequest};
 use tokio::sync::{mpsc, oneshot};
-use tokio::task::spawn_blocking;
+use ridgeline_disk::blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::follower::{Joined, Shared};
@@ -86,6 +86,5 @@ async fn pages(shared: &Arc<Shared>, child: &Member, mut link: Link) -> Result<(
 async fn page(shared: Arc<Shared>, PageRequest { from, size }: PageRequest) -> PageReply {
     let unable = || Elsewhere::default();
     timeout(PAGE_HOLD_MAX, shared.until_applied(size)).await.map_err(|_| unable())?;
-    let page = spawn_blocking(move || shared.catalogue.page(from, size)).await;
-    page.ok().and_then(Result::ok).ok_or_else(unable)
+    blocking(move || shared.catalogue.page(from, size)).await.map_err(|_| unable())
 }

@@ -9,7 +9,7 @@ use ridgeline_core::{Attestation, Standing, Tables, Time, codec, lab};
 use ridgeline_wire::follow::{RoundReply, RoundRequest};
 use ridgeline_wire::{Answer, Refusal};
 use tokio::sync::mpsc;
-use tokio::task::spawn_blocking;
+use ridgeline_disk::blocking;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::follower::{Joined, Shared};
@@ -179,7 +179,7 @@ async fn purge(shared: &Shared, observer: &Arc<dyn Observer>) {
             continue;
         }
         let (observer, purging) = (observer.clone(), keys.clone());
-        spawn_blocking(move || observer.revoked(&purging)).await.expect("a purge does not panic");
+        blocking(move || observer.revoked(&purging)).await;
         let mut rounds = shared.rounds.lock();
         rounds.lease.purged(&keys);
         publish(shared, &mut rounds);

@@ -10,7 +10,7 @@ use ridgeline_control::{Link, LinkError, Purpose, dial};
 use ridgeline_core::Bulletin;
 use ridgeline_core::catalogue::{Head, Page};
 use ridgeline_wire::follow::{PageReply, PageRequest};
-use tokio::task::spawn_blocking;
+use ridgeline_disk::blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::follower::Shared;
@@ -44,7 +44,7 @@ pub(crate) async fn keep_saved(shared: &Arc<Shared>) {
     loop {
         sleep(SYNC_INTERVAL).await;
         let shared = shared.clone();
-        spawn_blocking(move || save(&shared)).await.expect("saving does not panic");
+        blocking(move || save(&shared)).await;
     }
 }
 
@@ -140,7 +140,7 @@ impl Pages {
         work: impl FnOnce(&Shared, &Arc<dyn Observer>) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let (shared, observer) = (self.shared.clone(), self.observer.clone());
-        spawn_blocking(move || work(&shared, &observer)).await?
+        blocking(move || work(&shared, &observer)).await
     }
 }
 

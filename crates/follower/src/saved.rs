@@ -7,7 +7,7 @@ use std::path::Path;
 
 use ridgeline_catalogue::Catalogue;
 use ridgeline_core::{KeyId, PublicKey};
-use ridgeline_state_file as state_file;
+use ridgeline_disk::state_file;
 use serde::{Deserialize, Serialize};
 
 const FORMAT: u8 = 1;

@@ -8,9 +8,10 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
+use ridgeline_disk::if_present;
 use ridgeline_release::{Entry, Node};
 
-use crate::error::{Error, at, if_present};
+use crate::error::{Error, at};
 use crate::install::Work;
 use crate::site::{Claim, Record, Stamp};
 

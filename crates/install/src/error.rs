@@ -50,11 +50,3 @@ pub enum Error {
 pub(crate) fn at(path: &Path) -> impl Fn(io::Error) -> Error {
     move |cause| Error::Disk { path: path.to_owned(), cause }
 }
-
-/// Turns "there is no such file" into `None`.
-pub(crate) fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        result => result.map(Some),
-    }
-}

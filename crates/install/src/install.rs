@@ -189,6 +189,5 @@ where
     F: FnOnce(&W) -> T + Send + 'static,
 {
     let with = with.clone();
-    let task = tokio::task::spawn_blocking(move || work(&with));
-    async { task.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())) }
+    ridgeline_disk::blocking(move || work(&with))
 }

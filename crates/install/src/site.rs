@@ -9,10 +9,10 @@ use std::time::UNIX_EPOCH;
 
 use ridgeline_core::{Hash, Name};
 use ridgeline_release::STATE_FOLDER;
-use ridgeline_state_file as state_file;
+use ridgeline_disk::{if_present, state_file};
 use serde::{Deserialize, Serialize};
 
-use crate::error::{Error, at, if_present};
+use crate::error::{Error, at};
 
 const FORMAT: u8 = 1;
 const LOCK: &str = "install.lock";

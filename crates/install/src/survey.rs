@@ -6,12 +6,13 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
+use ridgeline_disk::if_present;
 use rayon::prelude::*;
 use ridgeline_core::Hash;
 use ridgeline_release::{Content, Entry, Manifest, Node, folded, is_executable, portable};
 
 use crate::commit::Changes;
-use crate::error::{Error, at, if_present};
+use crate::error::{Error, at};
 use crate::progress::{Step, Watcher};
 use crate::site::{Claim, Record, Site, Stamp};
 

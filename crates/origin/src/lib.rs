@@ -32,7 +32,7 @@ use ridgeline_control::{Link, LinkError, Peer, Purpose};
 use ridgeline_core::{BoundFile, Label, Member};
 use ridgeline_follower::Follower;
 use ridgeline_relay::{SegmentBuffer, Source};
-use ridgeline_upload::blocking;
+use ridgeline_disk::blocking;
 
 use crate::intake::Intake;
 use crate::metrics::Metrics;

@@ -6,6 +6,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use ridgeline_disk::if_present;
 use ridgeline_core::{Binding, FileId, Hash, codec};
 
 type Cell = [u8; 16];
@@ -42,10 +43,7 @@ impl Ledger {
 
     /// Reads the whole record. Blocks.
     pub(crate) fn read(&self) -> io::Result<Vouched> {
-        let bytes = match fs::read(&self.0) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            bytes => bytes?,
-        };
+        let bytes = if_present(fs::read(&self.0))?.unwrap_or_default();
         let mut cells = match bytes.as_chunks().0 {
             [] => Vec::new(),
             [TAG, cells @ ..] => cells.to_vec(),

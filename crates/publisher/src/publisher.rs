@@ -9,7 +9,7 @@ use ridgeline_config::{Config, PublisherKey};
 use ridgeline_control::{Credential, Identity};
 use ridgeline_core::{Binding, KeyId, Label, Member, Name, Publisher as Account, Tables};
 use ridgeline_registry_client::{NameState, Refusal, RegistryClient, Usage};
-use ridgeline_upload::blocking;
+use ridgeline_disk::blocking;
 
 use crate::item::Source;
 use crate::ledger::Ledger;

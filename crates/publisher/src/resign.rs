@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use ridgeline_core::{Binding, Name, SignedRoot};
-use ridgeline_upload::blocking;
+use ridgeline_disk::blocking;
 
 use crate::item::unreadable;
 use crate::plan::Plan;

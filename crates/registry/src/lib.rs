@@ -24,13 +24,3 @@ mod state;
 #[cfg(feature = "testing")]
 pub use raft::fuzzing;
 pub use replica::{Replica, Settings};
-
-/// Runs disk or CPU work where it holds up no link.
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
-        Ok(result) => result,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
-        // The runtime is shutting down, and will drop this task too.
-        Err(Err(_)) => std::future::pending().await,
-    }
-}

@@ -17,31 +17,5 @@ mod layout;
 pub mod limits;
 mod messages;
 
-use ridgeline_core::{Label, Member, Role, Standing, Tables};
-
 pub use layout::{Layout, Run, Slot};
 pub use messages::{Fetch, Fetched, Offered, Refused, Reply, Request, Success};
-
-/// The origins of a group, of which a commit needs a majority.
-pub fn replicas<'a>(tables: &'a Tables, group: &'a Label) -> impl Iterator<Item = &'a Member> {
-    tables.members.rows().filter(move |member| {
-        member.role == Role::Origin
-            && member.group.as_ref() == Some(group)
-            && member.standing != Standing::Expelled
-    })
-}
-
-/// Starts hashing or disk work at once, off the runtime's threads. A panic in it is passed on.
-pub fn blocking<T: Send + 'static>(
-    work: impl FnOnce() -> T + Send + 'static,
-) -> impl Future<Output = T> {
-    let task = tokio::task::spawn_blocking(work);
-    async {
-        match task.await.map_err(|failed| failed.try_into_panic()) {
-            Ok(value) => value,
-            Err(Ok(panic)) => std::panic::resume_unwind(panic),
-            // The runtime is shutting down, and is about to drop the caller too.
-            Err(Err(_)) => std::future::pending().await,
-        }
-    }
-}

@@ -23,6 +23,7 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::{fs, io};
 
+use ridgeline_disk::sync_folder;
 use parking_lot::{Mutex, MutexGuard};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -122,9 +123,7 @@ impl Store {
         fs::create_dir_all(folder.join("packs"))?;
         let index = Index::open(&folder.join("index.redb"))?;
         // A receipt is worthless if a power cut can still lose the name of a folder above it.
-        for folder in folder.canonicalize()?.ancestors().take(3) {
-            fs::File::open(folder)?.sync_all()?;
-        }
+        folder.canonicalize()?.ancestors().take(3).try_for_each(sync_folder)?;
         let mut listed = Vec::new();
         let mut summary = summarize(&index, |_, extent| listed.push(extent))?;
         let (packs, survey) = Packs::open(&folder.join("packs"), listed)?;

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use ridgeline_disk::sync_folder;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use ridgeline_core::lab;
@@ -138,7 +139,7 @@ impl Packs {
 
     fn create(&self, number: u32) -> io::Result<Written> {
         let file = File::create_new(self.path(number))?;
-        File::open(&self.folder)?.sync_all()?;
+        sync_folder(&self.folder)?;
         Ok(Written { number, file, failed: AtomicBool::new(false) })
     }
 

@@ -9,6 +9,7 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
+use ridgeline_disk::sync_folder;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
@@ -75,10 +76,8 @@ impl Log {
             Ok((database, contents))
         })?;
         // redb syncs the file, but not its name.
-        for made in folder.canonicalize()?.ancestors().take(2) {
-            std::fs::File::open(made)?.sync_all()?;
-        }
-        let (jobs, queue) = mpsc::channel();
+        folder.canonicalize()?.ancestors().take(2).try_for_each(sync_folder)?;
+ let (jobs, queue) = mpsc::channel();
         let writer = std::thread::Builder::new().name("registry-log".to_owned());
         let writer = writer.spawn(move || write_until_closed(&database, &queue))?;
         let contents = Arc::new(Mutex::new(contents));

@@ -4,12 +4,12 @@ use std::fs::File;
 use std::io::{self, BufReader};
 use std::sync::Arc;
 
+use ridgeline_disk::blocking;
 use futures_util::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{RaftSnapshotBuilder, alias};
 
 use super::{LogId, StoredMembership, Types};
-use crate::blocking;
 use crate::state::{Ledger, State};
 
 pub(super) type SnapshotMeta = alias::SnapshotMetaOf<Types>;

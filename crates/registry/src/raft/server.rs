@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{self, Seek, Write};
 use std::sync::Arc;
 
+use ridgeline_disk::blocking;
 use bytes::Bytes;
 use openraft::raft::{StreamAppendResult, VoteResponse};
 use ridgeline_control::{Link, LinkError};
@@ -13,7 +14,6 @@ use super::machine::{Snapshot, SnapshotData};
 use super::network::{Call, Request};
 use super::startup::{self, Progress};
 use super::{Types, Vote};
-use crate::blocking;
 use crate::limits::{CALL_TIMEOUT, TRANSFER_TIMEOUT};
 use crate::metrics::DropReason;
 use crate::node::{Joined, Node};

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use ridgeline_disk::blocking;
 use parking_lot::Mutex;
 use ridgeline_control::{Link, LinkReader, LinkWriter};
 use ridgeline_core::{Budget, Label, Member, Role, TablesHead, Time, codec};
@@ -11,7 +12,6 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::rounds::{self, Attested, Waiter};
 use super::within;
-use crate::blocking;
 use crate::limits::{
     BULK_THREADS, PAGES_PER_MEMBER_MAX, ROUND_NONCES_MAX, ROUNDS_PER_SECOND, ROUNDS_PIPELINED_MAX,
     TRANSFER_TIMEOUT,

@@ -8,6 +8,7 @@ mod rounds;
 use std::sync::Arc;
 use std::time::Duration;
 
+use ridgeline_disk::blocking;
 use bytes::Bytes;
 use ridgeline_control::{Link, LinkError, Listener, Purpose};
 
@@ -17,7 +18,7 @@ use crate::limits::{CHUNK_BYTES, TRANSFER_TIMEOUT};
 use crate::metrics::DropReason;
 use crate::node::Node;
 use crate::state::{ImageWriter, State};
-use crate::{blocking, raft};
+use crate::raft;
 
 pub(crate) async fn control(node: Arc<Node>, listener: Listener) {
     let followers = Arc::new(Followers::start(node.clone()));

@@ -9,6 +9,7 @@ use std::io::{self, ErrorKind};
 use std::ops::Bound;
 use std::path::Path;
 
+use ridgeline_disk::if_present;
 use redb::{Database, Durability, ReadableDatabase, ReadableTable, TableDefinition};
 use ridgeline_core::catalogue::Entry;
 use ridgeline_core::{Name, UploadId};
@@ -31,10 +32,8 @@ impl Index {
     }
 
     pub(super) fn afresh(path: &Path) -> io::Result<Self> {
-        match fs::remove_file(path) {
-            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
-            _ => Self::create(path),
-        }
+        if_present(fs::remove_file(path))?;
+Self::create(path)
     }
 
     fn create(path: &Path) -> io::Result<Self> {

@@ -25,7 +25,7 @@ use ridgeline_catalogue::Catalogue;
 use ridgeline_core::catalogue::{Entry, Head};
 use ridgeline_core::{ChannelRow, codec};
 use ridgeline_registry_client::Refusal;
-use ridgeline_state_file as state_file;
+use ridgeline_disk::state_file;
 
 pub(crate) use self::image::ImageWriter;
 use self::index::Index;
