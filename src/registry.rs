@@ -10,7 +10,7 @@ use crate::exit::Exit;
 
 /// A client that holds the root key.
 pub fn as_operator(config: &Config) -> Result<RegistryClient> {
-    let identity = Identity::new(config.anchor, config.root_key()?, Credential::Operator)?;
+    let identity = Identity::operator(config.root_key()?);
     Ok(RegistryClient::new(identity, config.registries()?.to_vec()))
 }
 

@@ -98,7 +98,7 @@ fn list(context: &Context, only: Option<Label>) -> Result<Report> {
     let mut keys = Vec::new();
     for row in tables.keys.rows() {
         let publisher = row.open(&config.anchor)?.publisher().clone();
-        keys.push(Listed { key_id: row.id, publisher, revoked: row.revocation.is_some() });
+        keys.push(Listed { key_id: row.id, publisher, revoked: row.is_revoked() });
     }
     keys.retain(|key| only.as_ref().is_none_or(|only| *only == key.publisher));
     keys.sort_by_key(|key| (key.publisher.clone(), key.revoked));

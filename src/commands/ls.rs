@@ -99,7 +99,7 @@ fn publisher_of(path: &str) -> Result<Label> {
 fn row(tables: &Tables, channels: Vec<Name>, binding: Binding) -> Row {
     let Binding { name, kind, length, digest, key, .. } = binding;
     let (files, bytes) = if kind == Kind::File { (1, length) } else { (0, 0) };
-    let revoked = tables.keys.get(&key).is_some_and(|row| row.revocation.is_some());
+    let revoked = tables.is_revoked(key);
     Row { name, kind, files, bytes, digest, key_id: key, revoked, channels }
 }
 

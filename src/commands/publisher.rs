@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context as _, Result, anyhow, ensure};
 use indicatif::DecimalBytes;
-use ridgeline_core::{KeyRow, Label, Member, Publisher, Standing, Tables};
+use ridgeline_core::{KeyRow, Label, Member, Publisher, Tables};
 use ridgeline_registry_client::{Error, Refusal};
 use serde_json::json;
 
@@ -153,7 +153,7 @@ fn choose_group(context: &Context, tables: Option<&Tables>, asked: Option<Label>
         Some(tables) => tables.members.rows().cloned().collect(),
         None => context.config()?.members()?,
     };
-    let origins = members.into_iter().filter(|member| member.standing != Standing::Expelled);
+    let origins = members.into_iter().filter(|member| !member.is_expelled());
     let mut groups: Vec<_> = origins.filter_map(|origin| origin.group).collect();
     groups.sort();
     groups.dedup();

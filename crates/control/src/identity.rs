@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use ridgeline_core::{Grant, GrantedKey, Invalid, Member, PublicKey, SecretKey, Signed, Standing};
+use ridgeline_core::{Grant, GrantedKey, Invalid, Member, PublicKey, SecretKey, Signed};
 use serde::{Deserialize, Serialize};
 
 use crate::tls::Tls;
@@ -28,7 +28,7 @@ impl Credential {
             Self::Operator => Peer::Operator,
         };
         let holds = match &peer {
-            Peer::Node(member) => member.key == *key && member.standing != Standing::Expelled,
+            Peer::Node(member) => member.key == *key && !member.is_expelled(),
             Peer::Publisher(granted) => granted.public() == key,
             Peer::Operator => anchor == key,
         };
@@ -94,6 +94,11 @@ impl Identity {
                 _ => IdentityError::NotIssued,
             })?;
         Ok(Self(Arc::new(Inner { tls: Tls::new(&secret), anchor, secret, credential, peer })))
+    }
+
+    /// The holder of the root key.
+    pub fn operator(root: SecretKey) -> Self {
+        Self::new(root.public(), root, Credential::Operator).expect("the key is the anchor")
     }
 
     /// The operator's public key.

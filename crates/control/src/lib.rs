@@ -14,5 +14,5 @@ mod listener;
 mod tls;
 
 pub use identity::{Credential, Identity, IdentityError, Peer};
-pub use link::{Link, LinkError, LinkReader, LinkWriter, Purpose, dial};
+pub use link::{Link, LinkError, LinkReader, LinkWriter, Purpose, dial, within};
 pub use listener::{Admission, Listener, local_address};

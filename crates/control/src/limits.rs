@@ -35,6 +35,12 @@ pub const FAMILIAR_ADDRESSES_MAX: usize = 4096;
 /// Open links for one key on one listener. Further ones are closed.
 pub const LINKS_PER_KEY_MAX: usize = 512;
 
+/// Connections that the kernel holds before they are looked at. It drops further ones.
+pub const BACKLOG_MAX: u32 = 4096;
+
+/// The pause after the kernel fails to hand over a connection, as when no descriptor is free.
+pub const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(100);
+
 /// Finished handshakes that wait to be accepted. Further ones wait their turn.
 pub const ACCEPT_QUEUE_MAX: usize = 256;
 

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use futures_util::StreamExt;
@@ -59,8 +60,8 @@ pub enum LinkError {
     /// The peer closed the link between frames.
     #[error("the peer closed the connection")]
     Closed,
-    /// The handshake took too long.
-    #[error("the peer did not answer in {} s", HANDSHAKE_TIME_MAX.as_secs())]
+    /// The handshake, or a step [`within`] a limit, took too long.
+    #[error("the peer did not answer in time")]
     TimedOut,
     /// The peer's credential is not from our anchor, or not for its key.
     #[error("the peer has no credential from this overlay's operator")]
@@ -176,12 +177,19 @@ pub(crate) async fn answer(identity: &Identity, tcp: TcpStream) -> Result<Link, 
     .await
 }
 
+/// Runs one step on a link, which fails with [`LinkError::TimedOut`] if it takes over `limit`.
+pub async fn within<T>(
+    limit: Duration,
+    step: impl Future<Output = Result<T, LinkError>>,
+) -> Result<T, LinkError> {
+    tokio::time::timeout(limit, step).await.unwrap_or(Err(LinkError::TimedOut))
+}
+
 async fn within_handshake_time(
     handshake: impl Future<Output = Result<Link, LinkError>>,
 ) -> Result<Link, LinkError> {
     // Boxed, because TLS state would make every caller's future several kilobytes larger.
-    let handshake = tokio::time::timeout(HANDSHAKE_TIME_MAX, Box::pin(handshake));
-    handshake.await.unwrap_or(Err(LinkError::TimedOut))
+    within(HANDSHAKE_TIME_MAX, Box::pin(handshake)).await
 }
 
 fn tune(tcp: TcpStream) -> io::Result<TcpStream> {

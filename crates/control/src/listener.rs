@@ -17,8 +17,8 @@ use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
 use crate::limits::{
-    ACCEPT_QUEUE_MAX, ADDRESS_HANDSHAKES_PER_SECOND, FAMILIAR_ADDRESSES_MAX,
-    FAMILIAR_HANDSHAKES_PER_SECOND, HANDSHAKES_MAX, LINKS_PER_KEY_MAX,
+    ACCEPT_QUEUE_MAX, ACCEPT_RETRY_PAUSE, ADDRESS_HANDSHAKES_PER_SECOND, BACKLOG_MAX,
+    FAMILIAR_ADDRESSES_MAX, FAMILIAR_HANDSHAKES_PER_SECOND, HANDSHAKES_MAX, LINKS_PER_KEY_MAX,
     STRANGER_HANDSHAKES_PER_SECOND,
 };
 use crate::{Identity, Link, link};
@@ -92,7 +92,7 @@ impl Listener {
         socket.bind(local_address(address)).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
         })?;
-        let listener = socket.listen(4096)?;
+        let listener = socket.listen(BACKLOG_MAX)?;
         let address = listener.local_addr()?;
 
         let drops = Family::default();
@@ -198,7 +198,7 @@ impl Door {
                 Ok((tcp, from)) => (tcp, from.ip().to_canonical()),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a control connection");
-                    tokio::time::sleep(Duration::from_millis(100)).await;
+                    tokio::time::sleep(ACCEPT_RETRY_PAUSE).await;
                     continue;
                 }
             };

@@ -20,6 +20,12 @@ pub fn segment_count(length: u64) -> u32 {
     length.div_ceil(SEGMENT_BYTES as u64).clamp(1, u32::MAX.into()) as u32
 }
 
+/// The length of `count` payloads from segment `first` on, in a file of `length` bytes.
+pub fn payload_bytes(length: u64, first: u32, count: u32) -> usize {
+    let rest = length.saturating_sub(u64::from(first) * SEGMENT_BYTES as u64);
+    rest.min(u64::from(count) * SEGMENT_BYTES as u64) as usize
+}
+
 /// What a name's bytes are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -39,6 +45,11 @@ impl FileId {
     /// Computes the id.
     pub fn new(name: &Name, kind: Kind, length: u64, digest: &Hash) -> Self {
         Self(FILE.hash(&codec::encode(&(name, kind, length, digest))).0)
+    }
+
+    /// The id of the file that `binding` describes.
+    pub fn of(binding: &Binding) -> Self {
+        Self::new(&binding.name, binding.kind, binding.length, &binding.digest)
     }
 
     /// The leaf for this file's segment `index`. It names no key, so a new key can sign old trees.
@@ -106,8 +117,7 @@ impl Binding {
 
     /// The length of segment `index`'s payload. Zero past the end.
     pub fn payload_len(&self, index: u32) -> usize {
-        let rest = self.length.saturating_sub(u64::from(index) * SEGMENT_BYTES as u64);
-        rest.min(SEGMENT_BYTES as u64) as usize
+        payload_bytes(self.length, index, 1)
     }
 
     /// Whether `other` binds the same name to the same bytes, under any key and in any trees.
@@ -154,7 +164,7 @@ impl BoundFile {
         binding.check_shape()?;
         Ok(Self {
             name_id: binding.name.id(),
-            file_id: FileId::new(&binding.name, binding.kind, binding.length, &binding.digest),
+            file_id: FileId::of(&binding),
             publisher: PublisherTag::of(&binding.name.publisher()),
             binding,
         })

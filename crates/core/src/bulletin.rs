@@ -4,9 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::{LEASE, NONCE_PATH_STEPS_MAX};
 use crate::merkle::{Side, Tree};
-use crate::{
-    Hash, Invalid, Member, PublicKey, Record, Role, Signed, Standing, TablesHead, Time, catalogue,
-};
+use crate::{Hash, Invalid, Member, PublicKey, Record, Role, Signed, TablesHead, Time, catalogue};
 
 /// The registry's state, as it was at some moment after every nonce under `nonces` was drawn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,7 +88,7 @@ impl Attestation {
             return Err(Invalid::BadPath);
         }
         let replica = self.replica.open(anchor)?;
-        if replica.role != Role::Registry || replica.standing == Standing::Expelled {
+        if replica.role != Role::Registry || replica.is_expelled() {
             return Err(Invalid::WrongSigner);
         }
         Ok(Confirmed { bulletin: self.bulletin.open(&replica.key)?, replica, drawn: nonce.drawn })

@@ -61,8 +61,10 @@ pub struct Page {
     pub path: Vec<Hash>,
 }
 
+#[cfg(feature = "testing")]
 impl Page {
     /// Checks that these entries are the ones that follow `frontier` in the catalogue at `head`.
+    /// It is the plain twin of the check that a stored catalogue makes while it appends them.
     pub fn check(&self, frontier: &Frontier, head: &Head) -> Result<(), Invalid> {
         let (last, earlier) = self.entries.split_last().ok_or(Invalid::Malformed)?;
         let mut frontier = frontier.clone();

@@ -30,7 +30,9 @@ mod tables;
 pub mod testing;
 mod time;
 
-pub use binding::{Binding, BoundFile, FileId, Kind, Place, SignedRoot, segment_count};
+pub use binding::{
+    Binding, BoundFile, FileId, Kind, Place, SignedRoot, payload_bytes, segment_count,
+};
 pub use budget::Budget;
 pub use bulletin::{Attestation, Bulletin, Confirmed, Nonce, NoncePath, NonceTree};
 pub use digest::{Digester, PayloadHash};

@@ -58,5 +58,7 @@ pub const CHANNEL_WINDOW: Duration = Duration::from_secs(2);
 const _: () = assert!(LEASE.as_millis() * 101 / 100 + 1000 <= REVOCATION_WINDOW.as_millis());
 const _: () = {
     let trees = FILE_BYTES_MAX / (SEGMENT_BYTES as u64 * TREE_LEAVES_MAX as u64) + 1;
-    assert!(trees as usize * 104 + 2 * NAME_BYTES_MAX <= ENTRY_BYTES_MAX);
+    // A root, a count of leaves and a signature, with their lengths.
+    let signed_root_bytes = 104;
+    assert!(trees as usize * signed_root_bytes + 2 * NAME_BYTES_MAX <= ENTRY_BYTES_MAX);
 };

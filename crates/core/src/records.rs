@@ -84,6 +84,11 @@ pub struct KeyRow {
 }
 
 impl KeyRow {
+    /// Whether the key has ended.
+    pub fn is_revoked(&self) -> bool {
+        self.revocation.is_some()
+    }
+
     /// Checks the grant, and that it is for this row's id. Says nothing of revocation.
     pub fn open(&self, anchor: &PublicKey) -> Result<GrantedKey, Invalid> {
         let key = GrantedKey::check(&self.grant, anchor)?;
@@ -178,6 +183,13 @@ pub enum Role {
     Edge,
 }
 
+impl Role {
+    /// Whom a node of this role gets its bulletins from.
+    pub fn follows(self) -> Self {
+        if self == Self::Edge { Self::Core } else { Self::Registry }
+    }
+}
+
 /// Whether a node is in use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
 #[serde(rename_all = "snake_case")]
@@ -228,6 +240,13 @@ pub struct Member {
     pub standing: Standing,
     /// Grows with each change, so that an old record cannot be replayed.
     pub serial: u64,
+}
+
+impl Member {
+    /// Whether its credential has ended. A draining node is not expelled.
+    pub fn is_expelled(&self) -> bool {
+        self.standing == Standing::Expelled
+    }
 }
 
 impl Record for Member {

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ChannelRow, Invalid, KeyRow, Member, Publisher, Standing, Table, TableChanges, TableHead,
+    ChannelRow, Invalid, KeyId, KeyRow, Label, Member, Publisher, Role, Table, TableChanges,
+    TableHead,
 };
 
 /// Everything that the registry orders, apart from the catalogue. Cheap to clone.
@@ -81,11 +82,26 @@ impl Tables {
         (tables.head() == *head).then_some(tables).ok_or(Invalid::BadPath)
     }
 
+    /// Whether the key table lists `key` as revoked.
+    pub fn is_revoked(&self, key: KeyId) -> bool {
+        self.keys.get(&key).is_some_and(KeyRow::is_revoked)
+    }
+
+    /// The members of one role that are not expelled.
+    pub fn serving_as(&self, role: Role) -> impl Iterator<Item = &Member> {
+        self.members.rows().filter(move |member| member.role == role && !member.is_expelled())
+    }
+
+    /// The origins of a group, of which a commit needs a majority.
+    pub fn origins<'a>(&'a self, group: &'a Label) -> impl Iterator<Item = &'a Member> {
+        self.serving_as(Role::Origin).filter(move |origin| origin.group.as_ref() == Some(group))
+    }
+
     /// Whether an operator-signed credential still stands: the node is not expelled, and no later
     /// record has given it another key. One that is newer than this copy of the table stands.
     pub fn admits(&self, credential: &Member) -> bool {
         let newer = self.members.get(&credential.id).filter(|row| row.serial >= credential.serial);
         let current = newer.unwrap_or(credential);
-        current.standing != Standing::Expelled && current.key == credential.key
+        !current.is_expelled() && current.key == credential.key
     }
 }

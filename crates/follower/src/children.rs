@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use ridgeline_control::{Link, LinkError, Purpose};
 use ridgeline_core::{Budget, Member, Role, Time, lab};
+use ridgeline_disk::blocking;
 use ridgeline_wire::Priority;
 use ridgeline_wire::follow::{Elsewhere, PageReply, PageRequest, Round, RoundReply, RoundRequest};
 use tokio::sync::{mpsc, oneshot};
-use ridgeline_disk::blocking;
 use tokio::time::{sleep, timeout};
 
 use crate::follower::{Joined, Shared};

@@ -5,11 +5,11 @@ use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 
 use ridgeline_control::{LinkError, Purpose, dial};
-use ridgeline_core::{Attestation, Standing, Tables, Time, codec, lab};
+use ridgeline_core::{Attestation, Tables, Time, codec, lab};
+use ridgeline_disk::blocking;
 use ridgeline_wire::follow::{RoundReply, RoundRequest};
 use ridgeline_wire::{Answer, Refusal};
 use tokio::sync::mpsc;
-use ridgeline_disk::blocking;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::follower::{Joined, Shared};
@@ -122,7 +122,7 @@ fn publish(shared: &Shared, rounds: &mut Rounds<Joined>) {
     let before = shared.views.borrow().as_ref().map(|view| view.bulletin);
     if before.is_none_or(|before| before.tables.members != view.bulletin.tables.members) {
         rounds.set_parents(with_seeds(parents_of(&shared.me, &view.tables), &shared.seeds));
-        let members = view.tables.members.rows().filter(|row| row.standing != Standing::Expelled);
+        let members = view.tables.members.rows().filter(|row| !row.is_expelled());
         let addresses = members.map(|row| row.addresses.control.ip().to_canonical());
         shared.member_addresses.store(Arc::new(addresses.collect()));
     }

@@ -141,7 +141,7 @@ impl Lease {
     }
 
     fn read_keys(&mut self, tables: &Tables) {
-        for row in tables.keys.rows().filter(|row| row.revocation.is_some()) {
+        for row in tables.keys.rows().filter(|row| row.is_revoked()) {
             if self.revoked.insert(row.id) {
                 self.unpurged.insert(row.id);
             }

@@ -5,6 +5,18 @@ use std::time::Duration;
 use ridgeline_core::limits::LEASE;
 use ridgeline_wire::Priority;
 
+/// From the start of a core's or an origin's round to the next, when nobody is waiting.
+pub const ROUND_INTERVAL: Duration = Duration::from_millis(500);
+
+/// After this, such a round also goes to the next replica.
+pub const ROUND_LATE: Duration = Duration::from_millis(600);
+
+/// The same interval for an edge: half of a core's, so that it joins each of the core's rounds.
+pub const EDGE_ROUND_INTERVAL: Duration = Duration::from_millis(250);
+
+/// After this, an edge's round also goes to the next core. It first waits for a core's beat.
+pub const EDGE_ROUND_LATE: Duration = ROUND_INTERVAL.saturating_add(ROUND_LATE);
+
 /// The most rounds a second that a node starts, whoever is waiting.
 pub const ROUNDS_PER_SECOND_MAX: u32 = 10;
 

@@ -9,8 +9,8 @@ use ridgeline_catalogue::limits::PAGE_BYTES;
 use ridgeline_control::{Link, LinkError, Purpose, dial};
 use ridgeline_core::Bulletin;
 use ridgeline_core::catalogue::{Head, Page};
-use ridgeline_wire::follow::{PageReply, PageRequest};
 use ridgeline_disk::blocking;
+use ridgeline_wire::follow::{PageReply, PageRequest};
 use tokio::time::{sleep, timeout};
 
 use crate::follower::Shared;

@@ -21,9 +21,7 @@ pub fn rank<'a>(key: &[u8], members: impl IntoIterator<Item = &'a Member>) -> Ve
 /// The control addresses that `me` follows the registry through, best first. For an edge they are
 /// cores, its own region's first; for any other node, the registry's replicas.
 pub fn parents_of(me: &Member, tables: &Tables) -> Vec<SocketAddr> {
-    let role = if me.role == Role::Edge { Role::Core } else { Role::Registry };
-    let usable = |row: &&Member| row.role == role && row.standing != Standing::Expelled;
-    let mut rows = rank(me.id.as_str().as_bytes(), tables.members.rows().filter(usable));
+    let mut rows = rank(me.id.as_str().as_bytes(), tables.serving_as(me.role.follows()));
     rows.sort_by_key(|row| row.region != me.region);
     rows.iter().take(PARENTS_MAX).map(|row| row.addresses.control).collect()
 }

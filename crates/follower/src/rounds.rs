@@ -8,7 +8,10 @@ use std::time::Duration;
 use ridgeline_core::{Attestation, Budget, Hash, Nonce, NonceTree, Role, Tables, Time};
 use ridgeline_wire::follow::{Round, RoundReply, RoundRequest};
 
-use crate::limits::{FLIGHT_TIME_MAX, FLIGHTS_MAX, HOMING_INTERVAL, ROUNDS_PER_SECOND_MAX};
+use crate::limits::{
+    EDGE_ROUND_INTERVAL, EDGE_ROUND_LATE, FLIGHT_TIME_MAX, FLIGHTS_MAX, HOMING_INTERVAL,
+    ROUND_INTERVAL, ROUND_LATE, ROUNDS_PER_SECOND_MAX,
+};
 use crate::parents::{Route, leader_address};
 use crate::{Lease, View};
 
@@ -27,9 +30,12 @@ impl Pace {
     /// The registry answers at once, so its children set the beat. A core holds an edge's nonce
     /// for its own next round, so an edge asks sooner and is in every one of them.
     pub fn of(role: Role) -> Self {
-        let (interval, late) = if role == Role::Edge { (250, 1100) } else { (500, 600) };
-        let (interval, late) = (Duration::from_millis(interval), Duration::from_millis(late));
-        Self { interval, late, homing: role == Role::Edge }
+        match role {
+            Role::Edge => {
+                Self { interval: EDGE_ROUND_INTERVAL, late: EDGE_ROUND_LATE, homing: true }
+            }
+            _ => Self { interval: ROUND_INTERVAL, late: ROUND_LATE, homing: false },
+        }
     }
 }
 

@@ -3,6 +3,9 @@
 /// The most bytes of a file that are gathered for one write. A kill loses only unwritten runs.
 pub const RUN_BYTES_MAX: u64 = 256 << 10;
 
+/// Read ahead from a file that lends chunks: a few chunks, since the next may be elsewhere.
+pub const READ_BUFFER_BYTES: usize = 64 << 10;
+
 /// Runs handed to a writer at a time.
 pub const RUNS_PER_WRITE: usize = 32;
 

@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use ridgeline_core::{Hash, Name};
-use ridgeline_release::STATE_FOLDER;
 use ridgeline_disk::{if_present, state_file};
+use ridgeline_release::STATE_FOLDER;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, at};

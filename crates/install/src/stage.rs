@@ -12,7 +12,7 @@ use ridgeline_release::{Chunk, ChunkHash, Content, Node, placed};
 
 use crate::error::{Error, at};
 use crate::install::Work;
-use crate::limits::{BLOCK_BYTES, RUN_BYTES_MAX};
+use crate::limits::{BLOCK_BYTES, READ_BUFFER_BYTES, RUN_BYTES_MAX};
 use crate::progress::{Meter, Step};
 use crate::survey::Survey;
 
@@ -136,6 +136,7 @@ impl Job<'_> {
     }
 }
 
+/// Adds a missing chunk to the last run if it follows on and fits, or else begins a run.
 fn extend(
     runs: &mut Vec<Run>,
     entry: usize,
@@ -165,7 +166,16 @@ fn extend(
 /// Every chunk that the folder is thought to hold, sorted by hash: 20 bytes each.
 struct Local {
     files: Vec<PathBuf>,
-    chunks: Vec<(ChunkHash, u32, [u8; 8])>,
+    chunks: Vec<LocalChunk>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct LocalChunk {
+    hash: ChunkHash,
+    /// Its place in [`Local::files`].
+    file: u32,
+    /// As bytes, so that the struct needs no padding.
+    offset: [u8; 8],
 }
 
 impl Local {
@@ -173,9 +183,11 @@ impl Local {
         let (mut files, mut chunks) = (Vec::new(), Vec::new());
         for (path, found) in &survey.found {
             let placed = placed(found.content().map_or(&[], |content| &content.chunks));
-            chunks.extend(
-                placed.map(|(at, chunk)| (chunk.hash, files.len() as u32, at.to_ne_bytes())),
-            );
+            chunks.extend(placed.map(|(at, chunk)| LocalChunk {
+                hash: chunk.hash,
+                file: files.len() as u32,
+                offset: at.to_ne_bytes(),
+            }));
             files.push(root.join(path));
         }
         chunks.par_sort_unstable();
@@ -183,8 +195,8 @@ impl Local {
     }
 
     fn find(&self, chunk: &Chunk) -> Option<(&Path, u64)> {
-        let at = self.chunks.binary_search_by_key(&chunk.hash, |(hash, ..)| *hash).ok()?;
-        let (_, file, offset) = self.chunks[at];
+        let at = self.chunks.binary_search_by_key(&chunk.hash, |local| local.hash).ok()?;
+        let LocalChunk { file, offset, .. } = self.chunks[at];
         Some((&self.files[file as usize], u64::from_ne_bytes(offset)))
     }
 }
@@ -201,7 +213,7 @@ impl<'a> Source<'a> {
     fn read(&mut self, path: &'a Path, offset: u64, chunk: &Chunk) -> Option<&[u8]> {
         let (_, mut file, position) = match self.open.take() {
             Some(open) if open.0.as_os_str() == path.as_os_str() => open,
-            _ => (path, BufReader::with_capacity(64 << 10, File::open(path).ok()?), 0),
+            _ => (path, BufReader::with_capacity(READ_BUFFER_BYTES, File::open(path).ok()?), 0),
         };
         self.bytes.resize(chunk.length.into(), 0);
         file.seek_relative(offset.checked_signed_diff(position)?).ok()?;

@@ -6,9 +6,9 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
-use ridgeline_disk::if_present;
 use rayon::prelude::*;
 use ridgeline_core::Hash;
+use ridgeline_disk::if_present;
 use ridgeline_release::{Content, Entry, Manifest, Node, folded, is_executable, portable};
 
 use crate::commit::Changes;

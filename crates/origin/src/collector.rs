@@ -11,13 +11,16 @@ use std::io;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ridgeline_core::{Hash, Role, Standing, Tables, Time, UploadId};
+use ridgeline_core::{Hash, Role, Tables, Time, UploadId};
 use ridgeline_follower::View;
 use ridgeline_registry_client::RegistryClient;
 use tokio::time::sleep;
 
 use crate::Replica;
-use crate::limits::{ABORTS_IN_FLIGHT, COLLECT_GRACE, COLLECT_PAUSE, PINS_KEPT_MAX, REVIEW_BATCH};
+use crate::limits::{
+    ABORTS_IN_FLIGHT, COLLECT_GRACE, COLLECT_PAUSE, COLLECT_REST_FACTOR, PINS_KEPT_MAX,
+    REVIEW_BATCH,
+};
 use crate::store::{Edit, Indexed, TreeRow};
 
 /// What to do about one tree.
@@ -70,8 +73,7 @@ async fn pass(replica: &Replica, view: &View) -> io::Result<()> {
         let Some(&(last, _)) = batch.last() else { break };
         after = Some(last);
         let uploads = replica.blocking(move |replica| review(replica, batch)).await?;
-        // A million unfinished trees must not keep a core busy for the day that they stay.
-        sleep(4 * (Time::now() - began)).await;
+        sleep(COLLECT_REST_FACTOR * (Time::now() - began)).await;
         abort(replica, &view.tables, uploads).await?;
     }
     Ok(())
@@ -117,9 +119,7 @@ fn replace(
 }
 
 async fn abort(replica: &Replica, tables: &Tables, uploads: BTreeSet<UploadId>) -> io::Result<()> {
-    let members = tables.members.rows().filter(|it| it.standing != Standing::Expelled);
-    let replicas =
-        members.filter(|it| it.role == Role::Registry).flat_map(|it| it.addresses.publish);
+    let replicas = tables.serving_as(Role::Registry).flat_map(|it| it.addresses.publish);
     let registry = RegistryClient::new(replica.follower.identity().clone(), replicas.collect());
     let aborts = stream::iter(uploads).map(Ok);
     let aborted = aborts.try_for_each_concurrent(ABORTS_IN_FLIGHT, |upload| registry.abort(upload));

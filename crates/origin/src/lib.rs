@@ -30,16 +30,16 @@ use std::sync::Arc;
 use prometheus_client::registry::Registry;
 use ridgeline_control::{Link, LinkError, Peer, Purpose};
 use ridgeline_core::{BoundFile, Label, Member};
+use ridgeline_disk::blocking;
 use ridgeline_follower::Follower;
 use ridgeline_relay::{SegmentBuffer, Source};
-use ridgeline_disk::blocking;
 
 use crate::intake::Intake;
 use crate::metrics::Metrics;
 use crate::scrubber::Suspects;
 pub use crate::settings::Settings;
 use crate::store::Store;
-#[doc(hidden)]
+#[cfg(feature = "testing")]
 pub use crate::store::fuzzing;
 
 /// An origin. Clones share it.

@@ -81,6 +81,10 @@ pub const PEER_TIME_MAX: Duration = Duration::from_secs(10);
 /// The pause between passes of the collector.
 pub const COLLECT_PAUSE: Duration = Duration::from_secs(1);
 
+/// The collector rests this many times as long as it has worked, so that a million unfinished trees
+/// do not keep a core busy for the day that they stay.
+pub const COLLECT_REST_FACTOR: u32 = 4;
+
 /// How long a tree stays after its last name, or its upload's abort, in case a rerun wants it.
 pub const COLLECT_GRACE: Duration = Duration::from_secs(2);
 

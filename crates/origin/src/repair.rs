@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
-use ridgeline_control::{Link, LinkError, LinkReader, Purpose, dial};
-use ridgeline_core::{Hash, Label, Member, Role, lab};
+use ridgeline_control::{Link, LinkError, LinkReader, Purpose, dial, within};
+use ridgeline_core::{Hash, Label, Member, Role};
 use ridgeline_upload::limits::FETCH_TREES_MAX;
-use ridgeline_upload::{Fetch, Fetched, replicas};
-use tokio::time::{sleep, timeout};
+use ridgeline_upload::{Fetch, Fetched};
+use tokio::time::sleep;
 
 use crate::limits::{PEER_TIME_MAX, REPAIR_LINKS, REPAIR_PAUSE, REPAIR_PAUSE_MAX};
 use crate::store::{Commit, Incoming};
@@ -24,9 +24,7 @@ pub async fn run(replica: &Replica) -> Infallible {
     let mut pause = REPAIR_PAUSE;
     loop {
         sleep(pause).await;
-        if !lab::switch("no-repair") {
-            pause = next_pause(pause, pass(replica).await);
-        }
+        pause = next_pause(pause, pass(replica).await);
     }
 }
 
@@ -46,7 +44,7 @@ struct Pass<'a> {
 /// Returns whether our own disk failed.
 async fn pass(replica: &Replica) -> bool {
     let Some(view) = replica.follower.view() else { return false };
-    let peers = replicas(&view.tables, &replica.group).filter(|peer| peer.id != replica.me.id);
+    let peers = view.tables.origins(&replica.group).filter(|peer| peer.id != replica.me.id);
     let pass = Pass { replica, peers: peers.cloned().collect(), failed: Mutex::default() };
     let mut after = None;
     let batches = std::iter::from_fn(|| {
@@ -125,8 +123,9 @@ impl Pass<'_> {
 }
 
 async fn receive(reader: &mut LinkReader, root: Hash) -> Result<Option<Incoming>, LinkError> {
-    let fetched = timeout(PEER_TIME_MAX, reader.recv::<Fetched>()).await;
-    let Some(layout) = fetched.or(Err(LinkError::TimedOut))?? else { return Ok(None) };
+    let Some(layout) = within(PEER_TIME_MAX, reader.recv::<Fetched>()).await? else {
+        return Ok(None);
+    };
     let (bytes, mut incoming) = (layout.bytes(), Incoming::new(root, layout));
     let take = |piece: &[u8]| {
         incoming.push(piece);

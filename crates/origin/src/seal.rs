@@ -40,7 +40,7 @@ pub fn check_content(
     outline_of: impl Fn(&Hash) -> Result<SharedOutline, Refused>,
 ) -> Result<(), Refused> {
     let refuse = |why| Err(invalid(format_args!("the binding of {} {why}", binding.name)));
-    let file = FileId::new(&binding.name, binding.kind, binding.length, &binding.digest);
+    let file = FileId::of(binding);
     let (mut digester, mut indexes) = (Digester::default(), 0..binding.segments());
     let mut first_leaf = binding.first_leaf as usize;
     for tree in &binding.trees {

@@ -6,8 +6,8 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use ridgeline_disk::if_present;
 use ridgeline_core::{Binding, FileId, Hash, codec};
+use ridgeline_disk::if_present;
 
 type Cell = [u8; 16];
 
@@ -65,7 +65,7 @@ impl Vouched {
 }
 
 fn fingerprint(binding: &Binding) -> Cell {
-    let file = FileId::new(&binding.name, binding.kind, binding.length, &binding.digest);
+    let file = FileId::of(binding);
     let trees: Vec<_> = binding.trees.iter().map(|tree| (tree.root, tree.leaves)).collect();
     let hash = Hash::of(&codec::encode(&(file, binding.first_leaf, trees)));
     std::array::from_fn(|at| hash.0[at])

@@ -11,7 +11,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use rayon::prelude::*;
 use ridgeline_core::limits::{SEGMENT_BYTES, TREE_LEAVES_MAX};
 use ridgeline_core::{
-    Binding, Digester, Hash, KeyId, PayloadHash, SecretKey, SignedRoot, segment_count,
+    Binding, Digester, Hash, KeyId, PayloadHash, SecretKey, SignedRoot, payload_bytes,
+    segment_count,
 };
 use ridgeline_upload::limits::PIECE_BYTES;
 use ridgeline_upload::{Layout, Run};
@@ -136,7 +137,7 @@ impl Planner<'_> {
     }
 
     fn own_trees(&self, source: &Arc<Source>) -> Result<Plan, Error> {
-        let mut spool = SpooledTempFile::new(32 * WINDOW_SEGMENTS as usize);
+        let mut spool = SpooledTempFile::new(size_of::<PayloadHash>() * WINDOW_SEGMENTS as usize);
         let whole = self.hash_into(source, &mut spool)?;
         spool.rewind().map_err(Error::Spill)?;
         let mut signed_trees = Vec::new();
@@ -179,13 +180,12 @@ impl Planner<'_> {
         first: u32,
         count: u32,
     ) -> Result<Vec<PayloadHash>, Error> {
-        let offset = u64::from(first) * SEGMENT_BYTES as u64;
-        let bytes = (source.length - offset).min(u64::from(count) * SEGMENT_BYTES as u64);
-        let mut reader = source.read_from(offset)?;
-        let mut piece = vec![0; PIECE_BYTES.min(bytes as usize)];
+        let bytes = payload_bytes(source.length, first, count);
+        let mut reader = source.read_from(u64::from(first) * SEGMENT_BYTES as u64)?;
+        let mut piece = vec![0; PIECE_BYTES.min(bytes)];
         let mut hashes = Vec::with_capacity(count as usize);
-        for at in (0..bytes as usize).step_by(PIECE_BYTES) {
-            piece.truncate(bytes as usize - at);
+        for at in (0..bytes).step_by(PIECE_BYTES) {
+            piece.truncate(bytes - at);
             reader.fill(&mut piece)?;
             let payloads = piece.chunks(SEGMENT_BYTES).zip(first + hashes.len() as u32..);
             hashes.extend(payloads.map(|(bytes, at)| PayloadHash::of(source.length, at, bytes)));
@@ -193,7 +193,7 @@ impl Planner<'_> {
         if source.length == 0 {
             hashes.push(PayloadHash::of(0, 0, &[]));
         }
-        let done = self.hashed.fetch_add(bytes, Ordering::Relaxed) + bytes;
+        let done = self.hashed.fetch_add(bytes as u64, Ordering::Relaxed) + bytes as u64;
         (self.report)(Progress { stage: Stage::Hashing, done, total: self.total });
         Ok(hashes)
     }

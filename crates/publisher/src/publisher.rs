@@ -8,8 +8,8 @@ use rayon::prelude::*;
 use ridgeline_config::{Config, PublisherKey};
 use ridgeline_control::{Credential, Identity};
 use ridgeline_core::{Binding, KeyId, Label, Member, Name, Publisher as Account, Tables};
-use ridgeline_registry_client::{NameState, Refusal, RegistryClient, Usage};
 use ridgeline_disk::blocking;
+use ridgeline_registry_client::{NameState, Refusal, RegistryClient, Usage};
 
 use crate::item::Source;
 use crate::ledger::Ledger;
@@ -177,11 +177,10 @@ impl Publisher {
 
     /// The registry checks each commit too, but that would stop a release halfway.
     async fn check_quota(&self, tables: &Tables, added: Usage) -> Result<(), Error> {
-        let (account, publisher) = (self.account(tables)?, self.label.clone());
-        let quota = Usage { names: account.quota_names, bytes: account.quota_bytes };
+        let (quota, publisher) = (Usage::quota_of(self.account(tables)?), self.label.clone());
         let used = self.registry.usage(publisher.clone()).await?;
         let wanted = Usage { names: used.names + added.names, bytes: used.bytes + added.bytes };
-        if added.names > 0 && (wanted.names > quota.names || wanted.bytes > quota.bytes) {
+        if added.names > 0 && !wanted.fits(quota) {
             return Err(Refusal::OverQuota { publisher, wanted, quota }.into());
         }
         Ok(())
@@ -242,7 +241,7 @@ impl Publisher {
         let tables = self.registry.tables().await?;
         match tables.keys.get(&self.key()) {
             None => Err(Refusal::UnknownKey(self.key()).into()),
-            Some(row) if row.revocation.is_some() => Err(Error::Revoked(row.id)),
+            Some(row) if row.is_revoked() => Err(Error::Revoked(row.id)),
             Some(_) => Ok(tables),
         }
     }
@@ -250,7 +249,7 @@ impl Publisher {
     async fn origins(&self) -> Result<Vec<Member>, Error> {
         let tables = self.tables().await?;
         let group = &self.account(&tables)?.group;
-        let origins: Vec<_> = ridgeline_upload::replicas(&tables, group).cloned().collect();
+        let origins: Vec<_> = tables.origins(group).cloned().collect();
         if origins.is_empty() { Err(Error::NoOrigins(group.clone())) } else { Ok(origins) }
     }
 }
@@ -268,13 +267,9 @@ fn standing_binding(
         NameState::Bound(theirs) | NameState::Retired(theirs) if !theirs.same_content(ours) => {
             Err(Refusal::Conflict(theirs.name).into())
         }
-        NameState::Bound(theirs) if !is_revoked(tables, theirs.key) => Ok(Some(theirs)),
+        NameState::Bound(theirs) if !tables.is_revoked(theirs.key) => Ok(Some(theirs)),
         _ => Ok(None),
     }
-}
-
-pub(crate) fn is_revoked(tables: &Tables, key: KeyId) -> bool {
-    tables.keys.get(&key).is_some_and(|row| row.revocation.is_some())
 }
 
 /// The last step before a commit. A read-only key folder does not stop a publish, since the

@@ -7,7 +7,6 @@ use ridgeline_disk::blocking;
 
 use crate::item::unreadable;
 use crate::plan::Plan;
-use crate::publisher::is_revoked;
 use crate::{Error, Publisher};
 
 /// Which names to sign again.
@@ -36,7 +35,7 @@ impl Publisher {
         let vouched = blocking(move || ledger.read().map_err(unreadable(ledger.path()))).await?;
         let (tables, key) = (self.tables().await?, self.key());
         let is_due = |binding: &Binding| match scope {
-            Scope::Revoked => is_revoked(&tables, binding.key),
+            Scope::Revoked => tables.is_revoked(binding.key),
             Scope::OtherKeys => binding.key != key,
         };
         let (prefix, mut after) = (format!("/{}/", self.label()), None);

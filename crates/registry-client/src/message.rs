@@ -150,3 +150,15 @@ pub struct Usage {
     /// The sum of their lengths.
     pub bytes: u64,
 }
+
+impl Usage {
+    /// The most that an account allows.
+    pub fn quota_of(account: &Publisher) -> Self {
+        Self { names: account.quota_names, bytes: account.quota_bytes }
+    }
+
+    /// Whether both counts are within `quota`.
+    pub fn fits(self, quota: Self) -> bool {
+        self.names <= quota.names && self.bytes <= quota.bytes
+    }
+}

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use ridgeline_core::{Hash, Label, Member, Role, Standing};
+use ridgeline_core::{Hash, Label, Member, Role};
 
 use crate::state::State;
 
@@ -53,7 +53,7 @@ impl Directory {
         let votes = || self.state.ledger().membership.voter_ids().any(|id| id == latest.id);
         credential.role == Role::Registry
             && latest.key == credential.key
-            && (latest.standing != Standing::Expelled || votes())
+            && (!latest.is_expelled() || votes())
     }
 
     /// Edges are left out: they follow cores, which keeps the registry's load apart from their number.

@@ -7,7 +7,7 @@ use std::time::SystemTime;
 
 use openraft::LogIdOptionExt;
 use ridgeline_control::Identity;
-use ridgeline_core::{KeyId, Label, Member, Standing};
+use ridgeline_core::{KeyId, Label, Member, Role};
 use serde::Serialize;
 
 use crate::raft::{Log, seat};
@@ -36,15 +36,14 @@ pub struct Summary {
 impl Summary {
     fn of(ledger: &Ledger, me: &Member) -> Self {
         let keys = &ledger.tables.keys;
-        let others =
-            ledger.replicas().filter(|r| r.id != me.id && r.standing != Standing::Expelled);
+        let others = ledger.tables.serving_as(Role::Registry).filter(|other| other.id != me.id);
         Self {
             era: ledger.era,
             term: ledger.applied.as_ref().map_or(0, |last| last.leader_id.term),
             sequence: ledger.sequence(),
             catalogue_entries: ledger.catalogue.size,
             keys: keys.rows().len(),
-            revoked: keys.rows().filter(|row| row.revocation.is_some()).map(|row| row.id).collect(),
+            revoked: keys.rows().filter(|row| row.is_revoked()).map(|row| row.id).collect(),
             other_replicas: others.map(|other| other.id.clone()).collect(),
         }
     }

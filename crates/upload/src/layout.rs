@@ -2,7 +2,9 @@
 
 use ridgeline_core::limits::{FILE_BYTES_MAX, SEGMENT_BYTES, TREE_LEAVES_MAX};
 use ridgeline_core::merkle::Tree;
-use ridgeline_core::{FileId, Hash, Invalid, Kind, Label, Name, PayloadHash, segment_count};
+use ridgeline_core::{
+    FileId, Hash, Invalid, Kind, Label, Name, PayloadHash, payload_bytes, segment_count,
+};
 use serde::{Deserialize, Serialize};
 
 /// Consecutive segments of one file.
@@ -33,7 +35,7 @@ impl Run {
 
     /// The length of the run's payloads.
     pub fn bytes(&self) -> usize {
-        (self.length - self.offset()).min(u64::from(self.count) * SEGMENT_BYTES as u64) as usize
+        payload_bytes(self.length, self.first, self.count)
     }
 
     fn is_in_file(&self) -> bool {
@@ -94,10 +96,10 @@ impl Layout {
     /// Each leaf's segment.
     pub fn slots(&self) -> impl Iterator<Item = Slot> {
         self.0.iter().flat_map(|run| {
-            (run.first..run.first + run.count).map(|index| {
-                let rest = run.length - u64::from(index) * SEGMENT_BYTES as u64;
-                let bytes = rest.min(SEGMENT_BYTES as u64) as usize;
-                Slot { file_length: run.length, index, bytes }
+            (run.first..run.first + run.count).map(|index| Slot {
+                file_length: run.length,
+                index,
+                bytes: payload_bytes(run.length, index, 1),
             })
         })
     }

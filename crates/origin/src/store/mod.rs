@@ -8,6 +8,7 @@
 
 mod blocks;
 mod committer;
+#[cfg(feature = "testing")]
 pub mod fuzzing;
 mod index;
 mod packs;
@@ -23,11 +24,11 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::{fs, io};
 
-use ridgeline_disk::sync_folder;
 use parking_lot::{Mutex, MutexGuard};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use ridgeline_core::{Hash, KeyId, Time, UploadId, encode_segment};
+use ridgeline_disk::sync_folder;
 use tokio::sync::{mpsc, oneshot};
 
 use self::blocks::BLOCK_BYTES;

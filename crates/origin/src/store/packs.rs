@@ -8,10 +8,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use ridgeline_disk::sync_folder;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use ridgeline_core::lab;
+use ridgeline_disk::sync_folder;
 use rustix::fs::{FallocateFlags, Mode, OFlags, SeekFrom};
 use serde::{Deserialize, Serialize};
 

@@ -9,18 +9,18 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
-use ridgeline_disk::sync_folder;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
-use ridgeline_core::codec;
+use ridgeline_core::{codec, lab};
+use ridgeline_disk::sync_folder;
 use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
 
 use super::{LogEntry, LogId, StoredMembership, Types, Vote};
 use crate::limits::{APPEND_BYTES, ELECTION_MAX, LOG_CACHE_BYTES};
-use crate::state::attempt;
+use crate::state::try_redb;
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries/1");
 const MARKS: TableDefinition<&str, &[u8]> = TableDefinition::new("marks/1");
@@ -51,12 +51,12 @@ pub(crate) struct Log {
     /// Bounded by its callers: a leader admits few bulk changes, and a follower gets one message
     /// at a time. Declared before `_writer`, so that the thread ends before it is joined.
     jobs: mpsc::Sender<Job>,
-    _writer: Arc<Joined>,
+    _writer: Arc<JoinOnDrop>,
 }
 
-struct Joined(Option<JoinHandle<()>>);
+struct JoinOnDrop(Option<JoinHandle<()>>);
 
-impl Drop for Joined {
+impl Drop for JoinOnDrop {
     fn drop(&mut self) {
         self.0.take().map(JoinHandle::join);
     }
@@ -66,7 +66,7 @@ impl Log {
     /// Reads the whole log, and locks the folder against other processes.
     pub(crate) fn open(folder: &Path) -> io::Result<Self> {
         std::fs::create_dir_all(folder)?;
-        let (database, contents) = attempt(|| {
+        let (database, contents) = try_redb(|| {
             let mut builder = Database::builder();
             // redb checks its checksums only when asked to.
             builder.set_cache_size(LOG_CACHE_BYTES).set_check_integrity_on_open(true);
@@ -77,11 +77,11 @@ impl Log {
         })?;
         // redb syncs the file, but not its name.
         folder.canonicalize()?.ancestors().take(2).try_for_each(sync_folder)?;
- let (jobs, queue) = mpsc::channel();
+        let (jobs, queue) = mpsc::channel();
         let writer = std::thread::Builder::new().name("registry-log".to_owned());
         let writer = writer.spawn(move || write_until_closed(&database, &queue))?;
         let contents = Arc::new(Mutex::new(contents));
-        Ok(Self { contents, jobs, _writer: Arc::new(Joined(Some(writer))) })
+        Ok(Self { contents, jobs, _writer: Arc::new(JoinOnDrop(Some(writer))) })
     }
 
     pub(crate) fn vote(&self) -> Option<Vote> {
@@ -197,7 +197,7 @@ fn write_until_closed(database: &Database, queue: &mpsc::Receiver<Job>) {
     while let Ok(first) = queue.recv() {
         let batch: Vec<_> = std::iter::once(first).chain(queue.try_iter()).collect();
         health = health.and_then(|()| commit(database, batch.iter().map(|(write, _)| write)));
-        if ridgeline_core::lab::switch("slow-sync") {
+        if lab::switch("slow-sync") {
             std::thread::sleep(ELECTION_MAX);
         }
         for (_, durable) in batch {

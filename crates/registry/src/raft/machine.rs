@@ -4,10 +4,10 @@ use std::fs::File;
 use std::io::{self, BufReader};
 use std::sync::Arc;
 
-use ridgeline_disk::blocking;
 use futures_util::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{RaftSnapshotBuilder, alias};
+use ridgeline_disk::blocking;
 
 use super::{LogId, StoredMembership, Types};
 use crate::state::{Ledger, State};
@@ -49,7 +49,7 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn get_snapshot_builder(&mut self) -> Builder {
-        Builder(self.0.clone(), self.0.ledger())
+        Builder { state: self.0.clone(), ledger: self.0.ledger() }
     }
 
     async fn install_snapshot(&mut self, _: &SnapshotMeta, data: SnapshotData) -> io::Result<()> {
@@ -65,15 +65,18 @@ impl RaftStateMachine<Types> for Machine {
     }
 }
 
-pub(crate) struct Builder(Arc<State>, Arc<Ledger>);
+pub(crate) struct Builder {
+    state: Arc<State>,
+    ledger: Arc<Ledger>,
+}
 
 impl RaftSnapshotBuilder<Types> for Builder {
     type SnapshotData = SnapshotData;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let (state, ledger) = (self.0.clone(), self.1.clone());
+        let (state, ledger) = (self.state.clone(), self.ledger.clone());
         blocking(move || state.save(ledger)).await?;
-        Ok(snapshot_of(self.1.clone()))
+        Ok(snapshot_of(self.ledger.clone()))
     }
 }
 

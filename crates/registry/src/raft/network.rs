@@ -13,7 +13,7 @@ use openraft::raft::{
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
-use ridgeline_control::{Identity, Link, LinkError, Purpose, dial};
+use ridgeline_control::{Identity, Link, LinkError, Purpose, dial, within};
 use ridgeline_core::{Label, Member};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -22,7 +22,7 @@ use super::machine::{Snapshot, SnapshotData, SnapshotMeta};
 use super::{Types, Vote};
 use crate::directory::Directory;
 use crate::limits::{CALL_TIMEOUT, IDLE_LINKS_MAX, INSTALL_TIMEOUT, TRANSFER_TIMEOUT};
-use crate::serve::{send_image, within};
+use crate::serve::send_image;
 use crate::state::{ImageWriter, State};
 
 /// A request on a Raft link. A replica that cannot answer one closes the link.

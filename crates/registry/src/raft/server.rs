@@ -4,11 +4,11 @@ use std::fs::File;
 use std::io::{self, Seek, Write};
 use std::sync::Arc;
 
-use ridgeline_disk::blocking;
 use bytes::Bytes;
 use openraft::raft::{StreamAppendResult, VoteResponse};
-use ridgeline_control::{Link, LinkError};
+use ridgeline_control::{Link, LinkError, within};
 use ridgeline_core::{Member, codec};
+use ridgeline_disk::blocking;
 
 use super::machine::{Snapshot, SnapshotData};
 use super::network::{Call, Request};
@@ -17,7 +17,6 @@ use super::{Types, Vote};
 use crate::limits::{CALL_TIMEOUT, TRANSFER_TIMEOUT};
 use crate::metrics::DropReason;
 use crate::node::{Joined, Node};
-use crate::serve::within;
 
 pub(crate) async fn serve(node: &Node, peer: &Member, mut link: Link) -> Result<(), DropReason> {
     loop {

@@ -9,17 +9,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
-use ridgeline_disk::blocking;
 use futures_util::future::join_all;
 use openraft::storage::RaftLogStorage;
+use ridgeline_control::within;
 use ridgeline_core::{Label, Member, Role, Standing, Tables, TablesChanges, Time};
+use ridgeline_disk::blocking;
 use serde::{Deserialize, Serialize};
 
 use super::network::Request;
 use super::{LogId, StoredMembership, Vote, seat};
 use crate::limits::{CALL_TIMEOUT, POLL_PAUSE, STRAGGLER_WAIT};
 use crate::node::{Joined, Node, Phase};
-use crate::serve::within;
 use crate::state::Ledger;
 
 /// How far one replica has got.

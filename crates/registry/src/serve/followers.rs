@@ -3,15 +3,14 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use ridgeline_disk::blocking;
 use parking_lot::Mutex;
-use ridgeline_control::{Link, LinkReader, LinkWriter};
+use ridgeline_control::{Link, LinkReader, LinkWriter, within};
 use ridgeline_core::{Budget, Label, Member, Role, TablesHead, Time, codec};
+use ridgeline_disk::blocking;
 use ridgeline_wire::follow::{Elsewhere, PageReply, PageRequest, Round, RoundReply, RoundRequest};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::rounds::{self, Attested, Waiter};
-use super::within;
 use crate::limits::{
     BULK_THREADS, PAGES_PER_MEMBER_MAX, ROUND_NONCES_MAX, ROUNDS_PER_SECOND, ROUNDS_PIPELINED_MAX,
     TRANSFER_TIMEOUT,

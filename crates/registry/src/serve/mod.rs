@@ -6,19 +6,18 @@ mod requests;
 mod rounds;
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use ridgeline_disk::blocking;
 use bytes::Bytes;
-use ridgeline_control::{Link, LinkError, Listener, Purpose};
+use ridgeline_control::{Link, LinkError, Listener, Purpose, within};
+use ridgeline_disk::blocking;
 
 use self::followers::Followers;
 use self::requests::Desk;
 use crate::limits::{CHUNK_BYTES, TRANSFER_TIMEOUT};
 use crate::metrics::DropReason;
 use crate::node::Node;
-use crate::state::{ImageWriter, State};
 use crate::raft;
+use crate::state::{ImageWriter, State};
 
 pub(crate) async fn control(node: Arc<Node>, listener: Listener) {
     let followers = Arc::new(Followers::start(node.clone()));
@@ -75,11 +74,4 @@ pub(crate) async fn send_image(
             within(TRANSFER_TIMEOUT, link.send(&piece.slice_ref(chunk))).await?;
         }
     }
-}
-
-pub(crate) async fn within<T>(
-    limit: Duration,
-    step: impl Future<Output = Result<T, LinkError>>,
-) -> Result<T, LinkError> {
-    tokio::time::timeout(limit, step).await.unwrap_or(Err(LinkError::TimedOut))
 }

@@ -3,14 +3,14 @@
 use std::io;
 use std::sync::Arc;
 
-use ridgeline_disk::blocking;
-use ridgeline_control::{Link, Peer, Purpose};
+use ridgeline_control::{Link, Peer, Purpose, within};
 use ridgeline_core::Time;
+use ridgeline_disk::blocking;
 use ridgeline_registry_client::{Answer, Change, ChangeId, Query, Refusal, Reply, Request};
 use tokio::sync::Semaphore;
 
 use super::checks::{Checker, Stopwatch};
-use super::{send_image, within};
+use super::send_image;
 use crate::limits::{BULK_CHANGES_MAX, IDLE_TIMEOUT, TRANSFER_TIMEOUT};
 use crate::metrics::DropReason;
 use crate::node::{Node, NotLeading};

@@ -9,10 +9,10 @@ use std::io::{self, ErrorKind};
 use std::ops::Bound;
 use std::path::Path;
 
-use ridgeline_disk::if_present;
 use redb::{Database, Durability, ReadableDatabase, ReadableTable, TableDefinition};
 use ridgeline_core::catalogue::Entry;
 use ridgeline_core::{Name, UploadId};
+use ridgeline_disk::if_present;
 
 use crate::limits::INDEX_CACHE_BYTES;
 
@@ -33,24 +33,24 @@ impl Index {
 
     pub(super) fn afresh(path: &Path) -> io::Result<Self> {
         if_present(fs::remove_file(path))?;
-Self::create(path)
+        Self::create(path)
     }
 
     fn create(path: &Path) -> io::Result<Self> {
         let open = || Ok(Database::builder().set_cache_size(INDEX_CACHE_BYTES).create(path)?);
-        let index = Self(attempt(open)?);
+        let index = Self(try_redb(open)?);
         index.add(0, &[])?;
         Ok(index)
     }
 
     /// The number of catalogue entries that it covers.
     pub(super) fn size(&self) -> io::Result<u64> {
-        attempt(|| Ok(self.0.begin_read()?.open_table(SIZE)?.get(())?.map_or(0, |n| n.value())))
+        try_redb(|| Ok(self.0.begin_read()?.open_table(SIZE)?.get(())?.map_or(0, |n| n.value())))
     }
 
     /// Covers entries from position `first` on. They are durable only after [`Index::sync`].
     pub(super) fn add(&self, first: u64, entries: &[Entry]) -> io::Result<()> {
-        attempt(|| {
+        try_redb(|| {
             let mut write = self.0.begin_write()?;
             write.set_durability(Durability::None)?;
             let (mut names, mut aborts) = (write.open_table(NAMES)?, write.open_table(ABORTS)?);
@@ -72,7 +72,7 @@ Self::create(path)
     }
 
     pub(super) fn sync(&self) -> io::Result<()> {
-        attempt(|| {
+        try_redb(|| {
             let mut write = self.0.begin_write()?;
             // Without this, redb walks the whole file when it is opened after a crash.
             write.set_quick_repair(true);
@@ -82,11 +82,13 @@ Self::create(path)
 
     pub(super) fn first_binding(&self, name: &Name) -> io::Result<Option<u64>> {
         let key = name.as_str().as_bytes();
-        attempt(|| Ok(self.0.begin_read()?.open_table(NAMES)?.get(key)?.map(|at| at.value())))
+        try_redb(|| Ok(self.0.begin_read()?.open_table(NAMES)?.get(key)?.map(|at| at.value())))
     }
 
     pub(super) fn abort_of(&self, upload: UploadId) -> io::Result<Option<u64>> {
-        attempt(|| Ok(self.0.begin_read()?.open_table(ABORTS)?.get(upload.0)?.map(|at| at.value())))
+        try_redb(|| {
+            Ok(self.0.begin_read()?.open_table(ABORTS)?.get(upload.0)?.map(|at| at.value()))
+        })
     }
 
     /// The first `count` names past `after` that start with `prefix`, retired ones included.
@@ -100,7 +102,7 @@ Self::create(path)
             Some(after) if after >= prefix => Bound::Excluded(after.as_bytes()),
             _ => Bound::Included(prefix.as_bytes()),
         };
-        attempt(|| {
+        try_redb(|| {
             let table = self.0.begin_read()?.open_table(NAMES)?;
             let mut names = Vec::new();
             for row in table.range((start, Bound::Unbounded))?.take(count) {
@@ -116,7 +118,7 @@ Self::create(path)
 }
 
 /// Gathers redb's several error types into one.
-pub(crate) fn attempt<T>(work: impl FnOnce() -> Result<T, redb::Error>) -> io::Result<T> {
+pub(crate) fn try_redb<T>(work: impl FnOnce() -> Result<T, redb::Error>) -> io::Result<T> {
     work().map_err(|error| match error {
         redb::Error::Io(error) => error,
         redb::Error::DatabaseAlreadyOpen => {

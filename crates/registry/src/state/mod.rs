@@ -24,12 +24,12 @@ use parking_lot::{Mutex, RwLock};
 use ridgeline_catalogue::Catalogue;
 use ridgeline_core::catalogue::{Entry, Head};
 use ridgeline_core::{ChannelRow, codec};
-use ridgeline_registry_client::Refusal;
 use ridgeline_disk::state_file;
+use ridgeline_registry_client::Refusal;
 
 pub(crate) use self::image::ImageWriter;
 use self::index::Index;
-pub(crate) use self::index::attempt;
+pub(crate) use self::index::try_redb;
 pub(crate) use self::ledger::Ledger;
 use self::names::{Failure, Names};
 pub(crate) use self::proposal::{Action, Encoded, Proposal, Stored};

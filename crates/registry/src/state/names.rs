@@ -5,7 +5,7 @@ use std::io;
 
 use ridgeline_catalogue::Catalogue;
 use ridgeline_core::catalogue::Entry;
-use ridgeline_core::{ChannelRow, Kind, Label, Member, Name, Role, Standing, UploadId};
+use ridgeline_core::{ChannelRow, Kind, Label, Name, UploadId, lab};
 use ridgeline_registry_client::limits::{NAMES_MAX, Room};
 use ridgeline_registry_client::{Listing, NameState, Refusal, Usage};
 
@@ -182,26 +182,17 @@ impl Names<'_> {
 
 /// Promise P2: the trees are on a majority of the group as it is now.
 fn check_majority(ledger: &Ledger, stored: &Stored) -> Result<(), Refusal> {
-    let group = Some(&ledger.account(&stored.publisher)?.group);
-    let stores = |member: &&Member| {
-        member.role == Role::Origin
-            && member.group.as_ref() == group
-            && member.standing != Standing::Expelled
-    };
-    let replicas: Vec<_> = ledger.tables.members.rows().filter(stores).collect();
+    let group = &ledger.account(&stored.publisher)?.group;
+    let replicas: Vec<_> = ledger.tables.origins(group).collect();
     let valid = replicas.iter().filter(|origin| stored.origins.contains(&origin.id)).count();
-    let needed =
-        if ridgeline_core::lab::switch("ack-one-replica") { 1 } else { replicas.len() / 2 + 1 };
+    let needed = if lab::switch("ack-one-replica") { 1 } else { replicas.len() / 2 + 1 };
     (valid >= needed).then_some(()).ok_or(Refusal::TooFewReceipts { valid, needed })
 }
 
 /// A publisher that is over a lowered quota can still sign its names again.
 fn check_quota(ledger: &Ledger, publisher: &Label, wanted: Usage) -> Result<(), Refusal> {
-    let account = ledger.account(publisher)?;
-    let quota = Usage { names: account.quota_names, bytes: account.quota_bytes };
-    if wanted == ledger.usage(publisher)
-        || (wanted.names <= quota.names && wanted.bytes <= quota.bytes)
-    {
+    let quota = Usage::quota_of(ledger.account(publisher)?);
+    if wanted == ledger.usage(publisher) || wanted.fits(quota) {
         return Ok(());
     }
     Err(Refusal::OverQuota { publisher: publisher.clone(), wanted, quota })

@@ -127,7 +127,7 @@ impl Group {
     }
 
     pub fn operator(&self) -> RegistryClient {
-        self.client(Identity::new(operator().public(), operator(), Credential::Operator).unwrap())
+        self.client(Identity::operator(operator()))
     }
 
     pub fn publisher(&self, key: &TestKey) -> RegistryClient {
