@@ -8,10 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use prometheus_client::metrics::counter::Counter;
-use prometheus_client::metrics::family::Family;
-use prometheus_client::registry::Registry;
 use ridgeline_core::{Budget, PublicKey, Time};
+use ridgeline_metrics::{Labelled, Registry, count_reason};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
@@ -95,7 +93,7 @@ impl Listener {
         let listener = socket.listen(BACKLOG_MAX)?;
         let address = listener.local_addr()?;
 
-        let drops = Family::default();
+        let drops = Labelled::default();
         let name = if admission.strangers { "publish_port_drops" } else { "control_port_drops" };
         metrics.register(name, "Connections turned away", drops.clone());
         let (accepted, links) = mpsc::channel(ACCEPT_QUEUE_MAX);
@@ -185,7 +183,7 @@ struct Door {
     accepted: mpsc::Sender<Link>,
     familiar: quick_cache::sync::Cache<IpAddr, ()>,
     open: OpenLinks,
-    drops: Family<[(&'static str, &'static str); 1], Counter>,
+    drops: Labelled,
 }
 
 impl Door {
@@ -252,6 +250,6 @@ impl Door {
     }
 
     fn count(&self, reason: DropReason) {
-        self.drops.get_or_create(&[("reason", reason.into())]).inc();
+        count_reason(&self.drops, reason);
     }
 }

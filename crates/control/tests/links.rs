@@ -2,7 +2,6 @@
 
 use std::net::SocketAddr;
 
-use prometheus_client::registry::Registry;
 use ridgeline_control::limits::{
     FAMILIAR_HANDSHAKES_PER_SECOND, HANDSHAKES_MAX, SHORT_FRAME_BYTES_MAX,
 };
@@ -11,6 +10,7 @@ use ridgeline_control::{
 };
 use ridgeline_core::testing::{TestKey, content, member, operator, secret};
 use ridgeline_core::{Role, SecretKey};
+use ridgeline_metrics::Registry;
 use tokio::net::{TcpSocket, TcpStream};
 
 fn any_port() -> SocketAddr {

@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use ridgeline_control::{LinkError, Purpose, dial};
 use ridgeline_core::{Attestation, Tables, Time, codec, lab};
 use ridgeline_disk::blocking;
+use ridgeline_metrics::count_reason;
 use ridgeline_wire::follow::{RoundReply, RoundRequest};
 use ridgeline_wire::{Answer, Refusal};
 use tokio::sync::mpsc;
@@ -110,9 +111,7 @@ fn report(shared: &Shared, attempt: Attempt, reply: Option<RoundReply>) {
     let mut rounds = shared.rounds.lock();
     match rounds.handle_reply(Time::now(), attempt, reply) {
         Ok(()) => publish(shared, &mut rounds),
-        Err(failure) => {
-            shared.metrics.round_failures.get_or_create(&[("reason", failure.into())]).inc();
-        }
+        Err(failure) => count_reason(&shared.metrics.round_failures, failure),
     }
     shared.poke.notify_one();
 }

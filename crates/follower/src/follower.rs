@@ -10,19 +10,19 @@ use std::{fmt, io};
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
-use prometheus_client::registry::Registry;
 use ridgeline_catalogue::Catalogue;
 use ridgeline_control::{Admission, Identity, Link, Purpose};
 use ridgeline_core::catalogue::Entry;
 use ridgeline_core::{
     Attestation, Budget, GrantedKey, Hash, KeyId, Label, Member, Tables, Time, random_bytes,
 };
+use ridgeline_metrics::Registry;
 use ridgeline_wire::{Answer, Priority, Refusal, Waiter};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::limits::{FLIGHT_TIME_MAX, nonces_max};
-use crate::metrics::Metrics;
+use crate::metrics::{self, Metrics};
 use crate::saved::Saved;
 use crate::{Lease, Pace, Permits, Rounds, View, children, driver};
 
@@ -146,7 +146,7 @@ impl Follower {
             recent: ArcSwap::default(),
             member_addresses: ArcSwap::default(),
             child_budgets: Mutex::default(),
-            metrics: Metrics::register(metrics, shared.clone()),
+            metrics: metrics::register(metrics, shared.clone()),
             stopping: CancellationToken::new(),
             applied: AtomicU64::new(0),
             applied_changed: Notify::new(),

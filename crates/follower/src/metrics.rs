@@ -6,38 +6,32 @@ use std::sync::Weak;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::MetricType;
-use prometheus_client::metrics::counter::Counter;
-use prometheus_client::metrics::family::Family;
-use prometheus_client::registry::Registry;
 use ridgeline_core::Time;
+use ridgeline_metrics::{Counter, Labelled, Registry, metrics};
 
 use crate::follower::Shared;
 
-#[derive(Debug, Default)]
-pub(crate) struct Metrics {
-    pub rounds: Counter,
-    pub round_failures: Family<[(&'static str, &'static str); 1], Counter>,
-    pub nonces_refused: Counter,
-    pub pages: Counter,
-    pub page_failures: Counter,
+metrics! {
+    /// The follower's counters.
+    pub(crate) struct Metrics {
+        /// Rounds that gave a bulletin.
+        rounds: Counter,
+        /// Requests that gave no bulletin, by reason.
+        round_failures: Labelled,
+        /// Nonces that found the next round full.
+        nonces_refused: Counter,
+        /// Catalogue pages appended.
+        pages: Counter,
+        /// Requests that gave no valid page.
+        page_failures: Counter,
+    }
 }
 
-impl Metrics {
-    pub fn register(registry: &mut Registry, shared: Weak<Shared>) -> Self {
-        let (this, registry) = (Self::default(), registry.sub_registry_with_prefix("follower"));
-        let failures = this.round_failures.clone();
-        registry.register("round_failures", "Requests that gave no bulletin, by reason", failures);
-        for (name, help, counter) in [
-            ("rounds", "Rounds that gave a bulletin", &this.rounds),
-            ("nonces_refused", "Nonces that found the next round full", &this.nonces_refused),
-            ("pages", "Catalogue pages appended", &this.pages),
-            ("page_failures", "Requests that gave no valid page", &this.page_failures),
-        ] {
-            registry.register(name, help, counter.clone());
-        }
-        registry.register_collector(Box::new(Gauges(shared)));
-        this
-    }
+/// Exports the counters, and the gauges of `shared`.
+pub(crate) fn register(registry: &mut Registry, shared: Weak<Shared>) -> Metrics {
+    let registry = registry.sub_registry_with_prefix("follower");
+    registry.register_collector(Box::new(Gauges(shared)));
+    Metrics::register(registry)
 }
 
 #[derive(Debug)]

@@ -101,7 +101,7 @@ fn review(replica: &Replica, batch: Vec<(Hash, Time)>) -> io::Result<BTreeSet<Up
     if !edits.is_empty() {
         let deleted = edits.iter().filter(|(_, _, after)| after.is_none()).count();
         replica.store.change(|edit| edits.into_iter().try_for_each(|it| replace(edit, it)))?;
-        replica.metrics.collected.inc_by(deleted as u64);
+        replica.metrics.origin_trees_collected.inc_by(deleted as u64);
     }
     Ok(uploads)
 }

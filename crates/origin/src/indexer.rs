@@ -55,12 +55,12 @@ impl Replica {
     fn update_gauges(&self) {
         let (metrics, summary) = (&self.metrics, self.store.summary());
         let size = self.follower.view().map_or(0, |view| view.bulletin.catalogue.size);
-        metrics.missing.set(summary.missing.len() as i64);
-        metrics.entries_behind.set(size.saturating_sub(summary.cursor.size) as i64);
-        metrics.trees.set(summary.held as i64);
-        metrics.bytes.set(summary.held_bytes as i64);
+        metrics.under_replicated_trees.set(summary.missing.len() as i64);
+        metrics.origin_entries_behind.set(size.saturating_sub(summary.cursor.size) as i64);
+        metrics.origin_trees.set(summary.held as i64);
+        metrics.origin_bytes.set(summary.held_bytes as i64);
         drop(summary);
-        metrics.free_bytes.set(self.store.free_bytes().unwrap_or(0) as i64);
+        metrics.origin_free_bytes.set(self.store.free_bytes().unwrap_or(0) as i64);
     }
 }
 

@@ -27,11 +27,11 @@ use std::ops::Deref;
 use std::path::Path;
 use std::sync::Arc;
 
-use prometheus_client::registry::Registry;
 use ridgeline_control::{Link, LinkError, Peer, Purpose};
 use ridgeline_core::{BoundFile, Label, Member};
 use ridgeline_disk::blocking;
 use ridgeline_follower::Follower;
+use ridgeline_metrics::Registry;
 use ridgeline_relay::{SegmentBuffer, Source};
 
 use crate::intake::Intake;

@@ -116,7 +116,7 @@ impl Pass<'_> {
         }
         for commit in commits {
             commit.done().await.map_err(Failure::Disk)?;
-            self.replica.metrics.repaired.inc();
+            self.replica.metrics.origin_trees_repaired.inc();
         }
         Ok(())
     }

@@ -67,7 +67,7 @@ async fn scrub(replica: &Replica, mut after: Option<Hash>, end: Hash) -> io::Res
             let share = bytes.max(SCRUB_BYTES_MIN) as f64 / bytes_per_second;
             let until = Instant::now() + Duration::from_secs_f64(share);
             check(replica, root).await;
-            replica.metrics.scrubbed.inc();
+            replica.metrics.origin_trees_scrubbed.inc();
             sleep_until(until).await;
         }
     }
@@ -97,7 +97,7 @@ impl Replica {
             Loaded::Absent => None,
             Loaded::Damaged => {
                 tracing::warn!(%root, "a stored tree is damaged");
-                self.metrics.damaged.inc();
+                self.metrics.origin_trees_damaged.inc();
                 None
             }
         })

@@ -117,7 +117,7 @@ impl Session<'_> {
             }
         };
         transfer::receive(&mut self.reader, bytes, take).await?;
-        self.replica.metrics.bytes_uploaded.inc_by(bytes as u64);
+        self.replica.metrics.origin_bytes_uploaded.inc_by(bytes as u64);
         let written = self.replica.blocking(move |replica| {
             let _room = room;
             let record = incoming.verify().ok_or(Refused::Mismatch(root))?;
@@ -157,7 +157,7 @@ impl Session<'_> {
             let rows = replica.store.rows(&roots).map_err(disk)?;
             let is_kept = |row: &TreeRow| row.is_held() && row.pins.contains(&upload);
             all_held(&roots, rows.iter().map(|row| row.as_ref().is_some_and(is_kept)))?;
-            replica.metrics.receipts.inc();
+            replica.metrics.origin_receipts.inc();
             let receipt = Receipt { origin: replica.me.id.clone(), upload, challenge, bindings };
             Ok(Success::Receipt(replica.follower.identity().secret().sign(&receipt)))
         };

@@ -1,11 +1,8 @@
 //! What a replica counts.
 
 use openraft::{LogIdOptionExt, LogIndexOptionExt};
-use prometheus_client::metrics::counter::Counter;
-use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
-use prometheus_client::registry::{Metric, Registry};
 use ridgeline_control::LinkError;
+use ridgeline_metrics::{Counter, Gauge, Labelled, count_reason, metrics};
 use ridgeline_registry_client::Refusal;
 
 use crate::raft::Report;
@@ -38,57 +35,47 @@ impl From<LinkError> for DropReason {
     }
 }
 
-type Labelled = Family<[(&'static str, &'static str); 1], Counter>;
-
-pub(crate) struct Metrics {
-    requests: Labelled,
-    refusals: Labelled,
-    links_ended: Labelled,
-    pub(crate) bulletins: Counter,
-    pub(crate) snapshots_received: Counter,
-    leader: Gauge,
-    term: Gauge,
-    voters: Gauge,
-    era: Gauge,
-    sequence: Gauge,
-    log_entries: Gauge,
-    catalogue_entries: Gauge,
+metrics! {
+    /// The replica's counters and gauges.
+    pub(crate) struct Metrics {
+        /// Requests received, by kind.
+        requests: Labelled,
+        /// Requests refused, by reason.
+        refusals: Labelled,
+        /// Links that ended, by reason.
+        links_ended: Labelled,
+        /// Bulletins signed.
+        bulletins: Counter,
+        /// Snapshots taken from a leader.
+        snapshots_received: Counter,
+        /// Whether this replica leads.
+        leader: Gauge,
+        /// Raft's term, which grows with each election.
+        term: Gauge,
+        /// Replicas that vote.
+        voters: Gauge,
+        /// Grows with each restore or forced recovery.
+        era: Gauge,
+        /// The last log entry applied.
+        sequence: Gauge,
+        /// Entries in the log since it was last cut.
+        log_entries: Gauge,
+        /// Entries in the catalogue.
+        catalogue_entries: Gauge,
+    }
 }
 
 impl Metrics {
-    pub(crate) fn register(registry: &mut Registry) -> Self {
-        fn add<M: Metric + Clone + Default>(to: &mut Registry, name: &str, help: &str) -> M {
-            let metric = M::default();
-            to.register(name, help, metric.clone());
-            metric
-        }
-        let to = registry.sub_registry_with_prefix("registry");
-        Self {
-            requests: add(to, "requests", "Requests received, by kind"),
-            refusals: add(to, "refusals", "Requests refused, by reason"),
-            links_ended: add(to, "links_ended", "Links that ended, by reason"),
-            bulletins: add(to, "bulletins", "Bulletins signed"),
-            snapshots_received: add(to, "snapshots_received", "Snapshots taken from a leader"),
-            leader: add(to, "leader", "Whether this replica leads"),
-            term: add(to, "term", "Raft's term, which grows with each election"),
-            voters: add(to, "voters", "Replicas that vote"),
-            era: add(to, "era", "Grows with each restore or forced recovery"),
-            sequence: add(to, "sequence", "The last log entry applied"),
-            log_entries: add(to, "log_entries", "Entries in the log since it was last cut"),
-            catalogue_entries: add(to, "catalogue_entries", "Entries in the catalogue"),
-        }
-    }
-
     pub(crate) fn count_request(&self, kind: &'static str) {
         self.requests.get_or_create(&[("kind", kind)]).inc();
     }
 
     pub(crate) fn count_refusal(&self, refusal: &Refusal) {
-        self.refusals.get_or_create(&[("reason", refusal.into())]).inc();
+        count_reason(&self.refusals, refusal);
     }
 
     pub(crate) fn count_end(&self, reason: DropReason) {
-        self.links_ended.get_or_create(&[("reason", reason.into())]).inc();
+        count_reason(&self.links_ended, reason);
     }
 
     pub(crate) fn observe(&self, report: &Report, ledger: &Ledger) {

@@ -5,9 +5,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use prometheus_client::registry::Registry;
 use ridgeline_control::{Admission, Identity, Listener};
 use ridgeline_core::{Member, Role, Signed};
+use ridgeline_metrics::Registry;
 use tokio::runtime::Runtime;
 
 use crate::limits::BULK_THREADS;
@@ -53,7 +53,8 @@ impl Replica {
         )?;
         let log = Log::open(data_dir).map_err(cannot_open(data_dir))?;
         let state = State::open(data_dir).map_err(cannot_open(data_dir))?;
-        let node = Arc::new(Node::new(identity, me, log, state, Metrics::register(metrics)));
+        let counts = Metrics::register(metrics.sub_registry_with_prefix("registry"));
+        let node = Arc::new(Node::new(identity, me, log, state, counts));
         node.directory.learn(&members);
 
         let threads = off_runtime(|| Threads::listen(&node, metrics))?;

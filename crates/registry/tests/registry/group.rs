@@ -5,13 +5,13 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use prometheus_client::encoding::text::encode;
-use prometheus_client::registry::Registry;
 use ridgeline_control::{Credential, Identity, Link, Purpose, dial};
 use ridgeline_core::testing::{TestKey, label, member, operator, secret};
 use ridgeline_core::{
     Binding, Bulletin, Challenge, Hash, Member, Nonce, Publisher, Receipt, Revocation, Role,
     Signed, Tables, Time, UploadId, random_bytes,
 };
+use ridgeline_metrics::Registry;
 use ridgeline_registry::{Replica, Settings};
 use ridgeline_registry_client::{Error, Refusal, RegistryClient};
 use ridgeline_wire::follow::{RoundReply, RoundRequest};
