@@ -65,6 +65,11 @@ static ridgeline_status run(ridgeline_client *client, const char *verb, int coun
     return RIDGELINE_BAD_ARGUMENT;
 }
 
+/* Closed at exit, as a C++ launcher's static object would be. */
+static ridgeline_client *opened;
+
+static void close_client(void) { ridgeline_close(opened); }
+
 int main(int argc, char **argv) {
     if (ridgeline_abi_version() != RIDGELINE_ABI_VERSION) {
         fputs("the library does not match its header\n", stderr);
@@ -74,10 +79,9 @@ int main(int argc, char **argv) {
         fputs(USAGE, stderr);
         return RIDGELINE_BAD_ARGUMENT;
     }
-    ridgeline_client *client = NULL;
-    ridgeline_status status = ridgeline_open(argv[1], getenv("RIDGELINE_TICKET"), 0, &client);
-    if (status == RIDGELINE_OK) status = run(client, argv[2], argc - 3, argv + 3);
+    atexit(close_client);
+    ridgeline_status status = ridgeline_open(argv[1], getenv("RIDGELINE_TICKET"), 0, &opened);
+    if (status == RIDGELINE_OK) status = run(opened, argv[2], argc - 3, argv + 3);
     if (status != RIDGELINE_OK) fprintf(stderr, "%s\n", ridgeline_last_error());
-    ridgeline_close(client);
     return status;
 }

@@ -53,11 +53,12 @@ impl From<ridgeline_install::Error> for Failure {
 }
 
 thread_local! {
+    /// It is gone by the time that `atexit` handlers and C++'s static destructors run.
     static LAST_ERROR: RefCell<CString> = RefCell::default();
 }
 
 pub(crate) fn last_error() -> *const c_char {
-    LAST_ERROR.with_borrow(|text| text.as_ptr())
+    LAST_ERROR.try_with(|text| text.borrow().as_ptr()).unwrap_or(c"".as_ptr())
 }
 
 /// Runs a call's body, and keeps its error or its panic on this side of the boundary.
@@ -67,6 +68,7 @@ pub(crate) fn guard(body: impl FnOnce() -> Result<(), Failure>) -> Status {
         Ok(Err(failure)) => failure,
         Err(_) => Failure::new(Status::Error, "the Ridgeline library hit a bug"),
     };
-    LAST_ERROR.set(CString::new(text.replace('\0', " ")).unwrap_or_default());
+    let text = CString::new(text.replace('\0', " ")).unwrap_or_default();
+    let _ = LAST_ERROR.try_with(|last| last.replace(text));
     status
 }
