@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Cold downloads with the edge-to-core link on datagrams and on TCP: clean, lossy and flooded.
-# Usage: run.sh PATCHED_RIDGELINE
+# Usage: run.sh RIDGELINE, built from commit 6d4ff71 with tcp-links.patch applied
 set -euo pipefail
 if [ -z "${INSIDE:-}" ]; then
   INSIDE=1 exec unshare --map-root-user --net "$0" "$@"

@@ -72,7 +72,8 @@ fn main() {
         let total = segments.par_iter().map(|segment| squeezed(segment, level)).sum();
         println!("each segment at level {level}: {}", megabytes(total));
     }
-    let sample = segments.iter().filter(|s| s.len() == SEGMENT && squeezed(s, 3) < SEGMENT * 9 / 10);
+    let sample =
+        segments.iter().filter(|s| s.len() == SEGMENT && squeezed(s, 3) < SEGMENT * 9 / 10);
     let sample: Vec<_> = sample.take(5000).map(|s| zstd::bulk::compress(s, 3).unwrap()).collect();
     let (mut context, mut out) = (zstd::bulk::Decompressor::new().unwrap(), [0; SEGMENT]);
     let began = Instant::now();

@@ -29,18 +29,24 @@ fn main() {
     let verify = micros(|| public.verify_strict(black_box(&[0; 32]), &signature).unwrap());
     println!("sign {sign:.1} us, verify {verify:.1} us");
 
-    for (kib, depth) in [(1, 10), (4, 10), (8, 10), (16, 4), (16, 10), (16, 16), (32, 10), (64, 10)] {
+    for (kib, depth) in [(1, 10), (4, 10), (8, 10), (16, 4), (16, 10), (16, 16), (32, 10), (64, 10)]
+    {
         let payload = vec![3; kib * 1024];
         let hashes = micros(|| _ = black_box(climb(black_box(&payload), depth)));
         let each = hashes + verify / f64::from(1 << depth);
         let proof = f64::from(49 + 32 * depth) / payload.len() as f64 * 100.0;
         let rate = payload.len() as f64 / each;
-        println!("{kib} KiB, {} leaves: {each:.2} us, {rate:.0} MB/s, proof {proof:.1}%", 1 << depth);
+        println!(
+            "{kib} KiB, {} leaves: {each:.2} us, {rate:.0} MB/s, proof {proof:.1}%",
+            1 << depth
+        );
     }
 
     let payload = vec![3; 16 * 1024];
     let hash = micros(|| _ = black_box(blake3::hash(black_box(&payload))));
-    for (scheme, each) in [("publisher signs each", verify), ("each hop signs again", verify + sign)] {
+    for (scheme, each) in
+        [("publisher signs each", verify), ("each hop signs again", verify + sign)]
+    {
         println!("{scheme}: {:.1} us, {:.0} MB/s", hash + each, 16384.0 / (hash + each));
     }
 }
