@@ -4,8 +4,9 @@
 //! the operator-signed record for that key. There are no certificate dates, so clocks may show any
 //! time.
 //!
-//! A link proves only that the operator once issued the credential. Whoever serves it checks the
-//! role, and that the member is not expelled or the key revoked, on each request.
+//! It trusts only the anchor. A link proves that the operator once issued the credential, and no
+//! more: whoever serves it checks the role, and that the member is not expelled or the key revoked,
+//! on each request.
 
 mod identity;
 pub mod limits;

@@ -5,7 +5,7 @@
 //! to small files, so a launcher fetches fewer bytes and names, while relays and browsers still see
 //! plain files.
 //!
-//! A manifest is signed, but its signer may be a thief: no path in a decoded one leaves its folder.
+//! It trusts no manifest, since a signer may be a thief: no path in a decoded one leaves its folder.
 
 mod chunk;
 mod draft;

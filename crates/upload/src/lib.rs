@@ -1,4 +1,5 @@
-//! How a publisher hands trees to an origin, and origins to each other. It does no I/O.
+//! How a publisher hands trees to an origin, and origins to each other. It does no I/O, and
+//! trusts no sender: a [`Layout`] that could not be a tree does not decode.
 //!
 //! On an upload link, every [`Request`] gets one [`Reply`], in order:
 //!
