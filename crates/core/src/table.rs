@@ -99,6 +99,10 @@ impl<R: Row> Table<R> {
         if changes.is_empty() {
             return Ok(self.clone());
         }
+        // A peer could repeat one row a million times, and each would cost a hash.
+        if changes.len() > R::ROWS_MAX {
+            return Err(Invalid::Malformed);
+        }
         let mut slots: BTreeMap<_, _> =
             self.slots.iter().map(|slot| (slot.key.clone(), slot.clone())).collect();
         for (version, row) in changes {

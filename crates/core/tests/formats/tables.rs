@@ -1,4 +1,5 @@
 use proptest::prelude::*;
+use ridgeline_core::limits::CHANNELS_MAX;
 use ridgeline_core::testing::name;
 use ridgeline_core::{ChannelRow, Invalid, Name, NameError, Tables};
 
@@ -29,6 +30,14 @@ proptest! {
         changes.channels.pop();
         prop_assert_eq!(copy.apply(changes, &latest.head()).err(), Some(Invalid::BadPath));
     }
+}
+
+#[test]
+fn more_changes_than_a_table_has_rows_are_refused_even_if_they_are_true() {
+    let latest = after(&[(1, 1)]);
+    let mut changes = latest.all_rows();
+    changes.channels = vec![changes.channels[0].clone(); CHANNELS_MAX + 1];
+    assert_eq!(Tables::default().apply(changes, &latest.head()).err(), Some(Invalid::Malformed));
 }
 
 #[test]
