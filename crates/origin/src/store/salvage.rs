@@ -2,10 +2,10 @@
 
 use std::io;
 
-use super::Store;
 use super::blocks::BLOCK_BYTES;
 use super::packs::Extent;
 use super::record::{Prefix, Record};
+use super::{Store, is_damage};
 
 impl Store {
     /// Adopts the whole trees in unlisted ranges and frees the rest. Returns how many it found.
@@ -29,7 +29,7 @@ impl Store {
         while let Some(start) = packs.next_data(range.pack, offset)?.filter(|&at| at < range.end())
         {
             offset = start.max(offset);
-            let Some((extent, record)) = self.record_at(offset, range) else {
+            let Some((extent, record)) = self.record_at(offset, range)? else {
                 offset += BLOCK_BYTES as u32;
                 continue;
             };
@@ -46,11 +46,16 @@ impl Store {
         commits.into_iter().try_for_each(|commit| commit.wait()).map(|()| found)
     }
 
-    fn record_at(&self, offset: u32, range: Extent) -> Option<(Extent, Record)> {
-        let mut block = [0; BLOCK_BYTES];
-        self.shared.packs.read(range.pack, offset, &mut block).ok()?;
-        let len = Prefix::parse(&block)?.record_bytes() as u32;
-        let extent = Some(Extent { offset, len, ..range }).filter(|it| it.end() <= range.end())?;
-        Some((extent, Record::check(self.shared.packs.read_whole(extent).ok()?)?))
+    /// `None` has the block freed, so a read that may succeed later must stay an error.
+    fn record_at(&self, offset: u32, range: Extent) -> io::Result<Option<(Extent, Record)>> {
+        let read = || {
+            let mut block = [0; BLOCK_BYTES];
+            self.shared.packs.read(range.pack, offset, &mut block)?;
+            let lengths = Prefix::parse(&block).map(|prefix| prefix.record_bytes() as u32);
+            let extent = lengths.map(|len| Extent { offset, len, ..range });
+            let Some(extent) = extent.filter(|it| it.end() <= range.end()) else { return Ok(None) };
+            Ok(Record::check(self.shared.packs.read_whole(extent)?).map(|record| (extent, record)))
+        };
+        read().or_else(|error| if is_damage(&error) { Ok(None) } else { Err(error) })
     }
 }
