@@ -2,11 +2,14 @@
 
 use std::fs;
 use std::process::Command;
+use std::sync::Mutex;
 
+use ridgeline_core::testing::name;
+use ridgeline_publisher::{Item, Scope};
 use serde_json::json;
 
 use crate::common::{Outcome, Overlay, eventually, noise, text};
-use crate::{ORIGINS, start};
+use crate::{ORIGINS, block_on, start, studio};
 
 fn uploaded(overlay: &Overlay) -> u64 {
     ORIGINS.iter().map(|id| overlay.metric(id, "origin_bytes_uploaded")).sum()
@@ -70,4 +73,30 @@ fn signing_everything_again_first_lets_a_key_be_revoked_with_no_gap() {
     eventually("the edge has heard", || overlay.metric("edge-0", "follower_keys_revoked") == 1);
     assert_eq!(overlay.get("/studio/a", &[]).unwrap(), b"a");
     assert_eq!(overlay.ridgeline(&["ls"]).succeeds()["names"][0]["key_id"], new_key);
+}
+
+#[test]
+fn a_name_that_is_retired_while_it_is_signed_again_stays_retired() {
+    let overlay = start(&[]);
+    // They share a tree, which therefore outlives the retire.
+    let items =
+        ["/studio/kept", "/studio/gone"].map(|it| Item::bytes(name(it), it.as_bytes().to_vec()));
+    block_on(async { studio(&overlay).await.publish(items.into()).await.unwrap() });
+    let new_key = overlay.ridgeline(&["key", "add", "studio"]).succeeds()["key_id"].take();
+
+    // The first progress comes after the listing and before the commit.
+    let retire = Mutex::new(Some(overlay.command()));
+    let retire_once = move |_| {
+        if let Some(mut command) = retire.lock().unwrap().take() {
+            Outcome::of(command.args(["retire", "/studio/gone"])).succeeds();
+        }
+    };
+    block_on(async {
+        let publisher = studio(&overlay).await.with_progress(retire_once);
+        publisher.resign(Scope::OtherKeys).await.unwrap()
+    });
+
+    let live = overlay.ridgeline(&["ls"]).succeeds()["names"].take();
+    assert_eq!(live.as_array().unwrap().len(), 1, "{live}");
+    assert_eq!((&live[0]["name"], &live[0]["key_id"]), (&json!("/studio/kept"), &new_key));
 }

@@ -42,6 +42,11 @@ pub(crate) struct Plan {
 }
 
 impl Plan {
+    /// Whether it only signs stored trees again.
+    pub(crate) fn signs_again(&self) -> bool {
+        self.trees.is_empty()
+    }
+
     /// The trees that any of `bindings` lists.
     pub(crate) fn trees_of(&self, bindings: &[Binding]) -> impl Iterator<Item = &PlannedTree> {
         let listed = bindings.iter().flat_map(|binding| &binding.trees);

@@ -21,7 +21,7 @@ pub enum Scope {
 /// What [`Publisher::resign`] did.
 #[derive(Clone, Debug, Default)]
 pub struct Resigned {
-    /// The number of names now under our key.
+    /// The number of names now under our key, or retired while they were being signed.
     pub names: u64,
     /// Names left as they were, because the key folder has no record of signing them: a thief's,
     /// or ones published from another machine. Publishing their sources again also restores them.

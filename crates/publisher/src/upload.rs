@@ -122,8 +122,12 @@ impl Upload {
             self.wait_for(self.majority, |origin| origin.receipt_for(&job).is_some()).await?;
             let receipts = self.origins.iter().filter_map(|it| it.receipt_for(&job).cloned());
             let bindings = self.plan.bindings[job.bindings.clone()].to_vec();
-            let commit = self.publisher.registry().commit(self.id, bindings, receipts.collect());
-            match commit.await.map_err(Error::from) {
+            let (registry, receipts) = (self.publisher.registry(), receipts.collect());
+            let committed = match self.plan.signs_again() {
+                true => registry.sign_again(self.id, bindings, receipts).await,
+                false => registry.commit(self.id, bindings, receipts).await,
+            };
+            match committed.map_err(Error::from) {
                 Err(error)
                     if error.refusal() == Some(&Refusal::StaleReceipts)
                         && job.attempt < ATTEMPTS_MAX =>

@@ -64,6 +64,16 @@ impl RegistryClient {
         self.change(Change::Commit(Commit { upload, bindings, receipts })).await
     }
 
+    /// Like [`RegistryClient::commit`], but passes over names that are not live by then.
+    pub async fn sign_again(
+        &self,
+        upload: UploadId,
+        bindings: Vec<Binding>,
+        receipts: Vec<Signed<Receipt>>,
+    ) -> Result<(), Error> {
+        self.change(Change::SignAgain(Commit { upload, bindings, receipts })).await
+    }
+
     /// Bars every later commit of `upload`. Names that it has already bound stay.
     pub async fn abort(&self, upload: UploadId) -> Result<(), Error> {
         self.change(Change::Abort(upload)).await

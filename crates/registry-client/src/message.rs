@@ -58,6 +58,8 @@ pub enum Change {
         /// Its target.
         release: Name,
     },
+    /// Like [`Change::Commit`], but passes over names that are not live, so it undoes no retire.
+    SignAgain(Commit),
 }
 
 /// Names to bind, with the proof that their trees are stored.

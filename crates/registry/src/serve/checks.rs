@@ -79,6 +79,7 @@ impl Checker<'_> {
             }
             Change::Revoke(revocation) => self.revocation(revocation),
             Change::Commit(commit) => self.commit(commit).map(Action::Commit),
+            Change::SignAgain(commit) => self.commit(commit).map(Action::SignAgain),
             Change::Abort(upload) => {
                 allow(self.peer.member().is_none_or(|node| node.role == Role::Origin))?;
                 Ok(Action::Abort(upload))

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ridgeline_control::{Link, Peer, Purpose, within};
 use ridgeline_core::Time;
 use ridgeline_disk::blocking;
-use ridgeline_registry_client::{Answer, Change, ChangeId, Query, Refusal, Reply, Request};
+use ridgeline_registry_client::{Answer, Change, Query, Refusal, Reply, Request};
 use tokio::sync::Semaphore;
 
 use super::checks::{Checker, Stopwatch};
@@ -14,7 +14,7 @@ use super::send_image;
 use crate::limits::{BULK_CHANGES_MAX, IDLE_TIMEOUT, TRANSFER_TIMEOUT};
 use crate::metrics::DropReason;
 use crate::node::{Node, NotLeading};
-use crate::state::{Encoded, ImageWriter, Ledger};
+use crate::state::{Action, Encoded, ImageWriter, Ledger};
 
 /// Why a request has no answer.
 enum Unanswered {
@@ -77,14 +77,26 @@ impl Desk {
         match request {
             Request::Query(query) => self.query(peer, &ledger, query).await,
             Request::Change(id, _) if ledger.has_done(id) => Ok(Answer::Done),
-            Request::Change(id, change @ (Change::Commit(_) | Change::Retire(_))) => {
+            Request::Change(
+                id,
+                change @ (Change::Commit(_) | Change::SignAgain(_) | Change::Retire(_)),
+            ) => {
                 let (desk, peer) = (self.clone(), peer.clone());
-                let change = blocking(move || desk.check(&peer, &ledger, id, change)).await?;
+                let check = move || {
+                    let proposal = desk.checker(&peer, &ledger).change(id, change);
+                    proposal.map(|proposal| Encoded::new(&proposal))
+                };
+                let change = blocking(check).await?;
                 let _in_log = self.bulk_changes.acquire().await;
                 self.propose(change).await
             }
             Request::Change(id, change) => {
-                self.propose(self.check(peer, &ledger, id, change)?).await
+                let proposal = self.checker(peer, &ledger).change(id, change)?;
+                match proposal.action {
+                    // Anyone may repeat a revocation, so a thief could otherwise fill the log.
+                    Action::Revoke(key, _) if ledger.tables.is_revoked(key) => Ok(Answer::Done),
+                    _ => self.propose(Encoded::new(&proposal)).await,
+                }
             }
         }
     }
@@ -114,16 +126,6 @@ impl Desk {
             }
         };
         answer.map_err(|error| self.node.fail(error)).or(Err(Unanswered::NotLeading))
-    }
-
-    fn check(
-        &self,
-        peer: &Peer,
-        ledger: &Ledger,
-        id: ChangeId,
-        change: Change,
-    ) -> Result<Encoded, Refusal> {
-        self.checker(peer, ledger).change(id, change).map(|proposal| Encoded::new(&proposal))
     }
 
     async fn propose(&self, change: Encoded) -> Result<Answer, Unanswered> {

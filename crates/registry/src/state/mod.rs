@@ -208,6 +208,7 @@ impl State {
             Action::Revoke(key, proof) => ledger.revoke(key, proof)?,
             Action::SetMember(member) => ledger.set_member(member)?,
             Action::Commit(stored) => entries = names.commit(&mut ledger, stored)?,
+            Action::SignAgain(stored) => entries = names.sign_again(&mut ledger, stored)?,
             Action::Abort(upload) => entries = names.abort(upload)?,
             Action::Retire(retired) => entries = names.retire(&mut ledger, retired)?,
             Action::MoveChannel { channel, release } => {

@@ -111,6 +111,20 @@ impl Names<'_> {
         Ok(entries)
     }
 
+    /// The signer chose these names from a listing, and some may have been retired since.
+    pub(super) fn sign_again(
+        &self,
+        ledger: &mut Ledger,
+        mut stored: Stored,
+    ) -> Result<Vec<Entry>, Failure> {
+        for binding in std::mem::take(&mut stored.bindings) {
+            if matches!(self.state(&binding.name)?, NameState::Bound(_)) {
+                stored.bindings.push(binding);
+            }
+        }
+        self.commit(ledger, stored)
+    }
+
     pub(super) fn retire(
         &self,
         ledger: &mut Ledger,

@@ -30,6 +30,7 @@ pub(crate) enum Action {
     Abort(UploadId),
     Retire(Vec<Name>),
     MoveChannel { channel: Name, release: Name },
+    SignAgain(Stored),
 }
 
 /// Distinct names of one publisher, and the origins that gave good receipts for them.

@@ -67,9 +67,11 @@ async fn a_key_can_revoke_itself_only_and_for_ever() {
     let client = group.publisher(key);
     let spiteful = key.secret.sign(&Revocation { key: other.row.id });
     assert_eq!(refusal(client.revoke(spiteful).await), Refusal::BadSignature);
-    for _ in 0..2 {
+    let revoke = async || {
         client.revoke(key.secret.sign(&Revocation { key: key.row.id })).await.unwrap();
-    }
+        group.next_round().await.1.sequence
+    };
+    assert_eq!(revoke().await, revoke().await, "a repeat succeeds and adds nothing to the log");
     let revoked = Refusal::KeyRevoked(key.row.id);
     assert_eq!(refusal(client.tables().await), revoked);
     assert_eq!(refusal(group.operator().grant(key.row.grant.clone()).await), revoked);
