@@ -87,18 +87,14 @@ impl Theft {
     fn insist(&self) {
         let names = [&self.titles[0], &self.titles[3]].map(|title| title.name.clone());
         for name in names {
-            for reader in self.load.readers.iter().cloned() {
-                let name = name.clone();
-                self.load.repeat(move || {
-                    let (reader, name) = (reader.clone(), name.clone());
-                    async move { reader.read(&name, None, Pace::Full).await }
+            for reader in self.load.readers.iter() {
+                self.load.repeat((reader.clone(), name.clone()), |(reader, name)| async move {
+                    reader.read(&name, None, Pace::Full).await
                 });
             }
-            for witness in self.load.witnesses.iter().cloned() {
-                let name = name.clone();
-                self.load.repeat(move || {
-                    let (witness, name) = (witness.clone(), name.clone());
-                    async move { witness.segment(&name, 0).await }
+            for witness in self.load.witnesses.iter() {
+                self.load.repeat((witness.clone(), name.clone()), |(witness, name)| async move {
+                    witness.segment(&name, 0).await
                 });
             }
         }

@@ -20,7 +20,6 @@ pub struct Process {
     pub life: u32,
 }
 
-#[expect(clippy::large_enum_variant, reason = "few are queued at once")]
 pub enum Event {
     /// For a node, whichever life it is in.
     Request {
@@ -39,6 +38,7 @@ pub enum Event {
 }
 
 #[derive(Clone)]
+#[expect(clippy::large_enum_variant, reason = "few are queued at once")]
 pub enum Request {
     Round(Attempt, RoundRequest),
     /// With the asker's number for the fetch.

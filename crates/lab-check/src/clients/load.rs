@@ -103,14 +103,15 @@ impl Load {
     }
 
     /// Adds a client that does one thing ten times a second.
-    pub fn repeat<F: Future<Output: Send> + Send>(
-        &self,
-        operation: impl Fn() -> F + Send + 'static,
-    ) {
+    pub fn repeat<C, F>(&self, client: C, operation: fn(C) -> F)
+    where
+        C: Clone + Send + 'static,
+        F: Future<Output: Send> + Send + 'static,
+    {
         let stop = self.stop.clone();
         self.tasks.spawn(async move {
             while !stop.is_cancelled() {
-                operation().await;
+                operation(client.clone()).await;
                 sleep(RETRY).await;
             }
         });
