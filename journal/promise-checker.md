@@ -1,0 +1,64 @@
+# Checking the promises
+
+## The problem
+
+The promises are about what clients see while machines fail, and most ways of breaking them are
+silent. A player verifies everything again, so it hides a relay that forwards forgeries. A cache hides
+an origin that has lost a file. A test that passes proves little until it has been seen to fail. The
+checker was written by a model that wrote none of the product.
+
+## Choices
+
+| Question | Options | Choice, and why |
+|---|---|---|
+| How to cut a node off | Network namespaces and a firewall; a switch in the product; proxies | Proxies. They need no privilege and no help from the node: the member table advertises the proxy's port, and the node's credential names the one behind it. They hold bytes back and close nothing, as a partition does. |
+| What a cut covers | Everything; control links only | Control links. A relay that nobody can reach cannot be caught serving a dead key. |
+| How to judge | Assertions inside the clients; a general linearizability checker; rules over a history | Rules over a history. Names are written once and keys revoked once, so there is nothing to search for, and each rule has a unit test with the legal history beside the illegal one. |
+| Whose clock | The nodes'; the checker's | The checker's, with each interval read in the system's favour. On a machine at load 80 it can miss a violation but does not invent one. |
+| How to inspect caches | Ask the relay; parse its files; search its files | Search. Every payload starts with a stamp, so a copy that the relay has merely forgotten is found too. Memory is known only through the relay's gauge. |
+| What to simulate | Everything; only the logic that takes time as an argument | The latter. A run costs 45 ms of CPU against about 25 s on real processes. Raft and the stores are tested only for real. |
+
+## Checking the checker
+
+Four bugs can be planted with `--plant`, and the test suite plants them. Five more were patched into
+a throwaway build, to find out what a pass is worth.
+
+| Bug | Caught |
+|---|---|
+| Verification skipped | P1 in 2 of 2 runs; 78 of 200 simulated |
+| One origin's receipt is enough | P2 in 1 of 2 runs with all faults. It takes a lost disk on the only holder, so the suite asks for `lone-origin`. |
+| The lease never lapses | P4 in 2 of 2 runs; 47 of 200 simulated |
+| A stale "not found" | P6 in 2 of 2 runs |
+| The registry's start-up rule has no floor | P2 in 3 of 4 runs of `amnesia` |
+| A revocation leaves files on disk | P4 in 1 of 1 |
+| A revocation leaves the memory cache | P4 in 1 of 1 |
+| An edge does not reset a stalled HTTP connection | **Missed at first** |
+| A player ignores its own lease | **Missed at first** |
+
+The first miss came from a guess. A slow reader was allowed 256 KiB after the deadline for what its
+own socket might hold, and the edge leaked 17,728 bytes. The reader now counts what has reached its
+socket, and is allowed nothing more. That catches it.
+
+The second had two causes. The player could fall back to the dishonest edge's HTTP face, which told
+the truth; and its slow downloads began after the edge had started to lie, so they never began at all.
+With both mended, it is caught in 2 of 2 runs. The same late start had also left the frozen edge with
+no download under way.
+
+## What it found
+
+No broken promise. Over six builds, from the first that ran end to end, 264 runs without a planted bug
+passed, as did 10,000 simulated runs on each of two builds. One run failed, the very first, because the
+checker asked for a gauge by the wrong name. The fuzzer found nothing.
+
+That is weaker than it sounds, in these ways:
+
+- A killed process keeps its page cache, so these runs say nothing about syncing. The power-loss runs on
+  separate machines do.
+- A run has three replicas of each kind, one region and a few hundred names, and lasts 30 s. It does not
+  change members, restore backups or fill a disk.
+- The dishonest edge lies only in datagrams.
+- The flood in these runs is 60,000 packets a second, so that several fit on one machine.
+
+It did show that at full load, with no node killed, some download waits 280 to 670 ms. The death of a leader, an origin or a core adds
+little to that, but the bound of one second has little room: the worst was 913 ms. We have not found
+which queue it is.
