@@ -31,6 +31,9 @@ found wrong with it.
 | Four players overflowed a 2 ms queue without end | Loss counted only beside a visible queue | Heavy loss counts alone | Still a fifth of the link's rate is dropped |
 | 84% under jitter | Jitter looked like a queue, and a lost request like an overflow | Only runs of missing datagrams within an answer show a full queue | 90% |
 | 21% beside BBR in a long queue (real) | BBR keeps two pipes in flight, and we kept 1.75 | 2.5 pipes while a queue outlasts our draining | 46% |
+| A real cold 300 MB took 26 s with a 1,500-byte MTU and 2% loss | Held asks never revealed a path too narrow for their size. One pause of the peer stretched the wait for reordering to 30 ms. One lost "held" notice passed for heavy loss | Ask the kernel for the MTU, bound that wait by the least round trip, and discount answers that are lost whole | 1.8 s |
+
+That last row hid for long because loopback carries a whole segment in one datagram.
 
 A wrong guess: we first learnt the path's random loss from all rounds without a queue. A late player
 never sees an empty queue, so it took overflow for random loss and stopped backing off. The pattern of
