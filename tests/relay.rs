@@ -177,3 +177,22 @@ fn new_names_under_a_prewarm_prefix_are_fetched_unasked() {
     assert_serves(&overlay, "/studio/game/patch", &bytes);
     assert_eq!(count(&overlay, "edge-0", "relay_upstream_segments"), 3 * 64);
 }
+
+#[test]
+fn a_running_edge_leaves_a_draining_core_and_returns_to_it() {
+    let (overlay, mut seeds) = (start(|_| {}), 0..);
+    let mut fetches_through_core_0 = || {
+        let seed = seeds.next().unwrap();
+        let (name, bytes) = (format!("/studio/{seed}"), noise(seed, 20 * MIB));
+        let before = count(&overlay, "core-0", "relay_misses");
+        // The edge's round for this name also brings it the member table.
+        overlay.publish(&name, &bytes);
+        assert_serves(&overlay, &name, &bytes);
+        count(&overlay, "core-0", "relay_misses") > before
+    };
+    assert!(fetches_through_core_0());
+    overlay.ridgeline(&["overlay", "drain", "core-0"]).succeeds();
+    assert!(!fetches_through_core_0());
+    overlay.ridgeline(&["overlay", "resume", "core-0"]).succeeds();
+    assert!(fetches_through_core_0());
+}
