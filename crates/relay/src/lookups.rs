@@ -1,6 +1,7 @@
 //! Work that reads the catalogue on disk. It has threads of its own, so that it holds up no face.
 
 use parking_lot::{Condvar, Mutex};
+use ridgeline_core::Time;
 use ridgeline_wire::Asker;
 
 use crate::Relay;
@@ -23,7 +24,7 @@ struct Queue {
 
 impl Lookups {
     pub fn push(&self, asker: Asker, job: impl FnOnce(&Relay) + Send + 'static) {
-        self.queue.lock().jobs.push(asker, Box::new(job));
+        self.queue.lock().jobs.push(asker, Time::ZERO, Box::new(job));
         self.changed.notify_one();
     }
 
@@ -41,7 +42,11 @@ impl Lookups {
 
     fn next(&self) -> Option<Job> {
         let mut queue = self.queue.lock();
-        self.changed.wait_while(&mut queue, |queue| queue.jobs.is_empty() && !queue.closed);
-        queue.jobs.pop()
+        loop {
+            match queue.jobs.pop() {
+                None if !queue.closed => self.changed.wait(&mut queue),
+                job => return job,
+            }
+        }
     }
 }

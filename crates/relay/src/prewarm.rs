@@ -18,7 +18,7 @@ use crate::miss::Wanted;
 use crate::{Relay, Settings};
 
 /// The lowest class, so that players' misses get more turns.
-const PREWARM: Asker = Asker { id: 0, priority: Priority::Newcomer };
+const PREWARM: Asker = Asker { id: 1, priority: Priority::Newcomer };
 
 pub struct Prewarm {
     prefixes: Vec<String>,

@@ -174,7 +174,7 @@ impl<W> Misses<W> {
     /// Notes whether a parent can be reached. One that cannot is asked only as a last resort.
     pub fn set_reachable(&mut self, now: Time, parent: ParentId, reachable: bool) {
         let was_reachable = std::mem::replace(&mut self.parents.all[parent.0].reachable, reachable);
-        if was_reachable && !reachable {
+        if was_reachable != reachable {
             self.requeue_all(now);
         }
     }
@@ -334,7 +334,7 @@ impl<W> Misses<W> {
         if now < self.roots.next_check() {
             self.metrics.signature_waits.inc();
         }
-        self.unsigned.push(asker, id);
+        self.unsigned.push(asker, now, id);
         self.check_roots(now, node);
     }
 

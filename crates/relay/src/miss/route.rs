@@ -23,8 +23,9 @@ impl<W> Misses<W> {
     }
 
     pub(super) fn try_next_parent(&mut self, now: Time, id: SegmentId) {
+        let next = self.next_parent(now, id);
         let entry = &mut self.pending[&id];
-        match self.parents.choose(now, &entry.wanted.file, id.index, &entry.tried) {
+        match next {
             Some(parent) => self.enqueue(now, id, Holder::Parent(parent)),
             None if entry.worth_retrying => entry.stage = Stage::Resting,
             None if self.me.role == Role::Origin => self.finish(id, Err(Refusal::NotFound)),
@@ -32,11 +33,18 @@ impl<W> Misses<W> {
         }
     }
 
+    /// A call to a frozen parent takes seconds to fail, so a second try elsewhere comes first.
+    fn next_parent(&mut self, now: Time, id: SegmentId) -> Option<ParentId> {
+        let entry = &self.pending[&id];
+        let next = self.parents.choose(now, &entry.wanted.file, id.index, &entry.tried);
+        next.filter(|next| self.parents.all[next.0].reachable || !entry.worth_retrying)
+    }
+
     fn enqueue(&mut self, now: Time, id: SegmentId, holder: Holder) {
         let entry = &mut self.pending[&id];
         (entry.stage, entry.stage_began) = (Stage::Queued(holder), now);
-        let asker = entry.asker;
-        self.queue(holder).push(asker, id);
+        let (asker, began) = (entry.asker, entry.began);
+        self.queue(holder).push(asker, began, id);
     }
 
     /// Puts an entry in a second asker's line too. Otherwise a bot could delay a popular segment,
@@ -46,9 +54,10 @@ impl<W> Misses<W> {
         if std::mem::replace(&mut entry.asker, asker) == asker {
             return;
         }
+        let began = entry.began;
         match entry.stage {
-            Stage::Unsigned => self.unsigned.push(asker, id),
-            Stage::Queued(holder) => self.queue(holder).push(asker, id),
+            Stage::Unsigned => self.unsigned.push(asker, began, id),
+            Stage::Queued(holder) => self.queue(holder).push(asker, began, id),
             Stage::Asked(_) | Stage::Resting => {}
         }
     }
@@ -135,12 +144,12 @@ impl<W> Misses<W> {
     }
 
     fn retry(&mut self, now: Time, node: &impl Context, id: SegmentId) {
-        let entry = &mut self.pending[&id];
-        let file = &entry.wanted.file;
+        let file = &self.pending[&id].wanted.file;
         let current = node.is_current(file).then_some(()).ok_or(Refusal::Busy);
         match node.may_use(now, file.key).and(current) {
             Ok(()) => {
-                if self.parents.choose(now, file, id.index, &entry.tried).is_none() {
+                if self.next_parent(now, id).is_none() {
+                    let entry = &mut self.pending[&id];
                     entry.tried.clear();
                     entry.worth_retrying = false;
                 }

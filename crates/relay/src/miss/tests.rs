@@ -362,3 +362,13 @@ fn a_backlog_that_moves_fails_nobody() {
     }
     assert_eq!(edge.answers(), [(1, Ok(())); 8]);
 }
+
+#[test]
+fn one_slow_answer_does_not_send_a_segment_to_a_frozen_parent() {
+    let (mut edge, file) = (Edge::new(), file(0, 1));
+    edge.misses.set_reachable(edge.now, ParentId(0), false);
+    edge.want(&file, 0, 1);
+    assert_eq!(edge.reply(Outcome::Stalled), CORES[1]);
+    edge.wait(SWEEP_EVERY);
+    assert_eq!(edge.reply(honest(&file, 0)), CORES[1]);
+}
