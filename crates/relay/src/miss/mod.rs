@@ -13,6 +13,7 @@
 
 mod outcome;
 mod parents;
+mod pending;
 mod roots;
 mod route;
 
@@ -21,15 +22,13 @@ use std::sync::Arc;
 
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
-use ridgeline_core::{
-    BoundFile, GrantedKey, KeyId, Member, Tables, Time, VerifiedRoot, VerifiedSegment,
-};
+use ridgeline_core::{BoundFile, GrantedKey, KeyId, Member, Tables, Time, VerifiedSegment};
 use ridgeline_wire::{Asker, Refusal};
-use smallvec::SmallVec;
 
 pub use self::outcome::Outcome;
 pub use self::parents::ParentId;
 use self::parents::Parents;
+use self::pending::{Pending, Stage};
 use self::roots::Roots;
 pub(crate) use self::roots::VerifiedRoots;
 use crate::fair::FairQueue;
@@ -85,36 +84,6 @@ pub enum Event<W> {
     Fetched(Wanted, VerifiedSegment),
     /// The local store's copy did not verify.
     Damaged(Wanted),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Stage {
-    /// Waits for the ration of signature checks.
-    Unsigned,
-    /// Waits for its turn at a holder.
-    Queued(Holder),
-    /// Waits for that holder's reply.
-    Asked(Holder),
-    /// Has tried everyone, or met a busy parent, and tries again at the next sweep.
-    Resting,
-}
-
-struct Pending<W> {
-    wanted: Wanted,
-    /// The asker whose turns it uses.
-    asker: Asker,
-    waiters: SmallVec<[W; 1]>,
-    /// Present once past [`Stage::Unsigned`].
-    root: Option<VerifiedRoot>,
-    stage: Stage,
-    stage_began: Time,
-    began: Time,
-    /// The parents that have failed it in this pass over them.
-    tried: Vec<ParentId>,
-    /// One of them failed in a way that may pass, such as a catalogue that lags.
-    worth_retrying: bool,
-    /// A parent has refused it, so it is more than slow.
-    was_refused: bool,
 }
 
 /// The pending table, the parents and the verified roots. `W` stands for a waiter.
@@ -313,19 +282,7 @@ impl<W> Misses<W> {
         let id = wanted.id();
         let tree = wanted.file.place(wanted.index).expect("an index within the file").tree;
         let root = self.roots.verified.get(tree, wanted.file.key);
-        let entry = Pending {
-            wanted,
-            asker,
-            waiters: waiter.into_iter().collect(),
-            root,
-            stage: Stage::Unsigned,
-            stage_began: now,
-            began: now,
-            tried: Vec::new(),
-            worth_retrying: false,
-            was_refused: false,
-        };
-        self.pending.insert(id, entry);
+        self.pending.insert(id, Pending::new(now, wanted, asker, waiter, root));
         self.metrics.pending_created.inc();
         self.metrics.pending.set(self.pending.len() as i64);
         if root.is_some() {

@@ -80,10 +80,11 @@ impl<W> Misses<W> {
         }
         let still_valid = || node.may_use(now, file.key).is_ok() && node.is_current(file);
         self.cache.insert(file, id.index, segment.clone(), entry.asker.id, still_valid);
-        if from == Holder::Local {
-            self.metrics.disk_segments.inc();
-        } else {
+        if let Holder::Parent(parent) = from {
+            self.parents.all[parent.0].last_delivery = now;
             self.metrics.upstream_segments.inc();
+        } else {
+            self.metrics.disk_segments.inc();
         }
         self.events.push_back(Event::Fetched(entry.wanted.clone(), segment.clone()));
         self.finish(id, Ok(segment));

@@ -8,7 +8,9 @@ use ridgeline_core::{BoundFile, Label, Member, Role, Standing, Tables, Time, lab
 
 use crate::fair::FairQueue;
 use crate::id::{SegmentId, StripeId};
-use crate::limits::{AVOID_FIRST, RANKINGS_MAX, SHUN_FIRST, STRIKES_KEPT, STRIKES_MAX};
+use crate::limits::{
+    AVOID_FIRST, FLOWING_WITHIN, RANKINGS_MAX, SHUN_FIRST, STRIKES_KEPT, STRIKES_MAX,
+};
 
 /// A parent's number. It is never reused: the member table bounds how many there can be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -45,6 +47,7 @@ pub(super) struct Parent {
     pub member: Option<Member>,
     pub queue: FairQueue<SegmentId>,
     pub reachable: bool,
+    pub last_delivery: Time,
     id: Label,
     stalling: Penalty,
     forging: Penalty,
@@ -69,10 +72,21 @@ impl Parent {
         self.reachable && !self.forging.holds(now) && !self.stalling.holds(now)
     }
 
+    /// Whether it is avoided and delivers nothing, unlike one that was merely slow for a moment.
+    pub fn is_mute(&self, now: Time) -> bool {
+        self.stalling.holds(now) && now - self.last_delivery > FLOWING_WITHIN
+    }
+
     /// Least is best. Even a forger is a last resort: what it sends is checked like all else.
     fn disfavour(&self, now: Time) -> impl Ord + use<> {
         let draining = self.member.as_ref().is_some_and(|row| row.standing == Standing::Draining);
-        (!self.reachable, self.forging.holds(now), self.stalling.holds(now), draining)
+        (
+            !self.reachable,
+            self.forging.holds(now),
+            self.stalling.holds(now),
+            self.is_mute(now),
+            draining,
+        )
     }
 }
 
@@ -103,6 +117,7 @@ impl Parents {
                     member: None,
                     queue: FairQueue::default(),
                     reachable: true,
+                    last_delivery: Time::ZERO,
                     id: row.id.clone(),
                     stalling: Penalty::default(),
                     forging: Penalty::default(),

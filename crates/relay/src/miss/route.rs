@@ -33,11 +33,15 @@ impl<W> Misses<W> {
         }
     }
 
-    /// A call to a frozen parent takes seconds to fail, so a second try elsewhere comes first.
+    /// A frozen or mute parent is slow to fail, so a second try elsewhere comes first.
     fn next_parent(&mut self, now: Time, id: SegmentId) -> Option<ParentId> {
         let entry = &self.pending[&id];
         let next = self.parents.choose(now, &entry.wanted.file, id.index, &entry.tried);
-        next.filter(|next| self.parents.all[next.0].reachable || !entry.worth_retrying)
+        let is_mute = |id: &ParentId| self.parents.all[id.0].is_mute(now);
+        let was_only_slow = !entry.was_refused && !entry.tried.iter().all(is_mute);
+        let hopeless =
+            |next: &ParentId| !self.parents.all[next.0].reachable || was_only_slow && is_mute(next);
+        next.filter(|next| !(entry.worth_retrying && hopeless(next)))
     }
 
     fn enqueue(&mut self, now: Time, id: SegmentId, holder: Holder) {
@@ -196,11 +200,5 @@ impl<W> Misses<W> {
         for (number, parent) in self.parents.all.iter_mut().enumerate() {
             parent.queue.retain(at(Stage::Queued(Holder::Parent(ParentId(number)))));
         }
-    }
-}
-
-impl<W> Pending<W> {
-    pub(super) fn age(&self, now: Time) -> Duration {
-        now - self.began
     }
 }

@@ -372,3 +372,13 @@ fn one_slow_answer_does_not_send_a_segment_to_a_frozen_parent() {
     edge.wait(SWEEP_EVERY);
     assert_eq!(edge.reply(honest(&file, 0)), CORES[1]);
 }
+
+#[test]
+fn a_parent_that_was_slow_once_still_goes_before_one_that_never_delivers() {
+    let mut edge = Edge::new();
+    edge.wait(Duration::from_secs(60));
+    edge.misses.avoid(edge.now, ParentId(0));
+    assert_eq!(edge.share_of(CORES[1], 100), 20);
+    edge.misses.avoid(edge.now, ParentId(1));
+    assert_eq!(edge.share_of(CORES[1], 200), 20);
+}
