@@ -101,8 +101,10 @@ impl<W> Misses<W> {
             // One side has yet to hear that the name exists, or was signed again.
             Failure::Refused | Failure::Invalid(Invalid::OtherKey) => {}
             Failure::Stalled | Failure::Unreachable => self.avoid(now, parent),
-            Failure::Invalid(_) => {
-                if self.parents.all[parent.0].shun(now) {
+            Failure::Invalid(invalid) => {
+                let forger = &mut self.parents.all[parent.0];
+                if forger.shun(now) {
+                    tracing::warn!(parent = %forger.id, "shunned for a forgery: {invalid}");
                     self.metrics.shuns.inc();
                     self.count_shunned(now);
                     self.turn_from(now, parent);

@@ -48,7 +48,7 @@ pub(super) struct Parent {
     pub queue: FairQueue<SegmentId>,
     pub reachable: bool,
     pub last_delivery: Time,
-    id: Label,
+    pub id: Label,
     stalling: Penalty,
     forging: Penalty,
 }
