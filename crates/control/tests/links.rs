@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use ridgeline_control::limits::{
-    FAMILIAR_HANDSHAKES_PER_SECOND, HANDSHAKES_MAX, SHORT_FRAME_BYTES_MAX,
+    FAMILIAR_HANDSHAKES_PER_SECOND, HANDSHAKES_MAX, REQUEST_FRAME_BYTES_MAX, SHORT_FRAME_BYTES_MAX,
 };
 use ridgeline_control::{
     Admission, Credential, Identity, IdentityError, LinkError, Listener, Peer, Purpose, dial,
@@ -55,10 +55,11 @@ async fn both_ends_learn_who_the_other_is_and_exchange_large_frames() {
     assert_eq!(ours.peer().member().unwrap().id.as_str(), "core-0");
     assert_eq!((theirs.peer(), theirs.purpose()), (&Peer::Publisher(key.granted), Purpose::Upload));
 
-    let frame = content(1, 17 << 20);
-    let (sent, received) = tokio::join!(ours.send_bytes(&frame), theirs.recv_bytes());
-    sent.unwrap();
-    assert!(received.unwrap() == frame);
+    let (request, reply) = (content(1, REQUEST_FRAME_BYTES_MAX), content(2, 17 << 20));
+    let (_, received) = tokio::try_join!(ours.send_bytes(&request), theirs.recv_bytes()).unwrap();
+    assert!(received == request);
+    let (_, received) = tokio::try_join!(theirs.send_bytes(&reply), ours.recv_bytes()).unwrap();
+    assert!(received == reply);
     drop(ours);
     assert!(matches!(theirs.recv::<u8>().await, Err(LinkError::Closed)));
 }
