@@ -245,7 +245,7 @@ impl Relay {
             && !lab::switch("no-read-ahead")
             && self.cache.may_lack_next_stripe(id)
             && let Ok(file) = self.file(now, &id.name, Reach::Memory)
-            && !self.may_be_local(&file, id.index + STRIPE_SEGMENTS)
+            && !self.may_be_local(&file, id.index.saturating_add(STRIPE_SEGMENTS))
             && let Some(seat) = self.seats.take(asker)
         {
             self.command(Command::ReadAhead(Wanted { file, index: id.index }, asker, seat));
