@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Runs one set of the measurements in flood.md, and prints a line for each.
-# Usage: flood.sh SET [BINARY]. It needs jq, curl and 16 cores or more; `rps` also needs root.
+# Runs one set of the measurements in docs/performance/flood.md, and prints a line for each.
+# Usage: benches/flood.sh SET [BINARY]. It needs jq, curl and 16 cores or more; `rps` also needs root.
 set -euo pipefail
 ridgeline=$(realpath "${2:-target/release/ridgeline}")
 
@@ -18,7 +18,7 @@ bench() {
 soak() {
   cd "$(mktemp -d)"
   "$ridgeline" up --edges 1 --cores 1 >/dev/null 2>&1 &
-  trap 'kill $(jobs -p); wait; rm -r "$PWD"' EXIT
+  trap 'kill $(jobs -pr); wait; rm -r "$PWD"' EXIT
   until [ -f .ridgeline/cluster.json ]; do sleep 1; done
   edge() { jq -r ".nodes[] | select(.id == \"edge-0\") | .$1" .ridgeline/cluster.json; }
   key=$("$ridgeline" publisher add studio --json | jq -r .key_id)
