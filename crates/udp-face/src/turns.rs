@@ -12,8 +12,8 @@ use strum::EnumCount;
 
 use crate::guest::{Class, Guest, Request};
 use crate::limits::{
-    CLASS_QUEUE_BYTES_MAX, GUESTS_MAX, NEWCOMERS_LINE_MAX, OPENING_ASKS, ROUND_ASKS, TURN_ASKS_MAX,
-    TURN_ASKS_MIN,
+    CLASS_QUEUE_BYTES_MAX, GUESTS_MAX, NEWCOMERS_LINE_MAX, OPENING_ASKS, PROVEN_ANSWERS,
+    ROUND_ASKS, TURN_ASKS_MAX, TURN_ASKS_MIN,
 };
 use crate::metrics::{DropReason, Metrics};
 use crate::outbox::ReplyTo;
@@ -107,12 +107,16 @@ impl Turns {
         }
     }
 
-    /// Once their line is long, a newcomer that keeps up with its receipts goes first, so that it is
-    /// proven within a few round trips however many bots wait there.
+    /// Whether a new guest that keeps up with its receipts skips its line.
     fn goes_first(&self, guest: &Guest) -> bool {
-        self.lines[Class::Newcomer as usize].len() > NEWCOMERS_LINE_MAX
-            && guest.class() == Class::Newcomer
-            && guest.conduct.unreceipted() <= OPENING_ASKS
+        let skips = match guest.class() {
+            // So it is proven within a few round trips, however many bots wait.
+            Class::Newcomer => self.lines[Class::Newcomer as usize].len() > NEWCOMERS_LINE_MAX,
+            // Or it would take the line for the length of its path, and ask for less than its share.
+            Class::Trusted => guest.conduct.received().answers < PROVEN_ANSWERS,
+            Class::Suspect | Class::Proven => false,
+        };
+        skips && guest.conduct.unreceipted() <= OPENING_ASKS
     }
 
     fn join(&mut self, guest: &mut Guest) {
