@@ -45,7 +45,7 @@ second. The machine was busy, and the baseline moved between 2,600 and 3,900 MB/
 | Credit alone | 13% | 2-3 | Evicting a bot took 64 reads of 2 µs. I had guessed 0.4 µs, the cost of a read from a warm cache. |
 | A fine for abuse; noisy lanes read last | 38% | 19 | Once the class's queue was full, bots never reached their own limit, so were never fined. |
 | Turned-away requests count too | 41% | 0, p99 5 s | A lane lost its noisy status between batches. Late players waited behind 10,000 bots in the newcomers' line. |
-| Noisy for 10 s; players moved out at once | 92% | 0 | |
+| Noisy for 10 s; players moved out at once | 92% in one run, 67-78% in later ones | 0 | |
 
 That last version gave newcomers 6% of the worker, and then 10,000 honest players **with no flood**
 failed 7,977 downloads. Starved of turns, they repeated their requests, were fined, fetched new passes

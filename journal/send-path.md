@@ -14,7 +14,7 @@ showed where a segment's time goes:
 | 5% | Finding the segment and counting references: cache misses |
 | most of the rest | The kernel's work for each send of at most 64 KB: routing, allocation, delivery |
 
-nginx pays for neither of the first and third: `sendfile` lends it the page cache.
+nginx pays for neither the first nor the third: `sendfile` lends it the page cache.
 
 ## Options
 
@@ -42,8 +42,8 @@ been small, risky and confined to loopback.
 ## The choice
 
 Plain `sendmsg` with GSO, straight from the cache. What mattered was how much goes to one asker at a
-time, so a turn is up to 45 asks, and pullers on short paths keep that much asked for. Turns shrink to
-3 as a class's line grows, or 10,000 players would each wait a second.
+time, so a turn is up to 45 asks, and pullers on short paths keep that much asked for. Beside nginx that
+still falls well short of twice: the bare loop above does not reach it either. Turns shrink to 3 as a class's line grows, or 10,000 players would each wait a second.
 
 For small files the cost is the number of sends. The kernel lets the last datagram of a send be
 shorter, so a file's binding now leaves at the end of its segment's send.
