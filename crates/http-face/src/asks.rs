@@ -36,6 +36,7 @@ pub(crate) async fn serve(
         let (now, asker) = (Time::now(), connection.asker());
         while answers.len() < ANSWERS_PER_WRITE
             && waiting < ASKS_WAITING_MAX
+            && connection.keep_room_for(waiting + 1)
             && let Some((id, ask)) = decode_ask(&mut input).map_err(io::Error::other)?
         {
             metrics.asks.inc();
@@ -48,6 +49,7 @@ pub(crate) async fn serve(
                 None => waiting += 1,
             }
         }
+        connection.keep_room_for(waiting);
         if !answers.is_empty() {
             let frames = answers.drain(..).map(|(id, answer)| frame(connection, now, id, answer));
             write(stream, &frames.collect::<Vec<_>>()).await?;
@@ -59,7 +61,7 @@ pub(crate) async fn serve(
                 waiting -= 1;
                 answers.push(answer);
             }
-            count = stream.read_buf(&mut input), if waiting < ASKS_WAITING_MAX => {
+            count = stream.read_buf(&mut input), if input.len() < READ_BYTES => {
                 if count? == 0 {
                     return Ok(());
                 }

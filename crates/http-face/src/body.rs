@@ -146,6 +146,7 @@ impl Segments {
         wanted: Range<u32>,
     ) -> Poll<Result<VerifiedSegment, Refusal>> {
         let mut slot = self.window.pop_front().unwrap_or_else(|| self.ask(wanted.start));
+        self.connection.keep_room_for(self.window.len());
         loop {
             let next = match slot {
                 Slot::Ready(Answer::Segment(segment)) => {
@@ -175,6 +176,9 @@ impl Segments {
     /// Stops at the first refusal, which is asked for again when its turn comes.
     fn read_ahead(&mut self, behind: Range<u32>) {
         for index in behind.take(READ_AHEAD_SEGMENTS).skip(self.window.len()) {
+            if !self.connection.keep_room_for(self.window.len() + 1) {
+                break;
+            }
             match self.ask(index) {
                 Slot::Ready(Answer::Refused(_)) => break,
                 slot => self.window.push_back(slot),

@@ -23,7 +23,7 @@ use tokio::net::TcpStream;
 use crate::face::Shared;
 use crate::limits::{
     ESTABLISHED_AFTER_BYTES, EVICTION_CREDIT_BYTES, EVICTION_CREDIT_TIME, FIRST_ANSWER_WITHIN,
-    PROVEN_AFTER_BYTES, TURN_BYTES, UNSENT_BYTES_MAX,
+    PROVEN_AFTER_BYTES, READ_AHEAD_OWN_SEGMENTS, TURN_BYTES, UNSENT_BYTES_MAX,
 };
 use crate::metrics::Cut;
 
@@ -44,6 +44,8 @@ pub(crate) struct Connection {
     written: Cell<u64>,
     written_this_turn: Cell<u64>,
     holds: RefCell<Vec<Hold>>,
+    /// Its part of [`Shared::read_ahead_room`].
+    borrowed: Cell<usize>,
     cut: Cell<Option<Cut>>,
 }
 
@@ -61,6 +63,7 @@ impl Connection {
             written: Cell::new(0),
             written_this_turn: Cell::new(0),
             holds: RefCell::default(),
+            borrowed: Cell::new(0),
             cut: Cell::new(None),
         }
     }
@@ -85,6 +88,21 @@ impl Connection {
     pub fn usefulness(&self, now: Time) -> u64 {
         let bytes = self.written.get() + EVICTION_CREDIT_BYTES;
         (bytes as f64 / (now - self.opened + EVICTION_CREDIT_TIME).as_secs_f64()) as u64
+    }
+
+    /// Takes or gives back room, so as to have it for `segments` that are asked for ahead. False if
+    /// there is not enough.
+    pub fn keep_room_for(&self, segments: usize) -> bool {
+        let (room, borrowed) = (&self.shared.read_ahead_room, self.borrowed.get());
+        let wanted = segments.saturating_sub(READ_AHEAD_OWN_SEGMENTS);
+        if wanted > borrowed {
+            let Ok(more) = room.try_acquire_many((wanted - borrowed) as u32) else { return false };
+            more.forget();
+        } else if wanted < borrowed {
+            room.add_permits(borrowed - wanted);
+        }
+        self.borrowed.set(wanted);
+        true
     }
 
     /// Records that bytes under `key` are about to be handed to this connection.
@@ -160,6 +178,7 @@ impl Connection {
 impl Drop for Connection {
     fn drop(&mut self) {
         let (cut, metrics) = (self.cut.get(), &self.shared.metrics);
+        self.keep_room_for(0);
         metrics.open.dec();
         if let Some(reason) = cut {
             metrics.cut(reason);

@@ -17,7 +17,7 @@ use socket2::{Domain, Socket, Type};
 use tokio::sync::{Semaphore, watch};
 use tokio_rustls::TlsAcceptor;
 
-use crate::limits::{BACKLOG, ROUND_WAITERS_MAX, UNSENT_BYTES_MAX_NEW};
+use crate::limits::{BACKLOG, READ_AHEAD_SHARED_SEGMENTS, ROUND_WAITERS_MAX, UNSENT_BYTES_MAX_NEW};
 use crate::metrics::Metrics;
 use crate::worker::{Port, Worker};
 use crate::{Content, Settings};
@@ -50,6 +50,7 @@ pub(crate) struct Shared {
     pub content: Arc<dyn Content>,
     pub passes: Box<Passes>,
     pub round_waiters: Semaphore,
+    pub read_ahead_room: Semaphore,
     pub metrics: Metrics,
 }
 
@@ -80,6 +81,7 @@ impl HttpFace {
             content,
             passes: Box::new(passes),
             round_waiters: Semaphore::new(ROUND_WAITERS_MAX),
+            read_ahead_room: Semaphore::new(READ_AHEAD_SHARED_SEGMENTS),
             metrics: Metrics::register(registry),
         });
         let mut face = Self {

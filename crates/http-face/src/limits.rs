@@ -60,6 +60,13 @@ pub const ROUND_WAIT_MAX: Duration = Duration::from_secs(5);
 /// Segments that one response asks for ahead of what it sends, once it has met a miss.
 pub const READ_AHEAD_SEGMENTS: usize = 128;
 
+/// Segments that all connections together have asked for ahead and not yet sent: 512 MiB. They
+/// outlive their place in the cache, so readers that stall would otherwise fill the memory.
+pub const READ_AHEAD_SHARED_SEGMENTS: usize = 32_768;
+
+/// Segments that a connection may ask for ahead even when that room is used up.
+pub const READ_AHEAD_OWN_SEGMENTS: usize = 8;
+
 /// How long to wait before asking again for a segment that the relay was too busy to fetch.
 pub const BUSY_PAUSE: Duration = Duration::from_millis(10);
 

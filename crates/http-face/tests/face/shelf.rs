@@ -29,6 +29,9 @@ pub struct State {
     pub rounds_hang: bool,
     /// Whether every segment is a miss, answered from another thread.
     pub cold: bool,
+    /// Whether misses go unanswered, and those that have.
+    pub misses_hang: bool,
+    pub hung: Vec<Waiter>,
     /// How many more asks are refused as busy.
     pub busy: usize,
     /// The first index that no parent delivers.
@@ -97,7 +100,11 @@ impl Service for Shelf {
             return Some(answer);
         }
         let waiter = later();
-        std::thread::spawn(move || waiter(answer));
+        if state.misses_hang {
+            state.hung.push(waiter);
+        } else {
+            std::thread::spawn(move || waiter(answer));
+        }
         None
     }
 

@@ -5,11 +5,16 @@ use std::io::Read;
 
 use bytes::BytesMut;
 use ridgeline_core::testing::{TestKey, name};
-use ridgeline_http_face::limits::TICKET_BYTES_MAX;
+use ridgeline_http_face::limits::{
+    ASKS_WAITING_MAX, READ_AHEAD_OWN_SEGMENTS, READ_AHEAD_SHARED_SEGMENTS, TICKET_BYTES_MAX,
+};
 use ridgeline_wire::stream::{decode_answer, encode_ask};
-use ridgeline_wire::{Ask, Refusal};
+use ridgeline_wire::{Answer, Ask, Refusal};
 
-use crate::harness::{Edge, pass_for};
+use crate::harness::{Edge, eventually, pass_for};
+
+const UPGRADE: &[u8] =
+    b"GET /.ridgeline/asks HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: ridgeline/1\r\n\r\n";
 
 #[test]
 fn a_pass_is_for_the_peers_address_and_ticket() {
@@ -32,8 +37,7 @@ fn asks_sent_behind_the_upgrade_get_segments_with_their_proofs() {
     assert_eq!(edge.get("/.ridgeline/asks", &[]).status, 426);
     for cold in [false, true] {
         edge.shelf.state().cold = cold;
-        let head = "GET /.ridgeline/asks HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: ridgeline/1";
-        let mut request = format!("{head}\r\n\r\n").into_bytes();
+        let mut request = UPGRADE.to_vec();
         for index in 0..64 {
             encode_ask(index, &Ask::Segment { name: signed.file.name_id(), index }, &mut request);
         }
@@ -52,5 +56,35 @@ fn asks_sent_behind_the_upgrade_get_segments_with_their_proofs() {
         }
         let expected = signed.encoded.iter().cloned().map(Ok).chain([Err(Refusal::NotFound)]);
         assert!(answers.into_values().eq(expected));
+    }
+}
+
+#[test]
+fn stalled_connections_share_one_bound_and_lock_nobody_out() {
+    let edge = Edge::start();
+    let bytes = edge.publish("/studio/patch", 1 << 20);
+    let mut request = UPGRADE.to_vec();
+    for id in 0..ASKS_WAITING_MAX as u32 {
+        encode_ask(id, &Ask::Segment { name: name("/studio/patch").id(), index: 0 }, &mut request);
+    }
+    let count = READ_AHEAD_SHARED_SEGMENTS / ASKS_WAITING_MAX + 8;
+    let bound = READ_AHEAD_SHARED_SEGMENTS + count * READ_AHEAD_OWN_SEGMENTS;
+    let asked = || edge.shelf.state().asked.len();
+    // The second time shows that closing gave the room back.
+    for _ in 0..2 {
+        edge.shelf.state().asked.clear();
+        edge.shelf.state().cold = true;
+        edge.shelf.state().misses_hang = true;
+        let mut stalled: Vec<_> = (0..count).map(|_| edge.connect()).collect();
+        stalled.iter_mut().for_each(|client| client.write(&request));
+        eventually(|| asked() >= bound);
+
+        edge.shelf.state().misses_hang = false;
+        assert!(edge.get("/studio/patch", &[]).body == bytes);
+        assert_eq!(asked(), bound + 64);
+        drop(stalled);
+        edge.shelf.state().cold = false;
+        edge.shelf.state().hung.drain(..).for_each(|waiter| waiter(Answer::Refused(Refusal::Busy)));
+        eventually(|| edge.metric("http_connections") == 0);
     }
 }
