@@ -7,7 +7,7 @@ use ridgeline_core::testing::{label, secret};
 use ridgeline_udp_face::{Settings, ticket};
 use ridgeline_wire::Priority;
 
-use crate::harness::{FALSE, HIT, LOCALHOST, Peer, Relay, eventually};
+use crate::harness::{FALSE, HIT, LOCALHOST, MISS, Peer, Relay, eventually};
 
 /// Asks for false names until the kernel drops this peer's datagrams in `lanes`.
 fn flood_until_shut_out(relay: &Relay, bot: &Peer, lanes: &str) {
@@ -132,8 +132,8 @@ fn a_greedy_guest_does_not_delay_a_modest_one() {
     let relay = Relay::start(Settings::default());
     let (greedy, modest) = (Peer::player(&relay, LOCALHOST), Peer::player(&relay, LOCALHOST));
     let held_up = hold_up(&relay);
-    (0..3).for_each(|_| _ = greedy.ask(FALSE, 0..20, u16::MAX));
-    modest.ask(FALSE, [0], u16::MAX);
+    (0..3).for_each(|_| _ = greedy.ask(MISS, 0..20, u16::MAX));
+    modest.ask(MISS, [0], u16::MAX);
     drop(held_up);
     eventually("all are served", || relay.shelf.askers.lock().len() == 62);
     let askers = relay.shelf.askers.lock();
