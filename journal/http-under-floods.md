@@ -19,14 +19,17 @@ Goodput looked fine because the early players took the late ones' share.
 | A fixed rate of accepts | Not built. A connection costs from about 10 µs (silent) to about 100 µs (a TLS hello), so no one rate fits, and an idle worker would refuse work for nothing |
 | Limits by address | Not built. The bots have 65,536 addresses, and thousands of players share one |
 | A share of processor time, 20% | 22,000 silent connections/s, 8,900 slow readers, 2,650 TLS hellos. Goodput kept 65-72%, under the 70% promised |
-| The same at 15% | 15,000, 7,100 and 2,100. Goodput kept 66-106% |
+| The same at 15% | 14,900, 9,000 and 1,600. Goodput kept 73%, 63% and 89% |
+| 15%, with closing a connection charged too | 8,900 silent connections/s and 6,200 slow readers. Goodput kept 78% and 77% |
 
-Those are single runs on a busy machine, where goodput without a flood moved by 30%. The figures in
-`docs/performance/` are medians.
+The first and fourth rows are single runs on a busy machine, where goodput without a flood moved by
+30%. The last two are medians of three on an idle one. We had guessed that closing was too cheap to
+count, but resetting a slow reader frees all its unsent bytes.
 
-We chose 15%. It is charged by the thread's own CPU clock, so it stays right when the datagram face
-takes most of the core. A connection stops being charged once it has taken 256 KiB. Closing an
-evicted connection is not charged, which is why the share kept is below 85%.
+We chose the last. It is charged by the thread's own CPU clock, so it stays right when the datagram face
+takes most of the core. A connection stops being charged once it has taken 256 KiB. The price is
+that a saturated worker admits honest players slowly too: when 1,500 arrived within 0.6 s, none
+failed, but the p99 was 3.3 s.
 
 Three smaller changes came with it:
 
@@ -45,5 +48,5 @@ evicted in favour of idle bots. The credit now counts as having taken a second.
 ## What is left
 
 Past the door's rate the queue fills again, and a new HTTP player gets in only by luck. Nothing in a
-SYN tells a bot from a player. Downloads under way, and players on the datagram face, are not hurt.
-More workers raise the rate in proportion; beyond that it is a job for filtering upstream.
+SYN tells a bot from a player. Downloads under way are not hurt. Each worker has a door of its own;
+beyond that it is a job for filtering upstream.
