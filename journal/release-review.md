@@ -8,10 +8,10 @@ lost data, breaches of P1-P4 and P6, panics on input, and memory that a peer can
 | Code | Read against |
 |---|---|
 | `core`, `catalogue`, `follower`, `wire`, `relay`, `client`, `release`, `install`, and the receiving half of `pull` | The promises and `docs/protocol.md`; quick_cache 1.0's source |
-| `udp-face`, `http-face`, `control` | The promises; tokio-rustls 0.26's write path |
+| `udp-face`, `http-face`, `control` | The promises; rustls 0.23's raw-key check, client authentication and ALPN; tokio-rustls 0.26's write path |
 | `registry`, `registry-client` | openraft 0.10.2's docs and source on relaxed reads, log reversion and purging; redb 5.0's docs on integrity checks |
 | `origin`, `upload`, and the commit path of `publisher` | P2, and the same redb docs |
-| The `unsafe` blocks in `ffi`, `udp-face` and `http-face`, and the product's socket options | Their own stated contracts. The reader did not open the kernel's manual pages or rustls's source. |
+| The `unsafe` blocks in `ffi`, `udp-face` and `http-face`, and the product's socket options | Their stated contracts; the kernel's `SO_MEMINFO` code; socket(7) on reuseport steering. The other options were judged from the reader's knowledge alone. |
 
 Lab code, the command line and congestion control were not read. Nothing was fuzzed for this review.
 
@@ -25,6 +25,7 @@ Lab code, the command line and congestion control were not read. Nothing was fuz
 | On the HTTPS fallback, a write to a closed link could kill a C launcher with SIGPIPE. rustls writes with `writev`, which has no `MSG_NOSIGNAL` | A ten-line program on the standard library alone. No test in the repository covers it | That link writes with `send` |
 | A dishonest core could pad a true round reply with millions of repeated rows. The edge hashed each under the lock that players' nonces need, and kept that core as its parent | Reading; a test now covers the refusal | More changes than a table has rows are refused |
 | A revoked key could add Raft entries without limit, by revoking itself again | Reading; a test now covers it | A repeat is answered without the log |
+| A revoked key could still open 512 links and hold a 5 MiB request on each | Reading; a test covers the registry's side | Its frames may have 4 KiB |
 | An origin's salvage took any failed read for junk, so a shortage of descriptors could punch out a good tree | Reading. No test covers it | Only damage counts as junk |
 
 Sharing the read-ahead has a price. Bots that take all of it hold every cold HTTP download to eight
@@ -37,7 +38,7 @@ Each of the first seven is stated in the docs.
 
 | Finding | Why it stays |
 |---|---|
-| Any publisher's key, revoked or not, can hold 2.5 GiB of unfinished requests on a registry replica or an origin | Closing its links unread would turn an honest publisher's "key revoked" into "unavailable" |
+| A valid key can hold 2.5 GiB of unfinished requests on a registry replica or an origin. On an origin, links from before a revocation keep that allowance | Cutting an upload short would turn an honest publisher's "key revoked" into "unavailable" |
 | Aborts and retires count against no quota, so a valid key can grow the catalogue until it is revoked | It needs a new field in the account |
 | A thief can retire names before the revocation, and origins then delete their trees | Retiring with the publisher's key is intended. A longer grace would trade space for safety |
 | Rot in `names.redb` goes unseen. It cannot rebind a name: the catalogue decides whether a name is known, and an entry that the index points to is checked. It can hide a name from listings, or lose an abort, and that replica would then accept a commit that the others refuse | redb checks only by reading the whole file at each start |

@@ -246,6 +246,11 @@ impl Link {
         self.remote
     }
 
+    /// Makes any long frame end the link: for a peer that is owed a refusal and no memory.
+    pub fn take_only_short_frames(&mut self) {
+        self.reader.frames.decoder_mut().set_max_frame_length(SHORT_FRAME_BYTES_MAX);
+    }
+
     /// See [`LinkWriter::send`].
     pub async fn send<T: Serialize + ?Sized>(&mut self, message: &T) -> Result<(), LinkError> {
         self.writer.send(message).await

@@ -19,7 +19,10 @@ use crate::{Replica, seal, transfer};
 /// A reply that may still be waiting for the disk.
 type Pending = BoxFuture<'static, Reply>;
 
-pub async fn serve(replica: &Replica, link: Link, key: GrantedKey) -> Result<(), LinkError> {
+pub async fn serve(replica: &Replica, mut link: Link, key: GrantedKey) -> Result<(), LinkError> {
+    if replica.follower.may_use(Time::now(), key.id()) == Err(Refusal::Revoked) {
+        link.take_only_short_frames();
+    }
     let (reader, mut writer) = link.split();
     let (replies, mut pending) = mpsc::channel(REPLIES_PENDING_MAX);
     let mut session = Session { replica, reader, key, upload: None, sealed: None };

@@ -50,6 +50,11 @@ impl Desk {
             return Err(DropReason::NotAdmitted);
         }
         loop {
+            if let Peer::Publisher(key) = link.peer()
+                && self.node.state.ledger().tables.is_revoked(key.id())
+            {
+                link.take_only_short_frames();
+            }
             let request: Request = within(IDLE_TIMEOUT, link.recv()).await?;
             self.node.metrics.count_request(request.kind());
             let is_backup = matches!(request, Request::Query(Query::Backup));

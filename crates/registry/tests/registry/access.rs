@@ -3,10 +3,12 @@
 use ridgeline_control::{Purpose, dial};
 use ridgeline_core::testing::{TestKey, label, name, operator, secret};
 use ridgeline_core::{Grant, Member, Publisher, Revocation, Role, Standing};
-use ridgeline_registry_client::Refusal;
+use ridgeline_registry_client::{Query, Refusal, Reply, Request};
 use ridgeline_wire::follow::RoundReply;
 
-use crate::group::{Group, UPLOAD, account, identity, is_revoked, refusal, round_request};
+use crate::group::{
+    Group, UPLOAD, account, identity, is_revoked, key_identity, refusal, round_request,
+};
 
 #[tokio::test]
 async fn a_publisher_reaches_only_its_own_names() {
@@ -77,6 +79,20 @@ async fn a_key_can_revoke_itself_only_and_for_ever() {
     assert_eq!(refusal(group.operator().grant(key.row.grant.clone()).await), revoked);
     let tables = group.next_round().await.2;
     assert!(is_revoked(&tables, key) && !is_revoked(&tables, &other));
+}
+
+#[tokio::test]
+async fn a_revoked_key_cannot_make_a_replica_read_a_long_request() {
+    let group = Group::start(1).await;
+    let (identity, address) = (key_identity(&group.key), group.replica_record(0).addresses.publish);
+    let long = Request::Query(Query::LookUp(vec![name("/studio/a"); 1000]));
+    let ask = async || {
+        let mut link = dial(&identity, address.unwrap(), Purpose::Registry).await.unwrap();
+        link.call::<_, Reply>(&long).await
+    };
+    assert!(ask().await.is_ok());
+    group.revoke(&group.key).await;
+    assert!(ask().await.is_err());
 }
 
 #[tokio::test]
