@@ -44,6 +44,8 @@ fn main() -> ExitCode {
         Err(error) => return refuse_usage(&error),
     };
     start_logging();
+    #[cfg(feature = "lab")]
+    warn_of_switches();
     raise_open_files_limit();
     let context = Context::new(cli.config, cli.json);
     let outcome = cli.command.run(&context).and_then(|report| context.output().report(&report));
@@ -63,6 +65,15 @@ fn refuse_usage(error: &clap::Error) -> ExitCode {
         return output::Output::new(json).fail(&Exit::Usage.because(cause));
     }
     error.exit()
+}
+
+/// A switch that was left in a host's environment must not go unnoticed.
+#[cfg(feature = "lab")]
+fn warn_of_switches() {
+    let on = ridgeline_core::lab::switches().trim_matches(',');
+    if !on.is_empty() {
+        tracing::warn!("RIDGELINE_LAB is set to {on:?}: this process may break its promises");
+    }
 }
 
 /// The usual soft limit of 1,024 is below what an edge or a large local cluster needs.

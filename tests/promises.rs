@@ -51,3 +51,12 @@ fn the_simulation_catches_the_planted_bugs_in_its_code() {
         assert!(failures.contains(&format!("broke {promise}")), "{bug}: {failures}");
     }
 }
+
+#[test]
+fn a_process_says_when_a_switch_is_on() {
+    let warns = |switches| {
+        let outcome = Outcome::of(lab("sim --seed 0").env("RIDGELINE_LAB", switches));
+        outcome.stderr.contains("RIDGELINE_LAB is set to")
+    };
+    assert_eq!([warns(""), warns("no-read-ahead")], [false, true]);
+}

@@ -1,11 +1,19 @@
 //! Switches that plant a bug, make a node dishonest or turn a defence off, for the lab's tests.
 
-/// Whether the comma-separated environment variable `RIDGELINE_LAB` lists `name`.
+/// The switches that are on: the comma-separated environment variable `RIDGELINE_LAB`.
 #[cfg(feature = "lab")]
-pub fn switch(name: &str) -> bool {
+#[inline]
+pub fn switches() -> &'static str {
     static ON: std::sync::LazyLock<String> =
         std::sync::LazyLock::new(|| std::env::var("RIDGELINE_LAB").unwrap_or_default());
-    !ON.is_empty() && ON.split(',').any(|on| on == name)
+    &ON
+}
+
+/// Whether [`switches`] lists `name`.
+#[cfg(feature = "lab")]
+pub fn switch(name: &str) -> bool {
+    let on = switches();
+    !on.is_empty() && on.split(',').any(|on| on == name)
 }
 
 /// Always off, so the compiler removes what the switch guards.
