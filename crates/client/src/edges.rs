@@ -11,8 +11,8 @@ use ridgeline_core::Time;
 use tokio::time::{sleep, timeout};
 
 use crate::limits::{
-    EDGES_PER_WAVE, GRUDGE, HOMECOMING_EVERY, LINKS_MAX, OTHER_EDGE_WITHIN, PAUSE_MAX,
-    ROUTES_PER_SEARCH, SHUN_FIRST, WAVE,
+    DOUBTS_MAX, EDGES_PER_WAVE, GRUDGE, HOMECOMING_EVERY, LINKS_MAX, OTHER_EDGE_WITHIN, PAUSE_MAX,
+    ROUTES_PER_SEARCH, SHUN_DOUBLINGS_MAX, SHUN_FIRST, WAVE, WAVES_PER_DOUBT,
 };
 use crate::link::{Link, Route, Transport};
 use crate::{Config, Via};
@@ -114,9 +114,9 @@ impl Edges {
             let worse = own.failures > grudge(best).failures || abroad(edge) != abroad(best);
             let waves = (rank / EDGES_PER_WAVE) as u32 + u32::from(worse);
             for (delay, transport) in Transport::choices(config, &config.edges[edge]) {
-                let doubts = own.datagram_failures.saturating_sub(1).min(4);
+                let doubts = own.datagram_failures.saturating_sub(1).min(DOUBTS_MAX);
                 let doubted = transport == Transport::Udp && config.via.is_none();
-                let waves = waves + if doubted { 3 * doubts } else { 0 };
+                let waves = waves + if doubted { WAVES_PER_DOUBT * doubts } else { 0 };
                 let delay = delay + WAVE * waves + (own.shunned_until - now);
                 routes.push((delay, Route { edge, transport }));
             }
@@ -188,7 +188,8 @@ impl Edges {
     pub fn shun(&self, link: &Link) {
         if link.close() {
             self.begrudge(link.route.edge, |grudge| {
-                grudge.shunned_until = grudge.latest + SHUN_FIRST * (1 << grudge.lies.min(6));
+                grudge.shunned_until =
+                    grudge.latest + SHUN_FIRST * (1 << grudge.lies.min(SHUN_DOUBLINGS_MAX));
                 grudge.lies += 1;
                 grudge.failures += 1;
             });

@@ -118,7 +118,7 @@ impl Key {
             let head = &bulletin.bulletin().tables.keys;
             let row = codec::decode::<RowProof<KeyRow>>(bytes)?.check(&self.id, head)?;
             let (granted, drawn) = (row.open(&anchor)?, bulletin.drawn());
-            Ok((Proof { granted, table: head.root, drawn }, row.revocation.is_some()))
+            Ok((Proof { granted, table: head.root, drawn }, row.is_revoked()))
         });
         let (proof, revoked) = found.await?;
         let known = &mut *self.known.lock();

@@ -33,6 +33,12 @@ pub const EDGES_PER_WAVE: usize = 3;
 /// The time between such waves. Each recent failure also puts an edge back by one.
 pub const WAVE: Duration = Duration::from_millis(250);
 
+/// The waves that UDP to an edge is put back by, for each such link after the first that has died.
+pub const WAVES_PER_DOUBT: u32 = 3;
+
+/// The most of those deaths that count, so that UDP is still tried.
+pub const DOUBTS_MAX: u32 = 4;
+
 /// Ways to an edge that one search tries. If all fail, the next search takes others.
 pub const ROUTES_PER_SEARCH: usize = 16;
 
@@ -68,6 +74,9 @@ pub const OTHER_EDGE_WITHIN: Duration = Duration::from_secs(1);
 
 /// How long an edge is left alone after sending something false. Each further lie doubles it.
 pub const SHUN_FIRST: Duration = Duration::from_secs(1);
+
+/// The most lies that double it: about a minute.
+pub const SHUN_DOUBLINGS_MAX: u32 = 6;
 
 /// How long an edge's failures and lies count against it, from the latest.
 pub const GRUDGE: Duration = Duration::from_secs(120);

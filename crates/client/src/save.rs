@@ -5,6 +5,7 @@ use std::io::{self, IoSlice, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
 use ridgeline_core::{Hash, Time};
+use ridgeline_disk::blocking;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::effort::Effort;
@@ -22,11 +23,10 @@ impl Reader {
     pub async fn save(self, path: &Path, progress: impl FnMut(u64, u64)) -> Result<(), Error> {
         let disk = |cause| Error::Disk { path: path.to_owned(), cause };
         let (target, resume) = (path.to_owned(), self.is_whole());
-        let part =
-            joined(spawn_blocking(move || Part::open(&target, resume))).await.map_err(disk)?;
+        let part = blocking(move || Part::open(&target, resume)).await.map_err(disk)?;
         let (hidden, total) = (part.path.clone(), self.remaining());
         match self.fill(part, total, progress).await {
-            Ok(part) => joined(spawn_blocking(move || part.commit(total))).await.map_err(disk),
+            Ok(part) => blocking(move || part.commit(total)).await.map_err(disk),
             Err(Stop::Disk(cause)) => Err(disk(cause)),
             Err(Stop::Download(error)) => {
                 let useful = resume && matches!(error, Error::Unavailable { .. });
@@ -116,7 +116,7 @@ impl Part {
     async fn resume(mut self, file: File) -> Result<(Self, Reader), Stop> {
         let bound = file.bound.clone();
         let survey = move || Kept::survey(&mut self.file, &bound).map(|kept| (self, kept));
-        let (part, mut kept) = joined(spawn_blocking(survey)).await?;
+        let (part, mut kept) = blocking(survey).await?;
         let unfinished = kept.pop_if(|last| !last.is_whole_tree(&file.bound));
         kept.retain(|tree| tree.is_whole_tree(&file.bound));
         if let Some(last) = unfinished.filter(|last| last.segments.end < file.bound.segments()) {
@@ -198,10 +198,6 @@ impl Writer {
 
     async fn finish(mut self) -> io::Result<Part> {
         self.write().await?;
-        joined(self.writing).await
+        self.writing.await?
     }
-}
-
-async fn joined<T>(task: JoinHandle<io::Result<T>>) -> io::Result<T> {
-    task.await?
 }

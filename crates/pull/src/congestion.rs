@@ -16,6 +16,10 @@ use crate::loss::{Loss, Pattern, Verdict};
 
 /// Doubles the rate each round.
 const STARTUP_GAIN: f64 = 2.77;
+/// Start-up goes on while each round's rate is this many times the best before it.
+const STARTUP_GROWTH: f64 = 1.25;
+/// Empties the queue that start-up has made.
+const STARTUP_DRAIN_GAIN: f64 = 0.5;
 /// A cycle tries for more in its first round, drains the queue that this made, and then holds.
 const PROBE_GAIN: f64 = 1.25;
 const DRAIN_GAIN: f64 = 0.75;
@@ -32,6 +36,11 @@ const WINDOW_GAIN: f64 = 1.75;
 const CONTESTED_WINDOW_GAIN: f64 = 2.5;
 /// What each round trip adds to the pace, the window and the ceiling, whatever their size.
 const EXTRA_BYTES: f64 = ANSWER_BYTES_MAX as f64 / 2.0;
+/// A round whose best trip is this many times the path's own had a standing queue.
+const QUEUED_RTT_RATIO: f64 = 1.25;
+/// What a congested round leaves of the window, and how the ceiling grows in any other.
+const CEILING_CUT: f64 = 0.8;
+const CEILING_GROWTH: f64 = 1.02;
 /// The rate is the best of this many rounds, which is more than one cycle.
 const RATE_ROUNDS: usize = 10;
 /// How long the lowest round trip is believed before the queue is drained to measure it again.
@@ -199,7 +208,7 @@ impl Congestion {
             _ if self.is_short() && on_hold > in_flight => HELD_GAIN,
             _ if self.is_short() => SHORT_PATH_GAIN,
             Phase::Startup { .. } => STARTUP_GAIN,
-            Phase::Drain => 0.5,
+            Phase::Drain => STARTUP_DRAIN_GAIN,
             Phase::Cruise { step: 0, .. } => PROBE_GAIN,
             Phase::Cruise { step: ..DRAINED_BY, drained: false } => DRAIN_GAIN,
             Phase::Cruise { .. } | Phase::MeasureRtt { .. } => 1.0,
@@ -273,7 +282,7 @@ impl Congestion {
         let rate = self.rate();
         self.phase = match self.phase {
             Phase::Startup { .. } if congested => Phase::Drain,
-            Phase::Startup { best, .. } if rate >= 1.25 * best => {
+            Phase::Startup { best, .. } if rate >= STARTUP_GROWTH * best => {
                 Phase::Startup { best: rate, flat_rounds: 0 }
             }
             Phase::Startup { flat_rounds: 2, .. } if !underused => Phase::Drain,
@@ -299,11 +308,12 @@ impl Congestion {
     /// Moves the ceiling, and says whether this round's loss came from a full queue.
     fn judge_loss(&mut self) -> bool {
         let Round { delivered_before, rtt_min, .. } = self.round;
-        let queued = rtt_min.is_some_and(|rtt| rtt > self.rtt_min().mul_f64(1.25) + TIMER_SLACK);
+        let queued =
+            rtt_min.is_some_and(|rtt| rtt > self.rtt_min().mul_f64(QUEUED_RTT_RATIO) + TIMER_SLACK);
         let verdict = self.loss.judge_round(self.delivered - delivered_before, queued);
-        let smaller = 0.8 * self.window() as f64;
+        let smaller = CEILING_CUT * self.window() as f64;
         self.ceiling = match verdict {
-            Verdict::Usual => self.ceiling * 1.02 + EXTRA_BYTES / 2.0,
+            Verdict::Usual => self.ceiling * CEILING_GROWTH + EXTRA_BYTES / 2.0,
             Verdict::FullQueue => smaller,
             Verdict::Heavy => smaller.max(self.pipe()),
         };

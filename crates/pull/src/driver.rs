@@ -4,16 +4,14 @@ use std::cell::RefCell;
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::net::SocketAddr;
 use std::ops::{Deref, DerefMut};
-use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use quinn_udp::{BATCH_SIZE, RecvMeta, UdpSocketState};
 use ridgeline_core::{Time, random_bytes};
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
-use tokio::time::{Instant, Sleep};
 
-use crate::{Entry, Outcome, Puller, Settings, socket};
+use crate::{Alarm, Entry, Outcome, Puller, Settings, socket};
 
 /// The most that the kernel joins into one read.
 const READ_BYTES: usize = 1 << 16;
@@ -33,8 +31,7 @@ pub struct Driver<T> {
     /// The tag prefixes that the kernel lets through.
     admitted: Option<[u32; 2]>,
     request: Vec<u8>,
-    timer: Pin<Box<Sleep>>,
-    armed_for: Option<Time>,
+    alarm: Alarm,
 }
 
 impl<T> Driver<T> {
@@ -53,8 +50,7 @@ impl<T> Driver<T> {
             state,
             admitted: None,
             request: Vec::new(),
-            timer: Box::pin(tokio::time::sleep_until(Instant::now())),
-            armed_for: None,
+            alarm: Alarm::default(),
         })
     }
 
@@ -155,12 +151,7 @@ impl<T> Driver<T> {
         if due <= now {
             return Poll::Ready(());
         }
-        // Most deadlines only move later. Waking early is cheaper than moving the timer each time.
-        if self.armed_for.is_none_or(|armed| due < armed) {
-            self.timer.as_mut().reset(Instant::now() + (due - now));
-            self.armed_for = Some(due);
-        }
-        self.timer.as_mut().poll(context).map(|()| self.armed_for = None)
+        self.alarm.poll(context, now, due)
     }
 }
 

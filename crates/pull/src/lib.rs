@@ -8,6 +8,7 @@
 //! A reply counts only if it echoes the unguessable tag of a pending ask. Beyond that, nothing is
 //! trusted or verified here: an [`Outcome`] holds bytes that its owner must still check.
 
+mod alarm;
 mod congestion;
 mod driver;
 mod estimate;
@@ -25,6 +26,7 @@ use bytes::Bytes;
 use ridgeline_wire::Refusal;
 use ridgeline_wire::datagram::Pass;
 
+pub use alarm::Alarm;
 pub use driver::Driver;
 pub use puller::{Counts, Puller};
 

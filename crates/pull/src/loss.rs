@@ -11,6 +11,10 @@ const RANDOM_MAX: f64 = 0.1;
 const RANDOM_MAX_QUEUED: f64 = 0.02;
 /// One lost request, or one lost word that asks are held, takes many whole answers with it.
 const WHOLE_WEIGHT: f64 = 0.125;
+/// What each round leaves of the weight of those before it.
+const FADING: f64 = 0.95;
+/// Loss that is this share above what is tolerated is heavy.
+const HEAVY_MARGIN: f64 = 0.04;
 /// With no queue in sight, loss is judged over at least this many bytes.
 const SAMPLE_BYTES: f64 = 32.0 * SEGMENT;
 
@@ -73,7 +77,7 @@ impl Loss {
         let lost = scattered + runs + WHOLE_WEIGHT * whole;
         let round = Sample { lost, total: lost + delivered as f64 };
         let own = if queued { scattered.min(RANDOM_MAX_QUEUED * round.total) } else { scattered };
-        self.usual = Sample { lost: own, ..round }.after(self.usual, 0.95);
+        self.usual = Sample { lost: own, ..round }.after(self.usual, FADING);
         // Requests are lost as often as replies, and chance needs a margin.
         let tolerated = 3.0 * self.random();
         if queued && scattered + runs > tolerated * round.total {
@@ -81,7 +85,7 @@ impl Loss {
         }
         self.unjudged = round.after(self.unjudged, 1.0);
         let sample = self.unjudged;
-        let heavy = sample.lost > (tolerated + 0.04) * sample.total + 2.0 * SEGMENT;
+        let heavy = sample.lost > (tolerated + HEAVY_MARGIN) * sample.total + 2.0 * SEGMENT;
         if heavy || sample.total >= SAMPLE_BYTES {
             self.unjudged = Sample::default();
         }

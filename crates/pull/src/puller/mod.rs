@@ -177,11 +177,6 @@ impl<T> Puller<T> {
         self.settings.silence = silence;
     }
 
-    /// Whether it has a pass, and so can ask.
-    pub fn has_pass(&self) -> bool {
-        self.pass.is_some()
-    }
-
     /// The asks that have not been sent yet.
     pub fn queued(&self) -> usize {
         self.records.len() + self.segments.len()

@@ -5,14 +5,13 @@ mod readers;
 
 use std::collections::{BTreeMap, HashSet};
 use std::ops::ControlFlow;
-use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use ridgeline_core::{KeyId, Time};
+use ridgeline_pull::Alarm;
 use ridgeline_wire::{Answer, Asker, Waiter};
 use tokio::sync::mpsc::UnboundedReceiver;
-use tokio::time::{Instant, Sleep};
 
 pub use self::link::LinkSettings;
 use self::link::ParentLink;
@@ -57,8 +56,7 @@ pub struct Fetcher {
     links: BTreeMap<ParentId, ParentLink>,
     link_settings: LinkSettings,
     readers: Option<Readers>,
-    timer: Pin<Box<Sleep>>,
-    armed_for: Option<Time>,
+    alarm: Alarm,
 }
 
 impl Fetcher {
@@ -77,8 +75,7 @@ impl Fetcher {
             inbox,
             commands: Vec::new(),
             links: BTreeMap::new(),
-            timer: Box::pin(tokio::time::sleep_until(Instant::now())),
-            armed_for: None,
+            alarm: Alarm::default(),
         }
     }
 
@@ -167,10 +164,6 @@ impl Fetcher {
 
     fn poll_timer(&mut self, context: &mut Context<'_>, now: Time) -> Poll<()> {
         let due = self.misses.poll_timeout().unwrap_or(now + TICK);
-        if self.armed_for.is_none_or(|armed| due < armed) {
-            self.timer.as_mut().reset(Instant::now() + (due - now));
-            self.armed_for = Some(due);
-        }
-        self.timer.as_mut().poll(context).map(|()| self.armed_for = None)
+        self.alarm.poll(context, now, due)
     }
 }
