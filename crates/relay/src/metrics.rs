@@ -4,89 +4,68 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 
 use crossbeam_utils::CachePadded;
-use prometheus_client::metrics::counter::{Atomic, Counter};
-use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
-use prometheus_client::registry::Registry;
+use prometheus_client::metrics::counter::Atomic;
+use ridgeline_metrics::{Counter, Gauge, Labelled, count_reason, metrics};
 use ridgeline_wire::Refusal;
 use strum::IntoEnumIterator;
-
-type ByReason<C> = Family<[(&'static str, &'static str); 1], C>;
 
 /// A counter that every worker may bump for every ask.
 pub type HotCounter = Counter<u64, Spread>;
 
-/// Declares the metrics. Each one's doc comment is its help text.
-macro_rules! metrics {
-    ($(#[doc = $help:literal] $name:ident: $kind:ty,)*) => {
-        /// The relay's counters and gauges. Clones share them.
-        #[derive(Clone, Debug, Default)]
-        pub struct Metrics {
-            $(#[doc = $help] pub $name: $kind,)*
-        }
-
-        impl Metrics {
-            /// New metrics, exported with the prefix `relay`.
-            pub fn register(registry: &mut Registry) -> Self {
-                let (metrics, registry) = (Self::default(), registry.sub_registry_with_prefix("relay"));
-                $(registry.register(stringify!($name), $help.trim_matches([' ', '.']), metrics.$name.clone());)*
-                metrics
-            }
-        }
-    };
-}
-
 metrics! {
-    /// Asks for segments that the memory cache answered.
-    hits: HotCounter,
-    /// Asks for real segments that it did not.
-    misses: HotCounter,
-    /// Asks that got no data, by reason.
-    refusals: ByReason<HotCounter>,
-    /// Asks refused because the asker or its class had too many waiting.
-    crowded_out: HotCounter,
-    /// Reads of the catalogue on disk.
-    lookups: Counter,
-    /// Segments being fetched.
-    pending: Gauge,
-    /// Entries made in the pending table.
-    pending_created: Counter,
-    /// Segments fetched before anyone asked for them.
-    read_ahead: Counter,
-    /// Asks sent to parents.
-    upstream_asks: Counter,
-    /// Verified segments from parents.
-    upstream_segments: Counter,
-    /// Verified segments from the disk cache or the origin's store.
-    disk_segments: HotCounter,
-    /// Fetches that gave no verified segment, by reason.
-    drops: ByReason<Counter>,
-    /// Root signatures checked.
-    signature_checks: Counter,
-    /// Segments that waited for the ration of signature checks.
-    signature_waits: Counter,
-    /// Roots in the verified-root cache.
-    verified_roots: Gauge,
-    /// Times that a parent was shunned for a forgery.
-    shuns: Counter,
-    /// Parents that are shunned for a forgery.
-    shunned_parents: Gauge,
-    /// Times that a parent was passed over for stalling or being unreachable.
-    failovers: Counter,
-    /// Bytes in the memory cache.
-    memory_cache_bytes: Gauge,
-    /// Bytes of the disk cache's quota that are in use.
-    disk_cache_bytes: Gauge,
-    /// Segments left out of the disk cache because the disk was slow or full.
-    disk_writes_skipped: Counter,
-    /// Segments that pre-warming has made sure of.
-    prewarmed: Counter,
+    /// The relay's counters and gauges.
+    pub struct Metrics {
+        /// Asks for segments that the memory cache answered.
+        hits: HotCounter,
+        /// Asks for real segments that it did not.
+        misses: HotCounter,
+        /// Asks that got no data, by reason.
+        refusals: Labelled<HotCounter>,
+        /// Asks refused because the asker or its class had too many waiting.
+        crowded_out: HotCounter,
+        /// Reads of the catalogue on disk.
+        lookups: Counter,
+        /// Segments being fetched.
+        pending: Gauge,
+        /// Entries made in the pending table.
+        pending_created: Counter,
+        /// Segments fetched before anyone asked for them.
+        read_ahead: Counter,
+        /// Asks sent to parents.
+        upstream_asks: Counter,
+        /// Verified segments from parents.
+        upstream_segments: Counter,
+        /// Verified segments from the disk cache or the origin's store.
+        disk_segments: HotCounter,
+        /// Fetches that gave no verified segment, by reason.
+        drops: Labelled,
+        /// Root signatures checked.
+        signature_checks: Counter,
+        /// Segments that waited for the ration of signature checks.
+        signature_waits: Counter,
+        /// Roots in the verified-root cache.
+        verified_roots: Gauge,
+        /// Times that a parent was shunned for a forgery.
+        shuns: Counter,
+        /// Parents that are shunned for a forgery.
+        shunned_parents: Gauge,
+        /// Times that a parent was passed over for stalling or being unreachable.
+        failovers: Counter,
+        /// Bytes in the memory cache.
+        memory_cache_bytes: Gauge,
+        /// Bytes of the disk cache's quota that are in use.
+        disk_cache_bytes: Gauge,
+        /// Segments left out of the disk cache because the disk was slow or full.
+        disk_writes_skipped: Counter,
+        /// Segments that pre-warming has made sure of.
+        prewarmed: Counter,
+    }
 }
 
 impl Metrics {
     /// Counts one fetch that failed for `reason`.
     pub(crate) fn count_drop(&self, reason: &'static str) {
-        self.drops.get_or_create(&[("reason", reason)]).inc();
+        count_reason(&self.drops, reason);
     }
 }
 

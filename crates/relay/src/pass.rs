@@ -4,11 +4,10 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use ridgeline_control::{Identity, Link, LinkError, Purpose, dial};
+use ridgeline_control::{Identity, Link, LinkError, Purpose, dial, within};
 use ridgeline_core::{Label, Member, Role};
 use ridgeline_wire::datagram::Pass;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
 
 use crate::Relay;
 use crate::limits::PASS_TIME_MAX;
@@ -35,7 +34,7 @@ impl Relay {
             link.send(&mint(&child.id, (link.remote().ip(), port).into())).await
         };
         // The child asks again if this fails.
-        let _ = timeout(PASS_TIME_MAX, exchange).await;
+        let _ = within(PASS_TIME_MAX, exchange).await;
     }
 
     fn is_child(&self, member: &Member) -> bool {
@@ -50,6 +49,5 @@ pub async fn request(identity: Identity, parent: Member, port: u16) -> Result<Pa
     if link.peer().member().is_none_or(|peer| peer.key != parent.key) {
         return Err(io::Error::other("another node answers at its address").into());
     }
-    let reply = timeout(PASS_TIME_MAX, link.call(&PassRequest { port })).await;
-    reply.unwrap_or(Err(LinkError::TimedOut))
+    within(PASS_TIME_MAX, link.call(&PassRequest { port })).await
 }

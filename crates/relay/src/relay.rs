@@ -59,7 +59,7 @@ impl Relay {
     ) -> io::Result<Arc<Self>> {
         let me = follower.identity().member().cloned();
         let me = me.ok_or_else(|| io::Error::other("a relay needs a node's credential"))?;
-        let metrics = Metrics::register(registry);
+        let metrics = Metrics::register(registry.sub_registry_with_prefix("relay"));
         let disk_bytes = if source.is_some() { 0 } else { mebibytes(settings.disk_mib) };
         let disk = Disk::open(&data_dir.join("cache"), disk_bytes, metrics.clone())?;
         let cache = Arc::new(SegmentCache::new(

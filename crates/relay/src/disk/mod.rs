@@ -18,6 +18,7 @@ use std::sync::{Arc, mpsc};
 use parking_lot::{Condvar, Mutex, RwLock};
 use quick_cache::sync::Cache;
 use ridgeline_core::{BoundFile, KeyId, Time, VerifiedSegment};
+use ridgeline_disk::if_present;
 
 use self::backlog::Backlog;
 use self::index::Index;
@@ -132,11 +133,8 @@ impl Disk {
 
     fn delete(&self, log: LogId) {
         self.change_index(|index| index.remove(log.number));
-        match fs::remove_file(self.path(log)) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => {
-                tracing::warn!(%error, file = %self.path(log).display(), "cannot delete");
-            }
-            _ => {}
+        if let Err(error) = if_present(fs::remove_file(self.path(log))) {
+            tracing::warn!(%error, file = %self.path(log).display(), "cannot delete");
         }
         self.open.remove(&log.number);
     }

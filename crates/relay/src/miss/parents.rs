@@ -167,10 +167,8 @@ fn candidates<'a>(me: &Member, tables: &'a Tables) -> Vec<&'a Member> {
         Role::Core => Role::Origin,
         Role::Origin | Role::Registry => return Vec::new(),
     };
-    let usable = |row: &&Member| {
-        row.role == role && row.standing != Standing::Expelled && row.addresses.udp.is_some()
-    };
-    let mut rows: Vec<_> = tables.members.rows().filter(usable).collect();
+    let mut rows: Vec<_> =
+        tables.serving_as(role).filter(|row| row.addresses.udp.is_some()).collect();
     // A region with no core of its own uses everyone's.
     if role == Role::Core && rows.iter().any(|row| row.region == me.region) {
         rows.retain(|row| row.region == me.region);
