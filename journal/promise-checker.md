@@ -46,7 +46,7 @@ no download under way.
 
 ## What it found
 
-No broken promise. Over six builds, from the first that ran end to end, 264 runs without a planted bug
+No broken promise. Over six builds, from the first that ran end to end, 288 runs without a planted bug
 passed, as did 10,000 simulated runs on each of two builds. One run failed, the very first, because the
 checker asked for a gauge by the wrong name. The fuzzer found nothing.
 
