@@ -34,6 +34,8 @@ on the library instead, and kept them outside the workspace so that nobody else 
 
 - Runs on a shared machine moved by up to 30%, so servers take turns, each repeat starts afresh, and
   the range is printed beside the median.
+- nginx gave 2,703, 2,582 and 1,830 MB/s on large cached files in three single runs. The 3,718 that
+  Ridgeline gave under the flood in the last of them is 2.0 times that run, but 1.4 times the others.
 - Ridgeline is measured under the flood and the others without one, as the goal asks.
 - Cold runs pay for the first touch of fresh memory, which is slow in a virtual machine: it was 38%
   of the edge's time in the first profile. It costs nginx too, for its cache files.
