@@ -68,16 +68,14 @@ fn follower_request(bytes: &[u8]) -> bool {
 fn registry_requests() -> Vec<Vec<u8>> {
     let key = &CAST.editions[0][0].key.row;
     let account = CAST.tables.publishers.rows().next().expect("there are publishers");
+    let commit = Commit { upload: UPLOAD, bindings: vec![binding()], receipts: vec![receipt()] };
     let changes = [
         Change::SetPublisher(operator().sign(account)),
         Change::Grant(key.grant.clone()),
         Change::Revoke(operator().sign(&Revocation { key: key.id })),
         Change::SetMember(CAST.credentials[0].clone()),
-        Change::Commit(Commit {
-            upload: UPLOAD,
-            bindings: vec![binding()],
-            receipts: vec![receipt()],
-        }),
+        Change::Commit(commit.clone()),
+        Change::SignAgain(commit),
         Change::Retire(vec![name("/a/b")]),
         Change::MoveChannel { channel: name("/a/stable"), release: name("/a/b") },
     ];
@@ -93,7 +91,8 @@ fn registry_request(bytes: &[u8]) -> bool {
     match change {
         Change::SetPublisher(account) => account.peek_unverified().is_ok(),
         Change::Revoke(revocation) => revocation.peek_unverified().is_ok(),
-        Change::Commit(Commit { bindings, receipts, .. }) => {
+        Change::Commit(Commit { bindings, receipts, .. })
+        | Change::SignAgain(Commit { bindings, receipts, .. }) => {
             bindings.iter().all(|binding| binding.check_shape().is_ok())
                 && receipts.iter().all(|receipt| receipt.peek_unverified().is_ok())
         }
