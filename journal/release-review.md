@@ -43,9 +43,7 @@ Each of the first seven is stated in the docs.
 | A thief can retire names before the revocation, and origins then delete their trees | Retiring with the publisher's key is intended. A longer grace would trade space for safety |
 | Rot in `names.redb` goes unseen. It cannot rebind a name: the catalogue decides whether a name is known, and an entry that the index points to is checked. It can hide a name from listings, or lose an abort, and that replica would then accept a commit that the others refuse | redb checks only by reading the whole file at each start |
 | The two gaps in [the start-up rule](registry-start-up.md) | No small change closes either |
-| Over HTTP, a name that a channel also reaches gives the channel's file until the edge has heard of the name | The cure is a round for every request through a channel |
 | A manifest of tiny entries decodes to about 30 times its size | It needs a valid key, whose holder can ship any program anyway |
-| An HTTP request can get a false 404 if the edge empties a damaged catalogue in the instant between that request's round and its look-up | The datagram path checks again after the look-up; the HTTP face has no catalogue size to check against |
 
 ## Assumptions that held
 
@@ -58,3 +56,10 @@ Each of the first seven is stated in the docs.
 - Each end of a control link ties the operator's credential to the key that signed the handshake.
   Resumption is off.
 - No path or link in a decoded manifest leaves its folder, and an install follows no link.
+
+## Two wrong answers over HTTP, fixed afterwards
+
+A fresh name that a channel also reached gave the channel's file until the edge had heard of the
+name. Every request through a channel now waits for a round, which also removed the rule about how
+old a round may be. It costs up to 100 ms a request. And an edge that emptied a damaged catalogue
+between a request's round and its look-up could say 404; it now says 503 until it has caught up.

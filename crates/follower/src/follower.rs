@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::JoinHandle;
 use std::{fmt, io};
 
@@ -54,6 +54,7 @@ pub(crate) struct Shared {
     pub catalogue: Catalogue,
     /// A copy of `saved.era`, whose lock is held across a sync.
     pub era: AtomicU64,
+    pub refilling: AtomicBool,
     pub rounds: Mutex<Rounds<Joined>>,
     /// Tells the driver that `rounds` has something new.
     pub poke: Notify,
@@ -137,6 +138,7 @@ impl Follower {
             data_dir: data_dir.to_owned(),
             seeds,
             era: AtomicU64::new(saved.era),
+            refilling: AtomicBool::new(false),
             saved: Mutex::new(saved),
             catalogue,
             permits: ArcSwap::from_pointee(rounds.lease.permits().clone()),
@@ -218,6 +220,12 @@ impl Follower {
     /// before and after the look-up.
     pub fn applied(&self) -> u64 {
         self.0.applied()
+    }
+
+    /// Whether the catalogue has been emptied and has yet to catch up, so that it may lack names
+    /// that it had when [`Follower::fresh`] returned.
+    pub fn is_refilling(&self) -> bool {
+        self.0.refilling.load(Ordering::Acquire)
     }
 
     /// Whether the lease holds and the catalogue is as long as the latest bulletin says.

@@ -92,7 +92,9 @@ impl Pages {
         if self.shared.views.borrow().as_ref().is_some_and(|view| view.bulletin.era == era) {
             self.shared.set_applied(ours.size);
         }
-        if ours != head {
+        if ours == head {
+            self.shared.refilling.store(false, Ordering::Release);
+        } else {
             self.fetch(view, ours.size).await?;
         }
         Ok(ours == head)
@@ -148,6 +150,7 @@ fn rewind(shared: &Shared, observer: &Arc<dyn Observer>, era: u64) -> io::Result
     shared.set_applied(0);
     if shared.catalogue.size() > 0 {
         tracing::warn!("the catalogue is damaged or from before a restore; fetching it again");
+        shared.refilling.store(true, Ordering::Release);
         shared.catalogue.truncate(0)?;
         observer.rewound();
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures_util::future::LocalBoxFuture;
-use ridgeline_core::{BoundFile, Name, NameId, Time};
+use ridgeline_core::{BoundFile, Name, NameId};
 use ridgeline_wire::{Refusal, Service};
 
 /// Names and channels, on top of the segments and key checks of a [`Service`].
@@ -13,9 +13,6 @@ pub trait Content: Service {
 
     /// Where the channel pointed at the last round.
     fn channel(&self, channel: NameId) -> Option<Name>;
-
-    /// When the last round began: [`Content::channel`] knows every move acknowledged before then.
-    fn known_until(&self) -> Time;
 
     /// Waits until everything acknowledged before this call is known.
     fn catch_up(&self) -> LocalBoxFuture<'_, Result<(), Refusal>>;

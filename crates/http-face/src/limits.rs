@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ridgeline_core::limits::{CHANNEL_WINDOW, LEASE, REVOCATION_WINDOW};
+use ridgeline_core::limits::{LEASE, REVOCATION_WINDOW};
 
 /// The default for open connections. At the bound, a new one evicts one that moves few bytes.
 pub const CONNECTIONS_MAX: usize = 8192;
@@ -50,7 +50,7 @@ pub const TICKET_BYTES_MAX: usize = ridgeline_wire::datagram::TICKET_BYTES_MAX;
 /// Ranges in one request. With more, the header is ignored and the whole file sent.
 pub const RANGES_MAX: usize = 32;
 
-/// Requests that wait for a round before a negative answer or a channel. Past it, 503 and the
+/// Requests that wait for a round before a negative answer. Past it, 503 and the
 /// connection closes. It is well under [`CONNECTIONS_MAX`], so false names cannot hold them all.
 pub const ROUND_WAITERS_MAX: usize = 1024;
 
@@ -102,9 +102,6 @@ pub const QUIET_MAX_DRAINING: Duration = Duration::from_secs(1);
 /// How often every connection is checked for revoked bytes and time-outs.
 pub const SWEEP_EVERY: Duration = Duration::from_millis(200);
 
-/// How old the last round may be for a channel to be read from it without waiting for another.
-pub const CHANNEL_AGE_MAX: Duration = Duration::from_millis(1900);
-
 /// The most parts in a channel's name, publisher included, that a path is followed through. Each
 /// costs a hash, and a false name could have 500. A deeper channel can still be read.
 pub const CHANNEL_PARTS_MAX: usize = 8;
@@ -112,5 +109,4 @@ pub const CHANNEL_PARTS_MAX: usize = 8;
 const _: () = assert!(
     LEASE.as_millis() * 101 / 100 + 2 * SWEEP_EVERY.as_millis() <= REVOCATION_WINDOW.as_millis()
 );
-const _: () = assert!(CHANNEL_AGE_MAX.as_millis() * 101 / 100 <= CHANNEL_WINDOW.as_millis());
 const _: () = assert!(ROUND_WAIT_MAX.as_millis() < FIRST_ANSWER_WITHIN.as_millis());

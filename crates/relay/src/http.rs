@@ -17,15 +17,18 @@ const HTTP: Asker = Asker { id: 0, priority: Priority::Proven };
 
 impl Content for Relay {
     fn lookup(&self, name: NameId) -> LocalBoxFuture<'_, Result<Arc<BoundFile>, Refusal>> {
-        self.look_up(name, HTTP).boxed_local()
+        let was_refilling = self.follower.is_refilling();
+        let settle = move |found| match found {
+            Err(Refusal::NotFound) if was_refilling || self.follower.is_refilling() => {
+                Err(Refusal::Busy)
+            }
+            found => found,
+        };
+        self.look_up(name, HTTP).map(settle).boxed_local()
     }
 
     fn channel(&self, channel: NameId) -> Option<Name> {
         Some(self.follower.view()?.tables.channels.get(&channel)?.release.clone())
-    }
-
-    fn known_until(&self) -> Time {
-        self.follower.view().map_or(Time::ZERO, |view| view.drawn)
     }
 
     fn catch_up(&self) -> LocalBoxFuture<'_, Result<(), Refusal>> {

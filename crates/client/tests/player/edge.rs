@@ -158,10 +158,6 @@ impl Content for Relay {
         None
     }
 
-    fn known_until(&self) -> Time {
-        Time::ZERO
-    }
-
     fn catch_up(&self) -> LocalBoxFuture<'_, Result<(), Refusal>> {
         Box::pin(async { Err(Refusal::Unavailable) })
     }

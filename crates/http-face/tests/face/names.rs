@@ -1,6 +1,5 @@
 //! Paths, channels and negative answers (P6).
 
-use ridgeline_core::Time;
 use ridgeline_http_face::limits::ROUND_WAITERS_MAX;
 
 use crate::harness::{Edge, eventually};
@@ -56,11 +55,23 @@ fn an_old_round_does_not_answer_for_a_channel() {
     edge.publish("/studio/v1/a", 10);
     let newer = edge.publish("/studio/v2/a", 20);
     edge.shelf.state().point("/studio/stable", "/studio/v1");
-    let (heard, window) = (Time::now(), ridgeline_core::limits::CHANNEL_WINDOW);
-    edge.shelf.state().known_until = heard;
     edge.shelf.state().unheard.push(Box::new(|state| state.point("/studio/stable", "/studio/v2")));
-    std::thread::sleep(window);
     assert_eq!(edge.get("/studio/stable/a", &[]).body, newer);
+    edge.shelf.state().unheard.push(Box::new(|state| state.point("/studio/stable", "/studio/v1")));
+    let reply = edge.get("/.ridgeline/channels/studio/stable", &[]);
+    let json: serde_json::Value = serde_json::from_slice(&reply.body).unwrap();
+    assert_eq!(json["release"], "/studio/v1");
+}
+
+#[test]
+fn a_channel_never_stands_in_for_a_fresh_name() {
+    let edge = Edge::start();
+    edge.publish("/studio/v1/a", 10);
+    edge.shelf.state().point("/studio/stable", "/studio/v1");
+    edge.shelf.state().unheard.push(Box::new(|state| {
+        state.publish("/studio/stable/a", b"its own bytes");
+    }));
+    assert_eq!(edge.get("/studio/stable/a", &[]).body, b"its own bytes");
 }
 
 #[test]

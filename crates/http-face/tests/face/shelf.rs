@@ -24,7 +24,6 @@ pub struct State {
     pub lease_lapsed: bool,
     /// Acknowledged by the registry, and unknown here until the next round.
     pub unheard: Vec<Change>,
-    pub known_until: Time,
     pub rounds: usize,
     pub rounds_hang: bool,
     /// Whether every segment is a miss, answered from another thread.
@@ -120,10 +119,6 @@ impl Content for Shelf {
 
     fn channel(&self, channel: NameId) -> Option<Name> {
         self.state().channels.get(&channel).cloned()
-    }
-
-    fn known_until(&self) -> Time {
-        self.state().known_until
     }
 
     fn catch_up(&self) -> LocalBoxFuture<'_, Result<(), Refusal>> {
