@@ -23,7 +23,8 @@ fn count(report: &Value, tally: &str, kind: &str) -> u64 {
 fn real_processes_keep_the_promises() {
     // A paused edge, and one that restarts from an old disk. A failed run keeps its folder.
     let report = Outcome::of(&mut lab("check --seed 2 --runs 2 --jobs 2")).succeeds();
-    for kind in ["publish ok", "read ok", "read revoked", "probe ok", "resolve ok", "scan ok"] {
+    let files = ["publish ok", "read ok", "read revoked", "probe ok", "resolve ok", "scan ok"];
+    for kind in files.into_iter().chain(["ship ok", "install ok"]) {
         assert!(count(&report, "operations", kind) > 0, "no {kind} in {report}");
     }
     assert!(count(&report, "faults", "old-disk") > 0 && report["lies"].as_u64() > Some(0));

@@ -78,6 +78,8 @@ pub enum Episode {
     BitRot,
     /// Every registry replica, or every origin, is killed at once, at times for longer than a lease
     RestartAll,
+    /// Every node is killed at once, after the other faults
+    Blackout,
     /// A replica forgets what it and only one other hold, and that other is killed
     Amnesia,
     /// One origin is up alone, and then loses what it took in that time
@@ -149,6 +151,7 @@ impl Track {
                 let outage = (self.random.u8(..4) == 0).then_some(Step::Wait(LEASE));
                 during(on(Fault::Kill, &self.nodes), outage)
             }
+            Episode::Blackout => unreachable!("it is on no track"),
             Episode::Amnesia => self.amnesia(),
             Episode::LoneOrigin => {
                 let alone =

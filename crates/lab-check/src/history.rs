@@ -48,6 +48,12 @@ pub enum What {
     Resign { old: KeyId, new: KeyId, acked: bool },
     /// A channel move.
     Move { channel: Name, release: Name, acked: bool },
+    /// A publish of a folder, with the folder's fingerprint.
+    Ship { release: Name, fingerprint: Hash, acked: bool },
+    /// A retire of a release that the registry did not refuse.
+    Retire { release: Name, acked: bool },
+    /// An `update`, or a `get` of a release.
+    Install(Install),
     /// A download.
     Read(Read),
     /// A look-up of a channel.
@@ -128,6 +134,42 @@ impl Read {
     pub fn bytes(&self) -> u64 {
         self.flow.last().map_or(0, |mark| mark.taken)
     }
+}
+
+/// A command that fills a folder with a release.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Install {
+    /// The channel of an update, or the release of a `get`.
+    pub asked: Name,
+    /// Which of the two it was.
+    pub is_update: bool,
+    /// Whether it could use a dishonest edge.
+    pub is_exposed: bool,
+    /// The folder's fingerprint before the command.
+    pub before: Hash,
+    /// The same afterwards.
+    pub after: Hash,
+    /// Whether the player's own file was changed or gone.
+    pub lost_save: bool,
+    /// What the command said.
+    pub ending: Ending,
+}
+
+/// How an [`Install`] ended.
+#[derive(Clone, Debug, Serialize, Deserialize, strum::IntoStaticStr)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Ending {
+    /// With this release.
+    Ok(Name),
+    /// This name was not found.
+    NotFound(Name),
+    /// It timed out.
+    Unavailable,
+    /// The checker killed it.
+    Killed,
+    /// In a way that no fault explains.
+    Error(String),
 }
 
 /// A segment as it was seen on a link.

@@ -14,6 +14,13 @@ pub const RECOVERY_PATIENCE: Duration = Duration::from_secs(20);
 /// The same for a write that a run needs while faults go on.
 pub const WRITE_PATIENCE: Duration = Duration::from_secs(90);
 
+/// What the kernel of a frozen or dead edge may still send on one connection: 256 KiB unsent, the
+/// write that passed that mark, and what is in flight.
+pub const FROZEN_EDGE_BYTES: u64 = 512 << 10;
+
+/// How long the load goes on after every node has been restarted.
+pub const AFTER_BLACKOUT: Duration = Duration::from_secs(3);
+
 /// The pause between two tries.
 pub const RETRY: Duration = Duration::from_millis(100);
 

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use fastrand::Rng;
 use futures_util::future::{join_all, try_join_all};
 use futures_util::{StreamExt, stream};
@@ -18,12 +18,13 @@ use crate::Options;
 use crate::clients::load::Load;
 use crate::clients::player::Reader;
 use crate::clients::witness::Witness;
-use crate::faults::{Fault, Scenario, Track, during};
+use crate::faults::{Episode, Fault, Scenario, Step, TARGET, Track, during};
 use crate::history::{Player, What};
 use crate::judge::Promise;
-use crate::limits::{READ_BACK_WIDTH, READ_PATIENCE, RECOVERY_PATIENCE};
+use crate::limits::{AFTER_BLACKOUT, READ_BACK_WIDTH, READ_PATIENCE, RECOVERY_PATIENCE};
 use crate::rig::{DISHONEST_EDGE, Rig};
 use crate::scene::{Title, persist};
+use crate::shipping::Shipping;
 use crate::theft::Theft;
 
 /// How long the load goes on after the owner has signed again.
@@ -42,6 +43,7 @@ async fn play(rig: &Rig, options: &Options, scenario: Scenario, random: &mut Rng
     let mut theft = Theft::prepare(&load, random.fork()).await?;
     let tracks = Track::all(&options.faults, scenario, random);
     let script = scenario.script(rig.nodes.iter().map(|node| node.id.clone()), random);
+    let shipping = Shipping::prepare(&load, random.fork()).await?;
 
     let flood = options.flood.map(|rate| rig.flood(rate)).transpose()?;
     load.start(random);
@@ -58,14 +60,26 @@ async fn play(rig: &Rig, options: &Options, scenario: Scenario, random: &mut Rng
         Ok(())
     };
     let trouble = try_join_all(tracks.into_iter().map(|track| follow(rig, track, &calm)));
-    let outcome = tokio::try_join!(story, trouble);
+    let faults = async {
+        let _stop_at_the_end = load.stop.drop_guard_ref();
+        tokio::try_join!(story, trouble)?;
+        if options.faults.contains(&Episode::Blackout) {
+            blackout(rig).await?;
+        }
+        anyhow::Ok(())
+    };
+    let (outcome, shipped) = tokio::join!(faults, shipping.play(random.fork()));
     load.finish().await;
-    drop(flood);
-    outcome?;
+    for mut attacker in flood.into_iter().flatten() {
+        ensure!(attacker.try_wait()?.is_none(), "the flood ended before the faults did");
+    }
+    outcome.and(shipped)?;
 
     scan_relays(rig, &load).await;
     empty_caches(rig).await?;
-    tokio::join!(load.read_back(RECOVERY_PATIENCE), require_repair(rig));
+    tokio::join!(load.read_back(RECOVERY_PATIENCE), require_repair(rig), shipping.read_back());
+    theft.read_back().await;
+    require_collection(rig, &shipping.retired_seeds()).await;
     require_purge(rig, &load, &theft).await;
     Ok(())
 }
@@ -79,6 +93,9 @@ fn readers(rig: &Rig) -> Result<Vec<Reader>> {
         let player = if is_honest { Player::Library(edge.id.clone()) } else { Player::Exposed };
         readers.push(Reader::library(scene, player, std::slice::from_ref(edge))?);
         readers.extend(is_honest.then(|| Reader::http(scene, edge)));
+        if edge.id.as_str() == TARGET {
+            readers.push(Reader::fallback(scene, edge)?);
+        }
     }
     Ok(readers)
 }
@@ -88,6 +105,16 @@ async fn follow(rig: &Rig, mut track: Track, calm: &CancellationToken) -> Result
         rig.perform(&track.next_episode()).await?;
     }
     Ok(())
+}
+
+/// Kills every node under load, and starts them all again with the disks that they had.
+async fn blackout(rig: &Rig) -> Result<()> {
+    let kills = rig.nodes.iter().map(|node| (Fault::Kill, node.id.clone())).collect();
+    rig.perform(&[during(kills, []), vec![Step::Wait(AFTER_BLACKOUT)]].concat()).await
+}
+
+fn origins(rig: &Rig) -> impl Iterator<Item = &Witness> {
+    rig.witnesses.iter().map(|witness| &**witness).filter(|witness| witness.role == Role::Origin)
 }
 
 fn relays(rig: &Rig) -> impl Iterator<Item = &Witness> {
@@ -126,7 +153,19 @@ async fn require_repair(rig: &Rig) {
         let goal = format!("{} is repaired{}", origin.node, lacking.unwrap_or_default());
         scene.recorder.record(start, What::Demand { promise: Promise::P2, goal, met });
     };
-    join_all(rig.witnesses.iter().filter(|it| it.role == Role::Origin).map(|it| check(it))).await;
+    join_all(origins(rig).map(&check)).await;
+}
+
+/// Each origin must give back the space of the content that has these `retired` seeds.
+async fn require_collection(rig: &Rig, retired: &[u64]) {
+    let collects = |origin: &Witness| {
+        let node = origin.node.clone();
+        let goal = (Promise::Retire, format!("{node} deletes what was retired"));
+        rig.scene.demand(goal, RECOVERY_PATIENCE, move || {
+            std::future::ready(!rig.search_disk(&node).0.iter().any(|seed| retired.contains(seed)))
+        })
+    };
+    join_all(origins(rig).map(collects)).await;
 }
 
 /// With every key revoked, every relay's memory cache and disk must become empty.

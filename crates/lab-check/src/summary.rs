@@ -70,6 +70,8 @@ impl Run {
             What::Publish { acked, .. }
             | What::Revoke { acked, .. }
             | What::Resign { acked, .. }
+            | What::Ship { acked, .. }
+            | What::Retire { acked, .. }
             | What::Move { acked, .. } => {
                 if *acked {
                     "ok"
@@ -77,6 +79,7 @@ impl Run {
                     "unacknowledged"
                 }
             }
+            What::Install(install) => (&install.ending).into(),
             What::Read(read) => ending(&read.ending),
             What::Resolve { found, .. } => ending(found),
             What::Probe { answer, .. } => ending(answer),

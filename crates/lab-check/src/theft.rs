@@ -100,6 +100,12 @@ impl Theft {
         }
     }
 
+    /// The thief's name must stay dead, also on relays that have lost all that they knew.
+    pub async fn read_back(&self) {
+        let loot = &self.titles[3].name;
+        join_all(self.load.readers.iter().map(|reader| reader.read(loot, None, Pace::Full))).await;
+    }
+
     /// Gives the owner a new key, under which its names come back and the thief's do not.
     pub async fn resign(&mut self) -> Result<()> {
         let (scene, old) = (&self.load.scene, self.owner.key);

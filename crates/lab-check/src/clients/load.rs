@@ -18,7 +18,9 @@ use super::publisher::Publisher;
 use super::witness::Witness;
 use crate::history::What;
 use crate::judge::Promise;
-use crate::limits::{PLAYER_PAUSE, PUBLISHER_PAUSE, READ_BACK_WIDTH, RETRY, WRITE_PATIENCE};
+use crate::limits::{
+    PLAYER_PAUSE, PUBLISHER_PAUSE, READ_BACK_WIDTH, RECOVERY_PATIENCE, RETRY, WRITE_PATIENCE,
+};
 use crate::scene::{Scene, Title};
 
 const CHANNEL: &str = "stable";
@@ -86,6 +88,20 @@ impl Load {
             unread = outcomes.filter_map(std::future::ready).collect().await;
             sleep(RETRY).await;
         }
+    }
+
+    /// A player that only ever fails breaks no other rule, so each must work at last.
+    pub async fn require_service(&self, channel: &Name) {
+        let live = &self.live_name();
+        let served = |reader| async move {
+            let reader: &Reader = reader;
+            let goal = (Promise::Progress, format!("{:?} is served", reader.player()));
+            let both = || async {
+                reader.read(live, None, Pace::Full).await && reader.resolve(channel).await
+            };
+            self.scene.demand(goal, RECOVERY_PATIENCE, both).await
+        };
+        join_all(self.readers.iter().map(served)).await;
     }
 
     pub fn start(&self, random: &mut Rng) {
@@ -206,7 +222,7 @@ impl Load {
                     let range = draw_range(title.content.length, &mut random);
                     reader.read(&title.name, range, Pace::Full).await;
                 }
-                _ => reader.resolve(&channel).await,
+                _ => _ = reader.resolve(&channel).await,
             }
             sleep(PLAYER_PAUSE).await;
         }

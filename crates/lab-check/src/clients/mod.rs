@@ -1,5 +1,7 @@
 //! The clients of a run. Each records what it sent and what it got.
 
+mod command;
+pub mod launcher;
 pub mod load;
 pub mod player;
 pub mod publisher;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::{Method, StatusCode};
@@ -14,7 +15,7 @@ use ridgeline_core::{Hash, Name};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::history::{Failure, Mark, Player, Read, Recorder, What};
+use crate::history::{Failure, Mark, Micros, Player, Read, Recorder, What};
 use crate::limits::READ_PATIENCE;
 use crate::scene::Scene;
 use crate::wire::http;
@@ -53,9 +54,25 @@ impl Reader {
     /// A library player that knows only `edges`. An exposed one is kept to datagrams, since a
     /// dishonest edge lies only there.
     pub fn library(scene: &Arc<Scene>, player: Player, edges: &[Edge]) -> Result<Self> {
+        let via = (player == Player::Exposed).then_some(ridgeline_client::Via::Udp);
+        Self::library_via(scene, player, edges, via)
+    }
+
+    /// A library player on a network that blocks datagrams.
+    pub fn fallback(scene: &Arc<Scene>, edge: &Edge) -> Result<Self> {
+        let (player, via) = (Player::Library(edge.id.clone()), ridgeline_client::Via::Http);
+        Self::library_via(scene, player, std::slice::from_ref(edge), Some(via))
+    }
+
+    fn library_via(
+        scene: &Arc<Scene>,
+        player: Player,
+        edges: &[Edge],
+        via: Option<ridgeline_client::Via>,
+    ) -> Result<Self> {
         let mut config = ridgeline_client::Config::new(scene.config.anchor, edges.to_vec());
         config.timeout = READ_PATIENCE;
-        config.via = (player == Player::Exposed).then_some(ridgeline_client::Via::Udp);
+        config.via = via;
         let via = Via::Library(Client::new(config)?);
         Ok(Self { scene: scene.clone(), player, via })
     }
@@ -76,14 +93,32 @@ impl Reader {
         succeeded
     }
 
-    pub async fn resolve(&self, channel: &Name) {
+    /// Whether the channel was found.
+    pub async fn resolve(&self, channel: &Name) -> bool {
         let start = self.scene.recorder.now();
         let found = match &self.via {
             Via::Http(edge) => resolve_http(*edge, channel).await,
             Via::Library(client) => client.channel(channel).await.map_err(failure),
         };
-        let (channel, player) = (channel.clone(), self.player.clone());
+        self.resolved(start, channel, found)
+    }
+
+    /// Over plain HTTP, reads a `file` of the channel's release that holds the release's name.
+    pub async fn resolve_through(&self, channel: &Name, file: &str) {
+        let (Via::Http(edge), start) = (&self.via, self.scene.recorder.now()) else { return };
+        let body = fetch(*edge, &format!("{channel}/{file}")).await;
+        let found = body.map(|body| name_in(channel, str::from_utf8(&body).ok()));
+        self.resolved(start, channel, found);
+    }
+
+    fn resolved(&self, start: Micros, channel: &Name, found: Result<Name, Failure>) -> bool {
+        let (channel, player, is_found) = (channel.clone(), self.player.clone(), found.is_ok());
         self.scene.recorder.record(start, What::Resolve { channel, player, found });
+        is_found
+    }
+
+    pub fn player(&self) -> &Player {
+        &self.player
     }
 }
 
@@ -127,10 +162,19 @@ async fn read_http(
 }
 
 async fn resolve_http(edge: SocketAddr, channel: &Name) -> Result<Name, Failure> {
-    let (body, _) = get(edge, &format!("/.ridgeline/channels{channel}"), None).await?;
-    let json = patiently(body.collect()).await?.to_bytes();
-    let mut json: serde_json::Value = serde_json::from_slice(&json).unwrap_or_default();
-    serde_json::from_value(json["release"].take()).map_err(|_| Failure::Unavailable)
+    let json = fetch(edge, &format!("/.ridgeline/channels{channel}")).await?;
+    let json: serde_json::Value = serde_json::from_slice(&json).unwrap_or_default();
+    Ok(name_in(channel, json["release"].as_str()))
+}
+
+/// A garbled answer counts as the channel's own name, to which it never points.
+fn name_in(channel: &Name, answer: Option<&str>) -> Name {
+    answer.and_then(|text| text.parse().ok()).unwrap_or_else(|| channel.clone())
+}
+
+async fn fetch(edge: SocketAddr, path: &str) -> Result<Bytes, Failure> {
+    let (body, _) = get(edge, path, None).await?;
+    Ok(patiently(body.collect()).await?.to_bytes())
 }
 
 async fn get(

@@ -1,8 +1,7 @@
 //! A publisher, or a thief with its key, at the `ridgeline` command line.
 
-use std::fs::{self, File};
-use std::path::PathBuf;
-use std::process::Stdio;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -10,10 +9,12 @@ use anyhow::{Result, ensure};
 use ridgeline_config::KeyFolder;
 use ridgeline_core::{KeyId, Label, Name};
 use serde_json::Value;
-use tokio::process::Command;
-use tokio::time::{sleep, timeout};
+use tokio::task::block_in_place;
+use tokio::time::sleep;
 
+use super::command::{self, Exit};
 use crate::content::Content;
+use crate::game::fingerprint;
 use crate::history::What;
 use crate::limits::{COMMAND_PATIENCE, RETRY, WRITE_PATIENCE};
 use crate::scene::{Scene, Title};
@@ -61,7 +62,7 @@ impl Publisher {
             ensure!(
                 Instant::now() < deadline,
                 "`{command} add` fails: see {}",
-                self.log().display()
+                command::log(&self.scene).display()
             );
             sleep(RETRY).await;
         }
@@ -131,11 +132,34 @@ impl Publisher {
         self.run(&["publish", &source, top.as_str()]).await
     }
 
-    pub async fn move_channel(&self, channel: &Name, release: &Name) {
+    /// Publishes `folder` as `release`, unless `doom` comes first and kills the command.
+    pub async fn ship(&self, release: &Name, folder: &Path, doom: impl Future) -> bool {
+        let (fingerprint, start) =
+            (block_in_place(|| fingerprint(folder)), self.scene.recorder.now());
+        let exit =
+            self.command(&["publish", &folder.to_string_lossy(), release.as_str()], doom).await;
+        let (release, acked) = (release.clone(), matches!(exit, Exit::Done(_)));
+        self.scene.recorder.record(start, What::Ship { release, fingerprint, acked });
+        acked
+    }
+
+    /// Whether the retire was acknowledged, or `None` if it was refused and so changed nothing.
+    pub async fn retire(&self, release: &Name) -> Option<bool> {
+        let start = self.scene.recorder.now();
+        let acked = match self.command(&["retire", release.as_str()], sleep(self.patience)).await {
+            Exit::Failed(Some(1), _) => return None,
+            exit => matches!(exit, Exit::Done(_)),
+        };
+        self.scene.recorder.record(start, What::Retire { release: release.clone(), acked });
+        Some(acked)
+    }
+
+    pub async fn move_channel(&self, channel: &Name, release: &Name) -> bool {
         let start = self.scene.recorder.now();
         let reply = self.run(&["channel", "set", channel.as_str(), release.as_str()]).await;
         let (channel, release) = (channel.clone(), release.clone());
         self.scene.recorder.record(start, What::Move { channel, release, acked: reply.is_some() });
+        reply.is_some()
     }
 
     pub async fn revoke(&self) -> bool {
@@ -155,16 +179,13 @@ impl Publisher {
 
     /// The command's JSON, if it exits with 0 in time.
     async fn run(&self, arguments: &[&str]) -> Option<Value> {
-        let log = File::options().create(true).append(true).open(self.log()).ok()?;
-        let mut command = Command::new(&self.scene.binary);
-        command.arg("--json").arg("--config").arg(&self.config).args(arguments);
-        command.env("RIDGELINE_LAB", &self.scene.planted).kill_on_drop(true);
-        let child = command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log).spawn().ok()?;
-        let output = timeout(self.patience, child.wait_with_output()).await.ok()?.ok()?;
-        serde_json::from_slice(&output.stdout).ok().filter(|_| output.status.success())
+        match self.command(arguments, sleep(self.patience)).await {
+            Exit::Done(json) => Some(json),
+            _ => None,
+        }
     }
 
-    fn log(&self) -> PathBuf {
-        self.scene.dir.join("commands.log")
+    async fn command(&self, arguments: &[&str], doom: impl Future) -> Exit {
+        command::run(&self.scene, &self.config, arguments, doom).await
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ridgeline_core::limits::{CHANNEL_WINDOW, REVOCATION_WINDOW};
-use ridgeline_core::{KeyId, Label, Name};
+use ridgeline_core::{Hash, KeyId, Label, Name};
 
 use crate::content::Content;
 use crate::history::{Event, Micros, What, micros};
@@ -46,11 +46,14 @@ pub struct Attempt {
 #[derive(Debug, Default)]
 pub struct Facts {
     pub names: BTreeMap<Name, Vec<Attempt>>,
+    /// Each release with its fingerprint.
+    pub releases: BTreeMap<Name, (Hash, Write)>,
     pub healed: Option<Micros>,
     seeds: BTreeMap<u64, Name>,
     revocations: BTreeMap<KeyId, Write>,
     successors: BTreeMap<KeyId, (KeyId, Write)>,
     moves: BTreeMap<Name, Vec<(Name, Write)>>,
+    retires: BTreeMap<Name, Write>,
     absences: Vec<(Label, Range<Micros>)>,
 }
 
@@ -77,6 +80,16 @@ impl Facts {
             }
             What::Move { channel, release, acked } => {
                 self.moves.entry(channel).or_default().push((release, write(acked)));
+            }
+            What::Ship { release, fingerprint, acked } => {
+                self.releases
+                    .entry(release)
+                    .or_insert((fingerprint, Write::NONE))
+                    .1
+                    .merge(write(acked));
+            }
+            What::Retire { release, acked } => {
+                self.retires.entry(release).or_insert(Write::NONE).merge(write(acked));
             }
             What::Absent { node } => self.absences.push((node, event.start..event.end)),
             What::Healed => self.healed = Some(event.end),
@@ -131,6 +144,11 @@ impl Facts {
             }
             _ => revoked(&attempt.key),
         })
+    }
+
+    /// Whether a retire of `release` was tried before `end`.
+    pub fn may_be_retired(&self, release: &Name, end: Micros) -> bool {
+        self.retires.get(release).is_some_and(|retire| retire.tried < end)
     }
 
     /// Whether a look-up during `span` may find `channel` at `release`, or unset for `None`.

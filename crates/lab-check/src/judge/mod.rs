@@ -4,6 +4,7 @@
 //! miss a violation but cannot invent one.
 
 mod facts;
+mod releases;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use self::facts::{Facts, NEVER};
 use crate::content::Content;
 use crate::history::{Event, Failure, Micros, Player, Read, Served, What};
+use crate::limits::FROZEN_EDGE_BYTES;
 
 /// What was promised.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,6 +33,10 @@ pub enum Promise {
     P4,
     /// Negative answers and channels are fresh.
     P6,
+    /// A release appears whole, and an install ends as exactly that release.
+    Releases,
+    /// What is retired goes away, and stays away.
+    Retire,
     /// A healed cluster works.
     Progress,
 }
@@ -85,6 +91,7 @@ impl<'a> Court<'a> {
                 }
             }
             What::Read(read) => self.read(read),
+            What::Install(install) => self.install(install),
             What::Resolve { channel, player, found } => self.resolve(channel, player, found),
             What::Probe { node, name, index, answer: Ok(served) } => {
                 self.probe(node, name, *index, served);
@@ -141,9 +148,9 @@ impl<'a> Court<'a> {
         let Some(first) = dead_from else { return };
         let last = flow.iter().rfind(|mark| self.facts.is_dead(name, first.at..mark.at));
         let late = last.map_or(0, |last| last.taken.saturating_sub(first.given));
-        let excused =
+        let was_frozen =
             matches!(player, Player::Http(edge) if self.facts.was_absent(edge, self.span.clone()));
-        if late > 0 && !excused {
+        if late > if was_frozen { FROZEN_EDGE_BYTES } else { 0 } {
             let detail = format!("{player:?} got {late} more bytes of the revoked {name}");
             self.broke(Promise::P4, detail);
         }
@@ -165,13 +172,15 @@ impl<'a> Court<'a> {
         let offset = u64::from(index) * SEGMENT_BYTES as u64;
         let signed =
             |(key, write): (_, facts::Write)| key == served.key && write.tried < self.span.end;
+        let fits = |content: &Content| {
+            served.bytes == content.length.saturating_sub(offset).min(SEGMENT_BYTES as u64)
+                && content.matches(offset, served.bytes, &served.digest)
+        };
         if let Some(Err(flaw)) = &served.verdict {
             self.broke(Promise::P1, format!("{sent}, but {flaw}"));
         } else if !self.facts.signers(name).any(signed) {
             self.broke(Promise::P1, format!("{sent} under {}, which never signed it", served.key));
-        } else if !self
-            .narrow(name, |content| content.matches(offset, served.bytes, &served.digest))
-        {
+        } else if !self.narrow(name, fits) {
             self.broke(Promise::P1, format!("{sent} with other bytes than were published"));
         } else if self.facts.deadline(&served.key) <= self.span.start {
             self.broke(Promise::P4, format!("{sent} under the revoked key {}", served.key));

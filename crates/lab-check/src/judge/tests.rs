@@ -4,7 +4,7 @@ use ridgeline_core::testing::{label, name};
 use ridgeline_core::{Hash, KeyId};
 
 use super::*;
-use crate::history::Mark;
+use crate::history::{Ending, Install, Mark};
 
 const FILE: &str = "/studio/patch";
 const OURS: Content = Content { seed: 1, length: 100 };
@@ -163,4 +163,67 @@ fn what_was_acknowledged_is_read_after_healing() {
     assert_eq!(after_publish([at(5, What::Healed), at(6, got(OURS))]), []);
     assert_eq!(after_publish([at(4, got(OURS)), at(5, What::Healed)]), [Promise::P2]);
     assert_eq!(judge(&[]).len(), 1);
+}
+
+#[test]
+fn a_frozen_edge_is_excused_only_what_its_kernel_held() {
+    let large = Content { seed: 3, length: FROZEN_EDGE_BYTES + 1 };
+    let leak = |bytes| {
+        let flow = [(21, 0), (25, bytes)].map(|(second, taken)| Mark {
+            at: second * 1_000_000,
+            taken,
+            given: taken,
+        });
+        let read = download(&large.range(0, bytes), Err(Failure::Unavailable));
+        let what = What::Read(Read { flow: flow.into(), ..read });
+        let read = Event { start: 5_000_000, end: 25_000_000, what };
+        let frozen = at(9, What::Absent { node: label("edge-0") });
+        broken([at(2, publish(large, false, true)), frozen, revoke(true), read])
+    };
+    assert_eq!(leak(FROZEN_EDGE_BYTES), []);
+    assert_eq!(leak(FROZEN_EDGE_BYTES + 1), [Promise::P4]);
+}
+
+/// An update of a folder that holds release 1, after the channel moved on to release 2.
+fn update(after: &str, ending: Ending, earlier: Option<What>) -> Vec<Promise> {
+    let (channel, print) = (name("/studio/game"), |text: &str| Hash::of(text.as_bytes()));
+    let ship = |(second, release): (u64, &str)| {
+        let (fingerprint, release) = (print(release), name(release));
+        let moved = What::Move { channel: channel.clone(), release: release.clone(), acked: true };
+        [at(second, What::Ship { release, fingerprint, acked: true }), at(second + 1, moved)]
+    };
+    let install = What::Install(Install {
+        asked: channel.clone(),
+        is_update: true,
+        is_exposed: false,
+        before: print("/studio/1"),
+        after: print(after),
+        lost_save: false,
+        ending,
+    });
+    let shipped = [(1, "/studio/1"), (3, "/studio/2")].into_iter().flat_map(ship);
+    broken(shipped.chain(earlier.map(|what| at(8, what))).chain([at(9, install)]))
+}
+
+#[test]
+fn an_update_ends_in_the_exact_release_or_changes_nothing() {
+    let done = |release| Ending::Ok(name(release));
+    assert_eq!(update("/studio/2", done("/studio/2"), None), []);
+    assert_eq!(update("a mixture", done("/studio/2"), None), [Promise::Releases]);
+    assert_eq!(update("/studio/1", done("/studio/1"), None), [Promise::P6]);
+    assert_eq!(update("a mixture", Ending::Killed, None), []);
+    assert_eq!(update("/studio/1", Ending::Unavailable, None), []);
+    assert_eq!(update("a mixture", Ending::Unavailable, None), [Promise::Releases]);
+    assert_eq!(update("/studio/1", Ending::Error("a panic".into()), None), [Promise::Releases]);
+}
+
+#[test]
+fn a_release_lacks_nothing_until_it_is_retired() {
+    let lacks = |what, earlier| update("/studio/1", Ending::NotFound(name(what)), earlier);
+    let retire = |release| Some(What::Retire { release: name(release), acked: false });
+    assert_eq!(lacks("/studio/2/file", None), [Promise::Releases]);
+    assert_eq!(lacks("/studio/2/file", retire("/studio/1")), [Promise::Releases]);
+    assert_eq!(lacks("/studio/2/file", retire("/studio/2")), []);
+    assert_eq!(lacks("/studio/2", None), [Promise::P6]);
+    assert_eq!(lacks("/studio/game", None), [Promise::P6]);
 }
