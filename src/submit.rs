@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use ridgeline_config::file::{self, Access, Version};
-use ridgeline_control::{Credential, Identity};
+use ridgeline_control::Identity;
 use ridgeline_core::{Grant, Member, Publisher, Revocation, Signed};
 use ridgeline_registry_client::RegistryClient;
 use serde::{Deserialize, Serialize};
@@ -47,8 +47,7 @@ pub fn send(context: &Context, changes: Vec<Change>) -> Result<Delivery> {
     if let Some(outbox) = &config.outbox {
         return Ok(Delivery { parcel: Some(parcel.save_in(outbox)?) });
     }
-    let identity = Identity::new(config.anchor, config.root_key()?, Credential::Operator)?;
-    context.block_on(parcel.deliver(identity))?;
+    context.block_on(parcel.deliver(Identity::operator(config.root_key()?)))?;
     Ok(Delivery { parcel: None })
 }
 

@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::{fmt, fs};
 
+use ridgeline_disk::{folder_of, if_present};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -62,7 +63,7 @@ pub fn read_checked<T: DeserializeOwned, Checked>(
     check(parsed).map_err(|(offset, cause)| mistake(offset, &cause))
 }
 
-/// Writes a value as TOML under a comment, as [`write`] does.
+/// Writes a value as TOML under a comment, as [`write()`] does.
 pub fn write_toml(
     path: &Path,
     comment: &str,
@@ -80,10 +81,7 @@ pub fn write(path: &Path, bytes: &[u8], access: Access) -> Result<(), ConfigErro
         fs::create_dir_all(folder)?;
         let mut file = temporary(folder, access)?;
         file.write_all(bytes)?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        // Only Unix can open a folder to sync the new name.
-        if cfg!(unix) { fs::File::open(folder)?.sync_all() } else { Ok(()) }
+        ridgeline_disk::replace(path, file)
     };
     replace().map_err(failed("write", path))
 }
@@ -103,19 +101,14 @@ pub fn beside(file: &Path, path: &Path) -> PathBuf {
     file.parent().unwrap_or(file).join(path)
 }
 
-fn folder_of(path: &Path) -> &Path {
-    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
-}
-
 pub(crate) fn failed(action: &'static str, path: &Path) -> impl Fn(io::Error) -> ConfigError {
     move |cause| ConfigError::Io { action, path: path.to_owned(), cause }
 }
 
 /// A folder's entries in order. A missing folder is an empty one.
 pub fn list(folder: &Path) -> Result<Vec<PathBuf>, ConfigError> {
-    let entries = match fs::read_dir(folder) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-        entries => entries.map_err(failed("read", folder))?,
+    let Some(entries) = if_present(fs::read_dir(folder)).map_err(failed("read", folder))? else {
+        return Ok(Vec::new());
     };
     let paths: io::Result<Vec<_>> = entries.map(|entry| Ok(entry?.path())).collect();
     let mut paths = paths.map_err(failed("read", folder))?;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use ridgeline_config::file::{self, Access};
 use ridgeline_config::{Config, KeyFolder};
-use ridgeline_core::{Label, Member, Standing};
+use ridgeline_core::{Label, Member};
 use serde_json::json;
 
 use crate::Operator;
@@ -52,7 +52,7 @@ impl Operator {
             let labels = json!({"node": id, "role": role, "region": region});
             json!({"targets": [addresses.admin], "labels": labels})
         };
-        let present = members.iter().filter(|member| member.standing != Standing::Expelled);
+        let present = members.iter().filter(|member| !member.is_expelled());
         let targets = serde_json::to_vec_pretty(&Vec::from_iter(present.map(target)))?;
         file::write(&folder.join("targets.json"), &targets, Access::Shared)?;
         self.finish_export(config, "Settings for watching an overlay.")

@@ -1,7 +1,8 @@
 //! Makes overlays: the operator's folder, each node's identity and settings, and a cluster of
 //! local processes.
 //!
-//! Nothing here talks to the registry, so the root key can stay on a machine with no network.
+//! Nothing here talks to the registry, so the root key can stay on a machine with no network. It
+//! trusts the folder that it is given, and checks each record in it against the anchor.
 
 mod export;
 pub mod local;

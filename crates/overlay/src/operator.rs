@@ -98,9 +98,7 @@ impl Operator {
     /// Issues one more node. It joins once its record has reached the registry.
     pub fn add(&self, spec: &NodeSpec, data_root: &Path) -> Result<Member> {
         let mut members = self.members()?;
-        let in_use = |known: &Member| {
-            (known.standing != Standing::Expelled).then_some(known.addresses.control)
-        };
+        let in_use = |known: &Member| (!known.is_expelled()).then_some(known.addresses.control);
         spec.check(members.iter().map(|known| (&known.id, in_use(known))))
             .map_err(|e| anyhow!(e))?;
         let key = SecretKey::generate();
@@ -182,7 +180,7 @@ impl Operator {
     /// Rewrites the files that list nodes of this role.
     fn follow_change(&self, role: Role) -> Result<()> {
         let members = self.members()?;
-        let mut children = members.iter().filter(|member| seed_role(member) == role);
+        let mut children = members.iter().filter(|member| member.role.follows() == role);
         children.try_for_each(|child| self.write_seeds(child, &members))?;
         self.update_lists()
     }
@@ -226,17 +224,12 @@ impl Operator {
 /// The next record of a node, before the change.
 fn successor(member: &Member) -> Result<Member> {
     let id = &member.id;
-    ensure!(member.standing != Standing::Expelled, "{id} is expelled: add a node with a new id");
+    ensure!(!member.is_expelled(), "{id} is expelled: add a node with a new id");
     Ok(Member { serial: member.serial + 1, ..member.clone() })
 }
 
 fn is_present(member: &Member, role: Role) -> bool {
-    member.role == role && member.standing != Standing::Expelled
-}
-
-/// Whom a node with an empty disk asks first.
-fn seed_role(member: &Member) -> Role {
-    if member.role == Role::Edge { Role::Core } else { Role::Registry }
+    member.role == role && !member.is_expelled()
 }
 
 /// Parents in the node's own region come first. A replica gets every member, since it may be the
@@ -245,7 +238,8 @@ fn seeds<'a>(member: &Member, all: &'a [Member]) -> Vec<&'a Member> {
     if member.role == Role::Registry {
         return all.iter().collect();
     }
-    let mut seeds: Vec<_> = all.iter().filter(|node| is_present(node, seed_role(member))).collect();
+    let mut seeds: Vec<_> =
+        all.iter().filter(|node| is_present(node, member.role.follows())).collect();
     // Shuffled, so that a region's first start does not land on one core.
     fastrand::shuffle(&mut seeds);
     seeds.sort_by_key(|node| node.region != member.region);

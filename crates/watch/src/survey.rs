@@ -124,8 +124,7 @@ impl Reading {
 
 /// Reads each node that is not expelled. The readings keep the order of `members`.
 pub fn survey(members: &[Member]) -> Vec<Reading> {
-    let members: Vec<_> =
-        members.iter().filter(|node| node.standing != Standing::Expelled).collect();
+    let members: Vec<_> = members.iter().filter(|node| !node.is_expelled()).collect();
     in_parallel(&members, |member| Reading::of(member))
 }
 

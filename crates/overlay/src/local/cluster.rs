@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use ridgeline_config::{ClusterFile, ClusterNode, Config, Edge};
-use ridgeline_core::{KeyId, Label, Member, Standing};
+use ridgeline_core::{KeyId, Label, Member};
+use ridgeline_disk::if_present;
 use ridgeline_watch::Metrics;
 use ridgeline_watch::probe::{self, Health};
 use rustix::process::Signal;
@@ -61,7 +62,7 @@ impl Cluster {
             _lock: lock,
         };
         let members = cluster.operator.members()?;
-        for member in members.iter().filter(|member| member.standing != Standing::Expelled) {
+        for member in members.iter().filter(|member| !member.is_expelled()) {
             cluster.adopt(member)?;
         }
         Ok(cluster)
@@ -279,10 +280,8 @@ fn lock(dir: &Path) -> Result<File> {
         || fs::create_dir_all(dir.join("logs")).and_then(|()| File::create(dir.join("lock")));
     let lock = make().with_context(|| format!("cannot write in {}", dir.display()))?;
     lock.try_lock().map_err(|_| anyhow!("a cluster is already running in {}", dir.display()))?;
-    match fs::remove_file(ClusterFile::path_beside(&dir.join(Operator::CONFIG))) {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
-        _ => Ok(lock),
-    }
+    if_present(fs::remove_file(ClusterFile::path_beside(&dir.join(Operator::CONFIG))))?;
+    Ok(lock)
 }
 
 fn provision(plan: &Plan, ports: &mut Ports) -> Result<Operator> {
@@ -295,7 +294,7 @@ fn provision(plan: &Plan, ports: &mut Ports) -> Result<Operator> {
     let members = Config::load(&path)?.members()?;
     ensure!(!members.is_empty(), "{} is not a local cluster's", path.display());
     members.iter().for_each(|member| ports.reclaim(member.addresses.control.port()));
-    let present = members.iter().filter(|member| member.standing != Standing::Expelled);
+    let present = members.iter().filter(|member| !member.is_expelled());
     // Written out, so that a reader sees the addresses and a test can change them.
     config.edge_list = None;
     config.edges = present.filter_map(Edge::of).collect();

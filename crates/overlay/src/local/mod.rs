@@ -12,3 +12,4 @@ mod process;
 
 pub use cluster::Cluster;
 pub use plan::{Plan, Tweak};
+pub use process::on_cpus;

@@ -32,7 +32,7 @@ impl Process {
             .stderr(log.with_context(|| format!("cannot write {}", self.log.display()))?)
             // Ctrl-C then reaches only the cluster, and the kernel ends a paused orphan.
             .process_group(0);
-        let child = spawn_on(&self.cpus, &mut command);
+        let child = on_cpus(&self.cpus, || command.spawn()).flatten();
         let child = child.with_context(|| format!("cannot run {}", self.command[0]))?;
         Ok(self.child.insert(child).id())
     }
@@ -64,23 +64,25 @@ impl Process {
     }
 }
 
-/// A child inherits its CPUs from the thread that starts it.
-fn spawn_on(cpus: &[usize], command: &mut Command) -> io::Result<Child> {
-    if cpus.is_empty() {
-        return command.spawn();
-    }
-    let pinned = || pin_this_thread(cpus).and_then(|()| command.spawn());
-    std::thread::scope(|scope| scope.spawn(pinned).join().expect("spawning does not panic"))
+/// Runs `work` with this thread confined to `cpus`, if any are listed. Threads and processes that
+/// it starts stay so.
+pub fn on_cpus<T>(cpus: &[usize], work: impl FnOnce() -> T) -> io::Result<T> {
+    if cpus.is_empty() { Ok(work()) } else { pinned(cpus, work) }
 }
 
 #[cfg(target_os = "linux")]
-fn pin_this_thread(cpus: &[usize]) -> io::Result<()> {
-    let mut set = rustix::thread::CpuSet::new();
+fn pinned<T>(cpus: &[usize], work: impl FnOnce() -> T) -> io::Result<T> {
+    use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+    let (before, mut set) = (sched_getaffinity(None)?, CpuSet::new());
     cpus.iter().for_each(|&cpu| set.set(cpu));
-    Ok(rustix::thread::sched_setaffinity(None, &set)?)
+    sched_setaffinity(None, &set)?;
+    let result = work();
+    sched_setaffinity(None, &before)?;
+    Ok(result)
 }
 
 #[cfg(not(target_os = "linux"))]
-fn pin_this_thread(_: &[usize]) -> io::Result<()> {
+fn pinned<T>(_: &[usize], _: impl FnOnce() -> T) -> io::Result<T> {
     Err(io::Error::new(io::ErrorKind::Unsupported, "pinning to CPUs needs Linux"))
 }
