@@ -52,7 +52,7 @@ pub(crate) struct Connection {
 impl Connection {
     pub fn new(shared: Arc<Shared>, stream: TcpStream, peer: SocketAddr, now: Time) -> Self {
         shared.metrics.accepted.inc();
-        shared.metrics.open.inc();
+        shared.metrics.connections.inc();
         Self {
             shared,
             peer: peer.ip().to_canonical(),
@@ -179,7 +179,7 @@ impl Drop for Connection {
     fn drop(&mut self) {
         let (cut, metrics) = (self.cut.get(), &self.shared.metrics);
         self.keep_room_for(0);
-        metrics.open.dec();
+        metrics.connections.dec();
         if let Some(reason) = cut {
             metrics.cut(reason);
         }

@@ -7,8 +7,8 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 use std::{io, thread};
 
-use prometheus_client::registry::Registry;
 use ridgeline_core::Time;
+use ridgeline_metrics::Registry;
 use ridgeline_wire::datagram::Pass;
 use rustix::process::{Resource, getrlimit};
 use rustls::pki_types::pem::{self, PemObject};
@@ -82,7 +82,7 @@ impl HttpFace {
             passes: Box::new(passes),
             round_waiters: Semaphore::new(ROUND_WAITERS_MAX),
             read_ahead_room: Semaphore::new(READ_AHEAD_SHARED_SEGMENTS),
-            metrics: Metrics::register(registry),
+            metrics: Metrics::register(registry.sub_registry_with_prefix("http")),
         });
         let mut face = Self {
             http: listeners[0].0.local_addr()?,

@@ -44,9 +44,6 @@ pub const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
 /// The longest request head: a fully percent-encoded name and ordinary headers. Past it, 431.
 pub const HEAD_BYTES_MAX: usize = 16 * 1024;
 
-/// The longest ticket in a request for a pass. Past it, 400.
-pub const TICKET_BYTES_MAX: usize = ridgeline_wire::datagram::TICKET_BYTES_MAX;
-
 /// Ranges in one request. With more, the header is ignored and the whole file sent.
 pub const RANGES_MAX: usize = 32;
 

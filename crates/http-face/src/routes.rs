@@ -10,18 +10,16 @@ use hyper::{Method, Request, StatusCode};
 use percent_encoding::percent_decode_str;
 use ridgeline_core::Name;
 use ridgeline_wire::Refusal;
+use ridgeline_wire::datagram::{PASS_PATH, TICKET_BYTES_MAX};
+use ridgeline_wire::stream::{ASKS_PATH, ASKS_PROTOCOL};
 
 use crate::body::Body;
 use crate::connection::Connection;
-use crate::limits::TICKET_BYTES_MAX;
 use crate::{file, resolve};
 
-/// No publisher's name starts with a dot, so these paths hide no file.
-const PASS_PATH: &str = "/.ridgeline/pass";
-const ASKS_PATH: &str = "/.ridgeline/asks";
+/// No publisher's name starts with a dot, so this path hides no file.
 const CHANNELS_PATH: &str = "/.ridgeline/channels";
 
-const ASKS_PROTOCOL: &str = "ridgeline/1";
 const METHODS: &str = "GET, HEAD, OPTIONS";
 
 pub(crate) type Response = hyper::Response<Body>;

@@ -34,6 +34,9 @@ pub const HELLO_BYTES_MIN: usize = REPLY_HEADER_BYTES + 16;
 /// The longest ticket, in a hello or in a request for a pass.
 pub const TICKET_BYTES_MAX: usize = 512;
 
+/// The HTTP path that takes a ticket, or nothing, and gives a [`Pass`].
+pub const PASS_PATH: &str = "/.ridgeline/pass";
+
 /// The most fragments in one answer: one for each bit of [`Item::fragments`].
 pub const FRAGMENTS_MAX: usize = 16;
 

@@ -9,6 +9,13 @@ use ridgeline_core::Invalid;
 use crate::ask::take;
 use crate::{ANSWER_BYTES_MAX, Ask, Refusal, Reply};
 
+/// The HTTP path that upgrades a connection to this framing. No publisher's name starts with a dot,
+/// so it hides no file.
+pub const ASKS_PATH: &str = "/.ridgeline/asks";
+
+/// The `upgrade` header of that request, and the version of the framing.
+pub const ASKS_PROTOCOL: &str = "ridgeline/1";
+
 /// The length of an answer frame before its body.
 pub const ANSWER_HEADER_BYTES: usize = 7;
 

@@ -5,10 +5,10 @@ use std::net::{IpAddr, SocketAddr, TcpStream};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use prometheus_client::registry::Registry;
 use ridgeline_core::Hash;
 use ridgeline_core::testing::content;
 use ridgeline_http_face::{HttpFace, Settings};
+use ridgeline_metrics::Registry;
 use ridgeline_wire::datagram::Pass;
 
 use crate::shelf::Shelf;

@@ -6,8 +6,9 @@ use std::io::Read;
 use bytes::BytesMut;
 use ridgeline_core::testing::{TestKey, name};
 use ridgeline_http_face::limits::{
-    ASKS_WAITING_MAX, READ_AHEAD_OWN_SEGMENTS, READ_AHEAD_SHARED_SEGMENTS, TICKET_BYTES_MAX,
+    ASKS_WAITING_MAX, READ_AHEAD_OWN_SEGMENTS, READ_AHEAD_SHARED_SEGMENTS,
 };
+use ridgeline_wire::datagram::TICKET_BYTES_MAX;
 use ridgeline_wire::stream::{decode_answer, encode_ask};
 use ridgeline_wire::{Answer, Ask, Refusal};
 
