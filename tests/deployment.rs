@@ -8,23 +8,14 @@ use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
-use common::{BINARY, Outcome, Overlay, eventually, noise, text};
+use common::{BINARY, Outcome, Overlay, eventually, noise};
 use ridgeline_config::{Config, file};
 use ridgeline_watch::probe::{self, Health};
 use serde_json::Value;
 
 /// Runs `ridgeline overlay` with these words.
 fn operate(overlay: &Overlay, words: &str) -> Outcome {
-    overlay.ridgeline(&["overlay"].into_iter().chain(words.split(' ')).collect::<Vec<_>>())
-}
-
-/// Issues a node, starts it and waits for it.
-fn add(overlay: &mut Overlay, id: &str, options: &str) {
-    let (port, data) = (overlay.claim_ports().unwrap(), overlay.path("cluster/data"));
-    let place = format!("--host 127.0.0.1 --port {port} --data {}", text(&data));
-    let mut issued = operate(overlay, &format!("add {id} {options} {place}")).succeeds();
-    overlay.adopt(&serde_json::from_value(issued["member"].take()).unwrap()).unwrap();
-    overlay.wait_until_healthy(id).unwrap();
+    overlay.line(&format!("overlay {words}"))
 }
 
 fn launcher_edges(overlay: &Overlay) -> Vec<String> {
@@ -41,8 +32,8 @@ fn has_lease(overlay: &Overlay, id: &str) -> bool {
 fn a_new_region_serves_a_launcher_and_drained_edges_leave_the_list() {
     let (mut overlay, bytes) = (Overlay::start(), noise(1, 300_000));
     overlay.publish("/studio/patch", &bytes);
-    add(&mut overlay, "core-far", "--role core --region far");
-    add(&mut overlay, "edge-far", "--role edge --region far");
+    overlay.add_node("core-far", "--role core --region far");
+    overlay.add_node("edge-far", "--role edge --region far");
     operate(&overlay, "drain edge-0").succeeds();
     operate(&overlay, "remove edge-1").succeeds();
     assert_eq!(launcher_edges(&overlay), ["edge-far"]);
@@ -76,8 +67,7 @@ fn an_expelled_or_replaced_credential_loses_its_lease() {
         !has_lease(&overlay, "core-0") && !has_lease(&overlay, "edge-0")
     });
 
-    overlay.restart("edge-0").unwrap();
-    overlay.wait_until_healthy("edge-0").unwrap();
+    overlay.revive("edge-0");
     overlay.publish("/studio/patch", b"after");
     assert_eq!(overlay.get("/studio/patch", &["--edge", "edge-0"]).unwrap(), b"after");
     assert!(!has_lease(&overlay, "core-0"));
@@ -86,7 +76,7 @@ fn an_expelled_or_replaced_credential_loses_its_lease() {
 #[test]
 fn a_publisher_is_set_up_in_a_new_origin_group_with_the_root_key_offline() {
     let mut overlay = Overlay::start();
-    add(&mut overlay, "origin-b", "--role origin --region region-0 --group second");
+    overlay.add_node("origin-b", "--role origin --region region-0 --group second");
     let mut offline: Config = file::read_toml(overlay.config_path()).unwrap();
     offline.outbox = Some("outbox".into());
     offline.save(overlay.config_path(), "Offline.").unwrap();

@@ -53,7 +53,7 @@ fn each_kind_of_failure_has_its_own_code() {
 
     overlay.publish("/studio/patch", &noise(5, 100_000));
     assert_eq!(overlay.curl("edge-0", "/studio/patch", &[]).0, 200);
-    overlay.ridgeline(&["key", "revoke", &overlay.key.to_string()]).succeeds();
+    overlay.revoke_key();
     assert_eq!(overlay.get("/studio/patch", &["--edge", "edge-0"]), Err(4));
     assert_eq!(overlay.curl("edge-0", "/studio/patch", &[]).0, 410);
 

@@ -61,7 +61,7 @@ fn fakes_and_false_names_cause_no_work_behind_the_face() {
     overlay.publish(NEXT, b"new");
     assert_eq!(overlay.get(NEXT, &EDGE).unwrap(), b"new");
 
-    overlay.ridgeline(&["key", "revoke", &overlay.key.to_string()]).succeeds();
+    overlay.revoke_key();
     eventually("the edge refuses the key", || overlay.curl("edge-0", PATCH, &[]).0 == 410);
     assert_eq!(overlay.get(PATCH, &EDGE), Err(4));
 }
@@ -119,8 +119,7 @@ fn an_edge_accepts_the_tickets_that_the_command_mints() {
     );
     overlay.tweak(&Tweak::settings("edge-0", &format!("udp.ticket_keys = [{public}]"))).unwrap();
     overlay.kill("edge-0").unwrap();
-    overlay.restart("edge-0").unwrap();
-    overlay.wait_until_healthy("edge-0").unwrap();
+    overlay.revive("edge-0");
 
     for (key, valid) in [(&login, true), (&other, false)] {
         let minted = overlay.ridgeline(&["ticket", "mint", "ann", "--key", text(key)]).succeeds();

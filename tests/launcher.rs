@@ -68,7 +68,7 @@ fn a_c_program_reads_stores_cancels_and_is_told_why_it_failed() {
 
     let error = launcher.run(&["stat", "/studio/never"], 3).stderr;
     assert_eq!(error, b"nothing is published under /studio/never\n");
-    overlay.ridgeline(&["key", "revoke", &overlay.key.to_string()]).succeeds();
+    overlay.revoke_key();
     launcher.run(&["get", name, "other"], 4);
 }
 

@@ -41,7 +41,7 @@ fn node_file(overlay: &Overlay, id: &str) -> String {
 #[test]
 fn publishers_and_keys_are_managed_with_the_stated_exit_codes() {
     let overlay = small();
-    let run = |line: &str| overlay.ridgeline(&line.split(' ').collect::<Vec<_>>());
+    let run = |line: &str| overlay.line(line);
     assert!(run("publisher add studio").fails_with(1).contains("exists already"));
     assert!(run("publisher add indie --group far").fails_with(2).contains("one of: main"));
     let first = run("publisher add indie --quota-bytes 1KB").succeeds()["key_id"].take();
@@ -166,7 +166,7 @@ async fn a_paused_leader_renews_no_lease_when_it_wakes() {
     assert!(link.call::<_, RoundReply>(&request).await.unwrap().is_ok());
 
     overlay.pause(old).unwrap();
-    overlay.ridgeline(&["key", "revoke", &overlay.key.to_string()]).succeeds();
+    overlay.revoke_key();
     REPLICAS.iter().for_each(|id| overlay.pause(id).unwrap());
     link.send(&request).await.unwrap();
     overlay.resume(old).unwrap();
@@ -238,5 +238,5 @@ fn slow_disks_still_elect_a_leader() {
     REPLICAS.iter().for_each(|id| overlay.restart(id).unwrap());
     let first = leader(&mut overlay);
     overlay.kill(first).unwrap();
-    overlay.ridgeline(&["key", "revoke", &overlay.key.to_string()]).succeeds();
+    overlay.revoke_key();
 }

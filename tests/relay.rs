@@ -80,8 +80,7 @@ fn a_dishonest_parent_gets_nothing_through_and_the_other_takes_over() {
     for (seed, (vice, metric)) in (0..).zip(vices) {
         overlay.tweak(&Tweak::env("core-0", "RIDGELINE_LAB", vice)).unwrap();
         for node in ["core-0", "edge-0"] {
-            overlay.restart(node).unwrap();
-            overlay.wait_until_healthy(node).unwrap();
+            overlay.revive(node);
         }
         let (name, bytes) = (format!("/studio/{vice}"), noise(seed, 12 * MIB));
         overlay.publish(&name, &bytes);
@@ -122,8 +121,7 @@ fn downloads_outlive_parents_and_parents_are_taken_back() {
 
     // The restarted core knows none of the passes that it gave.
     overlay.resume("origin-1").unwrap();
-    overlay.restart("core-0").unwrap();
-    overlay.wait_until_healthy("core-0").unwrap();
+    overlay.revive("core-0");
     overlay.pause("core-1").unwrap();
     assert_serves(&overlay, &files[2].0, &files[2].1);
 
@@ -138,8 +136,7 @@ fn the_disk_cache_outlives_restarts_and_damage_but_not_a_revocation() {
     overlay.publish("/studio/patch", &bytes);
     let restart_and_fetch = |overlay: &mut Overlay| {
         overlay.stop("edge-0").unwrap();
-        overlay.restart("edge-0").unwrap();
-        overlay.wait_until_healthy("edge-0").unwrap();
+        overlay.revive("edge-0");
         assert!(overlay.curl("edge-0", "/studio/patch", &[]) == (200, bytes.clone()));
         count(overlay, "edge-0", "relay_upstream_segments")
     };
@@ -153,9 +150,8 @@ fn the_disk_cache_outlives_restarts_and_damage_but_not_a_revocation() {
 
     // One relay hears of it at once, and one only after a restart.
     overlay.stop("edge-0").unwrap();
-    overlay.ridgeline(&["key", "revoke", &overlay.key.to_string()]).succeeds();
-    overlay.restart("edge-0").unwrap();
-    overlay.wait_until_healthy("edge-0").unwrap();
+    overlay.revoke_key();
+    overlay.revive("edge-0");
     assert_eq!(cache_files(&overlay, "edge-0"), [] as [PathBuf; 0]);
     for core in ["core-0", "core-1"] {
         eventually("the core has purged", || {

@@ -77,6 +77,13 @@ impl Overlay {
     }
 }
 
+/// Damages a file, and keeps its length and its time.
+fn rot(path: &Path, offset: u64) {
+    let file = File::options().write(true).open(path).unwrap();
+    let modified = file.metadata().unwrap().modified().unwrap();
+    file.write_all_at(b"rot", offset).and_then(|()| file.set_modified(modified)).unwrap();
+}
+
 fn downloaded(report: &Value) -> usize {
     report["bytes_downloaded"].as_u64().unwrap() as usize
 }
@@ -211,9 +218,7 @@ fn verify_finds_and_repairs_damage_that_keeps_a_files_time() {
     overlay.update();
     overlay.ridgeline(&["verify", "game", "--dry-run"]).succeeds();
 
-    let pack = File::options().write(true).open(overlay.path("game/data/pack")).unwrap();
-    let modified = pack.metadata().unwrap().modified().unwrap();
-    pack.write_all_at(b"rot", 1_000_000).and_then(|()| pack.set_modified(modified)).unwrap();
+    rot(&overlay.path("game/data/pack"), 1_000_000);
     fs::remove_file(overlay.path("game/bin/tool")).unwrap();
     assert!(
         overlay.ridgeline(&["verify", "game", "--dry-run"]).fails_with(1).contains("data/pack")
@@ -230,9 +235,7 @@ fn an_update_does_not_copy_damaged_chunks() {
     let (overlay, [first, second]) = (Overlay::start(), versions());
     overlay.release("1", &first);
     overlay.update();
-    let pack = File::options().write(true).open(overlay.path("game/data/pack")).unwrap();
-    let modified = pack.metadata().unwrap().modified().unwrap();
-    pack.write_all_at(b"rot", 500_000).and_then(|()| pack.set_modified(modified)).unwrap();
+    rot(&overlay.path("game/data/pack"), 500_000);
     fs::write(overlay.path("game/.ridgeline/manifest"), noise(1, 5000)).unwrap();
     fs::write(overlay.path("game/bin/tool"), "edited").unwrap();
     overlay.release("2", &second);
@@ -255,7 +258,7 @@ fn failures_leave_the_install_alone_and_say_why() {
         overlay.ridgeline(&["update", CHANNEL, "game"]).fails_with(1).contains("another update")
     );
     lock.unlock().unwrap();
-    overlay.ridgeline(&["key", "revoke", &overlay.key.to_string()]).succeeds();
+    overlay.revoke_key();
     overlay.ridgeline(&["update", CHANNEL, "game"]).fails_with(4);
     overlay.assert_installed("1");
 

@@ -14,7 +14,7 @@ fn status_reports_traffic_the_leader_and_a_revocation() {
         overlay.get("/studio/patch", &["--edge", "edge-1"]).unwrap();
     }
     assert_eq!(overlay.get("/studio/never", &["--edge", "edge-1"]), Err(3));
-    overlay.ridgeline(&["key", "revoke", &overlay.key.to_string()]).succeeds();
+    overlay.revoke_key();
     let status = || overlay.ridgeline(&["status", "--check"]).succeeds();
     let everywhere = serde_json::json!({"revoked_keys": 1, "reached": 7, "of": 7});
     eventually("the revocation is everywhere", || status()["revocation"] == everywhere);
@@ -39,8 +39,7 @@ fn every_metric_in_the_alert_rules_is_exported() {
         overlay.kill(origin).unwrap();
     }
     assert_ne!(overlay.curl("edge-0", "/studio/patch", &[]).0, 200);
-    overlay.restart("origin-0").unwrap();
-    overlay.wait_until_healthy("origin-0").unwrap();
+    overlay.revive("origin-0");
 
     let urls = overlay.nodes().iter().map(|node| format!("http://{}/metrics", node.admin));
     let pages = Command::new("curl").args(["-sS", "--noproxy", "*"]).args(urls).output().unwrap();

@@ -48,6 +48,32 @@ impl Overlay {
         Outcome::of(self.command().current_dir(self.scratch.path()).args(arguments))
     }
 
+    /// Like [`Overlay::ridgeline`], for arguments that are separated by spaces.
+    pub fn line(&self, words: &str) -> Outcome {
+        self.ridgeline(&words.split(' ').collect::<Vec<_>>())
+    }
+
+    /// Revokes the first key of `studio`.
+    #[track_caller]
+    pub fn revoke_key(&self) {
+        self.ridgeline(&["key", "revoke", &self.key.to_string()]).succeeds();
+    }
+
+    /// Starts a node again, killing it first if it runs, and waits until it is healthy.
+    pub fn revive(&mut self, id: &str) {
+        self.restart(id).unwrap();
+        self.wait_until_healthy(id).unwrap();
+    }
+
+    /// Issues a node with these options of `overlay add`, starts it and waits until it is healthy.
+    pub fn add_node(&mut self, id: &str, options: &str) {
+        let (port, data) = (self.claim_ports().unwrap(), self.path("cluster/data"));
+        let place = format!("--host 127.0.0.1 --port {port} --data {}", text(&data));
+        let mut issued = self.line(&format!("overlay add {id} {options} {place}")).succeeds();
+        self.adopt(&serde_json::from_value(issued["member"].take()).unwrap()).unwrap();
+        self.wait_until_healthy(id).unwrap();
+    }
+
     /// Publishes these bytes as a file.
     pub fn publish(&self, name: &str, bytes: &[u8]) {
         let file = tempfile::NamedTempFile::new_in(self.scratch.path()).unwrap();

@@ -1,15 +1,10 @@
 //! Several origin groups, and a group whose members change.
 
-use crate::common::{Overlay, noise, text};
+use crate::common::{Overlay, noise};
 use crate::{ORIGINS, start};
 
 fn add_origin(overlay: &mut Overlay, id: &str, group: &str) {
-    let (port, data) = (overlay.claim_ports().unwrap().to_string(), overlay.path("cluster/data"));
-    let node = ["overlay", "add", id, "--role", "origin", "--region", "region-0", "--group", group];
-    let place = ["--host", "127.0.0.1", "--port", &port, "--data", text(&data)];
-    let mut issued = overlay.ridgeline(&[&node[..], &place].concat()).succeeds();
-    overlay.adopt(&serde_json::from_value(issued["member"].take()).unwrap()).unwrap();
-    overlay.wait_until_healthy(id).unwrap();
+    overlay.add_node(id, &format!("--role origin --region region-0 --group {group}"));
 }
 
 #[test]

@@ -47,11 +47,6 @@ impl Overlay {
         self.metrics(id).unwrap().get(metric).unwrap() as u64
     }
 
-    fn revive(&mut self, id: &str) {
-        self.restart(id).unwrap();
-        self.wait_until_healthy(id).unwrap();
-    }
-
     fn store(&self, id: &str) -> PathBuf {
         self.node(id).unwrap().data_dir.join("store")
     }

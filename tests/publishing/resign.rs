@@ -41,7 +41,7 @@ fn the_owners_content_comes_back_with_no_upload_and_a_thiefs_does_not() {
     publish_elsewhere(&overlay, "/studio/ours-too", b"from our other machine");
     publish_elsewhere(&overlay, "/studio/trojan", b"from a thief");
     overlay.settle(&ORIGINS, 3);
-    overlay.ridgeline(&["key", "revoke", &overlay.key.to_string()]).succeeds();
+    overlay.revoke_key();
     assert_eq!(overlay.get("/studio/ours", &[]), Err(4));
     fs::write(overlay.path("source"), "from our other machine").unwrap();
     overlay.ridgeline(&["publish", "source", "/studio/new"]).fails_with(4);
@@ -69,7 +69,7 @@ fn signing_everything_again_first_lets_a_key_be_revoked_with_no_gap() {
     let new_key = overlay.ridgeline(&["key", "add", "studio"]).succeeds()["key_id"].take();
     assert_eq!(overlay.ridgeline(&["key", "resign"]).succeeds()["resigned"], 0);
     assert_eq!(overlay.ridgeline(&["key", "resign", "--all"]).succeeds()["resigned"], 1);
-    overlay.ridgeline(&["key", "revoke", &overlay.key.to_string()]).succeeds();
+    overlay.revoke_key();
     eventually("the edge has heard", || overlay.metric("edge-0", "follower_keys_revoked") == 1);
     assert_eq!(overlay.get("/studio/a", &[]).unwrap(), b"a");
     assert_eq!(overlay.ridgeline(&["ls"]).succeeds()["names"][0]["key_id"], new_key);
