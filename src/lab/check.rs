@@ -5,10 +5,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use clap::ValueEnum;
 use ridgeline_check::timing::{self, Victim};
 use ridgeline_check::{Bug, Episode, Options, Run, Scenario, Summary};
 use ridgeline_overlay::local::Plan;
+use ridgeline_traffic::options::or_all;
 use serde_json::json;
 use tempfile::TempDir;
 
@@ -157,10 +157,6 @@ fn stalls(victims: &[Victim], trials: usize, silent: bool) -> Result<Report> {
     });
     let text = table(["KILLED", "GBIT/S", "DOWNLOADS", "FAILED", "LONGEST STALL"], rows);
     Ok(Report::new(text, json!({ "trials": stalls })))
-}
-
-fn or_all<T: ValueEnum>(chosen: &[T]) -> &[T] {
-    if chosen.is_empty() { T::value_variants() } else { chosen }
 }
 
 fn scratch() -> std::io::Result<TempDir> {

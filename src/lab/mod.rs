@@ -1,18 +1,18 @@
 //! `ridgeline lab`: load, attackers, bad links, the promise checker and benchmarks.
 //!
-//! Each subcommand is a file here with `Args` and `run`. A build without the `lab` feature has none.
+//! Each subcommand is a module with `Args` and `run`, here or in a lab crate. A build without the
+//! `lab` feature has none.
 
 mod attack;
-mod bench;
 mod check;
-mod link;
-mod load;
-mod peers;
-mod registry;
-mod relay;
-mod scale;
 mod seeds;
 mod sim;
+
+use std::fmt::Display;
+
+use ridgeline_bench::{link, main_job, peers, registry, relays};
+use ridgeline_scale::{deployed, local};
+use serde::Serialize;
 
 use crate::context::Context;
 use crate::output::Report;
@@ -23,15 +23,15 @@ pub enum Command {
     /// Flood one node of a local cluster
     Attack(attack::Args),
     /// Measure downloads through one saturated relay, with and without a flood
-    Bench(bench::Args),
+    Bench(main_job::Args),
     /// Measure one player behind an emulated link, beside curl
     Link(link::Args),
     /// Measure Ridgeline beside nginx, Varnish and iroh-blobs
     Peers(peers::Args),
     /// Measure an overlay of hundreds of relays on this machine
-    Scale(scale::Args),
+    Scale(local::Args),
     /// Have players download from an overlay that is already running
-    Load(load::Args),
+    Load(deployed::Args),
     /// Hold real processes to the promises, under seeded faults
     Check(check::Args),
     /// Hold the lease and miss logic to the promises, in a seeded simulation
@@ -39,7 +39,7 @@ pub enum Command {
     /// Measure the registry while it is filled, flooded and killed
     Registry(registry::Args),
     /// Measure relays with failing parents, millions of trees, or a launch
-    Relay(relay::Args),
+    Relay(relays::Args),
 }
 
 impl Command {
@@ -47,15 +47,19 @@ impl Command {
     pub fn run(self, context: &Context) -> anyhow::Result<Report> {
         match self {
             Self::Attack(args) => attack::run(args, context),
-            Self::Bench(args) => bench::run(args, context),
-            Self::Scale(args) => scale::run(args, context),
-            Self::Load(args) => load::run(args, context),
-            Self::Link(args) => link::run(args, context),
-            Self::Peers(args) => peers::run(args, context),
+            Self::Bench(args) => report(main_job::run(&args, &context.steps()?)),
+            Self::Scale(args) => report(local::run(&args, &context.steps()?)),
+            Self::Load(args) => report(deployed::run(&args, context.config()?)),
+            Self::Link(args) => report(link::run(&args, &context.steps()?)),
+            Self::Peers(args) => report(peers::run(&args, &context.steps()?)),
             Self::Check(args) => check::run(args, context),
             Self::Sim(args) => sim::run(args, context),
-            Self::Registry(args) => registry::run(args, context),
-            Self::Relay(args) => relay::run(args, context),
+            Self::Registry(args) => report(registry::run(&args, &context.steps()?)),
+            Self::Relay(args) => report(relays::run(&args, &context.steps()?)),
         }
     }
+}
+
+fn report(figures: anyhow::Result<impl Display + Serialize>) -> anyhow::Result<Report> {
+    figures.map(|figures| Report::new(&figures, &figures))
 }

@@ -8,6 +8,3 @@ pub mod main_job;
 pub mod peers;
 pub mod registry;
 pub mod relays;
-
-/// Told of each step before it starts. An error from it ends the benchmark and cleans up.
-pub type Steps<'a> = &'a dyn Fn(&str) -> anyhow::Result<()>;

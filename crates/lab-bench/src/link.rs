@@ -15,10 +15,9 @@ use ridgeline_core::Role;
 use ridgeline_link::{NEAR, Shape, Tunnel};
 use ridgeline_traffic::cores::Layout;
 use ridgeline_traffic::library::Library;
+use ridgeline_traffic::options::Steps;
 use ridgeline_traffic::stage::Stage;
 use serde::Serialize;
-
-use crate::Steps;
 
 /// The link, and what to measure on it.
 #[derive(Debug, clap::Args)]

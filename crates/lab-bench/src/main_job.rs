@@ -4,18 +4,16 @@ use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use clap::builder::RangedU64ValueParser;
 use ridgeline_core::Role;
 use ridgeline_traffic::attack::{self, Kind, Stream};
 use ridgeline_traffic::cores::Layout;
 use ridgeline_traffic::library::Library;
 use ridgeline_traffic::load::{Player, Players};
+use ridgeline_traffic::options::{Steps, within};
 use ridgeline_traffic::stage::Stage;
 use ridgeline_traffic::trial::{Comparison, Trial};
 use ridgeline_traffic::{http, native};
 use serde::Serialize;
-
-use crate::Steps;
 
 /// Old and new commits are compared with these options, so none may change its meaning.
 #[derive(Debug, clap::Args)]
@@ -76,10 +74,6 @@ pub struct Args {
     /// How long each warm trial is measured for
     #[arg(long, value_name = "N", value_parser = within(1, 3000), default_value_t = 5)]
     seconds: usize,
-}
-
-pub(crate) fn within(least: u64, most: u64) -> RangedU64ValueParser<usize> {
-    (least..=most).into()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use ridgeline_client::{Client, Config};
 use ridgeline_core::limits::SEGMENT_BYTES;
 use ridgeline_traffic::library::Library;
-use ridgeline_traffic::load::{Check, Load, Order, Player, Players, Tally};
+use ridgeline_traffic::load::{Check, Load, Order, Player, Players, Tally, percentile};
 use tokio::time::{Instant, sleep_until};
 
 use crate::limits::RAMP;
@@ -113,8 +113,7 @@ impl Playing {
         std::thread::sleep(span);
         let segments = (self.load.bytes() - bytes) as f64 / SEGMENT_BYTES as f64;
         let segments_per_second = segments / began.elapsed().as_secs_f64();
-        let mut times = std::mem::take(&mut *self.times.lock());
-        times.sort_unstable();
+        let times = std::mem::take(&mut *self.times.lock());
         Window { segments_per_second, times }
     }
 
@@ -126,10 +125,9 @@ impl Playing {
 
 impl Window {
     pub fn figures(&self) -> Phase {
-        let millis = |share: f64| {
-            let rank = (share * self.times.len() as f64).ceil() as usize;
-            self.times.get(rank.saturating_sub(1)).map_or(f64::NAN, |time| time.as_secs_f64() * 1e3)
-        };
+        let mut times = self.times.clone();
+        let mut millis =
+            |share| percentile(&mut times, share).map_or(f64::NAN, |time| time.as_secs_f64() * 1e3);
         Phase::default()
             .with("segments_per_s", self.segments_per_second)
             .with("p50_ms", millis(0.5))

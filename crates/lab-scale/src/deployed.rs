@@ -7,10 +7,10 @@ use anyhow::Result;
 use ridgeline_config::Config;
 use ridgeline_core::limits::SEGMENT_BYTES;
 use ridgeline_traffic::library::{Library, PUBLISHER};
+use ridgeline_traffic::publish;
 
 use crate::Findings;
 use crate::crowd::Crowd;
-use crate::fill::fill;
 use crate::table::Phase;
 
 /// The files: enough that every core and origin has some, and few enough for any edge's memory.
@@ -36,7 +36,11 @@ pub fn run(args: &Args, config: &Config) -> Result<Findings> {
     let library = Arc::new(Library::new("load", FILES, &[FILE_BYTES], 1.0));
     let mut findings = Findings::default();
     if args.publish {
-        tokio::runtime::Runtime::new()?.block_on(fill(config, &library, &[PUBLISHER.parse()?]))?;
+        tokio::runtime::Runtime::new()?.block_on(publish::as_trees(
+            config,
+            &library,
+            &[PUBLISHER.parse()?],
+        ))?;
         findings.add("published", Phase::default().with("bytes", library.bytes() as f64));
     } else {
         let config = ridgeline_client::Config::of(config)?;

@@ -6,7 +6,6 @@
 mod census;
 mod crowd;
 pub mod deployed;
-mod fill;
 mod limits;
 pub mod local;
 mod table;

@@ -2,12 +2,6 @@
 
 use std::time::Duration;
 
-/// Files in one publish, which holds their bytes in memory: 32 MiB of full segments.
-pub const FILES_PER_PUBLISH: usize = 2000;
-
-/// Publishes under way at once. The rest wait.
-pub const PUBLISHES_AT_ONCE: usize = 8;
-
 /// Players arrive over this span, and are measured from twice it.
 pub const RAMP: Duration = Duration::from_secs(2);
 

@@ -1,10 +1,11 @@
 //! Who runs on which cores, and how much of them a process uses.
 
+use std::fs;
 use std::time::Duration;
-use std::{fs, io};
 
 use anyhow::{Context, ensure};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+pub use ridgeline_overlay::local::on_cpus as on;
+use rustix::thread::{CpuSet, sched_getaffinity};
 use serde::Serialize;
 
 /// The cores of each party. On a small machine all but the measured server's overlap.
@@ -52,21 +53,6 @@ impl Layout {
             taken.map(|cores| if cores.is_empty() { rest.clone() } else { cores });
         Self { server, parent, backend, attackers, players: rest }
     }
-}
-
-fn set_of(cores: &[usize]) -> CpuSet {
-    let mut set = CpuSet::new();
-    cores.iter().for_each(|&core| set.set(core));
-    set
-}
-
-/// Runs `work` with this thread confined to `cores`. Threads and processes that it starts stay so.
-pub fn on<T>(cores: &[usize], work: impl FnOnce() -> T) -> io::Result<T> {
-    let before = sched_getaffinity(None)?;
-    sched_setaffinity(None, &set_of(cores))?;
-    let result = work();
-    sched_setaffinity(None, &before)?;
-    Ok(result)
 }
 
 /// The user and system time that a process has used.

@@ -11,5 +11,7 @@ pub mod library;
 pub mod limits;
 pub mod load;
 pub mod native;
+pub mod options;
+pub mod publish;
 pub mod stage;
 pub mod trial;

@@ -94,11 +94,6 @@ impl Library {
         })
     }
 
-    /// All of one file.
-    pub fn contents(&self, file: usize) -> Vec<u8> {
-        self.runs(file, 0, self.length(file)).collect::<Vec<_>>().concat()
-    }
-
     /// Whether `bytes` are what `file` holds at `offset`.
     pub fn holds(&self, file: usize, offset: u64, mut bytes: &[u8]) -> bool {
         offset + bytes.len() as u64 <= self.length(file)
@@ -126,7 +121,7 @@ mod tests {
     #[test]
     fn only_the_right_bytes_in_the_right_place_match() {
         let library = Library::new("a", 2, &[600_000], 1.0);
-        let mut bytes = library.runs(1, 0, 600_000).collect::<Vec<_>>().concat();
+        let mut bytes = library.content(1);
         assert!(library.holds(1, 0, &bytes) && library.holds(1, 250_000, &bytes[250_000..]));
         assert!(!library.holds(0, 0, &bytes) && !library.holds(1, 16_384, &bytes[..16_384]));
         bytes[599_999] ^= 1;

@@ -44,3 +44,9 @@ pub const WARMING_PLAYERS_MAX: usize = 16;
 
 /// Files in one call to the publisher, which holds their bindings in memory.
 pub const FILES_PER_PUBLISH: usize = 20_000;
+
+/// The same for files that are published from memory: 32 MiB of full segments.
+pub const TREES_PER_PUBLISH: usize = 2000;
+
+/// Such publishes under way at once. The rest wait.
+pub const PUBLISHES_AT_ONCE: usize = 8;

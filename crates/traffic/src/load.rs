@@ -87,10 +87,9 @@ impl Tally {
     /// The time within which this share of downloads ended well. A failure never does, so it is
     /// `None` if too many failed.
     pub fn percentile(&self, share: f64) -> Option<Duration> {
-        let mut times = [&self.finished[..], &self.unfinished].concat();
-        let rank = (share * (times.len() as u64 + self.failed()) as f64).ceil() as usize;
-        let at = rank.checked_sub(1).filter(|&at| at < times.len())?;
-        Some(*times.select_nth_unstable(at).1)
+        let never = vec![Duration::MAX; self.failed() as usize];
+        let mut times = [&self.finished[..], &self.unfinished, &never].concat();
+        percentile(&mut times, share).filter(|&time| time != Duration::MAX)
     }
 
     fn absorb(&mut self, other: Self) {
@@ -101,6 +100,12 @@ impl Tally {
             *self.failures.entry(cause).or_default() += count;
         }
     }
+}
+
+/// The least of `times` that this share of them does not exceed. `None` if there are none.
+pub fn percentile(times: &mut [Duration], share: f64) -> Option<Duration> {
+    let rank = (share * times.len() as f64).ceil() as usize;
+    rank.checked_sub(1).map(|at| *times.select_nth_unstable(at).1)
 }
 
 /// One thread's counters, on cache lines of their own.

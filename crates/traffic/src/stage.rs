@@ -5,18 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures_util::{StreamExt, TryStreamExt, stream};
 use ridgeline_config::ClusterNode;
 use ridgeline_core::{KeyId, Role};
 use ridgeline_overlay::local::{Cluster, Plan, Tweak};
-use ridgeline_publisher::{Item, Publisher};
 use tempfile::TempDir;
+use tokio::runtime::Runtime;
 
 use crate::attack::{self, Stream};
 use crate::cores::Layout;
 use crate::http::Certificate;
 use crate::library::{Library, PUBLISHER};
-use crate::limits::{ATTACK_SECONDS_MAX, FILES_PER_PUBLISH};
+use crate::limits::ATTACK_SECONDS_MAX;
+use crate::publish;
 use crate::trial::Trial;
 
 /// Edges in front of a measured core keep so little that nearly every ask reaches it.
@@ -35,6 +35,11 @@ pub struct Stage {
     scratch: TempDir,
 }
 
+/// A new folder in the system's temporary one, deleted when it is dropped.
+pub fn scratch() -> std::io::Result<TempDir> {
+    TempDir::with_prefix("ridgeline-")
+}
+
 impl Stage {
     /// Starts the nodes in the system's temporary folder. The first `target` relay gets the
     /// layout's server cores, a worker on each, and `settings`, which are lines of TOML.
@@ -49,7 +54,7 @@ impl Stage {
         settings: &[String],
         shape: impl FnOnce(&mut Plan),
     ) -> Result<Self> {
-        let scratch = tempfile::Builder::new().prefix("ridgeline-").tempdir()?;
+        let scratch = scratch()?;
         let certificate = Certificate::issue(scratch.path())?;
         let mut plan = Plan::new(std::env::current_exe()?, scratch.path().join("cluster"));
         (plan.cores, plan.edges, plan.https) = (1, 1, true);
@@ -96,18 +101,11 @@ impl Stage {
 
     /// Writes out a library and publishes it. The result is a trial of the measured relay.
     pub fn publish(&self, library: Library, players: usize, window: Duration) -> Result<Trial> {
-        let root = self.files();
-        library.write_to(&root).with_context(|| format!("cannot write in {}", root.display()))?;
-        let names = library.names().iter().enumerate();
-        let mut items =
-            names.map(|(file, name)| Item::path(name.clone(), library.path(&root, file)));
-        tokio::runtime::Runtime::new()?.block_on(async {
-            let publisher = Publisher::connect(self.cluster.config(), &PUBLISHER.parse()?).await?;
-            while items.len() > 0 {
-                publisher.publish(items.by_ref().take(FILES_PER_PUBLISH).collect()).await?;
-            }
-            anyhow::Ok(())
-        })?;
+        Runtime::new()?.block_on(publish::from_files(
+            self.cluster.config(),
+            &library,
+            &self.files(),
+        ))?;
         Ok(self.trial(library, players, window))
     }
 
@@ -118,17 +116,8 @@ impl Stage {
         players: usize,
         window: Duration,
     ) -> Result<Trial> {
-        let names = library.names().iter().enumerate();
-        let mut items = names.map(|(file, name)| Item::bytes(name.clone(), library.contents(file)));
-        let batches = std::iter::from_fn(|| {
-            (items.len() > 0).then(|| items.by_ref().take(FILES_PER_PUBLISH).collect())
-        });
-        tokio::runtime::Runtime::new()?.block_on(async {
-            let publisher = Publisher::connect(self.cluster.config(), &PUBLISHER.parse()?).await?;
-            let publisher = publisher.with_separate_trees();
-            let calls = stream::iter(batches).map(|batch| publisher.publish(batch));
-            anyhow::Ok(calls.buffer_unordered(4).try_for_each(async |_| Ok(())).await?)
-        })?;
+        let (config, publishers) = (self.cluster.config(), [PUBLISHER.parse()?]);
+        Runtime::new()?.block_on(publish::as_trees(config, &library, &publishers))?;
         Ok(self.trial(library, players, window))
     }
 

@@ -13,13 +13,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use clap::ValueEnum;
+use ridgeline_traffic::options::{Steps, or_all, within};
 
 pub use self::results::Results;
 use self::round::Round;
 use self::work::{Server, Work};
-use crate::Steps;
-use crate::main_job::within;
 
 /// What to measure.
 #[derive(Debug, clap::Args)]
@@ -69,8 +67,4 @@ pub fn run(args: &Args, step: Steps<'_>) -> Result<Results> {
     }
     page.map(|page| page.write(&results)).transpose()?;
     Ok(results)
-}
-
-fn or_all<T: ValueEnum>(chosen: &[T]) -> &[T] {
-    if chosen.is_empty() { T::value_variants() } else { chosen }
 }

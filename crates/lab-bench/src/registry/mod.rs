@@ -14,11 +14,13 @@ use ridgeline_overlay::local::{Cluster, Plan};
 use ridgeline_traffic::attack::{self, Flood, Kind, Stream};
 use ridgeline_traffic::cores::{memory_used, time_used};
 use ridgeline_traffic::library::PUBLISHER;
+use ridgeline_traffic::load::percentile;
+use ridgeline_traffic::options::Steps;
+use ridgeline_traffic::stage::scratch;
 use serde::Serialize;
 use tokio::runtime::Runtime;
 
 use self::probe::Probe;
-use crate::Steps;
 
 /// How long a steady state is watched.
 const WINDOW: Duration = Duration::from_secs(5);
@@ -88,7 +90,7 @@ pub fn run(args: &Args, steps: Steps) -> Result<Report> {
         args.names > 0 && trees <= args.names,
         "--names must be at least 1, and at least --trees"
     );
-    let scratch = tempfile::Builder::new().prefix("ridgeline-").tempdir()?;
+    let scratch = scratch()?;
     let mut plan = Plan::new(std::env::current_exe()?, scratch.path());
     (plan.origins, plan.cores, plan.edges) = (1, args.cores, args.edges);
     plan.patience = Duration::from_secs(600);
@@ -263,9 +265,8 @@ impl Bench<'_> {
     /// Returns how many rounds there were.
     fn note_rounds(&mut self, what: &str) -> Result<f64> {
         let mut rounds = self.probe.read()?;
-        rounds.times.sort();
-        let at = |percent: usize| rounds.times[(rounds.times.len() - 1) * percent / 100];
-        let values = [at(50), at(99), rounds.longest_gap].map(milliseconds);
+        let mut at = |share| percentile(&mut rounds.times, share).expect("a reading has a round");
+        let values = [at(0.5), at(0.99), rounds.longest_gap].map(milliseconds);
         self.report.add(format!("{what} rounds (p50, p99, longest gap)"), "ms", values);
         Ok(rounds.times.len() as f64)
     }

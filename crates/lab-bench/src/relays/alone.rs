@@ -9,10 +9,10 @@ use ridgeline_traffic::attack::Stream;
 use ridgeline_traffic::cores::Layout;
 use ridgeline_traffic::library::Library;
 use ridgeline_traffic::native;
+use ridgeline_traffic::options::Steps;
 use ridgeline_traffic::stage::Stage;
 
 use super::{Table, restart, total};
-use crate::Steps;
 
 /// The datagram face's defences, and the catalogue's.
 const OUTER: &str = "no-lanes,no-shares,no-eviction,no-moves,no-name-filter";

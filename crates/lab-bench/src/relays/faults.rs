@@ -15,12 +15,11 @@ use ridgeline_traffic::cores::Layout;
 use ridgeline_traffic::library::Library;
 use ridgeline_traffic::load::{Check, Player, Players};
 use ridgeline_traffic::native;
+use ridgeline_traffic::options::{Steps, or_all, within};
 use ridgeline_traffic::stage::Stage;
 use ridgeline_traffic::trial::Trial;
 
 use super::{Table, restart};
-use crate::Steps;
-use crate::main_job::within;
 
 /// An eighth of the files, so that most asks go all the way to an origin.
 const SMALL_CACHE: &str = "relay = { memory_mib = 128, disk_mib = 0 }";
@@ -86,7 +85,7 @@ pub fn run(args: &Args, settings: &[String], step: Steps<'_>) -> Result<Table> {
     let library = Library::new("faults", 128, &[8 << 20], 0.0);
     let trial = stage.publish(library, 16, Duration::from_secs(args.seconds as u64))?;
     let mut table = Table::default();
-    for &fault in if args.fault.is_empty() { Fault::value_variants() } else { &args.fault } {
+    for &fault in or_all(&args.fault) {
         step(&format!("fault: {fault}"))?;
         table.add(fault, &measure(&mut stage, &trial, fault)?);
     }

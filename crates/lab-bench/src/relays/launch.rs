@@ -9,11 +9,10 @@ use ridgeline_traffic::cores::Layout;
 use ridgeline_traffic::library::Library;
 use ridgeline_traffic::load::{Load, Order};
 use ridgeline_traffic::native;
+use ridgeline_traffic::options::{Steps, within};
 use ridgeline_traffic::stage::Stage;
 
 use super::{Table, total};
-use crate::Steps;
-use crate::main_job::within;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {

@@ -10,11 +10,10 @@ use std::fmt;
 use anyhow::Result;
 use ridgeline_config::ClusterNode;
 use ridgeline_core::Role;
+use ridgeline_traffic::options::Steps;
 use ridgeline_traffic::stage::Stage;
 use serde::Serialize;
 use serde::ser::SerializeMap;
-
-use crate::Steps;
 
 /// What to measure.
 #[derive(Debug, clap::Args)]

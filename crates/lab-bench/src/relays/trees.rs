@@ -8,12 +8,11 @@ use ridgeline_overlay::local::Tweak;
 use ridgeline_traffic::cores::Layout;
 use ridgeline_traffic::library::Library;
 use ridgeline_traffic::native;
+use ridgeline_traffic::options::{Steps, within};
 use ridgeline_traffic::stage::Stage;
 use ridgeline_traffic::trial::{Figures, Trial};
 
 use super::{Table, restart, total};
-use crate::Steps;
-use crate::main_job::within;
 
 /// Room for a few thousand of the files, so that the root cache is what saves the checks.
 const TINY_CACHE: &str = "relay = { memory_mib = 8, disk_mib = 0 }";

@@ -9,10 +9,10 @@ use ridgeline_client::{Client, Config};
 use ridgeline_config::Edge;
 use ridgeline_core::{Label, Role};
 use ridgeline_traffic::library::Library;
+use ridgeline_traffic::publish;
 
 use super::Rig;
 use crate::census::until_all_have;
-use crate::fill::fill;
 use crate::limits::{AFTERMATH, RAMP};
 use crate::table::Phase;
 
@@ -24,7 +24,7 @@ impl Rig<'_> {
     pub(super) fn patch(&self) -> Result<Phase> {
         let (config, publisher) = (self.cluster.config(), &self.publishers[..1]);
         let patch = Library::new("patch", 1, &[PATCH_BYTES], 1.0).shared_by(publisher);
-        self.runtime.block_on(fill(config, &patch, publisher))?;
+        self.runtime.block_on(publish::as_trees(config, &patch, publisher))?;
         let download = async |edge: &Edge| {
             let client = Client::new(Config::new(config.anchor, vec![edge.clone()]))?;
             let (mut reader, mut length) = (client.get(&patch.names()[0]).await?, 0);

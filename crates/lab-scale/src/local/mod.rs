@@ -7,13 +7,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use clap::builder::RangedU64ValueParser;
 use ridgeline_config::ClusterNode;
 use ridgeline_core::limits::SEGMENT_BYTES;
 use ridgeline_core::{Label, Role};
 use ridgeline_overlay::local::{Cluster, Plan, Tweak};
 use ridgeline_traffic::attack::Stream;
 use ridgeline_traffic::library::Library;
+use ridgeline_traffic::options::{Steps, within};
+use ridgeline_traffic::stage::scratch;
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
@@ -26,33 +27,36 @@ use crate::table::Phase;
 /// The files that stand for current patches.
 const POPULAR_FILES: usize = 1000;
 
+/// The most of anything that an option may ask for.
+const COUNT_MAX: u64 = 10_000_000;
+
 /// The options of `lab scale`.
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// Edge relays
-    #[arg(long, value_name = "N", value_parser = count(), default_value_t = 550)]
+    #[arg(long, value_name = "N", value_parser = within(1, COUNT_MAX), default_value_t = 550)]
     edges: usize,
     /// Core relays
-    #[arg(long, value_name = "N", value_parser = count(), default_value_t = 50)]
+    #[arg(long, value_name = "N", value_parser = within(1, COUNT_MAX), default_value_t = 50)]
     cores: usize,
     /// Regions that they are dealt out over
-    #[arg(long, value_name = "N", value_parser = count(), default_value_t = 5)]
+    #[arg(long, value_name = "N", value_parser = within(1, COUNT_MAX), default_value_t = 5)]
     regions: usize,
     /// Publishers
-    #[arg(long, value_name = "N", value_parser = count(), default_value_t = 50)]
+    #[arg(long, value_name = "N", value_parser = within(1, COUNT_MAX), default_value_t = 50)]
     publishers: usize,
     /// Files, each in a tree of its own, asked for by Zipf's law
-    #[arg(long, value_name = "N", value_parser = count(), default_value_t = 200_000)]
+    #[arg(long, value_name = "N", value_parser = within(1, COUNT_MAX), default_value_t = 200_000)]
     trees: usize,
     /// Full segments in each of the 1,000 most popular files. The others have one
     #[arg(long, value_name = "N", default_value_t = 16)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=1024))]
     popular_segments: u64,
     /// Players at once
-    #[arg(long, value_name = "N", value_parser = count(), default_value_t = 2200)]
+    #[arg(long, value_name = "N", value_parser = within(1, COUNT_MAX), default_value_t = 2200)]
     players: usize,
     /// The segments a second that they ask for
-    #[arg(long, value_name = "N", value_parser = count(), default_value_t = 42_000)]
+    #[arg(long, value_name = "N", value_parser = within(1, COUNT_MAX), default_value_t = 42_000)]
     rate: usize,
     /// Datagrams lost on every segment link
     #[arg(long, value_name = "PERCENT", default_value_t = 1.0)]
@@ -62,15 +66,11 @@ pub struct Args {
     #[arg(default_values = ["fake-roots=2000000", "missing-names=1000000"])]
     streams: Vec<Stream>,
     /// How long each rate is measured for
-    #[arg(long, value_name = "N", value_parser = count(), default_value_t = 10)]
+    #[arg(long, value_name = "N", value_parser = within(1, COUNT_MAX), default_value_t = 10)]
     seconds: usize,
     /// Run only these phases, after starting and filling
     #[arg(long, value_name = "PHASE", value_delimiter = ',')]
     only: Vec<Name>,
-}
-
-fn count() -> RangedU64ValueParser<usize> {
-    (1..=10_000_000).into()
 }
 
 /// The phases, in order.
@@ -108,7 +108,7 @@ struct Rig<'a> {
 }
 
 /// Runs in the system's temporary folder. `step` is told each finding, and ends the run by failing.
-pub fn run(args: &Args, step: &dyn Fn(&str) -> Result<()>) -> Result<Findings> {
+pub fn run(args: &Args, step: Steps<'_>) -> Result<Findings> {
     let mut findings = Findings::default();
     let mut record = |name, phase| {
         step(&format!("{name}:{phase}"))?;
@@ -141,7 +141,7 @@ pub fn run(args: &Args, step: &dyn Fn(&str) -> Result<()>) -> Result<Findings> {
 
 impl<'a> Rig<'a> {
     fn start(args: &'a Args) -> Result<Self> {
-        let scratch = tempfile::Builder::new().prefix("ridgeline-").tempdir()?;
+        let scratch = scratch()?;
         let cluster = Cluster::start(Plan {
             registries: 5,
             cores: args.cores,

@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use ridgeline_core::Role;
 use ridgeline_traffic::attack::{self, Flood};
+use ridgeline_traffic::publish;
 
 use super::Rig;
 use crate::census::{Census, until_all_have};
 use crate::crowd::Crowd;
-use crate::fill::fill;
 use crate::limits::RAMP;
 use crate::table::Phase;
 
@@ -27,7 +27,11 @@ impl Rig<'_> {
             self.cluster.add_publisher(publisher.as_str())?;
         }
         let began = Instant::now();
-        self.runtime.block_on(fill(self.cluster.config(), &self.library, &self.publishers))?;
+        self.runtime.block_on(publish::as_trees(
+            self.cluster.config(),
+            &self.library,
+            &self.publishers,
+        ))?;
         let published = began.elapsed();
         until_all_have(self.cluster.nodes(), "follower_catalogue_entries", self.args.trees as f64)?;
         Ok(Phase::default()
