@@ -4,6 +4,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use ridgeline_config::Config;
@@ -11,6 +12,12 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use tokio::runtime::Runtime;
 
 use crate::output::Output;
+
+/// How often a command with nothing else to do looks for an interrupt.
+pub const INTERRUPT_POLL: Duration = Duration::from_millis(100);
+
+/// The most threads that a command's runtime starts, however many cores there are.
+const THREADS_MAX: usize = 4;
 
 /// The global options, and what is made from them when a command first asks.
 pub struct Context {
@@ -81,7 +88,9 @@ impl Context {
             return runtime.block_on(future);
         }
         let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(std::thread::available_parallelism().map_or(1, |n| n.get().min(4)))
+            .worker_threads(
+                std::thread::available_parallelism().map_or(1, |n| n.get().min(THREADS_MAX)),
+            )
             .enable_all()
             .build()
             .context("cannot start threads")?;

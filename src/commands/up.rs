@@ -1,7 +1,7 @@
 //! `ridgeline up`: a local cluster in the foreground.
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Result, anyhow};
 use clap::builder::RangedU64ValueParser;
@@ -10,7 +10,7 @@ use ridgeline_overlay::Operator;
 use ridgeline_overlay::local::{Cluster, Plan};
 use serde_json::json;
 
-use crate::context::Context;
+use crate::context::{Context, INTERRUPT_POLL};
 use crate::exit::Exit;
 use crate::output::Report;
 
@@ -72,7 +72,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         for (id, why) in cluster.reap() {
             tracing::warn!("{id} ended with {why}");
         }
-        std::thread::sleep(Duration::from_millis(100));
+        std::thread::sleep(INTERRUPT_POLL);
     }
     Ok(Report::silent())
 }

@@ -1,14 +1,13 @@
 //! `ridgeline watch`: the live page.
 
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use anyhow::Result;
 use ridgeline_watch::Dashboard;
 use serde_json::json;
 
 use super::status;
-use crate::context::Context;
+use crate::context::{Context, INTERRUPT_POLL};
 use crate::output::Report;
 
 #[derive(clap::Args)]
@@ -27,7 +26,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     let text = format!("The page is at {}. Ctrl-C closes it.", page.url());
     context.output().report(&Report::new(text, json!({"url": page.url()})))?;
     while !interrupted() {
-        std::thread::sleep(Duration::from_millis(100));
+        std::thread::sleep(INTERRUPT_POLL);
     }
     Ok(Report::silent())
 }

@@ -2,6 +2,8 @@
 //!
 //! A [`Wire`] is one direction of such a link, with no clock, so tests can run it on virtual time.
 //! A [`Tunnel`] puts two of them between real network stacks, for UDP and TCP alike.
+//!
+//! It trusts its caller, and is no part of a build without the `lab` feature.
 
 #[cfg(target_os = "linux")]
 mod tunnel;

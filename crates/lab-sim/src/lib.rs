@@ -1,8 +1,8 @@
 //! A deterministic simulation: the real rounds, lease, pending table and memory cache of five
 //! relays, on a seeded network with false clocks, crashes and a lying core.
 //!
-//! The registry, the origins, the catalogue and the disks are models. One seed always gives the
-//! same run, so a failure replays exactly.
+//! The registry, the origins, the catalogue and the disks are models, which it trusts. One seed
+//! always gives the same run, so a failure replays exactly.
 
 pub mod decoders;
 mod faults;

@@ -5,6 +5,9 @@ use std::time::Duration;
 /// Open connections to one endpoint. The oldest makes way, so idle ones cannot lock readers out.
 pub const CONNECTIONS_MAX: usize = 64;
 
+/// The wait after a failed `accept`, which usually means that no descriptor is free.
+pub const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(100);
+
 /// The life of a connection, which carries one request. It is then closed.
 pub const CONNECTION_TIME_MAX: Duration = Duration::from_secs(10);
 

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::Full;
@@ -16,7 +15,7 @@ use hyper_util::rt::TokioIo;
 use tokio::net::TcpListener;
 use tokio::task::AbortHandle;
 
-use crate::limits::{CONNECTION_TIME_MAX, CONNECTIONS_MAX, REQUEST_BYTES_MAX};
+use crate::limits::{ACCEPT_RETRY_PAUSE, CONNECTION_TIME_MAX, CONNECTIONS_MAX, REQUEST_BYTES_MAX};
 
 pub type Response = hyper::Response<Full<Bytes>>;
 
@@ -34,7 +33,7 @@ pub async fn serve(
             Ok((tcp, _)) => tcp,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept an admin connection");
-                tokio::time::sleep(Duration::from_millis(100)).await;
+                tokio::time::sleep(ACCEPT_RETRY_PAUSE).await;
                 continue;
             }
         };

@@ -7,9 +7,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use ridgeline_core::catalogue::{self, Entry, EntryProof, Head};
 use ridgeline_core::merkle::Tree;
-use ridgeline_core::testing::{TestFile, TestKey, content, member, name, operator, secret};
+use ridgeline_core::testing::{TestFile, TestKey, attest, content, name, operator};
 use ridgeline_core::{
-    Attestation, Bulletin, ChannelRow, Hash, KeyRow, Name, NameId, Revocation, Role, Tables, codec,
+    Attestation, Bulletin, ChannelRow, Hash, KeyRow, Name, NameId, Revocation, Tables, codec,
 };
 use ridgeline_wire::{Answer, Ask, BINDING_PAGE_BYTES, Refusal};
 
@@ -105,13 +105,6 @@ impl State {
     fn attest(&self, nonces: Hash) -> Attestation {
         let size = self.log.len();
         let catalogue = Head { size: size as u64, root: self.tree(size).root() };
-        let bulletin =
-            Bulletin { nonces, era: 0, sequence: 0, tables: self.tables.head(), catalogue };
-        let replica = member("registry-0", Role::Registry, ([127, 0, 0, 1], 1).into());
-        Attestation {
-            bulletin: secret("registry-0").sign(&bulletin),
-            replica: operator().sign(&replica),
-            path: Default::default(),
-        }
+        attest(Bulletin { nonces, era: 0, sequence: 0, tables: self.tables.head(), catalogue })
     }
 }
