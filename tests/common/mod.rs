@@ -67,8 +67,7 @@ impl Overlay {
 
     /// Issues a node with these options of `overlay add`, starts it and waits until it is healthy.
     pub fn add_node(&mut self, id: &str, options: &str) {
-        let (port, data) = (self.claim_ports().unwrap(), self.path("cluster/data"));
-        let place = format!("--host 127.0.0.1 --port {port} --data {}", text(&data));
+        let place = format!("--host 127.0.0.1 --port {}", self.claim_ports().unwrap());
         let mut issued = self.line(&format!("overlay add {id} {options} {place}")).succeeds();
         self.adopt(&serde_json::from_value(issued["member"].take()).unwrap()).unwrap();
         self.wait_until_healthy(id).unwrap();

@@ -95,6 +95,15 @@ impl Operator {
         self.root.sign(member)
     }
 
+    /// Where the nodes keep their state, going by the first whose file is still in the folder.
+    pub fn data_root(&self) -> Result<Option<PathBuf>> {
+        Ok(self.members()?.iter().find_map(|member| {
+            let settings: Table = file::read_toml(&self.node_file(&member.id)).ok()?;
+            let section: NodeSection = settings.get("node")?.clone().try_into().ok()?;
+            section.data_dir.parent().map(Path::to_owned)
+        }))
+    }
+
     /// Issues one more node. It joins once its record has reached the registry.
     pub fn add(&self, spec: &NodeSpec, data_root: &Path) -> Result<Member> {
         let mut members = self.members()?;
