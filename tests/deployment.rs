@@ -34,6 +34,7 @@ fn a_new_region_serves_a_launcher_and_drained_edges_leave_the_list() {
     overlay.publish("/studio/patch", &bytes);
     overlay.add_node("core-far", "--role core --region far");
     overlay.add_node("edge-far", "--role edge --region far");
+    assert!(overlay.path("cluster/data/edge-far").is_dir(), "its state is not with the others'");
     operate(&overlay, "drain edge-0").succeeds();
     operate(&overlay, "remove edge-1").succeeds();
     assert_eq!(launcher_edges(&overlay), ["edge-far"]);
@@ -88,11 +89,14 @@ fn a_publisher_is_set_up_in_a_new_origin_group_with_the_root_key_offline() {
     fs::write(overlay.path("game"), b"a game").unwrap();
     let publish = ["publish", "game", "/indie/game", "--config", "indie/ridgeline.toml"];
     assert_ne!(overlay.ridgeline(&publish).code, 0, "the key is in force before it was delivered");
-    let submit = "submit cluster/outbox/000001.toml --as cluster/nodes/edge-0/node.toml";
-    for _twice in 0..2 {
-        operate(&overlay, submit).succeeds();
-    }
+    overlay.ridgeline(&["key", "add", "mistyped"]).succeeds();
+    let behind_a_refusal = "submit cluster/outbox/000002.toml cluster/outbox/000001.toml \
+                            --as cluster/nodes/edge-0/node.toml";
+    let error = operate(&overlay, behind_a_refusal).fails_with(3);
+    assert!(error.contains("000002.toml: there is no publisher mistyped"), "{error}");
     overlay.ridgeline(&publish).succeeds();
+    let submit = "submit cluster/outbox/000001.toml --as cluster/nodes/edge-0/node.toml";
+    operate(&overlay, submit).succeeds();
     assert_eq!(overlay.get("/indie/game", &[]).unwrap(), b"a game");
     assert_eq!(overlay.metrics("origin-0").unwrap().sum("origin_trees"), 0.0);
 }

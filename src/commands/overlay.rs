@@ -16,6 +16,9 @@ use crate::exit::Exit;
 use crate::output::Report;
 use crate::submit::{self, Change, Delivery, Parcel};
 
+/// What the systemd unit lets a node write.
+const DATA_ROOT: &str = "/var/lib/ridgeline";
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -30,8 +33,9 @@ enum Action {
         layout: PathBuf,
         /// The operator's new folder
         dir: PathBuf,
-        #[command(flatten)]
-        data: DataRoot,
+        /// On its host, each node keeps its state in DIR/ID. A relative DIR starts at its folder
+        #[arg(long, value_name = "DIR", default_value = DATA_ROOT)]
+        data: PathBuf,
     },
     /// Issue one more node, and admit it
     Add(NewNode),
@@ -61,13 +65,6 @@ enum Action {
 }
 
 #[derive(clap::Args)]
-struct DataRoot {
-    /// On its host, each node keeps its state in DIR/ID
-    #[arg(long = "data", value_name = "DIR", default_value = "/var/lib/ridgeline")]
-    root: PathBuf,
-}
-
-#[derive(clap::Args)]
 struct NewNode {
     /// Such as edge-12
     id: Label,
@@ -92,8 +89,9 @@ struct NewNode {
     /// A private address for /metrics and /healthz [default: the host]
     #[arg(long, value_name = "IP")]
     admin_host: Option<IpAddr>,
-    #[command(flatten)]
-    data: DataRoot,
+    /// On its host, it keeps its state in DIR/ID [default: as the other nodes do]
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
 }
 
 fn role() -> impl TypedValueParser<Value = Role> {
@@ -118,7 +116,7 @@ enum Export {
 
 pub fn run(args: Args, context: &Context) -> Result<Report> {
     match args.action {
-        Action::Create { layout, dir, data } => create(&layout, &dir, &data.root),
+        Action::Create { layout, dir, data } => create(&layout, &dir, &data),
         Action::Add(node) => add(node, context),
         Action::Drain { id } => set_standing(&id, Standing::Draining, context),
         Action::Resume { id } => set_standing(&id, Standing::Active, context),
@@ -147,7 +145,8 @@ fn add(node: NewNode, context: &Context) -> Result<Report> {
     let NewNode { id, role, region, host, port, group, https, admin_host, data } = node;
     let operator = open(context)?;
     let spec = NodeSpec { id, role, region, host, port, group, https, admin_host };
-    report_issued(&operator, &operator.add(&spec, &data.root)?, context)
+    let data = data.or(operator.data_root()?).unwrap_or_else(|| DATA_ROOT.into());
+    report_issued(&operator, &operator.add(&spec, &data)?, context)
 }
 
 fn rotate(id: &Label, context: &Context) -> Result<Report> {
@@ -193,12 +192,26 @@ fn sync(context: &Context) -> Result<Report> {
     Ok(Report::new(text, json!({"records": members.len(), "parcel": delivery.parcel})))
 }
 
+/// A file that is refused does not hold back the later ones, which may be revocations.
 fn deliver(files: &[PathBuf], node: &Path, context: &Context) -> Result<Report> {
-    let (identity, mut changes) = (NodeFile::load(node)?.identity()?, 0);
-    for path in files {
+    let identity = NodeFile::load(node)?.identity()?;
+    let deliver_one = |path: &Path| {
         let parcel: Parcel = file::read_toml(path)?;
         let delivered = context.block_on(parcel.deliver(identity.clone()));
-        changes += delivered.with_context(|| format!("cannot deliver {}", path.display()))?;
+        delivered.with_context(|| format!("cannot deliver {}", path.display()))
+    };
+    let (mut changes, mut refused) = (0, Vec::new());
+    for path in files {
+        match deliver_one(path) {
+            Ok(count) => changes += count,
+            Err(error) if Exit::of(&error) == Exit::Unavailable => return Err(error),
+            Err(error) => refused.push(error),
+        }
+    }
+    if let Some(first) = refused.first() {
+        let causes: String = refused.iter().map(|error| format!("{error:#}\n")).collect();
+        let cause = anyhow!("{causes}Committed {changes} changes from the other files.");
+        return Err(Exit::of(first).because(cause));
     }
     Ok(Report::new(format!("Committed {changes} changes."), json!({"changes": changes})))
 }
