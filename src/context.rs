@@ -49,7 +49,7 @@ impl Context {
             return Ok(config);
         }
         anyhow::ensure!(
-            self.config_path.exists(),
+            self.config_path.try_exists().unwrap_or(true),
             "there is no {}: name a config file with --config, or start a local cluster with \
              `ridgeline up`",
             self.config_path.display()

@@ -28,12 +28,15 @@ fn bad_options_are_named_and_odd_ones_work() {
         (&["-o", "out", "--ticket", &"t".repeat(513)], 1, "at most 512 bytes"),
         (&["-o", "-"], 2, "both need stdout"),
         (&["-o", "missing/out"], 1, "cannot write missing/out"),
-        (&["-o", "cluster"], 1, "not a regular file"),
+        (&["-o", "cluster"], 1, "names a folder"),
+        (&["-o", "new/"], 1, "names a folder"),
     ] {
         let error =
             overlay.ridgeline(&[&["get", "/studio/patch"], options].concat()).fails_with(code);
         assert!(error.contains(cause), "{error}");
     }
+    let error = overlay.ridgeline(&["update", "/studio/patch", "game"]).fails_with(3);
+    assert!(error.contains("there is no channel /studio/patch"), "{error}");
     assert_eq!(
         overlay.get("/studio/patch", &["--range", "99990-200000"]).unwrap(),
         bytes[99_990..]

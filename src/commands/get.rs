@@ -5,14 +5,14 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
-use indicatif::{HumanBytes, ProgressBar};
+use indicatif::{DecimalBytes, ProgressBar};
 use ridgeline_client::limits::{TIMEOUT, WRITE_BYTES};
 use ridgeline_client::{Client, Config, Error, Reader, Via};
 use ridgeline_core::{Kind, Label, Name};
 use ridgeline_install::Install;
 use serde_json::json;
 
-use super::update::carry_out;
+use super::update::{self, carry_out};
 use crate::context::Context;
 use crate::exit::{self, Exit};
 use crate::output::{Report, progress_bar};
@@ -89,7 +89,8 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         // On stdout or by range, a release is its manifest.
         if binding.kind == Kind::Release && !to_stdout && args.range.is_none() {
             drop(reader);
-            let download = async |install: Install| install.download(&args.name).await;
+            let download =
+                async |install: Install| install.download(&args.name).await.map_err(update::failed);
             return Ok(carry_out(&client, &args.output, download).await?.report("written"));
         }
         let bar = progress_bar(&args.name);
@@ -101,7 +102,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         store(reader, &args.output, &bar).await?;
         let (seconds, path) = (began.elapsed().as_secs_f64(), args.output.to_string_lossy());
         Ok(Report::new(
-            format!("{path}: {} verified in {seconds:.2} s", HumanBytes(bytes)),
+            format!("{path}: {} verified in {seconds:.2} s", DecimalBytes(bytes)),
             json!({
                 "name": args.name, "path": path, "bytes": bytes, "length": binding.length,
                 "digest": binding.digest, "key_id": binding.key, "seconds": seconds,

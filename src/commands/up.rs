@@ -79,7 +79,8 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
 
 impl Args {
     fn plan(&self, context: &Context) -> Result<Plan> {
-        let beside_config = || context.config_path().with_file_name("").join(".");
+        let beside_config =
+            || context.config_path().with_file_name("").join(".").components().collect();
         let dir = self.dir.clone().unwrap_or_else(beside_config);
         let default = Plan::new(std::env::current_exe()?, dir);
         Ok(Plan {

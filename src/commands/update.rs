@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-use anyhow::Result;
-use indicatif::HumanBytes;
+use anyhow::{Result, anyhow};
+use indicatif::DecimalBytes;
 use ridgeline_client::Client;
 use ridgeline_core::Name;
 use ridgeline_install::{Error, Install, Outcome, Progress};
@@ -27,7 +27,13 @@ pub struct Args {
 
 pub fn run(args: Args, context: &Context) -> Result<Report> {
     let client = args.player.client(context)?;
-    let update = async |install: Install| install.update(&args.channel).await;
+    let update = async |install: Install| match install.update(&args.channel).await {
+        // It may well be published: a release's name is easily given in place of its channel.
+        Err(Error::Download(ridgeline_client::Error::NotFound(name))) if name == args.channel => {
+            Err(Exit::NotFound.because(anyhow!("there is no channel {name}")))
+        }
+        outcome => outcome.map_err(failed),
+    };
     Ok(context.block_on(carry_out(&client, &args.dir, update))?.report("changed"))
 }
 
@@ -38,11 +44,11 @@ pub struct Done {
     seconds: f64,
 }
 
-/// Makes one call on the install in `folder`, with a progress bar and the right exit code.
+/// Makes one call on the install in `folder`, with a progress bar.
 pub async fn carry_out(
     client: &Client,
     folder: &Path,
-    call: impl AsyncFnOnce(Install) -> Result<Outcome, Error>,
+    call: impl AsyncFnOnce(Install) -> Result<Outcome>,
 ) -> Result<Done> {
     let (bar, began) = (progress_bar(""), Instant::now());
     let show = move |Progress { step, done, total }| {
@@ -53,17 +59,21 @@ pub async fn carry_out(
         }
         bar.set_position(done);
     };
-    let outcome = call(Install::new(client.clone(), folder).with_progress(show)).await;
-    let outcome = outcome.map_err(|error| match error {
-        Error::Download(error) => get::failed(error),
-        Error::NotARelease(_) | Error::NotInstalled(_) => Exit::Usage.because(error),
-        error => error.into(),
-    })?;
+    let outcome = call(Install::new(client.clone(), folder).with_progress(show)).await?;
     Ok(Done {
         outcome,
         bytes_downloaded: client.bytes_received(),
         seconds: began.elapsed().as_secs_f64(),
     })
+}
+
+/// Gives an install's error its exit code.
+pub fn failed(error: Error) -> anyhow::Error {
+    match error {
+        Error::Download(error) => get::failed(error),
+        Error::NotARelease(_) | Error::NotInstalled(_) => Exit::Usage.because(error),
+        error => error.into(),
+    }
 }
 
 impl Done {
@@ -74,10 +84,10 @@ impl Done {
         let displaced: Vec<_> = displaced.iter().map(|path| path.to_string_lossy()).collect();
         let mut text = format!(
             "{release}: {files} files, {}; {} paths {verb}, {} removed; {} downloaded in {seconds:.2} s",
-            HumanBytes(*bytes),
+            DecimalBytes(*bytes),
             changed.len(),
             removed.len(),
-            HumanBytes(*bytes_downloaded),
+            DecimalBytes(*bytes_downloaded),
         );
         text.extend(
             displaced.iter().map(|to| format!("\na file of yours was in the way, and is now {to}")),

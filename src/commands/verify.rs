@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use ridgeline_install::Install;
 
 use super::get::PlayerArgs;
-use super::update::carry_out;
+use super::update::{carry_out, failed};
 use crate::context::Context;
 use crate::output::Report;
 
@@ -27,8 +27,8 @@ pub struct Args {
 pub fn run(args: Args, context: &Context) -> Result<Report> {
     let client = args.player.client(context)?;
     let verify = async |install: Install| match args.dry_run {
-        true => install.inspect().await,
-        false => install.repair().await,
+        true => install.inspect().await.map_err(failed),
+        false => install.repair().await.map_err(failed),
     };
     let done = context.block_on(carry_out(&client, &args.dir, verify))?;
     let wrong: Vec<_> = done.outcome.changed.iter().chain(&done.outcome.removed).collect();

@@ -90,6 +90,9 @@ struct Part {
 
 impl Part {
     fn open(target: &Path, keep: bool) -> io::Result<Self> {
+        if target.to_string_lossy().ends_with(std::path::is_separator) || target.is_dir() {
+            return Err(io::Error::other("it names a folder, not a file"));
+        }
         // A link to a file is written through, as any other program would.
         let target = fs::canonicalize(target).unwrap_or_else(|_| target.to_owned());
         let name = target.file_name().filter(|_| !target.exists() || target.is_file());

@@ -144,5 +144,5 @@ async fn ranges_empty_files_and_long_names_are_saved() {
     client.get(&empty).await.unwrap().save(&path, |_, _| {}).await.unwrap();
     assert_eq!(fs::read(&path).unwrap(), b"");
     let error = file.download(folder.path(), |_, _| {}).await.unwrap_err();
-    assert!(error.to_string().ends_with("it is not a regular file"), "{error}");
+    assert!(error.to_string().ends_with("it names a folder, not a file"), "{error}");
 }
