@@ -196,6 +196,9 @@ impl Shipping {
             None => State::Live,
         };
         self.set_state(release, state);
+        if state == State::Retired {
+            self.launchers[0].get(release, COMMAND_PATIENCE).await;
+        }
     }
 
     fn set_state(&self, name: &Name, state: State) {

@@ -146,9 +146,8 @@ impl Facts {
         })
     }
 
-    /// Whether a retire of `release` was tried before `end`.
-    pub fn may_be_retired(&self, release: &Name, end: Micros) -> bool {
-        self.retires.get(release).is_some_and(|retire| retire.tried < end)
+    pub fn retire(&self, release: &Name) -> Write {
+        self.retires.get(release).copied().unwrap_or(Write::NONE)
     }
 
     /// Whether a look-up during `span` may find `channel` at `release`, or unset for `None`.

@@ -23,7 +23,10 @@ impl Court<'_> {
     }
 
     fn installed(&mut self, install: &Install, release: &Name) {
-        let Install { asked, is_update, after, .. } = install;
+        let Install { asked, is_update, is_exposed, after, .. } = install;
+        if !is_exposed && self.facts.retire(release).acked <= self.span.start {
+            self.broke(Promise::Retire, format!("the retired {release} was installed"));
+        }
         if *is_update && !self.facts.may_point(asked, Some(release), self.span.clone()) {
             self.broke(Promise::P6, format!("an update to {asked} gave the stale {release}"));
         }
@@ -45,9 +48,11 @@ impl Court<'_> {
         let holds = |release: &Name| name.as_str().starts_with(&format!("{release}/"));
         let release = facts.releases.keys().find(|release| holds(release)).unwrap_or(name);
         let acked = facts.releases.get(release).is_some_and(|(_, it)| it.acked <= span.start);
-        if facts.may_be_retired(release, span.end) {
-            // An install can lose a race with a retire.
-        } else if release != name {
+        // An install can lose a race with a retire.
+        if facts.retire(release).tried < span.end {
+            return;
+        }
+        if release != name {
             self.broke(Promise::Releases, format!("{release} appeared without {name}"));
         } else if acked || *is_update {
             self.broke(Promise::P6, format!("the live {release} was not found"));

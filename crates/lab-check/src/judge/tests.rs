@@ -227,3 +227,11 @@ fn a_release_lacks_nothing_until_it_is_retired() {
     assert_eq!(lacks("/studio/2", None), [Promise::P6]);
     assert_eq!(lacks("/studio/game", None), [Promise::P6]);
 }
+
+#[test]
+fn a_retired_release_is_not_installed() {
+    let release = name("/studio/2");
+    let retire = |acked| Some(What::Retire { release: release.clone(), acked });
+    assert_eq!(update("/studio/2", Ending::Ok(release.clone()), retire(false)), []);
+    assert_eq!(update("/studio/2", Ending::Ok(release.clone()), retire(true)), [Promise::Retire]);
+}
