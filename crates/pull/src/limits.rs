@@ -15,7 +15,7 @@ pub const FIRST_WINDOW_BYTES: usize = 4 * ANSWER_BYTES_MAX;
 
 /// What a puller on a short path keeps asked for, so that a busy peer that serves its askers in
 /// turn always finds a full turn's worth.
-pub const TURN_BYTES: usize = 32 * ANSWER_BYTES_MAX;
+pub const TURN_BYTES: usize = 96 * ANSWER_BYTES_MAX;
 
 /// A puller whose turns come more slowly than this asks for less.
 pub const TURN_WAIT_MAX: Duration = Duration::from_millis(50);

@@ -36,7 +36,7 @@ pub struct Conduct {
     /// Asks served under that receipt, and what they yielded.
     asked: u64,
     sent: Delivery,
-    /// Requests since the last true receipt that its class had no room for.
+    /// Requests since the last true receipt that were not queued: repeats, or for lack of room.
     pub turned_away: usize,
     /// All that it has echoed a receipt for.
     received: Delivery,

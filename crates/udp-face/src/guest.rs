@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ridgeline_core::{Time, lab};
-use ridgeline_wire::Priority;
 use ridgeline_wire::datagram::{Item, Pass};
+use ridgeline_wire::{Ask, Priority};
 
 use crate::conduct::Conduct;
-use crate::limits::{PROVEN_ANSWERS, WASTED_ASKS_MAX, WINDOW_ASKS_PER_REQUEST};
+use crate::limits::{
+    LONG_WAIT, PROVEN_ANSWERS, REPEAT_SEARCH_ASKS, WASTED_ASKS_MAX, WINDOW_ASKS_PER_REQUEST,
+};
 use crate::pass::{Credential, GuestId, Holder, Seat};
 use crate::port::LaneKind;
 
@@ -28,12 +30,22 @@ pub enum Class {
 
 /// A request that waits.
 pub struct Request {
+    pub arrived: Time,
     pub from: SocketAddr,
     pub datagram_bytes: u16,
     /// The encoded items that have not been served.
     pub items: Bytes,
     /// The class whose queue it is counted in.
     pub class: Class,
+}
+
+impl Request {
+    /// What it asks, apart from the tags, up to any item that is malformed.
+    fn asks(&self) -> impl Iterator<Item = (SocketAddr, u16, u16, Ask)> {
+        let mut items = &self.items[..];
+        std::iter::from_fn(move || Item::decode(&mut items).ok())
+            .map(|item| (self.from, self.datagram_bytes, item.fragments, item.ask))
+    }
 }
 
 pub struct Guest {
@@ -123,6 +135,17 @@ impl Guest {
         self.request_bytes < window as usize * Item::ENCODED_BYTES_MAX
             && ((self.requests.len() + self.conduct.turned_away) as u64)
                 < window / WINDOW_ASKS_PER_REQUEST
+    }
+
+    /// Whether all that `request` does is to repeat one ask that has long been waiting its turn.
+    pub fn is_impatient(&self, request: &Request) -> bool {
+        let old = |earlier: &&Request| request.arrived - earlier.arrived >= LONG_WAIT;
+        let waiting = self.requests.iter().take_while(old).flat_map(Request::asks);
+        let mut asks = request.asks();
+        match (asks.next(), asks.next()) {
+            (Some(only), None) => waiting.take(REPEAT_SEARCH_ASKS).any(|ask| ask == only),
+            _ => false,
+        }
     }
 
     /// Of several guests, the one for which this is earliest is displaced.

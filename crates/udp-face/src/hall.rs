@@ -204,7 +204,13 @@ impl Hall {
         self.turns.tidy(&self.guests);
         let guest = &mut self.guests[place];
         let (items, class) = (Bytes::copy_from_slice(items), guest.class());
-        self.turns.push(guest, Request { from, datagram_bytes, items, class })
+        let request = Request { arrived: now, from, datagram_bytes, items, class };
+        let queued = self.turns.push(guest, request);
+        // Its own pass tells it to wait on. In silence it would repeat more, and then come in anew.
+        if queued == Err(DropReason::StillWaiting) && guest.seat == Some(Seat::of(pass)) {
+            self.chores.passes.push((from, pass));
+        }
+        queued
     }
 
     /// Frees a guest for a better seat, if it has downloaded enough in this one. Says whether it had.

@@ -99,13 +99,19 @@ pub const DISPLACEMENT_DRAWS: usize = 8;
 pub const CLASS_QUEUE_BYTES_MAX: usize = 8 << 20;
 
 /// Asks served to one guest before the next has its turn. Long turns wake the asker less often.
-pub const TURN_ASKS_MAX: usize = 45;
+pub const TURN_ASKS_MAX: usize = 105;
 
 /// Turns shrink so that all who wait in a class are served within this many asks, or about 50 ms.
 pub const ROUND_ASKS: usize = 16_384;
 
 /// They shrink no further than one full offloaded send.
 pub const TURN_ASKS_MIN: usize = 3;
+
+/// A repeat of an ask that has waited this long is not queued, and its sender is told to wait on.
+pub const LONG_WAIT: Duration = Duration::from_millis(20);
+
+/// The waiting asks that such a repeat is compared with. An asker repeats its oldest.
+pub const REPEAT_SEARCH_ASKS: usize = 16;
 
 /// Bits in each of the two generations of marks. 100,000 marks wrongly hit 0.6% of addresses,
 /// whose players then start as suspects.
@@ -181,10 +187,10 @@ pub const SUSPECTS_ONE_IN: u32 = 50;
 pub const CAP_BURST: Duration = Duration::from_millis(50);
 
 /// Time given back to the lobby for each guest that it admits from an address with no mark, so
-/// that its cap holds back junk and not players.
-pub const ADMISSION_REFUND: Duration = Duration::from_micros(50);
+/// that its cap holds back junk and not players. In a crowd, each has said hello many times.
+pub const ADMISSION_REFUND: Duration = Duration::from_micros(250);
 
 /// The most that one step is charged. A longer one was preempted.
-pub const STEP_CHARGE_MAX: Duration = Duration::from_micros(500);
+pub const STEP_CHARGE_MAX: Duration = Duration::from_millis(1);
 
 const _: () = assert!(4 * WORKERS_MAX + 2 * GUESTS_MAX / LANE_SEATS + SPARE_LANES_MAX <= LANES_MAX);

@@ -24,6 +24,8 @@ pub enum DropReason {
     OverWindow,
     /// Its sender's class has too much waiting.
     QueueFull,
+    /// It repeats an ask that is still waiting its turn.
+    StillWaiting,
     /// It was waiting when its sender was evicted or displaced.
     SenderGone,
     /// A hello to a node that serves only members.

@@ -51,7 +51,7 @@ pub struct Shares {
 impl Shares {
     /// With no steering, everyone comes through the lobby, so it cannot be held back.
     pub fn new(steered: bool) -> Self {
-        let (lobby_weight, lobby_cap) = if steered { (2, Some(LOBBY_ONE_IN)) } else { (32, None) };
+        let (lobby_weight, lobby_cap) = if steered { (8, Some(LOBBY_ONE_IN)) } else { (32, None) };
         let shares = [
             (Task::Read(LaneKind::Trusted), 256, None),
             (Task::Serve(Class::Trusted), 256, None),

@@ -51,6 +51,9 @@ impl Turns {
         let bytes = &mut self.bytes[request.class as usize];
         if !guest.may_queue() {
             return Err(DropReason::OverWindow);
+        } else if request.class > Class::Suspect && guest.is_impatient(&request) {
+            guest.conduct.turned_away += 1;
+            return Err(DropReason::StillWaiting);
         } else if *bytes >= bytes_max && !guest.requests.is_empty() {
             guest.conduct.turned_away += 1;
             return Err(DropReason::QueueFull);
@@ -72,6 +75,8 @@ impl Turns {
         guest.in_line = None;
         let waiting = self.lines[class as usize].len() + 1;
         let turn = (ROUND_ASKS / waiting).clamp(TURN_ASKS_MIN, TURN_ASKS_MAX);
+        // Long turns are earned, so that a stranger cannot spend its whole window in one.
+        let turn = turn.min(guest.conduct.window() as usize / 2);
         while asks.len() < turn && !guest.requests.is_empty() {
             match self.take_ask(guest) {
                 Some(ask) => asks.push(ask),
@@ -132,7 +137,7 @@ impl Turns {
 
     /// Takes the first waiting item. If it is malformed, the rest of its request goes with it.
     fn take_ask(&mut self, guest: &mut Guest) -> Option<(ReplyTo, Ask)> {
-        let Request { from, datagram_bytes, items, class } = guest.requests.front_mut()?;
+        let Request { from, datagram_bytes, items, class, .. } = guest.requests.front_mut()?;
         let before = items.len();
         let item = Item::decode(items).inspect_err(|_| items.clear()).ok();
         self.bytes[*class as usize] -= before - items.len();

@@ -98,6 +98,10 @@ impl Carrier for Datagrams {
         self.poll_pass(context);
         let ended = self.driver.poll_drive(context, |waiter, outcome| {
             self.open -= 1;
+            // We have a seat, and another pass would start us over. Only a ticket is worth that.
+            if outcome.is_ok() && self.config.ticket.is_empty() {
+                self.fetching = None;
+            }
             deliver(waiter, outcome);
         });
         ended.map(Ok)

@@ -36,6 +36,9 @@ impl<T> Puller<T> {
                 if datagram.len() > DATAGRAM_BYTES_MIN {
                     self.large_arrived = now;
                 }
+                if !latest {
+                    self.time_late_answer(now, slot, tag);
+                }
                 return self.on_fragment(now, slot, latest, cut, index, bytes);
             }
             FromRelay::Refusal(refusal) => {
@@ -62,12 +65,26 @@ impl<T> Puller<T> {
         } else if self.pass.is_none_or(|ours| ours.tag() != tag) {
             self.counts.unsolicited += 1;
             return;
+        } else if self.pass == Some(pass) && self.timeouts > 0 {
+            return self.wait_on(now);
         }
         self.pass = Some(pass);
         // A peer that gives passes and then ignores requests still counts as silent.
         if self.pending.len() == 0 {
             self.heard(now);
         }
+    }
+
+    /// Our own pass, in answer to a repeat, says that the ask is still waiting its turn. So the
+    /// silence is neither a dead peer nor a narrow path, and later waits may be as long.
+    fn wait_on(&mut self, now: Time) {
+        let slots = self.pending.taken().into_iter();
+        if let Some(oldest) = slots.filter_map(|at| Some(self.pending.get(at)?.progressed)).min() {
+            // Bounded, or a peer could stretch our patience for ever by saying this.
+            self.rtt.add((now - oldest).min(self.settings.silence / 2));
+        }
+        self.large_arrived = now;
+        self.heard(now);
     }
 
     fn heard(&mut self, now: Time) {
@@ -77,6 +94,19 @@ impl<T> Puller<T> {
     fn on_rtt(&mut self, now: Time, rtt: Duration) {
         self.rtt.add(rtt);
         self.congestion.on_rtt(now, rtt);
+    }
+
+    /// An answer to the first sending of an ask that has been repeated shows how long the peer keeps
+    /// us waiting. With a small window every ask is repeated, so nothing else would.
+    fn time_late_answer(&mut self, now: Time, slot: usize, tag: Tag) {
+        let answers_first = tag == self.pending.tag(slot, 1);
+        if let Some(ask) = self.pending.get(slot).filter(|_| answers_first)
+            && ask.held_since.is_none()
+            && ask.answer.missing() == u16::MAX
+            && !matches!(ask.ask, Ask::Bulletin { .. })
+        {
+            self.rtt.add(now - ask.progressed);
+        }
     }
 
     fn on_held(&mut self, now: Time, tag: Tag) {

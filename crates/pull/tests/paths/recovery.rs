@@ -1,11 +1,13 @@
 //! Lost, late, oversized and forged datagrams, and peers that go away.
 
+use std::time::Duration;
+
 use proptest::prelude::*;
 use ridgeline_core::Time;
 use ridgeline_link::Shape;
 use ridgeline_pull::{Entry, Failure, Puller, Settings};
 use ridgeline_wire::Refusal;
-use ridgeline_wire::datagram::{Item, Pass, ToRelay, encode_pass, encode_refusal};
+use ridgeline_wire::datagram::{Cut, Item, Pass, ToRelay, encode_pass, encode_refusal};
 
 use crate::world::{World, lossy, millis, segment};
 
@@ -110,6 +112,36 @@ fn asking() -> (Puller<()>, u64) {
     assert!(puller.poll_transmit(Time::ZERO, &mut request));
     let Ok(ToRelay::Request { mut items, .. }) = ToRelay::decode(&request) else { panic!() };
     (puller, Item::decode(&mut items).unwrap().tag)
+}
+
+/// Answers every repeat with the puller's own pass. Gives the repeats, and any failure.
+fn kept_waiting(span: Duration) -> (u64, Option<Failure>) {
+    let ((mut puller, _), pass) = (asking(), Pass([1; 16]));
+    while let Some(now) = puller.poll_timeout().filter(|&due| due < Time::ZERO + span) {
+        puller.handle_timeout(now);
+        if puller.poll_transmit(now, &mut Vec::new()) {
+            puller.handle_datagram(now, &encode_pass(pass.tag(), pass));
+        }
+        assert!(!puller.doubts_pass());
+    }
+    (puller.counts().repeats, puller.poll_failure().map(|((), failure)| failure))
+}
+
+#[test]
+fn a_busy_peer_is_waited_for_quietly_but_not_for_ever() {
+    let (repeats, failure) = kept_waiting(4 * Settings::default().silence);
+    assert!(repeats <= 6 && failure.is_none(), "{repeats} repeats, {failure:?}");
+    assert_eq!(kept_waiting(2 * Settings::default().patience).1, Some(Failure::Stalled));
+}
+
+#[test]
+fn the_first_answer_to_a_repeated_ask_gives_a_round_trip() {
+    let ((mut puller, tag), cut) = (asking(), Cut::new(1, 1232));
+    puller.handle_timeout(Time::ZERO + millis(100));
+    assert!(puller.poll_transmit(Time::ZERO + millis(100), &mut Vec::new()));
+    let answer = [&cut.header(0, 0, tag)[..], &[7]].concat();
+    assert!(puller.handle_datagram(Time::ZERO + millis(150), &answer).is_some());
+    assert_eq!(puller.rtt(), Some(millis(150)));
 }
 
 #[test]

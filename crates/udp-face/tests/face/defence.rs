@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use ridgeline_core::testing::{label, secret};
 use ridgeline_udp_face::{Settings, ticket};
@@ -138,6 +139,28 @@ fn a_greedy_guest_does_not_delay_a_modest_one() {
     eventually("all are served", || relay.shelf.askers.lock().len() == 62);
     let askers = relay.shelf.askers.lock();
     assert_eq!(askers.iter().filter(|asker| *asker == &askers[61]).count(), 60);
+}
+
+#[test]
+fn a_repeat_of_an_ask_that_still_waits_gets_the_pass_and_no_second_answer() {
+    let relay = Relay::start(Settings::default());
+    let (mut player, other) = (Peer::player(&relay, LOCALHOST), Peer::player(&relay, LOCALHOST));
+    // The other's turn comes first, and holds up the face with the player's ask in its queue.
+    let held_up = hold_up(&relay);
+    other.ask(MISS, [0], u16::MAX);
+    player.ask(HIT, [0], u16::MAX);
+    let waiters = relay.shelf.waiters.lock();
+    drop(held_up);
+    eventually("the other's turn has begun", || relay.shelf.askers.lock().len() == 2);
+    std::thread::sleep(Duration::from_millis(30));
+    player.ask(HIT, [0], u16::MAX);
+    drop(waiters);
+    let pass = player.header.pass;
+    player.take_pass();
+    assert_eq!(player.header.pass, pass);
+    player.expect_segment(0);
+    player.fetch(1);
+    assert_eq!(relay.drops("still_waiting"), 1);
 }
 
 #[test]
