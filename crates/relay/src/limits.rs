@@ -76,6 +76,10 @@ pub const BUSY_PATIENCE: Duration = Duration::from_millis(200);
 /// A refusal that takes longer than this is a stall by another name.
 pub const REFUSAL_PATIENCE: Duration = Duration::from_millis(300);
 
+/// Segments that a parent may deny and another then deliver, less those that it delivers itself,
+/// before it is passed over like one that stalls. An origin that lacks a small file stays in use.
+pub const DENIALS_MAX: u32 = 2 * STRIPE_SEGMENTS;
+
 /// How long a parent is passed over after it stalls. Each repeat quadruples it.
 pub const AVOID_FIRST: Duration = Duration::from_secs(2);
 

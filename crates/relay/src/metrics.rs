@@ -49,7 +49,7 @@ metrics! {
         shuns: Counter,
         /// Parents that are shunned for a forgery.
         shunned_parents: Gauge,
-        /// Times that a parent was passed over for stalling or being unreachable.
+        /// Times that a parent was passed over for stalling, false denials or being unreachable.
         failovers: Counter,
         /// Bytes in the memory cache.
         memory_cache_bytes: Gauge,

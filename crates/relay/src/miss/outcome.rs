@@ -47,7 +47,7 @@ impl<W> Misses<W> {
                 self.pending[&id].stage = Stage::Resting;
                 return;
             }
-            Outcome::Refused(_) => Failure::Refused,
+            Outcome::Refused(refusal) => Failure::Refused(refusal),
             Outcome::Stalled => Failure::Stalled,
             Outcome::Unreachable => Failure::Unreachable,
         };
@@ -81,13 +81,19 @@ impl<W> Misses<W> {
         let still_valid = || node.may_use(now, file.key).is_ok() && node.is_current(file);
         self.cache.insert(file, id.index, segment.clone(), entry.asker.id, still_valid);
         if let Holder::Parent(parent) = from {
-            self.parents.all[parent.0].last_delivery = now;
+            self.parents.all[parent.0].note_delivery(now);
             self.metrics.upstream_segments.inc();
         } else {
             self.metrics.disk_segments.inc();
         }
         self.events.push_back(Event::Fetched(entry.wanted.clone(), segment.clone()));
+        let denier = entry.denied_by.filter(|&parent| from != Holder::Parent(parent));
         self.finish(id, Ok(segment));
+        if let Some(parent) = denier
+            && self.parents.all[parent.0].note_denial()
+        {
+            self.avoid(now, parent);
+        }
     }
 
     fn blame(&mut self, now: Time, parent: ParentId, id: SegmentId, failure: Failure) {
@@ -96,10 +102,12 @@ impl<W> Misses<W> {
         entry.stage = Stage::Resting;
         entry.tried.push(parent);
         entry.worth_retrying |= failure.may_pass();
-        entry.was_refused |= matches!(failure, Failure::Refused);
+        entry.was_refused |= matches!(failure, Failure::Refused(_));
         match failure {
-            // One side has yet to hear that the name exists, or was signed again.
-            Failure::Refused | Failure::Invalid(Invalid::OtherKey) => {}
+            // One side may have yet to hear that the name exists, or was signed again.
+            Failure::Refused(Refusal::Busy) | Failure::Invalid(Invalid::OtherKey) => {}
+            // It may be right, so this counts only once another parent delivers.
+            Failure::Refused(_) => entry.denied_by = Some(parent),
             Failure::Stalled | Failure::Unreachable => self.avoid(now, parent),
             Failure::Invalid(invalid) => {
                 let forger = &mut self.parents.all[parent.0];
@@ -117,7 +125,7 @@ impl<W> Misses<W> {
 #[derive(Clone, Copy)]
 enum Failure {
     Invalid(Invalid),
-    Refused,
+    Refused(Refusal),
     Stalled,
     Unreachable,
 }
@@ -126,7 +134,7 @@ impl Failure {
     fn reason(self) -> &'static str {
         match self {
             Self::Invalid(invalid) => invalid.into(),
-            Self::Refused => "parent_refused",
+            Self::Refused(_) => "parent_refused",
             Self::Stalled => "parent_stalled",
             Self::Unreachable => "parent_unreachable",
         }
@@ -134,6 +142,6 @@ impl Failure {
 
     /// Whether the same parent might deliver a moment later.
     fn may_pass(self) -> bool {
-        matches!(self, Self::Refused | Self::Stalled | Self::Invalid(Invalid::OtherKey))
+        matches!(self, Self::Refused(_) | Self::Stalled | Self::Invalid(Invalid::OtherKey))
     }
 }

@@ -9,7 +9,7 @@ use ridgeline_core::{BoundFile, Label, Member, Role, Standing, Tables, Time, lab
 use crate::fair::FairQueue;
 use crate::id::{SegmentId, StripeId};
 use crate::limits::{
-    AVOID_FIRST, FLOWING_WITHIN, RANKINGS_MAX, SHUN_FIRST, STRIKES_KEPT, STRIKES_MAX,
+    AVOID_FIRST, DENIALS_MAX, FLOWING_WITHIN, RANKINGS_MAX, SHUN_FIRST, STRIKES_KEPT, STRIKES_MAX,
 };
 
 /// A parent's number. It is never reused: the member table bounds how many there can be.
@@ -49,11 +49,24 @@ pub(super) struct Parent {
     pub reachable: bool,
     pub last_delivery: Time,
     pub id: Label,
+    /// What it wrongly denied, less what it has delivered since.
+    denials: u32,
     stalling: Penalty,
     forging: Penalty,
 }
 
 impl Parent {
+    pub fn note_delivery(&mut self, now: Time) {
+        self.last_delivery = now;
+        self.denials = self.denials.saturating_sub(1);
+    }
+
+    /// Notes that it denied a segment that exists. Returns whether it makes a habit of that.
+    pub fn note_denial(&mut self) -> bool {
+        self.denials = (self.denials + 1).min(DENIALS_MAX);
+        self.denials == DENIALS_MAX
+    }
+
     /// Returns whether this is a new incident.
     pub fn avoid(&mut self, now: Time) -> bool {
         !lab::switch("no-shunning") && self.stalling.strike(now, AVOID_FIRST)
@@ -119,6 +132,7 @@ impl Parents {
                     reachable: true,
                     last_delivery: Time::ZERO,
                     id: row.id.clone(),
+                    denials: 0,
                     stalling: Penalty::default(),
                     forging: Penalty::default(),
                 });

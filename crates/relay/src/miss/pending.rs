@@ -36,6 +36,8 @@ pub(super) struct Pending<W> {
     pub worth_retrying: bool,
     /// A parent has refused it, so it is more than slow.
     pub was_refused: bool,
+    /// The last parent to say that it has no such segment.
+    pub denied_by: Option<ParentId>,
 }
 
 impl<W> Pending<W> {
@@ -57,6 +59,7 @@ impl<W> Pending<W> {
             tried: Vec::new(),
             worth_retrying: false,
             was_refused: false,
+            denied_by: None,
         }
     }
 

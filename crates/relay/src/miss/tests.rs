@@ -8,7 +8,7 @@ use ridgeline_core::{Role, Standing};
 use ridgeline_wire::Priority;
 
 use super::*;
-use crate::limits::{AVOID_FIRST, PENDING_MAX, SHUN_FIRST, STRIPE_SEGMENTS};
+use crate::limits::{AVOID_FIRST, DENIALS_MAX, PENDING_MAX, SHUN_FIRST, STRIPE_SEGMENTS};
 
 struct Node {
     key: TestKey,
@@ -226,6 +226,28 @@ fn a_parents_not_found_is_never_passed_on() {
     assert_eq!(edge.reply(Outcome::Refused(Refusal::Revoked)), first);
     edge.wait(PENDING_MAX);
     assert_eq!(edge.answers(), [(1, Err(Refusal::Unavailable))]);
+}
+
+#[test]
+fn a_parent_that_keeps_denying_what_another_delivers_is_avoided() {
+    let mut edge = Edge::new();
+    let mut denials = 0;
+    for file in (0..4 * u64::from(DENIALS_MAX)).map(|number| file(number, 1)) {
+        edge.wait(Duration::from_millis(1));
+        edge.want(&file, 0, 1);
+        let [(core, id)] = edge.fetches()[..] else { panic!("not exactly one fetch") };
+        if core == CORES[0] {
+            denials += 1;
+            let denial = Outcome::Refused(Refusal::NotFound);
+            edge.misses.handle_outcome(edge.now, &edge.node, core, id, denial);
+            assert_eq!(edge.reply(honest(&file, 0)), CORES[1]);
+        } else {
+            edge.misses.handle_outcome(edge.now, &edge.node, core, id, honest(&file, 0));
+        }
+    }
+    assert_eq!((denials, edge.metrics.failovers.get()), (DENIALS_MAX, 1));
+    edge.wait(AVOID_FIRST);
+    assert!(edge.share_of(CORES[0], 1000) > 0);
 }
 
 #[test]
