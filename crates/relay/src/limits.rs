@@ -40,6 +40,16 @@ pub const READ_AHEAD_SLOT: usize = 32;
 /// Read-ahead holds no seat, so it stops while this many segments are pending.
 pub const READ_AHEAD_PENDING_MAX: usize = 2048;
 
+/// Content that only one asker has read may spend one part in this many of the time on taking fresh
+/// memory. Past it, such content reuses its own memory, and its next reader finds it on disk.
+pub const GROWTH_TIME_PARTS: u32 = 8;
+
+/// The memory that such content gets however long that takes.
+pub const PROBATION_BYTES_MIN: u64 = 32 << 20;
+
+/// Evicted segments are freed together, once there are this many bytes of them.
+pub const UNFREED_BYTES_MAX: u64 = 2 << 20;
+
 /// Memory for decoded bindings: about 65,000 small files. When full, the coldest go.
 pub const BINDINGS_BYTES: u64 = 32 << 20;
 

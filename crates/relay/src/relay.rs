@@ -66,6 +66,7 @@ impl Relay {
             mebibytes(settings.memory_mib),
             metrics.memory_cache_bytes.clone(),
         ));
+        cache.set_backed(source.is_some() || disk.is_some());
         let misses = Misses::new(me.clone(), settings, cache.clone(), metrics.clone());
         let links = LinkSettings::new(follower.identity().clone(), &me, settings);
         let (commands, inbox) = mpsc::unbounded_channel();

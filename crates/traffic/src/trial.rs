@@ -72,13 +72,13 @@ struct Reading {
 }
 
 impl Trial {
-    /// Fetches every file once, to fill the server's cache.
+    /// Fetches every file twice, to fill the server's cache: what is wanted once may be only on disk.
     pub fn warm<P: Player>(&self, players: &Players<P>) -> anyhow::Result<()> {
         let few = Self { players: self.players.min(WARMING_PLAYERS_MAX), ..self.clone() };
-        match few.each_once(players, None)?.failures.pop_first() {
+        (0..2).try_for_each(|_| match few.each_once(players, None)?.failures.pop_first() {
             Some((cause, _)) => anyhow::bail!("cannot warm the cache: {cause}"),
             None => Ok(()),
-        }
+        })
     }
 
     /// Players ask for popular files. The late ones arrive after `attack` has begun.

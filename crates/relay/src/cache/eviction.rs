@@ -2,6 +2,8 @@
 //!
 //! A new stripe is on probation. It joins the main queue only if a second asker reads it, or if it
 //! is wanted again soon after it left. So a sweep of cold names displaces only other newcomers.
+//!
+//! While fresh memory is dear, newcomers also leave before the cache is full.
 
 use std::collections::{HashSet, VecDeque};
 use std::hash::BuildHasher;
@@ -13,6 +15,7 @@ use ridgeline_core::lab;
 
 use super::Stripe;
 use crate::id::StripeId;
+use crate::limits::PROBATION_BYTES_MIN;
 
 /// Probation gives up stripes for as long as it holds more than one part in this many.
 const PROBATION_PARTS: u64 = 10;
@@ -26,7 +29,7 @@ struct Queue {
     bytes: u64,
 }
 
-fn bytes(stripe: &Stripe) -> u64 {
+pub(super) fn bytes(stripe: &Stripe) -> u64 {
     stripe.bytes.load(Relaxed) & !IN_MAIN
 }
 
@@ -44,18 +47,23 @@ impl Queue {
 /// Hashes of the stripes that last failed probation. A collision only skips a probation.
 #[derive(Default)]
 struct Ghosts {
-    order: VecDeque<u64>,
+    /// Each with the bytes that it held.
+    order: VecDeque<(u64, u64)>,
+    bytes: u64,
     present: HashSet<u64, RandomState>,
     hasher: RandomState,
 }
 
 impl Ghosts {
-    fn add(&mut self, id: StripeId, most: usize) {
-        let hash = self.hasher.hash_one(id);
+    /// Remembers as many stripes as would fill `capacity`.
+    fn add(&mut self, stripe: &Stripe, capacity: u64) {
+        let hash = self.hasher.hash_one(stripe.id);
         self.present.insert(hash);
-        self.order.push_back(hash);
-        for old in self.order.drain(..self.order.len().saturating_sub(most)) {
+        self.order.push_back((hash, bytes(stripe)));
+        self.bytes += bytes(stripe);
+        while let Some((old, bytes)) = self.order.pop_front_if(|_| self.bytes > capacity) {
             self.present.remove(&old);
+            self.bytes -= bytes;
         }
     }
 
@@ -66,6 +74,10 @@ impl Ghosts {
 
 pub(super) struct Eviction {
     capacity: u64,
+    /// The most that the cache has held, which needs no fresh memory.
+    reached: u64,
+    /// What probation may hold even if that needs fresh memory. It grows by whatever comes back.
+    assured: u64,
     probation: Queue,
     main: Queue,
     ghosts: Ghosts,
@@ -75,6 +87,8 @@ impl Eviction {
     pub fn new(capacity: u64) -> Self {
         Self {
             capacity,
+            reached: 0,
+            assured: PROBATION_BYTES_MIN,
             probation: Queue::default(),
             main: Queue::default(),
             ghosts: Ghosts::default(),
@@ -95,30 +109,53 @@ impl Eviction {
 
     pub fn grow(&mut self, stripe: &Stripe, by: u64) {
         let in_main = stripe.bytes.fetch_add(by, Relaxed) & IN_MAIN != 0;
-        let queue = if in_main { &mut self.main } else { &mut self.probation };
-        queue.bytes += by;
+        if in_main {
+            self.main.bytes += by;
+            self.assured = self.assured.saturating_add(by);
+        } else {
+            self.probation.bytes += by;
+        }
     }
 
-    /// Takes a stripe out of the queues, if the cache is over its capacity.
-    pub fn next_victim(&mut self) -> Option<StripeId> {
-        while self.bytes() > self.capacity {
-            if self.probation.bytes > self.capacity / PROBATION_PARTS {
-                let stripe = self.probation.pop()?;
-                if stripe.uses.load(Relaxed) == 0 {
-                    let cached = self.probation.stripes.len() + self.main.stripes.len();
-                    self.ghosts.add(stripe.id, cached);
-                    return Some(stripe.id);
+    /// Takes a stripe out of the queues, if the cache is over its capacity, or if newcomers need
+    /// fresh memory and `may_grow` denies it.
+    pub fn next_victim(&mut self, may_grow: impl Fn() -> bool) -> Option<Arc<Stripe>> {
+        loop {
+            let victim = if self.bytes() <= self.capacity {
+                let outgrown = self.bytes() > self.reached && self.probation.bytes > self.assured;
+                if !outgrown || may_grow() {
+                    self.reached = self.reached.max(self.bytes());
+                    return None;
                 }
-                self.promote(stripe);
+                self.judge_newcomer()
+            } else if self.probation.bytes > self.capacity / PROBATION_PARTS {
+                self.judge_newcomer()
             } else {
-                let stripe = self.main.pop()?;
-                match stripe.uses.load(Relaxed).checked_sub(1) {
-                    Some(uses) => stripe.uses.store(uses, Relaxed),
-                    None => return Some(stripe.id),
-                }
-                self.main.push(stripe);
+                self.judge_resident()
+            };
+            if victim.is_some() {
+                return victim;
             }
         }
+    }
+
+    /// Promotes the oldest stripe on probation, or gives it up.
+    fn judge_newcomer(&mut self) -> Option<Arc<Stripe>> {
+        let stripe = self.probation.pop().expect("its bytes are counted");
+        if stripe.uses.load(Relaxed) == 0 {
+            self.ghosts.add(&stripe, self.capacity);
+            return Some(stripe);
+        }
+        self.promote(stripe);
+        None
+    }
+
+    /// Sends the oldest stripe of the main queue round again, or gives it up.
+    fn judge_resident(&mut self) -> Option<Arc<Stripe>> {
+        let stripe = self.main.pop().expect("its bytes are counted");
+        let Some(uses) = stripe.uses.load(Relaxed).checked_sub(1) else { return Some(stripe) };
+        stripe.uses.store(uses, Relaxed);
+        self.main.push(stripe);
         None
     }
 

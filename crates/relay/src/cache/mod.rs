@@ -4,7 +4,7 @@ mod eviction;
 pub(crate) mod slab;
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU8, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
 use foldhash::fast::RandomState;
@@ -15,6 +15,7 @@ use ridgeline_core::{BoundFile, KeyId, NameId, VerifiedSegment};
 
 use self::eviction::Eviction;
 use crate::id::{SegmentId, StripeId};
+use crate::limits::UNFREED_BYTES_MAX;
 
 /// Verified segments by name and index, within a budget of bytes.
 ///
@@ -23,6 +24,10 @@ use crate::id::{SegmentId, StripeId};
 pub struct SegmentCache {
     stripes: papaya::HashMap<StripeId, Arc<Stripe>, RandomState>,
     eviction: Mutex<Eviction>,
+    /// Whether what leaves can be read from this node's disk.
+    backed: AtomicBool,
+    /// The bytes evicted since the map was last made to free them.
+    unfreed: AtomicU64,
     bytes: Gauge,
 }
 
@@ -77,7 +82,16 @@ impl SegmentCache {
         Self {
             stripes: Default::default(),
             eviction: Mutex::new(Eviction::new(capacity_bytes)),
+            backed: false.into(),
+            unfreed: 0.into(),
             bytes,
+        }
+    }
+
+    /// Notes whether the disk has what is being inserted. Only then may any of it leave early.
+    pub(crate) fn set_backed(&self, backed: bool) {
+        if self.backed.load(Relaxed) != backed {
+            self.backed.store(backed, Relaxed);
         }
     }
 
@@ -130,10 +144,18 @@ impl SegmentCache {
         if stripe.key == segment.key() && stripe.segments[id.slot()].set(segment).is_ok() {
             eviction.grow(stripe, bytes);
         }
-        while let Some(victim) = eviction.next_victim() {
-            stripes.remove(&victim);
+        let may_grow = || !self.backed.load(Relaxed) || slab::may_grow();
+        while let Some(victim) = eviction.next_victim(may_grow) {
+            stripes.remove(&victim.id);
+            self.unfreed.fetch_add(eviction::bytes(&victim), Relaxed);
         }
         self.bytes.set(eviction.bytes() as i64);
+        // Left alone, the map frees 32 stripes at a time for each thread.
+        if self.unfreed.load(Relaxed) >= UNFREED_BYTES_MAX {
+            self.unfreed.store(0, Relaxed);
+            drop(eviction);
+            self.stripes.guard().flush();
+        }
     }
 
     /// Drops every segment whose name and key are `doomed`.

@@ -83,18 +83,21 @@ impl Disk {
 
     /// Queues a segment to be written, unless the writer is too far behind. One that is here is
     /// written again only if it is about to go, which is what keeps content that is in use.
-    pub fn offer(&self, file: &BoundFile, index: u32, segment: &VerifiedSegment) {
+    /// Returns false if it was left out.
+    pub fn offer(&self, file: &BoundFile, index: u32, segment: &VerifiedSegment) -> bool {
         if self.index.read().will_keep(file.key, SegmentId::of(file, index), self.quota) {
-            return;
+            return true;
         }
         let mut backlog = self.backlog.lock();
         let was_empty = backlog.is_empty();
-        if !backlog.add(Time::now(), file, index, segment.clone()) {
+        let queued = backlog.add(Time::now(), file, index, segment.clone());
+        if !queued {
             self.metrics.disk_writes_skipped.inc();
         }
         if was_empty || backlog.is_ripe() {
             self.backlog_grew.notify_one();
         }
+        queued
     }
 
     /// Deletes all that is under these keys, and writes none of it again.

@@ -19,7 +19,7 @@ fn fill(folder: &Path, quota: usize, files: &[TestFile]) -> Arc<Disk> {
     let disk = open(folder, quota);
     for file in files {
         let indexes = (0..file.file.segments()).rev();
-        indexes.for_each(|index| disk.offer(&file.file, index, &file.segment(index)));
+        indexes.for_each(|index| _ = disk.offer(&file.file, index, &file.segment(index)));
     }
     disk.close();
     disk.run();
@@ -63,7 +63,7 @@ fn a_stripe_may_be_written_in_parts() {
         let disk = open(folder.path(), 64 * MIB);
         (parity..64)
             .step_by(2)
-            .for_each(|index| disk.offer(&file.file, index, &file.segment(index)));
+            .for_each(|index| _ = disk.offer(&file.file, index, &file.segment(index)));
         disk.close();
         disk.run();
         assert_eq!((disk.has(&file.file, 62), holds(&disk, &file)), (true, parity == 1));
@@ -127,7 +127,7 @@ fn what_is_damaged_or_gone_is_forgotten() {
 fn a_writer_that_hangs_or_fails_costs_bounded_memory_and_is_counted() {
     let (folder, file) = (tempdir().unwrap(), file(0, 0, 40 * MIB));
     let (disk, segments) = (open(folder.path(), 64 * MIB), file.file.segments());
-    (0..segments).for_each(|index| disk.offer(&file.file, index, &file.segment(index)));
+    (0..segments).for_each(|index| _ = disk.offer(&file.file, index, &file.segment(index)));
     assert!(disk.metrics.disk_writes_skipped.get() >= 8 * 64);
 
     folder.close().unwrap();
@@ -146,7 +146,7 @@ fn what_stays_in_use_outlives_a_sweep() {
         let writer = Writer::load(&disk).unwrap();
         assert!(holds(&disk, &popular));
         for file in [&popular, &file(0, number, MIB / 4)] {
-            (0..16).for_each(|index| disk.offer(&file.file, index, &file.segment(index)));
+            (0..16).for_each(|index| _ = disk.offer(&file.file, index, &file.segment(index)));
         }
         disk.close();
         writer.run();

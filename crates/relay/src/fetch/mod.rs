@@ -150,7 +150,8 @@ impl Fetcher {
                 Event::Answer(waiting, Err(refusal)) => waiting.answer(self.relay.refuse(refusal)),
                 Event::Fetched(wanted, segment) => {
                     if let Some(disk) = &self.relay.disk {
-                        disk.offer(&wanted.file, wanted.index, &segment);
+                        let on_disk = disk.offer(&wanted.file, wanted.index, &segment);
+                        self.relay.cache.set_backed(on_disk);
                     }
                 }
                 Event::Damaged(wanted) => {
