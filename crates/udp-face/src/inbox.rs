@@ -1,11 +1,12 @@
 //! How other threads reach a worker: late answers, and the order to stop.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use mio::{Registry, Token, Waker};
 use parking_lot::Mutex;
-use ridgeline_wire::Answer;
+use ridgeline_wire::{Answer, wakes};
 
 use crate::limits::INBOX_ANSWERS_MAX;
 use crate::metrics::{DropReason, Metrics};
@@ -25,7 +26,7 @@ impl Inbox {
         Ok(Self { answers: Mutex::default(), closed: AtomicBool::new(false), waker, metrics })
     }
 
-    pub fn deliver(&self, to: ReplyTo, answer: Answer) {
+    pub fn deliver(self: &Arc<Self>, to: ReplyTo, answer: Answer) {
         let mut answers = self.answers.lock();
         if answers.len() == INBOX_ANSWERS_MAX {
             return self.metrics.dropped(DropReason::InboxFull, 1);
@@ -34,7 +35,7 @@ impl Inbox {
         let first = answers.len() == 1;
         drop(answers);
         if first {
-            self.wake();
+            wakes::wake(self.clone().into());
         }
     }
 
@@ -56,5 +57,11 @@ impl Inbox {
         if let Err(error) = self.waker.wake() {
             tracing::error!(%error, "cannot wake a datagram worker");
         }
+    }
+}
+
+impl std::task::Wake for Inbox {
+    fn wake(self: Arc<Self>) {
+        Inbox::wake(&self);
     }
 }

@@ -8,6 +8,7 @@ mod ask;
 pub mod datagram;
 pub mod follow;
 mod service;
+pub mod wakes;
 pub mod stream;
 
 pub use ask::{ANSWER_BYTES_MAX, Ask, BINDING_PAGE_BYTES, Refusal, Reply};

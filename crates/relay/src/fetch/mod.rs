@@ -10,7 +10,7 @@ use std::task::{Context, Poll};
 
 use ridgeline_core::{KeyId, Time};
 use ridgeline_pull::Alarm;
-use ridgeline_wire::{Answer, Asker, Waiter};
+use ridgeline_wire::{Answer, Asker, Waiter, wakes};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 pub use self::link::LinkSettings;
@@ -100,7 +100,7 @@ impl Fetcher {
         for link in self.links.values_mut() {
             busy |= link.poll(context, &self.link_settings, relay, misses);
         }
-        self.carry_out_events();
+        wakes::together(|| self.carry_out_events());
         if busy || self.poll_timer(context, now).is_ready() {
             context.waker().wake_by_ref();
         }
