@@ -8,12 +8,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 use ridgeline_core::catalogue::Entry;
 use ridgeline_core::limits::SEGMENT_BYTES;
-use ridgeline_core::{Budget, Name, NameId, Time};
+use ridgeline_core::{BoundFile, Budget, Name, NameId, Time};
 use ridgeline_wire::{Answer, Asker, Priority, Refusal};
 use tokio::sync::{Notify, Semaphore};
 
 use crate::fetch::{Command, Waiting};
-use crate::limits::{PREWARM_NAMES_MAX, PREWARM_WINDOW};
+use crate::limits::{PENDING_MAX, PREWARM_NAMES_MAX, PREWARM_WINDOW, SWEEP_EVERY};
 use crate::miss::Wanted;
 use crate::{Relay, Settings};
 
@@ -94,7 +94,7 @@ impl Relay {
         budget: &mut Budget,
         window: &Arc<Semaphore>,
     ) -> Result<(), Refusal> {
-        let file = self.look_up(name, PREWARM).await?;
+        let file = self.look_up_when_applied(name).await?;
         for index in 0..file.segments() {
             let wait = budget.reserve(Time::now());
             if !wait.is_zero() {
@@ -110,5 +110,18 @@ impl Relay {
             self.command(Command::Want(wanted, PREWARM, Waiting::new(self.seat(PREWARM)?, waiter)));
         }
         Ok(())
+    }
+
+    /// A name is queued while its entry is being applied, and is `Busy` until that is done.
+    async fn look_up_when_applied(&self, name: NameId) -> Result<Arc<BoundFile>, Refusal> {
+        let began = Time::now();
+        loop {
+            match self.look_up(name, PREWARM).await {
+                Err(Refusal::Busy) if Time::now() - began < PENDING_MAX => {
+                    tokio::time::sleep(SWEEP_EVERY).await;
+                }
+                found => return found,
+            }
+        }
     }
 }
