@@ -1,5 +1,6 @@
 //! From a path to a file, directly or through a channel, with only final negative answers (P6).
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use hyper::StatusCode;
@@ -13,11 +14,19 @@ use crate::routes::status_of;
 
 /// The file bound to `name`, or else the one that `name` reaches through a channel.
 pub(crate) async fn file(shared: &Shared, name: &Name) -> Result<Arc<BoundFile>, StatusCode> {
-    let content = &*shared.content;
+    let (content, earlier_target) = (&*shared.content, Cell::new(None));
     settle(shared, async |caught_up| match content.lookup(name.id()).await {
         Err(Refusal::NotFound) => {
             let target = through_channel(content, name).ok_or(Refusal::NotFound)?;
-            let reached = content.lookup(target.id()).await?;
+            let is_new = earlier_target.replace(Some(target.id())) != Some(target.id());
+            let reached = match content.lookup(target.id()).await {
+                // The move may be from a later round than ours, whose names have yet to arrive.
+                Err(Refusal::NotFound) if caught_up && is_new => {
+                    content.catch_up().await?;
+                    content.lookup(target.id()).await?
+                }
+                found => found?,
+            };
             // The name itself may just have been published, and would then win.
             caught_up.then_some(reached).ok_or(Refusal::Stale)
         }

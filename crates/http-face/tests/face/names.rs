@@ -64,6 +64,20 @@ fn an_old_round_does_not_answer_for_a_channel() {
 }
 
 #[test]
+fn a_move_that_is_heard_before_its_release_is_no_reason_for_a_404() {
+    let edge = Edge::start();
+    edge.publish("/studio/v1/a", 10);
+    edge.shelf.state().point("/studio/stable", "/studio/v1");
+    edge.shelf.state().unheard.push(Box::new(|state| {
+        state.point("/studio/stable", "/studio/v2");
+        state.unheard.push(Box::new(|state| {
+            state.publish("/studio/v2/a", b"newer");
+        }));
+    }));
+    assert_eq!(edge.get("/studio/stable/a", &[]).body, b"newer");
+}
+
+#[test]
 fn a_channel_never_stands_in_for_a_fresh_name() {
     let edge = Edge::start();
     edge.publish("/studio/v1/a", 10);
