@@ -9,6 +9,7 @@
 //! trusted or verified here: an [`Outcome`] holds bytes that its owner must still check.
 
 mod alarm;
+mod buffer;
 mod congestion;
 mod driver;
 mod estimate;

@@ -44,3 +44,6 @@ pub const NUDGES_MAX: u8 = 32;
 
 /// When large datagrams are due and none comes for this long, the least size is used again.
 pub const BLACK_HOLE_AFTER: Duration = Duration::from_millis(120);
+
+/// Buffers for whole segments that a thread keeps for reuse: 2 MiB. The rest are freed.
+pub const SPARE_BUFFERS_MAX: usize = 128;

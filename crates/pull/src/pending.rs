@@ -9,6 +9,7 @@ use ridgeline_core::Time;
 use ridgeline_wire::Ask;
 use ridgeline_wire::datagram::{Cut, Tag};
 
+use crate::buffer;
 use crate::congestion::Stamp;
 use crate::limits::PENDING_MAX;
 
@@ -152,8 +153,7 @@ impl Reassembly {
     /// Stores a fragment, and says whether it was new.
     pub(crate) fn add(&mut self, cut: Cut, index: u8, fragment: &[u8]) -> bool {
         if self.cut != Some(cut) {
-            *self = Self { cut: Some(cut), have: 0, bytes: Vec::new() };
-            self.bytes.reserve_exact(cut.answer_bytes.into());
+            *self = Self { cut: Some(cut), have: 0, bytes: buffer::take(cut.answer_bytes.into()) };
         }
         if self.have & 1 << index != 0 {
             return false;
@@ -181,6 +181,6 @@ impl Reassembly {
     }
 
     pub(crate) fn take(&mut self) -> Bytes {
-        std::mem::take(self).bytes.into()
+        buffer::freeze(std::mem::take(self).bytes)
     }
 }
