@@ -8,8 +8,8 @@ mod ask;
 pub mod datagram;
 pub mod follow;
 mod service;
-pub mod wakes;
 pub mod stream;
+pub mod wakes;
 
 pub use ask::{ANSWER_BYTES_MAX, Ask, BINDING_PAGE_BYTES, Refusal, Reply};
 pub use service::{Answer, Asker, Priority, Service, Waiter};

@@ -1,3 +1,5 @@
+use std::ops::Range;
+
 use ridgeline_core::limits::SEGMENT_BYTES;
 use ridgeline_core::testing::{TestFile, TestKey, content};
 
@@ -69,4 +71,26 @@ fn indexes_past_the_end_miss() {
     for index in [1, 63, 64, u32::MAX] {
         assert!(cache.get(SegmentId::of(&file.file, index), 1).is_none());
     }
+}
+
+/// Puts in a stripe of 1 MiB, and gives the number of each stripe that leaves for it.
+fn add_stripe(eviction: &mut Eviction, file: &TestFile, number: u32, may_grow: bool) -> Vec<u32> {
+    let stripe = Stripe::new(&file.file, SegmentId::of(&file.file, 0).stripe(), 1);
+    let id = StripeId { number, ..stripe.id };
+    let stripe = Arc::new(Stripe { id, bytes: 0.into(), ..stripe });
+    eviction.admit(stripe.clone());
+    eviction.grow(&stripe, 1 << 20);
+    std::iter::from_fn(|| eviction.next_victim(|| may_grow)).map(|left| left.id.number).collect()
+}
+
+#[test]
+fn while_fresh_memory_is_dear_only_what_comes_back_gets_any() {
+    let (mut eviction, file) = (Eviction::new(1 << 30), &files(&TestKey::new("game", 0), 1)[0]);
+    let mut add = |numbers: Range<u32>, may_grow| {
+        let left = numbers.flat_map(|number| add_stripe(&mut eviction, file, number, may_grow));
+        (Vec::from_iter(left), eviction.bytes() >> 20)
+    };
+    assert_eq!(add(0..500, false), (Vec::from_iter(0..468), 32));
+    assert_eq!(add(0..468, false), (vec![], 500));
+    assert_eq!(add(500..1024, true), (vec![], 1024));
 }
