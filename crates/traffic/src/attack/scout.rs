@@ -3,11 +3,13 @@
 use std::collections::HashSet;
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::Instant;
 
 use anyhow::{Context, Result};
+use ridgeline_client::limits::TIMEOUT;
 use ridgeline_client::{Client, Config};
 use ridgeline_core::{Name, NameId, SecretKey, segment_count};
-use ridgeline_pull::{Driver, Entry, Settings};
+use ridgeline_pull::{Driver, Entry, Failure, Settings};
 use ridgeline_udp_face::ticket;
 use ridgeline_wire::Ask;
 
@@ -54,11 +56,18 @@ async fn sample(config: Config, name: &Name) -> Result<(u32, Vec<u8>)> {
     }
     let edge = config.edges.first().context("the cluster has no edge")?.udp;
     let segments = segment_count(Client::new(config)?.open(name).await?.len());
-    let mut driver = Driver::connect(edge, Settings::default(), Entry::Hello(Vec::new()))?;
-    driver.ask(Ask::Segment { name: name.id(), index: 0 }, ());
-    let mut answer = None;
-    driver.drive(|(), outcome| answer = Some(outcome)).await;
-    Ok((segments, answer.context("no answer")??.into()))
+    // After a flood of hellos the edge reads ours late or never, so be as patient as a player.
+    let began = Instant::now();
+    loop {
+        let mut driver = Driver::connect(edge, Settings::default(), Entry::Hello(Vec::new()))?;
+        driver.ask(Ask::Segment { name: name.id(), index: 0 }, ());
+        let mut answer = None;
+        driver.drive(|(), outcome| answer = Some(outcome)).await;
+        match answer.context("no answer")? {
+            Err(Failure::Silent) if began.elapsed() < TIMEOUT => {}
+            answer => return Ok((segments, answer?.into())),
+        }
+    }
 }
 
 /// One of a process's UDP sockets.
