@@ -18,17 +18,18 @@ pub(crate) async fn file(shared: &Shared, name: &Name) -> Result<Arc<BoundFile>,
     settle(shared, async |caught_up| match content.lookup(name.id()).await {
         Err(Refusal::NotFound) => {
             let target = through_channel(content, name).ok_or(Refusal::NotFound)?;
-            let is_new = earlier_target.replace(Some(target.id())) != Some(target.id());
-            let reached = match content.lookup(target.id()).await {
-                // The move may be from a later round than ours, whose names have yet to arrive.
-                Err(Refusal::NotFound) if caught_up && is_new => {
-                    content.catch_up().await?;
-                    content.lookup(target.id()).await?
+            let is_old = earlier_target.replace(Some(target.id())) == Some(target.id());
+            let reached = content.lookup(target.id()).await;
+            let stood_still = is_old && through_channel(content, name) == Some(target);
+            match reached {
+                // The name itself may just have been published, and would then win.
+                Ok(_) if !caught_up => Err(Refusal::Stale),
+                // A channel that moves can be ahead of the catalogue, or have left a retired name.
+                Err(Refusal::NotFound | Refusal::Revoked) if caught_up && !stood_still => {
+                    Err(Refusal::Stale)
                 }
-                found => found?,
-            };
-            // The name itself may just have been published, and would then win.
-            caught_up.then_some(reached).ok_or(Refusal::Stale)
+                reached => reached,
+            }
         }
         direct => direct,
     })
@@ -61,9 +62,16 @@ async fn settle<T>(
         Err(Refusal::Stale) => None,
         settled => return settled.map_err(status_of),
     };
-    let round = tokio::time::timeout(ROUND_WAIT_MAX, shared.content.catch_up()).await;
-    round.map_err(|_| StatusCode::GATEWAY_TIMEOUT)?.map_err(|_| StatusCode::SERVICE_UNAVAILABLE)?;
-    find(true).await.map_err(status_of)
+    let rounds = async {
+        loop {
+            shared.content.catch_up().await.or(Err(StatusCode::SERVICE_UNAVAILABLE))?;
+            match find(true).await {
+                Err(Refusal::Stale) => {}
+                settled => return settled.map_err(status_of),
+            }
+        }
+    };
+    tokio::time::timeout(ROUND_WAIT_MAX, rounds).await.unwrap_or(Err(StatusCode::GATEWAY_TIMEOUT))
 }
 
 /// Replaces the longest leading part of `name` that is a channel with what it points to.
