@@ -1,9 +1,8 @@
 //! Counters. A flood is read from these, never from a log.
 
-use prometheus_client::metrics::counter::Counter;
-use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
-use prometheus_client::registry::Registry;
+use std::ops::Deref;
+
+use ridgeline_metrics::{Counter, Gauge, Labelled, Registry, metrics};
 use strum::{EnumCount, IntoEnumIterator};
 
 /// Why a datagram, an ask or an answer went no further.
@@ -56,49 +55,62 @@ impl DropReason {
     }
 }
 
+metrics! {
+    /// What the face exports.
+    pub struct Exported {
+        /// Datagrams read.
+        datagrams_received: Counter,
+        /// Datagrams sent.
+        datagrams_sent: Counter,
+        /// UDP payload bytes sent.
+        bytes_sent: Counter,
+        /// Passes given over UDP.
+        passes_sent: Counter,
+        /// Askers admitted.
+        admissions: Counter,
+        /// Askers admitted as suspects.
+        suspects: Counter,
+        /// Lanes or filters not to be had.
+        lane_failures: Counter,
+        /// Askers moved to a better lane.
+        moves: Counter,
+        /// Lane filters compiled.
+        filters: Counter,
+        /// Askers remembered.
+        guests: Gauge,
+        /// Dropped by the datagram face.
+        drops: Labelled,
+    }
+}
+
 /// The face's counters. Clones share them.
 #[derive(Clone, Default)]
 pub struct Metrics {
-    pub datagrams_received: Counter,
-    pub datagrams_sent: Counter,
-    pub bytes_sent: Counter,
-    pub passes_sent: Counter,
-    pub admissions: Counter,
-    pub suspects: Counter,
-    pub moves: Counter,
-    pub lane_failures: Counter,
-    pub filters: Counter,
-    pub guests: Gauge,
-    drops: [Counter; DropReason::COUNT],
+    exported: Exported,
+    /// The members of [`Exported::drops`], found once so that counting takes no lock.
+    by_reason: [Counter; DropReason::COUNT],
+}
+
+impl Deref for Metrics {
+    type Target = Exported;
+
+    fn deref(&self) -> &Exported {
+        &self.exported
+    }
 }
 
 impl Metrics {
     pub fn register(registry: &mut Registry) -> Self {
-        let family = Family::<[(&str, &str); 1], Counter>::default();
-        registry.register("udp_drops", "Dropped by the datagram face", family.clone());
-        let mut metrics = Self::default();
+        let exported = Exported::register(registry.sub_registry_with_prefix("udp"));
+        let mut by_reason: [Counter; DropReason::COUNT] = Default::default();
         for reason in DropReason::iter() {
-            let labels = [("reason", reason.into())];
-            metrics.drops[reason as usize] = family.get_or_create(&labels).clone();
+            by_reason[reason as usize] =
+                exported.drops.get_or_create_owned(&[("reason", reason.into())]);
         }
-        for (name, help, counter) in [
-            ("udp_datagrams_received", "Datagrams read", &metrics.datagrams_received),
-            ("udp_datagrams_sent", "Datagrams sent", &metrics.datagrams_sent),
-            ("udp_bytes_sent", "UDP payload bytes sent", &metrics.bytes_sent),
-            ("udp_passes_sent", "Passes given over UDP", &metrics.passes_sent),
-            ("udp_admissions", "Askers admitted", &metrics.admissions),
-            ("udp_suspects", "Askers admitted as suspects", &metrics.suspects),
-            ("udp_lane_failures", "Lanes or filters not to be had", &metrics.lane_failures),
-            ("udp_moves", "Askers moved to a better lane", &metrics.moves),
-            ("udp_filters", "Lane filters compiled", &metrics.filters),
-        ] {
-            registry.register(name, help, counter.clone());
-        }
-        registry.register("udp_guests", "Askers remembered", metrics.guests.clone());
-        metrics
+        Self { exported, by_reason }
     }
 
     pub fn dropped(&self, reason: DropReason, count: usize) {
-        self.drops[reason as usize].inc_by(count as u64);
+        self.by_reason[reason as usize].inc_by(count as u64);
     }
 }
