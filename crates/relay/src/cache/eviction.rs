@@ -5,7 +5,7 @@
 //!
 //! While fresh memory is dear, newcomers also leave before the cache is full.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -50,7 +50,8 @@ struct Ghosts {
     /// Each with the bytes that it held.
     order: VecDeque<(u64, u64)>,
     bytes: u64,
-    present: HashSet<u64, RandomState>,
+    /// A bit for each segment that it held.
+    present: HashMap<u64, u64, RandomState>,
     hasher: RandomState,
 }
 
@@ -58,7 +59,7 @@ impl Ghosts {
     /// Remembers as many stripes as would fill `capacity`.
     fn add(&mut self, stripe: &Stripe, capacity: u64) {
         let hash = self.hasher.hash_one(stripe.id);
-        self.present.insert(hash);
+        *self.present.entry(hash).or_default() |= stripe.slots();
         self.order.push_back((hash, bytes(stripe)));
         self.bytes += bytes(stripe);
         while let Some((old, bytes)) = self.order.pop_front_if(|_| self.bytes > capacity) {
@@ -67,8 +68,11 @@ impl Ghosts {
         }
     }
 
-    fn take(&mut self, id: StripeId) -> bool {
-        self.present.remove(&self.hasher.hash_one(id))
+    /// Whether this very segment has come back. The rest of a download that was under way has not.
+    fn take(&mut self, id: StripeId, slot: usize) -> bool {
+        let hash = self.hasher.hash_one(id);
+        self.present.get(&hash).is_some_and(|slots| slots & 1 << slot != 0)
+            && self.present.remove(&hash).is_some()
     }
 }
 
@@ -99,8 +103,9 @@ impl Eviction {
         self.probation.bytes + self.main.bytes
     }
 
-    pub fn admit(&mut self, stripe: Arc<Stripe>) {
-        if self.ghosts.take(stripe.id) || lab::switch("no-scan-resistance") {
+    /// Takes a new stripe, whose first segment goes in `slot`.
+    pub fn admit(&mut self, stripe: Arc<Stripe>, slot: usize) {
+        if self.ghosts.take(stripe.id, slot) || lab::switch("no-scan-resistance") {
             self.promote(stripe);
         } else {
             self.probation.push(stripe);

@@ -66,6 +66,12 @@ impl Stripe {
         }
     }
 
+    /// A bit for each segment that it holds.
+    fn slots(&self) -> u64 {
+        let held = self.segments.iter().rev().map(|segment| segment.get().is_some());
+        held.fold(0, |slots, held| slots << 1 | u64::from(held))
+    }
+
     /// Writes nothing once a stripe is known to be popular, so hot stripes are shared read-only.
     fn note_reader(&self, reader: u64) {
         let uses = self.uses.load(Relaxed);
@@ -137,7 +143,7 @@ impl SegmentCache {
         let (id, stripes) = (SegmentId::of(file, index), self.stripes.pin());
         let stripe = stripes.get(&id.stripe()).unwrap_or_else(|| {
             let stripe = Arc::new(Stripe::new(file, id.stripe(), reader));
-            eviction.admit(stripe.clone());
+            eviction.admit(stripe.clone(), id.slot());
             stripes.get_or_insert(id.stripe(), stripe)
         });
         let bytes = slab::footprint(segment.encoded().len());

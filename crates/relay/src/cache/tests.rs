@@ -47,6 +47,19 @@ fn one_asker_that_keeps_coming_back_earns_a_place() {
 }
 
 #[test]
+fn a_slow_download_does_not_look_like_a_return() {
+    let cache = SegmentCache::new(50 * SEGMENT_BYTES as u64, Gauge::default());
+    let key = TestKey::new("game", 0);
+    let (slow, others) =
+        (key.sign_file("/game/slow", &content(0, 2 * SEGMENT_BYTES)), files(&key, 120));
+    for (index, sweep) in (0..).zip(others.chunks(60)) {
+        cache.insert(&slow.file, index, slow.segment(index), 1, || true);
+        sweep.iter().for_each(|file| _ = read(&cache, file, 2));
+        assert!(!cache.contains(SegmentId::of(&slow.file, index)));
+    }
+}
+
+#[test]
 fn a_purge_drops_one_key_and_a_late_insert_is_refused() {
     let bytes = Gauge::default();
     let cache = SegmentCache::new(1 << 30, bytes.clone());
@@ -78,7 +91,8 @@ fn add_stripe(eviction: &mut Eviction, file: &TestFile, number: u32, may_grow: b
     let stripe = Stripe::new(&file.file, SegmentId::of(&file.file, 0).stripe(), 1);
     let id = StripeId { number, ..stripe.id };
     let stripe = Arc::new(Stripe { id, bytes: 0.into(), ..stripe });
-    eviction.admit(stripe.clone());
+    stripe.segments[0].set(file.segment(0)).unwrap();
+    eviction.admit(stripe.clone(), 0);
     eviction.grow(&stripe, 1 << 20);
     std::iter::from_fn(|| eviction.next_victim(|| may_grow)).map(|left| left.id.number).collect()
 }
