@@ -7,7 +7,8 @@ use bytes::{Buf, BytesMut};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use ridgeline_config::Edge;
-use ridgeline_wire::datagram::Pass;
+use ridgeline_wire::datagram::{PASS_PATH, Pass};
+use ridgeline_wire::stream::{ASKS_PATH, ASKS_PROTOCOL};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::timeout;
@@ -43,7 +44,7 @@ async fn connect_insistently(config: &Config, address: SocketAddr) -> io::Result
 pub(super) async fn pass(config: &Config, edge: &Edge) -> io::Result<Pass> {
     let mut stream = connect_insistently(config, edge.http).await?;
     let head = format!(
-        "POST /.ridgeline/pass HTTP/1.1\r\nhost: {}\r\ncontent-length: {}\r\n\
+        "POST {PASS_PATH} HTTP/1.1\r\nhost: {}\r\ncontent-length: {}\r\n\
          connection: close\r\n\r\n",
         edge.http,
         config.ticket.len()
@@ -60,8 +61,8 @@ pub(super) async fn upgrade(
     address: SocketAddr,
 ) -> io::Result<BytesMut> {
     let request = format!(
-        "GET /.ridgeline/asks HTTP/1.1\r\nhost: {address}\r\nconnection: upgrade\r\n\
-         upgrade: ridgeline/1\r\n\r\n"
+        "GET {ASKS_PATH} HTTP/1.1\r\nhost: {address}\r\nconnection: upgrade\r\n\
+         upgrade: {ASKS_PROTOCOL}\r\n\r\n"
     );
     exchange(stream, request.as_bytes(), 101).await
 }
