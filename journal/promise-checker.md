@@ -46,7 +46,7 @@ no download under way.
 
 ## What it found
 
-No broken promise. Over six builds, from the first that ran end to end, 288 runs without a planted bug
+No broken promise, until the audit below. Over six builds, from the first that ran end to end, 288 runs without a planted bug
 passed, as did 10,000 simulated runs on each of two builds. One run failed, the very first, because the
 checker asked for a gauge by the wrong name. The fuzzer found nothing.
 
@@ -62,3 +62,52 @@ That is weaker than it sounds, in these ways:
 It did show that at full load, with no node killed, some download waits 280 to 670 ms. The death of a leader, an origin or a core adds
 little to that, but the bound of one second has little room: the worst was 913 ms. We have not found
 which queue it is.
+
+## An audit of the checker
+
+A second model, which wrote neither the product nor the checker, listed what the design and the manual
+promise before it read the checker. Then it compared the two.
+
+| Promised | Under faults and load, before the audit | Now |
+|---|---|---|
+| P1 to P4 and P6 | Checked | The same, with the holes below closed |
+| A name is bound for ever, also in a race | Checked | |
+| Signing again brings back the owner's names and not the thief's | Checked | Also on relays that have lost their disks |
+| A short HTTP body never looks complete; 404 and 410 are fresh | Checked | |
+| Origins repair themselves, and a deletion never races a commit | Checked | |
+| A release appears whole or not at all | No manifest was ever read | Checked, with a publisher killed between two commits |
+| `update` ends in the exact release, changes nothing if it fails, and spares the player's files | No launcher took part | Checked |
+| A path through a channel is fresh, and is found | Never asked for | Checked |
+| The client's HTTP fallback | Only when datagrams happened to fail | A player and two launchers are kept to it |
+| A retired release is gone from edges and origins | Retires were off the record | Checked |
+| Everything can restart at once | One role at a time | All eleven nodes, under load |
+| Members, backups, quotas, full disks, `verify`, resuming one file | Single tests | The same |
+| Five replicas, several regions | Nothing | Three runs, below |
+| An install survives a power cut | Nothing | Nothing |
+
+Reading the judge showed five ways to pass a broken system. All are closed.
+
+- A timeout breaks no rule, and the final read-back moved on to the next player after one. So an HTTP
+  face that never answered, or a channel that could never be read, would have passed. Every player must
+  now read a file and a channel after healing.
+- An edge that was frozen at any time during a download was excused all its late bytes, even if it woke
+  and sent the rest of a revoked file. It is now excused 512 KiB, which is what its kernel can hold.
+- A garbled answer about a channel counted as a timeout.
+- A segment that was cut short passed, if the checker did not yet know its binding.
+- Nothing noticed an attacker that had exited, so a run "under the flood" might have had none.
+
+Three bugs were patched into a throwaway build to try the new rules, and one run caught each: a manifest
+that is committed first, an `update` that leaves dropped files, and origins that never delete.
+
+**It found one broken promise,** in 1 of the first 60 runs (seed 215). Both honest edges answered 404 to
+`GET /publisher/channel/file`, although every release of the channel had that file. Live HLS reads its
+playlist by such a path. An edge waited for its catalogue to reach one bulletin, and then read the
+channel from a later one, which pointed to a release that the catalogue did not have yet. A refusal
+through a channel is now final only if the channel stood still for the whole round. The bug needs a
+catalogue that lags: with no faults, 1,083 such requests during 128 moves all succeeded on the faulty
+build.
+
+`lab check deployed` also ran three times against 5 replicas, 5 origins, 4 cores and 4 edges in two
+regions. A throwaway script killed, froze or wiped nodes of every role at once, at times all five of a
+group, and let two of each five lose their disks. That made 246 faults and 42,466 operations, with no
+violation. It cut no links, so it does not reach the known gap in the start-up rule of five replicas.
