@@ -1,11 +1,10 @@
 //! The search for the largest datagram that the path carries.
 
-use ridgeline_wire::ANSWER_BYTES_MAX;
-use ridgeline_wire::datagram::{DATAGRAM_BYTES_MIN, REPLY_HEADER_BYTES};
+use ridgeline_wire::datagram::DATAGRAM_BYTES_MIN;
 
-/// The minimum for IPv6, Ethernet, jumbo frames, and a whole segment.
-const STEPS: [u16; 4] =
-    [DATAGRAM_BYTES_MIN as u16, 1452, 8952, (ANSWER_BYTES_MAX + REPLY_HEADER_BYTES) as u16];
+/// The minimum for IPv6, Ethernet, and jumbo frames. A larger size would slow the peer: one of its
+/// sends holds seven halves of a segment, but only three whole ones.
+const STEPS: [u16; 3] = [DATAGRAM_BYTES_MIN as u16, 1452, 8952];
 
 /// Probes of one size that may vanish before the search ends. Random loss rarely takes so many.
 const PROBES_MAX: u8 = 3;

@@ -190,7 +190,7 @@ impl<T> Puller<T> {
             _ => self.on_rtt(now, now - stamp.sent),
         }
         // An answer of many datagrams is hardly ever lost whole.
-        if was_held && cut.count == 1 {
+        if was_held && cut.count <= 2 {
             self.suspect_gap_before(now, sending.slot);
         }
         self.congestion.on_answer(now, stamp, self.in_flight);

@@ -93,7 +93,7 @@ fn an_ask_that_is_held_for_ever_stalls_and_is_not_hammered() {
     assert!(world.players[0].puller.counts().repeats < 50);
 }
 
-/// Answers that fit one datagram leave no fragment to show that the rest is missing.
+/// Answers that are lost whole leave no fragment to show that the rest is missing.
 #[test]
 fn held_answers_that_are_lost_whole_are_found_without_a_timer() {
     let mut world = World::new(Shape { mtu: 65_535, queue: millis(20), ..lossy(200.0, 1, 0.0) }, 1);
