@@ -152,7 +152,7 @@ pub const WINDOW_GROWTH: u64 = 4;
 pub const WINDOW_ASKS_MAX: u64 = 16_384;
 
 /// Newcomers wait in order up to this many. Past it the latest goes first, or all would time out.
-pub const NEWCOMERS_LINE_MAX: usize = 2048;
+pub const NEWCOMERS_LINE_MAX: usize = 8192;
 
 /// Only a newcomer with at most this many asks served since its last receipt goes first: room for
 /// a bulletin, a binding and a player's first segments.
