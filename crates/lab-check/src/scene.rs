@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use parking_lot::Mutex;
 use ridgeline_config::Config;
-use ridgeline_control::{Credential, Identity};
+use ridgeline_control::Identity;
 use ridgeline_core::{Binding, KeyId, Name, NameId, PublicKey};
 use ridgeline_registry_client::{NameState, RegistryClient};
 
@@ -48,7 +48,7 @@ pub struct Scene {
 
 impl Scene {
     pub fn new(config: Config, binary: PathBuf, dir: PathBuf, planted: String) -> Result<Self> {
-        let operator = Identity::new(config.anchor, config.root_key()?, Credential::Operator)?;
+        let operator = Identity::operator(config.root_key()?);
         let registry = RegistryClient::new(operator, config.registries()?.to_vec());
         let (recorder, ledger) = (Recorder::start(), Mutex::default());
         Ok(Self { recorder, config, registry, binary, dir, planted, ledger })

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use ridgeline_config::ClusterNode;
-use ridgeline_control::{Credential, Identity, Purpose};
+use ridgeline_control::{Identity, Purpose};
 use ridgeline_core::{Name, Role, SecretKey};
 use rustix::process::{Resource, getrlimit};
 use rustls::RootCertStore;
@@ -121,8 +121,7 @@ fn open(source: Ipv4Addr, port: SocketAddrV4) -> io::Result<Socket> {
 /// The first flight of a real control link, dialled by the operator of another overlay. Each replay
 /// costs the node a key exchange and a signature, and the attacker nothing.
 fn control_hello() -> anyhow::Result<Vec<u8>> {
-    let secret = SecretKey::generate();
-    let stranger = Identity::new(secret.public(), secret, Credential::Operator)?;
+    let stranger = Identity::operator(SecretKey::generate());
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let listener = tokio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
         let dial = ridgeline_control::dial(&stranger, listener.local_addr()?, Purpose::Rounds);
