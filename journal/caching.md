@@ -31,8 +31,7 @@ free huge pages back, so the first touch of one is slow, and it was 38-50% of a 
 
 We kept huge pages, because a relay grows its cache once and then serves from it for weeks. Touching
 all the memory at the start would hide the cost from the benchmark, but an idle relay must stay
-under 30 MB. Keeping first-time content out of free memory would hide it too, and send the second
-player to the disk.
+under 30 MB. [The cold path](cold-path.md) has what we did about it instead.
 
 ## Disk
 
