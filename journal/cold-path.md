@@ -3,8 +3,8 @@
 ## The problem
 
 Cold files of 16 MiB, through a core and an edge of one core each, ran at 0.22-0.44 times two nginx
-tiers, where the goal is 2. In a profile, the first touch of the growing memory cache was 36% of the
-two relays' time, and the disk cache's writer 16%. Origins paid for first touches too. This virtual
+tiers, where the goal is 2. In a profile, the first touch of the growing memory cache was 38% of the
+two relays' time, and the disk cache's writer 17%. Origins paid for first touches too. This virtual
 machine returns free huge pages to its host, and touching them again costs about 2 ms a megabyte.
 
 Every figure is from `ridgeline lab peers --repeats 1 --seconds 2`, on 16 cores of a 32-core AMD
@@ -84,6 +84,8 @@ and 804 ms on the old code. Such a parent is now avoided all the same. Goodput u
 583, 748 and 636 MB/s before, and 673, 867 and 844 after; with no fault, 508, 707 and 682 before, and
 893, 1,007 and 906 after. The longest stall with no fault rose, from 519, 383 and 711 ms to 801, 798
 and 811. That is an edge's patience with a held ask, so a lost late answer is the first suspect.
+Batched wakes are not the whole cause: without them the stalls were 953, 790, 713, 842 ms
+(at 687, 619, 491, 516 MB/s), and with them 830, 830, 815, 665 ms (at 855, 742, 787, 714 MB/s).
 
 ## What failed on the way
 
