@@ -82,7 +82,7 @@ promise before it read the checker. Then it compared the two.
 | A retired release is gone from edges and origins | Retires were off the record | Checked |
 | Everything can restart at once | One role at a time | All eleven nodes, under load |
 | Members, backups, quotas, full disks, `verify`, resuming one file | Single tests | The same |
-| Five replicas, several regions | Nothing | Three runs, below |
+| Five replicas, several regions | Single tests | Three runs, below |
 | An install survives a power cut | Nothing | Nothing |
 
 Reading the judge showed five ways to pass a broken system. All are closed.
