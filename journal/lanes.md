@@ -62,3 +62,27 @@ the first megabyte of later arrivals, and the neighbours' downloads remove it.
 
 JSON Web Tokens with Ed25519, because every login service can already mint them. An HMAC would cost
 less to check, but then one stolen edge could mint tickets for all the others.
+
+## A crowd on one worker
+
+10,000 players on one worker failed thousands of downloads with no flood. Each row adds to the one above:
+`lab bench --no-flood --players 10000 --file-size 1MiB --files 512`, on a busy machine.
+
+| Version | Failed, each run | MB/s |
+|---|---|---|
+| Before | 4,590 | 979 |
+| A late answer to a repeated ask counts as a round trip | 3,011; 3,220 | 1,110; 1,117 |
+| A repeat of a waiting ask gets the asker's pass, and no second answer; longer turns | 10,751 | 906 |
+| The lobby weighs 8, not 2, and gets 250 µs for an admission, not 50; a player that has been answered stops fetching a pass over TCP | 52 | 1,354 |
+| Such a repeat still moves a newcomer to the front | 50; 1,386 | 1,623; 1,050 |
+| Up to 8,192 newcomers wait in order, not 2,048 | 53; 83 | 1,107; 1,040 |
+
+I first blamed the repeats, and the third row shows that to be wrong: the worker was partly idle, while the
+lobby dropped 466,000 datagrams and the TCP queue 231,000 connections. Players could not get in.
+
+On an idle machine the last version, with 8,952-byte datagrams, still failed 786 and 1,045 downloads, at 875
+and 883 MB/s where the old one had failed 4,203 at 1,139. I did not find out why it does worse there.
+
+Other attacks on the busy machine, as the share kept before and after, one run each: `nonces` 80% and 73%,
+`unread` 83% and 62%, and hellos with connections 93% against 74% and 79%. `bots` kept 81% after. Longer turns
+may give bots more too; the idle machine's figures, in docs/performance/flood.md, did not show that.

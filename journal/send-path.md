@@ -42,10 +42,51 @@ been small, risky and confined to loopback.
 ## The choice
 
 Plain `sendmsg` with GSO, straight from the cache. What mattered was how much goes to one asker at a
-time, so a turn is up to 45 asks, and pullers on short paths keep that much asked for. Beside nginx that
+time, so a turn became up to 45 asks (later 105, below), and pullers on short paths keep that much asked for. Beside nginx that
 still falls well short of twice: the bare loop above does not reach it either. Turns shrink to 3 as a class's line grows, or 10,000 players would each wait a second.
 
 For small files the cost is the number of sends. The kernel lets the last datagram of a send be
 shorter, so a file's binding now leaves at the end of its segment's send.
 
 With GRO at the receiver, datagram size hardly matters.
+
+## Longer turns and fuller sends
+
+A worker made 80,000 sends a second but only 6,000 wake-ups, one a turn, and those took a tenth of its
+time. So turns grew to 105 asks, and a puller's window on a short path from 32 segments to 96. The price
+is that a round of 64 busy players takes over twice as long. A new guest's turn stays at half its window:
+without that, the test of a greedy guest beside a modest one failed.
+
+`lab bench` on an otherwise idle 32-core VM, in MB/s without and with the flood. The first three rows
+alternated; the last ran later, on another VM of the same kind.
+
+| Version | Run 1 | Run 2 | Run 3 | Median flooded |
+|---|---|---|---|--:|
+| Turns of 45 | 2,735; 2,643 | 2,793; 2,296 | 3,126; 2,393 | 2,393 |
+| Turns of 105, and the changes in [lanes](lanes.md#a-crowd-on-one-worker) | 3,457; 2,919 | 2,946; 2,785 | 2,811; 3,073 | 2,919 |
+| The same with `--datagram-bytes 8952` | 3,264; 3,322 | 3,255; 2,911 | 3,278; 3,068 | 3,068 |
+| That size as the largest | 3,028; 2,836 | 3,090; 2,910 | 3,407; 2,542 | 2,836 |
+
+A send holds seven half segments but only three whole ones, and the third row was 6% above the second, so
+8,952 bytes became the largest size. The last row did not bear that out, and the gain is unproven. Short
+runs with turns of 45 on a busy machine disagreed too: 2,525, 2,675, 3,781 and 3,339 for whole segments;
+3,542, 3,733, 3,438 and 3,479 for halves; 3,681 for thirds; 3,581 and 3,302 for quarters; 2,878 for twelfths.
+
+Fat LTO with one codegen unit took 5 min 38 s to build on the busy machine. Most of the worker's time is
+the kernel's, so it was neither timed nor kept.
+
+## What the flood costs
+
+I guessed that attackers slow the worker through the host's hyperthreads, which the VM hides. To test it,
+ten other cores changed their work every two seconds during one long download (turns of 45, busy machine).
+
+| The other cores | MB/s in each of five rounds | Mean | A second run, profiled | Mean |
+|---|---|--:|---|--:|
+| Idle | 3,960; 3,582; 3,073; 3,063; 4,193 | 3,574 | 3,382; 3,180; 3,171; 3,240; 3,199 | 3,234 |
+| Spin | 3,939; 3,322; 3,132; 3,262; 3,843 | 3,500 | | |
+| Flood the core relay | 3,951; 3,529; 3,048; 3,226; 3,484 | 3,448 | 3,575; 2,957; 3,003; 3,015; 3,173 | 3,145 |
+| Flood the edge | 3,584; 3,296; 2,469; 3,114; 2,847 | 3,062 | 3,402; 2,320; 2,710; 2,665; 3,332 | 2,886 |
+
+So the guess explains about 3 points of 11 to 14, and the harness is not at fault. The edge's other threads
+take under 0.5% of its core. No function's share of the profile grew by as much as one point, and
+`udp_sendmsg` did not stand out, so I did not build a separate socket for sending. The rest is unexplained.
