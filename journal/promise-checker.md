@@ -105,7 +105,8 @@ playlist by such a path. An edge waited for its catalogue to reach one bulletin,
 channel from a later one, which pointed to a release that the catalogue did not have yet. A refusal
 through a channel is now final only if the channel stood still for the whole round. The bug needs a
 catalogue that lags: with no faults, 1,083 such requests during 128 moves all succeeded on the faulty
-build.
+build. After the fix, 176 runs passed, the 72 in [the results](../docs/promises.md#results) among them.
+At the old rate that many would have shown about three failures, so it is fair evidence and no proof.
 
 `lab check deployed` also ran three times against 5 replicas, 5 origins, 4 cores and 4 edges in two
 regions. A throwaway script killed, froze or wiped nodes of every role at once, at times all five of a
