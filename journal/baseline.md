@@ -46,7 +46,8 @@ each, on an otherwise idle 32-core AMD EPYC machine. Rates are MB/s and times ar
 
 The 138% is noise in that run's first half, not a gain from being flooded, and it shows how far any
 one share can be trusted. This machine was about a quarter slower than the one that gave the final
-code 75, 94 and 94% a few minutes earlier. The default ten attacking cores did not reach 3 million
+code 2,542, 2,836 and 2,910 MB/s under the flood (75, 94 and 94%) a few minutes earlier.
+The default ten attacking cores did not reach 3 million
 packets a second. Fairness rose from 0.31-0.38 to 0.98, which is why the median download got slower
 (about 145 ms to 460) while the p99 fell ninefold.
 

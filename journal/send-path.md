@@ -90,3 +90,8 @@ ten other cores changed their work every two seconds during one long download (t
 So the guess explains about 3 points of 11 to 14, and the harness is not at fault. The edge's other threads
 take under 0.5% of its core. No function's share of the profile grew by as much as one point, and
 `udp_sendmsg` did not stand out, so I did not build a separate socket for sending. The rest is unexplained.
+
+## Small files and the MTU
+
+Before turns were lengthened, `benches/flood.sh small` gave 59,000 files of 16 KiB a second on one
+core, each with its binding's proof, and 48,000 with datagrams for a 1,500-byte MTU.
