@@ -24,7 +24,7 @@ soak() {
   key=$("$ridgeline" publisher add studio --json | jq -r .key_id)
   head -c 32M /dev/urandom >file
   "$ridgeline" publish file /studio/patch >/dev/null
-  for stream in fake-roots=300000 missing-names=300000 bots=300000; do
+  for stream in fake-roots=2000000 missing-names=1000000 bots=300000; do
     "$ridgeline" lab attack "${stream%=*}" --rate "${stream#*=}" --target edge-0 --seconds 615 \
       --name /studio/patch &
   done
