@@ -6,7 +6,7 @@
 //!
 //! A connection goes from `newcomers` and `worker` (accepting, time-outs, eviction) through
 //! `session` (TLS) to `asks` or `http`. `turns` decides who may send next, by the `class` that the
-//! asker has earned. Every byte leaves through `connection`, which is where a revocation stops it.
+//! asker has earned. Every byte leaves through `sender`, which is where a revocation stops it.
 
 mod addresses;
 mod asks;
@@ -18,6 +18,7 @@ pub mod limits;
 mod metrics;
 mod newcomers;
 mod read_ahead;
+mod sender;
 mod session;
 mod settings;
 mod socket;

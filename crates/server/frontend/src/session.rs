@@ -6,10 +6,11 @@ use std::time::Duration;
 use bytes::BytesMut;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-use crate::connection::{Connection, Wire};
+use crate::connection::Connection;
 use crate::frontend::Protocol;
 use crate::limits::SWEEP_EVERY;
 use crate::metrics::Cut;
+use crate::sender::Wire;
 use crate::{asks, http};
 
 pub(crate) async fn serve(connection: Rc<Connection>, protocol: Protocol) {
@@ -64,7 +65,7 @@ async fn speak_asks(
 /// table, until the peer has them.
 async fn linger(connection: &Connection) {
     let mut pause = Duration::from_millis(1);
-    while !connection.delivered() {
+    while !connection.sender.delivered() {
         tokio::time::sleep(pause).await;
         pause = (pause * 4).min(SWEEP_EVERY);
     }

@@ -1,16 +1,18 @@
 //! Every bound of the frontend, with its reason and what happens at it.
 
+mod reading;
+mod sending;
+
 use std::time::Duration;
 
-use ridgeline_proof::limits::{LEASE, REVOCATION_WINDOW, RUN_BYTES};
+use ridgeline_proof::limits::{LEASE, REVOCATION_WINDOW};
 
+pub use self::reading::*;
+pub use self::sending::*;
 use crate::class::Class;
 
 /// The most workers that a node may be given.
 pub const WORKERS_MAX: usize = 32;
-
-/// Threads that wait for the disk on one worker's behalf. They exist only while it has such reads.
-pub const READERS_PER_WORKER: usize = 16;
 
 /// The default for open connections. At the bound, a new one evicts one that moves few bytes.
 pub const CONNECTIONS_MAX: usize = 32_768;
@@ -61,12 +63,6 @@ pub(crate) const fn weight(class: Class) -> usize {
         Class::Suspect => 1,
     }
 }
-
-/// The longest turn: one whole run.
-pub const TURN_BYTES_MAX: usize = RUN_BYTES;
-
-/// The shortest turn, and the least that is written at once: one offloaded packet.
-pub const TURN_BYTES_MIN: usize = 64 << 10;
 
 /// A turn is at most this many times a connection's largest recent write. One that fetches small files
 /// would take many round trips to use more, and others would wait for that credit meanwhile.
@@ -137,16 +133,6 @@ pub const REPEATS_ALLOWED: u64 = 2;
 /// Repeated bytes that never count, such as a playlist that is read again and again.
 pub const REPEAT_BYTES_FREE: u64 = 16 << 20;
 
-/// The shortest payload that is sent without a copy. Below it the extra calls cost more.
-pub const SPLICE_BYTES_MIN: usize = 32 << 10;
-
-/// From this round trip on, a connection uses BBR.
-pub const LONG_PATH: Duration = Duration::from_millis(8);
-
-/// The send buffer asked for on such a path, which the kernel doubles. Under loss it must hold
-/// several round trips of data. [`UNSENT_BYTES_MAX`] keeps it from holding more than is in flight.
-pub const LONG_PATH_SEND_BYTES: usize = 4 << 20;
-
 /// How long to stop accepting when the process has no descriptor or memory left.
 pub const ACCEPT_PAUSE: Duration = Duration::from_millis(20);
 
@@ -162,34 +148,6 @@ pub const ROUND_WAITERS_MAX: usize = 1024;
 
 /// How long a request waits for that round. Past it, 504.
 pub const ROUND_WAIT_MAX: Duration = Duration::from_secs(5);
-
-/// What a player's connection opens ahead once it has met a miss. It grows with what the player takes.
-pub const READ_AHEAD_BYTES_FIRST: usize = 4 << 20;
-
-/// The most that it grows to: 2.5 Gbit/s at 100 ms from the origin.
-pub const READ_AHEAD_BYTES_MAX: usize = 32 << 20;
-
-/// The same for a child relay: 20 Gbit/s at 100 ms.
-pub const READ_AHEAD_BYTES_MEMBER: usize = 256 << 20;
-
-/// Short ranges that count as much as one whole run against those bounds.
-pub const SHORT_RANGES_PER_RUN: usize = 4;
-
-/// Large payloads that a connection remembers as about to be written. Past it, the oldest is copied.
-pub const OFFERED_MAX: usize = TURN_BYTES_MAX / SPLICE_BYTES_MIN + 2;
-
-/// With this much arrived and unsent, the reader is what is slow, and nothing more is opened.
-pub const READY_BYTES_MAX: usize = 4 << 20;
-
-/// Hits in a row after which runs are opened one at a time again.
-pub const HITS_TO_END_READ_AHEAD: u32 = 32;
-
-/// How long a response waits for its first bytes, and how long it then keeps trying when no parent
-/// delivers. Past it, 503 or a reset.
-pub const CONTENT_WAIT_MAX: Duration = Duration::from_secs(60);
-
-/// The pause between those tries.
-pub const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// Unparsed asks that a connection buffers. With more, it stops reading.
 pub const INPUT_BYTES: usize = 4096;
@@ -207,33 +165,6 @@ pub const SHORT_ASK_SEGMENTS: usize = 4;
 
 /// How long a send that is lost on purpose is held back: a short round trip.
 pub const LOSS_RECOVERY: Duration = Duration::from_millis(5);
-
-/// Pieces of one write.
-pub const SLICES_PER_WRITE: usize = 64;
-
-/// A write that ends within this time is followed by one twice as long.
-pub const FLUSH_QUICK: Duration = Duration::from_millis(25);
-
-/// One that takes longer than this is followed by one half as long.
-pub const FLUSH_SLOW: Duration = Duration::from_millis(100);
-
-/// After one that takes longer than this, writes are the shortest and the kernel holds little.
-pub const FLUSH_CRAWLING: Duration = Duration::from_millis(400);
-
-/// Bytes that the kernel holds unsent for a connection before writes wait. It bounds what a slow
-/// reader costs, without limiting bytes in flight on a fast, long path.
-pub const UNSENT_BYTES_MAX: u32 = 256 * 1024;
-
-/// [`UNSENT_BYTES_MAX`] until a connection is established, so that never reading wastes little, and
-/// while it [crawls](FLUSH_CRAWLING).
-pub const UNSENT_BYTES_MAX_NEW: u32 = 16 * 1024;
-
-/// An edge's receive buffer for a connection that is not established. The kernel takes in this much,
-/// at microseconds a packet, from a bot that the worker has stopped reading.
-pub const RECEIVE_BYTES_NEW: usize = 8 << 10;
-
-/// The same once it is established: room for nearly all the asks that it may have open.
-pub const RECEIVE_BYTES: usize = 32 << 10;
 
 /// Connections from one address that may end in something malformed. Past it, the address is blocked,
 /// unless someone there is downloading: one bot must not shut out the players who share its address.

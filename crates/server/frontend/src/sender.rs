@@ -1,0 +1,264 @@
+//! A connection's socket, and the content that it still holds.
+//!
+//! Content that has been handed to a connection may sit in hyper, in rustls or in the kernel for
+//! as long as the reader likes. So the sender remembers each key until the peer has acknowledged
+//! the last byte under it, and the connection is reset if that key or the lease ends first.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, ready};
+
+use ridgeline_proof::{KeyId, Time};
+use ridgeline_relay::Payload;
+use ridgeline_tcp::unacknowledged;
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
+use tokio::net::TcpStream;
+
+use crate::connection::Connection;
+use crate::frontend::Protocol;
+use crate::limits::{OFFERED_MAX, SPLICE_BYTES_MIN, UNSENT_BYTES_MAX};
+use crate::metrics::Cut;
+use crate::socket::{fit_to_path, widen_window};
+use crate::worker::Local;
+
+/// Bytes under one key that may not have reached the peer.
+struct Hold {
+    key: KeyId,
+    /// Where in the stream they end. Unknown while some are still above the kernel.
+    end: Option<u64>,
+}
+
+pub(crate) struct Sender {
+    local: Rc<Local>,
+    /// Whether its round trip was known when it opened. After a SYN cookie it is not.
+    fits_path: bool,
+    stream: RefCell<TcpStream>,
+    last_write: Cell<Time>,
+    written: Cell<u64>,
+    holds: RefCell<Vec<Hold>>,
+    /// Whether payloads reach the socket as they are, so that they need no copy.
+    is_plain: bool,
+    /// Large payloads that are about to be written.
+    offered: RefCell<VecDeque<Payload>>,
+    /// Payloads whose pages the kernel has, each with where in the stream it ends.
+    spliced: RefCell<VecDeque<(u64, Payload)>>,
+}
+
+impl Sender {
+    pub fn new(local: Rc<Local>, stream: TcpStream, protocol: &Protocol, now: Time) -> Self {
+        Self {
+            fits_path: fit_to_path(&stream),
+            stream: stream.into(),
+            last_write: now.into(),
+            written: Cell::new(0),
+            holds: RefCell::default(),
+            is_plain: local.pipe.is_some() && !matches!(protocol, Protocol::Https(_)),
+            offered: RefCell::default(),
+            spliced: RefCell::default(),
+            local,
+        }
+    }
+
+    pub fn written(&self) -> u64 {
+        self.written.get()
+    }
+
+    pub fn last_write(&self) -> Time {
+        self.last_write.get()
+    }
+
+    /// Records that `bytes` of `payload` are about to be written.
+    pub fn hold(&self, payload: &Payload, bytes: usize) {
+        if self.is_plain && bytes >= SPLICE_BYTES_MIN && payload.is_worth_exposing() {
+            let mut offered = self.offered.borrow_mut();
+            let is_full = offered.len() >= OFFERED_MAX;
+            offered.pop_front_if(|_| is_full);
+            offered.push_back(payload.clone());
+        }
+        let key = payload.key();
+        if let Some(hold) = self.holds.borrow_mut().iter_mut().find(|hold| hold.key == key) {
+            hold.end = None;
+            return;
+        }
+        self.release_delivered();
+        self.holds.borrow_mut().push(Hold { key, end: None });
+    }
+
+    /// Gives the socket the room that a download needs, once the peer has shown that it reads.
+    pub fn establish(&self, is_member: bool) -> io::Result<()> {
+        self.limit_unsent(UNSENT_BYTES_MAX)?;
+        if !self.fits_path {
+            fit_to_path(&*self.stream.borrow());
+        }
+        if !is_member {
+            widen_window(&*self.stream.borrow())?;
+        }
+        Ok(())
+    }
+
+    /// Sets the bytes that the kernel holds unsent before writes wait.
+    pub fn limit_unsent(&self, bytes: u32) -> io::Result<()> {
+        SockRef::from(&*self.stream.borrow()).set_tcp_notsent_lowat(bytes)
+    }
+
+    /// Whether the peer has acknowledged every byte written, or has gone.
+    pub fn delivered(&self) -> bool {
+        let stream = self.stream.borrow();
+        unacknowledged(&*stream) == 0 || stream.peer_addr().is_err()
+    }
+
+    /// Lets go of what has been delivered, and says whether the rest may still be sent.
+    pub fn sweep(&self, now: Time) -> Result<(), Cut> {
+        if !self.spliced.borrow().is_empty() {
+            self.release_delivered();
+        }
+        self.may_send(now)
+    }
+
+    /// Makes closing orderly if nothing is left to take back. Otherwise it is a reset.
+    pub fn close_in_order(&self) {
+        let stream = &*self.stream.borrow();
+        if unacknowledged(stream) == 0 {
+            let _ = SockRef::from(stream).set_linger(None);
+        }
+    }
+
+    fn may_send(&self, now: Time) -> Result<(), Cut> {
+        let directory = self.local.shared.relay.directory();
+        let check =
+            || self.holds.borrow().iter().try_for_each(|hold| directory.may_use(now, hold.key));
+        let verdict = check().or_else(|_| {
+            self.release_delivered();
+            check()
+        });
+        verdict.map_err(Cut::barred)
+    }
+
+    fn release_delivered(&self) {
+        let mut holds = self.holds.borrow_mut();
+        if !holds.is_empty() {
+            let acknowledged =
+                self.written().saturating_sub(unacknowledged(&*self.stream.borrow()));
+            holds.retain(|hold| hold.end.is_none_or(|end| end > acknowledged));
+            self.spliced.borrow_mut().retain(|(end, _)| *end > acknowledged);
+        }
+    }
+
+    /// Writes the front of `slices`. A large payload goes by itself, without a copy.
+    fn poll_write(&self, cx: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
+        // hyper may go on for a whole body without a flush, so what is behind is let go here.
+        let is_ahead = |payload: &Payload| {
+            slices.iter().any(|slice| payload.as_ptr_range().contains(&slice.as_ptr()))
+        };
+        let behind = self.offered.borrow().iter().position(is_ahead).unwrap_or(0);
+        self.offered.borrow_mut().drain(..behind);
+        let offered = self.offered.borrow();
+        let source = |slice: &IoSlice| {
+            let holds_it = |payload: &&Payload| payload.as_ptr_range().contains(&slice.as_ptr());
+            offered.iter().find(holds_it).filter(|payload| payload.expose())
+        };
+        let large = slices.iter().enumerate().filter(|(_, slice)| slice.len() >= SPLICE_BYTES_MIN);
+        let large = large.filter_map(|(at, slice)| Some((at, source(slice)?))).next();
+        let (Some((at, payload)), Some(pipe)) = (large, &self.local.pipe) else {
+            return Pin::new(&mut *self.stream.borrow_mut()).poll_write_vectored(cx, slices);
+        };
+        let (stream, before) = (self.stream.borrow(), &slices[..at]);
+        if before.iter().any(|slice| !slice.is_empty()) {
+            let flags = libc::MSG_MORE | libc::MSG_NOSIGNAL;
+            let send =
+                || Ok((SockRef::from(&*stream).send_vectored_with_flags(before, flags)?, true));
+            return poll_send(cx, &stream, send);
+        }
+        if self.spliced.borrow().len() > 1 {
+            self.release_delivered();
+        }
+        let sent = ready!(poll_send(cx, &stream, || pipe.send(&slices[at], &*stream)))?;
+        self.spliced.borrow_mut().push_back((self.written() + sent as u64, payload.clone()));
+        Poll::Ready(Ok(sent))
+    }
+}
+
+/// Calls `send` once the socket has room. `send` gives a count, and whether there may be more room.
+fn poll_send(
+    cx: &mut Context,
+    stream: &TcpStream,
+    send: impl Fn() -> io::Result<(usize, bool)>,
+) -> Poll<io::Result<usize>> {
+    loop {
+        ready!(stream.poll_write_ready(cx))?;
+        let mut sent = None;
+        // Reporting a short send as blocked saves the call that would find that out.
+        let tried = stream.try_io(Interest::WRITABLE, || {
+            let (count, has_room) = send()?;
+            sent = Some(count);
+            has_room.then_some(()).ok_or(io::ErrorKind::WouldBlock.into())
+        });
+        match (sent, tried) {
+            (Some(count), _) => return Poll::Ready(Ok(count)),
+            (None, Err(error)) if error.kind() != io::ErrorKind::WouldBlock => {
+                return Poll::Ready(Err(error));
+            }
+            (None, _) => {}
+        }
+    }
+}
+
+/// The connection as a byte stream, which checks the lease and the held keys before each write.
+pub(crate) struct Wire(pub Rc<Connection>);
+
+impl AsyncRead for Wire {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        to: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.0.sender.stream.borrow_mut()).poll_read(cx, to)
+    }
+}
+
+impl AsyncWrite for Wire {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let (connection, now) = (&*self.0, Time::now());
+        if let Err(reason) = connection.sender.may_send(now) {
+            connection.cut(reason);
+            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+        }
+        let count = ready!(connection.sender.poll_write(cx, slices))?;
+        connection.sender.written.update(|written| written + count as u64);
+        connection.sender.last_write.set(now);
+        Poll::Ready(connection.wrote(now, count).map(|()| count))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    /// Callers, hyper and rustls among them, flush only once they have written all that they hold.
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.0.sender.offered.borrow_mut().clear();
+        for hold in self.0.sender.holds.borrow_mut().iter_mut() {
+            hold.end.get_or_insert(self.0.written());
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.0.sender.stream.borrow_mut()).poll_shutdown(cx)
+    }
+}
