@@ -15,6 +15,8 @@ use serde::de::DeserializeOwned;
 use super::{Ledger, LedgerV1};
 
 const MAGIC: &[u8] = b"ridgeline registry image 2\n";
+/// Its first frame ends with the level, which is above 0.
+const MAGIC_RAISED: &[u8] = b"ridgeline registry image 3\n";
 const MAGIC_V1: &[u8] = b"ridgeline registry image 1\n";
 
 /// Makes an image piece by piece.
@@ -32,7 +34,10 @@ impl ImageWriter {
 
     pub(super) fn next(&mut self, catalogue: &Catalogue) -> io::Result<Option<Vec<u8>>> {
         if !std::mem::replace(&mut self.begun, true) {
-            return Ok(Some([MAGIC, &frame(&(&self.ledger, self.next))].concat()));
+            return Ok(Some(match self.ledger.level {
+                0 => [MAGIC, &frame(&(&self.ledger, self.next))].concat(),
+                level => [MAGIC_RAISED, &frame(&(&self.ledger, self.next, level))].concat(),
+            }));
         }
         if self.next == self.ledger.catalogue.size {
             return Ok(None);
@@ -53,6 +58,10 @@ pub(super) fn read(
     let (ledger, mut position): (Ledger, u64) = match take(&mut from, MAGIC.len() as u64).as_deref()
     {
         Ok(MAGIC) => read_frame(&mut from)?,
+        Ok(MAGIC_RAISED) => {
+            let (ledger, position, level): (Ledger, _, _) = read_frame(&mut from)?;
+            (ledger.raised_to(level)?, position)
+        }
         Ok(MAGIC_V1) => read_frame(&mut from).map(|(old, at): (LedgerV1, _)| (old.into(), at))?,
         _ => {
             return Err(io::Error::new(

@@ -1,6 +1,7 @@
 //! All of the state but the catalogue's entries, and the rules for the operator's records.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 
 use ridgeline_proof::catalogue::Head;
@@ -12,6 +13,7 @@ use ridgeline_proof::{
 use ridgeline_registry_client::{Balance, ChangeId, Refusal, Usage};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::LEVEL;
 use super::recent::Recent;
 use super::rules::Reservation;
 use crate::raft::{LogId, StoredMembership};
@@ -32,6 +34,10 @@ pub(crate) struct Ledger {
     incarnations: Arc<BTreeMap<Label, u64>>,
     pub(super) claims: Arc<BTreeMap<UploadId, Reservation>>,
     pub(super) recent: Recent,
+    /// Which rules are in force: see [`super::LEVEL`]. It is stored beside the rest, and only once
+    /// it is raised, so that until then a replica of version 0.2 can read the state.
+    #[serde(skip)]
+    pub(crate) level: u8,
 }
 
 /// A ledger as version 0.1 stored it.
@@ -69,11 +75,21 @@ impl Default for Ledger {
             incarnations: Arc::default(),
             claims: Arc::default(),
             recent: Recent::default(),
+            level: 0,
         }
     }
 }
 
 impl Ledger {
+    /// Fails if this program does not know the rules of `level`, since it would decide otherwise
+    /// than the replicas that do.
+    pub(super) fn raised_to(self, level: u8) -> io::Result<Self> {
+        if level > LEVEL {
+            return Err(io::Error::other("the registry follows the rules of a later version"));
+        }
+        Ok(Self { level: level.max(self.level), ..self })
+    }
+
     pub(crate) fn sequence(&self) -> u64 {
         self.applied.as_ref().map_or(0, |id| id.index)
     }
@@ -86,7 +102,9 @@ impl Ledger {
     /// What replicas compare. Those that have applied the same entries have the same digest.
     pub(super) fn digest(&self) -> Hash {
         let Self { tables, catalogue, balances, incarnations, claims, .. } = self;
-        Hash::of(&codec::encode(&(tables.head(), catalogue, balances, incarnations, claims)))
+        let mut bytes = codec::encode(&(tables.head(), catalogue, balances, incarnations, claims));
+        bytes.extend((self.level > 0).then_some(self.level));
+        Hash::of(&bytes)
     }
 
     pub(crate) fn balance(&self, publisher: &Label) -> Balance {

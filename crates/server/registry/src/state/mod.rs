@@ -44,8 +44,14 @@ use self::rules::{Draft, Failure};
 use crate::limits::DIGESTS_KEPT;
 use crate::raft::{LogEntry, StoredMembership};
 
-/// The format of `ledger`.
+/// The latest rules that this program can apply. Version 0.2 has level 0. A group stays at its
+/// level until an [`Action::Raise`], which is proposed only when every replica knows the next.
+pub(crate) const LEVEL: u8 = 1;
+
+/// The format of `ledger` at level 0.
 const FORMAT: u8 = 2;
+/// The same, followed by the level.
+const FORMAT_RAISED: u8 = 3;
 const INDEX: &str = "names.redb";
 
 /// What became of a change.
@@ -197,7 +203,11 @@ impl State {
         if ledger.applied > self.saved().applied {
             self.unsaved_bytes.store(0, Ordering::Relaxed);
             self.catalogue.sync()?;
-            state_file::write(&self.folder.join("ledger"), FORMAT, &ledger)?;
+            let path = self.folder.join("ledger");
+            match ledger.level {
+                0 => state_file::write(&path, FORMAT, &ledger)?,
+                level => state_file::write(&path, FORMAT_RAISED, &(&ledger, level))?,
+            }
             self.saved.store(ledger.clone());
             self.sync_index(&ledger.catalogue)?;
         }
@@ -313,10 +323,16 @@ pub(crate) fn set_aside(folder: &Path) -> io::Result<PathBuf> {
     Ok(aside)
 }
 
-/// Also says whether the file is there and of this format. Otherwise any index beside it is not.
+/// Also says whether an index beside the file is of the current format.
 fn read_ledger(path: &Path) -> io::Result<(Ledger, bool)> {
+    let is_other = |error: &io::Error| error.kind() == ErrorKind::Unsupported;
+    match state_file::read::<(Ledger, u8)>(path, FORMAT_RAISED) {
+        Ok(Some((ledger, level))) => return Ok((ledger.raised_to(level)?, true)),
+        Err(error) if !is_other(&error) => return Err(error),
+        _ => {}
+    }
     match state_file::read(path, FORMAT) {
-        Err(error) if error.kind() == ErrorKind::Unsupported => Ok((
+        Err(error) if is_other(&error) => Ok((
             state_file::read::<LedgerV1>(path, 1)?.map(Ledger::from).unwrap_or_default(),
             false,
         )),

@@ -37,6 +37,8 @@ pub(crate) enum Action {
     SignAgainV1(Stored<Label>),
     /// With the leader's clock, in seconds since 1970.
     Dated(u64, Step),
+    /// Puts the rules of this level in force, unless later ones are.
+    Raise(u8),
 }
 
 /// A change to names, channels or uploads. New variants go at the end.

@@ -2,7 +2,8 @@
 //! to append. If it refuses, the copy and the list are dropped.
 //!
 //! Every replica must decide alike, also when it replays a log after an upgrade. So a rule never
-//! changes what it does with an action that a release has logged: it gets a new action.
+//! changes what it does with an action that a release has logged: it gets a new action, or the
+//! change depends on the ledger's level, which the log raises.
 
 mod channels;
 mod claims;
@@ -84,6 +85,10 @@ impl<'a> Draft<'a> {
                 self.by.unix_seconds = unix_seconds;
                 self.ledger.recent.widen();
                 self.step(step)
+            }
+            Action::Raise(level) => {
+                self.ledger = self.ledger.clone().raised_to(level)?;
+                Ok(())
             }
         }
     }
