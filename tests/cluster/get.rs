@@ -1,8 +1,14 @@
 //! `ridgeline get` as a process: its options, and what it leaves when it is killed.
 
 use std::fs;
-use std::io::Read;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::process::Stdio;
+
+use ridgeline_proof::catalogue::EntryProof;
+use ridgeline_proof::{Attestation, Hash, Name, Nonce, Time, codec};
+use ridgeline_wire::frame::{HEADER_BYTES, Header, Kind, LEVEL, Request, encode_hello};
+use ridgeline_wire::{Ask, Refusal};
 
 use crate::common::{Outcome, Overlay, eventually, noise};
 
@@ -98,4 +104,44 @@ fn the_proxy_of_the_environment_is_used_unless_no_proxy_names_the_edge() {
         assert!(refused.stderr.contains(&format!("the proxy {proxy}: ")), "{refused:?}");
         get(variable, "example.com, 127.0.0.0/8").succeeds();
     }
+}
+
+#[test]
+fn an_edge_proves_a_retire_to_those_who_know_how_to_ask() {
+    let overlay = overlay_with(b"patch", 0.0);
+    overlay.ridgeline(&["retire", "/studio/patch"]).succeeds();
+    let config = overlay.config();
+    let mut edge = TcpStream::connect(config.known_edges().unwrap().current[0].udp).unwrap();
+    let mut hello = Vec::new();
+    encode_hello(&[], &mut hello);
+    edge.write_all(&hello).unwrap();
+    let mut put = |request: Request| loop {
+        let (mut bytes, mut header) = (Vec::new(), [0; HEADER_BYTES]);
+        request.encode(&mut bytes);
+        edge.write_all(&bytes).unwrap();
+        let header = loop {
+            edge.read_exact(&mut header).unwrap();
+            if header != Header::ALIVE.encode() {
+                break Header::decode(header).unwrap();
+            }
+        };
+        let mut body = vec![0; header.length];
+        edge.read_exact(&mut body).unwrap();
+        if header.kind != Kind::Refused(Refusal::Busy) {
+            break (header, body);
+        }
+    };
+    assert_eq!(put(Request::Level(LEVEL)).0, Header::greeting());
+    assert_eq!(put(Request::Unknown(9)).0, Header::refused(9, Refusal::Unavailable));
+
+    let nonce = Nonce { value: Hash::of(b"nonce"), drawn: Time::now() };
+    let bulletin = put(Request::Ask(9, Ask::Bulletin { nonce: nonce.value })).1;
+    let bulletin = codec::decode::<Attestation>(&bulletin).unwrap().check(&config.anchor, &nonce);
+    let head = bulletin.unwrap().bulletin().catalogue;
+    let (name, catalogue_size) = ("/studio/patch".parse::<Name>().unwrap().id(), head.size);
+    let proof = put(Request::Ask(9, Ask::Entry { name, catalogue_size, page: 0 })).1;
+    let proof: EntryProof = codec::decode(&proof).unwrap();
+    assert!(proof.check_any(&name, &head).unwrap().is_none());
+    let refusal = put(Request::Ask(9, Ask::Binding { name, catalogue_size, page: 0 })).0;
+    assert_eq!(refusal, Header::refused(9, Refusal::NotFound));
 }

@@ -85,6 +85,7 @@ pub fn requests(bytes: &[u8]) -> impl Iterator<Item = (u32, Option<(NameId, Span
         match frame::Request::decode(&mut bytes).expect("a relay made them")? {
             frame::Request::Ask(id, Ask::Run { name, span }) => Some((id, Some((name, span)))),
             frame::Request::Ask(id, _) | frame::Request::Cancel(id) => Some((id, None)),
+            other => unreachable!("no relay sends {other:?}"),
         }
     })
 }

@@ -12,6 +12,7 @@ use crate::effort::Effort;
 use crate::inquiry::{Bulletins, Question};
 use crate::keys::Keys;
 use crate::limits::HEAD_START_SEGMENTS;
+use crate::withdrawals::Withdrawals;
 use crate::{Config, Error, File, Reader};
 
 /// One player. Clones share links, bulletins and verified keys, so make one and use it for all
@@ -25,6 +26,7 @@ pub(crate) struct Shared {
     pub edges: Arc<Edges>,
     pub bulletins: Bulletins,
     pub keys: Keys,
+    pub withdrawals: Withdrawals,
     /// The readers that share the read-ahead.
     pub readers: AtomicUsize,
     progressed: AtomicU64,
@@ -66,6 +68,7 @@ impl Client {
             config,
             bulletins: Bulletins::default(),
             keys: Keys::default(),
+            withdrawals: Withdrawals::default(),
             readers: AtomicUsize::new(0),
             progressed: AtomicU64::new(0),
             bytes_received: AtomicU64::new(0),

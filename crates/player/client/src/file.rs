@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use ridgeline_proof::catalogue::EntryProof;
-use ridgeline_proof::{Binding, BoundFile, Name, Time, codec};
+use ridgeline_proof::{Binding, BoundFile, Bulletin, Name, Time, codec};
 use ridgeline_wire::Refusal;
 
 use crate::client::Shared;
@@ -84,7 +84,15 @@ impl File {
         let shared = effort.shared;
         let found = effort.inquire(Question::Binding(name), since, |bytes, bulletin| {
             let proof: EntryProof = codec::decode(bytes)?;
-            let bound = Arc::new(proof.check(&name.id(), &bulletin.bulletin().catalogue)?);
+            let Bulletin { era, catalogue, .. } = bulletin.bulletin();
+            let (bound, place) = (proof.check_any(&name.id(), catalogue)?, (*era, proof.position));
+            // Of two entries for a name the later holds, whichever edge shows it.
+            if bound.is_none() {
+                shared.withdrawals.note(name.id(), place);
+            }
+            let overtaken = shared.withdrawals.overtake(&name.id(), place);
+            let bound = bound.filter(|_| !overtaken).ok_or(Fault::Refused(Refusal::NotFound))?;
+            let bound = Arc::new(bound);
             let key = shared.keys.get(bound.key);
             // No proof shows that a binding is the latest, so this is only the edge's word.
             if key.is_revoked() {

@@ -59,7 +59,7 @@ impl Question<'_> {
     ) -> Result<Bytes, Fault> {
         let (tables, catalogue_size) = (&bulletin.tables, bulletin.catalogue.size);
         let ask = |page| match self {
-            Self::Binding(name) => Ask::Binding { name: name.id(), catalogue_size, page },
+            Self::Binding(name) => Ask::Entry { name: name.id(), catalogue_size, page },
             Self::Channel(name) => Ask::Channel { channel: name.id(), table: tables.channels.root },
             Self::Key(key) => Ask::Key { key, table: tables.keys.root },
             Self::Members => Ask::Members { table: tables.members.root, page },

@@ -34,6 +34,7 @@ mod reader;
 mod resume;
 mod save;
 mod status;
+mod withdrawals;
 
 pub use client::Client;
 pub use config::{Config, Via};

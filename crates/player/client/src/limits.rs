@@ -51,6 +51,9 @@ pub const ROOTS_MAX: usize = 4096;
 /// If no other edge answers, one edge's word is final.
 pub const DENIALS_NEEDED: usize = 2;
 
+/// Proofs of retires that are kept. When full they are forgotten, and honest edges show them again.
+pub const WITHDRAWALS_MAX: usize = 4096;
+
 /// Edges that are greeted at the same moment. The first to answer is the nearest, and is used.
 pub const EDGES_PER_WAVE: usize = 3;
 

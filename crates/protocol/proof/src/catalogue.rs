@@ -138,12 +138,18 @@ impl EntryProof {
 
     /// Checks that the catalogue at `head` holds this entry, and that it binds `name`.
     pub fn check(&self, name: &NameId, head: &Head) -> Result<BoundFile, Invalid> {
+        self.check_any(name, head)?.ok_or(Invalid::Malformed)
+    }
+
+    /// The same for an entry that may also withdraw `name`, which gives `None`.
+    pub fn check_any(&self, name: &NameId, head: &Head) -> Result<Option<BoundFile>, Invalid> {
         let path = self.path.iter().copied();
         merkle::check_path(leaf(&self.entry), self.position, head.size, path, &head.root)?;
-        let Entry::Bind(binding) = codec::decode(&self.entry)? else {
-            return Err(Invalid::Malformed);
-        };
-        let file = BoundFile::new(binding)?;
-        (file.name_id() == *name).then_some(file).ok_or(Invalid::BadPath)
+        let entry: Entry = codec::decode(&self.entry)?;
+        if entry.name().ok_or(Invalid::Malformed)?.id() != *name {
+            return Err(Invalid::BadPath);
+        }
+        let Entry::Bind(binding) = entry else { return Ok(None) };
+        BoundFile::new(binding).map(Some)
     }
 }

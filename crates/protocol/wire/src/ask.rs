@@ -15,6 +15,10 @@ pub const BINDING_PAGE_BYTES: usize = RECORD_BYTES_MAX;
 /// The rows in every page of the table of members but the last. The longest ones fit a record.
 pub const MEMBERS_PER_PAGE: usize = 16;
 
+/// The runs in a stripe: 16 MiB. Players of level 1 ask the same edges for all of one stripe of a
+/// file, and other edges for the next, so an edge fetches nothing past a stripe's end unasked.
+pub const STRIPE_RUNS: u32 = 16;
+
 /// Consecutive segments within one run. It may be empty.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Span {
@@ -80,6 +84,16 @@ pub enum Ask {
         /// See [`BINDING_PAGE_BYTES`].
         page: u16,
     },
+    /// [`Ask::Binding`], but a name that is withdrawn is answered with the entry that withdrew it.
+    /// A relay of level 0 takes it for that ask.
+    Entry {
+        /// The file.
+        name: NameId,
+        /// As for a binding.
+        catalogue_size: u64,
+        /// As for a binding.
+        page: u16,
+    },
     /// An `Attestation` of this nonce, sent when the relay's next round ends.
     Bulletin {
         /// Freshly drawn.
@@ -112,6 +126,22 @@ impl Ask {
     /// The longest encoding.
     pub const ENCODED_BYTES_MAX: usize = 65;
 
+    /// Whether it is the newer form of another ask. It has that one's encoding, after a mark that
+    /// relays of level 0 skip, so it can be sent before the relay's level is known.
+    pub(crate) fn is_marked(&self) -> bool {
+        matches!(self, Self::Entry { .. })
+    }
+
+    /// What the ask means after a mark.
+    pub(crate) fn marked(self) -> Self {
+        match self {
+            Self::Binding { name, catalogue_size, page } => {
+                Self::Entry { name, catalogue_size, page }
+            }
+            other => other,
+        }
+    }
+
     /// Appends the encoding: a kind, then the fields in order, with numbers big-endian.
     pub fn encode(&self, to: &mut impl BufMut) {
         let mut put = |kind: u8, fields: &[&[u8]]| {
@@ -122,7 +152,8 @@ impl Ask {
             Self::Run { name, span } => {
                 put(0, &[&name.0, &span.first.to_be_bytes(), &[span.count]])
             }
-            Self::Binding { name, catalogue_size, page } => {
+            Self::Binding { name, catalogue_size, page }
+            | Self::Entry { name, catalogue_size, page } => {
                 put(1, &[&name.0, &catalogue_size.to_be_bytes(), &page.to_be_bytes()]);
             }
             Self::Bulletin { nonce } => put(2, &[&nonce.0]),

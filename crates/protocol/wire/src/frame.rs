@@ -4,6 +4,9 @@
 //! 8-byte [`Header`] and a body. Frames of different asks interleave; those of one ask keep their
 //! order. The relay's first frame is [`Kind::Alive`] if it admits the asker, and otherwise a
 //! refusal with the id [`CONNECTION`], after which it closes.
+//!
+//! The protocol grows by [`LEVEL`]s. An asker states its own after the hello, and a relay answers
+//! with [`Header::greeting`]. Neither sends what the other's level lacks.
 
 use std::time::Duration;
 
@@ -42,6 +45,25 @@ pub const CONNECTION: u32 = 0;
 /// The length of a frame before its body.
 pub const HEADER_BYTES: usize = 8;
 
+/// How much of the protocol this build knows. A peer that states no level has level 0, and resets a
+/// connection that carries anything newer.
+///
+/// From level 1 on, a relay refuses an ask of an unknown kind as [`Refusal::Unavailable`]. An asker
+/// reads an unknown refusal as that too, and a frame of an unknown kind as a sign of life.
+pub const LEVEL: u8 = 1;
+
+/// Ids from here up are never an ask's. To "cancel" one is to send a note, which level 0 skips.
+pub const NOTES: u32 = 0xffff_fe00;
+
+/// The note that the next ask has its newer meaning.
+const MARK: u32 = NOTES;
+
+/// The notes that state a level, in their last byte.
+const LEVELS: u32 = 0xffff_ff00;
+
+/// Asks of these kinds have a length (1) before their fields, so that they can be skipped.
+const LATER_KINDS: std::ops::Range<u8> = 6..CANCEL;
+
 const CANCEL: u8 = 0xff;
 const LAST: u8 = 0x80;
 
@@ -70,39 +92,75 @@ pub enum Request {
     Ask(u32, Ask),
     /// Closes one. Frames that are already on their way still arrive, and nothing confirms it.
     Cancel(u32),
+    /// States the asker's [`LEVEL`].
+    Level(u8),
+    /// Opens an ask of a kind that this build does not know.
+    Unknown(u32),
 }
 
 impl Request {
+    /// The longest encoding: a mark, an id and an ask.
+    pub const ENCODED_BYTES_MAX: usize = 5 + 4 + Ask::ENCODED_BYTES_MAX;
+
     /// Appends the encoding.
     pub fn encode(&self, to: &mut impl BufMut) {
-        let (Self::Ask(id, _) | Self::Cancel(id)) = self;
-        to.put_u32(*id);
-        match self {
-            Self::Ask(_, ask) => ask.encode(to),
-            Self::Cancel(_) => to.put_u8(CANCEL),
+        match *self {
+            Self::Ask(id, ask) => {
+                if ask.is_marked() {
+                    Self::Cancel(MARK).encode(to);
+                }
+                to.put_u32(id);
+                ask.encode(to);
+            }
+            Self::Cancel(id) => {
+                to.put_u32(id);
+                to.put_u8(CANCEL);
+            }
+            Self::Level(level) => Self::Cancel(LEVELS | u32::from(level)).encode(to),
+            Self::Unknown(id) => {
+                to.put_u32(id);
+                to.put_slice(&[LATER_KINDS.end - 1, 0]);
+            }
         }
     }
 
     /// Takes a request off the front of `from`, if a whole one is there.
     pub fn decode(from: &mut BytesMut) -> Result<Option<Self>, Invalid> {
         let mut rest = &from[..];
-        let request = take(&mut rest).map(u32::from_be_bytes).and_then(|id| {
-            Ok(match rest.split_first() {
-                Some((&CANCEL, after)) => {
-                    rest = after;
-                    Self::Cancel(id)
-                }
-                _ => Self::Ask(id, Ask::decode(&mut rest)?),
-            })
-        });
+        let request = match Self::take(&mut rest) {
+            Ok(Self::Cancel(MARK)) => Self::take(&mut rest).map(|next| match next {
+                Self::Ask(id, ask) => Self::Ask(id, ask.marked()),
+                other => other,
+            }),
+            plain => plain,
+        };
         match request {
-            Ok(Self::Ask(CONNECTION, _)) => Err(Invalid::Malformed),
+            Ok(Self::Ask(CONNECTION, _) | Self::Unknown(CONNECTION)) => Err(Invalid::Malformed),
             Ok(request) => {
                 from.advance(from.len() - rest.len());
                 Ok(Some(request))
             }
-            Err(_) if from.len() < 4 + Ask::ENCODED_BYTES_MAX => Ok(None),
+            Err(_) if from.len() < Self::ENCODED_BYTES_MAX => Ok(None),
             Err(invalid) => Err(invalid),
+        }
+    }
+
+    fn take(from: &mut &[u8]) -> Result<Self, Invalid> {
+        let id = u32::from_be_bytes(take(from)?);
+        match **from {
+            [CANCEL, ..] => {
+                from.advance(1);
+                Ok(if id >= LEVELS { Self::Level(id as u8) } else { Self::Cancel(id) })
+            }
+            [kind, length, ..] if LATER_KINDS.contains(&kind) => {
+                let length = 2 + usize::from(length);
+                if length > Ask::ENCODED_BYTES_MAX.min(from.len()) {
+                    return Err(Invalid::Malformed);
+                }
+                from.advance(length);
+                Ok(Self::Unknown(id))
+            }
+            _ => Ok(Self::Ask(id, Ask::decode(from)?)),
         }
     }
 }
@@ -145,6 +203,11 @@ impl Header {
     /// A sign of life that allows for a longer silence.
     pub const IN_LINE: Self = Self { kind: Kind::InLine, ..Self::ALIVE };
 
+    /// The sign of life that answers [`Request::Level`]. Its id is the relay's level.
+    pub fn greeting() -> Self {
+        Self { id: LEVEL.into(), ..Self::ALIVE }
+    }
+
     /// Closes ask `id` with no more data.
     pub fn refused(id: u32, why: Refusal) -> Self {
         Self { id, kind: Kind::Refused(why), length: 0, last: true }
@@ -174,8 +237,10 @@ impl Header {
             (1, _) if length <= PROOF_BYTES_MAX => (Kind::Proof, length),
             (2, _) if length <= RUN_BYTES => (Kind::Data, length),
             (3, _) if length == 0 => (Kind::Alive, 0),
-            (4, Some(why)) => (Kind::Refused(why), 0),
+            (4, why) => (Kind::Refused(why.unwrap_or(Refusal::Unavailable)), 0),
             (5, _) if length == 0 => (Kind::InLine, 0),
+            // Later kinds have no body, and are signs of life to those who do not know them.
+            (6..=15, _) => return Ok(Self::ALIVE),
             _ => return Err(Invalid::Malformed),
         };
         Ok(Self { id, kind, length, last: bytes[4] & LAST != 0 })
@@ -202,7 +267,14 @@ mod tests {
     #[test]
     fn requests_survive_being_split_anywhere() {
         let ask = Ask::Run { name: NameId([7; 32]), span: Span::starting(70..200) };
-        let sent = [Request::Ask(1, ask), Request::Cancel(1)];
+        let entry = Ask::Entry { name: NameId([7; 32]), catalogue_size: 9, page: 0 };
+        let sent = [
+            Request::Level(LEVEL),
+            Request::Ask(1, ask),
+            Request::Cancel(1),
+            Request::Unknown(2),
+            Request::Ask(3, entry),
+        ];
         let mut bytes = Vec::new();
         encode_hello(b"ticket", &mut bytes);
         sent.iter().for_each(|request| request.encode(&mut bytes));
@@ -215,6 +287,23 @@ mod tests {
             }
         }
         assert_eq!((&hello.unwrap()[..], &got[..]), (&b"ticket"[..], &sent[..]));
+    }
+
+    #[test]
+    fn level_0_reads_a_level_and_a_mark_as_cancels_of_nothing() {
+        let (name, mut new, mut old) = (NameId([7; 32]), Vec::new(), Vec::new());
+        Request::Level(1).encode(&mut new);
+        Request::Ask(3, Ask::Entry { name, catalogue_size: 9, page: 0 }).encode(&mut new);
+        old.extend([0xff, 0xff, 0xff, 1, CANCEL, 0xff, 0xff, 0xfe, 0, CANCEL]);
+        Request::Ask(3, Ask::Binding { name, catalogue_size: 9, page: 0 }).encode(&mut old);
+        assert_eq!(new, old);
+    }
+
+    #[test]
+    fn later_frames_and_refusals_have_a_meaning() {
+        assert_eq!(Header::decode([0, 0, 0, 0, 6, 0, 1, 2]), Ok(Header::ALIVE));
+        let refused = Header::decode([0, 0, 0, 3, LAST | 4, 0, 0, 99]);
+        assert_eq!(refused, Ok(Header::refused(3, Refusal::Unavailable)));
     }
 
     #[test]

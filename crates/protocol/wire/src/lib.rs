@@ -8,5 +8,7 @@ mod asker;
 pub mod follow;
 pub mod frame;
 
-pub use ask::{Ask, BINDING_PAGE_BYTES, MEMBERS_PER_PAGE, RECORD_BYTES_MAX, Refusal, Reply, Span};
+pub use ask::{
+    Ask, BINDING_PAGE_BYTES, MEMBERS_PER_PAGE, RECORD_BYTES_MAX, Refusal, Reply, STRIPE_RUNS, Span,
+};
 pub use asker::{Answer, Priority, Waiter};

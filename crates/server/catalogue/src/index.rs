@@ -1,4 +1,5 @@
-//! From a live name to its place in the log, in about 15 bytes of memory a name.
+//! From a name to its latest entry in the log, in about 15 bytes of memory a name. Retired names
+//! stay, so that an edge can prove the retire.
 //!
 //! Only 40 bits of a secretly keyed hash are kept, so one probe both rejects a false name and
 //! finds a true one. With ten million names, one false name in 100,000 gets as far as the disk,
@@ -74,15 +75,6 @@ impl Index {
         let is_earlier = |cell: &Cell| Some(cell.position.into()) == earlier;
         let mut shard = self.shards[name.shard()].write();
         shard.entry(spread(cell.kept), is_earlier, |cell| spread(cell.kept)).insert(cell);
-    }
-
-    /// Forgets the name whose latest entry is at `position`.
-    pub(crate) fn remove(&self, name: Fingerprint, position: u64) {
-        let is_it = |cell: &Cell| u64::from(cell.position) == position;
-        if let Ok(found) = self.shards[name.shard()].write().find_entry(spread(name.kept()), is_it)
-        {
-            found.remove();
-        }
     }
 
     /// A check on one slot. These add up to a checksum that can be carried on from any position.

@@ -16,5 +16,5 @@ pub(crate) const SLOTS_PER_READ: u64 = 4096;
 /// Fewer of those than this are not worth a new checkpoint.
 pub(crate) const REREADS_MIN: usize = 4096;
 
-/// Nor are fewer than one for every so many live names, since loading those takes about as long.
-pub(crate) const LIVE_NAMES_PER_REREAD: usize = 64;
+/// Nor are fewer than one for every so many names, since loading those takes about as long.
+pub(crate) const NAMES_PER_REREAD: usize = 64;

@@ -20,7 +20,7 @@ use crate::checkpoint::{self, Mark};
 use crate::files::{Files, Slot};
 use crate::index::{Fingerprint, Index};
 use crate::limits::{
-    ENTRIES_MAX, LIVE_NAMES_PER_REREAD, PAGE_BYTES, PROOF_NODES, REREADS_MIN, SLOTS_PER_READ,
+    ENTRIES_MAX, NAMES_PER_REREAD, PAGE_BYTES, PROOF_NODES, REREADS_MIN, SLOTS_PER_READ,
 };
 
 /// The format of the folder as a whole.
@@ -140,7 +140,7 @@ impl Catalogue {
         self.damaged.load(Ordering::Relaxed)
     }
 
-    /// False if the name is certainly not live. Touches only memory.
+    /// False if no entry is about the name. Touches only memory.
     pub fn may_contain(&self, name: &NameId) -> bool {
         self.index.may_contain(self.index.fingerprint(name))
     }
@@ -148,6 +148,11 @@ impl Catalogue {
     /// The name's latest entry and its position, if that entry is a binding. Without `wait`, it fails
     /// with [`ErrorKind::WouldBlock`] rather than wait for the disk.
     pub fn lookup(&self, name: &NameId, wait: bool) -> io::Result<Option<(u64, Entry)>> {
+        Ok(self.latest(name, wait)?.filter(|(_, entry)| is_binding(entry)))
+    }
+
+    /// The same, also if that entry withdraws the name.
+    pub fn latest(&self, name: &NameId, wait: bool) -> io::Result<Option<(u64, Entry)>> {
         for position in self.index.candidates(self.index.fingerprint(name)) {
             let entry = decode(&self.read_one(position, wait)?)?;
             if name_of(&entry) == Some(*name) {
@@ -236,7 +241,7 @@ impl Catalogue {
     }
 
     fn checkpoint_if_due(&self, tail: &mut Tail) -> Option<NamedTempFile> {
-        let worth_it = || REREADS_MIN.max(self.index.len() / LIVE_NAMES_PER_REREAD);
+        let worth_it = || REREADS_MIN.max(self.index.len() / NAMES_PER_REREAD);
         if tail.rereads < REREADS_MIN || tail.rereads < worth_it() || self.is_damaged() {
             return None;
         }
@@ -329,28 +334,19 @@ impl Catalogue {
         }
         for (position, slot) in (first..).zip(slots) {
             let Some(name) = slot.name else { continue };
-            match self.earlier_entry(name, position)? {
-                None if slot.withdraws => {}
-                None => self.index.set(name, None, position),
-                Some((earlier, is_binding)) => {
-                    tail.rereads += 1;
-                    match is_binding {
-                        true => self.index.set(name, Some(earlier), position),
-                        false => self.index.remove(name, earlier),
-                    }
-                }
-            }
+            let earlier = self.earlier_entry(name, position)?;
+            tail.rereads += usize::from(earlier.is_some());
+            self.index.set(name, earlier, position);
         }
         Ok(())
     }
 
-    /// The indexed entry for the same name as entry `position`, and whether the later of the two
-    /// is a binding. Reads only if fingerprints match.
-    fn earlier_entry(&self, name: Fingerprint, position: u64) -> io::Result<Option<(u64, bool)>> {
+    /// The indexed entry for the same name as entry `position`. Reads only if fingerprints match.
+    fn earlier_entry(&self, name: Fingerprint, position: u64) -> io::Result<Option<u64>> {
         for candidate in self.index.candidates(name) {
             let later = self.entry(position)?;
             if self.entry(candidate)?.name() == later.name() {
-                return Ok(Some((candidate, is_binding(&later))));
+                return Ok(Some(candidate));
             }
         }
         Ok(None)

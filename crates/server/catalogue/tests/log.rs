@@ -150,7 +150,8 @@ fn churned(folder: &Path) -> Catalogue {
 fn assert_every_tenth_is_live(catalogue: &Catalogue) {
     let live = (0..30_000).filter(|&n| catalogue.lookup(&id(n), true).unwrap().is_some());
     assert!(live.eq((0..30_000).step_by(10)));
-    assert!((0..30_000).filter(|&n| catalogue.may_contain(&id(n))).count() < 3003);
+    let is_retired = |n| matches!(catalogue.latest(&id(n), true), Ok(Some((_, Entry::Retire(_)))));
+    assert!((0..30_000).filter(|n| n % 10 != 0).all(is_retired));
 }
 
 #[test]

@@ -170,7 +170,9 @@ fn timeless(ask: Ask) -> Ask {
     match ask {
         Ask::Run { .. } => ask,
         Ask::Members { page, .. } => Ask::Members { page, table: Hash::ZERO },
-        Ask::Binding { name, page, .. } => Ask::Binding { name, page, catalogue_size: 0 },
+        Ask::Binding { name, page, .. } | Ask::Entry { name, page, .. } => {
+            Ask::Binding { name, page, catalogue_size: 0 }
+        }
         Ask::Bulletin { .. } => Ask::Bulletin { nonce: Hash::ZERO },
         Ask::Key { key, .. } => Ask::Key { key, table: Hash::ZERO },
         Ask::Channel { channel, .. } => Ask::Channel { channel, table: Hash::ZERO },

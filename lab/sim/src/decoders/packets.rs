@@ -43,7 +43,11 @@ fn requests() -> Vec<Vec<u8>> {
         .zip(ASKS.into_iter().chain([run]))
         .for_each(|(id, ask)| Request::Ask(id, ask).encode(&mut bytes));
     Request::Cancel(2).encode(&mut bytes);
-    vec![bytes]
+    let (mut later, entry) = (Vec::new(), Ask::Entry { name: NAME, catalogue_size: 9, page: 1 });
+    for request in [Request::Level(1), Request::Ask(1, entry), Request::Unknown(2)] {
+        request.encode(&mut later);
+    }
+    vec![bytes, later]
 }
 
 /// A file of one short segment, which the first ask of a connection is for.

@@ -9,7 +9,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use ridgeline_proof::limits::SEGMENT_BYTES;
 use ridgeline_proof::{Invalid, Time};
 use ridgeline_wire::frame::{
-    CONNECTION, HEADER_BYTES, Header, IN_LINE_FOR, Kind, Request, encode_hello,
+    CONNECTION, HEADER_BYTES, Header, IN_LINE_FOR, Kind, LEVEL, NOTES, Request, encode_hello,
 };
 use ridgeline_wire::{Ask, Span};
 
@@ -73,6 +73,7 @@ impl Exchange {
     pub fn new(ticket: &[u8], round_trip: Duration, timeout: Duration) -> Self {
         let mut output = BytesMut::new();
         encode_hello(ticket, &mut output);
+        Request::Level(LEVEL).encode(&mut output);
         Self {
             output,
             writer: None,
@@ -96,7 +97,7 @@ impl Exchange {
     pub fn ask(&mut self, ask: Ask) -> u32 {
         let id = self.next_id;
         self.next_id = id.wrapping_add(1);
-        if id == u32::MAX {
+        if id == NOTES - 1 {
             self.end(Fault::Closed);
         }
         let (expected, allowance) = match ask {

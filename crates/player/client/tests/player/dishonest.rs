@@ -94,7 +94,7 @@ async fn another_names_binding_or_segment_does_not_stand_in() {
         liar.behave(move |overlay, &(mut ask)| {
             match &mut ask {
                 Ask::Run { name: id, .. } => *id = name("/studio/g").id(),
-                Ask::Binding { name: id, .. } if bindings_too => *id = name("/studio/g").id(),
+                Ask::Entry { name: id, .. } if bindings_too => *id = name("/studio/g").id(),
                 _ => {}
             }
             honestly(overlay, &ask)
@@ -153,7 +153,7 @@ async fn no_invented_refusal_fails_a_download_that_another_edge_can_serve() {
     use Refusal::{Busy, NotFound, PastEnd, Revoked, Stale, Unavailable};
     let kinds: [fn(&Ask) -> bool; 4] = [
         |ask| matches!(ask, Ask::Bulletin { .. }),
-        |ask| matches!(ask, Ask::Binding { .. }),
+        |ask| matches!(ask, Ask::Entry { .. }),
         |ask| matches!(ask, Ask::Key { .. }),
         |ask| matches!(ask, Ask::Run { span, .. } if span.run() > 0),
     ];
@@ -171,4 +171,28 @@ async fn no_invented_refusal_fails_a_download_that_another_edge_can_serve() {
     for refusal in [NotFound, Revoked, PastEnd, Stale, Busy, Unavailable] {
         futures_util::future::join_all(kinds.map(|refused| case(refused, refusal))).await;
     }
+}
+
+#[tokio::test]
+async fn the_proof_of_a_retire_beats_an_older_binding() {
+    let overlay = Overlay::default();
+    let (honest, liar) = (TestEdge::start(&overlay, "a"), TestEdge::start(&overlay, "b"));
+    let (name, _) = overlay.publish("/studio/f", 100);
+    overlay.retire(&name);
+    liar.behave(|overlay, ask| Some(overlay.answer(ask, false)));
+    assert!(matches!(fetch(&client(&[&honest, &liar]), &name).await, Err(Error::NotFound(_))));
+}
+
+#[tokio::test]
+async fn a_retire_that_was_undone_does_not_hide_the_name() {
+    let overlay = Overlay::default();
+    let (liar, honest) = (TestEdge::start(&overlay, "a"), TestEdge::start(&overlay, "b"));
+    let (name, _) = overlay.publish("/studio/f", 100);
+    overlay.retire(&name);
+    let (_, bytes) = overlay.publish("/studio/f", 100);
+    liar.behave(|overlay, ask| match ask {
+        Ask::Entry { catalogue_size, .. } => Some(overlay.entry(1, *catalogue_size)),
+        _ => honestly(overlay, ask),
+    });
+    assert_eq!(fetch(&client(&[&liar, &honest]), &name).await.unwrap(), bytes);
 }

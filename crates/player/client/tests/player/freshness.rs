@@ -18,7 +18,7 @@ async fn not_found_never_hides_a_later_publish() {
     assert!(matches!(fetch(&client, &name("/studio/f")).await, Err(Error::NotFound(_))));
     // As of the bulletin that the client holds, "not found" is still the truth.
     edge.behave(|overlay, ask| match ask {
-        Ask::Binding { catalogue_size: 0, .. } => Some(Err(Refusal::NotFound)),
+        Ask::Entry { catalogue_size: 0, .. } => Some(Err(Refusal::NotFound)),
         _ => honestly(overlay, ask),
     });
     let (name, bytes) = overlay.publish("/studio/f", 100);

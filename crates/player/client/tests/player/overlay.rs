@@ -41,6 +41,8 @@ struct State {
     log: Vec<Bytes>,
     /// Each name's place in the log, and its segments.
     files: HashMap<NameId, (usize, TestFile)>,
+    /// The place of each name's latest retire.
+    retires: HashMap<NameId, usize>,
 }
 
 impl Overlay {
@@ -59,6 +61,17 @@ impl Overlay {
         let signed = key.sign_file(text, bytes);
         state.log.push(codec::encode(&Entry::Bind((*signed.file).clone())).into());
         state.files.insert(signed.file.name_id(), (state.log.len() - 1, signed));
+    }
+
+    pub fn retire(&self, name: &Name) {
+        let state = &mut *self.0.lock();
+        state.retires.insert(name.id(), state.log.len());
+        state.log.push(codec::encode(&Entry::Retire(name.clone())).into());
+    }
+
+    /// The proof of any entry, however old, as the answer to an ask for a name's latest.
+    pub fn entry(&self, position: usize, size: u64) -> Result<Answer, Refusal> {
+        Ok(Answer::Record(self.0.lock().prove(position, size as usize)?.into()))
     }
 
     pub fn revoke(&self, key: u32) {
@@ -80,11 +93,17 @@ impl Overlay {
             channels.with(ChannelRow { channel: name(channel), release: name(release) }).unwrap();
     }
 
-    /// What an edge answers. One that is not `careful` takes no notice of revocations.
+    /// What an edge answers. One that is not `careful` takes no notice of revocations and retires.
     pub fn answer(&self, ask: &Ask, careful: bool) -> Result<Answer, Refusal> {
         let state = self.0.lock();
         let Tables { keys, channels, members, .. } = &state.tables;
+        let retired = |name| {
+            state.retires.get(name).filter(|&&retire| careful && retire > state.files[name].0)
+        };
         let file = |name| {
+            if retired(name).is_some() {
+                return Err(Refusal::NotFound);
+            }
             let (position, signed) = state.files.get(name).ok_or(Refusal::NotFound)?;
             let revoked = keys.get(&signed.file.key).unwrap().revocation.is_some();
             if revoked && careful { Err(Refusal::Revoked) } else { Ok((*position, signed)) }
@@ -96,7 +115,11 @@ impl Overlay {
                 let payloads = signed.payloads(span.indexes());
                 return Ok(Answer::Run { proof, payloads, end: End::Done });
             }
-            Ask::Binding { name, catalogue_size, page } => {
+            Ask::Entry { name, catalogue_size, .. } if retired(name).is_some() => {
+                state.prove(state.retires[name], *catalogue_size as usize)?
+            }
+            Ask::Binding { name, catalogue_size, page }
+            | Ask::Entry { name, catalogue_size, page } => {
                 let proof = state.prove(file(name)?.0, *catalogue_size as usize)?;
                 proof.chunks(BINDING_PAGE_BYTES).nth((*page).into()).unwrap_or_default().to_vec()
             }

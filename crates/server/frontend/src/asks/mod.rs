@@ -69,6 +69,7 @@ pub(crate) async fn serve(
         gathered: None,
         quiet_max: ALIVE_EVERY,
         keep_open: connection.asker.is_member().then(keep_open),
+        level: 0,
         has_begun: false,
         next_bulletin: Time::ZERO,
         is_stalling: false,
@@ -123,6 +124,8 @@ struct Session<'a> {
     quiet_max: Duration,
     /// When an idle child is next sent a sign of life.
     keep_open: Option<Interval>,
+    /// The level of the protocol that the asker has stated.
+    level: u8,
     /// It has been given content, and so is not turned away under overload.
     has_begun: bool,
     next_bulletin: Time,
@@ -198,6 +201,14 @@ impl<'a> Session<'a> {
             self.connection.spend(now, ASK_COST_BYTES);
             match request {
                 Request::Ask(id, ask) => self.take_ask(cx, now, id, ask),
+                Request::Level(level) => {
+                    if std::mem::replace(&mut self.level, level) == 0 {
+                        self.output.signal(Header::greeting());
+                    }
+                }
+                Request::Unknown(id) => {
+                    refuse(self.connection, &mut self.output, id, Refusal::Unavailable);
+                }
                 Request::Cancel(id) => {
                     self.files.retain(|(open, ..)| *open != id);
                     [&mut self.short, &mut self.long].into_iter().for_each(|runs| runs.cancel(id));
@@ -296,7 +307,7 @@ impl<'a> Session<'a> {
     /// Ready once it has added a sign of life, for an asker who would otherwise hear nothing.
     fn poll_alive(&mut self, cx: &mut Context, now: Time, mut timer: Pin<&mut Sleep>) -> Poll<()> {
         if self.open_asks() == 0
-            && self.input.len() < 4 + Ask::ENCODED_BYTES_MAX
+            && self.input.len() < Request::ENCODED_BYTES_MAX
             && !self.is_stalling
         {
             // A child's connection must not be closed as quiet: a new one starts with a small window.

@@ -68,14 +68,15 @@ impl Followed {
         listed
     }
 
-    /// Proves a name's binding in the catalogue of `size` entries. `NotFound` is final (P6).
-    fn binding_proof(
+    /// Proves a name's latest entry in the catalogue of `size` entries, and says whether it is a
+    /// binding. `NotFound` is final (P6).
+    fn entry_proof(
         &self,
         now: Time,
         name: &NameId,
         size: u64,
         reach: Reach,
-    ) -> Result<Bytes, Lack> {
+    ) -> Result<(Bytes, bool), Lack> {
         let has_all_entries = || self.follower.applied() >= size || lab::planted("stale-not-found");
         if !self.follower.leased(now) {
             return Err(Refusal::Unavailable.into());
@@ -90,8 +91,7 @@ impl Followed {
         if latest.position >= size {
             return Err(Refusal::Stale.into());
         }
-        latest.file.ok_or(Refusal::NotFound)?;
-        self.names.proof(catalogue, (latest.position, size), reach)
+        Ok((self.names.proof(catalogue, (latest.position, size), reach)?, latest.file.is_some()))
     }
 
     /// Proves a row against a table of a recent bulletin.
@@ -160,9 +160,13 @@ impl Directory for Followed {
 
     fn record(&self, now: Time, ask: Ask, priority: Priority) -> Lookup<Bytes> {
         match ask {
-            Ask::Binding { name, catalogue_size, page } => {
+            Ask::Binding { name, catalogue_size, page }
+            | Ask::Entry { name, catalogue_size, page } => {
                 self.consult(now, move |this, now, reach| {
-                    let proof = this.binding_proof(now, &name, catalogue_size, reach)?;
+                    let (proof, binds) = this.entry_proof(now, &name, catalogue_size, reach)?;
+                    if !binds && matches!(ask, Ask::Binding { .. }) {
+                        return Err(Refusal::NotFound.into());
+                    }
                     let start = usize::from(page) * BINDING_PAGE_BYTES;
                     let end = proof.len().min(start + BINDING_PAGE_BYTES);
                     Ok((start <= end).then(|| proof.slice(start..end)).ok_or(Refusal::PastEnd)?)

@@ -89,7 +89,7 @@ impl Names {
         }
         remembered(&self.latest, name, reach, |wait| {
             self.lookups.inc();
-            let (position, entry) = catalogue.lookup(name, wait)?.ok_or(Refusal::NotFound)?;
+            let (position, entry) = catalogue.latest(name, wait)?.ok_or(Refusal::NotFound)?;
             let Entry::Bind(binding) = entry else { return Ok(Latest { position, file: None }) };
             let file = BoundFile::new(binding).or(Err(Refusal::Unavailable))?;
             Ok(Latest { position, file: Some(Arc::new(file)) })
