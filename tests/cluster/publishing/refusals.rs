@@ -33,7 +33,15 @@ fn a_full_disk_gives_no_receipt() {
     assert_needs_a_sound_majority(full, "no room");
 }
 
-#[cfg(feature = "lab")]
+#[test]
+fn a_full_origin_fails_the_status_check() {
+    let overlay = start(&[Tweak::settings("origin-0", "origin.reserve_mib = 1000000000000")]);
+    let status = overlay.line("status --check");
+    assert!(status.json.to_string().contains("its disk is full"), "{}", status.json);
+    status.fails_with(5);
+}
+
+#[cfg(feature = "planted-bugs")]
 #[test]
 fn a_failed_sync_gives_no_receipt() {
     let failing = |id: &str| Tweak::env(id, "RIDGELINE_LAB", "fail-sync");

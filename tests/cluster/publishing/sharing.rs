@@ -129,7 +129,7 @@ fn bytes_that_have_rotted_on_every_origin_are_sent_again() {
 }
 
 #[test]
-fn a_copy_reads_and_sends_nothing() {
+fn a_copy_sends_nothing() {
     let (overlay, old) = Overlay::with_old(&[]);
     let published = block_on(async {
         let publisher = studio(&overlay).await;
@@ -172,4 +172,24 @@ fn publishes_that_race_the_deletion_of_what_they_borrow_are_whole() {
         assert!(overlay.get(&name, &[]).unwrap() == bytes, "{name}");
     }
     assert!(ORIGINS.iter().all(|id| overlay.metric(id, "origin_trees_damaged") == 0));
+}
+
+/// With origin-2 down and origin-0's copy rotten, `publish` must leave a good copy on origin-0.
+#[track_caller]
+fn assert_a_rotten_copy_is_not_counted(name: &str) {
+    let (mut overlay, old) = Overlay::with_old(&[]);
+    overlay.kill("origin-2").unwrap();
+    overlay.rot("origin-0", 5_000_000);
+    overlay.publish(name, &old);
+    overlay.assert_serves_alone(name, &old);
+}
+
+#[test]
+fn shared_bytes_are_read_back_before_a_receipt() {
+    assert_a_rotten_copy_is_not_counted("/studio/same");
+}
+
+#[test]
+fn a_tree_that_was_already_stored_is_read_back_before_a_receipt() {
+    assert_a_rotten_copy_is_not_counted("/studio/old");
 }

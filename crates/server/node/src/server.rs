@@ -90,7 +90,10 @@ impl Job for Server {
             return Health::Unhealthy("catching up with the catalogue".to_owned());
         }
         match &self.origin {
-            Some(origin) => origin.health().into(),
+            Some(origin) => match (origin.health(), origin.has_room()) {
+                (Ok(()), Err(why)) => Health::Degraded(why),
+                (health, _) => health.into(),
+            },
             None => supply.health(now, self.relay.member().role),
         }
     }

@@ -1,11 +1,10 @@
-//! Bounds the memory that arriving trees take, in total and for each publisher.
+//! Bounds the memory that trees take while they arrive or are read back, in total and for each publisher.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use ridgeline_proof::Label;
-use ridgeline_upload::Layout;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::limits::{INTAKE_BYTES_MAX, INTAKE_BYTES_MIN, INTAKE_BYTES_PER_PUBLISHER_MAX};
@@ -27,10 +26,10 @@ impl Default for Intake {
 
 impl Intake {
     /// Waits for room, first come first served.
-    pub async fn admit(&self, layout: &Layout) -> Room {
-        let bytes = layout.bytes().max(INTAKE_BYTES_MIN) as u32;
+    pub async fn admit(&self, publisher: Label, bytes: usize) -> Room {
+        let bytes = bytes.max(INTAKE_BYTES_MIN) as u32;
         let new = || Arc::new(Semaphore::new(INTAKE_BYTES_PER_PUBLISHER_MAX));
-        let own = self.publishers.lock().entry(layout.publisher()).or_insert_with(new).clone();
+        let own = self.publishers.lock().entry(publisher).or_insert_with(new).clone();
         let take = async |from: Arc<Semaphore>| {
             from.acquire_many_owned(bytes).await.expect("the semaphores are never closed")
         };

@@ -15,6 +15,7 @@ mod indexer;
 mod intake;
 mod limits;
 mod metrics;
+mod pins;
 mod quota;
 mod reads;
 mod repair;
@@ -39,6 +40,7 @@ use ridgeline_follower::Follower;
 use ridgeline_metrics::Registry;
 use ridgeline_proof::{Label, Member, Role};
 use ridgeline_registry_client::RegistryClient;
+use ridgeline_upload::limits::TREE_BYTES_MAX;
 
 use crate::health::Standing;
 use crate::intake::Intake;
@@ -145,6 +147,12 @@ impl Origin {
     /// repair are a metric, since the rest are served.
     pub fn health(&self) -> Result<(), String> {
         self.0.health()
+    }
+
+    /// Whether it can take another tree. One that cannot still serves what it has.
+    pub fn has_room(&self) -> Result<(), String> {
+        let room = self.0.store.check_room(TREE_BYTES_MAX as u64);
+        room.map_err(|_| "its disk is full, so it takes no uploads or repairs".to_owned())
     }
 }
 

@@ -14,8 +14,9 @@ use ridgeline_wire::Refusal;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use crate::limits::{PINS_MAX, REPLIES_PENDING_MAX, REVOKED_LINK_TIME, WORKING_INTERVAL};
-use crate::store::{Arrival, Flaw, Incoming, Pin, Store, TreeRow};
+use crate::limits::{REPLIES_PENDING_MAX, REVOKED_LINK_TIME, WORKING_INTERVAL};
+use crate::pins::pin_those_here;
+use crate::store::{Arrival, Flaw, Incoming, Pin, TreeRow};
 use crate::{Replica, seal, transfer};
 
 /// A reply that may still be waiting for the disk.
@@ -137,9 +138,9 @@ impl Session<'_> {
         if account.serial < serial {
             self.replica.follower.fresh().await.or(Err(Refused::Unavailable))?;
         }
+        let roots: Vec<_> = trees.iter().map(|tree| tree.root).collect();
+        let here = pin_those_here(self.replica, &account.name, &roots, pin).await?;
         let offer = move |replica: &Replica| {
-            let roots: Vec<_> = trees.iter().map(|tree| tree.root).collect();
-            let here = pin_those_here(&replica.store, &account, &roots, pin)?;
             let need =
                 |tree: &Offered| replica.store.need(&account.name, &tree.sketch, &tree.sources);
             let needs = trees.iter().zip(here).map(|(tree, here)| (!here).then(|| need(tree)));
@@ -172,7 +173,8 @@ impl Session<'_> {
                 return Ok(ready(Err(refused)).boxed());
             }
         };
-        let (room, shared) = (self.replica.intake.admit(&put.layout).await, put.layout.bytes());
+        let shared = put.layout.bytes();
+        let room = self.replica.intake.admit(put.layout.publisher(), shared).await;
         let mut incoming = Incoming::new(put).ok_or(LinkError::Malformed)?;
         // A thief must not keep the owner's room after the revocation by sending slowly.
         let take = |piece: &[u8]| match self.replica.follower.may_use(Time::now(), self.key.id()) {
@@ -213,16 +215,19 @@ impl Session<'_> {
     async fn seal(&mut self, bindings: Vec<Binding>) -> Reply {
         self.sealed = None;
         let (account, pin, key) = (self.authorize().await?, self.pin()?, self.key.clone());
-        let seal = move |replica: &Replica| {
-            let roots = seal::check_signatures(&bindings, &key)?;
-            // Pinned first, so that no tree can be collected once it has been looked at.
-            all_here(&roots, pin_those_here(&replica.store, &account, &roots, Some(pin))?)?;
-            bindings.iter().try_for_each(|binding| {
-                seal::check_content(binding, |root| outline(replica, root))
-            })?;
-            Ok::<_, Refused>((Receipt::hash_bindings(&bindings), roots))
+        let check_signatures = move |_: &Replica| {
+            seal::check_signatures(&bindings, &key).map(|roots| (bindings, roots))
         };
-        self.sealed = Some(self.replica.blocking(seal).await?);
+        let (bindings, roots) = self.replica.blocking(check_signatures).await?;
+        // Pinned first, so that no tree can be collected once it has been looked at.
+        all_here(&roots, pin_those_here(self.replica, &account.name, &roots, Some(pin)).await?)?;
+        let check_content = move |replica: &Replica| {
+            for binding in &bindings {
+                seal::check_content(binding, |root| outline(replica, root))?;
+            }
+            Ok::<_, Refused>(Receipt::hash_bindings(&bindings))
+        };
+        self.sealed = Some((self.replica.blocking(check_content).await?, roots));
         Ok(Success::Done)
     }
 
@@ -246,8 +251,8 @@ impl Session<'_> {
     async fn hashes(&self, roots: Vec<Hash>) -> Reply {
         check_count(roots.len())?;
         let account = self.authorize().await?;
+        all_here(&roots, pin_those_here(self.replica, &account.name, &roots, None).await?)?;
         let hashes = move |replica: &Replica| {
-            all_here(&roots, pin_those_here(&replica.store, &account, &roots, None)?)?;
             roots.iter().map(|root| Ok(outline(replica, root)?.hashes.clone())).collect()
         };
         let hashes: Result<_, Refused> = self.replica.blocking(hashes).await;
@@ -294,31 +299,6 @@ impl Session<'_> {
     }
 }
 
-/// Says for each root whether the publisher has a good copy here, which `pin` then keeps.
-fn pin_those_here(
-    store: &Store,
-    account: &Publisher,
-    roots: &[Hash],
-    pin: Option<Pin>,
-) -> Result<Vec<bool>, Refused> {
-    let is_ours = |row: &TreeRow| row.intact().is_some() && row.publisher == account.name;
-    let is_kept = |row: &TreeRow| pin.is_none_or(|pin| row.is_pinned_by(pin.upload));
-    let mut rows = store.rows(roots).map_err(disk)?;
-    let mut unpinned = Vec::new();
-    for (root, row) in roots.iter().zip(&rows) {
-        match row.as_ref().filter(|row| is_ours(row) && !is_kept(row)) {
-            Some(row) if row.pins.len() >= PINS_MAX => return Err(Refused::TooManyUnfinished),
-            Some(_) => unpinned.push(*root),
-            None => {}
-        }
-    }
-    if let Some(pin) = pin.filter(|_| !unpinned.is_empty()) {
-        store.pin(unpinned, pin).map_err(disk)?;
-        rows = store.rows(roots).map_err(disk)?;
-    }
-    Ok(rows.iter().map(|row| row.as_ref().is_some_and(|it| is_ours(it) && is_kept(it))).collect())
-}
-
 fn all_here(roots: &[Hash], here: impl IntoIterator<Item = bool>) -> Result<(), Refused> {
     let lacking = roots.iter().zip(here).find(|(_, here)| !here);
     lacking.map_or(Ok(()), |(root, _)| Err(Refused::Lacking(*root)))
@@ -342,6 +322,6 @@ pub fn invalid(why: impl ToString) -> Refused {
     Refused::Invalid(why.to_string())
 }
 
-fn disk(error: io::Error) -> Refused {
+pub fn disk(error: io::Error) -> Refused {
     Refused::Disk(error.to_string())
 }

@@ -2,17 +2,15 @@
 //! against its root. The store takes nothing else.
 
 use std::io;
-use std::ops::Range;
 
-use ridgeline_proof::{Hash, PayloadHash, segment_count};
-use ridgeline_upload::{Chunk, Put, Ranges, Run, RunSketch, Sketch};
+use ridgeline_proof::Hash;
+use ridgeline_upload::{Chunk, Put, Ranges, Sketch};
 
 use super::Store;
 use super::blocks::Blocks;
 use super::coverage::Extent;
 use super::packs::{Claim, unless_lost};
-use super::record::{Header, Located, Map, Part, span};
-use super::sharing::Found;
+use super::record::{Header, Map, Part, span};
 
 /// A tree that is still arriving.
 pub struct Incoming {
@@ -75,36 +73,24 @@ impl Store {
             false => Flaw::Suspect(sent.sources.clone()),
         };
 
-        let (mut hashes, mut chunks, mut unused) = (Vec::new(), Vec::new(), &own[..]);
+        let completed;
+        let payloads = if borrowed.0.is_empty() {
+            &own
+        } else {
+            completed = self.complete(&own, &sent.ranges, &borrowed, sketch.bytes())?;
+            let Some(whole) = &completed else { return Ok(Err(flaw())) };
+            whole
+        };
+        let (mut hashes, mut chunks) = (Vec::new(), Vec::new());
         let runs = layout.runs().iter().zip(sketch.runs()).zip(sketch.ranges());
         for (number, ((run, given), range)) in runs.enumerate() {
-            let own_bytes: usize = sent.ranges.within(range.clone()).map(|it| it.len()).sum();
-            let mut own = unused.split_off(..own_bytes).expect("all that was announced is here");
-            if let Some((known, cut)) = same_run(&found, number, run).filter(|_| own.is_empty()) {
-                hashes.extend_from_slice(known);
-                chunks.push(cut.chunks.clone());
-                continue;
-            }
-            let mut whole;
-            if own.len() < range.len() {
-                whole = Blocks::new(range.len());
-                let inside = |it: Range<u32>| span(it.start - range.start..it.end - range.start);
-                for part in sent.ranges.within(range.clone()) {
-                    let bytes = own.split_off(..part.len()).expect("counted above");
-                    whole[inside(part)].copy_from_slice(bytes);
-                }
-                for (part, extent) in borrowed.locate(range.clone()) {
-                    let read = self.shared.packs.read(extent, &mut whole[inside(part)], true);
-                    if unless_lost(read)?.is_none() {
-                        return Ok(Err(flaw()));
-                    }
-                }
-                own = &whole[..];
-            }
-            hashes.extend(run.hash_payloads(own));
-            let mut cut = given.chunks.clone();
-            if given.lacks_chunks() {
-                Chunk::cut(own, true, &mut cut);
+            let bytes = &payloads[span(range.clone())];
+            hashes.extend(run.hash_payloads(bytes));
+            let stored = found.sketch_of(number).filter(|_| !sent.ranges.touch(range));
+            let known = stored.filter(|it| !it.lacks_chunks()).unwrap_or(given);
+            let mut cut = known.chunks.clone();
+            if known.lacks_chunks() {
+                Chunk::cut(bytes, true, &mut cut);
             }
             chunks.push(cut);
         }
@@ -115,6 +101,29 @@ impl Store {
         chunks.into_iter().enumerate().for_each(|(run, chunks)| sketch.set_chunks(run, chunks));
         let header = Header { root, layout, hashes, sketch, parts };
         Ok(Ok(Record { header, own, borrowed: claim }))
+    }
+
+    /// All of a tree's payloads. The borrowed ones come from the disk itself, since they may have
+    /// rotted since they arrived. `None` if any is lost.
+    fn complete(
+        &self,
+        mut own: &[u8],
+        sent: &Ranges,
+        borrowed: &Map,
+        bytes: u32,
+    ) -> io::Result<Option<Blocks>> {
+        let mut whole = Blocks::new(bytes as usize);
+        for part in sent.iter() {
+            let arrived = own.split_off(..part.len()).expect("all that was announced is here");
+            whole[span(part)].copy_from_slice(arrived);
+        }
+        for (part, extent) in borrowed.locate(0..bytes) {
+            let read = self.shared.packs.read_from_disk(extent, &mut whole[span(part)]);
+            if unless_lost(read)?.is_none() {
+                return Ok(None);
+            }
+        }
+        Ok(Some(whole))
     }
 }
 
@@ -138,24 +147,4 @@ fn arrange(sent: &Ranges, left_out: &Ranges, found: &Map) -> Option<(Vec<Part>, 
     parts.sort_by_key(|(at, _)| *at);
     let is_whole = borrowed.iter().map(|(_, extent)| extent.len).sum::<u32>() == left_out.bytes();
     is_whole.then(|| (parts.into_iter().map(|(_, part)| part).collect(), Map(borrowed)))
-}
-
-/// The hashes and chunks of a stored run that is this one, at the same place in its file.
-///
-/// Its bytes were hashed when they arrived, and the scrubber keeps checking them, so they are not
-/// read again. That is what makes an unchanged file cost no more than its header.
-fn same_run<'a>(
-    found: &'a Found,
-    number: usize,
-    run: &Run,
-) -> Option<(&'a [PayloadHash], &'a RunSketch)> {
-    let (Located { header, .. }, theirs) = found.source_of(number)?;
-    let (earlier, [stored, ..]) = header.layout.runs().split_at(theirs) else { return None };
-    let place = |run: &Run| (run.first, run.bytes(), segment_count(run.length) == 1);
-    let first_leaf: u32 = earlier.iter().map(|run| run.count).sum();
-    let (hashes, sketch) = (
-        &header.hashes[span(first_leaf..first_leaf + stored.count)],
-        &header.sketch.runs()[theirs],
-    );
-    (place(stored) == place(run) && !sketch.lacks_chunks()).then_some((hashes, sketch))
 }

@@ -75,7 +75,7 @@ struct Shared {
     outlines: Cache<Hash, Arc<Outline>, ByMemory>,
     /// Claimed ranges that await salvage.
     unlisted: Mutex<Vec<Extent>>,
-    /// Rises whenever trees are stored.
+    /// See [`Store::progress`].
     progress: AtomicU64,
 }
 
@@ -198,7 +198,12 @@ impl Store {
         self.shared.summary.lock()
     }
 
-    /// A number that rises whenever trees are stored.
+    /// Counts a tree that was read back for an upload.
+    pub fn note_progress(&self) {
+        self.shared.progress.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// A number that rises whenever trees are stored, or read back for an upload.
     pub fn progress(&self) -> u64 {
         self.shared.progress.load(Ordering::Relaxed)
     }

@@ -9,7 +9,7 @@ use std::io;
 
 use ridgeline_proof::{Hash, Label};
 use ridgeline_upload::limits::SOURCES_MAX;
-use ridgeline_upload::{Fingerprint, Need, Piece, Ranges, Sketch};
+use ridgeline_upload::{Fingerprint, Need, Piece, Ranges, RunSketch, Sketch};
 
 use super::Store;
 use super::coverage::Extent;
@@ -95,9 +95,9 @@ impl Found {
         Map(map)
     }
 
-    /// The stored tree in which this run was found whole, and which of its runs that is.
-    pub(super) fn source_of(&self, run: usize) -> Option<(&Located, usize)> {
-        self.runs[run].map(|(source, run)| (&self.sources[source], run))
+    /// The sketch of the stored run in which this run was found whole.
+    pub(super) fn sketch_of(&self, run: usize) -> Option<&RunSketch> {
+        self.runs[run].map(|(source, run)| &self.sources[source].header.sketch.runs()[run])
     }
 
     fn need(&self, bytes: u32) -> Need {

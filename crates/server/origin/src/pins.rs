@@ -1,0 +1,58 @@
+//! Lets an upload count on trees that were here before it.
+//!
+//! A receipt says that the bytes are good now, and any stored byte may have rotted. So an upload
+//! pins only what was hashed for it: a tree that it brought, or one that is read back here.
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use ridgeline_proof::{Hash, Label};
+use ridgeline_upload::Refused;
+use ridgeline_upload::limits::TREE_BYTES_MAX;
+
+use crate::Replica;
+use crate::limits::{INTAKE_BYTES_PER_PUBLISHER_MAX, PINS_MAX};
+use crate::session::disk;
+use crate::store::{Pin, TreeRow};
+
+/// Says for each root whether the publisher has a good copy here, which `pin` then keeps. With no
+/// pin nothing is promised, so the index's word is taken.
+pub async fn pin_those_here(
+    replica: &Replica,
+    publisher: &Label,
+    roots: &[Hash],
+    pin: Option<Pin>,
+) -> Result<Vec<bool>, Refused> {
+    let is_ours = |row: &TreeRow| row.intact().is_some() && row.publisher == *publisher;
+    let is_kept = |row: &TreeRow| pin.is_none_or(|pin| row.is_pinned_by(pin.upload));
+    let mut rows = read_rows(replica, roots).await?;
+    let mut unpinned = Vec::new();
+    for (root, row) in roots.iter().zip(&rows) {
+        match row.as_ref().filter(|row| is_ours(row) && !is_kept(row)) {
+            Some(row) if row.pins.len() >= PINS_MAX => return Err(Refused::TooManyUnfinished),
+            Some(_) => unpinned.push(*root),
+            None => {}
+        }
+    }
+    if let Some(pin) = pin.filter(|_| !unpinned.is_empty()) {
+        let checks = stream::iter(unpinned.clone()).map(|root| read_back(replica, publisher, root));
+        let at_once = INTAKE_BYTES_PER_PUBLISHER_MAX / TREE_BYTES_MAX;
+        checks.buffer_unordered(at_once).try_collect::<()>().await?;
+        replica.blocking(move |replica| replica.store.pin(unpinned, pin)).await.map_err(disk)?;
+        rows = read_rows(replica, roots).await?;
+    }
+    Ok(rows.iter().map(|row| row.as_ref().is_some_and(|it| is_ours(it) && is_kept(it))).collect())
+}
+
+async fn read_rows(replica: &Replica, roots: &[Hash]) -> Result<Vec<Option<TreeRow>>, Refused> {
+    let roots = roots.to_vec();
+    replica.blocking(move |replica| replica.store.rows(&roots)).await.map_err(disk)
+}
+
+/// A bad copy is marked as damaged, and so no longer counts as here.
+async fn read_back(replica: &Replica, publisher: &Label, root: Hash) -> Result<(), Refused> {
+    let room = replica.intake.admit(publisher.clone(), TREE_BYTES_MAX).await;
+    let check = move |replica: &Replica| {
+        let _room = room;
+        replica.recheck(&root).inspect(|()| replica.store.note_progress())
+    };
+    replica.blocking(check).await.map_err(disk)
+}
