@@ -36,7 +36,7 @@ impl FromStr for Step {
 }
 
 /// When each player of `steps` arrives.
-fn schedule(steps: &[Step], seed: u64) -> Vec<Duration> {
+pub fn schedule(steps: &[Step], seed: u64) -> Vec<Duration> {
     let (mut rng, mut from, mut all) = (fastrand::Rng::with_seed(seed), Duration::ZERO, Vec::new());
     for step in steps {
         all.extend(strangers(&mut rng, step.players, from, step.span));
@@ -55,13 +55,46 @@ pub struct Report {
     players: Vec<Download>,
 }
 
+/// How one player fared.
 #[derive(Debug, Serialize)]
-struct Download {
-    arrived_ms: u128,
-    first_byte_ms: u128,
-    longest_stall_ms: u128,
-    took_ms: u128,
-    finished: bool,
+pub struct Download {
+    pub arrived_ms: u128,
+    pub first_byte_ms: u128,
+    pub longest_stall_ms: u128,
+    pub took_ms: u128,
+    pub finished: bool,
+    #[serde(skip)]
+    pub failure: Option<String>,
+}
+
+impl Report {
+    pub fn new(megabytes_by_second: Vec<f64>, players: Vec<Download>) -> Self {
+        let mut failures = BTreeMap::new();
+        for cause in players.iter().filter_map(|player| player.failure.clone()) {
+            *failures.entry(cause).or_default() += 1;
+        }
+        let time = |it: &Download| if it.finished { it.took_ms } else { u128::MAX };
+        let mut times = Vec::from_iter(players.iter().map(time));
+        times.sort_unstable();
+        let p99_ms = times.get(times.len() * 99 / 100).copied().filter(|time| *time < u128::MAX);
+        Self { megabytes_by_second, p99_ms, failures, players }
+    }
+}
+
+/// Reads a count of bytes each second, until the players have left.
+pub fn megabytes_by_second(
+    began: Instant,
+    bytes: impl Fn() -> u64,
+    is_over: impl Fn() -> bool,
+) -> Vec<f64> {
+    let (mut megabytes, mut next, mut counted) = (Vec::new(), began, 0);
+    while megabytes.is_empty() || !is_over() || counted < bytes() {
+        next += Duration::from_secs(1);
+        sleep(next - Instant::now());
+        let before = std::mem::replace(&mut counted, bytes());
+        megabytes.push((counted - before) as f64 / 1e6);
+    }
+    megabytes
 }
 
 /// Has a new client download one file, chosen by popularity, at each arrival.
@@ -70,13 +103,7 @@ pub fn run(config: Config, library: &Arc<Library>, steps: &[Step], seed: u64) ->
     let players: Players<Client> = Arc::new(move |_| Ok(Client::new(config.clone())?));
     let (began, threads) = (Instant::now(), available_parallelism()?.get());
     let load = Load::start(library, Order::OnePopular(seed), &players, &arrivals, threads)?;
-    let (mut megabytes_by_second, mut next, mut counted) = (Vec::new(), began, 0);
-    while megabytes_by_second.is_empty() || !load.is_over() || counted < load.bytes() {
-        next += Duration::from_secs(1);
-        sleep(next - Instant::now());
-        let before = std::mem::replace(&mut counted, load.bytes());
-        megabytes_by_second.push((counted - before) as f64 / 1e6);
-    }
+    let by_second = megabytes_by_second(began, || load.bytes(), || load.is_over());
     let tally = load.wait()?;
     let players = tally.visits.iter().map(|visit| Download {
         arrived_ms: (visit.arrived - began).as_millis(),
@@ -84,9 +111,10 @@ pub fn run(config: Config, library: &Arc<Library>, steps: &[Step], seed: u64) ->
         longest_stall_ms: visit.longest_stall.as_millis(),
         took_ms: visit.took.as_millis(),
         finished: visit.ending == Ending::Finished,
+        failure: None,
     });
-    let p99_ms = tally.percentile(0.99).map(|time| time.as_millis());
-    Ok(Report { megabytes_by_second, p99_ms, players: players.collect(), failures: tally.failures })
+    let report = Report::new(by_second, players.collect());
+    Ok(Report { failures: tally.failures, ..report })
 }
 
 impl fmt::Display for Report {

@@ -1,10 +1,11 @@
 //! Load on an overlay that is already running, wherever its nodes are.
 
 use std::fmt;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use ridgeline_config::Config;
 use ridgeline_proof::Label;
 use ridgeline_proof::limits::SEGMENT_BYTES;
@@ -16,6 +17,7 @@ use serde::Serialize;
 use crate::scale::Findings;
 use crate::scale::arrivals::{self, Step};
 use crate::scale::crowd::Crowd;
+use crate::scale::processes::{self, Launch, Wish};
 use crate::scale::table::Phase;
 
 const FILE_BYTES: u64 = 4 << 20;
@@ -45,6 +47,12 @@ pub struct Args {
     /// Draws their times and files. Give each machine its own
     #[arg(long, value_name = "N", default_value_t = 1, requires = "arrivals")]
     seed: u64,
+    /// Make each of those players a new process of this `ridgeline`, which may be another version
+    #[arg(long, value_name = "PATH", requires = "arrivals")]
+    program: Option<PathBuf>,
+    /// Instead of the files, a patch of 2 GB and 2,000 replays, for players of 5-100 Mbit/s
+    #[arg(long, conflicts_with_all = ["files", "players", "seconds"])]
+    launch: bool,
 }
 
 /// The figures of a run.
@@ -70,14 +78,27 @@ impl fmt::Display for Report {
 pub fn run(args: &Args, config: &Config) -> Result<Report> {
     let library = Arc::new(Library::new(args.patch.as_str(), args.files, &[FILE_BYTES], 1.0));
     let mut findings = Findings::default();
+    let launch = args.launch.then(|| Launch::new(args.patch.as_str()));
     if args.publish {
-        tokio::runtime::Runtime::new()?.block_on(publish::as_trees(
-            config,
-            &library,
-            &[PUBLISHER.parse()?],
-        ))?;
-        findings.add("published", Phase::default().with("bytes", library.bytes() as f64));
+        let libraries = launch.as_ref().map_or(vec![&*library], |it| vec![&it.patch, &it.replays]);
+        let (runtime, publishers) = (tokio::runtime::Runtime::new()?, [PUBLISHER.parse()?]);
+        for library in &libraries {
+            runtime.block_on(publish::as_trees(config, library, &publishers))?;
+        }
+        let bytes: u64 = libraries.iter().map(|library| library.bytes()).sum();
+        findings.add("published", Phase::default().with("bytes", bytes as f64));
         return Ok(Report::Steady(findings));
+    }
+    if args.launch || args.program.is_some() {
+        ensure!(!args.arrivals.is_empty(), "--launch needs --arrivals or --publish");
+        let program = args.program.clone().map_or_else(std::env::current_exe, Ok)?;
+        let mut rng = fastrand::Rng::with_seed(!args.seed);
+        let with_wish = |arrival| match &launch {
+            Some(launch) => (arrival, launch.wish(&mut rng)),
+            None => (arrival, Wish::popular(&library, &mut rng)),
+        };
+        let crowd = arrivals::schedule(&args.arrivals, args.seed).into_iter().map(with_wish);
+        return processes::run(&program, config.path(), crowd.collect()).map(Report::Arrivals);
     }
     let config = ridgeline_client::Config::of(config)?;
     if !args.arrivals.is_empty() {

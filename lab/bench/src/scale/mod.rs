@@ -9,6 +9,7 @@ mod crowd;
 pub mod deployed;
 mod limits;
 pub mod local;
+mod processes;
 mod table;
 
 pub use table::Findings;
