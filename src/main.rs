@@ -44,7 +44,6 @@ fn main() -> ExitCode {
         Err(error) => return refuse_usage(&error),
     };
     start_logging();
-    #[cfg(all(unix, feature = "lab"))]
     warn_of_switches();
     #[cfg(unix)]
     raise_open_files_limit();
@@ -69,11 +68,14 @@ fn refuse_usage(error: &clap::Error) -> ExitCode {
 }
 
 /// A switch that was left in a host's environment must not go unnoticed.
-#[cfg(all(unix, feature = "lab"))]
 fn warn_of_switches() {
-    let on = ridgeline_proof::lab::switches().trim_matches(',');
-    if !on.is_empty() {
-        tracing::warn!("RIDGELINE_LAB is set to {on:?}: this process may break its promises");
+    use ridgeline_proof::lab::{HAS_SWITCHES, switches};
+    match switches().trim_matches(',') {
+        "" => {}
+        on if HAS_SWITCHES => {
+            tracing::warn!("RIDGELINE_LAB is set to {on:?}: this process may break its promises");
+        }
+        on => tracing::warn!("RIDGELINE_LAB is set to {on:?}, which only planted-bugs builds obey"),
     }
 }
 

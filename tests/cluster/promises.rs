@@ -103,6 +103,13 @@ fn the_simulated_origins_lose_a_name_when_they_free_shared_bytes() {
 fn a_default_build_ignores_planted_bugs() {
     let mut simulation = lab("sim --seed 0 --runs 30");
     Outcome::of(simulation.env("RIDGELINE_LAB", "skip-verification,lease-never-lapses")).succeeds();
+
+    let overlay = crate::common::Overlay::start_with(|plan| {
+        let lies = "alter-payloads,invent-roots,stall,say-not-found,replay-bulletins";
+        plan.tweaks.push(ridgeline_overlay::local::Tweak::env("", "RIDGELINE_LAB", lies));
+    });
+    overlay.publish("/studio/a", b"honest");
+    assert_eq!(overlay.get("/studio/a", &[]).unwrap(), b"honest");
 }
 
 #[test]

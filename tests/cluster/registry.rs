@@ -230,7 +230,7 @@ fn floods_on_the_leaders_ports_stop_no_round() {
 }
 
 /// Each vote takes as long to sync as the longest wait between campaigns.
-#[cfg(feature = "lab")]
+#[cfg(feature = "planted-bugs")]
 #[test]
 fn slow_disks_still_elect_a_leader() {
     use ridgeline_overlay::local::Tweak;

@@ -65,7 +65,7 @@ fn false_names_reach_neither_the_disk_nor_a_parent() {
 }
 
 /// Plain HTTP, because Ridgeline's own client would hide a forgery that the edge let through.
-#[cfg(feature = "lab")]
+#[cfg(feature = "planted-bugs")]
 #[test]
 fn a_dishonest_parent_gets_nothing_through_and_the_other_takes_over() {
     let mut overlay = start(|_| {});
@@ -90,7 +90,7 @@ fn a_dishonest_parent_gets_nothing_through_and_the_other_takes_over() {
     }
 }
 
-#[cfg(feature = "lab")]
+#[cfg(feature = "planted-bugs")]
 #[test]
 fn with_only_a_forger_for_a_parent_nothing_is_cached_or_sent() {
     let overlay = start(|plan| {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use clap::ValueEnum;
 use fastrand::Rng;
 use ridgeline_proof::limits::LEASE;
-use ridgeline_proof::{Label, Role};
+use ridgeline_proof::{Label, Role, lab};
 use serde::Serialize;
 use strum::IntoEnumIterator;
 
@@ -298,10 +298,16 @@ pub struct Script {
 }
 
 impl Scenario {
-    /// Consecutive seeds take the scenarios in turn.
+    /// Consecutive seeds take the scenarios in turn. One that this build cannot play is left out.
     pub fn of_seed(seed: u64) -> Self {
         let all = Self::value_variants();
-        all[(seed % all.len() as u64) as usize]
+        let scenario = all[(seed % all.len() as u64) as usize];
+        if scenario.needs_switches() && !lab::HAS_SWITCHES { Self::Connected } else { scenario }
+    }
+
+    /// Whether a real node must lie.
+    pub fn needs_switches(self) -> bool {
+        matches!(self, Self::ReplayBulletins | Self::WithholdKeys)
     }
 
     fn keeps(self, id: &str) -> bool {

@@ -86,6 +86,11 @@ impl Options {
 pub fn check(options: &Options, seed: u64, dir: &Path) -> Result<Run> {
     std::fs::create_dir(dir).with_context(|| format!("cannot make {}", dir.display()))?;
     let scenario = options.scenario.unwrap_or(Scenario::of_seed(seed));
+    anyhow::ensure!(
+        ridgeline_proof::lab::HAS_SWITCHES
+            || (options.plant.is_empty() && !scenario.needs_switches()),
+        "planted bugs and lying parents need a build with --features planted-bugs"
+    );
     let outcome = runtime()?.block_on(local::run(options, seed, scenario, dir));
     Ok(Run::judge(seed, Some(scenario), dir, outcome))
 }

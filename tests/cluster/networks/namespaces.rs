@@ -131,7 +131,7 @@ fn players_with_one_ip_version_are_served_on_ports_80_and_443_through_a_core_beh
     ["registry", "origin", "core-both"].into_iter().for_each(|id| hub.start(id, ""));
     core.start("core", "bind = '10.0.0.2'");
     edge.start("edge", &format!("[http]\ncertificate = {certificate:?}\nprivate_key = {key:?}"));
-    calls_4.start("edge-calls-4", "");
+    calls_4.start("edge-calls-4", "metrics_readers = ['2001:db8::40']");
     only_6.start("edge-only-6", "");
 
     let logs = |id: &str, words: &str| {
@@ -154,6 +154,12 @@ fn players_with_one_ip_version_are_served_on_ports_80_and_443_through_a_core_beh
         eventually(&format!("{url} is ok"), || host.curl(&url).is_some());
     }
     assert_eq!(player_4.curl("http://192.0.2.20:7405/metrics"), None);
+    assert_eq!(player_4.curl("http://192.0.2.30:7405/metrics"), None);
+    assert_eq!(player_4.curl("http://192.0.2.30:7405/healthz").unwrap(), b"ok\n");
+    assert!(player_6.curl("http://[2001:db8::31]:7405/metrics").is_some());
+    assert_eq!(hub.curl("http://[2001:db8::31]:7405/metrics"), None);
+    let status = operate(&hub, "status").succeeds().to_string();
+    assert!(status.contains("add 192.0.2.10 to node.metrics_readers"), "{status}");
 
     let bytes = noise(1, 3_000_000);
     fs::write(path("patch"), &bytes).unwrap();

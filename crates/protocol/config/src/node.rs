@@ -3,8 +3,9 @@
 use std::net::IpAddr;
 use std::path::PathBuf;
 
+use ipnet::IpNet;
 use ridgeline_proof::{Member, PublicKey, Signed};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 
 use crate::ConfigError;
 use crate::file::{self, Version};
@@ -33,6 +34,20 @@ pub struct NodeSection {
     pub bind: Option<IpAddr>,
     /// The address that `/metrics` and `/healthz` listen on, if it is not the one in the record.
     pub admin_bind: Option<IpAddr>,
+    /// Who may read `/metrics`, besides loopback and private addresses.
+    #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "networks")]
+    pub metrics_readers: Vec<IpNet>,
+}
+
+/// A lone address stands for itself.
+fn networks<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<IpNet>, D::Error> {
+    let parse = |text: String| {
+        let network = text.parse().or_else(|_| text.parse::<IpAddr>().map(IpNet::from));
+        network.map_err(|_| {
+            de::Error::custom(format!("{text:?} is no IP address or network, as 192.0.2.0/24 is"))
+        })
+    };
+    Vec::<String>::deserialize(from)?.into_iter().map(parse).collect()
 }
 
 /// The members that a node knows of before it has any state: some of its parents, or for a

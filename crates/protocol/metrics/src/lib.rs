@@ -4,6 +4,7 @@
 
 #[cfg(feature = "endpoint")]
 pub mod endpoint;
+pub mod host;
 
 pub use prometheus_client::metrics::counter::Counter;
 pub use prometheus_client::metrics::family::Family;

@@ -27,7 +27,7 @@ use anyhow::{Context, Result, bail};
 use prometheus_client::registry::Registry;
 use ridgeline_control::{Identity, local_address};
 use ridgeline_filter::Filter;
-use ridgeline_metrics::endpoint::{self, Health};
+use ridgeline_metrics::endpoint::{self, Health, Readers};
 use ridgeline_proof::{Addresses, Member, Role};
 use ridgeline_registry::Replica;
 
@@ -112,7 +112,8 @@ pub fn run(
             true => Health::Unhealthy("shutting down".to_owned()),
             false => watched.health(),
         };
-        tokio::spawn(endpoint::serve(admin_port.try_into()?, metrics, health));
+        let readers = Readers(file.node.metrics_readers.clone());
+        tokio::spawn(endpoint::serve(admin_port.try_into()?, readers, metrics, health));
         let drain = tokio::select! {
             cause = failure(&*job) => bail!("{} cannot go on: {cause}", member.id),
             never = keep_reloading(&job, reload) => match never {},

@@ -225,6 +225,7 @@ impl Operator {
             drain_seconds: NodeSection::drain_seconds_default(),
             bind: None,
             admin_bind: None,
+            metrics_readers: Vec::new(),
         };
         let table = Table::from_iter([("node".to_owned(), Value::try_from(section)?)]);
         let comment = format!("The settings of {id}.");

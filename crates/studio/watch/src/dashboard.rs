@@ -40,8 +40,9 @@ impl Dashboard {
         let listener = runtime.block_on(async { listener.try_into() })?;
         let (latest, state) = watch::channel(encode(&Overview::default()));
         let (stop, stopped) = oneshot::channel();
-        runtime
-            .spawn(http::serve(listener, move |request| page(request, address, &state.borrow())));
+        runtime.spawn(http::serve(listener, move |_, request| {
+            page(request, address, &state.borrow())
+        }));
         runtime.spawn(keep_surveying(Arc::new(members), latest));
         let thread = thread::Builder::new().name("dashboard".into()).spawn(move || {
             let _ = runtime.block_on(stopped);

@@ -28,3 +28,6 @@ pub const FRESH_LEASE_SECONDS_MAX: f64 = 2.5;
 
 /// Junk a second at one node above which it counts as flooded. Honest players cause a little.
 pub const FLOOD_RATE_MIN: f64 = 200.0;
+
+/// The things that one host is shown to lack. A node in other hands may list any number.
+pub const HOST_LACKS_MAX: usize = 8;

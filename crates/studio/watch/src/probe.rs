@@ -56,7 +56,7 @@ pub(crate) fn printable(text: &str, length_max: usize) -> String {
 pub fn metrics(admin: SocketAddr) -> io::Result<Metrics> {
     match get(admin, "metrics")? {
         (true, page) => Ok(Metrics::parse(&page)),
-        (false, _) => Err(io::Error::other("the node would not give its metrics")),
+        (false, why) => Err(io::Error::new(io::ErrorKind::PermissionDenied, printable(&why, 200))),
     }
 }
 

@@ -9,7 +9,7 @@ use ridgeline_proof::{Label, Member, Role, Standing};
 use serde::Serialize;
 
 use crate::Metrics;
-use crate::limits::{FRESH_LEASE_SECONDS_MAX, PROBES_AT_ONCE_MAX};
+use crate::limits::{FRESH_LEASE_SECONDS_MAX, HOST_LACKS_MAX, PROBES_AT_ONCE_MAX};
 use crate::probe::{self, Health};
 use crate::traffic::Traffic;
 
@@ -31,6 +31,8 @@ pub struct Reading {
     pub health: Health,
     /// From `/metrics`, if it answered.
     pub figures: Option<Figures>,
+    /// Why there are no figures, though the node is up.
+    pub unread: Option<String>,
     /// When it answered.
     #[serde(skip)]
     pub at: Instant,
@@ -69,6 +71,8 @@ pub struct Figures {
     pub cut_off: bool,
     /// Whether it filters floods with XDP, and not only with a socket filter.
     pub xdp: bool,
+    /// What it would work better with.
+    pub host_lacks: Vec<String>,
     /// Parents that it shuns for a forgery.
     pub shunned_parents: u64,
     /// Live trees that an origin lacks.
@@ -82,6 +86,8 @@ impl Figures {
         let count = |name| metrics.sum(name) as u64;
         let traffic = Traffic::of(role, metrics);
         let version = metrics.by_label("build_info", "version").next().map(|(version, _)| version);
+        let host_lacks =
+            metrics.by_label("host_lacks", "what").map(|(what, _)| probe::printable(what, 60));
         Self {
             version: probe::printable(version.unwrap_or_default(), 20),
             leader: count("registry_leader") > 0,
@@ -96,6 +102,7 @@ impl Figures {
             unwell_seconds: metrics.sum("unhealthy_seconds").max(metrics.sum("degraded_seconds")),
             cut_off: count("relay_lost_groups") > 0,
             xdp: count("filter_xdp") > 0,
+            host_lacks: host_lacks.take(HOST_LACKS_MAX).collect(),
             shunned_parents: count("relay_shunned_parents"),
             missing_trees: count("under_replicated_trees"),
             resident_bytes: count("resident_bytes"),
@@ -107,13 +114,15 @@ impl Reading {
     fn of(member: &Member) -> Self {
         let Member { id, role, region, group, standing, addresses, .. } = member.clone();
         let health = probe::health(addresses.admin);
-        let metrics = match health {
-            Health::Down(_) => None,
-            _ => probe::metrics(addresses.admin).ok(),
+        let is_up = !matches!(health, Health::Down(_));
+        let (metrics, unread) = match is_up.then(|| probe::metrics(addresses.admin)) {
+            Some(Ok(metrics)) => (Some(metrics), None),
+            Some(Err(error)) => (None, Some(error.to_string())),
+            None => (None, None),
         };
         let figures = metrics.as_ref().map(|metrics| Figures::of(role, metrics));
         let (at, host) = (Instant::now(), addresses.admin.ip());
-        Self { id, role, region, group, standing, health, figures, at, host, metrics }
+        Self { id, role, region, group, standing, health, figures, unread, at, host, metrics }
     }
 
     /// Whether its latest bulletin is recent, so that it knows what the registry knows.
@@ -133,7 +142,10 @@ impl Reading {
             (_, Some(Figures { missing_trees: count @ 1.., .. })) => {
                 Some(format!("trees still to copy: {count}"))
             }
-            _ => None,
+            (_, Some(Figures { host_lacks, .. })) if !host_lacks.is_empty() => {
+                Some(format!("its host lacks {}; the node's log says more", host_lacks.join(", ")))
+            }
+            _ => self.unread.as_ref().map(|why| format!("no metrics: {why}")),
         }
     }
 }

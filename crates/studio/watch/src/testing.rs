@@ -14,6 +14,7 @@ pub fn reading(id: &str, samples: &str) -> Reading {
     let role = roles.into_iter().find(|role| id.starts_with(&role.to_string())).unwrap();
     let metrics = Metrics::parse(&format!("\n{samples}").replace('\n', "\nridgeline_"));
     Reading {
+        unread: None,
         id: id.parse().unwrap(),
         role,
         region: "north".parse().unwrap(),

@@ -23,7 +23,7 @@ fn node(runtime: &Runtime, id: &str, revoked: u64, health: Result<(), String>) -
     keys.set(revoked);
     let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
     let admin = listener.local_addr().unwrap();
-    runtime.spawn(endpoint::serve(listener, metrics, move || {
+    runtime.spawn(endpoint::serve(listener, Default::default(), metrics, move || {
         sent.inc_by(1_000_000);
         health.clone().into()
     }));

@@ -93,6 +93,10 @@ pub fn run(args: &Args, settings: &[String], step: Steps<'_>) -> Result<Table> {
 }
 
 fn measure(stage: &mut Stage, trial: &Trial, fault: Fault) -> Result<[(&'static str, f64); 5]> {
+    anyhow::ensure!(
+        ridgeline_proof::lab::HAS_SWITCHES || fault.vice().is_empty(),
+        "the fault {fault} needs a build with --features planted-bugs"
+    );
     let inherited = std::env::var("RIDGELINE_LAB").unwrap_or_default();
     let switches = format!("{inherited},{}", fault.vice());
     stage.cluster.tweak(&Tweak::env("core-0", "RIDGELINE_LAB", &switches))?;

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -23,16 +24,16 @@ pub type Response = hyper::Response<Full<Bytes>>;
 /// The content type of plain text.
 pub const PLAIN: &str = "text/plain; charset=utf-8";
 
-/// Answers GET and HEAD with `page`, for ever.
+/// Answers GET and HEAD with `page`, for ever. `page` is also told who asks.
 pub async fn serve(
     listener: TcpListener,
-    page: impl Fn(&Request<Incoming>) -> Response + Send + Sync + 'static,
+    page: impl Fn(IpAddr, &Request<Incoming>) -> Response + Send + Sync + 'static,
 ) -> Infallible {
     let page = Arc::new(page);
     let mut open = VecDeque::<AbortHandle>::new();
     loop {
-        let tcp = match listener.accept().await {
-            Ok((tcp, _)) => tcp,
+        let (tcp, from) = match listener.accept().await {
+            Ok(accepted) => accepted,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept an admin connection");
                 tokio::time::sleep(ACCEPT_RETRY_PAUSE).await;
@@ -48,7 +49,7 @@ pub async fn serve(
         let page = page.clone();
         let service = service_fn(move |request: Request<Incoming>| {
             std::future::ready(Ok::<_, Infallible>(match *request.method() {
-                Method::GET | Method::HEAD => page(&request),
+                Method::GET | Method::HEAD => page(from.ip().to_canonical(), &request),
                 _ => respond(StatusCode::METHOD_NOT_ALLOWED, PLAIN, "only GET and HEAD\n"),
             }))
         });

@@ -1,11 +1,13 @@
 //! A node's admin endpoint: `/metrics` and `/healthz`.
 //!
-//! It changes nothing and asks for no credential, so it belongs on a private network.
+//! It changes nothing and asks for no credential. Anyone may learn whether the node is healthy, as a
+//! load balancer must. Only [`Readers`] learn why, or get the metrics.
 
 pub mod http;
 mod limits;
 #[cfg(unix)]
 mod process;
+mod readers;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -16,8 +18,9 @@ use hyper::StatusCode;
 use prometheus_client::encoding::text::encode;
 use tokio::net::TcpListener;
 
-use self::http::{PLAIN, not_found, respond};
+use self::http::{PLAIN, Response, not_found, respond};
 use self::limits::HEALTH_CHECK_EVERY;
+pub use self::readers::Readers;
 use crate::{Gauge, Registry, metrics};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -35,6 +38,23 @@ pub enum Health {
     Degraded(String),
     /// So little that its work should go elsewhere. It answers 503.
     Unhealthy(String),
+}
+
+impl Health {
+    fn answer(self, may_know_why: bool) -> Response {
+        let reason = |why| {
+            if may_know_why { why } else { "the reason is for node.metrics_readers".to_owned() }
+        };
+        match self {
+            Self::Healthy => respond(StatusCode::OK, PLAIN, "ok\n"),
+            Self::Degraded(why) => {
+                respond(StatusCode::OK, PLAIN, format!("{DEGRADED}{}\n", reason(why)))
+            }
+            Self::Unhealthy(why) => {
+                respond(StatusCode::SERVICE_UNAVAILABLE, PLAIN, reason(why) + "\n")
+            }
+        }
+    }
 }
 
 impl From<Result<(), String>> for Health {
@@ -56,19 +76,21 @@ metrics! {
 /// Serves the endpoint for ever. It calls `health` for each request, and twice a second besides.
 pub async fn serve(
     listener: TcpListener,
+    readers: Readers,
     mut metrics: Registry,
     health: impl Fn() -> Health + Send + Sync + 'static,
 ) -> Infallible {
     #[cfg(unix)]
     process::register(&mut metrics);
+    crate::host::register(&mut metrics);
     let health = Arc::new(health);
     let timing = time_faults(Faults::register(&mut metrics), health.clone());
-    let serving = http::serve(listener, move |request| match request.uri().path() {
-        "/healthz" => match health() {
-            Health::Healthy => respond(StatusCode::OK, PLAIN, "ok\n"),
-            Health::Degraded(why) => respond(StatusCode::OK, PLAIN, format!("{DEGRADED}{why}\n")),
-            Health::Unhealthy(why) => respond(StatusCode::SERVICE_UNAVAILABLE, PLAIN, why + "\n"),
-        },
+    let serving = http::serve(listener, move |from, request| match request.uri().path() {
+        "/healthz" => health().answer(readers.admit(from)),
+        "/metrics" if !readers.admit(from) => {
+            let why = format!("add {from} to node.metrics_readers to read the metrics\n");
+            respond(StatusCode::FORBIDDEN, PLAIN, why)
+        }
         "/metrics" => {
             let mut page = String::new();
             match encode(&mut page, &metrics) {
