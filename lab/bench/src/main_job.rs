@@ -1,6 +1,7 @@
 //! The main job: players download through one saturated relay, without a flood and then with one.
 
 use std::fmt;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -20,6 +21,14 @@ use serde::Serialize;
 pub struct Args {
     #[command(flatten)]
     network: rig::Options,
+    /// Put each player behind a line of its own, with stock TCP settings
+    #[arg(long, conflicts_with = "players_per_address")]
+    real_players: bool,
+    #[command(flatten)]
+    lines: rig::Lines,
+    /// Another build of ridgeline, for the relays to run
+    #[arg(long, value_name = "FILE")]
+    relay_program: Option<PathBuf>,
     /// The relay that is pinned, measured and attacked
     #[arg(long, value_enum, default_value_t = Target::Edge)]
     target: Target,
@@ -51,7 +60,8 @@ pub struct Args {
     /// Have each leave after one file, and a new player take its place
     #[arg(long)]
     turnover: bool,
-    /// How long the flood runs before it is measured [default: 0.5 + players/4000]
+    /// How long the flood runs before it is measured [default: 0.5 + players/4000, or for real
+    /// players 3 + players/2000]
     #[arg(long, value_name = "SECONDS", value_parser = within(1, 600))]
     ramp: Option<usize>,
     /// How many of them share each address, as behind a carrier's NAT
@@ -90,7 +100,7 @@ enum Target {
 enum Cache {
     /// Every file has been fetched once; players then pick by popularity
     Warm,
-    /// No relay has seen the files; players fetch each of them once
+    /// No relay has seen the files; players fetch each of them once, or by popularity if real
     Cold,
 }
 
@@ -132,7 +142,12 @@ pub fn run(args: &Args, step: Steps<'_>) -> Result<Report> {
     let needed = if args.no_flood { 0 } else { attack::cores_for(&args.streams) };
     let attackers = args.attack_cores.unwrap_or(needed);
     let needs = Needs { server: args.workers, attackers, cached: args.cache == Cache::Warm };
-    let venue = Venue::open(&args.network, needs)?;
+    ensure!(
+        !args.real_players || args.network.rig == rig::Kind::Nic,
+        "--real-players needs --rig nic"
+    );
+    let relay_program = args.relay_program.clone();
+    let venue = Venue { relay_program, ..Venue::open(&args.network, needs)? };
     let cores = venue.layout.clone();
     step("starting a cluster")?;
     let role = if args.target == Target::Edge { Role::Edge } else { Role::Core };
@@ -177,11 +192,12 @@ fn compare<P: Player>(
         if args.cache == Cache::Warm {
             trial.warm(players)?;
         }
-        anyhow::Ok(Trial { late_percent: args.late, turnover: args.turnover, ..trial })
+        let trial = Trial { late_percent: args.late, turnover: args.turnover, ..trial };
+        anyhow::Ok(if args.real_players { trial.behind(args.lines) } else { trial })
     };
     let measure = |trial: &Trial, attack| match args.cache {
-        Cache::Warm => trial.steady(players, attack),
-        Cache::Cold => trial.each_once(players, attack),
+        Cache::Cold if !args.real_players => trial.each_once(players, attack),
+        _ => trial.steady(players, attack),
     };
     let mut trial = prepare("first")?;
     step("measuring without a flood")?;

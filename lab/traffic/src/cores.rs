@@ -88,9 +88,27 @@ impl Layout {
 pub fn time_used(pid: u32) -> anyhow::Result<Duration> {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).context("a server has died")?;
     // Fields 14 and 15 of proc_pid_stat(5). Field 2 is in brackets and may hold spaces.
-    let fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
-    let ticks: u64 = fields.skip(11).take(2).map(str::parse::<u64>).sum::<Result<_, _>>()?;
-    Ok(Duration::from_secs_f64(ticks as f64 / rustix::param::clock_ticks_per_second() as f64))
+    Ok(time_of(sum_of_two(stat.rsplit(')').next().unwrap_or_default(), 11)?))
+}
+
+/// How long these cores have been idle, in total. Unlike a process's time, what is left counts the
+/// kernel's timers and interrupts too.
+pub fn time_idle(cores: &[usize]) -> anyhow::Result<Duration> {
+    let (stat, mut ticks) = (fs::read_to_string("/proc/stat")?, 0);
+    for core in cores {
+        let row = stat.split_once(&format!("\ncpu{core} ")).context("a core is offline")?.1;
+        // The columns `idle` and `iowait` of proc_stat(5).
+        ticks += sum_of_two(row, 3)?;
+    }
+    Ok(time_of(ticks))
+}
+
+fn sum_of_two(fields: &str, first: usize) -> Result<u64, std::num::ParseIntError> {
+    fields.split_whitespace().skip(first).take(2).map(str::parse::<u64>).sum()
+}
+
+fn time_of(ticks: u64) -> Duration {
+    Duration::from_secs_f64(ticks as f64 / rustix::param::clock_ticks_per_second() as f64)
 }
 
 /// The bytes that a process has had read from disks.

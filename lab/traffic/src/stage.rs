@@ -47,6 +47,8 @@ pub struct Venue {
     pub rig: Option<Arc<Rig>>,
     /// The folder in which the stage makes its own.
     pub folder: PathBuf,
+    /// Another build of `ridgeline`, for the relays to run.
+    pub relay_program: Option<PathBuf>,
 }
 
 impl Venue {
@@ -62,7 +64,12 @@ impl Venue {
 impl From<&Layout> for Venue {
     /// Loopback, and the system's temporary folder.
     fn from(layout: &Layout) -> Self {
-        Self { layout: layout.clone(), rig: None, folder: std::env::temp_dir() }
+        Self {
+            layout: layout.clone(),
+            rig: None,
+            folder: std::env::temp_dir(),
+            relay_program: None,
+        }
     }
 }
 
@@ -85,7 +92,7 @@ impl Stage {
         settings: &[String],
         shape: impl FnOnce(&mut Plan),
     ) -> Result<Self> {
-        let Venue { layout, rig, folder } = venue.into();
+        let Venue { layout, rig, folder, relay_program } = venue.into();
         let scratch = Scratch::new_in(&folder)
             .with_context(|| format!("cannot make a folder in {}", folder.display()))?;
         let certificate = Certificate::issue(scratch.path())?;
@@ -112,6 +119,17 @@ impl Stage {
             plan.tweaks.push(Tweak::settings("edge", FORGETFUL));
         }
         plan.tweaks.extend(settings.iter().map(|line| Tweak::settings(&id, line)));
+        if let Some(program) = relay_program {
+            let binary = program.canonicalize();
+            let binary =
+                Some(binary.with_context(|| format!("cannot find {}", program.display()))?);
+            let run = |role: &str| Tweak {
+                target: role.into(),
+                binary: binary.clone(),
+                ..Tweak::default()
+            };
+            plan.tweaks.extend(["core", "edge"].map(run));
+        }
         if let Some(rig) = &rig {
             plan.host = rig::WORLD.into();
             let (host, wrapper) = (Some(rig::SERVER.into()), rig.wrapper());
@@ -183,6 +201,7 @@ impl Stage {
             window,
             server: vec![self.target.pid],
             rig: self.rig.clone(),
+            lines: None,
         }
     }
 

@@ -5,14 +5,16 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use serde::Serialize;
 
 use crate::attack::{self, Flood};
 use crate::cores::{self, Layout};
 use crate::library::Library;
 use crate::limits::WARMING_PLAYERS_MAX;
-use crate::load::{Load, Order, Player, Players, Tally};
-use crate::rig::{Arrivals, Rig};
+use crate::load::{Load, Order, Player, Players, Tally, percentile};
+use crate::real_players::LineFigures;
+use crate::rig::{Arrivals, Carried, LastMile, Lines, Rig};
 
 /// The time between the early players, the flood, and the late players.
 const STAGGER: Duration = Duration::from_millis(250);
@@ -38,6 +40,8 @@ pub struct Trial {
     pub server: Vec<u32>,
     /// What the server is behind, unless it is on loopback.
     pub rig: Option<Arc<Rig>>,
+    /// On a rig, what the players of [`Trial::steady`] are behind. Without, they are at no distance.
+    pub lines: Option<Lines>,
 }
 
 /// What a trial measured. MB is a million bytes.
@@ -47,6 +51,11 @@ pub struct Figures {
     pub megabytes_per_second: f64,
     /// The same for each core that the server was given, receive cores included.
     pub megabytes_per_second_per_core: f64,
+    /// All the time that those cores were busy, receiving and timers included, for each GB.
+    pub cpu_seconds_per_gb: f64,
+    /// How real players fared.
+    #[serde(flatten)]
+    pub lines: Option<LineFigures>,
     /// Downloads that finished.
     pub downloads_per_second: f64,
     /// The median time of a download.
@@ -55,6 +64,8 @@ pub struct Figures {
     pub p99_ms: Option<f64>,
     /// The longest wait for a first byte, of the players who arrived after the flood's start.
     pub first_byte_max_ms: Option<f64>,
+    /// The 99th percentile of those waits.
+    pub first_byte_p99_ms: Option<f64>,
     /// Downloads that failed, from the first arrival to the last finish.
     pub failed: u64,
     /// Those failures, by cause.
@@ -85,16 +96,23 @@ pub struct Figures {
 struct Reading {
     at: Instant,
     bytes: u64,
+    shares: Vec<u64>,
     downloads: u64,
     attack: u64,
     disk_bytes: u64,
     server_time: Duration,
     receive_time: Duration,
     load_time: Duration,
+    idle_time: Duration,
     arrivals: Arrivals,
 }
 
 impl Trial {
+    /// The same with players behind `lines`, who need longer to reach their speed.
+    pub fn behind(self, lines: Lines) -> Self {
+        Self { lines: Some(lines), ramp: 2 * self.ramp + Duration::from_secs(2), ..self }
+    }
+
     /// Fetches every file twice, to fill the server's cache: what is wanted once may be only on disk.
     pub fn warm<P: Player>(&self, players: &Players<P>) -> anyhow::Result<()> {
         let few = Self { players: self.players.min(WARMING_PLAYERS_MAX), ..self.clone() };
@@ -119,17 +137,20 @@ impl Trial {
         let arrivals: Vec<_> = (0..self.players).map(arrival).collect();
         let attack = attack.map(Flood::aim).transpose()?;
         let order = if self.turnover { Order::Turnover } else { Order::Popular };
+        let last_mile = self.last_mile()?;
         let load = self.load(order, players, &arrivals)?;
         sleep(STAGGER);
         let (flood, flooded_from) = (self.flood(attack)?, Instant::now());
         sleep(STAGGER + self.ramp);
         let before = self.read(Some(&load), flood.as_ref())?;
+        last_mile.as_ref().map(LastMile::take_carried);
         sleep(self.window);
         let after = self.read(Some(&load), flood.as_ref())?;
+        let carried = last_mile.as_ref().map(LastMile::take_carried);
         let mut tally = load.stop()?;
         tally.visits.retain(|visit| visit.arrived >= flooded_from);
         flood.map(Flood::stop).transpose()?;
-        self.figures(&before, &after, tally)
+        self.figures(&before, &after, tally, carried)
     }
 
     /// Players fetch each file once, timed from the first request to the last byte.
@@ -145,7 +166,7 @@ impl Trial {
         let mut after = self.read(None, flood.as_ref())?;
         (after.bytes, after.downloads) = (tally.shares.iter().sum(), tally.finished.len() as u64);
         flood.map(Flood::stop).transpose()?;
-        self.figures(&before, &after, tally)
+        self.figures(&before, &after, tally, None)
     }
 
     /// Starts players on their cores, each after its time in `arrivals`.
@@ -157,6 +178,13 @@ impl Trial {
     ) -> anyhow::Result<Load> {
         let cores = &self.layout.players;
         cores::on(cores, || Load::start(&self.library, order, players, arrivals, cores.len()))?
+    }
+
+    /// Puts the players behind their lines, if they have any, until the result is dropped.
+    pub fn last_mile(&self) -> anyhow::Result<Option<LastMile<'_>>> {
+        let Some(lines) = self.lines else { return Ok(None) };
+        let rig = self.rig.as_deref().context("real players need --rig nic")?;
+        LastMile::open(rig, lines, self.players, &self.layout.players).map(Some)
     }
 
     fn flood(&self, attack: Option<attack::Aimed>) -> std::io::Result<Option<Flood>> {
@@ -177,29 +205,47 @@ impl Trial {
                 .iter()
                 .map(|&pid| cores::disk_read(pid))
                 .sum::<anyhow::Result<_>>()?,
+            idle_time: cores::time_idle(&[&self.layout.server[..], &self.layout.receive].concat())?,
             at: Instant::now(),
+            shares: load.map(Load::shares).unwrap_or_default(),
             bytes: load.map_or(0, Load::bytes),
             downloads: load.map_or(0, Load::downloads),
             attack: flood.map_or(0, Flood::sent),
         })
     }
 
-    fn figures(&self, before: &Reading, after: &Reading, tally: Tally) -> anyhow::Result<Figures> {
+    fn figures(
+        &self,
+        before: &Reading,
+        after: &Reading,
+        tally: Tally,
+        carried: Option<Carried>,
+    ) -> anyhow::Result<Figures> {
         let seconds = (after.at - before.at).as_secs_f64();
         let millis = |share| tally.percentile(share).map(|time| time.as_secs_f64() * 1e3);
         let memory = self.server.iter().map(|&pid| cores::memory_used(pid));
-        let first_byte = tally.visits.iter().map(|visit| visit.first_byte).max();
+        let first_bytes = Vec::from_iter(tally.visits.iter().map(|visit| visit.first_byte));
+        let first_byte = |share| {
+            percentile(&mut first_bytes.clone(), share).map(|time| time.as_secs_f64() * 1e3)
+        };
         let rate = |count: fn(&Reading) -> u64| (count(after) - count(before)) as f64 / seconds;
         let cores =
             |time: fn(&Reading) -> Duration| (time(after) - time(before)).as_secs_f64() / seconds;
         let megabytes_per_second = rate(|reading| reading.bytes) / 1e6;
+        let busy_cores = self.layout.charged() as f64 - cores(|reading| reading.idle_time);
+        let shares = after.shares.iter().zip(&before.shares);
+        let rates = Vec::from_iter(shares.map(|(after, before)| (after - before) as f64 / seconds));
+        let lines = self.lines.zip(carried);
         Ok(Figures {
+            cpu_seconds_per_gb: busy_cores / (megabytes_per_second / 1e3),
+            lines: lines.map(|(lines, carried)| LineFigures::new(&lines, &rates, &carried)),
             megabytes_per_second,
             megabytes_per_second_per_core: megabytes_per_second / self.layout.charged() as f64,
             downloads_per_second: rate(|reading| reading.downloads),
             p50_ms: millis(0.5),
             p99_ms: millis(0.99),
-            first_byte_max_ms: first_byte.map(|time| time.as_secs_f64() * 1e3),
+            first_byte_max_ms: first_byte(1.0),
+            first_byte_p99_ms: first_byte(0.99),
             failed: tally.failed(),
             unfinished: tally.unfinished.len(),
             fairness: fairness(&tally.shares),
@@ -267,6 +313,10 @@ impl std::fmt::Display for Comparison {
                 row.receive_cores,
                 row.server_megabytes,
             )?;
+            write!(f, "\n  {:.3} processor seconds a GB", row.cpu_seconds_per_gb)?;
+            if let Some(lines) = &row.lines {
+                write!(f, "; {lines}")?;
+            }
             for (cause, count) in row.failures.iter().take(3) {
                 write!(f, "\n  {count} failed: {cause}")?;
             }

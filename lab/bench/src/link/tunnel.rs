@@ -13,9 +13,10 @@ use nix::poll::{PollFd, PollFlags, ppoll};
 use nix::sched::{CloneFlags, setns, unshare};
 use parking_lot::Mutex;
 use ridgeline_proof::Time;
+use ridgeline_traffic::line::Tally;
 use tun_rs::{DeviceBuilder, SyncDevice};
 
-use super::wire::{Shape, Tally, Wire};
+use super::wire::{Shape, Wire};
 
 /// The caller's end. The range is reserved for benchmarks (RFC 2544).
 pub const NEAR: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);

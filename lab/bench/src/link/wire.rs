@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ridgeline_proof::Time;
+use ridgeline_traffic::line::{Line, Tally, strikes};
 
 /// What a link does to packets, the same in each direction.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -31,41 +32,14 @@ impl Shape {
     }
 }
 
-/// What a wire has done.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Tally {
-    /// Packets lost at random.
-    pub lost: u64,
-    /// Packets dropped at the full queue.
-    pub overflowed: u64,
-    /// Packets over the MTU.
-    pub too_large: u64,
-    /// How many packets waited in the queue for each whole number of milliseconds.
-    waits: BTreeMap<u64, u64>,
-}
-
-impl Tally {
-    /// The wait in the queue that this share of packets stayed within, to the millisecond.
-    pub fn queue_wait(&self, share: f64) -> Duration {
-        let mut left = share * self.waits.values().sum::<u64>() as f64;
-        let reached = self.waits.iter().find(|&(_, &packets)| {
-            left -= packets as f64;
-            left <= 0.0
-        });
-        Duration::from_millis(reached.map_or(0, |(&millis, _)| millis))
-    }
-}
-
 /// Packets on their way. The queue's limit and the delay bound how many there are.
 #[derive(Debug)]
 pub struct Wire<P> {
-    /// May be changed at any time.
-    pub shape: Shape,
+    shape: Shape,
     /// May be taken at any time.
     pub tally: Tally,
     random: fastrand::Rng,
-    /// When the rate limit has passed all that it has accepted.
-    free_at: Time,
+    line: Line,
     last_in_order: Time,
     packets: BTreeMap<(Time, u64), P>,
     pushed: u64,
@@ -78,7 +52,7 @@ impl<P> Wire<P> {
             shape,
             tally: Tally::default(),
             random: fastrand::Rng::with_seed(seed),
-            free_at: Time::ZERO,
+            line: Line::new(shape.megabits, shape.queue, shape.loss_percent),
             last_in_order: Time::ZERO,
             packets: BTreeMap::new(),
             pushed: 0,
@@ -87,26 +61,16 @@ impl<P> Wire<P> {
 
     /// Sends a packet that is `bytes` long with its IP header.
     pub fn push(&mut self, now: Time, bytes: usize, packet: P) {
-        let (shape, wait) = (self.shape, self.free_at - now);
+        let shape = self.shape;
         if bytes > shape.mtu {
-            self.tally.too_large += 1;
             return;
         }
-        if wait > shape.queue {
-            self.tally.overflowed += 1;
+        let Some(crossed) = self.line.cross(now, bytes, &mut self.random, &mut self.tally) else {
             return;
-        }
-        *self.tally.waits.entry(wait.as_millis() as u64).or_default() += 1;
-        self.free_at =
-            now + wait + Duration::from_secs_f64(bytes as f64 / shape.bytes_per_second());
-        // As on a radio link, a packet that is lost has used its share of the rate.
-        if self.strikes(shape.loss_percent) {
-            self.tally.lost += 1;
-            return;
-        }
-        let arrival = self.free_at + shape.round_trip / 2 + shape.jitter.mul_f64(self.random.f64());
+        };
+        let arrival = crossed + shape.round_trip / 2 + shape.jitter.mul_f64(self.random.f64());
         self.last_in_order = self.last_in_order.max(arrival);
-        let held = self.strikes(shape.reorder_percent);
+        let held = strikes(&mut self.random, shape.reorder_percent);
         let due = self.last_in_order + if held { shape.round_trip / 4 } else { Duration::ZERO };
         self.pushed += 1;
         self.packets.insert((due, self.pushed), packet);
@@ -120,10 +84,6 @@ impl<P> Wire<P> {
     /// A packet that has arrived.
     pub fn pop(&mut self, now: Time) -> Option<P> {
         self.packets.first_entry().filter(|first| first.key().0 <= now).map(|first| first.remove())
-    }
-
-    fn strikes(&mut self, percent: f64) -> bool {
-        self.random.f64() * 100.0 < percent
     }
 }
 
@@ -174,7 +134,7 @@ mod tests {
 
     #[test]
     fn a_packet_over_the_mtu_vanishes() {
-        let (arrived, tally) = burst(Shape { mtu: 1249, ..clean(10.0, MILLI) }, 1);
-        assert_eq!((arrived.len(), tally.too_large), (0, 1));
+        let (arrived, _) = burst(Shape { mtu: 1249, ..clean(10.0, MILLI) }, 1);
+        assert!(arrived.is_empty());
     }
 }

@@ -115,7 +115,7 @@ impl Check<'_> {
 
 const WRONG_BYTES: &str = "the server sent wrong bytes";
 
-/// One thread's counters, on cache lines of their own.
+/// One player's counters, on cache lines of their own.
 #[derive(Debug, Default)]
 #[repr(align(128))]
 struct Counters {
@@ -129,8 +129,6 @@ struct Shared {
     order: Order,
     started: Instant,
     next_file: AtomicUsize,
-    /// The number of the next player to take another's place.
-    next_player: AtomicUsize,
     stop: AtomicBool,
     counters: Vec<Counters>,
 }
@@ -156,9 +154,8 @@ impl Load {
             order,
             started: Instant::now(),
             next_file: AtomicUsize::new(0),
-            next_player: AtomicUsize::new(arrivals.len()),
             stop: AtomicBool::new(false),
-            counters: (0..threads).map(|_| Counters::default()).collect(),
+            counters: arrivals.iter().map(|_| Counters::default()).collect(),
         });
         let mut load = Self { shared, threads: Vec::new() };
         for thread in 0..threads {
@@ -166,7 +163,7 @@ impl Load {
             let (shared, players) = (load.shared.clone(), players.clone());
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             load.threads.push(thread::Builder::new().name("players".into()).spawn(move || {
-                LocalSet::new().block_on(&runtime, run_thread(shared, thread, players, own))
+                LocalSet::new().block_on(&runtime, run_thread(shared, players, own))
             })?);
         }
         Ok(load)
@@ -175,6 +172,11 @@ impl Load {
     /// Bytes checked so far.
     pub fn bytes(&self) -> u64 {
         self.shared.counters.iter().map(|own| own.bytes.load(Ordering::Relaxed)).sum()
+    }
+
+    /// The same for each player, with those who took its place.
+    pub fn shares(&self) -> Vec<u64> {
+        self.shared.counters.iter().map(|own| own.bytes.load(Ordering::Relaxed)).collect()
     }
 
     /// Downloads finished so far.
@@ -212,7 +214,6 @@ impl Drop for Load {
 
 async fn run_thread<P: Player>(
     shared: Arc<Shared>,
-    thread: usize,
     players: Players<P>,
     mut arrivals: Vec<(usize, Duration)>,
 ) -> Tally {
@@ -227,31 +228,31 @@ async fn run_thread<P: Player>(
             break;
         }
         let (shared, players) = (shared.clone(), players.clone());
-        tasks.spawn_local(async move { play(&shared, thread, &players, number, due).await });
+        tasks.spawn_local(async move { play(&shared, &players, number, due).await });
     }
     let mut tally = Tally::default();
     tasks.join_all().await.into_iter().for_each(|own| tally.absorb(own));
     tally
 }
 
-/// Runs one player, and those who take its place.
+/// Runs one player, and those who take its place. Their numbers are equal modulo the number of
+/// places, so that they have the same kind of line.
 async fn play<P: Player>(
     shared: &Shared,
-    thread: usize,
     players: &Players<P>,
     number: usize,
     due: Instant,
 ) -> Tally {
     let seed = if let Order::OnePopular(seed) = shared.order { seed << 32 } else { 0 };
     let mut rng = fastrand::Rng::with_seed(seed | number as u64);
-    let counters = &shared.counters[thread];
+    let counters = &shared.counters[number];
     let mut tally = Tally { shares: vec![0], ..Tally::default() };
     let mut overdue = std::pin::pin!(shared.overdue());
     let (mut player, mut arrived) = (players(number), Some(due));
     while let Some(file) = shared.next_file(&mut rng, &tally) {
         let started = Instant::now();
         if shared.order == Order::Turnover && arrived.is_none() {
-            player = players(shared.next_player.fetch_add(1, Ordering::Relaxed));
+            player = players(number + tally.visits.len() * shared.counters.len());
             arrived = Some(started);
         }
         let mut check = shared.check(counters, file);

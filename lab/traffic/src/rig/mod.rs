@@ -10,9 +10,12 @@
 //! It needs root, `ip`, `tc`, `ethtool`, `nsenter` and `chrt`. It changes nothing outside its own
 //! namespaces, and they end with the process however that ends.
 
+mod last_mile;
+mod lines;
 mod namespace;
 mod outlet;
 mod polling;
+mod segments;
 mod shaping;
 
 use std::net::{IpAddr, Ipv4Addr};
@@ -22,6 +25,8 @@ use std::{fs, io};
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 
+pub use self::last_mile::{Carried, LastMile};
+pub use self::lines::Lines;
 pub(crate) use self::namespace::Namespace;
 use self::namespace::core_mask;
 use crate::attack::inject::Redirect;
@@ -90,6 +95,20 @@ impl Options {
         );
         Layout::of(needs, (self.rig == Kind::Nic).then_some(self.receive_cores))
     }
+}
+
+/// The settings of the server's kernel that an operator would tune for distant players.
+#[derive(Clone, Copy, Debug)]
+pub struct Tuning {
+    /// What a connection uses unless its server chooses another.
+    pub congestion_control: &'static str,
+    /// `net.ipv4.tcp_tso_rtt_log`. The larger it is, the longer the paths that get large sends.
+    pub tso_rtt_log: u32,
+}
+
+impl Tuning {
+    /// As Linux comes.
+    pub const STOCK: Self = Self { congestion_control: "cubic", tso_rtt_log: 9 };
 }
 
 /// The link and its two namespaces. Drop it on the thread that made it, which then goes back to
@@ -178,9 +197,9 @@ impl Rig {
         Ok(rig)
     }
 
-    /// Every route names CUBIC. The kernel's default may be BBR, whose timers halve the rate of a
-    /// TCP server where there is no `fq`. The world's address is on its loopback, so that no node
-    /// there attaches XDP to the link, which would take away the server's segmentation offload.
+    /// Every route names CUBIC, the usual default, whatever this kernel's is. A program may choose
+    /// another for a connection. The world's address is on its loopback, so that no node there
+    /// attaches XDP to the link, which would take away the server's segmentation offload.
     fn route(&self) -> Result<()> {
         let (nic, wan, outlet) = (&self.nic.name, &self.wan.name, outlet::NAME);
         let [server_mac, world_mac] = [SERVER_MAC, WORLD_MAC].map(mac);
@@ -188,17 +207,17 @@ impl Rig {
             "ip address add {WORLD}/32 dev lo
             ip link set {wan} up
             ip neighbour add {SERVER} lladdr {server_mac} dev {outlet}
-            ip route add {SERVER} dev {outlet} table local src {WORLD} congctl lock cubic
-            ip route add local 10.66.0.0/16 dev lo congctl lock cubic
-            ip route add local 10.80.0.0/12 dev lo congctl lock cubic
-            ip route replace local {WORLD} dev lo src {WORLD} congctl lock cubic"
+            ip route add {SERVER} dev {outlet} table local src {WORLD} congctl cubic
+            ip route add local 10.66.0.0/16 dev lo congctl cubic
+            ip route add local 10.80.0.0/12 dev lo congctl cubic
+            ip route replace local {WORLD} dev lo src {WORLD} congctl cubic"
         ))?;
         self.server.run(&format!(
             "ip address add {SERVER}/24 dev {nic} noprefixroute
             ip link set {nic} up
-            ip neighbour add {WORLD} lladdr {world_mac} dev {nic}
-            ip route add default via {WORLD} dev {nic} onlink congctl lock cubic"
+            ip neighbour add {WORLD} lladdr {world_mac} dev {nic}"
         ))?;
+        self.tune(Tuning::STOCK)?;
         // As `packaging/ridgeline.sysctl` has it. Every server that is measured gets it.
         for side in [&self.world, &self.server] {
             side.configure("ipv4/tcp_slow_start_after_idle", 0)?;
@@ -208,6 +227,13 @@ impl Rig {
             self.server.run(&format!("ip address add fd20::2/64 dev {nic} nodad"))?;
         }
         Ok(())
+    }
+
+    /// Sets how the server's kernel sends on connections that open from now on.
+    pub fn tune(&self, Tuning { congestion_control, tso_rtt_log }: Tuning) -> Result<()> {
+        let route = format!("default via {WORLD} dev {} onlink", self.nic.name);
+        self.server.run(&format!("ip route replace {route} congctl {congestion_control}"))?;
+        Ok(self.server.configure("ipv4/tcp_tso_rtt_log", tso_rtt_log)?)
     }
 
     fn imitate_card(&self, wire: &[usize]) -> Result<()> {

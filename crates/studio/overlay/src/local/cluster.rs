@@ -195,7 +195,10 @@ impl Cluster {
     pub fn adopt(&mut self, member: &Member) -> Result<()> {
         let Member { id, role, addresses, .. } = member.clone();
         let file = self.operator.node_file(&id);
-        let command = vec![text(&self.plan.binary)?, "node".to_owned(), text(&file)?];
+        let tweaks = self.plan.tweaks.iter().filter(|tweak| tweak.applies_to(member));
+        let binary = tweaks.rev().find_map(|tweak| tweak.binary.as_ref());
+        let binary = text(binary.unwrap_or(&self.plan.binary))?;
+        let command = vec![binary, "node".to_owned(), text(&file)?];
         self.operator.configure(&id, &self.plan.settings_for(role))?;
         let index = self.processes.len();
         self.processes.push(Process {

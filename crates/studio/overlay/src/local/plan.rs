@@ -54,6 +54,8 @@ pub struct Tweak {
     pub cpus: Vec<usize>,
     /// The address that it listens on, in place of the plan's. It applies to a new folder.
     pub host: Option<IpAddr>,
+    /// The program that it runs, in place of the plan's.
+    pub binary: Option<PathBuf>,
     /// Words to put before its command, such as `nsenter` and its options.
     pub wrapper: Vec<String>,
 }

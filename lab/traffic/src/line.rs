@@ -1,0 +1,93 @@
+//! One direction of a line: a rate limit behind a queue, with random loss.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use ridgeline_proof::Time;
+
+/// It decides each packet's fate, and holds none.
+#[derive(Clone, Copy, Debug)]
+pub struct Line {
+    megabits: f64,
+    queue: Duration,
+    loss_percent: f64,
+    /// When the rate limit has passed all that it has accepted.
+    free_at: Time,
+}
+
+impl Line {
+    /// The rate counts IP headers. A packet that would wait for longer than `queue` is dropped.
+    pub fn new(megabits: f64, queue: Duration, loss_percent: f64) -> Self {
+        Self { megabits, queue, loss_percent, free_at: Time::ZERO }
+    }
+
+    /// When a packet of `bytes` will have crossed, unless it is lost.
+    pub fn cross(
+        &mut self,
+        now: Time,
+        bytes: usize,
+        random: &mut fastrand::Rng,
+        tally: &mut Tally,
+    ) -> Option<Time> {
+        let wait = self.free_at - now;
+        if wait > self.queue {
+            tally.overflowed += 1;
+            return None;
+        }
+        *tally.waits.entry(wait.as_millis() as u64).or_default() += 1;
+        self.free_at = now + wait + time_on_line(bytes, self.megabits);
+        // As on a radio link, a packet that is lost has used its share of the rate.
+        if strikes(random, self.loss_percent) {
+            tally.lost += 1;
+            return None;
+        }
+        Some(self.free_at)
+    }
+}
+
+/// How long `bytes` take at a rate.
+pub fn time_on_line(bytes: usize, megabits: f64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 * 8e-6 / megabits)
+}
+
+/// True this often.
+pub fn strikes(random: &mut fastrand::Rng, percent: f64) -> bool {
+    random.f64() * 100.0 < percent
+}
+
+/// What lines have done.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    /// Packets lost at random.
+    pub lost: u64,
+    /// Packets dropped at a full queue.
+    pub overflowed: u64,
+    /// How many packets waited in a queue for each whole number of milliseconds.
+    waits: BTreeMap<u64, u64>,
+}
+
+impl Tally {
+    /// The packets that were offered.
+    pub fn packets(&self) -> u64 {
+        self.overflowed + self.waits.values().sum::<u64>()
+    }
+
+    /// The wait in the queue that this share of packets stayed within, to the millisecond.
+    pub fn queue_wait(&self, share: f64) -> Duration {
+        let mut left = share * self.waits.values().sum::<u64>() as f64;
+        let reached = self.waits.iter().find(|&(_, &packets)| {
+            left -= packets as f64;
+            left <= 0.0
+        });
+        Duration::from_millis(reached.map_or(0, |(&millis, _)| millis))
+    }
+
+    /// Adds another to it.
+    pub fn absorb(&mut self, other: Self) {
+        self.lost += other.lost;
+        self.overflowed += other.overflowed;
+        for (millis, packets) in other.waits {
+            *self.waits.entry(millis).or_default() += packets;
+        }
+    }
+}

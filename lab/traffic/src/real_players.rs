@@ -1,0 +1,58 @@
+//! How players behind lines of their own fared in a trial.
+
+use std::fmt;
+
+use serde::Serialize;
+
+use crate::rig::{Carried, Lines};
+
+/// What a trial adds for them.
+#[derive(Clone, Debug, Serialize)]
+pub struct LineFigures {
+    /// Checked bytes, as a share of the content that all the lines could carry.
+    pub line_percent: f64,
+    /// The same for the player at the 5th percentile.
+    pub line_percent_p5: f64,
+    /// A packet's median wait in its line's queue.
+    pub queue_p50_ms: u128,
+    /// The 99th percentile.
+    pub queue_p99_ms: u128,
+    /// The share of packets that met a full queue.
+    pub queue_overflow_percent: f64,
+    /// The packets that the server handed to its card at once, on average.
+    pub packets_per_send: f64,
+    /// How late the rig delivered packets, on average. Above 1, it was short of cores.
+    pub rig_late_ms: f64,
+}
+
+impl LineFigures {
+    /// `rates` has the bytes a second that each player got.
+    pub(crate) fn new(lines: &Lines, rates: &[f64], carried: &Carried) -> Self {
+        let capacities = (0..rates.len()).map(|player| lines.capacity(player));
+        let mut shares = Vec::from_iter(rates.iter().zip(capacities.clone()).map(|(a, b)| a / b));
+        shares.sort_by(f64::total_cmp);
+        let packets = carried.tally.packets() as f64;
+        Self {
+            line_percent: 100.0 * rates.iter().sum::<f64>() / capacities.sum::<f64>(),
+            line_percent_p5: 100.0 * shares[shares.len() / 20],
+            queue_p50_ms: carried.tally.queue_wait(0.5).as_millis(),
+            queue_p99_ms: carried.tally.queue_wait(0.99).as_millis(),
+            queue_overflow_percent: 100.0 * carried.tally.overflowed as f64 / packets,
+            packets_per_send: packets / carried.sends as f64,
+            rig_late_ms: carried.lateness.as_secs_f64() * 1e3 / carried.parts as f64,
+        }
+    }
+}
+
+impl fmt::Display for LineFigures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:.1}% of line rate (p5 {:.0}%), ", self.line_percent, self.line_percent_p5)?;
+        write!(f, "queue p50 {} and p99 {} ms, ", self.queue_p50_ms, self.queue_p99_ms)?;
+        write!(f, "{:.2}% overflowed, ", self.queue_overflow_percent)?;
+        write!(f, "{:.1} packets a send", self.packets_per_send)?;
+        if self.rig_late_ms > 1.0 {
+            write!(f, "; the rig ran {:.1} ms late", self.rig_late_ms)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,114 @@
+//! The lines that real players are behind: how fast, how far away and how lossy each is.
+
+use std::str::FromStr;
+use std::time::Duration;
+
+use crate::line::{Line, time_on_line};
+use crate::options::within;
+
+/// However slow a line is, its queue holds this many bytes: 16 full packets.
+const QUEUE_BYTES_MIN: usize = 16 * 1500;
+
+/// The content in a full packet of 1,500 bytes, after IPv4, TCP and its timestamps.
+const CONTENT_SHARE: f64 = 1448.0 / 1500.0;
+
+/// The players' lines, as every benchmark offers them.
+#[derive(Clone, Copy, Debug, clap::Args)]
+#[group(id = "lines")]
+pub struct Lines {
+    /// The rates of real players' lines, spread evenly on a logarithmic scale
+    #[arg(long, value_name = "MBIT/S-MBIT/S", default_value = "5-100")]
+    pub line_rate: Spread,
+    /// Their round trips with an empty queue, spread evenly
+    #[arg(long, value_name = "MS-MS", default_value = "20-80")]
+    pub line_round_trip: Spread,
+    /// The longest wait in a line's queue, which holds 16 packets at least
+    #[arg(long, value_name = "MS", value_parser = within(1, 2000), default_value_t = 50)]
+    pub line_queue: usize,
+    /// The share of the server's packets that a line loses at random
+    #[arg(long, value_name = "PERCENT", value_parser = percentage, default_value_t = 0.1)]
+    pub line_loss: f64,
+}
+
+impl Lines {
+    /// The line of the player with this number.
+    pub(super) fn line(&self, player: usize) -> Line {
+        let megabits = self.megabits(player);
+        let queue = Duration::from_millis(self.line_queue as u64);
+        Line::new(megabits, queue.max(time_on_line(QUEUE_BYTES_MIN, megabits)), self.line_loss)
+    }
+
+    pub(super) fn round_trip(&self, player: usize) -> Duration {
+        let Spread { least, most } = self.line_round_trip;
+        let millis = least + (most - least) * scatter(player, std::f64::consts::SQRT_2);
+        Duration::from_secs_f64(millis / 1e3)
+    }
+
+    /// The most content that a player's line can carry, in bytes a second.
+    pub fn capacity(&self, player: usize) -> f64 {
+        self.megabits(player) * 1e6 / 8.0 * CONTENT_SHARE
+    }
+
+    fn megabits(&self, player: usize) -> f64 {
+        let Spread { least, most } = self.line_rate;
+        least * (most / least).powf(scatter(player, std::f64::consts::GOLDEN_RATIO))
+    }
+}
+
+/// Multiples of an irrational number cover 0 to 1 evenly, however few are taken.
+fn scatter(player: usize, irrational: f64) -> f64 {
+    (0.5 + player as f64 * irrational).fract()
+}
+
+/// A range of positive numbers, written `LEAST-MOST`, or as one number.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Spread {
+    least: f64,
+    most: f64,
+}
+
+impl FromStr for Spread {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (least, most) = text.split_once('-').unwrap_or((text, text));
+        match (least.parse(), most.parse()) {
+            (Ok(least), Ok(most)) if 0.01 <= least && least <= most && most <= 10_000.0 => {
+                Ok(Self { least, most })
+            }
+            _ => Err("expected a number from 0.01 to 10000, or a range such as 5-100"),
+        }
+    }
+}
+
+fn percentage(text: &str) -> Result<f64, &'static str> {
+    let percent = text.parse().ok().filter(|percent| (0.0..=50.0).contains(percent));
+    percent.ok_or("expected a number from 0 to 50")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_few_players_cover_both_ranges() {
+        let (line_rate, line_round_trip) = ("1-100".parse().unwrap(), "20-80".parse().unwrap());
+        let lines = Lines { line_rate, line_round_trip, line_queue: 50, line_loss: 0.0 };
+        let mut quarters = [0; 4];
+        for player in 0..40 {
+            let is_fast = lines.megabits(player) > 10.0;
+            let is_far = lines.round_trip(player) > Duration::from_millis(50);
+            quarters[2 * usize::from(is_fast) + usize::from(is_far)] += 1;
+        }
+        assert!(quarters.iter().all(|players| (8..=12).contains(players)), "{quarters:?}");
+    }
+
+    #[test]
+    fn a_spread_is_one_number_or_two_in_order() {
+        assert_eq!("0.5-1".parse(), Ok(Spread { least: 0.5, most: 1.0 }));
+        assert_eq!("40".parse(), Ok(Spread { least: 40.0, most: 40.0 }));
+        for bad in ["", "0", "9-1", "1-inf", "NaN", "1-2-3"] {
+            assert!(bad.parse::<Spread>().is_err(), "{bad}");
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! Cuts a TCP send of up to 64 KiB into packets, as the server's card would.
+//!
+//! A TUN device with offloads puts `struct virtio_net_hdr` before each IP packet, which says how
+//! large its segments are. A packet whose checksum is marked as unfinished is taken unchecked.
+
+use std::ops::Range;
+
+use etherparse::Ipv4HeaderSlice;
+
+/// Where things are, from the start of the virtio header. The server sends no IP options.
+const GSO_TYPE: usize = 1;
+const GSO_SIZE: usize = 4;
+const IP: usize = 10;
+const TCP: usize = IP + 20;
+
+const FIN_AND_PUSH: u8 = 0x09;
+
+/// What was read from the device.
+#[derive(Debug)]
+pub(super) struct Send {
+    bytes: Box<[u8]>,
+    /// Where the content starts. For a send that is one packet, it counts as all headers.
+    content: usize,
+    segment_bytes: usize,
+}
+
+impl Send {
+    /// `None` unless it is IPv4.
+    pub fn parse(bytes: &[u8]) -> Option<Self> {
+        Ipv4HeaderSlice::from_slice(bytes.get(IP..)?).ok()?;
+        if bytes[GSO_TYPE] == 0 {
+            return Some(Self { bytes: bytes.into(), content: bytes.len(), segment_bytes: 1 });
+        }
+        let content = TCP + 4 * usize::from(bytes.get(TCP + 12)? >> 4);
+        let segment_bytes = u16::from_ne_bytes([bytes[GSO_SIZE], bytes[GSO_SIZE + 1]]).into();
+        Some(Self { bytes: bytes.into(), content, segment_bytes })
+    }
+
+    pub fn destination(&self) -> u32 {
+        self.word(IP + 16)
+    }
+
+    pub fn packets(&self) -> usize {
+        (self.bytes.len() - self.content).div_ceil(self.segment_bytes).max(1)
+    }
+
+    /// The length of one packet, with its IP header.
+    pub fn packet_bytes(&self, packet: usize) -> usize {
+        self.content - IP + self.content_of(packet..packet + 1).len()
+    }
+
+    /// Writes neighbouring packets into `out`, joined as a player's card would join them.
+    pub fn cut(&self, packets: Range<usize>, out: &mut Vec<u8>) {
+        out.clear();
+        if packets.len() == self.packets() {
+            return out.extend_from_slice(&self.bytes);
+        }
+        out.extend_from_slice(&self.bytes[..self.content]);
+        out.extend_from_slice(self.content_of(packets.clone()));
+        if packets.len() == 1 {
+            out[GSO_TYPE] = 0;
+        }
+        if packets.end < self.packets() {
+            out[TCP + 13] &= !FIN_AND_PUSH;
+        }
+        let sequence = self.word(TCP + 4).wrapping_add((packets.start * self.segment_bytes) as u32);
+        out[TCP + 4..][..4].copy_from_slice(&sequence.to_be_bytes());
+        let length = (out.len() - IP) as u16;
+        out[IP + 2..][..2].copy_from_slice(&length.to_be_bytes());
+        let header = Ipv4HeaderSlice::from_slice(&out[IP..]).expect("it was parsed before");
+        let checksum = header.to_header().calc_header_checksum();
+        out[IP + 10..][..2].copy_from_slice(&checksum.to_be_bytes());
+    }
+
+    fn content_of(&self, packets: Range<usize>) -> &[u8] {
+        let content = &self.bytes[self.content..];
+        let end = content.len().min(packets.end * self.segment_bytes);
+        &content[packets.start * self.segment_bytes..end]
+    }
+
+    fn word(&self, at: usize) -> u32 {
+        u32::from_be_bytes(*self.bytes[at..].first_chunk().expect("it is in the headers"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use etherparse::{PacketBuilder, SlicedPacket, TransportSlice};
+
+    use super::*;
+
+    #[test]
+    fn each_part_has_its_own_bytes_and_sequence_number() {
+        let content: Vec<u8> = (0..250).collect();
+        let mut bytes = [[1, 1], [0, 0], 100_u16.to_ne_bytes(), [0, 0], [0, 0]].concat();
+        let ip = PacketBuilder::ipv4([10, 20, 0, 2], [10, 80, 0, 1], 64);
+        ip.tcp(1, 2, u32::MAX - 99, 0).fin().write(&mut bytes, &content).unwrap();
+        let (send, mut out) = (Send::parse(&bytes).unwrap(), Vec::new());
+        assert_eq!((send.packets(), send.packet_bytes(0), send.packet_bytes(2)), (3, 140, 90));
+        for (packets, sequence, part) in [(0..2, u32::MAX - 99, 0..200), (2..3, 100, 200..250)] {
+            send.cut(packets, &mut out);
+            let packet = SlicedPacket::from_ip(&out[IP..]).unwrap();
+            let Some(TransportSlice::Tcp(tcp)) = packet.transport else { panic!("{packet:?}") };
+            assert_eq!((tcp.sequence_number(), tcp.fin()), (sequence, part.end == 250));
+            assert_eq!(tcp.payload(), &content[part]);
+        }
+    }
+}
