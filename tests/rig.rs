@@ -56,3 +56,17 @@ fn nothing_is_left_after_sigkill() {
     bench.kill().and_then(|()| bench.wait()).unwrap();
     eventually("the link and the files to go", || !has_link() && !has_files());
 }
+
+#[test]
+fn real_players_are_held_to_their_lines_and_wait_a_round_trip() {
+    let options = "bench --rig nic --real-players --no-flood --line-rate 8 --line-round-trip 100 \
+        --line-loss 1 --files 2 --file-size 1MiB --players 4 --via plain-http --seconds 2";
+    let figures = &Outcome::of(&mut lab(options)).succeeds()["quiet"];
+    let share = figures["line_percent"].as_f64().unwrap();
+    // What waited behind a lost packet may be counted in the window after it crossed.
+    assert!(share > 0.0 && share < 125.0, "{figures}");
+    // One round trip opens the connection, and another brings the answer.
+    assert!(figures["first_byte_max_ms"].as_f64() > Some(200.0), "{figures}");
+    assert!(figures["cpu_seconds_per_gb"].as_f64() > Some(0.0), "{figures}");
+    assert_eq!(figures["failed"], 0, "{figures}");
+}

@@ -12,7 +12,7 @@ mod work;
 
 use std::path::PathBuf;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use ridgeline_traffic::options::{Steps, or_all, within};
 use ridgeline_traffic::rig;
 
@@ -25,7 +25,15 @@ use self::work::{Server, Work};
 pub struct Args {
     #[command(flatten)]
     network: rig::Options,
-    /// Only these kinds of work [default: all]
+    #[command(flatten)]
+    lines: rig::Lines,
+    /// Another build of ridgeline, for the relays to run
+    #[arg(long, value_name = "FILE")]
+    relay_program: Option<PathBuf>,
+    /// Players at once for each worker [default: as many as the work calls for]
+    #[arg(long, value_name = "N", value_parser = within(1, 100_000))]
+    players: Option<usize>,
+    /// Only these kinds of work [default: all that the rig allows]
     #[arg(long, value_enum, value_delimiter = ',')]
     work: Vec<Work>,
     /// Only these servers [default: all that the rig allows]
@@ -40,10 +48,10 @@ pub struct Args {
     /// Divide the number of files by this, for a quick look
     #[arg(long, value_name = "N", value_parser = within(1, 16), default_value_t = 1)]
     shrink: usize,
-    /// A folder on tmpfs, for every server's files
+    /// A folder on tmpfs, for the work that calls for one
     #[arg(long, value_name = "DIR", default_value = "/dev/shm")]
     tmpfs: PathBuf,
-    /// A folder on a real disk, for the work that calls for one
+    /// A folder on a real disk, for all other work
     #[arg(long, value_name = "DIR", default_value = "/var/tmp")]
     disk: PathBuf,
     /// A Markdown page whose marked section gets the tables; the chart is written beside it
@@ -57,13 +65,16 @@ pub fn run(args: &Args, step: Steps<'_>) -> Result<Results> {
     if let Some(server) = args.servers.iter().find(|server| !allowed(server)) {
         bail!("\"{server}\" needs --rig nic");
     }
+    let is_possible =
+        |work: &Work| args.network.rig == rig::Kind::Nic || *work != Work::RealPlayers;
+    ensure!(args.work.iter().all(is_possible), "real players need --rig nic");
     let servers: Vec<_> = or_all(&args.servers).iter().copied().filter(allowed).collect();
     let mut programs = servers.iter().flat_map(|server| server.programs());
     programs.try_for_each(|program| daemon::find(program).map(drop))?;
     let page = args.page.as_deref().map(results::Page::open).transpose()?;
     let mut results = Results::new(args.network.rig)?;
     for repeat in 1..=args.repeats {
-        for &work in or_all(&args.work) {
+        for work in or_all(&args.work).iter().copied().filter(is_possible) {
             let chosen: Vec<_> = work.servers().iter().filter(|s| servers.contains(s)).collect();
             for alike in chosen.chunk_by(|a, b| a.machine() == b.machine()) {
                 step(&format!("run {repeat}, {work}: publishing"))?;

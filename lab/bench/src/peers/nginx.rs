@@ -42,13 +42,15 @@ pub(super) fn cache(
     tuning: Tuning<'_>,
 ) -> Result<(Daemon, SocketAddr)> {
     let address = place.address;
-    let listen =
-        tuning.tls.map_or(format!("listen {address};"), |Certificate { chain, key, .. }| {
+    let listen = tuning.tls.map_or(
+        format!("listen {address} backlog=16384;"),
+        |Certificate { chain, key, .. }| {
             format!(
-                "listen {address} ssl; ssl_protocols TLSv1.3;
+                "listen {address} backlog=16384 ssl; ssl_protocols TLSv1.3;
             ssl_certificate {chain:?}; ssl_certificate_key {key:?};"
             )
-        });
+        },
+    );
     let reading = if tuning.reads_disk { "aio threads;" } else { "" };
     let site = format!(
         r#"proxy_cache_path cache levels=1 keys_zone=files:64m inactive=1d use_temp_path=off;
@@ -94,8 +96,8 @@ fn start(stage: &Stage, place: &Place, site: &str) -> Result<(Daemon, SocketAddr
     let temporary = temporary.map(|kind| format!("{kind}_temp_path {kind};")).join(" ");
     let workers = place.cores.len();
     let settings = format!(
-        "{user} daemon off; pid pid; worker_processes {workers};
-        events {{ worker_connections 4096; }}
+        "{user} daemon off; pid pid; worker_processes {workers}; worker_rlimit_nofile 65536;
+        events {{ worker_connections 32768; }}
         http {{
             {temporary}
             access_log off;

@@ -42,7 +42,11 @@ impl Row {
     }
 
     pub fn unit(&self) -> &'static str {
-        if self.work.is_small() { "files/s" } else { "MB/s" }
+        match self.work {
+            Work::RealPlayers => "MB/processor s",
+            work if work.is_small() => "files/s",
+            _ => "MB/s",
+        }
     }
 
     fn median(&self) -> &Run {
@@ -51,7 +55,11 @@ impl Row {
 }
 
 fn speed(work: Work, Run { figures, .. }: &Run) -> f64 {
-    if work.is_small() { figures.downloads_per_second } else { figures.megabytes_per_second }
+    match work {
+        Work::RealPlayers => 1e3 / figures.cpu_seconds_per_gb,
+        work if work.is_small() => figures.downloads_per_second,
+        _ => figures.megabytes_per_second,
+    }
 }
 
 impl Results {
@@ -79,25 +87,27 @@ impl Results {
 
     fn write_rows(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "| Work | Server | Median | Range | p99 ms | Failed | Cores: own + receiving ")?;
-        writeln!(f, "| Writes skipped |\n|---|---|--:|--:|--:|--:|--:|--:|")?;
+        writeln!(f, "| Notes |\n|---|---|--:|--:|--:|--:|--:|--:|")?;
         for row @ Row { work, server, runs } in &self.rows {
             let [least, most] = [0, runs.len() - 1].map(|at| speed(*work, &runs[at]));
             let Run { figures, writes_skipped_percent } = row.median();
             let Figures { p99_ms, server_cores, receive_cores, .. } = figures;
             let p99 = p99_ms.map_or("never".into(), |ms| format!("{ms:.1}"));
             let failed: u64 = runs.iter().map(|run| run.figures.failed).sum();
-            let skipped = writes_skipped_percent.map(|percent| format!("{percent:.0}% "));
+            let skipped =
+                writes_skipped_percent.map(|percent| format!("{percent:.0}% of writes skipped "));
+            let notes = figures.lines.as_ref().map(|lines| format!("{lines} ")).or(skipped);
             write!(f, "| {work} | {server} | {:.0} {} ", row.speed(), row.unit())?;
             write!(f, "| {least:.0}-{most:.0} | {p99} | {failed} ")?;
             write!(f, "| {server_cores:.2} + {receive_cores:.2} ")?;
-            writeln!(f, "| {}|", skipped.unwrap_or_default())?;
+            writeln!(f, "| {}|", notes.unwrap_or_default())?;
         }
         Ok(())
     }
 
     fn write_goals(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "| Work | Comparison | Goal | Measured | |\n|---|---|--:|--:|---|")?;
-        for (work, ours, goal, theirs) in GOALS {
+        for (work, ours, goal, theirs) in GOALS.iter().copied() {
             let speed = |server| Some(self.rows[self.position(work, server)?].speed());
             if let Some(ratio) = speed(ours).zip(speed(theirs)).map(|(ours, theirs)| ours / theirs)
             {

@@ -37,22 +37,32 @@ impl Round {
         let flooded = machine == Machine::Flooded;
         if network.rig == rig::Kind::Nic {
             network.receive_cores = network.receive_cores.max(flooded.into());
-            network.no_udp_offload |= machine == Machine::NoUdpOffload;
         }
         let attackers = if flooded { attack::cores_for(&FULL_FLOOD) } else { 0 };
         let needs = Needs { server: workers, attackers, cached: !work.is_cold() };
         let folder = if work.is_on_disk() { &args.disk } else { &args.tmpfs };
         check_file_system(folder, work)?;
-        let venue = Venue { folder: folder.clone(), ..Venue::open(&network, needs)? };
+        let venue = Venue {
+            folder: folder.clone(),
+            relay_program: args.relay_program.clone(),
+            ..Venue::open(&network, needs)?
+        };
         let stage = Stage::start(venue, Role::Edge, &[work.settings(workers, shrink)])?;
         let library = work.library("files", workers, shrink);
         let window = Duration::from_secs(args.seconds as u64);
-        let trial = stage.publish(library, work.players() * workers, window)?;
+        let players = args.players.unwrap_or(work.players());
+        let mut trial = stage.publish(library, players * workers, window)?;
+        if work == Work::RealPlayers {
+            trial = trial.behind(args.lines);
+        }
         Ok(Self { work, machine, shrink, stage, trial, spoilt: false, replaced: false })
     }
 
     /// Ridgeline's servers must come first, since the others take the edge's place.
     pub fn measure(&mut self, server: Server) -> Result<Run> {
+        if let Some(rig) = self.stage.rig() {
+            rig.tune(server.tuning(self.work))?;
+        }
         if server.is_ours() { self.measure_ours(server) } else { self.measure_peer(server) }
             .with_context(|| format!("cannot measure {server}"))
     }

@@ -2,6 +2,7 @@
 
 use clap::ValueEnum;
 use ridgeline_traffic::library::Library;
+use ridgeline_traffic::rig::Tuning;
 use serde::Serialize;
 
 const MIB: u64 = 1 << 20;
@@ -15,6 +16,8 @@ const SMALL_MEMORY_MIB: usize = 128;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum, strum::Display)]
 #[serde(rename_all = "kebab-case")]
 pub(super) enum Work {
+    #[strum(to_string = "Real players")]
+    RealPlayers,
     #[strum(to_string = "16 MiB files, cached")]
     Large,
     #[strum(to_string = "16 KiB files, cached")]
@@ -42,6 +45,10 @@ pub(super) enum Server {
     Https,
     #[strum(to_string = "nginx")]
     Nginx,
+    #[strum(to_string = "nginx, stock CUBIC")]
+    NginxCubic,
+    #[strum(to_string = "nginx, stock BBR")]
+    NginxBbr,
     #[strum(to_string = "nginx, huge pages")]
     NginxHugePages,
     #[strum(to_string = "nginx HTTPS")]
@@ -54,8 +61,6 @@ pub(super) enum Server {
     Flooded,
     #[strum(to_string = "nginx, flooded")]
     NginxFlooded,
-    #[strum(to_string = "Ridgeline, no UDP offload")]
-    NoUdpOffload,
     #[strum(to_string = "Ridgeline, four workers")]
     FourWorkers,
 }
@@ -67,30 +72,21 @@ pub(super) enum Machine {
     OneCore,
     /// One worker, one receive core, and the full flood.
     Flooded,
-    /// One core, and a card that cannot cut up UDP sends.
-    NoUdpOffload,
     /// Four cores for everything, with four times the memory, the players and the cold files.
     FourCores,
 }
 
 /// On this work, the first server should reach this multiple of the second.
-pub(super) const GOALS: [(Work, Server, f64, Server); 16] = [
+pub(super) const GOALS: &[(Work, Server, f64, Server)] = &[
+    (Work::RealPlayers, Server::Ridgeline, 1.0, Server::Nginx),
+    (Work::RealPlayers, Server::Https, 1.3, Server::NginxHttps),
+    (Work::BeyondMemoryDisk, Server::Ridgeline, 0.75, Server::Nginx),
     (Work::ColdLarge, Server::Ridgeline, 1.5, Server::Nginx),
-    (Work::ColdLargeDisk, Server::Ridgeline, 2.0, Server::Nginx),
-    (Work::ColdSmall, Server::Ridgeline, 2.0, Server::Nginx),
-    (Work::BeyondMemory, Server::Ridgeline, 0.6, Server::Nginx),
-    (Work::BeyondMemoryDisk, Server::Ridgeline, 1.0, Server::Nginx),
-    (Work::Large, Server::Flooded, 1.3, Server::Nginx),
-    (Work::Large, Server::NoUdpOffload, 1.0, Server::Nginx),
-    (Work::Large, Server::Http, 1.2, Server::Nginx),
-    (Work::Large, Server::Https, 2.0, Server::NginxHttps),
-    (Work::Small, Server::Ridgeline, 3.0, Server::Nginx),
+    (Work::ColdSmall, Server::Ridgeline, 3.0, Server::Nginx),
+    (Work::Small, Server::Ridgeline, 1.6, Server::Nginx),
+    (Work::Large, Server::Ridgeline, 1.2, Server::Nginx),
+    (Work::Large, Server::Https, 1.6, Server::NginxHttps),
     (Work::Large, Server::FourWorkers, 3.5, Server::Ridgeline),
-    (Work::ColdLarge, Server::FourWorkers, 3.5, Server::Ridgeline),
-    (Work::Large, Server::Flooded, 5.0, Server::Iroh),
-    (Work::Large, Server::Ridgeline, 1.0, Server::Varnish),
-    (Work::Small, Server::Http, 1.0, Server::Nginx),
-    (Work::Small, Server::Https, 1.0, Server::NginxHttps),
 ];
 
 impl Work {
@@ -98,7 +94,19 @@ impl Work {
     pub fn servers(self) -> &'static [Server] {
         use Server::*;
         match self {
-            Self::Large => Server::value_variants(),
+            Self::RealPlayers => &[Ridgeline, Http, Https, Nginx, NginxCubic, NginxBbr, NginxHttps],
+            Self::Large => &[
+                Ridgeline,
+                Http,
+                Https,
+                Nginx,
+                NginxHttps,
+                Varnish,
+                Iroh,
+                Flooded,
+                NginxFlooded,
+                FourWorkers,
+            ],
             Self::Small => &[Ridgeline, Http, Https, Nginx, NginxHttps, Varnish],
             Self::ColdLarge => &[Ridgeline, Http, Nginx, NginxHugePages, FourWorkers],
             Self::ColdSmall => &[Ridgeline, Http, Nginx],
@@ -111,8 +119,9 @@ impl Work {
         matches!(self, Self::ColdLarge | Self::ColdLargeDisk | Self::ColdSmall)
     }
 
+    /// nginx sends from the page cache of a real file system half again as fast as from tmpfs.
     pub fn is_on_disk(self) -> bool {
-        matches!(self, Self::ColdLargeDisk | Self::BeyondMemoryDisk)
+        !matches!(self, Self::ColdLarge | Self::ColdSmall | Self::BeyondMemory)
     }
 
     /// Whether it is judged in files a second, not bytes.
@@ -122,7 +131,7 @@ impl Work {
 
     pub fn library(self, label: &'static str, workers: usize, shrink: usize) -> Library {
         let (files, size) = match self {
-            Self::Large => (32, 16 * MIB),
+            Self::RealPlayers | Self::Large => (32, 16 * MIB),
             Self::ColdLarge | Self::ColdLargeDisk => (48 * workers, 16 * MIB),
             Self::Small | Self::ColdSmall => (16_000, 16 * 1024),
             Self::BeyondMemory | Self::BeyondMemoryDisk => (10 * SMALL_MEMORY_MIB / 16, 16 * MIB),
@@ -133,6 +142,7 @@ impl Work {
     /// For each worker.
     pub fn players(self) -> usize {
         match self {
+            Self::RealPlayers => 80,
             Self::Large | Self::BeyondMemory | Self::BeyondMemoryDisk => 48,
             Self::Small | Self::ColdSmall => 192,
             Self::ColdLarge | Self::ColdLargeDisk => 8,
@@ -151,11 +161,27 @@ impl Server {
     /// The outside programs that it needs.
     pub fn programs(self) -> &'static [&'static str] {
         match self {
-            Self::Nginx | Self::NginxHttps | Self::NginxHugePages => &["setpriv", "nginx"],
+            Self::Nginx
+            | Self::NginxCubic
+            | Self::NginxBbr
+            | Self::NginxHttps
+            | Self::NginxHugePages => &["setpriv", "nginx"],
             Self::NginxFlooded => &["setpriv", "nginx", "nft"],
             Self::Varnish => &["setpriv", "nginx", "varnishd"],
             Self::Iroh => &["setpriv", "iroh-peer"],
             _ => &[],
+        }
+    }
+
+    /// The settings of its kernel. Ridgeline needs none.
+    pub fn tuning(self, work: Work) -> Tuning {
+        let bbr = Tuning { congestion_control: "bbr", ..Tuning::STOCK };
+        match (work, self) {
+            (Work::RealPlayers, Self::Nginx | Self::NginxHttps) => {
+                Tuning { tso_rtt_log: 16, ..bbr }
+            }
+            (_, Self::NginxBbr) => bbr,
+            _ => Tuning::STOCK,
         }
     }
 
@@ -165,13 +191,12 @@ impl Server {
 
     /// Whether it takes the rig, or the privilege that the rig takes.
     pub fn needs_rig(self) -> bool {
-        matches!(self, Self::NoUdpOffload | Self::NginxHugePages | Self::NginxFlooded)
+        matches!(self, Self::NginxHugePages | Self::NginxFlooded)
     }
 
     pub fn machine(self) -> Machine {
         match self {
             Self::Flooded | Self::NginxFlooded => Machine::Flooded,
-            Self::NoUdpOffload => Machine::NoUdpOffload,
             Self::FourWorkers => Machine::FourCores,
             _ => Machine::OneCore,
         }

@@ -111,7 +111,7 @@ impl<'a> LastMile<'a> {
         let (address, mask) = (0x0a50_0000 | index, 0xfff0_0000 | (count - 1));
         self.rig.world.configure(&format!("ipv4/conf/{name}/rp_filter"), 0)?;
         self.rig.world.run(&format!(
-            "ip link set {name} txqueuelen 65536 up
+            "ip link set {name} txqueuelen 10000 up
             tc qdisc replace dev {name} root noqueue
             tc filter add dev {WORLD_INTERFACE} ingress protocol ip preference 1 u32 \
                 match u32 {address:#x} {mask:#x} at 16 action mirred egress redirect dev {name}"
