@@ -204,7 +204,7 @@ fn warn_of_weak_points(operator: &Operator) -> Result<()> {
     Ok(())
 }
 
-/// A replica that lost its disk asks only its seeds. If they lack the others, it founds a registry.
+/// A replica that lost its disk asks its seeds. If they lack the others, it waits to be called.
 fn seeds_advice(changed: &Member) -> &'static str {
     match changed.role {
         Role::Registry => "Copy each other replica's new seeds.toml to its host too.\n",

@@ -27,6 +27,12 @@ enum Action {
         /// Replaced only once the copy is whole
         file: PathBuf,
     },
+    /// Found a new overlay's registry, where its first replica cannot delete its founding.permit
+    #[cfg(unix)]
+    Found {
+        /// The file of a stopped replica whose data folder is empty
+        node_file: PathBuf,
+    },
     /// Begin again from a backup, when no replica's state is left
     #[cfg(unix)]
     Restore {
@@ -50,6 +56,15 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     match args.action {
         Action::Backup { file } => {
             backup(context, &file).with_context(|| format!("cannot back up to {}", file.display()))
+        }
+        #[cfg(unix)]
+        Action::Found { node_file } => {
+            let node = NodeFile::load(&node_file)?;
+            let era = recovery::found(&node.identity()?, node.data_dir(), &node.seeds()?)?;
+            // Best effort: a replica that has state also tries, and says so if it cannot.
+            let _ = std::fs::remove_file(node.founding_permit());
+            let text = format!("Founded the registry, with era {era}. Start every replica.");
+            Ok(Report::new(text, json!({"era": era})))
         }
         #[cfg(unix)]
         Action::Restore { backup, node_file } => {

@@ -204,6 +204,58 @@ fn relays_follow_a_restored_and_then_a_recovered_registry() {
     }
 }
 
+fn one_replica() -> Overlay {
+    Overlay::start_with(|it| (it.registries, it.origins, it.cores, it.edges) = (1, 1, 1, 1))
+}
+
+#[test]
+fn a_wiped_replica_whose_seeds_name_only_itself_rejoins_and_founds_nothing() {
+    let mut overlay = one_replica();
+    let seeds = overlay.path("cluster/nodes/registry-0/seeds.toml");
+    let first_seeds = fs::read(&seeds).unwrap();
+    overlay.publish("/studio/kept", b"kept");
+    REPLICAS[1..].iter().for_each(|id| overlay.add_node(id, "--role registry --region region-0"));
+    eventually("all vote", || overlay.metrics("registry-1").unwrap().sum("registry_voters") == 3.0);
+
+    fs::write(&seeds, first_seeds).unwrap();
+    overlay.wipe("registry-0");
+    overlay.revive("registry-0");
+    let entries = || overlay.metrics("registry-0").unwrap().sum("registry_catalogue_entries");
+    eventually("it has the others' catalogue", || entries() == 1.0);
+    overlay.line("overlay sync").succeeds();
+    assert_eq!(overlay.get("/studio/kept", &[]).unwrap(), b"kept");
+    overlay.revoke_key();
+}
+
+#[test]
+fn no_node_follows_a_second_founding_even_after_its_own_restart() {
+    let mut overlay = one_replica();
+    overlay.publish("/studio/kept", b"kept");
+    overlay.line("registry backup backup").succeeds();
+    let file = node_file(&overlay, "registry-0");
+    overlay.wipe("registry-0");
+    overlay.restart("registry-0").unwrap();
+    let log = overlay.path("cluster/logs/registry-0.log");
+    eventually("it says why it waits", || fs::read_to_string(&log).unwrap().contains("any state"));
+
+    overlay.kill("registry-0").unwrap();
+    overlay.ridgeline(&["registry", "found", &file]).succeeds();
+    overlay.revive("registry-0");
+    for id in ["origin-0", "core-0"] {
+        overlay.restart(id).unwrap();
+        let refusals = |metrics: ridgeline_watch::Metrics| {
+            metrics.sum_where("follower_round_failures", "reason", "other_founding")
+        };
+        eventually("it refuses", || overlay.metrics(id).is_ok_and(|it| refusals(it) > 0.0));
+        assert_eq!(overlay.metrics(id).unwrap().sum("follower_leased"), 0.0);
+    }
+
+    overlay.wipe("registry-0");
+    overlay.ridgeline(&["registry", "restore", "backup", &file]).succeeds();
+    overlay.revive("registry-0");
+    eventually("the name is back", || overlay.get("/studio/kept", &[]) == Ok(b"kept".to_vec()));
+}
+
 #[cfg(feature = "lab")]
 #[test]
 fn floods_on_the_leaders_ports_stop_no_round() {

@@ -60,9 +60,17 @@ pub struct Seeds {
 }
 
 impl NodeSection {
+    /// The name of the file that lets one replica found the registry, once.
+    pub const FOUNDING_PERMIT: &str = "founding.permit";
+
     /// What `drain_seconds` is unless the file says otherwise.
     pub fn drain_seconds_default() -> u64 {
         60
+    }
+
+    /// Where a replica's permit to found the registry is, if it has one: beside its seeds.
+    pub fn founding_permit(&self) -> PathBuf {
+        self.seeds.with_file_name(Self::FOUNDING_PERMIT)
     }
 
     /// Reads the seeds as they were signed.

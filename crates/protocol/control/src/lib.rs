@@ -21,3 +21,7 @@ pub use identity::{Credential, Identity, IdentityError, Peer};
 pub use link::{Link, LinkError, LinkReader, LinkWriter, Purpose, connect, dial, within};
 pub use listener::{Admission, Listener, local_address};
 pub use warnings::{OUTGOING, Warnings, explain_reset, warn_refused};
+
+/// How much of the control protocol this build knows. Version 0.2 is level 0, and each level only
+/// adds. Send a peer nothing above [`Link::level`].
+pub const LEVEL: u8 = 1;

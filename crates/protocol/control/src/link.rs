@@ -173,6 +173,7 @@ pub struct Link {
     credential: Credential,
     pub(crate) key: PublicKey,
     purpose: Purpose,
+    level: u8,
     remote: SocketAddr,
     pub(crate) reader: LinkReader,
     writer: LinkWriter,
@@ -268,6 +269,7 @@ impl Link {
         let (tcp, connection) = stream.get_ref();
         let remote = tcp.peer_addr()?;
         let key = tls::peer_key(connection).ok_or(LinkError::Stranger)?;
+        let level = tls::level(connection);
         let (read, write) = tokio::io::split(stream);
         let frames =
             LengthDelimitedCodec::builder().max_frame_length(SHORT_FRAME_BYTES_MAX).new_read(read);
@@ -288,7 +290,16 @@ impl Link {
             }
         };
         reader.limit_frames(frame_bytes_max);
-        Ok(Self { peer, credential: theirs.credential, key, purpose, remote, reader, writer })
+        Ok(Self {
+            peer,
+            credential: theirs.credential,
+            key,
+            purpose,
+            level,
+            remote,
+            reader,
+            writer,
+        })
     }
 
     #[cfg(feature = "testing")]
@@ -305,7 +316,7 @@ impl Link {
         let peer = credential.check(other.anchor(), &key).expect("an identity has been checked");
         let reader = LinkReader { frames: Frames::Channel(receive), slot: None };
         let writer = LinkWriter(Sink::Channel(send));
-        Self { peer, credential, key, purpose, remote, reader, writer }
+        Self { peer, credential, key, purpose, level: crate::LEVEL, remote, reader, writer }
     }
 
     /// Who is at the other end.
@@ -316,6 +327,11 @@ impl Link {
     /// What the link carries.
     pub fn purpose(&self) -> Purpose {
         self.purpose
+    }
+
+    /// The highest [`crate::LEVEL`] that both ends know.
+    pub fn level(&self) -> u8 {
+        self.level
     }
 
     /// The other end's address.

@@ -19,8 +19,8 @@ use rustls::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-/// The version of every control message.
-const ALPN: &[u8] = b"ridgeline/2";
+/// The name of each [`crate::LEVEL`], from 0 up. A link is of the highest that both ends know.
+const ALPN: [&[u8]; crate::LEVEL as usize + 1] = [b"ridgeline/2", b"ridgeline/3"];
 
 pub(crate) struct Tls {
     pub(crate) connector: TlsConnector,
@@ -32,6 +32,7 @@ impl Tls {
         let provider = Arc::new(aws_lc_rs::default_provider());
         let verifier = Arc::new(KeyHolder(provider.signature_verification_algorithms));
         let key = raw_key(secret);
+        let protocols: Vec<_> = ALPN.iter().rev().map(|name| name.to_vec()).collect();
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])
@@ -41,7 +42,7 @@ impl Tls {
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
                 key.clone(),
             )));
-        client.alpn_protocols = vec![ALPN.to_vec()];
+        client.alpn_protocols = protocols.clone();
         client.resumption = Resumption::disabled();
 
         let mut server = ServerConfig::builder_with_provider(provider)
@@ -49,7 +50,7 @@ impl Tls {
             .expect("the provider has TLS 1.3")
             .with_client_cert_verifier(verifier)
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
-        server.alpn_protocols = vec![ALPN.to_vec()];
+        server.alpn_protocols = protocols;
         server.send_tls13_tickets = 0;
 
         Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() }
@@ -62,6 +63,10 @@ fn raw_key(secret: &SecretKey) -> Arc<CertifiedKey> {
         .expect("the provider reads PKCS #8 Ed25519 keys");
     let public = key.public_key().expect("the provider exports Ed25519 public keys").to_vec();
     Arc::new(CertifiedKey::new(vec![public.into()], key))
+}
+
+pub(crate) fn level(connection: &CommonState) -> u8 {
+    ALPN.iter().position(|name| Some(*name) == connection.alpn_protocol()).unwrap_or(0) as u8
 }
 
 /// The key that the peer proved it holds, once the handshake is over.

@@ -11,8 +11,8 @@ use crate::{Hash, Invalid, Member, PublicKey, Record, Role, Signed, TablesHead, 
 pub struct Bulletin {
     /// The root of this round's nonce tree.
     pub nonces: Hash,
-    /// Grows when the operator restores a backup or forces a recovery. Only then can the tables
-    /// or the catalogue go back.
+    /// Which registry this is: see [`crate::era`]. Only in a new era can the tables or the
+    /// catalogue go back.
     pub era: u64,
     /// Within an era, grows with every change.
     pub sequence: u64,

@@ -17,6 +17,7 @@ mod bulletin;
 pub mod catalogue;
 pub mod codec;
 mod digest;
+pub mod era;
 mod hash;
 mod keys;
 pub mod lab;

@@ -4,7 +4,7 @@ use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 
-use ridgeline_control::{LinkError, Purpose, dial};
+use ridgeline_control::{LinkError, OUTGOING, Purpose, dial};
 use ridgeline_durable::blocking;
 use ridgeline_metrics::count_reason;
 use ridgeline_proof::{Attestation, Tables, codec, lab};
@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::follower::{Joined, Shared, lease_now};
 use crate::limits::{FLIGHT_TIME_MAX, LINK_IDLE_MAX, LINK_REQUESTS_MAX, RECENT_VIEWS_MAX};
-use crate::{Action, Attempt, Finished, Observer, Rounds, View, pages, parents_of};
+use crate::{Action, Attempt, Failure, Finished, Observer, Rounds, View, pages, parents_of};
 
 type Request = (Attempt, RoundRequest);
 
@@ -74,7 +74,7 @@ async fn run_link(shared: Arc<Shared>, parent: SocketAddr, mut requests: mpsc::R
     if let Err(error) = exchange(&shared, parent, &mut requests, &mut sent).await {
         tracing::debug!("rounds through {parent}: {error}");
         if matches!(error, LinkError::Closed) && !sent.is_empty() {
-            ridgeline_control::OUTGOING.warn(format_args!(
+            OUTGOING.warn(format_args!(
                 "{parent} closed the link without answering. Unless it is starting or stopping, \
                  this node is expelled or has a newer key"
             ));
@@ -120,7 +120,16 @@ fn report(shared: &Shared, attempt: Attempt, reply: Option<RoundReply>) {
     let mut rounds = shared.rounds.lock();
     match rounds.handle_reply(lease_now(), attempt, reply) {
         Ok(()) => publish(shared, &mut rounds),
-        Err(failure) => count_reason(&shared.metrics.round_failures, failure),
+        Err(failure) => {
+            count_reason(&shared.metrics.round_failures, failure);
+            if matches!(failure, Failure::OtherFounding | Failure::WentBack) {
+                OUTGOING.warn(format_args!(
+                    "{} speaks for a registry that was founded anew or has lost state. This node \
+                     follows such a one only after `ridgeline registry restore` or `recover`",
+                    attempt.parent
+                ));
+            }
+        }
     }
     shared.poke.notify_one();
 }

@@ -147,7 +147,7 @@ impl Follower {
     ) -> io::Result<Self> {
         let me = identity.member().ok_or(io::Error::other("the credential is not a node's"))?;
         let (saved, catalogue) = Saved::open(data_dir, *identity.anchor())?;
-        let lease = Lease::new(saved.anchor, saved.era, saved.revoked.clone());
+        let lease = Lease::new(saved.anchor, saved.mark, saved.revoked.clone());
         let mut rounds = Rounds::new(lease, Pace::of(me.role), random_bytes());
         rounds.set_parents(driver::with_seeds(saved.parents.clone(), &seeds));
         Ok(Self(Arc::new_cyclic(|shared| Shared {

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use ridgeline_proof::limits::LEASE;
-use ridgeline_proof::{Bulletin, Confirmed, GrantedKey, KeyId, PublicKey, Tables, Time, lab};
+use ridgeline_proof::{Bulletin, Confirmed, GrantedKey, KeyId, PublicKey, Tables, Time, era, lab};
 use ridgeline_wire::Refusal;
+use serde::{Deserialize, Serialize};
 
 use crate::Failure;
 
@@ -20,6 +21,35 @@ pub struct View {
     /// It reflects everything that was acknowledged before this time, which is on the clock of
     /// [`Time::counting_pauses`].
     pub drawn: Time,
+}
+
+/// How far the registry is known to have got. A node keeps this across restarts, and follows no
+/// other founding, no earlier era, and no registry that has lost part of this one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    pub(crate) era: u64,
+    pub(crate) sequence: u64,
+    pub(crate) catalogue_size: u64,
+}
+
+impl Mark {
+    pub(crate) fn of(bulletin: &Bulletin) -> Self {
+        let Bulletin { era, sequence, catalogue, .. } = *bulletin;
+        Self { era, sequence, catalogue_size: catalogue.size }
+    }
+
+    /// Whether `next` is at least as far on, or why it is not the registry's.
+    fn is_reached_by(self, next: Self) -> Result<bool, Failure> {
+        if next.era == self.era {
+            Ok(next.sequence >= self.sequence && next.catalogue_size >= self.catalogue_size)
+        } else if era::replaces(next.era, self.era) {
+            Ok(true)
+        } else if era::are_rivals(next.era, self.era) {
+            Err(Failure::OtherFounding)
+        } else {
+            Err(Failure::FormerRegistry)
+        }
+    }
 }
 
 /// Which keys may be used, and until when. A snapshot that the send path reads without a lock.
@@ -55,21 +85,21 @@ impl Permits {
 #[derive(Debug)]
 pub struct Lease {
     anchor: PublicKey,
-    era: u64,
+    mark: Option<Mark>,
+    /// When `mark` was first heard of.
+    marked: Time,
     view: Option<Arc<View>>,
-    /// When `view` was last replaced.
-    received: Time,
     revoked: BTreeSet<KeyId>,
     unpurged: BTreeSet<KeyId>,
     permits: Permits,
 }
 
 impl Lease {
-    /// No lease, and what an earlier run knew: the registry's era and the revoked keys.
-    pub fn new(anchor: PublicKey, era: u64, revoked: BTreeSet<KeyId>) -> Self {
+    /// No lease, and what an earlier run knew: the registry's mark and the revoked keys.
+    pub fn new(anchor: PublicKey, mark: Option<Mark>, revoked: BTreeSet<KeyId>) -> Self {
         let keys = Arc::new(revoked.iter().map(|&key| (key, None)).collect());
         let (permits, unpurged) = (Permits { until: Time::ZERO, keys }, revoked.clone());
-        Self { anchor, era, view: None, received: Time::ZERO, revoked, unpurged, permits }
+        Self { anchor, mark, marked: Time::ZERO, view: None, revoked, unpurged, permits }
     }
 
     /// The operator's public key.
@@ -80,6 +110,11 @@ impl Lease {
     /// The newest state known.
     pub fn view(&self) -> Option<&Arc<View>> {
         self.view.as_ref()
+    }
+
+    /// How far the registry is known to have got. `None` until a node first hears of it.
+    pub fn mark(&self) -> Option<Mark> {
+        self.mark
     }
 
     /// What may be sent.
@@ -115,19 +150,23 @@ impl Lease {
         let (bulletin, drawn) = (*confirmed.bulletin(), confirmed.drawn());
         debug_assert_eq!(tables.head(), bulletin.tables);
         // A registry that a recovery has replaced may still be running, and hears of nothing new.
-        let expelled = |view: &Arc<View>| !view.tables.admits(confirmed.replica());
-        if bulletin.era < self.era
-            || bulletin.era == self.era && self.view.as_ref().is_some_and(expelled)
-        {
+        let in_era = self.view.as_deref().filter(|view| view.bulletin.era == bulletin.era);
+        if in_era.is_some_and(|view| !view.tables.admits(confirmed.replica())) {
             return Err(Failure::FormerRegistry);
         }
-        let mut next = View { tables: tables.clone(), bulletin, drawn };
-        // Overlapping rounds can end in any order. The later state is as fresh as the later nonce.
-        if let Some(view) = self.view.as_deref().filter(|_| drawn <= self.received) {
-            if (view.bulletin.era, view.bulletin.sequence) > (bulletin.era, bulletin.sequence) {
-                next = view.clone();
-            }
-            next.drawn = drawn.max(view.drawn);
+        let known = self.mark.filter(|_| !era::is_planted_away());
+        let is_latest = known.map_or(Ok(true), |it| it.is_reached_by(Mark::of(&bulletin)))?;
+        let mut next = match in_era {
+            _ if is_latest => View { tables: tables.clone(), bulletin, drawn },
+            // Overlapping rounds can end in any order.
+            Some(view) if drawn <= self.marked => view.clone(),
+            _ => return Err(Failure::WentBack),
+        };
+        // The later state is as fresh as the later nonce.
+        next.drawn = in_era.map_or(drawn, |view| drawn.max(view.drawn));
+        let mark = Some(Mark::of(&next.bulletin));
+        if mark != self.mark {
+            (self.mark, self.marked) = (mark, now);
         }
         if self
             .view
@@ -136,7 +175,7 @@ impl Lease {
         {
             self.read_keys(&next.tables);
         }
-        (self.era, self.received, self.view) = (bulletin.era, now, Some(Arc::new(next)));
+        self.view = Some(Arc::new(next));
         self.extend();
         Ok(())
     }

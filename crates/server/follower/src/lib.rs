@@ -19,6 +19,6 @@ mod saved;
 mod sources;
 
 pub use follower::{Follower, Observer};
-pub use lease::{Lease, Permits, View};
+pub use lease::{Lease, Mark, Permits, View};
 pub use parents::{parents_of, rank};
 pub use rounds::{Action, Attempt, Failure, Finished, Pace, Rounds};

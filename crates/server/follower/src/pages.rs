@@ -53,11 +53,11 @@ pub(crate) async fn keep_saved(shared: &Arc<Shared>) {
 
 /// Syncs what has changed. A failure loses nothing that cannot be fetched again.
 pub(crate) fn save(shared: &Shared) {
-    let (revoked, parents) = {
+    let (revoked, parents, mark) = {
         let rounds = shared.rounds.lock();
-        (rounds.lease.revoked().clone(), rounds.route().parents().to_vec())
+        (rounds.lease.revoked().clone(), rounds.route().parents().to_vec(), rounds.lease.mark())
     };
-    let saved = update_saved(shared, |saved| Saved { revoked, parents, ..saved });
+    let saved = update_saved(shared, |saved| Saved { revoked, parents, mark, ..saved });
     if let Err(error) = saved.and_then(|()| shared.catalogue.sync()) {
         tracing::error!("cannot save the state in {}: {error}", shared.data_dir.display());
     }
@@ -215,7 +215,8 @@ fn rewind(shared: &Shared, observer: &Arc<dyn Observer>, era: u64) -> io::Result
         shared.catalogue.truncate(0)?;
         observer.rewound();
     }
-    update_saved(shared, |saved| Saved { era, ..saved })?;
+    let mark = shared.rounds.lock().lease.mark();
+    update_saved(shared, |saved| Saved { era, mark, ..saved })?;
     shared.era.store(era, Ordering::Release);
     Ok(())
 }

@@ -57,6 +57,10 @@ pub enum Failure {
     BadTables,
     /// The bulletin is from an earlier era, or from an expelled replica.
     FormerRegistry,
+    /// The bulletin is from a second registry that was founded under the same root key.
+    OtherFounding,
+    /// The bulletin lacks something that an earlier one had.
+    WentBack,
 }
 
 /// What the driver must do.

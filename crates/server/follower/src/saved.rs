@@ -10,7 +10,9 @@ use ridgeline_durable::state_file;
 use ridgeline_proof::{KeyId, PublicKey};
 use serde::{Deserialize, Serialize};
 
-const FORMAT: u8 = 1;
+use crate::Mark;
+
+const FORMAT: u8 = 2;
 const FILE: &str = "follower";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,13 +23,13 @@ pub(crate) struct Saved {
     pub revoked: BTreeSet<KeyId>,
     /// The seeds in the node's file may all have left by the next start.
     pub parents: Vec<SocketAddr>,
+    pub mark: Option<Mark>,
 }
 
 impl Saved {
     /// Opens a node's state. What is damaged is dropped, since the registry has it all.
     pub fn open(data_dir: &Path, anchor: PublicKey) -> io::Result<(Self, Catalogue)> {
-        let saved =
-            unless_damaged(state_file::read::<Self>(&data_dir.join(FILE), FORMAT))?.flatten();
+        let saved = unless_damaged(read(&data_dir.join(FILE)))?.flatten();
         if saved.as_ref().is_some_and(|saved| saved.anchor != anchor) {
             let message = format!("{} holds another overlay's state", data_dir.display());
             return Err(io::Error::other(message));
@@ -41,12 +43,38 @@ impl Saved {
             // Entries of an unknown era may not be the start of today's catalogue.
             catalogue.truncate(0)?;
         }
-        let blank = || Self { anchor, era: 0, revoked: BTreeSet::new(), parents: Vec::new() };
-        Ok((saved.unwrap_or_else(blank), catalogue))
+        let blank =
+            || Self { anchor, era: 0, revoked: BTreeSet::new(), parents: Vec::new(), mark: None };
+        let mut saved = saved.unwrap_or_else(blank);
+        // The file is written now and then, or is of format 1. Each entry was in some bulletin.
+        if catalogue.size() > 0 {
+            let mark =
+                saved.mark.get_or_insert(Mark { era: saved.era, sequence: 0, catalogue_size: 0 });
+            if mark.era == saved.era {
+                mark.catalogue_size = mark.catalogue_size.max(catalogue.size());
+            }
+        }
+        Ok((saved, catalogue))
     }
 
     pub fn write(&self, data_dir: &Path) -> io::Result<()> {
         state_file::write(&data_dir.join(FILE), FORMAT, self)
+    }
+}
+
+fn read(path: &Path) -> io::Result<Option<Saved>> {
+    match state_file::read(path, FORMAT) {
+        Err(error) if error.kind() == ErrorKind::Unsupported => {
+            let first = |(anchor, era, revoked, parents)| Saved {
+                anchor,
+                era,
+                revoked,
+                parents,
+                mark: None,
+            };
+            Ok(state_file::read(path, 1)?.map(first))
+        }
+        read => read,
     }
 }
 

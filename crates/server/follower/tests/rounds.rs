@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ridgeline_follower::{Action, Attempt, Failure, Lease, Pace, Rounds, parents_of, rank};
 use ridgeline_proof::testing::{TestKey, attest, bulletin, member, operator};
-use ridgeline_proof::{Bulletin, Hash, Nonce, Role, Standing, Tables, Time};
+use ridgeline_proof::{Bulletin, Hash, Nonce, Role, Standing, Tables, Time, era};
 use ridgeline_wire::Refusal;
 use ridgeline_wire::follow::{Round, RoundRequest};
 
@@ -39,7 +39,7 @@ struct Core {
 
 impl Core {
     fn new() -> Self {
-        let lease = Lease::new(operator().public(), 0, BTreeSet::new());
+        let lease = Lease::new(operator().public(), None, BTreeSet::new());
         let mut rounds = Rounds::new(lease, Pace::of(Role::Core), [7; 32]);
         rounds.set_parents(vec![parent(1), parent(2), parent(3)]);
         Self { rounds, now: Time::from_nanos(1), attested: Vec::new() }
@@ -132,11 +132,24 @@ fn the_lease_is_not_extended_until_a_revoked_key_is_purged() {
 fn a_restored_registry_cannot_undo_a_revocation_and_the_old_one_is_no_longer_heard() {
     let mut core = Core::leased();
     core.round(0, 2).unwrap();
-    assert_eq!(core.round(1, 1), Err(Failure::BadTables));
-    core.round(1, 1).unwrap();
+    let restored = era::after(0, 0);
+    assert_eq!(core.round(restored, 1), Err(Failure::BadTables));
+    core.round(restored, 1).unwrap();
     assert_eq!(core.rounds.lease.view().unwrap().bulletin.sequence, 1);
     assert_eq!(core.may_use_at(1100), Err(Refusal::Revoked));
     assert_eq!(core.round(0, 2), Err(Failure::FormerRegistry));
+}
+
+#[test]
+fn neither_a_second_founding_nor_a_registry_that_lost_state_extends_the_lease() {
+    let mut core = Core::leased();
+    assert_eq!(core.round(7, 1), Err(Failure::OtherFounding));
+    assert_eq!(core.round(7, 900), Err(Failure::OtherFounding));
+    // It has no key, so the node asks for whole tables first.
+    assert_eq!(core.round(0, 0), Err(Failure::BadTables));
+    assert_eq!(core.round(0, 0), Err(Failure::WentBack));
+    assert_eq!(core.may_use_at(8000), Err(Refusal::Unavailable));
+    core.round(0, 1).unwrap();
 }
 
 #[test]

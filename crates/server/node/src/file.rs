@@ -1,11 +1,11 @@
 //! A node's TOML file.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use ridgeline_config::{ConfigError, NodeSection, file, read_secret};
 use ridgeline_control::{Credential, Identity};
-use ridgeline_proof::{Member, Role};
+use ridgeline_proof::{Member, Role, Signed};
 use serde::Deserialize;
 
 /// Only `[node]` is required. A role ignores the sections that it has no use for, so that one
@@ -63,6 +63,16 @@ impl NodeFile {
     /// Where the node keeps its state.
     pub fn data_dir(&self) -> &Path {
         &self.node.data_dir
+    }
+
+    /// Reads the members that the node knows of before it has any state.
+    pub fn seeds(&self) -> Result<Vec<Signed<Member>>> {
+        Ok(self.node.read_seeds()?.members)
+    }
+
+    /// See [`NodeSection::founding_permit`].
+    pub fn founding_permit(&self) -> PathBuf {
+        self.node.founding_permit()
     }
 
     /// Reads the node's key and credential, and checks that they belong together.

@@ -92,8 +92,8 @@ pub fn run(
     let filter = start_filter(file, &identity, &member, &mut metrics)?;
     let job: Arc<dyn Job> = match member.role {
         Role::Registry => {
-            let settings =
-                ridgeline_registry::Settings { members: file.node.read_seeds()?.members };
+            let (members, permit) = (file.seeds()?, Some(file.founding_permit()));
+            let settings = ridgeline_registry::Settings { members, permit };
             Arc::new(Replica::start(identity, &file.node.data_dir, settings, &mut metrics)?)
         }
         _ => Arc::new(Server::start(identity, &member, file, filter.clone(), &mut metrics)?),

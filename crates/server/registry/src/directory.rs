@@ -7,6 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use ridgeline_proof::{Hash, Label, Member, Role};
 
+use crate::raft::founding::votes;
 use crate::state::State;
 
 /// The member table, filled out with records that a replica with little state has from elsewhere.
@@ -39,6 +40,11 @@ impl Directory {
         }
     }
 
+    /// The active replicas among those records.
+    pub(crate) fn heard_of_replicas(&self) -> Vec<Member> {
+        self.known.lock().hearsay.values().filter(|member| votes(member)).cloned().collect()
+    }
+
     /// The newest record of this member.
     pub(crate) fn latest(&self, member: &Member) -> Member {
         let (ledger, known) = (self.state.ledger(), self.known.lock());
@@ -59,6 +65,10 @@ impl Directory {
     /// Edges are left out: they follow cores, which keeps the registry's load apart from their number.
     pub(crate) fn admits_address(&self, address: IpAddr) -> bool {
         let (ledger, mut known) = (self.state.ledger(), self.known.lock());
+        // With an empty disk and old seeds, a call from a replica is its only way back.
+        if ledger.applied.is_none() {
+            return true;
+        }
         let (members, Known { hearsay, addresses }) = (&ledger.tables.members, &mut *known);
         addresses.take_if(|(root, _)| *root != members.head().root);
         let gather = || {

@@ -40,6 +40,9 @@ pub const FLOOR_PATIENCE: Duration = Duration::from_secs(2);
 /// The pause before a starting replica asks the others again, and between looks at its own vote.
 pub const POLL_PAUSE: Duration = Duration::from_millis(40);
 
+/// How long a replica may wait for the others at its start before the log says what for.
+pub const START_QUIET: Duration = Duration::from_secs(3);
+
 /// A replica that has not been heard for this long counts as down.
 pub const SILENCE_MAX: Duration = Duration::from_secs(2);
 

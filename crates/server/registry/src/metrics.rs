@@ -58,8 +58,10 @@ metrics! {
         term: Gauge,
         /// Replicas that vote.
         voters: Gauge,
-        /// Grows with each restore or forced recovery.
+        /// The registry's identity: drawn at its founding, and higher after each restore or recovery.
         era: Gauge,
+        /// Which rules are in force. It rises once every replica has been upgraded.
+        level: Gauge,
         /// The last log entry applied.
         sequence: Gauge,
         /// Entries in the log since it was last cut.
@@ -87,6 +89,7 @@ impl Metrics {
         self.term.set(report.current_term as i64);
         self.voters.set(report.membership_config.voter_ids().count() as i64);
         self.era.set(ledger.era as i64);
+        self.level.set(ledger.level.into());
         self.sequence.set(ledger.sequence() as i64);
         let logged = report.last_log_index.next_index().saturating_sub(report.purged.next_index());
         self.log_entries.set(logged as i64);

@@ -8,7 +8,8 @@ use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use ridgeline_control::Identity;
-use ridgeline_proof::{Label, Member, Time};
+use ridgeline_proof::{Member, Time, random_bytes};
+use ridgeline_registry_client::ChangeId;
 use tokio::sync::{Notify, RwLock, watch};
 use tokio::time::{sleep, timeout};
 
@@ -16,8 +17,12 @@ use crate::compare::{self, Verdict};
 use crate::directory::Directory;
 use crate::limits::{HEARTBEAT, SILENCE_MAX, UNSAVED_BYTES_MAX, WRITE_TIMEOUT};
 use crate::metrics::Metrics;
+use crate::raft::founding::Beginning;
 use crate::raft::{Log, LogId, Memory, Peers, Raft, Report, campaigns, startup, voters};
-use crate::state::{Encoded, Outcome, State};
+use crate::state::{Action, Encoded, LEVEL, Ledger, Outcome, Proposal, State};
+
+// A link's level says which rules its peer can apply.
+const _: () = assert!(LEVEL == ridgeline_control::LEVEL);
 
 pub(crate) struct Node {
     pub(crate) identity: Identity,
@@ -40,8 +45,8 @@ pub(crate) struct Node {
 
 #[derive(Clone)]
 pub(crate) enum Phase {
-    /// The start-up rule is waiting for these replicas.
-    Asking(Vec<Label>),
+    /// Why the start-up rule is not met yet.
+    Asking(String),
     Joined(Joined),
 }
 
@@ -76,7 +81,8 @@ impl Node {
         let memory = Arc::new(Memory::new(me.id.clone(), log.clone(), state.clone()));
         let peers = Peers::new(identity.clone(), directory.clone(), state.clone(), memory.clone());
         let verdict = watch::Sender::new(Verdict::Unchecked);
-        let (phase, failure) = (Mutex::new(Phase::Asking(Vec::new())), OnceLock::new());
+        let (phase, failure) =
+            (Mutex::new(Phase::Asking("asking the others".to_owned())), OnceLock::new());
         let (started, phase_changed) = (tokio::time::Instant::now(), Notify::new());
         Self {
             identity,
@@ -97,8 +103,8 @@ impl Node {
     }
 
     /// Joins the others and then looks after Raft, until something fails.
-    pub(crate) async fn run(self: Arc<Self>, members: Vec<Member>) {
-        let joined = match startup::join(&self, members).await {
+    pub(crate) async fn run(self: Arc<Self>, beginning: Beginning) {
+        let joined = match startup::join(&self, beginning).await {
             Ok(joined) => joined,
             Err(error) => return self.fail(error),
         };
@@ -184,10 +190,7 @@ impl Node {
         self.failure().map_or(Ok(()), Err)?;
         let joined = match self.phase.lock().clone() {
             Phase::Joined(joined) => joined,
-            Phase::Asking(silent) => {
-                let silent: Vec<_> = silent.iter().map(Label::as_str).collect();
-                return Err(format!("starting, and waiting to hear from: {}", silent.join(", ")));
-            }
+            Phase::Asking(why) => return Err(format!("starting, and {why}")),
         };
         if !is_in_touch(&joined.report()) {
             return Err("out of touch with a majority of the registry".to_owned());
@@ -231,8 +234,20 @@ impl Node {
             let leader_of = |id: &LogId| id.leader_id == report.vote.leader_id;
             if report.state.is_leader() && ledger.applied.as_ref().is_some_and(leader_of) {
                 voters::adjust(&joined.raft, &report, &ledger, &self.writes).await;
+                self.raise_level(&report, &ledger).await;
             }
             sleep(HEARTBEAT).await;
+        }
+    }
+
+    /// Puts this version's rules in force, once every replica has been upgraded to it.
+    async fn raise_level(&self, report: &Report, ledger: &Ledger) {
+        let mut others = report.membership_config.nodes().filter(|(id, _)| **id != self.me.id);
+        if ledger.level < LEVEL && others.all(|(id, _)| self.peers.level(id) >= LEVEL) {
+            let (id, action) = (ChangeId(random_bytes()), Action::Raise(LEVEL));
+            if self.propose(Encoded::new(&Proposal { id, key: None, action })).await.is_ok() {
+                tracing::info!("every replica is upgraded, so this version's rules are in force");
+            }
         }
     }
 }

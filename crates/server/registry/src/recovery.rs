@@ -1,5 +1,7 @@
-//! The ways back from a lost majority. Both work on the folder of a stopped replica, and make it
-//! the only voter of a new *era*. The others join it once their folders are empty.
+//! The operator's ways to begin an [`era`], on the folder of a stopped replica.
+//!
+//! The two ways back from a lost majority make it the only voter. The others join it once their
+//! folders are empty.
 
 use std::io::{self, BufReader, Read};
 use std::path::Path;
@@ -7,11 +9,12 @@ use std::time::SystemTime;
 
 use openraft::LogIdOptionExt;
 use ridgeline_control::Identity;
-use ridgeline_proof::{KeyId, Label, Member, Role};
+use ridgeline_proof::{KeyId, Label, Member, Role, Signed, era};
 use serde::Serialize;
 
+use crate::raft::founding::first_ledger;
 use crate::raft::{Log, seat};
-use crate::replica::{cannot_open, own_record};
+use crate::replica::{cannot_open, open_seeds, own_record};
 use crate::state::{Ledger, State};
 
 /// What a replica's state holds. Whatever was acknowledged later is lost if it is recovered.
@@ -63,9 +66,26 @@ pub fn recover(identity: &Identity, data_dir: &Path) -> io::Result<Summary> {
     begin_era(&state, Ledger::clone(&state.ledger()), me)
 }
 
+/// Founds a registry, as a replica with a permit does at its first start. No node that has followed
+/// another will follow it.
+pub fn found(identity: &Identity, data_dir: &Path, seeds: &[Signed<Member>]) -> io::Result<u64> {
+    let ledger = first_ledger(&own_record(identity)?, &open_seeds(identity, seeds)?)?;
+    let ((_lock, state), era) = (open_empty(data_dir)?, ledger.era);
+    state.replace(ledger).map(|()| era)
+}
+
 /// Begins a new era from a backup, in a folder that has no state.
 pub fn restore(identity: &Identity, data_dir: &Path, backup: impl Read) -> io::Result<Summary> {
     let me = own_record(identity)?;
+    let (_lock, state) = open_empty(data_dir)?;
+    let ledger = state.load_image(BufReader::new(backup))?;
+    if ledger.tables.keys.rows().any(|row| row.open(identity.anchor()).is_err()) {
+        return Err(io::Error::other("the backup is of another overlay"));
+    }
+    begin_era(&state, ledger, me)
+}
+
+fn open_empty(data_dir: &Path) -> io::Result<(Log, State)> {
     let log = Log::open(data_dir).map_err(cannot_open(data_dir))?;
     let state = State::open(data_dir).map_err(cannot_open(data_dir))?;
     if state.ledger().applied.is_some() || log.last().is_some() {
@@ -74,11 +94,7 @@ pub fn restore(identity: &Identity, data_dir: &Path, backup: impl Read) -> io::R
             "{folder} holds a replica's state; move it away first"
         )));
     }
-    let ledger = state.load_image(BufReader::new(backup))?;
-    if ledger.tables.keys.rows().any(|row| row.open(identity.anchor()).is_err()) {
-        return Err(io::Error::other("the backup is of another overlay"));
-    }
-    begin_era(&state, ledger, me)
+    Ok((log, state))
 }
 
 /// Applies the whole log, since any entry in it may have been acknowledged.
@@ -103,9 +119,8 @@ fn begin_era(state: &State, mut ledger: Ledger, me: Member) -> io::Result<Summar
     if ledger.set_member(me.clone()).is_err() && !ledger.tables.admits(&me) {
         return Err(io::Error::other(format!("{} is expelled, or has another key by now", me.id)));
     }
-    // The date tells apart two restores of one backup.
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    ledger.era = now.max(ledger.era + 1);
+    ledger.era = era::after(ledger.era, now);
     seat(&mut ledger, &me.id, [me.clone()].into_iter());
     let summary = Summary::of(&ledger, &me);
     state.replace(ledger).map(|()| summary)

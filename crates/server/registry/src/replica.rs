@@ -18,6 +18,7 @@ use crate::limits::BULK_THREADS;
 use crate::metrics::Metrics;
 use crate::node::{Node, explain};
 use crate::raft::Log;
+use crate::raft::founding::Beginning;
 use crate::serve;
 use crate::state::{self, State};
 
@@ -26,6 +27,8 @@ use crate::state::{self, State};
 pub struct Settings {
     /// The members that the replica knows of before it has any state.
     pub members: Vec<Signed<Member>>,
+    /// Where its permit to found the registry is, if it has one. It deletes that file.
+    pub permit: Option<PathBuf>,
 }
 
 /// A running replica, on threads of its own. Dropping it is as abrupt as a crash.
@@ -76,10 +79,8 @@ impl Replica {
         settings: Settings,
         metrics: &mut Registry,
     ) -> io::Result<Self> {
-        let open = |member: &Signed<Member>| member.open(identity.anchor());
-        let members: Vec<_> = settings.members.iter().map(open).collect::<Result<_, _>>().or(
-            Err(io::Error::other("a founder's record was not signed by this overlay's operator")),
-        )?;
+        let seeds = open_seeds(&identity, &settings.members)?;
+        let beginning = Beginning { seeds, permit: settings.permit };
         let shared = Arc::new(Shared {
             identity,
             data_dir: data_dir.to_owned(),
@@ -97,7 +98,7 @@ impl Replica {
         let keeper = std::thread::Builder::new().name("registry-keeper".to_owned());
         let keeper = keeper.spawn({
             let shared = shared.clone();
-            move || match shared.launch(members) {
+            move || match shared.launch(beginning) {
                 Ok(running) => {
                     let _ = started.send(Ok(()));
                     shared.keep(running, inbox);
@@ -151,14 +152,14 @@ impl Drop for Replica {
 }
 
 impl Shared {
-    fn launch(&self, members: Vec<Member>) -> io::Result<(Arc<Node>, Threads)> {
+    fn launch(&self, beginning: Beginning) -> io::Result<(Arc<Node>, Threads)> {
         let (me, data_dir) = (own_record(&self.identity)?, &self.data_dir);
         let log = Log::open(data_dir).map_err(cannot_open(data_dir))?;
         let state = State::open(data_dir).map_err(cannot_open(data_dir))?;
         let node = Arc::new(Node::new(self.identity.clone(), me, log, state, self.metrics.clone()));
-        node.directory.learn(&members);
+        node.directory.learn(&beginning.seeds);
         let threads = Threads::listen(&node, self.drops.clone())?;
-        threads.control.spawn(node.clone().run(members));
+        threads.control.spawn(node.clone().run(beginning));
         *self.node.lock() = Ok(node.clone());
         Ok((node, threads))
     }
@@ -202,11 +203,11 @@ impl Shared {
         count_reason(&self.metrics.rebuilds, "state_differed");
         threads.control.block_on(node.resign());
         // The seeds may be as old as the overlay.
-        let members = node.state.ledger().tables.members.rows().cloned().collect();
+        let seeds = node.state.ledger().tables.members.rows().cloned().collect();
         drop((threads, node));
         let aside = state::set_aside(&self.data_dir)?;
         tracing::warn!("the old state is in {}; copying the others'", aside.display());
-        self.launch(members)
+        self.launch(Beginning { seeds, permit: None })
     }
 }
 
@@ -248,6 +249,11 @@ impl Threads {
         ));
         Ok(Self { _publish: publish, control })
     }
+}
+
+pub(crate) fn open_seeds(identity: &Identity, seeds: &[Signed<Member>]) -> io::Result<Vec<Member>> {
+    let opened: Result<_, _> = seeds.iter().map(|seed| seed.open(identity.anchor())).collect();
+    opened.map_err(|_| io::Error::other("a seed was not signed by this overlay's operator"))
 }
 
 pub(crate) fn own_record(identity: &Identity) -> io::Result<Member> {

@@ -1,7 +1,7 @@
 //! A replica for the simulation: the real one, without threads or sockets of its own.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use ridgeline_control::{Identity, Link, Listener};
@@ -12,6 +12,7 @@ use tokio::sync::mpsc;
 use crate::metrics::Metrics;
 use crate::node::Node;
 use crate::raft::Log;
+use crate::raft::founding::Beginning;
 use crate::replica::own_record;
 use crate::serve;
 use crate::state::State;
@@ -26,17 +27,22 @@ pub struct SimulatedReplica {
 }
 
 impl SimulatedReplica {
-    /// Starts on the current runtime.
-    pub fn start(identity: Identity, data_dir: &Path, members: Vec<Member>) -> io::Result<Self> {
+    /// Starts on the current runtime. `permit` is as in [`crate::Settings`].
+    pub fn start(
+        identity: Identity,
+        data_dir: &Path,
+        seeds: Vec<Member>,
+        permit: PathBuf,
+    ) -> io::Result<Self> {
         let (me, metrics) = (own_record(&identity)?, Metrics::register(&mut Registry::default()));
         let (log, state) = (Log::open(data_dir)?, State::open(data_dir)?);
         let node = Arc::new(Node::new(identity, me, log, state, metrics));
-        node.directory.learn(&members);
+        node.directory.learn(&seeds);
         let [(control, members_port), (publish, public_port)] =
             [(); 2].map(|()| Listener::simulated(node.me.addresses.control));
         tokio::spawn(serve::control(node.clone(), members_port));
         tokio::spawn(serve::publish(node.clone(), public_port));
-        tokio::spawn(node.clone().run(members));
+        tokio::spawn(node.clone().run(Beginning { seeds, permit: Some(permit) }));
         Ok(Self { node, control, publish })
     }
 

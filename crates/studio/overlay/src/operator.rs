@@ -62,6 +62,13 @@ impl Operator {
             operator.write_seeds(member, &members)?;
             operator.write_node_file(&member.id, data_root)?;
         }
+        let replicas = members.iter().filter(|member| member.role == Role::Registry);
+        if let Some(founder) = replicas.map(|replica| &replica.id).min() {
+            let permit = operator.node_folder(founder).join(NodeSection::FOUNDING_PERMIT);
+            let text =
+                "This replica founds the registry at its first start, and deletes this file.\n";
+            file::write(&permit, text.as_bytes(), Access::Shared)?;
+        }
         operator.config.save(&path, "The operator's settings.")?;
         operator.update_lists()?;
         Self::open(Config::load(&path)?)

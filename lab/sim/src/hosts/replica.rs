@@ -1,18 +1,28 @@
 //! A registry replica as a host's program.
 
-use std::io;
 use std::path::Path;
+use std::{fs, io};
 
 use ridgeline_control::{Identity, Link};
-use ridgeline_proof::Member;
+use ridgeline_proof::{Member, Role};
 use ridgeline_registry::simulated::SimulatedReplica;
 use tokio::sync::mpsc::Sender;
 
 use super::Program;
 
 impl Program for SimulatedReplica {
-    fn start(identity: Identity, disk: &Path, members: Vec<Member>) -> io::Result<Self> {
-        Self::start(identity, disk, members)
+    fn start(identity: Identity, disk: &Path, mut members: Vec<Member>) -> io::Result<Self> {
+        // The permit lies beside the disk, and outlives it. The first replica gets it once, and
+        // from then on has seeds that name no other replica.
+        let (permit, is_first) =
+            (disk.with_file_name("permit"), identity.member() == members.first());
+        if is_first && disk.parent().is_some_and(Path::exists) {
+            members.retain(|seed| seed.role != Role::Registry || Some(seed) == identity.member());
+        } else if is_first {
+            fs::create_dir_all(disk)?;
+            fs::write(&permit, "")?;
+        }
+        Self::start(identity, disk, members, permit)
     }
 
     fn ports(&self) -> [Sender<Link>; 2] {

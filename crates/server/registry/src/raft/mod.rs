@@ -1,6 +1,7 @@
 //! openraft, fitted to the state machine and to control links.
 
 pub(crate) mod campaigns;
+pub(crate) mod founding;
 #[cfg(feature = "testing")]
 pub mod fuzzing;
 mod log;

@@ -13,7 +13,7 @@ use openraft::raft::{
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
-use ridgeline_control::{Identity, Link, LinkError, Purpose, dial, within};
+use ridgeline_control::{Identity, Link, LinkError, OUTGOING, Purpose, dial, within};
 use ridgeline_proof::{Hash, Label, Member};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -69,6 +69,8 @@ pub(crate) struct Peers {
     state: Arc<State>,
     memory: Arc<Memory>,
     idle: Arc<Mutex<HashMap<Label, Vec<Link>>>>,
+    /// The level of the last link that was opened to each.
+    levels: Arc<Mutex<HashMap<Label, u8>>>,
 }
 
 impl Peers {
@@ -78,7 +80,7 @@ impl Peers {
         state: Arc<State>,
         memory: Arc<Memory>,
     ) -> Self {
-        Self { identity, directory, state, memory, idle: Arc::default() }
+        Self { identity, directory, state, memory, idle: Arc::default(), levels: Arc::default() }
     }
 
     /// Every request may be repeated, so an idle link that has died is passed over.
@@ -131,7 +133,26 @@ impl Peers {
     async fn dial(&self, peer: &Member) -> Result<Link, LinkError> {
         let address = self.directory.latest(peer).addresses.control;
         let link = dial(&self.identity, address, Purpose::Raft).await?;
-        self.leads_to(&link, peer).then_some(link).ok_or(LinkError::Stranger)
+        if !self.leads_to(&link, peer) {
+            return Err(LinkError::Stranger);
+        }
+        self.levels.lock().insert(peer.id.clone(), link.level());
+        self.knows_our_rules(&peer.id, &link).then_some(link).ok_or(LinkError::Closed)
+    }
+
+    /// The highest level that this replica is known to have.
+    pub(crate) fn level(&self, peer: &Label) -> u8 {
+        self.levels.lock().get(peer).copied().unwrap_or(0)
+    }
+
+    /// An older version could not apply the log, and may have founded a registry of its own.
+    pub(crate) fn knows_our_rules(&self, peer: &Label, link: &Link) -> bool {
+        let knows = link.level() >= self.state.ledger().level;
+        if !knows {
+            OUTGOING
+                .warn(format_args!("{peer} runs an older version than the registry: upgrade it"));
+        }
+        knows
     }
 
     fn leads_to(&self, link: &Link, peer: &Member) -> bool {

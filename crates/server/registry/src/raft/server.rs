@@ -8,7 +8,7 @@ use bytes::Bytes;
 use openraft::raft::{StreamAppendResult, VoteResponse};
 use ridgeline_control::{Link, LinkError, within};
 use ridgeline_durable::blocking;
-use ridgeline_proof::{Member, codec};
+use ridgeline_proof::{Member, codec, era};
 
 use super::machine::{Snapshot, SnapshotData};
 use super::network::{Call, Envelope, FORMAT, Request};
@@ -23,8 +23,11 @@ pub(crate) async fn serve(node: &Node, peer: &Member, mut link: Link) -> Result<
         let Envelope { format: FORMAT, sender, request } = link.recv().await? else {
             return Err(DropReason::Malformed);
         };
-        if !node.directory.admits_replica(peer) {
+        if !node.directory.admits_replica(peer) || !node.peers.knows_our_rules(&peer.id, &link) {
             return Err(DropReason::NotAdmitted);
+        }
+        if node.state.ledger().applied.is_none() {
+            node.directory.learn([peer]);
         }
         // The order matters. A write is either in the progress that we report to a new incarnation,
         // or its reply, which gets its sender last, names that incarnation.
@@ -37,8 +40,13 @@ pub(crate) async fn serve(node: &Node, peer: &Member, mut link: Link) -> Result<
             Request::Raft(era, call) => {
                 let joined = tokio::time::timeout(CALL_TIMEOUT, node.wait_until_joined()).await;
                 let joined = joined.map_err(|_| DropReason::Starting)?;
-                if era > joined.era {
+                if era::replaces(era, joined.era) {
                     node.fail(startup::superseded(node, &peer.id));
+                }
+                if era::are_rivals(era, joined.era)
+                    && let Err(error) = startup::meet_rival(node, &peer.id)
+                {
+                    node.fail(error);
                 }
                 if era != joined.era {
                     return Err(DropReason::OtherEra);

@@ -8,18 +8,18 @@ use std::io;
 
 use futures_util::future::join_all;
 use openraft::storage::RaftLogStorage;
-use ridgeline_control::within;
+use ridgeline_control::{OUTGOING, within};
 use ridgeline_durable::blocking;
-use ridgeline_proof::{Label, Member, Role, Standing, Tables, TablesChanges};
+use ridgeline_proof::{Label, Member, Time, era};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+use super::founding::{Beginning, first_ledger};
 use super::network::Request;
 use super::restarts::{Answer, Answers};
-use super::{LogId, StoredMembership, Vote, seat};
-use crate::limits::{CALL_TIMEOUT, FLOOR_PATIENCE, POLL_PAUSE};
+use super::{LogId, StoredMembership, Vote};
+use crate::limits::{CALL_TIMEOUT, FLOOR_PATIENCE, POLL_PAUSE, START_QUIET};
 use crate::node::{Joined, Node, Phase};
-use crate::state::Ledger;
 
 /// How far one replica has got.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -54,13 +54,12 @@ impl Progress {
 /// What a replica has heard, from itself too.
 struct Survey<'a> {
     node: &'a Node,
-    founders: Vec<Member>,
     heard: Answers<Label, Progress>,
 }
 
 impl<'a> Survey<'a> {
-    fn new(node: &'a Node, founders: Vec<Member>) -> Self {
-        Self { node, founders, heard: Answers::new() }
+    fn new(node: &'a Node) -> Self {
+        Self { node, heard: Answers::new() }
     }
 
     /// Announces our incarnation to those who have not answered yet, and asks them. Those who had
@@ -76,7 +75,8 @@ impl<'a> Survey<'a> {
         let mut silent = self.others();
         // A disk from when this replica was alone names nobody, and its seeds may.
         if silent.is_empty() {
-            silent.extend(self.founders.iter().filter(|seed| seed.id != *me).cloned());
+            silent = node.directory.heard_of_replicas();
+            silent.retain(|other| other.id != *me);
         }
         silent.retain(|other| !self.heard.get(&other.id).is_some_and(|heard| heard.remembers));
         let ask = |other| within(CALL_TIMEOUT, node.peers.call(other, &Request::Progress));
@@ -84,8 +84,15 @@ impl<'a> Survey<'a> {
         for (other, reply) in silent.iter().zip(replies) {
             let Ok((_, answer)) = reply else { continue };
             let Answer::<Progress> { progress, .. } = &answer;
-            if own_era.is_some_and(|own| own < progress.era) {
-                return Err(superseded(node, &other.id));
+            let their_era = progress.last.is_some().then_some(progress.era);
+            if let Some((own, theirs)) = own_era.zip(their_era) {
+                if era::replaces(theirs, own) {
+                    return Err(superseded(node, &other.id));
+                }
+                if era::are_rivals(theirs, own) {
+                    meet_rival(node, &other.id)?;
+                    continue;
+                }
             }
             node.directory.learn(progress.membership.nodes().map(|(_, member)| member));
             self.heard.add(&node.log.incarnations(), other.id.clone(), answer);
@@ -95,6 +102,12 @@ impl<'a> Survey<'a> {
 
     fn era(&self) -> u64 {
         self.heard.progress().map(|progress| progress.era).max().unwrap_or(0)
+    }
+
+    /// Whether two foundings have answered. A replica with no state cannot choose between them.
+    fn has_rivals(&self) -> bool {
+        let mut with_state = self.heard.progress().filter(|progress| progress.last.is_some());
+        with_state.any(|progress| era::are_rivals(progress.era, self.era()))
     }
 
     fn has_current_state(&self, progress: &Progress) -> bool {
@@ -121,7 +134,7 @@ impl<'a> Survey<'a> {
     fn others(&self) -> Vec<Member> {
         let mut replicas = match self.furthest() {
             Some(far) => far.membership.nodes().map(|(_, member)| member.clone()).collect(),
-            None => self.founders.clone(),
+            None => self.node.directory.heard_of_replicas(),
         };
         replicas.retain(|replica| replica.id != self.node.me.id);
         replicas
@@ -140,6 +153,7 @@ impl<'a> Survey<'a> {
             sets.all(|voters| self.heard.cover(voters, &learners, is_current))
         };
         self.heard.get(&self.node.me.id).is_some()
+            && !self.has_rivals()
             && self.furthest().map_or(self.silent().is_empty(), covers_all)
     }
 
@@ -156,10 +170,11 @@ impl<'a> Survey<'a> {
 }
 
 /// Asks the others, takes on their highest vote, and starts Raft.
-pub(crate) async fn join(node: &Node, members: Vec<Member>) -> io::Result<Joined> {
-    let survey = take_survey(node, &members).await?;
-    if survey.furthest().is_none() && survey.others().iter().all(|other| other.id > node.me.id) {
-        found(node, members, survey.others()).await?;
+pub(crate) async fn join(node: &Node, beginning: Beginning) -> io::Result<Joined> {
+    let survey = take_survey(node, &beginning).await?;
+    // The registry exists, so a permit could only ever found a second one.
+    if let Err(error) = beginning.use_permit(&node.me) {
+        tracing::warn!("{error}; delete it, since the registry has been founded");
     }
     if let Some(vote) = survey.highest_vote()
         && node.log.vote().is_none_or(|own| own.leader_id < vote.leader_id)
@@ -194,7 +209,7 @@ pub(crate) async fn recall(node: &Node) -> io::Error {
 /// which happens when a start that never got through announced a later one to a few replicas.
 async fn ask_again(node: &Node) -> io::Result<()> {
     let next = node.memory.is_outdated().then(|| node.memory.next_incarnation());
-    let mut survey = Survey::new(node, Vec::new());
+    let mut survey = Survey::new(node);
     survey.ask().await?;
     if survey.furthest().is_some() && survey.is_complete() {
         node.memory.set_floor(node.memory.floor().min(survey.last()));
@@ -211,37 +226,62 @@ pub(super) fn superseded(node: &Node, by: &Label) -> io::Error {
     ))
 }
 
-async fn take_survey<'a>(node: &'a Node, members: &[Member]) -> io::Result<Survey<'a>> {
-    let votes =
-        |member: &&Member| (member.role, member.standing) == (Role::Registry, Standing::Active);
-    let mut survey = Survey::new(node, members.iter().filter(votes).cloned().collect());
+/// Another replica is of another founding. A registry of one is what a replica founds by mistake,
+/// so it gives way. A larger one takes no notice.
+pub(super) fn meet_rival(node: &Node, rival: &Label) -> io::Result<()> {
+    if node.state.ledger().membership.voter_ids().eq([node.me.id.clone()]) {
+        return Err(io::Error::other(format!(
+            "{rival} belongs to another registry of this overlay. If this replica was founded by \
+             mistake, move {} away and start it again",
+            node.state.folder().display()
+        )));
+    }
+    OUTGOING.warn(format_args!("{rival} belongs to another founding of the registry: wipe it"));
+    Ok(())
+}
+
+/// Returns once enough replicas have answered, and one of them has state.
+async fn take_survey<'a>(node: &'a Node, beginning: &Beginning) -> io::Result<Survey<'a>> {
+    let mut survey = Survey::new(node);
     loop {
         survey.ask().await?;
         if node.memory.is_outdated() {
             // Our disk is older than it seemed, and the answers so far were to the wrong number.
             node.memory.begin_anew();
             survey.heard = Answers::new();
-        } else if survey.is_complete() {
+            continue;
+        }
+        let waits_for = if survey.has_rivals() {
+            survey.heard = Answers::new();
+            "the other replicas belong to two foundings of the registry: wipe the wrong one".into()
+        } else if !survey.is_complete() {
+            let silent: Vec<_> = survey.silent().iter().map(|it| it.id.to_string()).collect();
+            format!("waiting to hear from: {}", silent.join(", "))
+        } else if survey.furthest().is_some() {
             return Ok(survey);
         } else {
-            node.set_phase(Phase::Asking(survey.silent().into_iter().map(|m| m.id).collect()));
-            sleep(POLL_PAUSE).await;
+            match beginning.use_permit(&node.me) {
+                Ok(true) => {
+                    found(node, &beginning.seeds).await?;
+                    continue;
+                }
+                Ok(false) => format!("no replica that it knows of has any state. {NO_STATE_CURES}"),
+                Err(error) => format!("{error}. {NO_STATE_CURES}"),
+            }
+        };
+        if node.now() > Time::ZERO + START_QUIET {
+            OUTGOING.warn(format_args!("the registry cannot start: {waits_for}"));
         }
+        node.set_phase(Phase::Asking(waits_for));
+        sleep(POLL_PAUSE).await;
     }
 }
 
-/// Every founder has answered and none has state, so the one with the lowest id begins.
-async fn found(node: &Node, members: Vec<Member>, others: Vec<Member>) -> io::Result<()> {
-    tracing::warn!("no replica has any state: founding the registry");
-    node.directory.learn([&node.me]);
-    let listed = members.iter().find(|member| member.id == node.me.id);
-    let me = node.directory.latest(listed.unwrap_or(&node.me));
-    let members = (1..).zip(members.into_iter().chain([me.clone()])).collect();
-    let mut ledger = Ledger::default();
-    ledger.tables = Tables::default()
-        .merge(TablesChanges { members, ..TablesChanges::default() })
-        .map_err(|_| io::Error::other("there are more founders than the member table holds"))?;
-    seat(&mut ledger, &node.me.id, others.into_iter().chain([me]));
-    let state = node.state.clone();
+const NO_STATE_CURES: &str = "If others run, give this one the latest seeds.toml. If every disk is \
+    lost, use `ridgeline registry restore`. For a new overlay, use `ridgeline registry found`";
+
+async fn found(node: &Node, seeds: &[Member]) -> io::Result<()> {
+    tracing::info!("founding the registry");
+    let (state, ledger) = (node.state.clone(), first_ledger(&node.me, seeds)?);
     blocking(move || state.replace(ledger)).await
 }

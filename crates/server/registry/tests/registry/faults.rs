@@ -60,7 +60,10 @@ async fn the_whole_group_restarts_from_its_saved_state_and_its_log() {
     make_leader(&mut group, 1).await;
 
     let after = group.next_round().await.1;
-    assert_eq!((after.era, after.tables, after.catalogue), (0, before.tables, before.catalogue));
+    assert_eq!(
+        (after.era, after.tables, after.catalogue),
+        (before.era, before.tables, before.catalogue)
+    );
     assert_eq!(group.operator().list("/", None).await.unwrap().bindings, [logged, saved]);
     let state = group.operator().look_up(std::slice::from_ref(&retired.name)).await.unwrap();
     assert_eq!(state, [NameState::Retired(retired)]);

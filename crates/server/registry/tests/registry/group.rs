@@ -53,6 +53,7 @@ impl Group {
         let others = ["origin-0", "origin-1", "origin-2", "core-0", "edge-0"].map(str::to_owned);
         let ids = (0..replicas).map(|at| format!("registry-{at}")).chain(others);
         group.founders = ids.map(|id| group.member(&id)).collect();
+        std::fs::write(group.path("permit"), "").unwrap();
         group.start_each(0..replicas);
         group.operator().set_publisher(account("studio", 1, u64::MAX)).await.unwrap();
         group.operator().grant(group.key.row.grant.clone()).await.unwrap();
@@ -85,7 +86,8 @@ impl Group {
     pub fn try_start(&mut self, at: usize) -> std::io::Result<()> {
         let members = self.founders.iter().map(|member| operator().sign(member)).collect();
         let (me, mut metrics) = (identity(&self.replica_record(at)), Registry::default());
-        let replica = Replica::start(me, &self.folder(at), Settings { members }, &mut metrics)?;
+        let settings = Settings { members, permit: (at == 0).then(|| self.path("permit")) };
+        let replica = Replica::start(me, &self.folder(at), settings, &mut metrics)?;
         self.running[at] = Some((replica, metrics));
         Ok(())
     }

@@ -48,12 +48,12 @@ async fn one_survivor_is_recovered_and_the_old_era_cannot_come_back() {
 
     let (me, folder) = (identity(&group.replica_record(survivor)), group.folder(survivor));
     let seen = inspect(&me, &folder).unwrap();
-    assert_eq!((seen.era, seen.catalogue_entries, seen.revoked), (0, 1, vec![group.key.row.id]));
+    assert_eq!((seen.catalogue_entries, seen.revoked), (1, vec![group.key.row.id]));
     let era = recover(&me, &folder).unwrap().era;
     group.start_each([survivor]);
     let (_, bulletin, tables) = group.next_round().await;
     assert_eq!((bulletin.era, bulletin.catalogue.size), (era, 1));
-    assert!(era > 0 && is_revoked(&tables, &group.key));
+    assert!(era > seen.era && is_revoked(&tables, &group.key));
 
     group.start_each([stale, lost]);
     let failure = eventually(async || group.replica(stale).failure()).await;

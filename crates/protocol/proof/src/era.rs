@@ -1,0 +1,54 @@
+//! Eras: which registry a state or a bulletin belongs to.
+//!
+//! A founding draws its era at random, and that is the registry's identity. A restore or a recovery
+//! takes a number above every founding's and above the era that it started from. So one founding
+//! never replaces another, and only the operator's command replaces either.
+//!
+//! Versions up to 0.2 founded every registry with era 0. No founding draws that now.
+
+use std::ops::Range;
+
+use crate::lab;
+
+/// The eras of foundings. Those of restores, which are dates in milliseconds, lie above.
+pub const FOUNDINGS: Range<u64> = 1..1 << 40;
+
+/// The era that a restore or a recovery of `era` begins. The date tells apart two restores of one
+/// backup.
+pub fn after(era: u64, unix_millis: u64) -> u64 {
+    unix_millis.max(era + 1).max(FOUNDINGS.end)
+}
+
+/// Whether the operator has put a registry of era `new` in the place of one of era `old`.
+pub fn replaces(new: u64, old: u64) -> bool {
+    new > old && new >= FOUNDINGS.end
+}
+
+/// Whether these are the eras of two foundings, of which neither may believe the other.
+pub fn are_rivals(one: u64, other: u64) -> bool {
+    one != other && one.max(other) < FOUNDINGS.end
+}
+
+/// Whether the lab has brought back the fault that this module prevents: any replica with an empty
+/// disk founds a registry, and nothing tells it from the first.
+pub fn is_planted_away() -> bool {
+    lab::planted("found-again")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_restore_replaces_a_founding_whatever_the_date() {
+        let foundings = [0, FOUNDINGS.start, FOUNDINGS.end - 1];
+        for (one, other) in foundings.into_iter().flat_map(|one| foundings.map(|it| (one, it))) {
+            assert!(!replaces(one, other) && are_rivals(one, other) == (one != other));
+            for date in [0, 1_800_000_000_000] {
+                let restored = after(one, date);
+                assert!(replaces(restored, other) && !are_rivals(restored, other));
+                assert!(replaces(after(restored, 0), restored) && !replaces(other, restored));
+            }
+        }
+    }
+}
