@@ -14,6 +14,7 @@ mod overlay;
 mod publish;
 mod publish_checks;
 mod publish_release;
+mod publish_secrecy;
 mod publisher;
 mod registry;
 mod resign;

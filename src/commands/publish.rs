@@ -66,13 +66,8 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
     let (patience, began) = (Duration::from_secs(args.timeout.into()), Instant::now());
     let publisher = Publisher::connect_for(config, &args.name, patience).await;
     let publisher = publisher.map_err(failed)?;
-    let checked = args.checks.check(
-        &publisher,
-        &args.path,
-        &args.name,
-        args.channel.as_ref(),
-        args.release.secret.is_some(),
-    );
+    let checked =
+        args.checks.check(&publisher, &args.path, &args.name, args.channel.as_ref(), &args.release);
     let build = checked.await?;
     let (published, summary) = send(args, config, build.as_ref(), publisher.clone()).await?;
     if let Some(channel) = args.channel.as_ref().filter(|_| !args.dry_run) {

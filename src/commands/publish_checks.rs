@@ -3,13 +3,18 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context as _, Result, anyhow, ensure};
+use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Kind, Name};
 use ridgeline_publisher::{Build, BuildError, Error, Intent, Publisher, Rules};
 
 use super::publish::failed;
+use super::publish_release::ReleaseArgs;
 use crate::exit::Exit;
+
+/// A file of 64 hex digits that has one of these extensions is a checksum, and not a secret.
+const CHECKSUM_EXTENSIONS: [&str; 7] =
+    ["sha256", "sha256sum", "b3", "blake3", "hash", "checksum", "digest"];
 
 #[derive(clap::Args)]
 pub struct CheckArgs {
@@ -22,6 +27,9 @@ pub struct CheckArgs {
     /// Allow names that Windows cannot hold in a folder that has an .exe
     #[arg(long)]
     allow_non_windows_names: bool,
+    /// Allow files that hold only 64 hex digits, as a secret's file may
+    #[arg(long)]
+    allow_hex_files: bool,
     /// Allow the channel to go from a release to a single file, or the other way
     #[arg(long, requires = "channel")]
     pub allow_kind_change: bool,
@@ -35,7 +43,7 @@ impl CheckArgs {
         path: &Path,
         name: &Name,
         channel: Option<&Name>,
-        is_secret: bool,
+        release: &ReleaseArgs,
     ) -> Result<Option<Arc<Build>>> {
         let unreadable = || format!("cannot read {}", path.display());
         let found = path.metadata().with_context(unreadable)?;
@@ -58,18 +66,27 @@ impl CheckArgs {
             (Kind::File, None)
         };
         // A secret release's files get no names, and the registry must not hear of their paths.
+        let is_secret = release.secret.is_some();
         let (kind, files) = if is_secret { (Kind::Release, Vec::new()) } else { (kind, files) };
         let (name, channel) = (name.clone(), channel.cloned());
         let intent =
             Intent { name, kind, files, channel, allow_kind_change: self.allow_kind_change };
         publisher.foresee(&intent).await.map_err(failed)?;
-        let publisher = publisher.clone();
-        match blocking(move || publisher.check_no_keys(sources)).await {
+        let (publisher, secrets) = (publisher.clone(), release.secrets()?);
+        let hex_files = match blocking(move || publisher.check_no_keys(sources, &secrets)).await {
             Err(error @ Error::PrivateKey(_)) if build.is_some() => {
-                Err(anyhow!("{error}; move it away, or leave it out with --exclude"))
+                bail!("{error}; move it away, or leave it out with --exclude")
             }
-            checked => checked.map(|()| build).map_err(failed),
+            checked => checked.map_err(failed)?,
+        };
+        if let Some(path) = hex_files.iter().find(|it| !self.allow_hex_files && !is_checksum(it)) {
+            bail!(
+                "{} holds only 64 hex digits, as a secret's file may; move it away, or if it is \
+                 no secret, give --allow-hex-files",
+                path.display()
+            );
         }
+        Ok(build)
     }
 
     async fn list(&self, folder: &Path) -> Result<Build> {
@@ -88,4 +105,9 @@ impl CheckArgs {
         build.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
         Ok(build)
     }
+}
+
+fn is_checksum(path: &Path) -> bool {
+    let extension = path.extension().unwrap_or_default();
+    CHECKSUM_EXTENSIONS.iter().any(|known| extension.eq_ignore_ascii_case(known))
 }

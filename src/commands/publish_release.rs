@@ -13,10 +13,10 @@ use ridgeline_install::{Error, Release};
 use ridgeline_proof::{Kind, Name};
 use ridgeline_publisher::{Item, Publisher};
 use ridgeline_registry_client::NameState;
-use ridgeline_release::{Listing, ManifestError, STATE_FOLDER, Secret, ancestors_name, delta_name};
+use ridgeline_release::{Listing, ManifestError, Secret, ancestors_name, delta_name};
 use serde::Serialize;
 
-use super::{get, secret, update};
+use super::{get, publish_secrecy, secret, update};
 use crate::exit::Exit;
 use crate::registry;
 
@@ -31,6 +31,9 @@ pub struct ReleaseArgs {
     /// Encrypt content and file names with the secret in this file (see `secret new`)
     #[arg(long, value_name = "FILE")]
     pub secret: Option<PathBuf>,
+    /// Confirm a public release from a publisher who has a secret one
+    #[arg(long, conflicts_with = "secret")]
+    public: bool,
     /// The secret of a release to make a delta from, if it has another. May be repeated
     #[arg(long, value_name = "FILE")]
     previous_secret: Vec<PathBuf>,
@@ -94,6 +97,12 @@ impl ReleaseArgs {
         Ok(self.secret.as_ref().map(|_| Listing::of_file(path)).transpose()?)
     }
 
+    /// Every secret that was given, the release's own first.
+    pub fn secrets(&self) -> Result<Vec<Secret>> {
+        let files = self.secret.iter().chain(&self.previous_secret);
+        Ok(files.map(|file| Secret::load(file)).collect::<Result<_, _>>()?)
+    }
+
     /// Makes all that the release consists of. `show` hears of progress.
     pub async fn prepare(
         &self,
@@ -101,14 +110,12 @@ impl ReleaseArgs {
         show: impl Fn(&'static str, u64, u64) + Send + Sync + 'static,
     ) -> Result<Prepared> {
         let secret = secret::load(self.secret.as_deref())?;
-        let earlier = self.previous_secret.iter().map(|file| Secret::load(file));
-        if secret.is_none() && self.previous_secret.is_empty() {
-            job.check_channel_is_public().await?;
+        if secret.is_none() && !self.public {
+            let follows = job.channels_release().await?;
+            publish_secrecy::check(job.publisher.registry(), job.name, follows.as_ref()).await?;
         }
-        let secrets =
-            secret.clone().map(Ok).into_iter().chain(earlier).collect::<Result<_, _>>()?;
-        let mut bases = Bases { job: &job, secrets, client: None };
-        let previous = if self.no_delta { None } else { bases.of_channel().await? };
+        let mut bases = Bases { job: &job, secrets: self.secrets()?, client: None };
+        let previous = if self.no_delta { None } else { bases.of_channel(self.public).await? };
         let mut others = Vec::<Release>::new();
         for name in &self.delta_from {
             if name == job.name || name.publisher() != job.name.publisher() {
@@ -177,25 +184,6 @@ impl Job<'_> {
         Ok(tables.channels.get(&channel.id()).map(|row| row.release.clone()))
     }
 
-    /// Catches a forgotten `--secret`. It asks only the registry, since an edge may be out of reach:
-    /// a secret release has a delta from nothing, and its files have no names.
-    async fn check_channel_is_public(&self) -> Result<()> {
-        let Some(release) = self.channels_release().await? else { return Ok(()) };
-        let Ok(first_install) = delta_name(&release, None) else { return Ok(()) };
-        if self.is_new(first_install).await? {
-            return Ok(());
-        }
-        let (prefix, parts, mut after) = (format!("{release}/"), release.join(STATE_FOLDER)?, None);
-        loop {
-            let page = self.publisher.registry().list(&prefix, after).await;
-            let page = page.map_err(registry::failed)?;
-            if page.bindings.iter().any(|binding| !binding.name.is_under(&parts)) {
-                return Ok(());
-            }
-            after = Some(page.next.ok_or_else(|| would_disclose(&release))?);
-        }
-    }
-
     async fn is_new(&self, name: Name) -> Result<bool> {
         Ok(matches!(self.states(&[name]).await?[..], [NameState::Unknown]))
     }
@@ -259,12 +247,17 @@ impl Bases<'_> {
 
     /// The release that the channel points to. One that cannot be downloaded, such as a thief's
     /// whose key is revoked, must not stop the publish that replaces it.
-    async fn of_channel(&mut self) -> Result<Option<Release>> {
+    async fn of_channel(&mut self, is_confirmed_public: bool) -> Result<Option<Release>> {
         let Some(name) = self.job.channels_release().await? else { return Ok(None) };
         match self.open(&name).await {
             Ok(Ok(release)) => return Ok(Some(release)),
             Ok(Err(Error::NotARelease(_))) => {}
-            Ok(Err(Error::Manifest(ManifestError::NoSecret))) => return Err(would_disclose(&name)),
+            Ok(Err(Error::Manifest(ManifestError::NoSecret))) if is_confirmed_public => {
+                skip(&name, &"it is secret, so that also needs --previous-secret");
+            }
+            Ok(Err(Error::Manifest(ManifestError::NoSecret))) => {
+                return Err(publish_secrecy::would_disclose(&name));
+            }
             Ok(Err(error @ Error::Manifest(ManifestError::WrongSecret))) => {
                 let what = format!("cannot make a delta from {name} (--no-delta does without)");
                 return Err(explain(error).context(what));
@@ -274,13 +267,6 @@ impl Bases<'_> {
         }
         Ok(None)
     }
-}
-
-fn would_disclose(secret: &Name) -> anyhow::Error {
-    anyhow!(
-        "the channel points to the secret release {secret}, and anyone could read this one; add \
-         --secret, or if you mean to make the game public, give the old one with --previous-secret"
-    )
 }
 
 fn skip(base: &Name, why: &dyn std::fmt::Display) {

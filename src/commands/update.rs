@@ -77,7 +77,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
             done.seconds
         )
     } else {
-        return Ok(done.report("changed"));
+        return Ok(done.announce("changed", context));
     };
     Ok(Report::new(text, done.json()))
 }
@@ -105,6 +105,7 @@ pub async fn carry_out(
         bar.set_position(done);
     };
     let outcome = call(Install::new(client.clone(), folder).with_progress(show)).await?;
+    outcome.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
     Ok(Done {
         outcome,
         bytes_downloaded: client.bytes_received(),
@@ -136,6 +137,15 @@ pub async fn instead_of_channel(client: &Client, name: &Name) -> Option<anyhow::
 }
 
 impl Done {
+    /// Prints the report of a call that has changed the folder. The exit code must say that it has,
+    /// so a stdout that cannot be written is only a warning.
+    pub fn announce(&self, verb: &str, context: &Context) -> Report {
+        if let Err(error) = context.output().report(&self.report(verb)) {
+            tracing::warn!("{} is installed, but: {error:#}", self.outcome.release);
+        }
+        Report::silent()
+    }
+
     /// `verb` says what happened to the paths that were missing or wrong.
     pub fn report(&self, verb: &str) -> Report {
         let Self { outcome, bytes_downloaded, seconds } = self;
@@ -157,13 +167,22 @@ impl Done {
     }
 
     fn json(&self) -> Value {
-        let Outcome { release, files, bytes, changed, removed, displaced, bytes_to_download } =
-            &self.outcome;
+        let Outcome {
+            release,
+            files,
+            bytes,
+            changed,
+            removed,
+            displaced,
+            bytes_to_download,
+            warnings,
+        } = &self.outcome;
         let displaced: Vec<_> = displaced.iter().map(|path| path.to_string_lossy()).collect();
         json!({
             "release": release, "files": files, "bytes": bytes, "changed": changed,
             "removed": removed, "displaced": displaced, "bytes_to_download": bytes_to_download,
             "bytes_downloaded": self.bytes_downloaded, "seconds": self.seconds,
+            "warnings": warnings,
         })
     }
 }

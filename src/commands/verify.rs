@@ -36,5 +36,5 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         let (release, shown) = (&done.outcome.release, &wrong[..wrong.len().min(PATHS_SHOWN)]);
         bail!("{} paths differ from {release}, among them {shown:?}", wrong.len());
     }
-    Ok(done.report("repaired"))
+    Ok(if args.dry_run { done.report("repaired") } else { done.announce("repaired", context) })
 }

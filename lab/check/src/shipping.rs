@@ -208,9 +208,9 @@ impl Shipping {
         base: Option<&Name>,
         doom: impl Future,
     ) -> bool {
-        let secret = self.secret.iter().flat_map(|secret| ["--secret", secret]);
+        let secrecy = self.secret.as_ref().map_or(vec!["--public"], |it| vec!["--secret", it]);
         let delta = base.iter().flat_map(|base| ["--delta-from", base.as_str()]);
-        let options: Vec<_> = secret.chain(delta).collect();
+        let options: Vec<_> = secrecy.into_iter().chain(delta).collect();
         let acked = self.load.studio.ship(release, source.path(), &options, doom).await;
         self.set_state(release, if acked { State::Live } else { State::Unknown });
         acked

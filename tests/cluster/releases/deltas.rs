@@ -1,5 +1,7 @@
 //! What updates and installs download, and what happens when a delta cannot be used.
 
+mod preloads;
+
 use std::fs;
 use std::process::Stdio;
 use std::time::{Duration, Instant};

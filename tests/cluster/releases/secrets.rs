@@ -2,6 +2,9 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::process::Stdio;
+
+use ridgeline_release::Secret;
 
 use super::deltas::{program, prose};
 use super::{MIB, Thing, downloaded, file, listing, make, rot, small};
@@ -89,18 +92,81 @@ fn no_node_learns_a_secret_builds_content_or_names_and_only_its_secret_opens_it(
 }
 
 #[test]
-fn a_forgotten_secret_does_not_disclose_the_next_build_of_a_secret_game() {
+fn a_file_of_a_secrets_digits_alone_is_not_published_but_a_checksum_is() {
+    let overlay = start();
+    let digits = Secret::load(&overlay.path("one")).unwrap().digits();
+    let publish = |path: &str, text: String, options: &str| {
+        let path = overlay.path("1").join(path);
+        fs::write(&path, text).unwrap();
+        let outcome = overlay.line(&format!("publish 1 /studio/1 --dry-run{options}"));
+        fs::remove_file(path).map(|()| outcome).unwrap()
+    };
+    for options in ["", " --secret one", " --secret two", " --secret one --allow-hex-files"] {
+        for text in [digits.clone(), format!("\u{feff}{}\r\n", digits.to_uppercase())] {
+            assert!(publish("forgotten", text, options).fails_with(1).contains("forgotten"));
+        }
+    }
+    publish("env", format!("GAME_SECRET={digits}"), " --secret one").fails_with(1);
+    publish("game.sha256", digits, " --secret one").fails_with(1);
+    publish("game.sha256", "ab".repeat(32), " --secret one").succeeds();
+    publish("build id", "ab".repeat(32), " --allow-hex-files").succeeds();
+
+    let with_mark = format!("\u{feff}{}", fs::read_to_string(overlay.path("two")).unwrap());
+    fs::write(overlay.path("two"), with_mark).unwrap();
+    overlay.line("publish 2 /studio/2 --secret two").succeeds();
+}
+
+#[test]
+fn a_publisher_who_has_a_secret_build_must_confirm_a_public_one() {
     let mut overlay = start();
+    overlay.line("publish 1 /studio/demo-1 --channel /studio/demo").succeeds();
+    overlay.publish("/studio/1/before", b"a plain file under the secret release's name");
     overlay.line("publish 1 /studio/1 --channel /studio/stable --secret one").succeeds();
+    overlay.publish("/studio/1/after", b"and another");
     let assert_refused = |overlay: &Overlay, options: &str| {
-        let line = format!("publish 2 /studio/2 --channel /studio/stable --timeout 2{options}");
-        let error = overlay.line(&line).fails_with(1);
-        assert!(error.contains("add --secret"), "{options}: {error}");
+        let error =
+            overlay.line(&format!("publish 2 /studio/2 --timeout 2{options}")).fails_with(1);
+        assert!(error.contains("add --secret, or --public"), "{options}: {error}");
         overlay.line("ls /studio/2").fails_with(3);
     };
-    ["", " --no-delta", " --dry-run"].iter().for_each(|options| assert_refused(&overlay, options));
+    assert_refused(&overlay, "");
+    assert_refused(&overlay, " --channel /studio/new");
+    for more in ["", " --no-delta", " --dry-run", " --previous-secret one"] {
+        assert_refused(&overlay, &format!(" --channel /studio/stable{more}"));
+    }
+    overlay.line("publish 2 /studio/demo-2 --channel /studio/demo").succeeds();
+    overlay.line("publish 2 /studio/other --public").succeeds();
+    overlay.line("publish 2 /studio/other").succeeds();
+    overlay.line("publish 2 /studio/open --channel /studio/stable --public").succeeds();
+
+    overlay.line("retire /studio/1").succeeds();
     overlay.kill("edge-0").unwrap();
     assert_refused(&overlay, "");
+}
+
+#[test]
+fn no_plaintext_of_a_secret_build_has_a_name_while_a_delta_is_made() {
+    let overlay = start();
+    for version in 1..=2 {
+        let Thing::Program(code) = program(9, version) else { unreachable!() };
+        let lines = code.chunks(64).flat_map(|code| [code, PLOT.as_bytes()].concat());
+        fs::write(overlay.path(&format!("{version}/code")), Vec::from_iter(lines)).unwrap();
+    }
+    overlay.line("publish 1 /studio/1 --channel /studio/stable --secret one").succeeds();
+    let temporary = overlay.path("temporary");
+    fs::create_dir(&temporary).unwrap();
+    let mut publish = overlay.command();
+    publish.current_dir(overlay.path("")).env("TMPDIR", &temporary).stdout(Stdio::null());
+    let words = "publish 2 /studio/2 --channel /studio/stable --secret one".split(' ');
+    let (mut publish, mut files_seen) = (publish.args(words).spawn().unwrap(), 0);
+    while publish.try_wait().unwrap().is_none() {
+        let found = walkdir::WalkDir::new(&temporary).into_iter().flatten();
+        for bytes in found.filter_map(|it| fs::read(it.path()).ok()) {
+            assert!(!String::from_utf8_lossy(&bytes).contains(PLOT));
+            files_seen += 1;
+        }
+    }
+    assert!(publish.wait().unwrap().success() && files_seen > 0);
 }
 
 #[test]
@@ -110,7 +176,8 @@ fn a_secret_build_costs_within_a_twentieth_of_a_plain_one_whether_or_not_the_sec
         let step =
             |command: String, secret| overlay.line(format!("{command} {secret}").trim()).succeeds();
         let channel = format!("/studio/{game}");
-        step(format!("publish 1 {channel}-1 --channel {channel}"), first);
+        let publicly = if first.is_empty() { " --public" } else { "" };
+        step(format!("publish 1 {channel}-1 --channel {channel}{publicly}"), first);
         let install = step(format!("update {channel} {game}"), first);
         step(format!("publish 2 {channel}-2 --channel {channel}{previous}"), second);
         let update = step(format!("update {channel} {game}"), second);
@@ -123,7 +190,7 @@ fn a_secret_build_costs_within_a_twentieth_of_a_plain_one_whether_or_not_the_sec
         costs("same", ["--secret one", "--secret one"], ""),
         costs("changed", ["--secret one", "--secret two"], " --previous-secret one"),
         costs("closed", ["", "--secret two"], ""),
-        costs("opened", ["--secret one", ""], " --previous-secret one"),
+        costs("opened", ["--secret one", ""], " --previous-secret one --public"),
     ] {
         assert!((0..2).all(|at| secret[at] <= plain[at] + plain[at] / 20), "{secret:?} {plain:?}");
     }

@@ -41,6 +41,10 @@ fn every_stored_release_installs_by_its_frames_its_deltas_and_its_preload() {
         let fresh = [update("2", "plain"), update("3", "opened")];
         assert!(update("3", "game") < fresh[1], "the chain of deltas was not used");
         assert!(update("3", "preloaded") < 2000);
+
+        overlay.publish("/studio/3/notes", b"a plain file under the secret release's name");
+        let error = overlay.line("publish 2 /studio/4 --no-delta").fails_with(1);
+        assert!(error.contains("/studio/3 is a secret release"), "{error}");
     }
 }
 

@@ -6,21 +6,25 @@ use std::sync::Arc;
 
 use ridgeline_client::File;
 use ridgeline_proof::{Kind, Name};
-use ridgeline_release::{Header, Manifest, ManifestError};
+use ridgeline_release::{Header, Manifest, ManifestError, Secret};
 use tokio_util::sync::CancellationToken;
 
-use crate::commit::{self, Changes};
+use crate::commit::{self, Changes, Committed};
 use crate::error::{Error, at};
 use crate::fetch::Fetcher;
-use crate::install::{Install, Outcome, Work, blocking};
-use crate::manifest::Kept;
+use crate::install::{Install, Outcome, Work};
+use crate::kept::Kept;
+use crate::lenders::Lenders;
+use crate::limits::{PRELOAD_KEPT_ONE_IN, PRELOAD_SPENT_ONE_IN, PRELOADS_MAX};
 use crate::plan::Plan;
-use crate::preload::Preload;
+use crate::preload::{Log, Preload};
+use crate::preloading::{self, Preloading};
 use crate::progress::Watcher;
 use crate::release::Release;
 use crate::site::{Claim, Site};
-use crate::stage::{self, Gaps};
+use crate::stage::{self, Gaps, Sound};
 use crate::survey::Survey;
+use crate::threads::blocking;
 use crate::{preflight, running, same_game, supply};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -64,85 +68,151 @@ struct Findings {
     other_game: bool,
 }
 
+/// What earlier calls have left in the install's own folder.
+struct State {
+    kept: Arc<Kept>,
+    preload: Arc<Preload>,
+    lenders: Lenders,
+}
+
 impl Call {
     pub async fn run(self) -> Result<Outcome, Error> {
-        let Self { install, release, mode, .. } = self.clone();
-        let mut fetcher = Fetcher::new(install.client, install.rate);
-        let file = self.open_release(&fetcher).await?;
-        let watcher = Watcher { listener: install.listener, cancelled: CancellationToken::new() };
+        let fetcher = Fetcher::new(self.install.client.clone(), self.install.rate);
+        let listener = self.install.listener.clone();
+        let watcher = Watcher { listener, cancelled: CancellationToken::new() };
         let _cancel_when_dropped = watcher.cancelled.clone().drop_guard();
-
-        // The folder is not touched until the secret is known to be right.
-        let mut site = None;
-        if let (Mode::Preload, Some(file)) = (mode, &file) {
-            self.check_secret(&fetcher, file).await?;
-            site = Some(self.open_site().await?);
-        }
-        let (kept, preload) = self.read_state().await?;
-        (fetcher.preload, fetcher.preloading) = (Some(preload.clone()), site.is_some());
-        if fetcher.preloading {
-            blocking(&preload, |it| it.remove_others().map_err(at(&it.path))).await?;
-        }
-        let mut remote = None;
-        if let Some(file) = file {
-            let fetched =
-                Release::fetch(fetcher.clone(), file.clone(), install.secret.as_ref(), &kept);
-            match (fetched.await, &site) {
-                (Err(Error::Manifest(ManifestError::NoSecret)), Some(site)) => {
-                    let releases = (&file, kept.release.as_ref());
-                    supply::preload_blind(&fetcher, site, releases, &watcher).await?;
-                    return Ok(Outcome {
-                        bytes_to_download: fetcher.spent(),
-                        ..Outcome::empty(release)
-                    });
-                }
-                (fetched, _) => remote = Some(fetched?),
-            }
-        }
-        let site = match site {
-            Some(site) => site,
-            None => self.open_site().await?,
-        };
-        let (call, fetched, earlier) = (self.clone(), remote.clone(), kept.clone());
-        let (manifest, old) =
-            blocking(&site, move |site| call.adopt(site, fetched, &earlier)).await?;
-        let work = Arc::new(Work { site, release, manifest, watcher, launcher: install.launcher });
-
-        let call = self.clone();
-        let mut findings = blocking(&work, move |work| call.examine(work, old.as_ref())).await?;
-        let (mut outcome, staged) =
-            (work.outcome(&findings.changes), findings.changes.staged(&work));
-        let Some(gaps) = findings.gaps.take() else { return Ok(outcome) };
-        if let Some(remote) = remote {
-            let plan = Plan::make(&remote, &kept, &gaps, &work.site.chain_folder()).await?;
-            outcome.bytes_to_download = fetcher.spent() + plan.cost;
-            let remote = remote.planned();
-            drop(kept);
-            match mode {
-                Mode::DryRun => {}
-                Mode::Preload => supply::preload(&fetcher, &work.site, plan, &work.watcher).await?,
-                _ => supply::complete(&remote, &work, (plan, gaps), staged).await?,
-            }
-        } else {
-            blocking(&work, move |work| check_needs_no_download(work, &gaps, &staged)).await?;
-        }
-        if mode.commits() {
-            let commit = move |work: &Work| self.commit(work, findings, &preload);
-            outcome.displaced = blocking(&work, commit).await?;
-        }
-        Ok(outcome)
-    }
-
-    /// `None` if the release is retired, which does not stop a verification.
-    async fn open_release(&self, fetcher: &Fetcher) -> Result<Option<File>, Error> {
         match fetcher.open(&self.release).await {
             Err(Error::Download(ridgeline_client::Error::NotFound(_))) if self.mode.verifies() => {
-                Ok(None)
+                self.verify_retired(watcher).await
             }
+            Err(error) => Err(error),
             Ok(file) if file.binding().kind != Kind::Release => {
-                Err(Error::NotARelease(self.release.clone()))
+                Err(Error::NotARelease(self.release))
             }
-            file => file.map(Some),
+            Ok(file) if self.mode == Mode::Preload => self.preload(fetcher, file, watcher).await,
+            Ok(file) => self.bring(fetcher, file, watcher).await,
+        }
+    }
+
+    /// Brings the folder to the release, or says what that would take.
+    async fn bring(
+        self,
+        mut fetcher: Fetcher,
+        file: File,
+        watcher: Watcher,
+    ) -> Result<Outcome, Error> {
+        let State { kept, preload, lenders } = self.read_state(&file).await?;
+        fetcher.preload = Some(preload.clone());
+        let remote = Release::fetch(fetcher.clone(), file, self.secret(), &kept).await?;
+        // The folder is not touched until the secret is known to be right.
+        let site = self.open_site().await?;
+        let (work, mut findings) = self.look(site, Some(&remote), &kept, watcher).await?;
+        let mut outcome = work.outcome(&findings.changes);
+        let Some(gaps) = findings.gaps.take() else { return Ok(outcome) };
+        let scratch = work.site.chain_folder();
+        let plan = Plan::make(&remote, &kept, &lenders.links, &gaps, &scratch).await?;
+        outcome.bytes_to_download = fetcher.spent() + plan.cost;
+        if !self.mode.commits() {
+            return Ok(outcome);
+        }
+        let spent = match self.mode {
+            Mode::Update if lenders.lend_one_in(PRELOAD_SPENT_ONE_IN, &gaps.wanted) => {
+                vec![true; preload.others.len()]
+            }
+            Mode::Update => preloading::overtaken(&fetcher, &preload, &self.release).await,
+            _ => Vec::new(),
+        };
+        let (remote, staged) = (remote.planned(), findings.changes.staged(&work));
+        drop((kept, lenders));
+        let sound = supply::complete(&remote, &work, (plan, gaps), staged).await?;
+        let commit = move |work: &Work| {
+            let others = preload.others.iter().zip(spent);
+            let spent = others.filter_map(|(log, is_spent)| is_spent.then_some(log));
+            self.commit(work, findings, sound, preload.of_release().into_iter().chain(spent))
+        };
+        Ok(outcome.after(blocking(&work, commit).await?))
+    }
+
+    /// Downloads what [`Call::bring`] would, and keeps it.
+    async fn preload(
+        self,
+        mut fetcher: Fetcher,
+        file: File,
+        watcher: Watcher,
+    ) -> Result<Outcome, Error> {
+        self.check_secret(&fetcher, &file).await?;
+        let site = self.open_site().await?;
+        let mut state = self.read_state(&file).await?;
+        if state.preload.others.len() >= PRELOADS_MAX {
+            preloading::remove_others(&state.preload).await?;
+            state = self.read_state(&file).await?;
+        }
+        let State { kept, preload, mut lenders } = state;
+        (fetcher.preload, fetcher.preloading) = (Some(preload.clone()), true);
+        let preloading = Preloading {
+            fetcher: &fetcher,
+            preload: &preload,
+            site: &site,
+            watcher: &watcher,
+            release: &file,
+            channel: self.channel.as_ref().expect("only a channel is preloaded"),
+        };
+        let Some(remote) = self.read_unless_secret(&fetcher, &file, &preload, &kept).await? else {
+            preloading.blind(kept.installed.as_ref().map(|it| &it.name)).await?;
+            let bytes_to_download = fetcher.spent();
+            return Ok(Outcome { bytes_to_download, ..Outcome::empty(self.release.clone()) });
+        };
+        let (work, findings) =
+            self.look(site.clone(), Some(&remote), &kept, watcher.clone()).await?;
+        let gaps = findings.gaps.expect("only an inspection has none");
+        if !lenders.lend_one_in(PRELOAD_KEPT_ONE_IN, &gaps.wanted) {
+            preloading::remove_others(&preload).await?;
+            lenders = Lenders::default();
+        }
+        let plan = Plan::make(&remote, &kept, &lenders.links, &gaps, &site.chain_folder()).await?;
+        let bytes_to_download = fetcher.spent() + plan.cost;
+        let secret = remote.secret().map(Secret::id);
+        preloading.follow(plan, remote.bound.encoded().clone(), secret).await?;
+        Ok(Outcome { bytes_to_download, ..work.outcome(&findings.changes) })
+    }
+
+    /// A retired release can be checked, and repaired from what is on the disk.
+    async fn verify_retired(self, watcher: Watcher) -> Result<Outcome, Error> {
+        let site = self.open_site().await?;
+        let kept = Arc::new(blocking(&site, |site| Site::read_kept(&site.root)).await?);
+        let (work, mut findings) = self.look(site, None, &kept, watcher).await?;
+        let outcome = work.outcome(&findings.changes);
+        let Some(gaps) = findings.gaps.take() else { return Ok(outcome) };
+        let commit = move |work: &Work| {
+            let sound = check_needs_no_download(work, &gaps, &findings.changes.staged(work))?;
+            self.commit(work, findings, sound, [].into_iter())
+        };
+        Ok(outcome.after(blocking(&work, commit).await?))
+    }
+
+    fn secret(&self) -> Option<&Secret> {
+        self.install.secret.as_ref()
+    }
+
+    /// `None` if the release is secret, and no secret was given.
+    async fn read_unless_secret(
+        &self,
+        fetcher: &Fetcher,
+        file: &File,
+        preload: &Preload,
+        kept: &Arc<Kept>,
+    ) -> Result<Option<Release>, Error> {
+        // After one secret preload another is likely, and its header is the shortest way to tell.
+        let mut subjects = preload.others.iter().chain([&preload.own]).filter_map(Log::subject);
+        if self.secret().is_none()
+            && subjects.any(|it| it.secret.is_some())
+            && matches!(preloading::secret_of(fetcher, file).await, Ok(Some(_)))
+        {
+            return Ok(None);
+        }
+        match Release::fetch(fetcher.clone(), file.clone(), self.secret(), kept).await {
+            Err(Error::Manifest(ManifestError::NoSecret)) => Ok(None),
+            fetched => fetched.map(Some),
         }
     }
 
@@ -164,12 +234,33 @@ impl Call {
         blocking(&Arc::new(self.clone()), open).await.map(Arc::new)
     }
 
-    async fn read_state(&self) -> Result<(Arc<Kept>, Arc<Preload>), Error> {
-        let read = |Self { install, release, .. }: &Self| {
-            let kept = Site::read_kept(&install.folder)?;
-            Ok((Arc::new(kept), Arc::new(Preload::open(&install.folder, release))))
+    async fn read_state(&self, release: &File) -> Result<State, Error> {
+        let release = release.clone();
+        let read = move |call: &Self| {
+            let mut kept = Site::read_kept(&call.install.folder)?;
+            let preload = Preload::open(&call.install.folder, release.binding());
+            let (lenders, preloaded) = Lenders::read(&preload, &kept, call.secret());
+            kept.preloaded = preloaded;
+            Ok(State { kept: Arc::new(kept), preload: Arc::new(preload), lenders })
         };
         blocking(&Arc::new(self.clone()), read).await
+    }
+
+    /// Compares the folder with the release. With no `remote`, that is the one last installed.
+    async fn look(
+        &self,
+        site: Arc<Site>,
+        remote: Option<&Release>,
+        kept: &Arc<Kept>,
+        watcher: Watcher,
+    ) -> Result<(Arc<Work>, Findings), Error> {
+        let (call, fetched, kept) = (self.clone(), remote.cloned(), kept.clone());
+        let (manifest, old) = blocking(&site, move |site| call.adopt(site, fetched, &kept)).await?;
+        let (release, launcher) = (self.release.clone(), self.install.launcher.clone());
+        let work = Arc::new(Work { site, release, manifest, watcher, launcher });
+        let call = self.clone();
+        let findings = blocking(&work, move |work| call.examine(work, old.as_ref())).await?;
+        Ok((work, findings))
     }
 
     /// Stores the release's manifest for the commit. Gives it, and the installed one if that differs.
@@ -179,20 +270,20 @@ impl Call {
         fetched: Option<Release>,
         kept: &Kept,
     ) -> Result<(Arc<Manifest>, Option<Manifest>), Error> {
+        let installed = kept.installed_manifest();
         let (manifest, encoded) = match &fetched {
-            Some(fetched) => (fetched.manifest.clone(), fetched.encoded()),
-            None => (Arc::new(self.installed_manifest(site, kept)?), &kept.installed[..]),
+            Some(fetched) => (fetched.manifest().clone(), fetched.encoded()),
+            None => (Arc::new(self.installed_manifest(site, kept)?), installed),
         };
         if site.ignores_case() {
             manifest.check_folded()?;
         }
-        let old =
-            (kept.installed != encoded).then(|| Manifest::decode(&kept.installed).ok()).flatten();
+        let old = (installed != encoded).then(|| Manifest::decode(installed).ok()).flatten();
         if self.mode.commits() {
             let write = |path: PathBuf, bytes| fs::write(&path, bytes).map_err(at(&path));
             write(site.new_manifest(), encoded)?;
             if old.is_some() {
-                write(site.previous_manifest(), &kept.installed)?;
+                write(site.previous_manifest(), installed)?;
             }
         }
         Ok((manifest, old))
@@ -206,7 +297,7 @@ impl Call {
             Claim::File(digest, _) => Some((path.as_str(), *digest)),
             _ => None,
         });
-        let manifest = Manifest::decode(&kept.installed).ok().filter(|manifest| {
+        let manifest = Manifest::decode(kept.installed_manifest()).ok().filter(|manifest| {
             let listed: Vec<_> = manifest.files().map(|(path, it)| (path, it.digest)).collect();
             record.incoming.is_empty() && listed == recorded.collect::<Vec<_>>()
         });
@@ -237,32 +328,45 @@ impl Call {
         Ok(Findings { changes, gaps, was_install, other_game })
     }
 
-    fn commit(
+    /// Installs the staged files, and then deletes the `spent` preloads.
+    fn commit<'a>(
         &self,
         work: &Work,
         findings: Findings,
-        preload: &Preload,
-    ) -> Result<Vec<PathBuf>, Error> {
+        sound: Sound,
+        spent: impl Iterator<Item = &'a Log>,
+    ) -> Result<Committed, Error> {
         let Findings { changes, was_install, other_game, .. } = findings;
         // The game may have been started during the download.
         running::check(work, &changes)?;
+        let followed = work.site.channels()?;
         work.site.follow(self.channel.as_ref(), other_game || !was_install)?;
-        let displaced = commit::apply(work, changes)?;
-        preload.remove().map_err(at(&preload.path))?;
+        let mut committed = commit::apply(work, changes, sound).inspect_err(|error| {
+            // The old game is still there, so the channel has not earned the right to replace it.
+            if !matches!(error, Error::Unfinished(_)) {
+                let _ = work.site.set_channels(&followed);
+            }
+        })?;
+        committed.warnings.extend(spent.filter_map(|log| log.remove().err()));
         if self.mode == Mode::Download && !was_install {
-            work.site.leave()?;
+            committed.warnings.extend(work.site.leave().err());
         }
-        Ok(displaced)
+        Ok(committed)
+    }
+}
+
+impl Outcome {
+    fn after(self, Committed { displaced, warnings }: Committed) -> Self {
+        Self { displaced, warnings: warnings.iter().map(Error::to_string).collect(), ..self }
     }
 }
 
 /// A retired release can be repaired only from what is on the disk.
-fn check_needs_no_download(work: &Work, gaps: &Gaps, staged: &[usize]) -> Result<(), Error> {
-    let lacking = match gaps.first {
-        Some(entry) => Some(entry),
-        None => stage::check(work, staged)?.first().copied(),
+fn check_needs_no_download(work: &Work, gaps: &Gaps, staged: &[usize]) -> Result<Sound, Error> {
+    let checked = match gaps.first {
+        Some(entry) => Err(entry),
+        None => stage::check(work, staged)?.map_err(|wrong| wrong[0]),
     };
-    lacking.map_or(Ok(()), |entry| {
-        Err(Error::Retired { release: work.release.clone(), path: work.file(entry).0.to_owned() })
-    })
+    let path = |entry| work.file(entry).0.to_owned();
+    checked.map_err(|entry| Error::Retired { release: work.release.clone(), path: path(entry) })
 }

@@ -1,6 +1,7 @@
 //! Puts the staged files in place. Until this begins, the installed release is untouched.
 //!
-//! An error takes every change back. There is nothing to replay after a crash: the record says which
+//! An error takes every change back. Once the last file is in place the commit has happened, and
+//! whatever fails after that is only a warning. There is nothing to replay after a crash: the record says which
 //! paths may be ours, and the next survey finds out how far the commit came.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,7 @@ use ridgeline_release::{Entry, Manifest, Node};
 use crate::error::{Error, at};
 use crate::install::Work;
 use crate::site::{Claim, Record, Site, Stamp};
+use crate::stage::Sound;
 use crate::undo::Undo;
 use crate::volume::set_executable;
 
@@ -47,8 +49,16 @@ impl Changes {
     }
 }
 
-/// Returns where the player's files, and the shipped files that they had changed, have gone.
-pub(crate) fn apply(work: &Work, changes: Changes) -> Result<Vec<PathBuf>, Error> {
+/// The new release is installed.
+pub(crate) struct Committed {
+    /// Where the player's files, and the shipped files that they had changed, have gone.
+    pub displaced: Vec<PathBuf>,
+    /// What failed afterwards. The next call makes up for it.
+    pub warnings: Vec<Error>,
+}
+
+/// An error other than [`Error::Unfinished`] leaves the old release, and the record of it.
+pub(crate) fn apply(work: &Work, changes: Changes, _: Sound) -> Result<Committed, Error> {
     let Work { site, manifest, release, .. } = work;
     let entry = |&at: &usize| &manifest.entries()[at];
     sync(site, changes.staged(work).iter().map(|at| site.staged(&entry(at).path)).collect())?;
@@ -57,20 +67,24 @@ pub(crate) fn apply(work: &Work, changes: Changes) -> Result<Vec<PathBuf>, Error
     let incoming = changes.place.iter().map(entry);
     let incoming = incoming.map(|entry| (entry.path.clone(), claim(&entry.node, None))).collect();
     let record = Record { release: Some(release.clone()), placed: changes.ours.clone(), incoming };
-    site.write_record(&record)?;
+    let begun = site.write_record(&record);
 
     let mut commit = Commit { work, record, undo: Undo::default(), displaced: Vec::new() };
-    if let Err(cause) = commit.carry_out(&changes) {
-        return Err(match commit.undo.take_back() {
-            Ok(()) => site.write_record(&before).err().unwrap_or(cause),
+    if let Err(cause) = begun.and_then(|()| commit.carry_out(&changes)) {
+        let restore_record = || match Site::read_record(&site.root) {
+            Ok(record) if record == before => Ok(()),
+            _ => site.write_record(&before),
+        };
+        return Err(match commit.undo.take_back().and_then(|()| restore_record()) {
+            Ok(()) => cause,
             Err(_) => Error::Unfinished(Box::new(cause)),
         });
     }
     let Commit { mut record, displaced, .. } = commit;
     record.incoming.clear();
-    site.write_record(&record)?;
+    let warnings = Vec::from_iter(site.write_record(&record).err());
     site.tidy();
-    Ok(displaced)
+    Ok(Committed { displaced, warnings })
 }
 
 struct Commit<'a> {

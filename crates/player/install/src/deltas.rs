@@ -5,12 +5,14 @@
 use ridgeline_client::File;
 use ridgeline_proof::Name;
 use ridgeline_release::{
-    DeltaHead, DeltaIndex, Header, Manifest, Patch, Secret, ancestors, ancestors_name, delta_name,
+    DeltaHead, DeltaIndex, Header, Manifest, Secret, ancestors, ancestors_name, delta_name,
 };
 
+use crate::bound::Checked;
 use crate::error::Error;
-use crate::fetch::{Fetcher, optional};
-use crate::manifest::{self, Kept};
+use crate::fetch::{Fetcher, Origin, optional};
+use crate::kept::Base;
+use crate::piece::{Link, Piece};
 
 /// A delta whose head has been read.
 #[derive(Clone, Debug)]
@@ -18,15 +20,6 @@ pub(crate) struct Delta {
     file: File,
     head_length: u64,
     index: DeltaIndex,
-}
-
-/// One delta of a chain, with its patches.
-#[derive(Debug)]
-pub(crate) struct Link {
-    pub file: File,
-    pub patches: Vec<Patch>,
-    /// The secret, if the delta's release is secret.
-    pub secret: Option<Secret>,
 }
 
 impl Delta {
@@ -44,7 +37,7 @@ impl Delta {
     }
 
     pub fn is_preloaded(fetcher: &Fetcher, release: &Name, base: Option<&Name>) -> bool {
-        delta_name(release, base).is_ok_and(|name| fetcher.holds(&name, 0..1))
+        delta_name(release, base).is_ok_and(|name| fetcher.holds(&Origin::Name(name), 0..1))
     }
 
     /// The manifest of `release`, if the delta makes it from `base`.
@@ -53,15 +46,21 @@ impl Delta {
         release: &File,
         base: &[u8],
         secret: Option<&Secret>,
-    ) -> Option<Vec<u8>> {
-        self.index.manifest(base, release.len()).filter(|made| manifest::is(release, made, secret))
+    ) -> Option<Checked> {
+        Checked::kept(release, self.index.manifest(base, release.len())?, secret)
+    }
+
+    /// Whether it is the delta to `release` from `base`.
+    pub fn is_from(&self, release: &Name, base: &Name) -> bool {
+        delta_name(release, Some(base)).is_ok_and(|name| name == self.file.binding().name)
     }
 
     /// `manifests` are those of its base and of its release.
     pub fn into_link(self, manifests: [&Manifest; 2], secret: Option<&Secret>) -> Option<Link> {
         let patches = self.index.patches(manifests, self.head_length..self.file.len())?;
         let secret = secret.filter(|_| manifests[1].layout().secret).cloned();
-        Some(Link { file: self.file, patches, secret })
+        let pieces = patches.into_iter().map(Piece::Patch).collect();
+        Some(Link { length: self.file.len(), origin: Origin::Open(self.file), pieces, secret })
     }
 
     async fn read(
@@ -108,22 +107,20 @@ pub(crate) async fn ancestors(fetcher: &Fetcher, release: &Name) -> Result<Vec<N
     Ok(bytes.and_then(|bytes| ancestors::decode(&bytes)).unwrap_or_default())
 }
 
-/// The deltas that lead to `release`, in the order to apply them. There are none if some are
+/// The deltas that lead from `start` to `release`, in the order to apply them. There are none if some are
 /// missing, or if there are several and together they are longer than `bytes_max`.
 pub(crate) async fn chain(
     fetcher: &Fetcher,
     release: &File,
-    kept: &Kept,
+    start: &Base,
     secret: Option<&Secret>,
     bytes_max: u64,
 ) -> Result<Vec<Link>, Error> {
-    let (Some(installed), Ok(mut base)) = (&kept.release, Manifest::decode(&kept.installed)) else {
-        return Ok(Vec::new());
-    };
-    let (mut links, mut encoded) = (Vec::new(), kept.installed.clone());
-    for (release, file) in hops(fetcher, release, installed, bytes_max).await?.into_iter().rev() {
+    let Ok(mut base) = Manifest::decode(&start.encoded) else { return Ok(Vec::new()) };
+    let (mut links, mut encoded) = (Vec::new(), start.encoded.clone());
+    for (release, file) in hops(fetcher, release, &start.name, bytes_max).await?.into_iter().rev() {
         let link = Delta::read(fetcher, &release, file, secret).await?.and_then(|delta| {
-            encoded = delta.manifest(&release, &encoded, secret)?;
+            encoded = delta.manifest(&release, &encoded, secret)?.into_encoded();
             let previous = std::mem::replace(&mut base, Manifest::decode(&encoded).ok()?);
             delta.into_link([&previous, &base], secret)
         });

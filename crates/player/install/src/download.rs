@@ -4,18 +4,16 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use futures_util::{StreamExt, TryStreamExt, future, stream};
-use ridgeline_client::File;
-use ridgeline_proof::Name;
 use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::error::Error;
-use crate::fetch::Fetcher;
-use crate::install::blocking;
+use crate::fetch::{Fetcher, Origin};
 use crate::limits::{
     DOWNLOAD_WEIGHT_BYTES, DOWNLOAD_WEIGHT_MAX, DOWNLOADS_MAX, JOBS_QUEUED_MAX, WORKING_BYTES_MAX,
     WRITERS_MAX,
 };
 use crate::progress::Meter;
+use crate::threads::blocking;
 
 /// One range to download, and what it is for.
 pub(crate) struct Job<T> {
@@ -25,11 +23,9 @@ pub(crate) struct Job<T> {
     pub purpose: T,
 }
 
-/// The jobs in one name, in ascending order.
+/// The jobs in one published file, in ascending order.
 pub(crate) struct Source<T> {
-    pub name: Name,
-    /// The file, if it is open already.
-    pub file: Option<File>,
+    pub origin: Origin,
     pub jobs: Vec<Job<T>>,
 }
 
@@ -102,7 +98,7 @@ async fn pull<T>(
     let weight = source.bytes().div_ceil(DOWNLOAD_WEIGHT_BYTES).min(DOWNLOAD_WEIGHT_MAX);
     let _turn = turns.acquire_many(weight as u32).await;
     let ranges = source.ranges().collect();
-    let mut stream = fetcher.stream(source.name, source.file, ranges);
+    let mut stream = fetcher.stream(source.origin, ranges);
     for Job { range, working_bytes, purpose } in source.jobs {
         let length = range.end - range.start;
         let needed = (length + working_bytes).min(WORKING_BYTES_MAX) as u32;

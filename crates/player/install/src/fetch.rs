@@ -8,19 +8,29 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use ridgeline_client::{Client, File, Reader};
-use ridgeline_proof::Name;
 use ridgeline_proof::limits::SEGMENT_BYTES;
+use ridgeline_proof::{Hash, Name};
 use ridgeline_release::limits::LOOK_UP_BYTES;
 use ridgeline_release::{Header, ManifestError, read_cost};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use crate::error::{Error, at};
-use crate::install::blocking;
+use crate::error::Error;
 use crate::limits::{BURST_BYTES_MIN, BURSTS_PER_SECOND};
 use crate::preload::Preload;
+use crate::threads::blocking;
 
 const SEGMENT: u64 = SEGMENT_BYTES as u64;
+
+/// A published file to read.
+#[derive(Clone, Debug)]
+pub(crate) enum Origin {
+    /// It is looked up only if something must be downloaded.
+    Name(Name),
+    Open(File),
+    /// It is read from the preload alone, by this key. What is not there reads as zeros.
+    Preloaded(Hash),
+}
 
 /// One call's way to the overlay.
 #[derive(Clone, Debug)]
@@ -45,13 +55,44 @@ impl Fetcher {
         self.spent.load(Ordering::Relaxed)
     }
 
-    pub fn holds(&self, name: &Name, range: Range<u64>) -> bool {
-        self.preload.as_ref().is_some_and(|preload| preload.holds(name, range))
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// The same way, but past the preload: for when its bytes have failed a check.
+    pub fn direct(&self) -> Self {
+        Self { preload: None, preloading: false, ..self.clone() }
+    }
+
+    /// Whether all of `range` is preloaded.
+    pub fn holds(&self, origin: &Origin, range: Range<u64>) -> bool {
+        self.preloaded(origin).is_some_and(|(preload, key)| preload.holds(key, range))
+    }
+
+    /// The preload, and the key to what it has of `origin`.
+    fn preloaded(&self, origin: &Origin) -> Option<(&Arc<Preload>, Hash)> {
+        let preload = self.preload.as_ref()?;
+        let key = match origin {
+            Origin::Name(name) => preload.key_of(name)?,
+            Origin::Open(file) => preload.key_of_bound(file.binding()),
+            Origin::Preloaded(key) => *key,
+        };
+        Some((preload, key))
+    }
+
+    /// The preload, if what is downloaded is to be added to it.
+    pub fn keeper(&self) -> Option<&Arc<Preload>> {
+        self.preload.as_ref().filter(|_| self.preloading)
     }
 
     pub async fn open(&self, name: &Name) -> Result<File, Error> {
         self.pay(LOOK_UP_BYTES).await;
-        Ok(self.client.open(name).await?)
+        let file = self.client.open(name).await?;
+        if let Some(preload) = self.keeper() {
+            let file = file.clone();
+            blocking(preload, move |it| it.note_part(file.binding())).await?;
+        }
+        Ok(file)
     }
 
     /// Opens a name that an update can do without. `None` if it is absent or revoked.
@@ -59,17 +100,16 @@ impl Fetcher {
         optional(self.open(name).await)
     }
 
-    /// Reads `ranges` of a name in order. The name is looked up only if something must be
-    /// downloaded, and `file` is not given.
-    pub fn stream(&self, name: Name, file: Option<File>, ranges: Vec<Range<u64>>) -> Stream<'_> {
+    /// Reads `ranges` in order.
+    pub fn stream(&self, origin: Origin, ranges: Vec<Range<u64>>) -> Stream<'_> {
         let unasked = ranges.into_iter().filter(|range| !range.is_empty()).collect();
-        Stream { fetcher: self, name, file, unasked, reader: None, record: (0, Vec::new()) }
+        Stream { fetcher: self, origin, unasked, reader: None, record: (0, Vec::new()) }
     }
 
     /// One range of an open file.
     pub async fn read(&self, file: &File, range: Range<u64>) -> Result<Vec<u8>, Error> {
-        let (name, length) = (file.binding().name.clone(), range.end - range.start);
-        self.stream(name, Some(file.clone()), vec![range]).take(length, |_| {}).await
+        let length = range.end - range.start;
+        self.stream(Origin::Open(file.clone()), vec![range]).take(length, |_| {}).await
     }
 
     /// The segments that hold the header of a manifest or a delta, if it is within `length_max`.
@@ -105,11 +145,10 @@ pub(crate) fn optional<T>(result: Result<T, Error>) -> Result<Option<T>, Error> 
     }
 }
 
-/// Ranges of one name, as one run of bytes.
+/// Ranges of one file, as one run of bytes.
 pub(crate) struct Stream<'a> {
     fetcher: &'a Fetcher,
-    name: Name,
-    file: Option<File>,
+    origin: Origin,
     /// What `reader` was not given. No range is empty.
     unasked: VecDeque<Range<u64>>,
     reader: Option<Reader>,
@@ -129,33 +168,46 @@ impl Stream<'_> {
                 first_new.get_or_insert((bytes.len(), piece.offset));
                 bytes.extend_from_slice(&piece.bytes);
             } else if !self.take_preloaded(&mut bytes).await {
-                self.ask().await?;
+                match self.origin.clone() {
+                    // Its digest may find it in another release's preload.
+                    Origin::Name(name) => self.open(&name).await?,
+                    Origin::Open(file) => self.ask(&file).await?,
+                    Origin::Preloaded(_) => {
+                        bytes.resize(length as usize, 0);
+                        self.unasked.pop_front();
+                    }
+                }
             }
             progress((bytes.len() - before) as u64);
         }
-        if let (true, Some(preload), Some((skip, offset))) =
-            (self.fetcher.preloading, &self.fetcher.preload, first_new)
+        if let (Some(preload), Origin::Open(file), Some((skip, offset))) =
+            (self.fetcher.keeper(), self.origin.clone(), first_new)
         {
-            let name = self.name.clone();
             let keep = move |preload: &Preload| {
-                preload.append(&name, offset, &bytes[skip..]).map_err(at(&preload.path))?;
-                Ok(bytes)
+                preload.append(file.binding(), offset, &bytes[skip..]).map(|()| bytes)
             };
             return blocking(preload, keep).await;
         }
         Ok(bytes)
     }
 
+    async fn open(&mut self, name: &Name) -> Result<(), Error> {
+        self.origin = Origin::Open(self.fetcher.open(name).await?);
+        self.record = Default::default();
+        Ok(())
+    }
+
     /// Takes the start of the next range from the preload, and says whether that had it.
     async fn take_preloaded(&mut self, into: &mut Vec<u8>) -> bool {
         let Range { start, end } = self.unasked[0];
         if !(self.record.0..self.record.0 + self.record.1.len() as u64).contains(&start) {
-            let preload = self.fetcher.preload.as_ref();
-            let Some(preload) = preload.filter(|it| it.holds(&self.name, start..start + 1)) else {
+            let preloaded = self.fetcher.preloaded(&self.origin);
+            let Some((preload, key)) =
+                preloaded.filter(|(it, key)| it.holds(*key, start..start + 1))
+            else {
                 return false;
             };
-            let name = self.name.clone();
-            let Some(record) = blocking(preload, move |it| it.read(&name, start)).await else {
+            let Some(record) = blocking(preload, move |it| it.read_record(key, start)).await else {
                 return false;
             };
             self.record = record;
@@ -170,11 +222,7 @@ impl Stream<'_> {
 
     /// Asks for the ranges up to the next preloaded one, or for as much as the rate limit allows at
     /// once. A burst ends where a segment does, so that no segment is fetched twice.
-    async fn ask(&mut self) -> Result<(), Error> {
-        let file = match &self.file {
-            Some(file) => file,
-            None => self.file.insert(self.fetcher.open(&self.name).await?),
-        };
+    async fn ask(&mut self, file: &File) -> Result<(), Error> {
         let burst = self.fetcher.limit.as_ref().map(|(rate, _)| rate.get() / BURSTS_PER_SECOND);
         let mut segments_left =
             burst.map_or(u32::MAX.into(), |bytes| bytes.max(BURST_BYTES_MIN) / SEGMENT);
@@ -182,7 +230,7 @@ impl Stream<'_> {
         while let Some(next) = self.unasked.front_mut() {
             let first_new = (next.start / SEGMENT).max(reached);
             let end = next.end.min((first_new + segments_left).saturating_mul(SEGMENT));
-            let held = || self.fetcher.holds(&self.name, next.start..next.start + 1);
+            let held = || self.fetcher.holds(&self.origin, next.start..next.start + 1);
             if end <= next.start || (!ranges.is_empty() && held()) {
                 break;
             }
@@ -193,9 +241,8 @@ impl Stream<'_> {
         }
         let cost = read_cost(file.len(), ranges.iter().cloned());
         self.fetcher.pay(cost.saturating_sub(LOOK_UP_BYTES)).await;
-        let reader =
-            file.read_ranges(ranges).map_err(|_| Error::Inconsistent(self.name.clone()))?;
-        self.reader = Some(reader);
+        let inconsistent = |_| Error::Inconsistent(file.binding().name.clone());
+        self.reader = Some(file.read_ranges(ranges).map_err(inconsistent)?);
         Ok(())
     }
 }

@@ -14,6 +14,7 @@ use crate::commit::Changes;
 use crate::error::Error;
 use crate::progress::{Progress, Watcher};
 use crate::site::Site;
+use crate::threads::blocking;
 
 /// What a call changed, or for one that changes nothing, what the update or the repair would.
 #[derive(Clone, Debug, Serialize)]
@@ -33,6 +34,8 @@ pub struct Outcome {
     pub displaced: Vec<PathBuf>,
     /// About how many bytes the update downloads, with its manifest and without what is preloaded.
     pub bytes_to_download: u64,
+    /// What could not be recorded or cleared away once the release was in place.
+    pub warnings: Vec<String>,
 }
 
 /// One folder that holds a release, or is to.
@@ -153,8 +156,9 @@ impl Install {
 
 impl Outcome {
     pub(crate) fn empty(release: Name) -> Self {
-        let (changed, removed, displaced) = Default::default();
-        Self { release, files: 0, bytes: 0, changed, removed, displaced, bytes_to_download: 0 }
+        let (changed, removed, displaced, warnings) = Default::default();
+        let (files, bytes, bytes_to_download) = (0, 0, 0);
+        Self { release, files, bytes, changed, removed, displaced, bytes_to_download, warnings }
     }
 }
 
@@ -182,16 +186,4 @@ impl Work {
             ..Outcome::empty(self.release.clone())
         }
     }
-}
-
-/// Runs disk work off the caller's thread. It holds `with`, and so the folder's lock, until it ends.
-pub(crate) fn blocking<W: Send + Sync + 'static, T: Send + 'static, F>(
-    with: &Arc<W>,
-    work: F,
-) -> impl Future<Output = T> + use<W, T, F>
-where
-    F: FnOnce(&W) -> T + Send + 'static,
-{
-    let with = with.clone();
-    ridgeline_durable::blocking(move || work(&with))
 }

@@ -17,11 +17,13 @@
 //! keeps what was fetched and finishes the job. Nothing on the disk is trusted: each new file must
 //! match the signed manifest's digest before it replaces anything.
 //!
-//! `call` takes the steps, one module each: fetch the `manifest`, `survey` the folder, look for obstacles
-//! (`same_game`, `preflight`), `stage` each changed file from local chunks, `plan` how to get
-//! the rest (from `deltas` or from the `release`'s blocks), `supply` it, then `commit`. Every download
-//! goes through `fetch`, which knows the `preload` and the rate limit. `site` is the install's own folder.
+//! `call` takes the steps, one module each: fetch the `manifest` and check that it is the `bound`
+//! one, `survey` the folder, look for obstacles (`same_game`, `preflight`), `stage` each changed
+//! file from local chunks, `plan` how to get the rest (from `lenders`, `deltas` or the `release`'s
+//! blocks), `supply` it, then `commit`. Every download goes through `fetch`, which knows the
+//! `preload` and the rate limit. `site` is the install's own folder.
 
+mod bound;
 mod call;
 mod commit;
 mod deltas;
@@ -29,11 +31,15 @@ mod download;
 mod error;
 mod fetch;
 mod install;
+mod kept;
+mod lenders;
 mod limits;
 mod manifest;
+mod piece;
 mod plan;
 mod preflight;
 mod preload;
+mod preloading;
 mod progress;
 mod release;
 mod running;
@@ -43,6 +49,7 @@ mod site;
 mod stage;
 mod supply;
 mod survey;
+mod threads;
 mod undo;
 mod volume;
 mod wanted;
@@ -50,7 +57,7 @@ mod wanted;
 pub use error::Error;
 pub use install::{Install, Outcome};
 #[doc(hidden)]
-pub use preload::RecordHeader;
+pub use preload::{Blob, Note, RecordHeader, Subject};
 pub use progress::{Progress, Step};
 pub use release::Release;
 pub use ridgeline_release::{Secret, SecretError};

@@ -15,6 +15,16 @@ pub const BURST_BYTES_MIN: u64 = 256 << 10;
 /// The longest record of a preload. A kill loses only the records that are on their way.
 pub const PRELOAD_RECORD_BYTES_MAX: u64 = 1 << 20;
 
+/// The most releases that are preloaded one on top of another. The next starts afresh.
+pub const PRELOADS_MAX: usize = ridgeline_release::limits::CHAIN_LINKS_MAX;
+
+/// Earlier preloads stay under a new one if it needs one in this many of their bytes. That bounds
+/// the room that they waste.
+pub const PRELOAD_KEPT_ONE_IN: u64 = 4;
+
+/// They are spent once an update has taken one in this many of their bytes.
+pub const PRELOAD_SPENT_ONE_IN: u64 = 2;
+
 /// An update that costs less than this does not look for a chain of deltas.
 pub const CHAIN_WORTH_BYTES_MIN: u64 = 64 << 10;
 

@@ -3,84 +3,102 @@
 use std::collections::HashMap;
 use std::fs;
 use std::ops::Range;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use ridgeline_client::File;
-use ridgeline_proof::{Hash, Name};
 use ridgeline_release::{Chunk, Header, Manifest, ManifestError, Secret, placed};
 
+use crate::bound::Checked;
 use crate::deltas::Delta;
 use crate::error::Error;
-use crate::fetch::Fetcher;
-use crate::install::blocking;
+use crate::fetch::{Fetcher, Origin};
+use crate::kept::Kept;
+use crate::preload::Log;
+use crate::threads::blocking;
 
-/// What an install has kept of earlier calls. It is only a hint, and any of it may be empty.
-#[derive(Debug, Default)]
-pub(crate) struct Kept {
-    /// The installed release.
-    pub release: Option<Name>,
-    /// Its manifest.
-    pub installed: Vec<u8>,
-    /// Where the manifests of an unfinished update and of the release before would be. They are
-    /// seldom of use, so they stay on the disk.
-    pub others: Vec<PathBuf>,
-}
+/// A release's manifest, and the delta from one of [`Kept::bases`] if that gave it.
+type Fetched = (Checked, Option<Delta>);
 
-/// The manifest of `release`, decrypted, and the delta from the installed release if that gave it.
+/// Nothing on the disk can make this fail: if what it has is of no help, the edge alone is asked.
 pub(crate) async fn fetch(
     fetcher: &Fetcher,
     release: &File,
     secret: Option<&Secret>,
     kept: &Arc<Kept>,
-) -> Result<(Vec<u8>, Option<Delta>), Error> {
+) -> Result<Fetched, Error> {
     Manifest::check_length(release.len())?;
-    let name = &release.binding().name;
-    if let Some(found) = find_kept(release, secret, kept).await {
-        return Ok((found, None));
+    let preload = fetcher.preload.as_ref().filter(|it| it.existed);
+    let objection = match attempt(fetcher, release, secret, kept).await {
+        Ok(Some(fetched)) => return Ok(fetched),
+        Ok(None) => None,
+        Err(Error::Manifest(objection)) if preload.is_some() => Some(objection),
+        Err(error) => return Err(error),
+    };
+    let direct = attempt(&fetcher.direct(), release, secret, &Arc::default()).await;
+    let is_confirmed =
+        matches!(&direct, Err(Error::Manifest(it)) if Some(it) == objection.as_ref());
+    if let Some(preload) = preload.filter(|_| !is_confirmed) {
+        // It is of other content, which once had this name.
+        preload.of_release().into_iter().for_each(Log::forget);
+        if fetcher.preloading && !matches!(direct, Err(Error::Download(_))) {
+            blocking(preload, |it| it.of_release().into_iter().try_for_each(Log::remove)).await?;
+        }
     }
-    if let Some(base) = kept.release.as_ref().filter(|_| !kept.installed.is_empty())
-        && let Some(delta) = Delta::open(fetcher, release, Some(base), secret).await?
-        && let Some(made) = delta.manifest(release, &kept.installed, secret)
-    {
-        return Ok((made, Some(delta)));
+    direct?.ok_or_else(|| Error::Inconsistent(release.binding().name.clone()))
+}
+
+/// `None` if the bytes that it put together lack the release's digest.
+async fn attempt(
+    fetcher: &Fetcher,
+    release: &File,
+    secret: Option<&Secret>,
+    kept: &Arc<Kept>,
+) -> Result<Option<Fetched>, Error> {
+    if let Some(found) = find_kept(fetcher, release, secret, kept).await {
+        return Ok(Some((found, None)));
     }
+    let is_preloaded = |base| Delta::is_preloaded(fetcher, &release.binding().name, base);
+    let mut bases: Vec<_> = kept.bases().map(|it| (Some(&it.name), &it.encoded[..])).collect();
     // The delta from nothing is the manifest, compressed.
-    if (kept.installed.is_empty() || Delta::is_preloaded(fetcher, name, None))
-        && let Some(delta) = Delta::open(fetcher, release, None, secret).await?
-        && let Some(made) = delta.manifest(release, &[], secret)
-    {
-        return Ok((made, None));
+    if kept.installed_manifest().is_empty() || is_preloaded(None) {
+        bases.push((None, &[]));
+    }
+    bases.sort_by_key(|&(base, _)| !is_preloaded(base));
+    for (base, encoded) in bases {
+        if let Some(delta) = Delta::open(fetcher, release, base, secret).await?
+            && let Some(made) = delta.manifest(release, encoded, secret)
+        {
+            return Ok(Some((made, base.and(Some(delta)))));
+        }
     }
     let start = fetcher.read_header(release, release.len()).await?;
     let header = Header::decode(&start)?;
     let secret = header.admit(secret)?;
+    let old = kept.bases().next().map_or(&[][..], |it| &it.encoded);
     // Under one secret, equal chunks of two manifests encrypt alike.
-    let old = secret.and_then(|secret| Manifest::encrypt(&kept.installed, secret).ok());
-    let old = old.as_ref().unwrap_or(&kept.installed);
-    let mut bytes = patch(fetcher, release, start, &header, old).await?;
-    if Hash::of(&bytes) != release.binding().digest {
-        bytes = fetcher.read(release, 0..release.len()).await?;
-    }
-    Ok((Manifest::decrypt(bytes, secret)?, None))
+    let encrypted = secret.and_then(|secret| Manifest::encrypt(old, secret).ok());
+    let bytes =
+        patch(fetcher, release, start, &header, encrypted.as_deref().unwrap_or(old)).await?;
+    Ok(Checked::published(release, bytes, secret)?.map(|checked| (checked, None)))
 }
 
 /// The manifest of `release`, if the install has it.
-async fn find_kept(release: &File, secret: Option<&Secret>, kept: &Arc<Kept>) -> Option<Vec<u8>> {
-    let (release, secret) = (release.clone(), secret.cloned());
+async fn find_kept(
+    fetcher: &Fetcher,
+    release: &File,
+    secret: Option<&Secret>,
+    kept: &Arc<Kept>,
+) -> Option<Checked> {
+    let (preload, release, secret) = (fetcher.preload.clone(), release.clone(), secret.cloned());
     let find = move |kept: &Kept| {
-        let is_it = |encoded: &Vec<u8>| is(&release, encoded, secret.as_ref());
-        let mut others = kept.others.iter().filter_map(|path| fs::read(path).ok());
-        is_it(&kept.installed).then(|| kept.installed.clone()).or_else(|| others.find(is_it))
+        let on_disk = kept.others.iter().filter_map(|path| fs::read(path).ok());
+        let mut candidates = kept.bases().map(|it| it.encoded.clone()).chain(on_disk);
+        candidates.find_map(|it| Checked::kept(&release, it, secret.as_ref())).or_else(|| {
+            let preload = preload?;
+            Checked::preloaded(&release, preload.manifest_in(&preload.own)?, secret.as_ref())
+        })
     };
     blocking(kept, find).await
-}
-
-/// Whether `encoded` is the manifest of `release`, as an install keeps it.
-pub(crate) fn is(release: &File, encoded: &[u8], secret: Option<&Secret>) -> bool {
-    let matches = |published: &[u8]| Hash::of(published) == release.binding().digest;
-    matches(encoded)
-        || secret.is_some_and(|it| Manifest::encrypt(encoded, it).is_ok_and(|it| matches(&it)))
 }
 
 /// Completes a manifest from its first `bytes`, with the chunks of `old` and by downloading.
@@ -107,8 +125,7 @@ async fn patch(
             None => {}
         }
     }
-    let name = release.binding().name.clone();
-    let mut stream = fetcher.stream(name, Some(release.clone()), missing.clone());
+    let mut stream = fetcher.stream(Origin::Open(release.clone()), missing.clone());
     for Range { start, end } in missing {
         bytes[start as usize..end as usize]
             .copy_from_slice(&stream.take(end - start, |_| {}).await?);

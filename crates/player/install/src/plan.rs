@@ -1,4 +1,5 @@
-//! Decides what an update downloads: which patches of which deltas, and which runs for the rest.
+//! Decides what an update downloads: which pieces of which deltas and preloads, and which runs for
+//! the rest.
 
 use std::collections::HashSet;
 use std::ops::Range;
@@ -8,20 +9,21 @@ use ridgeline_durable::folder_of;
 use ridgeline_proof::{Hash, codec};
 use ridgeline_release::limits::CHAIN_LINKS_MAX;
 use ridgeline_release::{
-    Chunk, ChunkId, Packing, Patch, Run, Secret, cost, read_cost, total_length,
+    Chunk, ChunkId, Manifest, Packing, Run, Secret, cost, read_cost, total_length,
 };
 
-use crate::deltas::{self, Delta, Link};
+use crate::deltas::{self, Delta};
 use crate::download::{Job, Source};
 use crate::error::Error;
+use crate::kept::{Base, Kept};
 use crate::limits::CHAIN_WORTH_BYTES_MIN;
-use crate::manifest::Kept;
+use crate::piece::{Link, Piece};
 use crate::release::Release;
 use crate::stage::Gaps;
 
-/// A patch to apply.
+/// A piece to apply.
 pub(crate) struct Application {
-    pub patch: Patch,
+    pub piece: Piece,
     pub secret: Option<Secret>,
     /// Where its whole target is kept, if a later delta of the chain needs some of it.
     pub keep: Option<PathBuf>,
@@ -30,7 +32,7 @@ pub(crate) struct Application {
 /// What to download, in this order.
 #[derive(Default)]
 pub(crate) struct Plan {
-    pub deltas: Vec<Source<Application>>,
+    pub pieces: Vec<Source<Application>>,
     pub runs: Vec<Source<Run>>,
     /// The targets that are kept for later deltas, including those that an earlier call left.
     pub kept: Vec<(PathBuf, Vec<Chunk>)>,
@@ -39,92 +41,96 @@ pub(crate) struct Plan {
 }
 
 impl Plan {
-    /// The cheaper of two plans: one with deltas, and one without. `scratch` is the folder for kept
-    /// targets.
+    /// The cheapest plan: with no delta, or with those from one of the install's bases. Each takes
+    /// what it can from the `lent` pieces. `scratch` is the folder for kept targets.
     pub async fn make(
         release: &Release,
         kept: &Kept,
+        lent: &[Link],
         gaps: &Gaps,
         scratch: &Path,
     ) -> Result<Self, Error> {
         if gaps.first.is_none() {
             return Ok(Self::default());
         }
-        // It is made again if it wins, so that two plans are never in memory at once.
-        let without = || Self::default().finish(release, gaps, Vec::new());
-        let cost_without = without()?.cost;
-        let secret = release.given_secret.as_ref();
-        let is_preloaded =
-            Delta::is_preloaded(&release.fetcher, release.name(), kept.release.as_ref());
-        let links = match release.delta.clone() {
-            Some(delta) => {
-                let base = ridgeline_release::Manifest::decode(&kept.installed).ok();
-                Vec::from_iter(
-                    base.and_then(|it| delta.into_link([&it, &release.manifest], secret)),
-                )
-            }
-            None if cost_without < CHAIN_WORTH_BYTES_MIN && !is_preloaded => Vec::new(),
-            None => {
-                deltas::chain(&release.fetcher, &release.file, kept, secret, cost_without).await?
-            }
+        let with = |deltas| Self::with_links(release, lent, deltas, gaps, scratch);
+        // It is made again if it wins, so that it is never in memory beside another.
+        let without = || match with(Vec::new())? {
+            plan if plan.fits(release, scratch) => Ok(plan),
+            _ => Self::with_links(release, &[], Vec::new(), gaps, scratch),
         };
-        if !links.is_empty() {
-            let with = Self::with_deltas(release, links, gaps, scratch)?;
-            if with.cost < cost_without && with.fits(release, scratch) {
-                return Ok(with);
+        let (mut best, mut cost) = (None, without()?.cost);
+        for base in kept.bases() {
+            let deltas = deltas_from(base, release, cost).await?;
+            if !deltas.is_empty()
+                && let plan = with(deltas)?
+                && plan.cost < cost
+                && plan.fits(release, scratch)
+            {
+                (cost, best) = (plan.cost, Some(plan));
             }
         }
-        without()
+        best.map_or_else(without, Ok)
     }
 
-    fn with_deltas(
+    fn with_links(
         release: &Release,
-        mut links: Vec<Link>,
+        lent: &[Link],
+        deltas: Vec<Link>,
         gaps: &Gaps,
         scratch: &Path,
     ) -> Result<Self, Error> {
+        let mut links: Vec<_> = lent.iter().cloned().chain(deltas).collect();
         drop_impossible(&mut links, gaps);
+        let mut is_lent = vec![false; gaps.wanted.capacity()];
+        for piece in links[..lent.len()].iter().flat_map(|link| &link.pieces) {
+            for number in piece.target().iter().filter_map(|chunk| gaps.wanted.number(chunk)) {
+                is_lent[number] = true;
+            }
+        }
         let (mut plan, mut covered) = (Self::default(), vec![false; gaps.wanted.capacity()]);
-        // Going backwards: the chunks that chosen patches need, and that are not on the disk.
+        // Going backwards: the chunks that chosen pieces need, and that are not on the disk.
         let mut owed = HashSet::<ChunkId>::new();
-        for Link { file, patches, secret } in links.into_iter().rev() {
-            let name = file.binding().name.clone();
-            let is_held = |range: &Range<u64>| release.fetcher.holds(&name, range.clone());
+        for Link { origin, length, pieces, secret } in links.into_iter().rev() {
+            let is_held = |range: &Range<u64>| release.fetcher.holds(&origin, range.clone());
             let (mut jobs, mut needs) = (Vec::new(), Vec::new());
-            for patch in patches {
-                let uncovered =
-                    |chunk: &Chunk| gaps.wanted.number(chunk).filter(|&it| !covered[it]);
-                let gives: Vec<_> =
-                    patch.target.iter().filter(|it| uncovered(it).is_some()).collect();
-                let is_owed = patch.target.iter().filter(|it| owed.remove(&it.id())).count() > 0;
-                let keep = is_owed.then(|| kept_path(scratch, &patch));
-                plan.kept.extend(keep.clone().map(|path| (path, patch.target.clone())));
-                let length = total_length(&patch.target);
-                let is_kept = |path: &PathBuf| path.metadata().is_ok_and(|it| it.len() == length);
-                let is_worth = is_held(&patch.range) && !gives.is_empty() || pays(&patch, &gives);
+            for piece in pieces {
+                let (range, target) = (piece.range(), piece.target());
+                let numbered = target.iter().filter_map(|it| Some((gaps.wanted.number(it)?, it)));
+                let gives: Vec<_> = numbered.filter(|&(number, _)| !covered[number]).collect();
+                let is_owed = target.iter().filter(|it| owed.remove(&it.id())).count() > 0;
+                let keep = is_owed.then(|| kept_path(scratch, target));
+                plan.kept.extend(keep.clone().map(|path| (path, target.to_vec())));
+                let made = total_length(target);
+                let is_kept = |path: &PathBuf| path.metadata().is_ok_and(|it| it.len() == made);
+                let saves = gives.iter().filter(|&&(number, _)| !is_lent[number]);
+                let is_worth = (is_held(&range) && !gives.is_empty())
+                    || pays(&range, saves.map(|&(_, chunk)| chunk));
                 if !is_worth && keep.as_ref().is_none_or(is_kept) {
                     continue;
                 }
-                gives
-                    .iter()
-                    .filter_map(|it| gaps.wanted.number(it))
-                    .for_each(|it| covered[it] = true);
-                needs.extend(patch.source.iter().filter(|it| !gaps.local.has(it)).map(Chunk::id));
+                for (number, _) in gives {
+                    covered[number] = true;
+                }
+                needs.extend(piece.source().iter().filter(|it| !gaps.local.has(it)).map(Chunk::id));
                 jobs.push(Job {
-                    range: patch.range.clone(),
-                    working_bytes: total_length(&patch.source) + 4 * length,
-                    purpose: Application { patch, secret: secret.clone(), keep },
+                    range,
+                    working_bytes: total_length(piece.source()) + 4 * made,
+                    purpose: Application { piece, secret: secret.clone(), keep },
                 });
             }
             owed.extend(needs);
             let to_fetch = jobs.iter().map(|job| job.range.clone()).filter(|it| !is_held(it));
-            plan.cost += read_cost(file.len(), to_fetch);
-            plan.deltas.insert(0, Source { name, file: Some(file), jobs });
+            plan.cost += read_cost(length, to_fetch);
+            if !jobs.is_empty() {
+                plan.pieces.push(Source { origin, jobs });
+            }
         }
+        plan.pieces.reverse();
         plan.finish(release, gaps, covered)
     }
 
-    /// Adds runs for the wanted chunks that are not `covered` by patches.
+    /// Adds runs for the wanted chunks that are not `covered` by pieces.
     fn finish(mut self, release: &Release, gaps: &Gaps, covered: Vec<bool>) -> Result<Self, Error> {
         let runs = release.route(&gaps.wanted, Packing::Frame, covered);
         self.cost += cost(&runs, &|run| release.is_preloaded(run));
@@ -135,7 +141,7 @@ impl Plan {
     /// Whether the disk has room for the kept targets beside the whole release. The releases of a
     /// chain may be a stranger's, so they must also be in proportion to the one that is wanted.
     fn fits(&self, release: &Release, scratch: &Path) -> bool {
-        let whole: u64 = release.manifest.files().map(|(_, content)| content.length()).sum();
+        let whole: u64 = release.manifest().files().map(|(_, content)| content.length()).sum();
         let kept: u64 = self.kept.iter().map(|(_, chunks)| total_length(chunks)).sum();
         let has_room =
             || fs4::available_space(folder_of(scratch)).is_ok_and(|free| kept + whole <= free);
@@ -144,29 +150,45 @@ impl Plan {
 
     /// The length of all that it reads, downloaded or preloaded.
     pub fn bytes(&self) -> u64 {
-        self.deltas.iter().map(Source::bytes).chain(self.runs.iter().map(Source::bytes)).sum()
+        self.pieces.iter().map(Source::bytes).chain(self.runs.iter().map(Source::bytes)).sum()
     }
 }
 
-/// Drops each patch with a source chunk that is not on the disk, and that no earlier delta makes.
+/// The deltas that lead from `base` to `release`, if they may save on a plan of `cost` bytes.
+async fn deltas_from(base: &Base, release: &Release, cost: u64) -> Result<Vec<Link>, Error> {
+    let (fetcher, secret) = (&release.fetcher, release.given_secret.as_ref());
+    if let Some(delta) = release.delta.as_ref().filter(|it| it.is_from(release.name(), &base.name))
+    {
+        let base = Manifest::decode(&base.encoded).ok();
+        let link = base.and_then(|it| delta.clone().into_link([&it, release.manifest()], secret));
+        return Ok(Vec::from_iter(link));
+    }
+    let is_preloaded = Delta::is_preloaded(fetcher, release.name(), Some(&base.name));
+    if cost == 0 || (cost < CHAIN_WORTH_BYTES_MIN && !is_preloaded) {
+        return Ok(Vec::new());
+    }
+    deltas::chain(fetcher, release.bound.file(), base, secret, cost).await
+}
+
+/// Drops each piece with a source chunk that is not on the disk, and that no earlier link makes.
 fn drop_impossible(links: &mut [Link], gaps: &Gaps) {
     let (mut made, count) = (HashSet::new(), links.len());
     for (number, link) in (1..).zip(links) {
         let is_there = |chunk: &Chunk| gaps.local.has(chunk) || made.contains(&chunk.id());
-        link.patches.retain(|patch| patch.source.iter().all(is_there));
+        link.pieces.retain(|piece| piece.source().iter().all(is_there));
         if number < count {
-            made.extend(link.patches.iter().flat_map(|patch| &patch.target).map(Chunk::id));
+            made.extend(link.pieces.iter().flat_map(Piece::target).map(Chunk::id));
         }
     }
 }
 
-/// Whether a patch costs less than those of its chunks that it `gives` would, one by one. An eighth
-/// is added to those for the rest of their segments.
-fn pays(patch: &Patch, gives: &[&Chunk]) -> bool {
-    let singly: u64 = gives.iter().map(|chunk| chunk.cost()).sum();
-    patch.range.end - patch.range.start < singly + singly / 8
+/// Whether a piece costs less than the chunks that it `saves` would, one by one. An eighth is added
+/// to those for the rest of their segments.
+fn pays<'a>(piece: &Range<u64>, saves: impl Iterator<Item = &'a Chunk>) -> bool {
+    let singly: u64 = saves.map(Chunk::cost).sum();
+    piece.end - piece.start < singly + singly / 8
 }
 
-fn kept_path(scratch: &Path, patch: &Patch) -> PathBuf {
-    scratch.join(&Hash::of(&codec::encode(&patch.target)).to_string()[..32])
+fn kept_path(scratch: &Path, target: &[Chunk]) -> PathBuf {
+    scratch.join(&Hash::of(&codec::encode(target)).to_string()[..32])
 }

@@ -1,18 +1,22 @@
 //! A published release whose manifest has been read, and downloading its chunks.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use ridgeline_client::{Client, File};
 use ridgeline_proof::{KeyId, Kind, Name};
 use ridgeline_release::{
-    Manifest, ManifestError, Packing, Part, Places, Run, Secret, Slot, route, total_length,
+    Chunk, Manifest, ManifestError, Packing, Part, Places, Run, Secret, Slot, placed, route,
+    total_length,
 };
 
+use crate::bound::Bound;
 use crate::deltas::{self, Delta};
 use crate::download::{self, Job, Source};
 use crate::error::Error;
-use crate::fetch::Fetcher;
-use crate::manifest::{self, Kept};
+use crate::fetch::{Fetcher, Origin};
+use crate::kept::Kept;
+use crate::manifest;
 use crate::progress::{Meter, Step, Watcher};
 use crate::wanted::Wanted;
 
@@ -20,12 +24,10 @@ use crate::wanted::Wanted;
 #[derive(Clone, Debug)]
 pub struct Release {
     pub(crate) fetcher: Fetcher,
-    pub(crate) file: File,
-    pub(crate) manifest: Arc<Manifest>,
-    encoded: Arc<Vec<u8>>,
+    pub(crate) bound: Bound,
     /// The secret that was given, whether or not this release needs it.
     pub(crate) given_secret: Option<Secret>,
-    /// The delta from the installed release, if the manifest came from it.
+    /// The delta from an installed or preloaded release, if the manifest came from it.
     pub(crate) delta: Option<Delta>,
 }
 
@@ -43,27 +45,27 @@ impl Release {
 
     /// Its name.
     pub fn name(&self) -> &Name {
-        &self.file.binding().name
+        &self.bound.file().binding().name
     }
 
     /// The key that signed it.
     pub fn key(&self) -> KeyId {
-        self.file.binding().key
+        self.bound.file().binding().key
     }
 
     /// What it holds.
     pub fn manifest(&self) -> &Arc<Manifest> {
-        &self.manifest
+        self.bound.manifest()
     }
 
     /// Its manifest as an install keeps it.
     pub fn encoded(&self) -> &[u8] {
-        &self.encoded
+        self.bound.encoded()
     }
 
     /// Its secret, if it has one.
     pub fn secret(&self) -> Option<&Secret> {
-        self.given_secret.as_ref().filter(|_| self.manifest.layout().secret)
+        self.given_secret.as_ref().filter(|_| self.manifest().layout().secret)
     }
 
     /// The releases that its channel pointed to before it, latest first.
@@ -71,12 +73,17 @@ impl Release {
         deltas::ancestors(&self.fetcher, self.name()).await
     }
 
-    /// Downloads each of these chunks of the release, and writes it to its places.
-    pub async fn download_chunks(&self, places: Places) -> Result<(), Error> {
-        let wanted = Arc::new(Wanted::new(places));
+    /// Downloads each of these chunks of the release, and gives it to `keep` on some other thread.
+    pub async fn download_chunks(
+        &self,
+        chunks: &[Chunk],
+        keep: impl Fn(&Chunk, &[u8]) -> Result<(), Error> + Send + Sync + 'static,
+    ) -> Result<(), Error> {
+        let wanted = Arc::new(Wanted::new(Places::new([(PathBuf::new(), placed(chunks))])));
         let sources = self.sources(self.route(&wanted, Packing::Frame, Vec::new()))?;
-        let meter = Watcher::default().begin(Step::Downloading, 0);
-        self.download(sources, &meter, wanted.clone(), ()).await?;
+        let (meter, receiver) = (Watcher::default().begin(Step::Downloading, 0), wanted.clone());
+        self.download(sources, &meter, move |chunks, bytes| receiver.receive(chunks, bytes, &keep))
+            .await?;
         wanted.is_complete().then_some(()).ok_or_else(|| Error::Inconsistent(self.name().clone()))
     }
 
@@ -89,28 +96,32 @@ impl Release {
         if file.binding().kind != Kind::Release {
             return Err(Error::NotARelease(file.binding().name.clone()));
         }
-        let (encoded, delta) = manifest::fetch(&fetcher, &file, secret, kept).await?;
-        let encoded = Arc::new(encoded);
-        let manifest =
-            Arc::new(crate::install::blocking(&encoded, |it| Manifest::decode(it)).await?);
-        if manifest.layout().secret && secret.is_none() {
+        let (checked, delta) = manifest::fetch(&fetcher, &file, secret, kept).await?;
+        let bound = ridgeline_durable::blocking(|| checked.decode()).await?;
+        if bound.manifest().layout().secret && secret.is_none() {
             return Err(ManifestError::NoSecret.into());
         }
-        Ok(Self { fetcher, file, manifest, encoded, given_secret: secret.cloned(), delta })
+        Ok(Self { fetcher, bound, given_secret: secret.cloned(), delta })
     }
 
     /// Frees what only the plan needed.
     pub(crate) fn planned(self) -> Self {
-        Self { encoded: Arc::default(), delta: None, ..self }
+        Self { bound: self.bound.shrunk(), delta: None, ..self }
+    }
+
+    /// The same release, read past the preload.
+    pub(crate) fn direct(&self) -> Self {
+        Self { fetcher: self.fetcher.direct(), ..self.clone() }
     }
 
     pub(crate) fn name_of(&self, part: Part) -> Result<Name, ManifestError> {
         let too_long = |_| ManifestError::Path(self.name().to_string(), "its names are too long");
-        self.manifest.name_of(self.name(), part).map_err(too_long)
+        self.manifest().name_of(self.name(), part).map_err(too_long)
     }
 
     pub(crate) fn is_preloaded(&self, run: &Run) -> bool {
-        self.name_of(run.part).is_ok_and(|name| self.fetcher.holds(&name, run.range.clone()))
+        self.name_of(run.part)
+            .is_ok_and(|name| self.fetcher.holds(&Origin::Name(name), run.range.clone()))
     }
 
     /// The cheapest runs for the wanted chunks, apart from those whose numbers are `covered`.
@@ -124,7 +135,7 @@ impl Release {
         let claim = |slot: &Slot| {
             wanted.number(&slot.chunk).is_some_and(|it| !std::mem::replace(&mut covered[it], true))
         };
-        route(&self.manifest, densest, claim, &|run| self.is_preloaded(run))
+        route(self.manifest(), densest, claim, &|run| self.is_preloaded(run))
     }
 
     pub(crate) fn sources(&self, mut runs: Vec<Run>) -> Result<Vec<Source<Run>>, Error> {
@@ -132,11 +143,8 @@ impl Release {
         let mut sources: Vec<Source<Run>> = Vec::new();
         for run in runs {
             if sources.last().is_none_or(|last| last.jobs[0].purpose.part != run.part) {
-                sources.push(Source {
-                    name: self.name_of(run.part)?,
-                    file: None,
-                    jobs: Vec::new(),
-                });
+                let origin = Origin::Name(self.name_of(run.part)?);
+                sources.push(Source { origin, jobs: Vec::new() });
             }
             // Decrypting and filtering each make a copy.
             let working_bytes = run.stored_bytes() + 2 * total_length(&run.chunks);
@@ -146,20 +154,17 @@ impl Release {
         Ok(sources)
     }
 
-    /// A run that does not fit the manifest leaves its chunks wanted. `lock` is held until the last
-    /// write has ended, even if the call is dropped.
+    /// Gives each run's chunks and their bytes to `write`. One that cannot be unpacked is left out.
     pub(crate) async fn download(
         &self,
         sources: Vec<Source<Run>>,
         meter: &Meter,
-        wanted: Arc<Wanted>,
-        lock: impl Send + Sync + 'static,
+        write: impl Fn(&[Chunk], &[u8]) -> Result<bool, Error> + Send + Sync + 'static,
     ) -> Result<(), Error> {
         let secret = self.secret().cloned();
         let write = move |run: Run, stored| {
-            let _held = &lock;
             let Some(bytes) = run.unpack(stored, secret.as_ref()) else { return Ok(()) };
-            wanted.write(&run.chunks, &bytes).map(drop)
+            write(&run.chunks, &bytes).map(drop)
         };
         download::run(&self.fetcher, sources, meter, write).await
     }

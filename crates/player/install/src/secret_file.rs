@@ -5,6 +5,7 @@ use std::fs;
 use std::io::{self, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 
 use ridgeline_client::Client;
 use ridgeline_proof::{Hash, KeyId, Kind, Name};
@@ -17,7 +18,7 @@ use crate::download::{Job, Source};
 use crate::error::{Error, at};
 use crate::fetch::{Fetcher, Stream};
 use crate::release::Release;
-use crate::stage;
+use crate::wanted::open_to_write;
 
 /// A file of a secret release, or a single file that was published with a secret.
 #[derive(Clone, Debug)]
@@ -49,8 +50,8 @@ impl SecretFile {
                 continue;
             }
             let release =
-                Release::fetch(fetcher.clone(), file, Some(secret), &Default::default()).await?;
-            let (layout, entries) = (release.manifest.layout(), release.manifest.entries());
+                Release::fetch(fetcher.clone(), file, Some(secret), &Arc::default()).await?;
+            let (layout, entries) = (release.manifest().layout(), release.manifest().entries());
             let path = name.as_str()[candidate.as_str().len()..].strip_prefix('/');
             if !layout.secret || (path.is_none() && !layout.single_file) {
                 continue;
@@ -72,7 +73,7 @@ impl SecretFile {
 
     /// Its digest and chunks, decrypted.
     pub fn content(&self) -> &Content {
-        match &self.release.manifest.entries()[self.entry].node {
+        match &self.release.manifest().entries()[self.entry].node {
             Node::File { content, .. } => content,
             _ => unreachable!("only files are found"),
         }
@@ -94,7 +95,7 @@ impl SecretFile {
             let end = slot.offset + u64::from(slot.chunk.length);
             slot.entry == self.entry && slot.offset.max(range.start) < end.min(range.end)
         };
-        let runs = route(&self.release.manifest, Packing::Chunks, touched, &|_| false);
+        let runs = route(self.release.manifest(), Packing::Chunks, touched, &|_| false);
         Ok(SecretReader {
             file: self,
             range,
@@ -122,7 +123,7 @@ impl SecretFile {
         }
         drop(kept);
         let reopen = || -> io::Result<_> {
-            let mut file = stage::open(&partial)?;
+            let mut file = open_to_write(&partial)?;
             file.set_len(hasher.count())?;
             file.seek(SeekFrom::End(0)).map(|_| file)
         };
@@ -165,7 +166,7 @@ impl SecretReader<'_> {
                 return Ok(Some(bytes));
             }
             let Some(block) = self.blocks.pop_front() else { return Ok(None) };
-            let stream = release.fetcher.stream(block.name.clone(), None, block.ranges().collect());
+            let stream = release.fetcher.stream(block.origin.clone(), block.ranges().collect());
             self.current = Some((stream, block.jobs.into_iter()));
         }
     }

@@ -15,8 +15,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, at};
+use crate::kept::{Base, Kept};
 use crate::limits::CHANNELS_REMEMBERED_MAX;
-use crate::manifest::Kept;
 use crate::volume::{LOCAL_FOLDER, Volume};
 
 const FORMAT: u8 = 1;
@@ -96,9 +96,10 @@ impl Site {
     /// What may save downloading a manifest.
     pub fn read_kept(root: &Path) -> Result<Kept, Error> {
         let site = Self::view(root);
+        let base = |name| Base { name, encoded: fs::read(site.old_manifest()).unwrap_or_default() };
         Ok(Kept {
-            release: Self::read_record(root)?.release,
-            installed: fs::read(site.old_manifest()).unwrap_or_default(),
+            installed: Self::read_record(root)?.release.map(base),
+            preloaded: None,
             others: vec![site.new_manifest(), site.previous_manifest()],
         })
     }
@@ -120,12 +121,16 @@ impl Site {
 
     /// Adds `channel` to [`Site::channels`]. If the game is `new`, forgets the others.
     pub fn follow(&self, channel: Option<&Name>, new: bool) -> Result<(), Error> {
-        let (path, before) = (self.own.join(CHANNELS), self.channels()?);
+        let before = self.channels()?;
         let others = before.iter().filter(|known| !new && Some(*known) != channel);
-        let after: Vec<_> =
-            channel.into_iter().chain(others).take(CHANNELS_REMEMBERED_MAX).cloned().collect();
-        if after != before {
-            state_file::write(&path, FORMAT, &after).map_err(at(&path))?;
+        let after = channel.into_iter().chain(others).take(CHANNELS_REMEMBERED_MAX);
+        self.set_channels(&Vec::from_iter(after.cloned()))
+    }
+
+    pub fn set_channels(&self, channels: &[Name]) -> Result<(), Error> {
+        let path = self.own.join(CHANNELS);
+        if self.channels()? != channels {
+            state_file::write(&path, FORMAT, &channels).map_err(at(&path))?;
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use rayon::prelude::*;
 use ridgeline_durable::if_present;
@@ -14,7 +14,7 @@ use crate::install::Work;
 use crate::limits::BLOCK_BYTES;
 use crate::progress::{Meter, Step};
 use crate::survey::Survey;
-use crate::wanted::{Sink, Wanted};
+use crate::wanted::{Sink, Wanted, open_to_write};
 
 /// A file to build.
 struct Job<'a> {
@@ -55,8 +55,11 @@ pub(crate) fn copy(work: &Work, survey: &Survey, write: bool) -> Result<Gaps, Er
     Ok(Gaps { wanted, local, first })
 }
 
-/// Empties each of these entries' staged files that lacks its digest, and returns their entries.
-pub(crate) fn check(work: &Work, entries: &[usize]) -> Result<Vec<usize>, Error> {
+/// Says that [`check`] found each staged file to have its digest. A commit needs one.
+pub(crate) struct Sound(());
+
+/// Empties each of these entries' staged files that lacks its digest. The inner error lists those.
+pub(crate) fn check(work: &Work, entries: &[usize]) -> Result<Result<Sound, Vec<usize>>, Error> {
     let total = entries.iter().map(|&entry| work.file(entry).1.length()).sum();
     let meter = work.watcher.begin(Step::Checking, total);
     let wrong = entries.par_iter().map(|&entry| {
@@ -68,7 +71,8 @@ pub(crate) fn check(work: &Work, entries: &[usize]) -> Result<Vec<usize>, Error>
         }
         File::create(&staged).map(|_| Some(entry)).map_err(at(&staged))
     });
-    wrong.filter_map(Result::transpose).collect()
+    let wrong: Vec<_> = wrong.filter_map(Result::transpose).collect::<Result<_, _>>()?;
+    Ok(if wrong.is_empty() { Ok(Sound(())) } else { Err(wrong) })
 }
 
 /// Reads a file to its end.
@@ -94,11 +98,6 @@ fn plan<'a>(work: &'a Work, survey: &Survey, write: bool) -> Result<Vec<Job<'a>>
     Ok(jobs)
 }
 
-/// Opens a staged file for writing, and keeps what it holds.
-pub(crate) fn open(staged: &Path) -> io::Result<File> {
-    File::options().write(true).create(true).truncate(false).open(staged)
-}
-
 impl<'a> Job<'a> {
     fn space_needed(&self) -> u64 {
         let allocated = || fs4::FileExt::allocated_size(&File::open(&self.staged).ok()?).ok();
@@ -115,7 +114,7 @@ impl<'a> Job<'a> {
     ) -> Result<Vec<(u64, &'a Chunk)>, Error> {
         let staged = &self.staged;
         if write && (self.resumed || self.content.chunks.is_empty()) {
-            open(staged)
+            open_to_write(staged)
                 .and_then(|file| file.set_len(self.content.length()))
                 .map_err(at(staged))?;
         }

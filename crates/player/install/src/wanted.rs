@@ -9,7 +9,6 @@ use ridgeline_release::{Chunk, Places, split};
 
 use crate::error::{Error, at};
 use crate::limits::WRITE_BUFFER_BYTES;
-use crate::stage;
 
 #[derive(Debug)]
 pub(crate) struct Wanted {
@@ -39,7 +38,22 @@ impl Wanted {
     /// Writes those of `chunks` that are wanted, and that `bytes` really holds. Says whether it held
     /// all of them.
     pub fn write(&self, chunks: &[Chunk], bytes: &[u8]) -> Result<bool, Error> {
-        let (mut sink, mut held_all) = (Sink::default(), true);
+        let mut sink = Sink::default();
+        let held_all = self.receive(chunks, bytes, |chunk, bytes| {
+            let mut places = self.places.find(chunk).map(|place| self.places.get(place));
+            places.try_for_each(|(path, offset)| sink.write(path, offset, bytes))
+        })?;
+        sink.flush().map(|()| held_all)
+    }
+
+    /// As [`Wanted::write`], but gives each chunk to `keep`.
+    pub fn receive(
+        &self,
+        chunks: &[Chunk],
+        bytes: &[u8],
+        mut keep: impl FnMut(&Chunk, &[u8]) -> Result<(), Error>,
+    ) -> Result<bool, Error> {
+        let mut held_all = true;
         for (chunk, bytes) in split(chunks, bytes).filter(|(it, _)| self.number(it).is_some()) {
             if !chunk.is(bytes) {
                 held_all = false;
@@ -47,11 +61,10 @@ impl Wanted {
             }
             for place in self.places.find(chunk) {
                 self.arrived[place].store(true, Ordering::Relaxed);
-                let (path, offset) = self.places.get(place);
-                sink.write(path, offset, bytes)?;
             }
+            keep(chunk, bytes)?;
         }
-        sink.flush().map(|()| held_all)
+        Ok(held_all)
     }
 }
 
@@ -76,7 +89,7 @@ impl<'a> Sink<'a> {
             Some(open) => open,
             closed => closed.insert((
                 path,
-                BufWriter::with_capacity(WRITE_BUFFER_BYTES, stage::open(path)?),
+                BufWriter::with_capacity(WRITE_BUFFER_BYTES, open_to_write(path)?),
                 0,
             )),
         };
@@ -86,4 +99,9 @@ impl<'a> Sink<'a> {
         *position = offset + bytes.len() as u64;
         file.write_all(bytes)
     }
+}
+
+/// Opens or makes a file, and keeps what it holds.
+pub(crate) fn open_to_write(path: &Path) -> io::Result<File> {
+    File::options().write(true).create(true).truncate(false).open(path)
 }

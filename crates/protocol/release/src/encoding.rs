@@ -4,7 +4,7 @@
 //! parts of this one that differ. A secret release is published with each of those chunks encrypted,
 //! and an install keeps it decrypted.
 
-use ridgeline_proof::codec;
+use ridgeline_proof::{Hash, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MANIFEST_BYTES_MAX;
@@ -53,6 +53,11 @@ impl Header {
             length: PREFIX_BYTES + header.len(),
             ..decoded.or(Err(ManifestError::Malformed))?
         })
+    }
+
+    /// Equal for two releases if they have the same secret. `None` for a public one.
+    pub fn secret_id(&self) -> Option<Hash> {
+        self.check.as_deref().map(Hash::of)
     }
 
     /// The secret to read the body with: `secret` if it is the right one, or none if none is needed.

@@ -88,6 +88,16 @@ pub fn delta_name(release: &Name, base: Option<&Name>) -> Result<Name, NameError
     release.join(&format!("{STATE_FOLDER}/delta-{base:.16}"))
 }
 
+/// Whether [`delta_name`] could have made `name`.
+pub fn is_delta_name(name: &Name) -> bool {
+    name.as_str().contains(&format!("/{STATE_FOLDER}/delta-"))
+}
+
+/// The name of the empty file by which the registry alone can tell that `release` is secret.
+pub fn secret_mark_name(release: &Name) -> Result<Name, NameError> {
+    release.join(&format!("{STATE_FOLDER}/secret"))
+}
+
 /// The name of the list of releases that came before `release`.
 pub fn ancestors_name(release: &Name) -> Result<Name, NameError> {
     release.join(&format!("{STATE_FOLDER}/ancestors"))

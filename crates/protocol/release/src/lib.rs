@@ -26,12 +26,15 @@ use chunk::pieces;
 pub use chunk::{Chunk, ChunkHash, ChunkId, Content, placed, split, total_length};
 pub use delta::{DeltaHead, DeltaIndex, Patch, PatchEntry, Selection, ancestors};
 pub use encoding::Header;
-pub use layout::{Block, Layout, Part, Slot, ancestors_name, block_name, delta_name};
+pub use layout::{
+    Block, Layout, Part, Slot, ancestors_name, block_name, delta_name, is_delta_name,
+    secret_mark_name,
+};
 pub use listing::{DraftError, Listing};
 pub use manifest::{Entry, Manifest, ManifestError, Node, folded, is_executable, portable};
 pub use pack::{estimate_frame, pack_chunk, pack_frame, unpack_chunks, unpack_frame};
 pub use places::{ChunkReader, Places};
-pub use route::{Packing, Run, cost, read_cost, route};
+pub use route::{Packing, Run, cost, held_runs, read_cost, route};
 pub use secret::{Secret, SecretError, TAG_BYTES};
 pub use windows::windows_objection;
 

@@ -83,6 +83,26 @@ pub fn route(
     mut wanted: impl FnMut(&Slot) -> bool,
     held: &dyn Fn(&Run) -> bool,
 ) -> Vec<Run> {
+    route_by_place(manifest, densest, |slot, _, _| wanted(slot), held)
+}
+
+/// Runs for all the chunks that lie in those ranges of the release's parts that are `held`.
+pub fn held_runs(manifest: &Manifest, held: &dyn Fn(Part, Range<u64>) -> bool) -> Vec<Run> {
+    let is_held = |run: &Run| held(run.part, run.range.clone());
+    let mut runs = route(manifest, Packing::Frame, |_| true, &is_held);
+    runs.retain(|run| run.packing == Packing::Frame && is_held(run));
+    let singly = |_: &Slot, part, range: &Range<u64>| held(part, range.clone());
+    runs.extend(route_by_place(manifest, Packing::Chunks, singly, &is_held));
+    runs
+}
+
+/// As [`route`], but `wanted` also hears where the chunk is published alone.
+fn route_by_place(
+    manifest: &Manifest,
+    densest: Packing,
+    mut wanted: impl FnMut(&Slot, Part, &Range<u64>) -> bool,
+    held: &dyn Fn(&Run) -> bool,
+) -> Vec<Run> {
     let layout = manifest.layout();
     let tag = if layout.secret { TAG_BYTES as u64 } else { 0 };
     let stored =
@@ -110,9 +130,6 @@ pub fn route(
             let packed = at..at + stored(&slot);
             at = packed.end;
             frame.chunks.extend(in_frame.then_some(slot.chunk));
-            if !wanted(&slot) {
-                continue;
-            }
             let source = match !packed.is_empty() && (layout.secret || densest > Packing::Plain) {
                 true => (part, part_length, packed, Packing::Chunks),
                 false => {
@@ -120,6 +137,9 @@ pub fn route(
                     (Part::File(slot.entry), slot.file_length, range, Packing::Plain)
                 }
             };
+            if !wanted(&slot, source.0, &source.2) {
+                continue;
+            }
             if !in_frame && frame_bytes > 0 {
                 extend(&mut beside_frame, &slot, source.clone());
             }

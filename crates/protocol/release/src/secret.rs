@@ -10,7 +10,7 @@ use std::{fmt, fs, io};
 
 use aes_siv::KeyInit;
 use aes_siv::siv::Aes256Siv;
-use ridgeline_proof::random_bytes;
+use ridgeline_proof::{Hash, random_bytes};
 
 /// What encrypting adds to a message's length.
 pub const TAG_BYTES: usize = 16;
@@ -68,7 +68,17 @@ impl Secret {
 
     /// The content of a secret's file.
     pub fn to_text(&self) -> String {
-        format!("secret = \"{}\"\n", hex::encode(self.bytes))
+        format!("secret = \"{}\"\n", self.digits())
+    }
+
+    /// Its 64 hex digits, in lower case.
+    pub fn digits(&self) -> String {
+        hex::encode(self.bytes)
+    }
+
+    /// As [`crate::Header::secret_id`] gives it for a release with this secret.
+    pub fn id(&self) -> Hash {
+        Hash::of(&encrypt(Some(self), Purpose::Check, Vec::new()))
     }
 
     fn cipher(&self) -> Aes256Siv {
@@ -80,6 +90,7 @@ impl FromStr for Secret {
     type Err = SecretError;
 
     fn from_str(text: &str) -> Result<Self, SecretError> {
+        let text = text.trim_start_matches('\u{feff}');
         let digits = match text.split_once('=') {
             Some((key, value)) if key.trim() == "secret" => value.trim().trim_matches('"'),
             _ => text.trim(),

@@ -8,13 +8,14 @@ use std::path::{Path, PathBuf};
 use rayon::prelude::*;
 use ridgeline_release::limits::LOOK_UP_BYTES;
 use ridgeline_release::{
-    Chunk, DeltaHead, DeltaIndex, DraftError, Manifest, Packing, Part, Patch, PatchEntry, Places,
-    Run, Secret, Selection, Slot, cost, read_cost, route,
+    Chunk, DeltaHead, DeltaIndex, DraftError, Manifest, Packing, Part, Patch, PatchEntry, Run,
+    Secret, Selection, Slot, cost, read_cost, route,
 };
 
 use crate::blocks::saves;
 use crate::diff;
 use crate::draft::Gauge;
+use crate::material::Material;
 use crate::pairing::{Changes, Target, ids};
 
 /// A patch that waits in a file of its own.
@@ -25,23 +26,23 @@ pub(crate) struct Made {
     path: PathBuf,
 }
 
-/// Makes a patch for each target that may gain by one. `places` has the chunks of the new release,
+/// Makes a patch for each target that may gain by one. `material` has the chunks of the new release,
 /// and the old ones that [`Changes::gone`] names.
 pub(crate) fn patches(
     changes: &Changes,
-    places: &Places,
+    material: &Material,
     secret: Option<&Secret>,
     scratch: &Path,
     gauge: &Gauge,
 ) -> Result<Vec<Made>, DraftError> {
-    let samples = changes.sample(places);
+    let samples = changes.sample(material.old);
     let changed = || {
         DraftError::Read(scratch.into(), io::Error::other("a file of the build changed meanwhile"))
     };
     let one = |(number, target): (usize, &Target)| {
-        let bytes = places.gather(&target.chunks).ok_or_else(changed)?;
-        let source = changes.source(target, &bytes, &samples, places);
-        let source_bytes = places.gather(&changes.old_chunks(&source)).ok_or_else(changed)?;
+        let bytes = material.gather(&target.chunks).ok_or_else(changed)?;
+        let source = changes.source(target, &bytes, &samples, material);
+        let source_bytes = material.gather(&changes.old_chunks(&source)).ok_or_else(changed)?;
         let best = diff::best(&source_bytes, &bytes, target.bytes + target.files * LOOK_UP_BYTES);
         gauge.add(target.bytes);
         let Some((patch, uses_source)) = best else { return Ok(None) };

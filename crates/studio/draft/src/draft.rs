@@ -12,12 +12,13 @@ use ridgeline_install::Release;
 use ridgeline_proof::{Hash, Name, NameError};
 use ridgeline_release::limits::LOOK_UP_BYTES;
 use ridgeline_release::{
-    Content, DeltaIndex, DraftError, Layout, Listing, Manifest, Node, Places, Secret, ancestors,
-    ancestors_name, block_name, delta_name, placed,
+    Chunk, Content, DeltaIndex, DraftError, Layout, Listing, Manifest, Node, Places, Secret,
+    ancestors, ancestors_name, block_name, delta_name, placed, secret_mark_name,
 };
 use tempfile::{NamedTempFile, TempDir};
 
 use crate::limits::{LONG_FILE_BYTES, MANIFEST_SAVING_BYTES_MIN};
+use crate::material::{Material, Spool};
 use crate::pairing::Changes;
 use crate::{blocks, delta, scan};
 
@@ -197,7 +198,7 @@ impl Scanned {
             .map(|(path, _)| name.join(path).map_err(|why| DraftError::Name(path.into(), why)));
         let names = named.collect::<Result<Vec<_>, _>>()?;
         own(delta_name(&name, Some(&name)))?;
-        let scratch = TempDir::with_prefix("ridgeline-draft-").map_err(DraftError::Temporary)?;
+        let scratch = private_folder().map_err(DraftError::Temporary)?;
 
         let (nothing, report) = (Manifest::default(), &*options.progress);
         let base = previous.as_ref().map_or(&nothing, |it| it.manifest());
@@ -248,7 +249,7 @@ impl Scanned {
         ))
     }
 
-    /// The files and the blocks.
+    /// The files, the blocks, and a secret release's mark.
     fn parts(&self, blocks: &[blocks::Made]) -> Result<Vec<Part>, DraftError> {
         let alike = self.alike.as_ref();
         let earlier = alike.into_iter().flat_map(|it| it.manifest().files());
@@ -268,6 +269,10 @@ impl Scanned {
             };
             parts.push(Part { name: own(block_name(&self.name, number))?, bytes });
         }
+        if self.options.secret.is_some() {
+            let name = own(secret_mark_name(&self.name))?;
+            parts.push(Part { name, bytes: Bytes::Memory(Vec::new()) });
+        }
         Ok(parts)
     }
 
@@ -282,16 +287,20 @@ impl Scanned {
         if changes.targets.is_empty() {
             return Ok(Ok(Vec::new()));
         }
-        let (gone, downloaded) = (changes.gone(), scratch.join("old"));
-        let places = Places::new([(downloaded.clone(), placed(&gone))]);
-        if let Err(error) = base.download_chunks(places).await {
+        let old = Arc::new(Spool::new(&scratch).map_err(DraftError::Temporary)?);
+        let (spool, folder) = (old.clone(), scratch.clone());
+        let keep = move |chunk: &Chunk, bytes: &[u8]| {
+            let failed = |cause| ridgeline_install::Error::Disk { path: folder.clone(), cause };
+            spool.add(chunk, bytes).map_err(failed)
+        };
+        if let Err(error) = base.download_chunks(&changes.gone(), keep).await {
             return Ok(Err(error));
         }
         let this = self.clone();
         blocking(move || {
             let Self { folder, manifest, options, has_blocks, .. } = &*this;
             let files = manifest.files().map(|(path, it)| (folder.join(path), placed(&it.chunks)));
-            let places = Places::new(files.chain([(downloaded.clone(), placed(&gone))]));
+            let material = Material { build: Places::new(files), old: &old };
             let report = |stage, done, total| {
                 if has_blocks.load(Ordering::Relaxed) {
                     (options.progress)(stage, done, total);
@@ -299,10 +308,7 @@ impl Scanned {
             };
             let total = changes.targets.iter().map(|target| target.bytes).sum();
             let gauge = Gauge::new(&report, Stage::Comparing, total);
-            let patches =
-                delta::patches(&changes, &places, options.secret.as_ref(), &scratch, &gauge)?;
-            let _ = std::fs::remove_file(downloaded);
-            Ok(Ok(patches))
+            delta::patches(&changes, &material, options.secret.as_ref(), &scratch, &gauge).map(Ok)
         })
         .await
     }
@@ -347,6 +353,14 @@ fn with_blocks(
     let layout =
         Layout { blocks, secret: options.secret.is_some(), single_file: options.single_file };
     Ok(Manifest::new(entries)?.with_layout(layout)?)
+}
+
+/// A temporary folder that only its owner can enter, since even a public build is not out yet.
+fn private_folder() -> std::io::Result<TempDir> {
+    let mut builder = tempfile::Builder::new();
+    #[cfg(unix)]
+    builder.permissions(std::os::unix::fs::PermissionsExt::from_mode(0o700));
+    builder.prefix("ridgeline-draft-").tempdir()
 }
 
 /// The name of one of the release's own parts.

@@ -12,6 +12,7 @@ mod delta;
 mod diff;
 mod draft;
 mod limits;
+mod material;
 mod pairing;
 mod scan;
 

@@ -12,12 +12,13 @@ use ridgeline_proof::Hash;
 use ridgeline_release::limits::{
     CHUNK_BYTES_AVERAGE, CHUNK_BYTES_MAX, PATCH_SOURCE_BYTES_MAX, PATCH_TARGET_BYTES_MAX,
 };
-use ridgeline_release::{Chunk, ChunkId, ChunkReader, Manifest, Places, Slot};
+use ridgeline_release::{Chunk, ChunkId, Manifest, Slot};
 
 use crate::limits::{
     DROPPED_FACTOR, LENT_PERCENT_MIN, NEARBY_SCORE, OWN_PATCH_BYTES, SAMPLE_MATCHES_MAX,
     SAMPLE_SPACING_MIN, SAMPLES_MAX, SHARED_PATCH_BYTES, SOURCE_EXTRA_BYTES, SOURCE_FACTOR,
 };
+use crate::material::{Material, Spool};
 
 /// A chunk's number in its manifest's [`Manifest::slots`].
 type Number = u32;
@@ -98,15 +99,15 @@ impl Changes {
         numbers.iter().map(|&number| self.old[number as usize].0).collect()
     }
 
-    /// Samples the downloaded chunks, which `places` has.
-    pub fn sample(&self, places: &Places) -> Samples {
+    /// Samples the downloaded chunks.
+    pub fn sample(&self, downloaded: &Spool) -> Samples {
         let bytes: u64 = self.gone().iter().map(|chunk| u64::from(chunk.length)).sum();
         let spacing = (bytes / SAMPLES_MAX).max(SAMPLE_SPACING_MIN);
         let of_some = |numbers: &[Number]| {
-            let (mut reader, mut found) = (ChunkReader::default(), Vec::new());
+            let mut found = Vec::new();
             for &number in numbers {
-                let bytes = reader.find(places, &self.old[number as usize].0).unwrap_or_default();
-                found.extend(samples(bytes, spacing).map(|sample| (sample, number)));
+                let bytes = downloaded.read(&self.old[number as usize].0).unwrap_or_default();
+                found.extend(samples(&bytes, spacing).map(|sample| (sample, number)));
             }
             found
         };
@@ -123,7 +124,7 @@ impl Changes {
         target: &Target,
         bytes: &[u8],
         old: &Samples,
-        places: &Places,
+        material: &Material,
     ) -> Vec<Number> {
         let mut ranked: Vec<_> = self.scores(target, bytes, old).into_iter().collect();
         ranked.sort_unstable_by_key(|&(number, score)| (std::cmp::Reverse(score), number));
@@ -133,7 +134,7 @@ impl Changes {
         let mut chosen = HashSet::default();
         while let Some(number) = queue.pop_front() {
             let (chunk, entry) = self.old[number as usize];
-            if u64::from(chunk.length) <= left && places.has(&chunk) && chosen.insert(number) {
+            if u64::from(chunk.length) <= left && material.has(&chunk) && chosen.insert(number) {
                 left -= u64::from(chunk.length);
                 let in_file =
                     |it: &Number| self.old.get(*it as usize).is_some_and(|it| it.1 == entry);

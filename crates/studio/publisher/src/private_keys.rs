@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use rayon::prelude::*;
 use ridgeline_config::KEY_LINE_PREFIX;
+use ridgeline_release::Secret;
 
 use crate::item::unreadable;
 use crate::limits::KEY_FILE_BYTES_MAX;
@@ -16,38 +17,59 @@ const TICKET_KEY: &str = "-----BEGINPRIVATEKEY-----MC4CAQAwBQYDK2VwBCIEI";
 
 impl Publisher {
     /// Fails if one of these files, given with their lengths, cannot be opened or holds a private
-    /// key: the operator's, a node's, a publisher's, a ticket key or a content secret. Blocks.
-    pub fn check_no_keys(&self, files: Vec<(PathBuf, u64)>) -> Result<(), Error> {
+    /// key: the operator's, a node's, a publisher's, a ticket key, a secret's file, or the digits of
+    /// one of `secrets`. Gives those that hold only 64 hex digits, which may be another secret. Blocks.
+    pub fn check_no_keys(
+        &self,
+        files: Vec<(PathBuf, u64)>,
+        secrets: &[Secret],
+    ) -> Result<Vec<PathBuf>, Error> {
         let own = hex::encode(self.identity.secret().seed());
-        let failures = files.into_par_iter().map(|(path, length)| {
+        let known: Vec<_> = secrets.iter().map(Secret::digits).chain([own]).collect();
+        let check = |(path, length): (PathBuf, u64)| {
             let mut bytes = Vec::new();
             let wanted = if length > KEY_FILE_BYTES_MAX { 0 } else { length };
             File::open(&path)
                 .and_then(|file| file.take(wanted).read_to_end(&mut bytes))
                 .map_err(unreadable(&path))?;
-            if holds_key(&bytes, &own) { Err(Error::PrivateKey(path)) } else { Ok(()) }
-        });
-        failures.find_first(Result::is_err).unwrap_or(Ok(()))
+            let text = visible(&bytes);
+            if holds_key(&text, &known) {
+                return Err(Error::PrivateKey(path));
+            }
+            Ok(is_key_digits(text.trim()).then_some(path))
+        };
+        let found: Vec<_> =
+            files.into_par_iter().map(check).filter_map(Result::transpose).collect();
+        found.into_iter().collect()
     }
 }
 
 /// Only visible ASCII and line ends are looked at, so a key is found after an editor or a shell has
 /// given it other line ends, a byte order mark or UTF-16.
-fn holds_key(bytes: &[u8], own: &str) -> bool {
+fn visible(bytes: &[u8]) -> String {
     let visible = bytes.iter().filter(|byte| byte.is_ascii_graphic() || **byte == b'\n');
-    let text: String = visible.copied().map(char::from).collect();
+    visible.copied().map(char::from).collect()
+}
+
+/// `known` are keys in lower-case hex.
+fn holds_key(text: &str, known: &[String]) -> bool {
     let is_key_line = |rest: &str| rest.starts_with(|digit: char| digit.is_ascii_hexdigit());
-    text.contains(own)
+    let lower = text.to_ascii_lowercase();
+    known.iter().any(|digits| lower.contains(digits))
         || text.split(KEY_LINE_PREFIX).skip(1).any(is_key_line)
-        || is_key_file(&text)
+        || is_key_file(text)
         || text.replace('\n', "").starts_with(TICKET_KEY)
+}
+
+fn is_key_digits(text: &str) -> bool {
+    text.len() == 64 && text.bytes().all(|byte| byte.is_ascii_hexdigit())
 }
 
 /// A game's own settings may have a `secret` too. Ours say whose they are, or have no other field.
 fn is_key_file(text: &str) -> bool {
     let is_secret = |line: &str| {
         let value = line.strip_prefix("secret=").map(|value| value.trim_matches(['"', '\'']));
-        value.is_some_and(|it| it.len() == 64 && it.bytes().all(|byte| byte.is_ascii_hexdigit()))
+        value.is_some_and(is_key_digits)
     };
     let is_ours = |line: &str| {
         let starts = ["#", "version=", "secret=", "grant", "[grant", "body=", "signature="];
@@ -78,9 +100,13 @@ mod tests {
             format!("RIDGELINE_KEY={}", key.to_line()).into(),
             utf16,
         ] {
-            assert!(holds_key(&saved, &own), "{}", String::from_utf8_lossy(&saved));
+            assert!(
+                holds_key(&visible(&saved), std::slice::from_ref(&own)),
+                "{}",
+                String::from_utf8_lossy(&saved)
+            );
         }
         let settings = format!("version = 1\nserver = \"a\"\nsecret = \"{}\"\n", "cd".repeat(32));
-        assert!(!holds_key(settings.as_bytes(), &own));
+        assert!(!holds_key(&visible(settings.as_bytes()), &[own]));
     }
 }

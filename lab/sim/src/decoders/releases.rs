@@ -142,7 +142,7 @@ fn ancestors(bytes: &[u8]) -> bool {
 }
 
 fn preload_records() -> Vec<Vec<u8>> {
-    vec![RecordHeader::new(&name(), 16_384, b"bytes").encode()]
+    vec![RecordHeader::new(Hash::of(name().as_str().as_bytes()), 16_384, b"bytes").encode()]
 }
 
 fn preload_record(bytes: &[u8]) -> bool {

@@ -1,0 +1,35 @@
+//! What an install has kept of earlier calls. It is only a hint, and any of it may be missing.
+
+use std::path::PathBuf;
+
+use ridgeline_proof::Name;
+
+/// A release that a delta can start from, or that the disk says so of.
+#[derive(Debug)]
+pub(crate) struct Base {
+    pub name: Name,
+    /// Its manifest, which may be damaged or empty.
+    pub encoded: Vec<u8>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Kept {
+    pub installed: Option<Base>,
+    /// The other release that was preloaded last.
+    pub preloaded: Option<Base>,
+    /// Where the manifests of an unfinished update and of the release before would be. They are
+    /// seldom of use, so they stay on the disk.
+    pub others: Vec<PathBuf>,
+}
+
+impl Kept {
+    /// The installed release's manifest, or nothing.
+    pub fn installed_manifest(&self) -> &[u8] {
+        self.installed.as_ref().map_or(&[], |it| &it.encoded)
+    }
+
+    /// The releases to look for a delta from, the likeliest to have a short one first.
+    pub fn bases(&self) -> impl Iterator<Item = &Base> {
+        self.preloaded.iter().chain(&self.installed).filter(|it| !it.encoded.is_empty())
+    }
+}

@@ -1,0 +1,130 @@
+//! What the preloads of other releases can lend to this one, as after a late patch.
+//!
+//! It reads only the disk, so those releases may have been retired or their key revoked. Their
+//! manifests say where to look for a chunk and nothing more.
+
+use std::collections::HashSet;
+use std::fs;
+
+use ridgeline_proof::Name;
+use ridgeline_release::limits::MANIFEST_BYTES_MAX;
+use ridgeline_release::{
+    DeltaHead, Header, Manifest, Node, Part, Secret, held_runs, is_delta_name,
+};
+
+use crate::fetch::Origin;
+use crate::kept::{Base, Kept};
+use crate::piece::{Link, Piece};
+use crate::preload::{Blob, Log, Preload};
+use crate::wanted::Wanted;
+
+/// The preloaded pieces of other releases, each after those that make its source.
+#[derive(Debug, Default)]
+pub(crate) struct Lenders {
+    pub links: Vec<Link>,
+}
+
+impl Lenders {
+    /// Also gives the last of those releases whose manifest can be read. Blocks.
+    pub fn read(preload: &Preload, kept: &Kept, secret: Option<&Secret>) -> (Self, Option<Base>) {
+        let mut reader = Reader { preload, kept, secret, links: Vec::new(), last: None };
+        for log in &preload.others {
+            reader.read(log);
+        }
+        (Self { links: reader.links }, reader.last)
+    }
+
+    /// Whether at least one in `parts` of their bytes is wanted.
+    pub fn lend_one_in(&self, parts: u64, wanted: &Wanted) -> bool {
+        let (mut seen, mut all, mut lent) = (HashSet::new(), 0, 0);
+        let chunks = self.links.iter().flat_map(|link| &link.pieces).flat_map(Piece::target);
+        for chunk in chunks.filter(|chunk| seen.insert(chunk.id())) {
+            all += u64::from(chunk.length);
+            lent += wanted.number(chunk).map_or(0, |_| u64::from(chunk.length));
+        }
+        lent > 0 && lent * parts >= all
+    }
+}
+
+struct Reader<'a> {
+    preload: &'a Preload,
+    kept: &'a Kept,
+    secret: Option<&'a Secret>,
+    links: Vec<Link>,
+    last: Option<Base>,
+}
+
+impl Reader<'_> {
+    fn read(&mut self, log: &Log) -> Option<()> {
+        let name = log.subject()?.name;
+        let mut deltas = log.notes(|notes| {
+            let deltas = notes.parts.iter().filter(|(name, _)| is_delta_name(name));
+            Vec::from_iter(deltas.map(|(_, &place_and_blob)| place_and_blob))
+        });
+        // A chain is looked up from its end.
+        deltas.sort_by_key(|&(place, _)| std::cmp::Reverse(place));
+        let mut made = None;
+        for (_, delta) in deltas {
+            made = self.read_delta(delta, made.as_deref()).or(made);
+        }
+        let encoded = self.preload.manifest_in(log).or(made)?;
+        let manifest = Manifest::decode(&encoded).ok()?;
+        if !manifest.layout().secret || log.subject()?.secret == self.secret.map(Secret::id) {
+            self.read_runs(log, &name, &manifest);
+            self.last = Some(Base { name, encoded });
+        }
+        Some(())
+    }
+
+    /// Adds a delta's preloaded patches, and gives the manifest that it makes. The delta before it
+    /// in its chain has made `previous`.
+    fn read_delta(&mut self, delta: Blob, previous: Option<&[u8]>) -> Option<Vec<u8>> {
+        let Blob { digest, length } = delta;
+        let start = self.preload.read_record(digest, 0)?.1;
+        let head_length = Header::length_of(&start).ok()? as u64;
+        let head = DeltaHead::decode(&self.preload.read_start(digest, head_length)?)?;
+        let index = head.index(self.secret).or_else(|| head.index(None))?;
+
+        let last = self.last.as_ref().map(|it| &it.encoded[..]);
+        let at_hand = [previous, last, Some(self.kept.installed_manifest()), Some(&[])];
+        let on_disk = self.kept.others.iter().filter_map(|path| fs::read(path).ok());
+        let mut bases = at_hand.into_iter().flatten().map(<[u8]>::to_vec).chain(on_disk);
+        let (made, base) =
+            bases.find_map(|base| Some((index.manifest(&base, MANIFEST_BYTES_MAX)?, base)))?;
+        drop(bases);
+
+        if let (Ok(base), Ok(release)) = (Manifest::decode(&base), Manifest::decode(&made)) {
+            let mut patches = index.patches([&base, &release], head_length..length)?;
+            patches.retain(|patch| self.preload.holds(digest, patch.range.clone()));
+            self.add(delta, patches.into_iter().map(Piece::Patch).collect(), &release);
+        }
+        Some(made)
+    }
+
+    fn read_runs(&mut self, log: &Log, name: &Name, manifest: &Manifest) {
+        let blocks = (0..manifest.layout().blocks.len() as u32).map(Part::Block);
+        let noted = |part| log.part(&manifest.name_of(name, part).ok()?).map(|it| it.digest);
+        let (blocks, pack) = (Vec::from_iter(blocks.map(noted)), noted(Part::Pack));
+        let digest_of = |part| match part {
+            Part::Block(number) => blocks[number as usize],
+            Part::Pack => pack,
+            Part::File(entry) => match &manifest.entries()[entry].node {
+                Node::File { content, .. } => Some(content.digest),
+                _ => None,
+            },
+        };
+        let is_held = |part, range| digest_of(part).is_some_and(|it| self.preload.holds(it, range));
+        let mut runs = held_runs(manifest, &is_held);
+        runs.sort_by_key(|run| (run.part, run.range.start));
+        for runs in runs.chunk_by(|a, b| a.part == b.part) {
+            let digest = digest_of(runs[0].part).expect("the part is held");
+            let blob = Blob { digest, length: runs[0].part_length };
+            self.add(blob, runs.iter().cloned().map(Piece::Run).collect(), manifest);
+        }
+    }
+
+    fn add(&mut self, Blob { digest, length }: Blob, pieces: Vec<Piece>, release: &Manifest) {
+        let secret = self.secret.filter(|_| release.layout().secret).cloned();
+        self.links.push(Link { origin: Origin::Preloaded(digest), length, pieces, secret });
+    }
+}

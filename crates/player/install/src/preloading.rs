@@ -1,0 +1,182 @@
+//! Fills a preload, and deletes those that are of no more use.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use ridgeline_client::File;
+use ridgeline_proof::{Hash, Name};
+use ridgeline_release::{Header, ManifestError, block_name};
+
+use crate::deltas;
+use crate::download::{self, Job, Source};
+use crate::error::Error;
+use crate::fetch::{Fetcher, Origin};
+use crate::limits::{DOWNLOADS_MAX, PRELOAD_RECORD_BYTES_MAX};
+use crate::plan::Plan;
+use crate::preload::{Log, Preload};
+use crate::progress::{Step, Watcher};
+use crate::site::Site;
+use crate::threads::blocking;
+
+/// Ranges to preload, by file.
+type Parts = Vec<(Origin, Vec<Range<u64>>)>;
+
+/// A call that preloads. It holds the install's lock.
+pub(crate) struct Preloading<'a> {
+    pub fetcher: &'a Fetcher,
+    pub preload: &'a Arc<Preload>,
+    pub site: &'a Site,
+    pub watcher: &'a Watcher,
+    pub release: &'a File,
+    pub channel: &'a Name,
+}
+
+impl Preloading<'_> {
+    /// Downloads all that `plan` reads. `encoded` is the release's manifest.
+    pub async fn follow(
+        &self,
+        plan: Plan,
+        encoded: Arc<Vec<u8>>,
+        secret: Option<Hash>,
+    ) -> Result<(), Error> {
+        self.begin(secret).await?;
+        blocking(self.preload, move |it| it.keep_manifest(&encoded)).await?;
+        let pieces = plan.pieces.iter().map(|it| (it.origin.clone(), it.ranges().collect()));
+        let runs = plan.runs.iter().map(|it| (it.origin.clone(), it.ranges().collect()));
+        self.keep(pieces.chain(runs).collect()).await
+    }
+
+    /// Preloads a release that cannot be read yet, as a delta's head directs. The delta is from the
+    /// release that was preloaded last, or failing that the `installed` one, or nothing.
+    pub async fn blind(&self, installed: Option<&Name>) -> Result<(), Error> {
+        let Self { fetcher, preload, release, .. } = *self;
+        let secret = secret_of(fetcher, release).await?;
+        self.begin(secret).await?;
+        // Players get only the last release's secret, and it must open all that came before.
+        let opens = |log: &&Log| log.subject().is_some_and(|it| it.secret.or(secret) == secret);
+        let last = preload.others.last().filter(|log| log.notes(|it| it.is_complete));
+        let last = last.filter(|_| preload.others.iter().all(|log| opens(&log)));
+        if let Some(last) = last.and_then(Log::subject)
+            && last.name != release.binding().name
+            && let Some(parts) = self.parts_from(Some(&last.name)).await?
+        {
+            return self.keep(parts).await;
+        }
+        if installed == Some(&release.binding().name) {
+            return remove_others(preload).await;
+        }
+        for base in installed.map(Some).into_iter().chain([None]) {
+            if let Some(parts) = self.parts_from(base).await? {
+                let is_lent = |(origin, _): &(Origin, _)| {
+                    let Origin::Open(file) = origin else { return false };
+                    preload.others.iter().any(|log| log.has_any(file.binding().digest))
+                };
+                if !parts.iter().any(is_lent) {
+                    remove_others(preload).await?;
+                }
+                return self.keep(parts).await;
+            }
+        }
+        Err(ManifestError::NoSecret.into())
+    }
+
+    async fn begin(&self, secret: Option<Hash>) -> Result<(), Error> {
+        let (name, channel) = (self.release.binding().name.clone(), self.channel.clone());
+        blocking(self.preload, move |it| it.begin(&name, &channel, secret)).await
+    }
+
+    /// The delta from `base`, and the ranges of blocks that its head lists.
+    async fn parts_from(&self, base: Option<&Name>) -> Result<Option<Parts>, Error> {
+        let (fetcher, name) = (self.fetcher, &self.release.binding().name);
+        let Some(delta) = deltas::find(fetcher, name, base).await? else { return Ok(None) };
+        let Some((head, _)) = deltas::read_head(fetcher, self.release, &delta).await? else {
+            return Ok(None);
+        };
+        let mut blocks = Vec::new();
+        for listed in head.rest.chunk_by(|a, b| a.0 == b.0) {
+            let block = block_name(name, listed[0].0).or(Err(ManifestError::Malformed))?;
+            blocks.push((block, Vec::from_iter(listed.iter().map(|(_, range)| range.clone()))));
+        }
+        let open = |(block, ranges): (Name, Vec<Range<u64>>)| async move {
+            let unopened = Origin::Name(block.clone());
+            if ranges.iter().all(|range| fetcher.holds(&unopened, range.clone())) {
+                return Ok((unopened, ranges));
+            }
+            Ok::<_, Error>((Origin::Open(fetcher.open(&block).await?), ranges))
+        };
+        let mut parts: Parts =
+            stream::iter(blocks).map(open).buffered(DOWNLOADS_MAX).try_collect().await?;
+        let whole = 0..delta.len();
+        parts.insert(0, (Origin::Open(delta), vec![whole]));
+        Ok(Some(parts))
+    }
+
+    async fn keep(&self, mut parts: Parts) -> Result<(), Error> {
+        let Self { fetcher, preload, site, watcher, .. } = *self;
+        parts.retain(|(origin, _)| !matches!(origin, Origin::Preloaded(_)));
+        // The lengths may be a stranger's, so the disk's room bounds them before they are cut up.
+        let unheld = parts.iter().flat_map(|(origin, ranges)| {
+            ranges.iter().filter(move |range| !fetcher.holds(origin, (*range).clone()))
+        });
+        let bytes =
+            unheld.fold(0, |sum: u64, it| sum.saturating_add(it.end.saturating_sub(it.start)));
+        site.make_room([(preload.own.path.as_path(), bytes)].into_iter())?;
+        let source = |(origin, ranges): (Origin, Vec<_>)| {
+            let unheld =
+                records(ranges).into_iter().filter(|range| !fetcher.holds(&origin, range.clone()));
+            let jobs = unheld.map(|range| Job { range, working_bytes: 0, purpose: () }).collect();
+            Source { origin, jobs }
+        };
+        let sources: Vec<_> = parts.into_iter().map(source).collect();
+        let meter = watcher.begin(Step::Downloading, sources.iter().map(Source::bytes).sum());
+        download::run(fetcher, sources, &meter, |(), _| Ok(())).await?;
+        blocking(preload, Preload::finish).await
+    }
+}
+
+/// What tells the secret of `release` from others. `None` if it is public.
+pub(crate) async fn secret_of(fetcher: &Fetcher, release: &File) -> Result<Option<Hash>, Error> {
+    Ok(Header::decode(&fetcher.read_header(release, release.len()).await?)?.secret_id())
+}
+
+/// Deletes the preloads of other releases.
+pub(crate) async fn remove_others(preload: &Arc<Preload>) -> Result<(), Error> {
+    blocking(preload, |it| it.others.iter().try_for_each(Log::remove)).await
+}
+
+/// For each of the other preloads, whether it is of no use once `release` is installed: its channel
+/// is gone or has come to that release, or it is one of those that came before.
+pub(crate) async fn overtaken(fetcher: &Fetcher, preload: &Preload, release: &Name) -> Vec<bool> {
+    if preload.others.is_empty() {
+        return Vec::new();
+    }
+    let ancestors = deltas::ancestors(fetcher, release).await.unwrap_or_default();
+    let mut overtaken = Vec::new();
+    for log in &preload.others {
+        let has_moved_on = match log.subject() {
+            Some(subject) => match fetcher.client().channel(&subject.channel).await {
+                Ok(target) => target == *release,
+                Err(error) => matches!(error, ridgeline_client::Error::NotFound(_)),
+            },
+            None => false,
+        };
+        overtaken.push(has_moved_on || ancestors.iter().any(|earlier| log.is_for(earlier)));
+    }
+    overtaken
+}
+
+/// Joins and cuts `ranges` into pieces of one record each.
+fn records(ranges: Vec<Range<u64>>) -> Vec<Range<u64>> {
+    let mut records: Vec<Range<u64>> = Vec::new();
+    for mut range in ranges {
+        if let Some(last) = records.pop_if(|last| last.end == range.start && !range.is_empty()) {
+            range.start = last.start;
+        }
+        let starts = range.clone().step_by(PRELOAD_RECORD_BYTES_MAX as usize);
+        records.extend(
+            starts.map(|at| at..range.end.min(at.saturating_add(PRELOAD_RECORD_BYTES_MAX))),
+        );
+    }
+    records
+}

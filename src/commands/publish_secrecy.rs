@@ -1,0 +1,82 @@
+//! Catches a forgotten `--secret`: a publisher who has a secret build must confirm a public one.
+//!
+//! It asks only the registry, since an edge may be out of reach and a revoked release unreadable.
+
+use std::collections::HashMap;
+
+use anyhow::{Result, anyhow};
+use ridgeline_proof::{Kind, Name};
+use ridgeline_registry_client::{Known, NameState, RegistryClient, Span};
+use ridgeline_release::{STATE_FOLDER, delta_name, secret_mark_name};
+
+use crate::registry;
+
+/// Fails unless the release `name` may be public without `--public`. Its channel, if that exists,
+/// points to `follows`.
+pub async fn check(registry: &RegistryClient, name: &Name, follows: Option<&Name>) -> Result<()> {
+    // Publishing a release again discloses nothing new, whatever its channel holds by now.
+    let earlier = Vec::from_iter([Some(name), follows].into_iter().flatten().cloned());
+    let states = registry.look_up(&earlier).await.map_err(registry::failed)?;
+    let release = states.into_iter().find_map(|state| match state {
+        NameState::Bound(binding) if binding.kind == Kind::Release => Some(binding.name),
+        _ => None,
+    });
+    let spans = match &release {
+        Some(release) => vec![Span::One(release.clone()), Span::Prefix(format!("{release}/"))],
+        None => vec![Span::Prefix(format!("/{}/", name.publisher()))],
+    };
+    let mut releases = Releases::default();
+    for span in spans {
+        registry.survey(span, |known| releases.see(&known)).await.map_err(registry::failed)?;
+    }
+    let mut secret = releases.secret().filter(|it| release.as_ref().is_none_or(|one| one == *it));
+    secret.next().map_or(Ok(()), |secret| Err(would_disclose(secret)))
+}
+
+/// The refusal, on account of the release `secret`.
+pub fn would_disclose(secret: &Name) -> anyhow::Error {
+    anyhow!(
+        "{secret} is a secret release, and anyone could read this one; add --secret, or --public \
+         if you mean it to be public"
+    )
+}
+
+/// What the names of releases show, retired ones included.
+#[derive(Default)]
+struct Releases(HashMap<Name, Signs>);
+
+#[derive(Default)]
+struct Signs {
+    /// The catalogue position of its manifest.
+    position: u64,
+    has_mark: bool,
+    has_delta_from_nothing: bool,
+    has_own_file: bool,
+}
+
+impl Releases {
+    /// Names must come in byte order, which puts a release before all that is under it.
+    fn see(&mut self, Known { binding, first, .. }: &Known) {
+        let name = &binding.name;
+        for release in name.folders() {
+            let Some(signs) = self.0.get_mut(&release) else { continue };
+            if release.join(STATE_FOLDER).is_ok_and(|parts| name.is_under(&parts)) {
+                signs.has_mark |= secret_mark_name(&release).is_ok_and(|it| it == *name);
+                signs.has_delta_from_nothing |=
+                    delta_name(&release, None).is_ok_and(|it| it == *name);
+            } else {
+                // A release's own files are bound before its manifest.
+                signs.has_own_file |= *first < signs.position;
+            }
+        }
+        if binding.kind == Kind::Release {
+            self.0.insert(name.clone(), Signs { position: *first, ..Signs::default() });
+        }
+    }
+
+    /// Version 0.2.0 left no mark, but its secret releases have a delta from nothing and no files.
+    fn secret(&self) -> impl Iterator<Item = &Name> {
+        let is_secret = |it: &Signs| it.has_mark || (it.has_delta_from_nothing && !it.has_own_file);
+        self.0.iter().filter(move |(_, signs)| is_secret(signs)).map(|(name, _)| name)
+    }
+}
