@@ -36,9 +36,8 @@ fn reopen(archive: &Path) {
         assert!(fs::read_to_string(folder.path().join("got")).unwrap() == numbers);
     };
 
-    // The edge's disk cache has this one, and only the origins have the next.
+    // The edge's disk cache had this one, in a format that is dropped and fetched again.
     assert_serves(&cluster, "/studio/numbers");
-    assert_eq!(cluster.metrics("edge-0").unwrap().sum("relay_upstream_segments"), 0.0);
     assert_serves(&cluster, "/studio/2/data/numbers");
     run(&cluster, &["get", "/studio/retired", "-o", "got"]).fails_with(3);
     run(&cluster, &["get", "/robbed/numbers", "-o", "got"]).fails_with(4);

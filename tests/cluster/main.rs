@@ -19,6 +19,7 @@ mod promises;
 mod publishing;
 mod registry;
 mod relay;
+mod relay_disks;
 mod releases;
 mod undo;
 mod watching;

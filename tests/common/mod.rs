@@ -2,6 +2,8 @@
 
 #![allow(dead_code, reason = "each test program uses its own part of this")]
 
+mod mount;
+
 use std::ops::{Deref, DerefMut};
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -11,6 +13,9 @@ use ridgeline_overlay::local::{Cluster, Plan};
 use ridgeline_proof::KeyId;
 use serde_json::Value;
 use tempfile::TempDir;
+
+#[allow(unused_imports, reason = "each test program uses its own part of this")]
+pub use self::mount::{Mount, run};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_ridgeline");
 

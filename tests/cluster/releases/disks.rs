@@ -1,58 +1,14 @@
 //! Installs on real mounts. These tests need root, FUSE and ntfs-3g.
 
-use std::fs::{self, File};
+use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use serde_json::json;
 
 use super::player::kept;
 use super::{CHANNEL, MIB, Thing, file, listing, make, small, versions};
-use crate::common::{BINARY, Outcome, Overlay, noise, text};
-
-#[track_caller]
-fn run(program: &str, arguments: &[&str]) {
-    let output = Command::new(program).args(arguments).output().expect(program);
-    assert!(output.status.success(), "{program} {arguments:?}: {output:?}");
-}
-
-/// Unmounts when it is dropped.
-struct Mount(PathBuf);
-
-impl Mount {
-    #[track_caller]
-    fn new(at: PathBuf, arguments: &[&str]) -> Self {
-        fs::create_dir_all(&at).unwrap();
-        run("mount", &[arguments, &[text(&at)]].concat());
-        Self(at)
-    }
-
-    fn tmpfs(at: PathBuf, mib: usize) -> Self {
-        Self::new(at, &["-t", "tmpfs", "-o", &format!("size={mib}m"), "none"])
-    }
-
-    /// Mounts a folder on itself: the same device, but another mount.
-    fn bind(at: &Path, options: &str) -> Self {
-        Self::new(at.into(), &["--bind", "-o", options, text(at)])
-    }
-
-    /// As desktops mount a Windows disk: with no executable bit, and with Windows' rules for names.
-    fn ntfs(overlay: &Overlay, at: &str) -> Self {
-        let (image, at) = (overlay.path("ntfs.img"), overlay.path(at));
-        File::create(&image).and_then(|image| image.set_len(32 << 20)).unwrap();
-        fs::create_dir_all(&at).unwrap();
-        run("mkntfs", &["--force", "--quick", text(&image)]);
-        run("ntfs-3g", &["-o", "windows_names", text(&image), text(&at)]);
-        Self(at)
-    }
-}
-
-impl Drop for Mount {
-    fn drop(&mut self) {
-        let _ = Command::new("umount").arg("--lazy").arg(&self.0).status();
-    }
-}
+use crate::common::{BINARY, Mount, Outcome, noise, run, text};
 
 #[test]
 fn an_install_spans_mounts_and_each_stages_its_own_files() {

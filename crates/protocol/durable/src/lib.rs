@@ -6,6 +6,8 @@
 #[cfg(unix)]
 mod cached_file;
 mod panics;
+#[cfg(target_os = "linux")]
+mod space;
 pub mod state_file;
 
 use std::fs::File;
@@ -17,6 +19,8 @@ use tempfile::NamedTempFile;
 #[cfg(unix)]
 pub use crate::cached_file::CachedFile;
 pub use crate::panics::{catch_panic, panic_is_caught};
+#[cfg(target_os = "linux")]
+pub use crate::space::{Space, space};
 
 /// Makes `file` the one at `path`, which is in the same folder. After a crash, `path` has the old
 /// bytes or the new.

@@ -18,3 +18,12 @@ pub const FAILED_FETCH_KEPT: Duration = Duration::from_secs(15);
 
 /// How often a relay reads its certificate and ticket keys again without being told to.
 pub const RELOAD_EVERY: Duration = Duration::from_secs(60);
+
+/// How often the data folder's file system is looked at.
+pub const DISK_WATCHED_EVERY: Duration = Duration::from_secs(1);
+
+/// With less free space than this, a file system of this size is full. A relay's cache leaves four
+/// times as much.
+pub fn free_bytes_min(total: u64) -> u64 {
+    ridgeline_relay::limits::disk_reserve(total) / 4
+}

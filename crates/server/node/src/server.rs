@@ -1,5 +1,7 @@
 //! The roles that serve segments: origins, cores and edges.
 
+mod faults;
+
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -12,8 +14,9 @@ use ridgeline_frontend::Frontend;
 use ridgeline_metrics::endpoint::Health;
 use ridgeline_origin::Origin;
 use ridgeline_proof::{Member, Role, Time};
-use ridgeline_relay::{Relay, Store};
+use ridgeline_relay::{Lag, Relay, Store};
 
+use self::faults::{DiskWatch, with_fault};
 use crate::links::{Ports, Switchboard};
 use crate::supply::{Counts, Supply};
 use crate::{Job, NodeFile};
@@ -24,6 +27,7 @@ pub struct Server {
     relay: Arc<Relay>,
     origin: Option<Origin>,
     supply: Mutex<Supply>,
+    disk: Arc<DiskWatch>,
     /// Taken when the node stops. An edge has no control port.
     listening: Mutex<Option<(Frontend, Option<Ports>)>>,
 }
@@ -74,28 +78,42 @@ impl Server {
         let board = Switchboard { follower: follower.clone(), origin: origin.clone() };
         let control = (!is_edge).then(|| board.listen(addresses, metrics)).transpose()?;
         let listening = Mutex::new(Some((frontend, control)));
-        Ok(Self { follower, relay, origin, supply: Mutex::default(), listening })
+        let disk = DiskWatch::start(data_dir)?;
+        Ok(Self { follower, relay, origin, supply: Mutex::default(), disk, listening })
+    }
+
+    /// How much it can serve.
+    fn service(&self, now: Time) -> Health {
+        let mut supply = self.supply.lock().expect("nothing panics while it is held");
+        supply.observe(now, Counts::of(self.relay.metrics()));
+        if !self.follower.leased(now) {
+            if self.relay.is_purging() {
+                return Health::Unhealthy("it has yet to purge a revoked key".to_owned());
+            }
+            return Health::Unhealthy("no lease: the registry has not been heard from".to_owned());
+        }
+        let lag = self.relay.watch_lag(now);
+        if lag == Lag::Stuck {
+            return Health::Unhealthy("its catalogue is behind, and does not grow".to_owned());
+        }
+        if !self.relay.directory().is_ready(now) {
+            return Health::Unhealthy("catching up with the catalogue".to_owned());
+        }
+        let health = match &self.origin {
+            Some(origin) => match (origin.health(), origin.has_room()) {
+                (Ok(()), Err(why)) => Health::Degraded(why),
+                (health, _) => health.into(),
+            },
+            None => supply.health(now, self.relay.member().role),
+        };
+        with_fault(health, (lag == Lag::Long).then(|| "its catalogue is behind".to_owned()))
     }
 }
 
 impl Job for Server {
     fn health(&self) -> Health {
         let now = Time::now();
-        let mut supply = self.supply.lock().expect("nothing panics while it is held");
-        supply.observe(now, Counts::of(self.relay.metrics()));
-        if !self.follower.leased(now) {
-            return Health::Unhealthy("no lease: the registry has not been heard from".to_owned());
-        }
-        if !self.relay.directory().is_ready(now) {
-            return Health::Unhealthy("catching up with the catalogue".to_owned());
-        }
-        match &self.origin {
-            Some(origin) => match (origin.health(), origin.has_room()) {
-                (Ok(()), Err(why)) => Health::Degraded(why),
-                (health, _) => health.into(),
-            },
-            None => supply.health(now, self.relay.member().role),
-        }
+        with_fault(with_fault(self.service(now), self.relay.disk_fault(now)), self.disk.fault())
     }
 
     fn reload(&self) {

@@ -36,7 +36,7 @@ mod testing;
 mod worker;
 
 pub use credential::credential;
-pub use directory::{Directory, Listed, Lookup};
+pub use directory::{Directory, Lag, Listed, Lookup};
 #[doc(hidden)]
 pub use disk::Header as DiskRecord;
 pub use memory::{Cache, Claim, Payload, Run, Wait};

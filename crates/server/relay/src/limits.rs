@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ridgeline_proof::Role;
+use ridgeline_proof::limits::LEASE;
 use ridgeline_wire::frame::ALIVE_EVERY;
 
 /// The unit in which memory is taken and evicted: one huge page, or two whole runs.
@@ -202,15 +203,32 @@ pub const FADING_PARTS: u32 = 8;
 pub const LOG_BYTES_MAX: u64 = 1 << 30;
 
 /// The least that a record counts against the disk quota. This bounds the index in memory, at
-/// about 1.5% of the quota.
+/// about 2% of the quota.
 pub const RECORD_CHARGE_MIN: u64 = 8192;
 
 /// Files of the disk cache that stay open for reading. When full, the coldest is closed.
 pub const OPEN_LOGS_MAX: usize = 128;
 
-/// How long a revocation waits for its files to be unlinked. A disk that hangs must not cost the
-/// lease; the files are out of the index at once, and go when the disk comes back.
-pub const UNLINK_PATIENCE: Duration = Duration::from_secs(1);
+/// How often the disk cache erases retired names, looks at the free space, and tries again what failed.
+pub const UPKEEP_EVERY: Duration = Duration::from_secs(1);
+
+/// The space that the disk cache leaves free for the catalogue, on a file system of this size.
+pub fn disk_reserve(total: u64) -> u64 {
+    (total / 8).min(256 << 20)
+}
+
+/// How long a failure of the disk cache counts against the relay's health.
+pub const DISK_FAULT_KEPT: Duration = Duration::from_secs(5);
+
+/// A write or a deletion that takes this long means that the disk hangs.
+pub const DISK_HUNG_AFTER: Duration = Duration::from_secs(5);
+
+/// How long a name is erased again after its retire, since fetches under way may still bring it.
+pub const RETIRED_WATCHED_FOR: Duration = LEASE.saturating_mul(2);
+
+/// How long a catalogue may be behind before the relay's health says so. If it has not grown for this
+/// long either, an edge serves no name, since any of them may have been retired.
+pub const BEHIND_MAX: Duration = LEASE;
 
 /// Names that wait to be pre-warmed: 32 MiB at most. Past it, a name is fetched on demand.
 pub const PREWARM_NAMES_MAX: usize = 1 << 20;

@@ -4,6 +4,8 @@ use std::collections::HashSet;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::thread::{self, JoinHandle};
 
 use parking_lot::Mutex;
@@ -12,14 +14,14 @@ use ridgeline_filter::Filter;
 use ridgeline_follower::{Follower, Observer};
 use ridgeline_metrics::Registry;
 use ridgeline_proof::catalogue::Entry;
-use ridgeline_proof::{KeyId, Member, Role};
+use ridgeline_proof::{KeyId, Member, Name, NameId, Role, Time};
 
 use crate::directory::Followed;
-use crate::disk::Disk;
+use crate::disk::{Disk, Names};
 use crate::limits::LOOKUP_THREADS;
 use crate::neighbours::Walks;
 use crate::prewarm::Prewarm;
-use crate::{Cache, Directory, Metrics, Roots, Settings, Store};
+use crate::{Cache, Directory, Lag, Metrics, Roots, Settings, Store};
 
 /// What a relay is made from.
 pub struct Parts<'a> {
@@ -50,6 +52,7 @@ pub struct Relay {
     pub(crate) filter: Filter,
     pub(crate) metrics: Metrics,
     pub(crate) followed: Option<Arc<Followed>>,
+    is_purging: AtomicBool,
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
@@ -101,6 +104,21 @@ impl Relay {
         &self.metrics
     }
 
+    /// What is wrong with its disk cache, in words for an operator.
+    pub fn disk_fault(&self, now: Time) -> Option<String> {
+        self.disk.as_ref()?.fault(now)
+    }
+
+    /// Whether it is deleting a revoked key's files. Its lease is not extended meanwhile.
+    pub fn is_purging(&self) -> bool {
+        self.is_purging.load(Relaxed)
+    }
+
+    /// Looks at how its catalogue keeps up. An edge whose catalogue is stuck serves no name.
+    pub fn watch_lag(&self, now: Time) -> Lag {
+        self.followed.as_ref().map_or(Lag::None, |followed| followed.watch_lag(now))
+    }
+
     /// Writes out what waits for the disk cache, and ends the relay's threads.
     pub fn stop(&self) {
         self.cache.close();
@@ -142,6 +160,7 @@ impl Relay {
             filter,
             metrics,
             followed: None,
+            is_purging: false.into(),
             threads: Mutex::default(),
         })
     }
@@ -150,7 +169,7 @@ impl Relay {
         let relay = Arc::new(self);
         relay.spawn("reserve", |relay| relay.cache.keep_reserve())?;
         if let Some(disk) = relay.disk.clone() {
-            relay.spawn("cache-write", move |_| disk.run())?;
+            relay.spawn("cache-write", move |relay| disk.run(&*relay))?;
         }
         Ok(relay)
     }
@@ -171,21 +190,50 @@ fn mebibytes(count: u64) -> u64 {
     count.saturating_mul(1 << 20)
 }
 
+impl Names for Relay {
+    fn withdrawn(&self, names: &dyn Fn() -> HashSet<NameId>) -> Option<Vec<NameId>> {
+        let Some(followed) = &self.followed else { return Some(Vec::new()) };
+        let mut withdrawn = followed.has_caught_up().then(Vec::new)?;
+        for name in names() {
+            if followed.follower.catalogue().lookup(&name, true).ok()?.is_none() {
+                withdrawn.push(name);
+            }
+        }
+        followed.has_caught_up().then_some(withdrawn)
+    }
+}
+
 impl Observer for Relay {
+    /// It returns only once the files are gone. So a relay that cannot delete them loses its lease.
     fn revoked(&self, keys: &[KeyId]) {
         let keys: HashSet<KeyId> = keys.iter().copied().collect();
         self.roots.purge(&keys);
         self.cache.revoke(&keys);
         if let Some(disk) = &self.disk {
+            self.is_purging.store(true, Relaxed);
             disk.purge(keys);
+            self.is_purging.store(false, Relaxed);
         }
     }
 
-    /// Every read starts from its name's binding, so cached runs of a retired name are never found.
+    /// Every read starts from its name's binding, so what is cached of a name that is only held can
+    /// stay. It is not found.
     fn appended(&self, entries: &[Entry]) {
         let Some(followed) = &self.followed else { return };
         entries.iter().filter_map(Entry::name).for_each(|name| followed.names.forget(&name.id()));
         self.prewarm.note_new_names(&followed.follower, entries);
+        let retired = entries.iter().filter(|entry| matches!(entry, Entry::Retire(_)));
+        let retired: Vec<_> = retired.filter_map(Entry::name).map(Name::id).collect();
+        if retired.is_empty() {
+            return;
+        }
+        self.cache.retire(&retired.iter().copied().collect());
+        match &self.disk {
+            Some(disk) if followed.has_caught_up() => disk.retire(Time::now(), &retired),
+            // These are history, and may be millions.
+            Some(disk) => disk.review_names(),
+            None => {}
+        }
     }
 
     fn rewound(&self) {

@@ -237,6 +237,7 @@ impl Worker {
             self.offer_memory(WAKES_WHEN_FULL);
             if now >= next_tick {
                 next_tick = now + TICK;
+                self.relay.watch_lag(now);
                 self.follow_tables(now);
                 self.drive(|fetcher| fetcher.handle_timeout(now));
                 self.links.borrow().values().for_each(|link| link.wake());

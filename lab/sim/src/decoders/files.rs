@@ -100,9 +100,9 @@ fn resolve<'a>(
 }
 
 fn cache_records() -> Vec<Vec<u8>> {
-    // Two lookup keys, four segments from the second, and the lengths of the record's parts.
+    // A name, two lookup keys, four segments from the second, and the lengths of the record's parts.
     let lengths = [&200_u16.to_le_bytes()[..], &4096_u32.to_le_bytes(), &69_632_u32.to_le_bytes()];
-    let fields = [&[1; 16][..], &[1, 4], &lengths.concat()].concat();
+    let fields = [&[2; 32][..], &[1; 16], &[1, 4], &lengths.concat()].concat();
     vec![[&fields[..], &Hash::of(&fields).0[..4]].concat()]
 }
 

@@ -8,16 +8,18 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
 use ridgeline_follower::Follower;
 use ridgeline_proof::{
-    BoundFile, GrantedKey, Hash, KeyId, Name, NameId, Row, Table, Tables, Time, codec, lab,
+    BoundFile, GrantedKey, Hash, KeyId, Name, NameId, Role, Row, Table, Tables, Time, codec, lab,
 };
 use ridgeline_wire::{Answer, Ask, BINDING_PAGE_BYTES, MEMBERS_PER_PAGE, Priority, Refusal};
 use tokio::sync::oneshot;
 
 use super::lookups::Lookups;
 use super::names::{Lack, Names, Reach};
-use super::{Directory, Listed, Lookup};
+use super::progress::Progress;
+use super::{Directory, Lag, Listed, Lookup};
 use crate::Metrics;
 
 pub(crate) struct Followed {
@@ -25,12 +27,42 @@ pub(crate) struct Followed {
     pub names: Names,
     pub lookups: Lookups,
     has_caught_up: AtomicBool,
+    progress: Mutex<Progress>,
+    /// It is an edge whose catalogue is stuck. Nodes above it may go on, since edges decide which
+    /// names players get.
+    is_barred: AtomicBool,
 }
 
 impl Followed {
     pub fn new(follower: Follower, metrics: &Metrics) -> Self {
         let names = Names::new(metrics.lookups.clone());
-        Self { follower, names, lookups: Lookups::default(), has_caught_up: false.into() }
+        Self {
+            follower,
+            names,
+            lookups: Lookups::default(),
+            has_caught_up: false.into(),
+            progress: Mutex::default(),
+            is_barred: false.into(),
+        }
+    }
+
+    /// Whether the catalogue has all but the newest names. Every publish leaves a node behind for a
+    /// moment, so catching up once is enough.
+    pub fn has_caught_up(&self) -> bool {
+        if !self.has_caught_up.load(Relaxed) && self.follower.caught_up() {
+            self.has_caught_up.store(true, Relaxed);
+        }
+        self.has_caught_up.load(Relaxed) && !self.follower.is_refilling()
+    }
+
+    /// Looks at how the catalogue keeps up. Call it at least once a second.
+    pub fn watch_lag(&self, now: Time) -> Lag {
+        let mut progress = self.progress.lock();
+        let size = self.follower.view().map_or(0, |view| view.bulletin.catalogue.size);
+        let lag = progress.observe(now, self.follower.applied(), size);
+        let is_edge = self.follower.identity().member().is_some_and(|me| me.role == Role::Edge);
+        self.is_barred.store(is_edge && lag == Lag::Stuck, Relaxed);
+        lag
     }
 
     /// Tries `find` on what memory holds, and queues it for the disk if that does not settle it.
@@ -48,6 +80,9 @@ impl Followed {
     }
 
     fn listed(&self, now: Time, name: &NameId, reach: Reach) -> Result<Listed, Lack> {
+        if self.is_barred.load(Relaxed) {
+            return Err(Refusal::Unavailable.into());
+        }
         let was_refilling = self.follower.is_refilling();
         let latest = self.names.latest(self.follower.catalogue(), name, reach);
         let listed = latest.and_then(|latest| {
@@ -118,14 +153,8 @@ impl Followed {
 }
 
 impl Directory for Followed {
-    /// Every publish leaves a node behind for a moment, so catching up once is enough.
     fn is_ready(&self, now: Time) -> bool {
-        if !self.has_caught_up.load(Relaxed) && self.follower.caught_up() {
-            self.has_caught_up.store(true, Relaxed);
-        }
-        self.follower.leased(now)
-            && self.has_caught_up.load(Relaxed)
-            && !self.follower.is_refilling()
+        self.follower.leased(now) && self.has_caught_up() && !self.is_barred.load(Relaxed)
     }
 
     fn may_use(&self, now: Time, key: KeyId) -> Result<(), Refusal> {

@@ -3,6 +3,7 @@
 mod followed;
 mod lookups;
 mod names;
+mod progress;
 
 use std::ops::Range;
 use std::pin::Pin;
@@ -17,6 +18,7 @@ use ridgeline_wire::{Ask, Priority, Refusal};
 use tokio::sync::oneshot;
 
 pub(crate) use self::followed::Followed;
+pub use self::progress::Lag;
 
 /// A name's current binding.
 #[derive(Clone, Debug)]
@@ -29,7 +31,7 @@ pub struct Listed {
 
 /// The registry's state, as far as this node has followed it. No method blocks.
 pub trait Directory: Send + Sync + 'static {
-    /// Whether the lease holds and the catalogue has caught up once, so that askers can be served.
+    /// Whether the lease holds and the catalogue keeps up, so that askers can be served.
     fn is_ready(&self, now: Time) -> bool;
 
     /// Whether the lease holds and `key` is valid. Check it, with a fresh reading of the clock,

@@ -4,11 +4,10 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 
 use foldhash::fast::RandomState;
-use ridgeline_proof::KeyId;
 use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
+use ridgeline_proof::{KeyId, NameId};
 use smallvec::SmallVec;
 
-use super::first_format::Body;
 use super::record::{HEADER_BYTES, Header, LogId, MAGIC};
 use crate::limits::FADING_PARTS;
 
@@ -32,8 +31,22 @@ struct Log {
     length: u32,
     /// What it counts against the quota.
     charge: u64,
-    /// Each record's tags.
-    tags: Vec<(u64, u64)>,
+    records: Vec<Record>,
+}
+
+struct Record {
+    name: NameId,
+    run: u64,
+    content: u64,
+    /// What follows its header.
+    body: Range<u32>,
+    is_retired: bool,
+}
+
+/// What is to be erased of one file.
+pub enum Erasure {
+    Whole(LogId),
+    Parts(LogId, Vec<Range<u32>>),
 }
 
 /// Tags are short, so two may collide. That costs one read that does not verify.
@@ -42,8 +55,6 @@ pub struct Index {
     proofs: HashMap<u64, (Place, u16), RandomState>,
     /// Oldest record first.
     payloads: HashMap<u64, SmallVec<[Payloads; 1]>, RandomState>,
-    /// Whole runs in files of the first format.
-    old_runs: HashMap<u64, (u32, Body), RandomState>,
     logs: BTreeMap<u32, Log>,
     revoked: HashSet<KeyId>,
     charge: u64,
@@ -102,7 +113,8 @@ impl Index {
         if self.is_revoked(id.key) {
             return false;
         }
-        let empty = || Log { key: id.key, length: MAGIC.len() as u32, charge: 0, tags: Vec::new() };
+        let empty =
+            || Log { key: id.key, length: MAGIC.len() as u32, charge: 0, records: Vec::new() };
         let log = self.logs.entry(id.number).or_insert_with(empty);
         for header in headers {
             let place = |within: u32| Place { log: id.number, offset: log.length + within };
@@ -112,7 +124,9 @@ impl Index {
                 let payloads = Payloads { place: place(payloads_at), first, count };
                 self.payloads.entry(header.content).or_default().push(payloads);
             }
-            log.tags.push((header.run, header.content));
+            let Header { name, run, content, .. } = *header;
+            let body = log.length + HEADER_BYTES as u32..log.length + header.record_bytes;
+            log.records.push(Record { name, run, content, body, is_retired: false });
             log.length += header.record_bytes;
             log.charge += header.charge();
             self.charge += header.charge();
@@ -120,26 +134,8 @@ impl Index {
         true
     }
 
-    /// Notes a file of the first format. Returns false if its key is revoked.
-    #[must_use]
-    pub fn add_old(&mut self, id: LogId, length: u64, runs: &[(u64, Body)]) -> bool {
-        let added = self.add(id, &[]);
-        if let Some(log) = self.logs.get_mut(&id.number) {
-            (log.charge, self.charge) = (length, self.charge + length);
-            self.old_runs.extend(runs.iter().map(|(tag, body)| (*tag, (id.number, *body))));
-        }
-        added
-    }
-
-    /// The place and length of a run in such a file. `tag` is called only if there are any.
-    pub fn old_run(&self, tag: impl FnOnce() -> u64) -> Option<(Place, u32)> {
-        let (log, body) = *(!self.old_runs.is_empty()).then(|| self.old_runs.get(&tag()))??;
-        Some((Place { log, offset: body.offset }, body.length))
-    }
-
     /// Forgets every record of a run. Damage seldom stops at one segment.
-    pub fn forget(&mut self, (run, content): (u64, u64), old_run: u64) {
-        self.old_runs.remove(&old_run);
+    pub fn forget(&mut self, (run, content): (u64, u64)) {
         self.proofs.remove(&run);
         self.payloads.remove(&content);
     }
@@ -151,17 +147,61 @@ impl Index {
     pub fn remove(&mut self, number: u32) {
         let Some(log) = self.logs.remove(&number) else { return };
         self.charge -= log.charge;
-        self.old_runs.retain(|_, (log, _)| *log != number);
-        for (run, content) in log.tags {
-            if self.proof(run).is_some_and(|(place, _)| place.log == number) {
-                self.proofs.remove(&run);
-            }
-            let Some(held) = self.payloads.get_mut(&content) else { continue };
-            held.retain(|payloads| payloads.place.log != number);
-            if held.is_empty() {
-                self.payloads.remove(&content);
+        log.records.iter().for_each(|record| self.unlist(number, record));
+    }
+
+    fn unlist(&mut self, log: u32, record: &Record) {
+        let is_within = |place: Place| place.log == log && record.body.contains(&place.offset);
+        if self.proof(record.run).is_some_and(|(place, _)| is_within(place)) {
+            self.proofs.remove(&record.run);
+        }
+        let Some(held) = self.payloads.get_mut(&record.content) else { return };
+        // The payloads of an empty file start where their record ends.
+        held.retain(|held| !is_within(Place { offset: held.place.offset - 1, ..held.place }));
+        if held.is_empty() {
+            self.payloads.remove(&record.content);
+        }
+    }
+
+    /// The names that have a record.
+    pub fn names(&self) -> HashSet<NameId> {
+        self.records().map(|record| record.name).collect()
+    }
+
+    fn records(&self) -> impl Iterator<Item = &Record> {
+        self.logs.values().flat_map(|log| &log.records)
+    }
+
+    /// Forgets the records of these names, and says what to erase. Bytes that a live name shares
+    /// stay for as long as that name does.
+    pub fn retire(&mut self, is_retired: impl Fn(&NameId) -> bool) -> Vec<Erasure> {
+        let mut doomed = HashSet::<u64, RandomState>::default();
+        for record in self.logs.values_mut().flat_map(|log| &mut log.records) {
+            record.is_retired |= is_retired(&record.name);
+            if record.is_retired {
+                doomed.insert(record.content);
             }
         }
+        if doomed.is_empty() {
+            return Vec::new();
+        }
+        for live in self.records().filter(|record| !record.is_retired) {
+            doomed.remove(&live.content);
+        }
+        let (mut erasures, mut gone) = (Vec::new(), Vec::new());
+        for (&number, log) in &mut self.logs {
+            let (id, before) = (LogId { number, key: log.key }, gone.len());
+            let erased = log.records.extract_if(.., |record| doomed.contains(&record.content));
+            gone.extend(erased.map(|record| (number, record)));
+            if log.records.is_empty() {
+                erasures.push(Erasure::Whole(id));
+            } else if gone.len() > before {
+                let bodies = gone[before..].iter().map(|(_, record)| record.body.clone());
+                erasures.push(Erasure::Parts(id, bodies.collect()));
+            }
+        }
+        gone.iter().for_each(|(log, record)| self.unlist(*log, record));
+        erasures
     }
 
     /// Forgets these keys' files, and refuses them from now on.

@@ -3,17 +3,19 @@
 //! A revocation is thus an unlink. No lock is held while the disk works, and a writer that falls
 //! behind only loses what it was to write, so a slow or full disk holds up nothing else.
 
-mod first_format;
 mod index;
+mod purge;
 mod record;
+mod upkeep;
 mod writer;
 
-use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex, RwLock};
@@ -24,13 +26,14 @@ use ridgeline_proof::{BoundFile, KeyId};
 use ridgeline_wire::Span;
 
 use self::index::{Index, Place};
+pub use self::purge::Names;
+use self::purge::Retired;
 pub use self::record::Header;
 use self::record::{LogId, Scratch};
+use self::upkeep::Condition;
 use self::writer::Writer;
 use crate::id::{RunId, content_tag};
-use crate::limits::{
-    OPEN_LOGS_MAX, RUN_OVERHEAD_BYTES, UNLINK_PATIENCE, UNWRITTEN_BYTES_MAX, WRITE_BYTES_MIN,
-};
+use crate::limits::{OPEN_LOGS_MAX, RUN_OVERHEAD_BYTES, UNWRITTEN_BYTES_MAX, WRITE_BYTES_MIN};
 use crate::{Metrics, Run, Store};
 
 /// A run's proof and some of its payloads, which stay in the memory cache until they are written.
@@ -61,25 +64,20 @@ struct Queue {
 pub struct Disk {
     folder: PathBuf,
     quota: u64,
+    /// The quota, or less if the file system has no room for it.
+    limit: AtomicU64,
     index: RwLock<Index>,
     open: Cache<u32, Arc<CachedFile>>,
     queue: Mutex<Queue>,
     queue_bytes_max: usize,
     queue_grew: Condvar,
+    retired: Mutex<Retired>,
+    condition: Mutex<Condition>,
     metrics: Metrics,
 }
 
 fn tags(file: &BoundFile, number: u32) -> (u64, u64) {
     (RunId::of(file, number).tag(), content_tag(file, number))
-}
-
-fn old_tag(file: &BoundFile, number: u32) -> u64 {
-    first_format::record_tag(
-        file.key,
-        file.name_id(),
-        number,
-        file.run_indexes(number).len() as u32,
-    )
 }
 
 impl Disk {
@@ -94,27 +92,33 @@ impl Disk {
         let disk = Self {
             folder: folder.to_owned(),
             quota,
+            limit: quota.into(),
             index: RwLock::default(),
             open: Cache::new(OPEN_LOGS_MAX),
             queue: Mutex::default(),
             queue_bytes_max: (memory / 4).min(UNWRITTEN_BYTES_MAX as u64) as usize,
             queue_grew: Condvar::new(),
+            retired: Mutex::default(),
+            condition: Mutex::default(),
             metrics,
         };
+        let explain = |verb, error: io::Error| {
+            io::Error::new(error.kind(), format!("cannot {verb} {}: {error}", folder.display()))
+        };
         if quota == 0 {
-            disk.list().into_iter().for_each(|log| disk.delete(log));
+            let emptied =
+                disk.list().and_then(|logs| logs.into_iter().try_for_each(|log| disk.delete(log)));
+            emptied.map_err(|error| explain("empty", error))?;
             return Ok(None);
         }
-        fs::create_dir_all(folder).map_err(|error| {
-            io::Error::new(error.kind(), format!("cannot make {}: {error}", folder.display()))
-        })?;
+        fs::create_dir_all(folder).map_err(|error| explain("make", error))?;
         Ok(Some(Arc::new(disk)))
     }
 
     /// Reads the folder, then writes what is offered until [`Disk::close`].
-    pub fn run(&self) {
+    pub fn run(&self, names: &dyn Names) {
         match Scratch::new() {
-            Ok(scratch) => Writer::load(self).run(scratch),
+            Ok(scratch) => Writer::load(self).run(scratch, names),
             Err(error) => tracing::error!(%error, "the disk cache is not in use"),
         }
     }
@@ -133,7 +137,7 @@ impl Disk {
     /// written again only if it is about to go, which is what keeps content that is in use.
     pub fn offer(&self, run: &Arc<Run>, mut indexes: Range<u32>) {
         let (tags, index) = (tags(run.file(), run.number()), self.index.read());
-        let stays = |place| index.will_keep(place, self.quota);
+        let stays = |place| index.will_keep(place, self.limit.load(Relaxed));
         while !indexes.is_empty()
             && let Some((_, count)) = index.payloads(tags.1, &indexes).filter(|(at, _)| stays(*at))
         {
@@ -158,19 +162,6 @@ impl Disk {
         }
     }
 
-    /// Deletes all that is under these keys, and writes none of it again.
-    pub fn purge(self: &Arc<Self>, keys: HashSet<KeyId>) {
-        self.change_index(|index| index.revoke(&keys));
-        let (disk, (unlinking, unlinked)) = (self.clone(), mpsc::channel::<()>());
-        std::thread::spawn(move || {
-            // The folder is listed, because a file from before a restart may not be indexed yet.
-            let doomed = disk.list().into_iter().filter(|log| keys.contains(&log.key));
-            doomed.for_each(|log| disk.delete(log));
-            drop(unlinking);
-        });
-        let _ = unlinked.recv_timeout(UNLINK_PATIENCE);
-    }
-
     fn change_index<T>(&self, change: impl FnOnce(&mut Index) -> T) -> T {
         let mut index = self.index.write();
         let result = change(&mut index);
@@ -183,36 +174,20 @@ impl Disk {
     }
 
     /// Our files, oldest first. Anything else in the folder is left alone.
-    fn list(&self) -> Vec<LogId> {
-        let entries = fs::read_dir(&self.folder).into_iter().flatten().flatten();
-        let mut logs: Vec<_> =
-            entries.filter_map(|entry| LogId::parse(entry.file_name().to_str()?)).collect();
-        logs.sort_by_key(|log| log.number);
-        logs
-    }
-
-    fn delete(&self, log: LogId) {
-        self.change_index(|index| index.remove(log.number));
-        if let Err(error) = if_present(fs::remove_file(self.path(log))) {
-            tracing::warn!(%error, file = %self.path(log).display(), "cannot delete");
+    fn list(&self) -> io::Result<Vec<LogId>> {
+        let mut logs = Vec::new();
+        for entry in if_present(fs::read_dir(&self.folder))?.into_iter().flatten() {
+            logs.extend(entry?.file_name().to_str().and_then(LogId::parse));
         }
-        self.open.remove(&log.number);
+        logs.sort_by_key(|log| log.number);
+        Ok(logs)
     }
 
-    /// A run's proof and payloads from a file of the first format. That is too slow for a worker.
-    fn read_old(
-        &self,
-        file: &BoundFile,
-        number: u32,
-        wait: bool,
-    ) -> io::Result<Option<(Vec<u8>, Vec<u8>)>> {
-        let found = self.index.read().old_run(|| old_tag(file, number));
-        let Some((place, length)) = found else { return Ok(None) };
-        let mut body = vec![0; wait.then_some(length as usize).ok_or(io::ErrorKind::WouldBlock)?];
-        Ok(self
-            .read(place, &mut body, true)?
-            .then(|| first_format::convert(file, number, &body))
-            .flatten())
+    /// The file is out of use even if this fails.
+    fn delete(&self, log: LogId) -> io::Result<()> {
+        self.change_index(|index| index.remove(log.number));
+        self.open.remove(&log.number);
+        if_present(fs::remove_file(self.path(log))).map(drop)
     }
 
     /// False if the file has gone meanwhile. Opening one may block, so it needs `wait`.
@@ -237,9 +212,7 @@ impl Disk {
 impl Store for Disk {
     fn proof(&self, file: &BoundFile, number: u32, wait: bool) -> io::Result<Option<Bytes>> {
         let tag = RunId::of(file, number).tag();
-        let Some((place, length)) = self.index.read().proof(tag) else {
-            return Ok(self.read_old(file, number, wait)?.map(|(proof, _)| proof.into()));
-        };
+        let Some((place, length)) = self.index.read().proof(tag) else { return Ok(None) };
         let mut proof = vec![0; length.into()];
         Ok(self.read(place, &mut proof, wait)?.then(|| proof.into()))
     }
@@ -254,13 +227,7 @@ impl Store for Disk {
         let content = content_tag(file, indexes.start / RUN_SEGMENTS);
         while !indexes.is_empty() {
             let found = self.index.read().payloads(content, &indexes);
-            let Some((place, count)) = found else {
-                let old = self.read_old(file, indexes.start / RUN_SEGMENTS, wait)?;
-                let skip = (indexes.start % RUN_SEGMENTS) as usize * SEGMENT_BYTES;
-                return Ok(old
-                    .map(|(_, all)| into.copy_from_slice(&all[skip..][..into.len()]))
-                    .is_some());
-            };
+            let Some((place, count)) = found else { return Ok(false) };
             let length = into.len().min(count as usize * SEGMENT_BYTES);
             if !self.read(place, into.split_off_mut(..length).expect("within it"), wait)? {
                 return Ok(false);
@@ -271,7 +238,7 @@ impl Store for Disk {
     }
 
     fn damaged(&self, file: &BoundFile, number: u32) {
-        self.index.write().forget(tags(file, number), old_tag(file, number));
+        self.index.write().forget(tags(file, number));
     }
 }
 

@@ -3,6 +3,8 @@
 //! A file is [`MAGIC`], then records. A record is a [`Header`], a run's proof, padding, some of the
 //! run's payloads, and more padding. It has no payloads if they are stored under another name.
 //!
+//! The record of a retired name keeps its header, and the rest of it becomes a hole.
+//!
 //! Nothing is synced. A crash leaves a torn record, which ends the file, or bytes that do not
 //! verify when they are read.
 
@@ -14,15 +16,15 @@ use std::os::unix::fs::FileExt;
 use bytes::{Buf, BufMut};
 use memmap2::MmapMut;
 use ridgeline_proof::limits::{PROOF_BYTES_MAX, RUN_SEGMENTS};
-use ridgeline_proof::{Hash, KeyId};
+use ridgeline_proof::{Hash, KeyId, NameId};
 
 use super::Unwritten;
 use crate::limits::{LARGE_BYTES_MIN, PAGE_BYTES, RECORD_CHARGE_MIN, WRITE_BYTES_MAX};
 
-/// Names the format and its version. A file of an unknown one is deleted.
-pub const MAGIC: [u8; 8] = *b"RLCACHE2";
+/// Names the format and its version. A file of any other is deleted, and fetched again.
+pub const MAGIC: [u8; 8] = *b"RLCACHE3";
 
-pub const HEADER_BYTES: usize = 32;
+pub const HEADER_BYTES: usize = 64;
 const CHECKED_BYTES: usize = HEADER_BYTES - 4;
 
 /// One file.
@@ -47,6 +49,8 @@ impl LogId {
 /// The start of a record: its fields in order, little-endian, and four bytes of their hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header {
+    /// Whose run it is, so that it can be erased when the name is retired.
+    pub(super) name: NameId,
     /// Finds the proof.
     pub(super) run: u64,
     /// Finds the payloads.
@@ -70,6 +74,7 @@ impl Header {
     pub fn encode(&self) -> [u8; HEADER_BYTES] {
         let mut bytes = [0; HEADER_BYTES];
         let mut to = &mut bytes[..];
+        to.put_slice(&self.name.0);
         to.put_u64_le(self.run);
         to.put_u64_le(self.content);
         to.put_slice(&[self.first, self.count]);
@@ -83,8 +88,9 @@ impl Header {
 
     /// `None` if it is damaged.
     pub fn decode(bytes: &[u8; HEADER_BYTES]) -> Option<Self> {
-        let mut from = &bytes[..];
+        let (name, mut from) = bytes.split_first_chunk()?;
         let header = Self {
+            name: NameId(*name),
             run: from.get_u64_le(),
             content: from.get_u64_le(),
             first: from.get_u8(),
@@ -157,6 +163,7 @@ impl Scratch {
             put(&mut end, rest, false);
             header_places.push(start);
             headers.push(Header {
+                name: record.run.file().name_id(),
                 run: record.tags.0,
                 content: record.tags.1,
                 first: (record.indexes.start % RUN_SEGMENTS) as u8,

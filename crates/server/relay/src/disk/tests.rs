@@ -1,6 +1,7 @@
-use ridgeline_proof::merkle::Tree;
+use std::collections::HashSet;
+
 use ridgeline_proof::testing::{TestKey, content};
-use ridgeline_proof::{Hash, PayloadHash};
+use ridgeline_proof::{NameId, Time};
 use tempfile::tempdir;
 
 use super::*;
@@ -8,6 +9,16 @@ use crate::testing::{MIB, Sample};
 
 fn file(key: u32, number: u64, length: usize) -> Sample {
     Sample::new(key, number, length)
+}
+
+struct Withdrawn<'a>(&'a [NameId]);
+
+const ALL_LIVE: Withdrawn = Withdrawn(&[]);
+
+impl Names for Withdrawn<'_> {
+    fn withdrawn(&self, _: &dyn Fn() -> HashSet<NameId>) -> Option<Vec<NameId>> {
+        Some(self.0.into())
+    }
 }
 
 fn open(folder: &Path, quota: usize) -> Arc<Disk> {
@@ -27,7 +38,7 @@ fn fill(folder: &Path, quota: usize, files: &[Sample]) -> Arc<Disk> {
     let writer = Writer::load(&disk);
     files.iter().for_each(|file| offer(&disk, file, 0..file.file.segments()));
     disk.close();
-    writer.run(Scratch::new().unwrap());
+    writer.run(Scratch::new().unwrap(), &ALL_LIVE);
     disk
 }
 
@@ -71,7 +82,7 @@ fn a_run_may_be_written_in_parts() {
         let disk = open(folder.path(), 64 * MIB);
         (parity..8).step_by(2).for_each(|part| offer(&disk, &file, part * 8..part * 8 + 8));
         disk.close();
-        disk.run();
+        disk.run(&ALL_LIVE);
         assert_eq!((has(&disk, &file, 50), holds(&disk, &file)), (true, parity == 1));
     }
 }
@@ -99,7 +110,7 @@ fn a_purge_unlinks_one_key_even_before_the_folder_is_read() {
     disk.purge(HashSet::from([files[0].file.key]));
     offer(&disk, &files[0], 0..1);
     disk.close();
-    disk.run();
+    disk.run(&ALL_LIVE);
     assert!(!has(&disk, &files[0], 0) && holds(&disk, &files[1]));
     assert!(bytes_in(folder.path()) <= 4096);
 }
@@ -108,7 +119,7 @@ fn a_purge_unlinks_one_key_even_before_the_folder_is_read() {
 fn a_torn_file_keeps_its_whole_records_and_a_foreign_one_is_deleted() {
     let (folder, files) = (tempdir().unwrap(), [file(0, 0, 5000), file(0, 1, 5000)]);
     let disk = fill(folder.path(), 64 * MIB, &files);
-    let path = disk.path(disk.list()[0]);
+    let path = disk.path(disk.list().unwrap()[0]);
     let bytes = fs::read(&path).unwrap();
     fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
     let disk = fill(folder.path(), 64 * MIB, &[]);
@@ -137,7 +148,7 @@ fn a_writer_that_hangs_or_fails_costs_bounded_memory_and_is_counted() {
 
     folder.close().unwrap();
     disk.close();
-    disk.run();
+    disk.run(&ALL_LIVE);
     assert_eq!(disk.metrics.disk_writes_skipped.get(), u64::from(segments));
     assert_eq!(disk.metrics.disk_cache_bytes.get(), 0);
 }
@@ -154,7 +165,7 @@ fn what_stays_in_use_outlives_a_sweep() {
             offer(&disk, file, 0..16);
         }
         disk.close();
-        writer.run(Scratch::new().unwrap());
+        writer.run(Scratch::new().unwrap(), &ALL_LIVE);
     }
 }
 
@@ -167,34 +178,62 @@ fn the_same_bytes_under_another_name_add_only_a_proof() {
     assert!(holds(&disk, &named("/game/2/pack")[0]) && bytes_in(folder.path()) < 2 * MIB + 30_000);
 }
 
-#[test]
-fn a_file_of_the_first_format_is_read_and_purged() {
-    let (folder, bytes, first_leaf) = (tempdir().unwrap(), content(1, 20 * SEGMENT_BYTES + 5), 37);
-    let sample =
-        Sample::from(TestKey::new("game", 0).sign_file_at("/game/old", &bytes, first_leaf));
-    let (file, payloads) = (&sample.file, (0..).zip(bytes.chunks(SEGMENT_BYTES)));
-    let leaf = |(index, payload)| {
-        file.file_id().leaf(index, &PayloadHash::of(file.length, index, payload))
-    };
-    let tree =
-        Tree::new((0..first_leaf).map(|_| Hash::ZERO).chain(payloads.clone().map(leaf)).collect());
-    let mut body = Vec::new();
-    for (index, payload) in payloads {
-        let path: Vec<u8> =
-            tree.path((first_leaf + index) as usize).flat_map(|hash| hash.0).collect();
-        body.resize(index as usize * 16_753, 0);
-        body.extend(
-            [&tree.root().0[..], &file.key.0, &[(path.len() / 32) as u8], &path, payload].concat(),
-        );
-    }
-    let slots = ((1u64 << 21) - 1).to_le_bytes();
-    let header =
-        [&file.name_id().0[..], &[0; 4], &slots, &(body.len() as u32).to_le_bytes()].concat();
-    let stored = [b"RLCACHE1", &header[..], &Hash::of(&header).0[..4], &body].concat();
-    fs::write(folder.path().join(LogId { number: 0, key: file.key }.file_name()), stored).unwrap();
+fn has_bytes(folder: &Path, bytes: &[u8]) -> bool {
+    let mut files = fs::read_dir(folder).unwrap().map(|it| fs::read(it.unwrap().path()).unwrap());
+    files.any(|stored| stored.windows(32).any(|window| window == &bytes[bytes.len() - 32..]))
+}
 
-    let disk = fill(folder.path(), 64 * MIB, &[]);
-    assert!(holds(&disk, &sample));
-    disk.purge([file.key].into());
-    assert!(!holds(&disk, &sample) && bytes_in(folder.path()) == 0);
+#[test]
+fn a_retired_name_is_erased_from_a_file_that_it_shares() {
+    let lengths = [100, 5000, 100, MIB + 9, 0, MIB];
+    let files: Vec<_> = (0..).zip(lengths).map(|(n, length)| file(0, n, length)).collect();
+    let retired = [1, 3, 4].map(|at| files[at].file.name_id());
+    for was_down in [false, true] {
+        let folder = tempdir().unwrap();
+        fill(folder.path(), 640 * MIB, &files);
+        let disk = open(folder.path(), 640 * MIB);
+        disk.retire(Time::now(), if was_down { &[] } else { &retired });
+        disk.close();
+        disk.run(&Withdrawn(if was_down { &retired } else { &[] }));
+        for file in &files {
+            let stays = !retired.contains(&file.file.name_id());
+            assert_eq!((holds(&disk, file), has(&disk, file, 0)), (stays, stays));
+            let bytes = &file.signed.bytes;
+            assert!(bytes.is_empty() || has_bytes(folder.path(), bytes) == stays);
+        }
+        assert!(holds(&fill(folder.path(), 640 * MIB, &[]), &files[5]));
+    }
+}
+
+#[test]
+fn shared_bytes_go_with_the_last_of_their_names() {
+    let (folder, bytes) = (tempdir().unwrap(), content(1, MIB));
+    let named = |name| [Sample::from(TestKey::new("game", 0).sign_file(name, &bytes))];
+    let (old, new) = (named("/game/1/pack"), named("/game/2/pack"));
+    fill(folder.path(), 64 * MIB, &old);
+    fill(folder.path(), 64 * MIB, &new);
+    let disk = open(folder.path(), 64 * MIB);
+    let mut writer = Writer::load(&disk);
+    for (retired, stays) in [(&old[0], true), (&new[0], false)] {
+        disk.retire(Time::now(), &[retired.file.name_id()]);
+        writer.keep_up(&ALL_LIVE);
+        assert_eq!((holds(&disk, &new[0]), has_bytes(folder.path(), &bytes)), (stays, stays));
+    }
+}
+
+#[test]
+fn a_purge_that_fails_is_reported_and_does_not_end_until_it_works() {
+    let (folder, file) = (tempdir().unwrap(), file(0, 0, 100));
+    let disk = open(folder.path(), 64 * MIB);
+    // Not even root can unlink a folder.
+    let stuck = disk.path(LogId { number: 0, key: file.file.key });
+    fs::create_dir(&stuck).unwrap();
+    std::thread::scope(|scope| {
+        let purging = scope.spawn(|| disk.purge([file.file.key].into()));
+        while disk.fault(Time::now()).is_none() {
+            std::thread::yield_now();
+        }
+        assert!(!purging.is_finished());
+        fs::remove_dir(&stuck).unwrap();
+    });
 }

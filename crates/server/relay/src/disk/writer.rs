@@ -2,63 +2,74 @@
 
 use std::collections::HashMap;
 use std::fs::File;
-use std::io::{self, IoSlice, Read, Write};
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
+use std::sync::atomic::Ordering::Relaxed;
 
-use ridgeline_proof::KeyId;
+use ridgeline_proof::{KeyId, Time};
 
 use super::record::{self, Batch, Header, LogId, MAGIC, Scratch};
-use super::{Disk, Unwritten, first_format};
-use crate::limits::{GATHER_MAX, LOG_BYTES_MAX, LOGS_PER_QUOTA, WRITE_BYTES_MIN};
+use super::{Disk, Names, Queue, Unwritten};
+use crate::limits::{GATHER_MAX, LOG_BYTES_MAX, LOGS_PER_QUOTA, UPKEEP_EVERY, WRITE_BYTES_MIN};
 
 /// What was just fetched is in the memory cache, so a copy in the page cache would only cost time
 /// and memory. A file system that refuses direct I/O gets ordinary writes.
 const DIRECT: i32 = rustix::fs::OFlags::DIRECT.bits() as i32;
 
 pub struct Writer<'a> {
-    disk: &'a Disk,
+    pub(super) disk: &'a Disk,
     /// The file that each key's records go to. Files from before the start are never added to.
     current: HashMap<KeyId, LogId>,
     next_number: u32,
-    failing: bool,
+    /// Files that are out of use and could not be deleted yet.
+    pub(super) undeleted: Vec<LogId>,
 }
 
 impl<'a> Writer<'a> {
     /// Indexes the files that an earlier run left.
     pub fn load(disk: &'a Disk) -> Self {
-        let logs = disk.list();
+        let logs = disk.until_done("read the cache", || disk.list()).unwrap_or_default();
         let next_number = logs.last().map_or(0, |log| log.number.wrapping_add(1));
+        let mut writer = Self { disk, current: HashMap::new(), next_number, undeleted: Vec::new() };
         for log in logs {
             if !load(disk, log).unwrap_or(false) {
-                disk.delete(log);
+                writer.delete(log);
             }
         }
-        let writer = Self { disk, current: HashMap::new(), next_number, failing: false };
-        writer.make_room(0);
         writer
     }
 
-    pub fn run(mut self, mut scratch: Scratch) {
+    pub fn run(mut self, mut scratch: Scratch, names: &dyn Names) {
+        let mut next_upkeep = Time::ZERO;
         loop {
-            let (mut queue, grew) = (self.disk.queue.lock(), &self.disk.queue_grew);
-            grew.wait_while(&mut queue, |queue| queue.records.is_empty() && !queue.closed);
-            let is_short =
-                |queue: &mut super::Queue| queue.bytes < WRITE_BYTES_MIN && !queue.closed;
-            grew.wait_while_for(&mut queue, is_short, GATHER_MAX);
-            let (mut records, closed) = (std::mem::take(&mut queue.records), queue.closed);
-            drop(queue);
+            if Time::now() >= next_upkeep {
+                next_upkeep = Time::now() + UPKEEP_EVERY;
+                self.keep_up(names);
+            }
+            let (mut records, closed) = self.gather();
             records.sort_by_key(Unwritten::key);
             while let Some(first) = records.first() {
                 let of_key =
                     records.iter().take_while(|record| record.key() == first.key()).count();
-                let written = self.write_some(&mut scratch, &records[..of_key]);
+                let written = self.disk.timed(|| self.write_some(&mut scratch, &records[..of_key]));
                 let freed: usize = records.drain(..written).map(|record| record.weight()).sum();
                 self.disk.queue.lock().bytes -= freed;
             }
             if closed {
-                return;
+                return self.keep_up(names);
             }
         }
+    }
+
+    /// Waits a while for records that are worth a write. Also says whether they are the last.
+    fn gather(&self) -> (Vec<Unwritten>, bool) {
+        let (mut queue, grew) = (self.disk.queue.lock(), &self.disk.queue_grew);
+        let is_idle = |queue: &mut Queue| queue.records.is_empty() && !queue.closed;
+        if !grew.wait_while_for(&mut queue, is_idle, UPKEEP_EVERY).timed_out() {
+            let is_short = |queue: &mut Queue| queue.bytes < WRITE_BYTES_MIN && !queue.closed;
+            grew.wait_while_for(&mut queue, is_short, GATHER_MAX);
+        }
+        (std::mem::take(&mut queue.records), queue.closed)
     }
 
     /// Writes the first of these records of one key, and as many more as fit. Returns how many.
@@ -89,17 +100,20 @@ impl<'a> Writer<'a> {
             write_all(&options.open(self.disk.path(log))?, &mut batch.slices())
         };
         let result = match write(DIRECT) {
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => write(0),
+            Err(error) if error.kind() == ErrorKind::InvalidInput => write(0),
             result => result,
         };
-        let was_failing = std::mem::replace(&mut self.failing, result.is_err());
-        if let (Err(error), false) = (&result, was_failing) {
-            tracing::warn!(%error, folder = %self.disk.folder.display(), "cannot write to the cache");
+        if let Err(error) = &result {
+            self.disk.note_fault("write to the cache", error);
+            // Not every limit on space shows in the file system's own figures.
+            if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) {
+                self.delete_oldest();
+            }
         }
         // The index refuses a key that was revoked during the write.
         let kept = result.is_ok() && self.disk.change_index(|index| index.add(log, &batch.headers));
         if !kept {
-            self.disk.delete(log);
+            self.delete(log);
         }
         kept
     }
@@ -118,21 +132,33 @@ impl<'a> Writer<'a> {
         (log, true)
     }
 
-    /// Deletes the oldest files until `bytes` more fit the quota. Says whether they do.
-    fn make_room(&self, bytes: u64) -> bool {
-        let Some(limit) = self.disk.quota.checked_sub(bytes) else { return false };
-        loop {
-            let index = self.disk.index.read();
-            let Some(oldest) = index.oldest().filter(|_| index.charge() > limit) else {
-                return true;
-            };
-            drop(index);
-            self.disk.delete(oldest);
+    /// Deletes the oldest files until `bytes` more fit the limit. Says whether they do.
+    pub(super) fn make_room(&mut self, bytes: u64) -> bool {
+        let Some(limit) = self.disk.limit.load(Relaxed).checked_sub(bytes) else { return false };
+        while self.disk.index.read().charge() > limit {
+            self.delete_oldest();
+        }
+        true
+    }
+
+    fn delete_oldest(&mut self) {
+        let oldest = self.disk.index.read().oldest();
+        oldest.into_iter().for_each(|log| self.delete(log));
+    }
+
+    pub(super) fn delete(&mut self, log: LogId) {
+        match self.disk.delete(log) {
+            // A read-only file system refuses even to delete what is not there.
+            Err(error) if self.disk.path(log).try_exists().unwrap_or(true) => {
+                self.disk.note_fault("delete from the cache", &error);
+                self.undeleted.push(log);
+            }
+            _ => {}
         }
     }
 
     fn log_bytes(&self) -> u64 {
-        (self.disk.quota / LOGS_PER_QUOTA).min(LOG_BYTES_MAX)
+        (self.disk.limit.load(Relaxed) / LOGS_PER_QUOTA).min(LOG_BYTES_MAX)
     }
 }
 
@@ -140,18 +166,20 @@ impl<'a> Writer<'a> {
 fn load(disk: &Disk, log: LogId) -> io::Result<bool> {
     let (mut file, mut magic) = (File::open(disk.path(log))?, [0; MAGIC.len()]);
     file.read_exact(&mut magic)?;
-    if magic == first_format::MAGIC {
-        let (runs, length) = (first_format::scan(&file, log.key)?, file.metadata()?.len());
-        return Ok(disk.change_index(|index| index.add_old(log, length, &runs)));
-    }
     let headers = if magic == MAGIC { record::scan(&file)? } else { Vec::new() };
+    let records: u64 = headers.iter().map(|header| u64::from(header.record_bytes)).sum();
+    // Bytes that belong to no record could not be erased with their name.
+    let length = MAGIC.len() as u64 + records;
+    if file.metadata()?.len() > length {
+        File::options().write(true).open(disk.path(log))?.set_len(length)?;
+    }
     Ok(!headers.is_empty() && disk.change_index(|index| index.add(log, &headers)))
 }
 
 fn write_all(mut file: &File, mut slices: &mut [IoSlice]) -> io::Result<()> {
     while !slices.is_empty() {
         match file.write_vectored(slices)? {
-            0 => return Err(io::ErrorKind::WriteZero.into()),
+            0 => return Err(ErrorKind::WriteZero.into()),
             written => IoSlice::advance_slices(&mut slices, written),
         }
     }

@@ -134,9 +134,12 @@ impl Blocks {
 
     pub fn revoke(&mut self, index: &Index, keys: &HashSet<KeyId>) {
         self.revoked.extend(keys);
-        let is_revoked = |run: &mut Arc<Run>| keys.contains(&run.file().key);
-        let runs =
-            self.queued.values_mut().flat_map(|queued| queued.runs.extract_if(.., is_revoked));
+        self.purge(index, |file| keys.contains(&file.key));
+    }
+
+    pub fn purge(&mut self, index: &Index, must_go: impl Fn(&BoundFile) -> bool) {
+        let blocks = self.queued.values_mut();
+        let runs = blocks.flat_map(|queued| queued.runs.extract_if(.., |run| must_go(run.file())));
         for run in runs.collect::<Vec<_>>() {
             self.unlist(index, &run);
             run.discard();

@@ -16,7 +16,7 @@ use crossbeam_utils::CachePadded;
 use foldhash::fast::RandomState;
 use parking_lot::{Mutex, RwLock};
 use ridgeline_metrics::Gauge;
-use ridgeline_proof::{BoundFile, KeyId, Time};
+use ridgeline_proof::{BoundFile, KeyId, NameId, Time};
 use ridgeline_wire::Refusal;
 
 use self::eviction::Blocks;
@@ -97,6 +97,11 @@ impl Cache {
     /// Removes all that is under these keys, and takes none of it again.
     pub fn revoke(&self, keys: &HashSet<KeyId>) {
         self.blocks.lock().revoke(&self.index, keys);
+    }
+
+    /// Removes all that is cached of these names.
+    pub fn retire(&self, names: &HashSet<NameId>) {
+        self.blocks.lock().purge(&self.index, |file| names.contains(&file.name_id()));
     }
 
     /// The most that it takes.
