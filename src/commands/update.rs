@@ -63,12 +63,14 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         }
     };
     let done = context.block_on(carry_out(&client, &args.dir, update))?;
-    let Outcome { release, changed, removed, bytes_to_download, .. } = &done.outcome;
+    let Outcome { release, changed, removed, bytes_to_download, bytes_of_room, .. } = &done.outcome;
     let text = if args.dry_run {
         let (changed, removed, bytes) =
             (changed.len(), removed.len(), DecimalBytes(*bytes_to_download));
         format!(
-            "{release}: {changed} paths would change, {removed} be removed; about {bytes} to download"
+            "{release}: {changed} paths would change, {removed} be removed; about {bytes} to \
+             download, and {} of free space needed",
+            DecimalBytes(*bytes_of_room)
         )
     } else if args.download_only {
         let bytes = DecimalBytes(done.bytes_downloaded);
@@ -167,22 +169,14 @@ impl Done {
     }
 
     fn json(&self) -> Value {
-        let Outcome {
-            release,
-            files,
-            bytes,
-            changed,
-            removed,
-            displaced,
-            bytes_to_download,
-            warnings,
-        } = &self.outcome;
+        let Outcome { release, files, bytes, changed, removed, displaced, .. } = &self.outcome;
+        let Outcome { bytes_to_download, bytes_of_room, warnings, .. } = &self.outcome;
         let displaced: Vec<_> = displaced.iter().map(|path| path.to_string_lossy()).collect();
         json!({
             "release": release, "files": files, "bytes": bytes, "changed": changed,
             "removed": removed, "displaced": displaced, "bytes_to_download": bytes_to_download,
             "bytes_downloaded": self.bytes_downloaded, "seconds": self.seconds,
-            "warnings": warnings,
+            "bytes_of_room": bytes_of_room, "warnings": warnings,
         })
     }
 }

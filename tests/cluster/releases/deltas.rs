@@ -317,3 +317,13 @@ fn a_secret_chain_and_its_preload_finish_after_being_killed_at_any_moment() {
         overlay.assert_installed("4");
     }
 }
+
+#[test]
+fn a_dry_run_says_how_much_room_the_update_needs() {
+    let overlay = small();
+    overlay.release("1", &[("game", program(1, 1)), ("same", program(2, 1))]);
+    overlay.update();
+    overlay.release("2", &[("game", program(1, 2))]);
+    let planned = overlay.line("update /studio/stable game --dry-run").succeeds();
+    assert_eq!(planned["bytes_of_room"], MIB + 4096);
+}

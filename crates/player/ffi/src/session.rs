@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -53,15 +54,19 @@ pub(crate) struct Settings {
 
 /// A call's latest progress. Any thread sets it, and the calling thread reports it.
 #[derive(Clone)]
-struct Gauge(Arc<Mutex<Progress>>);
+struct Gauge {
+    progress: Arc<Mutex<Progress>>,
+    /// An install's files have begun to change, so it is too late to cancel.
+    is_committing: Arc<AtomicBool>,
+}
 
 impl Gauge {
     fn downloaded(&self, done: u64, total: u64) {
-        *self.0.lock() = Progress { step: Step::Downloading, done, total };
+        *self.progress.lock() = Progress { step: Step::Downloading, done, total };
     }
 
     fn read(&self) -> Progress {
-        *self.0.lock()
+        *self.progress.lock()
     }
 }
 
@@ -185,7 +190,9 @@ impl Session {
         let Settings { secret, rate_limit, replacing, launcher, .. } = self.settings.lock().clone();
         let install = Install::new(self.client.clone(), folder).with_secret(secret);
         let install = install.replacing(replacing).with_launcher(launcher);
-        install.with_rate_limit(rate_limit).with_progress(move |now| *gauge.0.lock() = now)
+        let Gauge { progress, is_committing } = gauge;
+        let install = install.before_commit(move || is_committing.store(true, Ordering::Relaxed));
+        install.with_rate_limit(rate_limit).with_progress(move |now| *progress.lock() = now)
     }
 
     async fn secret_file(&self, name: &Name) -> Result<Option<SecretFile>, Failure> {
@@ -198,13 +205,14 @@ impl Session {
         listener: impl Listener,
         work: impl AsyncFnOnce(Gauge) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
-        let gauge =
-            Gauge(Arc::new(Mutex::new(Progress { step: Step::Downloading, done: 0, total: 0 })));
+        let progress =
+            Arc::new(Mutex::new(Progress { step: Step::Downloading, done: 0, total: 0 }));
+        let gauge = Gauge { progress, is_committing: Arc::default() };
         let cancelled = async {
             let mut ticks = interval(REPORT_EVERY);
             ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
             ticks.tick().await;
-            while listener(gauge.read()) {
+            while listener(gauge.read()) || gauge.is_committing.load(Ordering::Relaxed) {
                 ticks.tick().await;
             }
         };

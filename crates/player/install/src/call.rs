@@ -1,30 +1,33 @@
 //! The order of one call's steps.
 
 use std::fs;
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use ridgeline_client::File;
+use ridgeline_client::{Client, File};
 use ridgeline_proof::{Kind, Name};
 use ridgeline_release::{Header, Manifest, ManifestError, Secret};
 use tokio_util::sync::CancellationToken;
 
-use crate::commit::{self, Changes, Committed};
+use crate::changes::Changes;
+use crate::commit::{self, Committed};
 use crate::error::{Error, at};
 use crate::fetch::Fetcher;
-use crate::install::{Install, Outcome, Work};
 use crate::kept::Kept;
 use crate::lenders::Lenders;
 use crate::limits::{PRELOAD_KEPT_ONE_IN, PRELOAD_SPENT_ONE_IN, PRELOADS_MAX};
+use crate::outcome::Outcome;
 use crate::plan::Plan;
 use crate::preload::{Log, Preload};
 use crate::preloading::{self, Preloading};
-use crate::progress::Watcher;
+use crate::progress::{Progress, Watcher};
 use crate::release::Release;
 use crate::site::{Claim, Site};
 use crate::stage::{self, Gaps, Sound};
 use crate::survey::Survey;
 use crate::threads::blocking;
+use crate::work::Work;
 use crate::{preflight, running, same_game, supply};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -49,10 +52,23 @@ impl Mode {
     }
 }
 
+/// An install, and how its launcher wants it handled.
+#[derive(Clone)]
+pub(crate) struct Options {
+    pub client: Client,
+    pub folder: PathBuf,
+    pub listener: Arc<dyn Fn(Progress) + Send + Sync>,
+    pub before_commit: Arc<dyn Fn() + Send + Sync>,
+    pub replacing: bool,
+    pub launcher: Vec<PathBuf>,
+    pub secret: Option<Secret>,
+    pub rate: Option<NonZeroU64>,
+}
+
 /// One call on an install.
 #[derive(Clone)]
 pub(crate) struct Call {
-    pub install: Install,
+    pub options: Options,
     pub release: Name,
     /// The channel that led to the release, if one did.
     pub channel: Option<Name>,
@@ -77,8 +93,8 @@ struct State {
 
 impl Call {
     pub async fn run(self) -> Result<Outcome, Error> {
-        let fetcher = Fetcher::new(self.install.client.clone(), self.install.rate);
-        let listener = self.install.listener.clone();
+        let fetcher = Fetcher::new(self.options.client.clone(), self.options.rate);
+        let listener = self.options.listener.clone();
         let watcher = Watcher { listener, cancelled: CancellationToken::new() };
         let _cancel_when_dropped = watcher.cancelled.clone().drop_guard();
         match fetcher.open(&self.release).await {
@@ -112,6 +128,7 @@ impl Call {
         let scratch = work.site.chain_folder();
         let plan = Plan::make(&remote, &kept, &lenders.links, &gaps, &scratch).await?;
         outcome.bytes_to_download = fetcher.spent() + plan.cost;
+        outcome.bytes_of_room = gaps.room + plan.kept_bytes();
         if !self.mode.commits() {
             return Ok(outcome);
         }
@@ -122,9 +139,10 @@ impl Call {
             Mode::Update => preloading::overtaken(&fetcher, &preload, &self.release).await,
             _ => Vec::new(),
         };
-        let (remote, staged) = (remote.planned(), findings.changes.staged(&work));
+        let (remote, staged) = (remote.planned(), findings.changes.staged(&work.manifest));
         drop((kept, lenders));
         let sound = supply::complete(&remote, &work, (plan, gaps), staged).await?;
+        (self.options.before_commit)();
         let commit = move |work: &Work| {
             let others = preload.others.iter().zip(spent);
             let spent = others.filter_map(|(log, is_spent)| is_spent.then_some(log));
@@ -169,11 +187,18 @@ impl Call {
             preloading::remove_others(&preload).await?;
             lenders = Lenders::default();
         }
+        if gaps.first.is_none() && remote.encoded() == kept.installed_manifest() {
+            return Ok(Outcome {
+                bytes_to_download: fetcher.spent(),
+                ..work.outcome(&findings.changes)
+            });
+        }
         let plan = Plan::make(&remote, &kept, &lenders.links, &gaps, &site.chain_folder()).await?;
         let bytes_to_download = fetcher.spent() + plan.cost;
+        let bytes_of_room = gaps.room + plan.kept_bytes();
         let secret = remote.secret().map(Secret::id);
         preloading.follow(plan, remote.bound.encoded().clone(), secret).await?;
-        Ok(Outcome { bytes_to_download, ..work.outcome(&findings.changes) })
+        Ok(Outcome { bytes_to_download, bytes_of_room, ..work.outcome(&findings.changes) })
     }
 
     /// A retired release can be checked, and repaired from what is on the disk.
@@ -183,15 +208,17 @@ impl Call {
         let (work, mut findings) = self.look(site, None, &kept, watcher).await?;
         let outcome = work.outcome(&findings.changes);
         let Some(gaps) = findings.gaps.take() else { return Ok(outcome) };
+        (self.options.before_commit)();
         let commit = move |work: &Work| {
-            let sound = check_needs_no_download(work, &gaps, &findings.changes.staged(work))?;
+            let sound =
+                check_needs_no_download(work, &gaps, &findings.changes.staged(&work.manifest))?;
             self.commit(work, findings, sound, [].into_iter())
         };
         Ok(outcome.after(blocking(&work, commit).await?))
     }
 
     fn secret(&self) -> Option<&Secret> {
-        self.install.secret.as_ref()
+        self.options.secret.as_ref()
     }
 
     /// `None` if the release is secret, and no secret was given.
@@ -218,7 +245,7 @@ impl Call {
 
     /// Fails if a secret was given, and `release` has another.
     async fn check_secret(&self, fetcher: &Fetcher, release: &File) -> Result<(), Error> {
-        if let Some(secret) = &self.install.secret {
+        if let Some(secret) = &self.options.secret {
             Manifest::check_length(release.len())?;
             let start = fetcher.read_header(release, release.len()).await?;
             Header::decode(&start)?.admit(Some(secret))?;
@@ -227,9 +254,9 @@ impl Call {
     }
 
     async fn open_site(&self) -> Result<Arc<Site>, Error> {
-        let open = |Self { install, mode, .. }: &Self| match mode {
-            Mode::DryRun => Ok(Site::view(&install.folder)),
-            _ => Site::open(&install.folder),
+        let open = |Self { options, mode, .. }: &Self| match mode {
+            Mode::DryRun => Ok(Site::view(&options.folder)),
+            _ => Site::open(&options.folder),
         };
         blocking(&Arc::new(self.clone()), open).await.map(Arc::new)
     }
@@ -237,8 +264,8 @@ impl Call {
     async fn read_state(&self, release: &File) -> Result<State, Error> {
         let release = release.clone();
         let read = move |call: &Self| {
-            let mut kept = Site::read_kept(&call.install.folder)?;
-            let preload = Preload::open(&call.install.folder, release.binding());
+            let mut kept = Site::read_kept(&call.options.folder)?;
+            let preload = Preload::open(&call.options.folder, release.binding());
             let (lenders, preloaded) = Lenders::read(&preload, &kept, call.secret());
             kept.preloaded = preloaded;
             Ok(State { kept: Arc::new(kept), preload: Arc::new(preload), lenders })
@@ -256,7 +283,7 @@ impl Call {
     ) -> Result<(Arc<Work>, Findings), Error> {
         let (call, fetched, kept) = (self.clone(), remote.cloned(), kept.clone());
         let (manifest, old) = blocking(&site, move |site| call.adopt(site, fetched, &kept)).await?;
-        let (release, launcher) = (self.release.clone(), self.install.launcher.clone());
+        let (release, launcher) = (self.release.clone(), self.options.launcher.clone());
         let work = Arc::new(Work { site, release, manifest, watcher, launcher });
         let call = self.clone();
         let findings = blocking(&work, move |work| call.examine(work, old.as_ref())).await?;
@@ -314,7 +341,7 @@ impl Call {
         let other_game = record.release.as_ref().filter(|installed| {
             !followed && !same_game::resembles([release, installed], manifests, &survey)
         });
-        if let Some(installed) = other_game.filter(|_| !self.install.replacing).cloned() {
+        if let Some(installed) = other_game.filter(|_| !self.options.replacing).cloned() {
             let (folder, release) = (site.root.clone(), release.clone());
             return Err(Error::OtherGame { folder, installed, release });
         }

@@ -4,7 +4,7 @@
 //! whatever fails after that is only a warning. There is nothing to replay after a crash: the record says which
 //! paths may be ours, and the next survey finds out how far the commit came.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -12,42 +12,13 @@ use std::path::{Path, PathBuf};
 use ridgeline_durable::{folder_of, if_present};
 use ridgeline_release::{Entry, Manifest, Node};
 
+use crate::changes::{Changes, is_program, parent};
 use crate::error::{Error, at};
-use crate::install::Work;
 use crate::site::{Claim, Record, Site, Stamp};
 use crate::stage::Sound;
 use crate::undo::Undo;
 use crate::volume::set_executable;
-
-/// How the folder differs from the manifest.
-#[derive(Debug)]
-pub(crate) struct Changes {
-    /// Entries that are missing or wrong, in order.
-    pub place: Vec<usize>,
-    /// Entries that are right but for their executable bit.
-    pub set_mode: Vec<usize>,
-    /// Our paths that the release has dropped, each before its folder.
-    pub remove: Vec<String>,
-    /// The paths that are ours now.
-    pub ours: BTreeMap<String, Claim>,
-    /// Those of `ours` that are not as we left them. They are moved away and kept.
-    pub edited: BTreeSet<String>,
-}
-
-impl Changes {
-    /// The entries of `place` that are files, and so are staged.
-    pub fn staged(&self, work: &Work) -> Vec<usize> {
-        let is_file =
-            |&index: &usize| matches!(work.manifest.entries()[index].node, Node::File { .. });
-        self.place.iter().copied().filter(is_file).collect()
-    }
-
-    /// Every path that is to be placed or removed.
-    pub fn paths<'a>(&'a self, manifest: &'a Manifest) -> impl Iterator<Item = &'a str> {
-        let placed = self.place.iter().map(|&at| &manifest.entries()[at].path);
-        placed.chain(&self.remove).map(String::as_str)
-    }
-}
+use crate::work::Work;
 
 /// The new release is installed.
 pub(crate) struct Committed {
@@ -61,7 +32,7 @@ pub(crate) struct Committed {
 pub(crate) fn apply(work: &Work, changes: Changes, _: Sound) -> Result<Committed, Error> {
     let Work { site, manifest, release, .. } = work;
     let entry = |&at: &usize| &manifest.entries()[at];
-    sync(site, changes.staged(work).iter().map(|at| site.staged(&entry(at).path)).collect())?;
+    sync(site, changes.staged(manifest).iter().map(|at| site.staged(&entry(at).path)).collect())?;
 
     let before = Site::read_record(&site.root)?;
     let incoming = changes.place.iter().map(entry);
@@ -175,15 +146,6 @@ impl Commit<'_> {
         self.record.placed.insert(path.clone(), claim(node, stamp));
         Ok(())
     }
-}
-
-/// The folder that holds `path`, which is empty at the top.
-pub(crate) fn parent(path: &str) -> &str {
-    path.rsplit_once('/').map_or("", |(folder, _)| folder)
-}
-
-pub(crate) fn is_program(node: &Node) -> bool {
-    matches!(node, Node::File { executable: true, .. })
 }
 
 fn claim(node: &Node, stamp: Option<Stamp>) -> Claim {

@@ -25,16 +25,19 @@
 
 mod bound;
 mod call;
+mod changes;
 mod commit;
 mod deltas;
 mod download;
 mod error;
+mod estimate;
 mod fetch;
 mod install;
 mod kept;
 mod lenders;
 mod limits;
 mod manifest;
+mod outcome;
 mod piece;
 mod plan;
 mod preflight;
@@ -53,9 +56,12 @@ mod threads;
 mod undo;
 mod volume;
 mod wanted;
+mod work;
 
 pub use error::Error;
-pub use install::{Install, Outcome};
+pub use estimate::Estimate;
+pub use install::Install;
+pub use outcome::Outcome;
 #[doc(hidden)]
 pub use preload::{Blob, Note, RecordHeader, Subject};
 pub use progress::{Progress, Step};

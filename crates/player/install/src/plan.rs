@@ -142,10 +142,15 @@ impl Plan {
     /// chain may be a stranger's, so they must also be in proportion to the one that is wanted.
     fn fits(&self, release: &Release, scratch: &Path) -> bool {
         let whole: u64 = release.manifest().files().map(|(_, content)| content.length()).sum();
-        let kept: u64 = self.kept.iter().map(|(_, chunks)| total_length(chunks)).sum();
+        let kept = self.kept_bytes();
         let has_room =
             || fs4::available_space(folder_of(scratch)).is_ok_and(|free| kept + whole <= free);
         kept == 0 || (kept <= whole * CHAIN_LINKS_MAX as u64 && has_room())
+    }
+
+    /// The disk space for its kept targets.
+    pub fn kept_bytes(&self) -> u64 {
+        self.kept.iter().map(|(_, chunks)| total_length(chunks)).sum()
     }
 
     /// The length of all that it reads, downloaded or preloaded.

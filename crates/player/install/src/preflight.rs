@@ -8,13 +8,14 @@ use std::path::Path;
 use rayon::prelude::*;
 use ridgeline_release::{Entry, Node, windows_objection};
 
-use crate::commit::{Changes, make_link, parent};
+use crate::changes::{Changes, parent};
+use crate::commit::make_link;
 use crate::error::{Error, at};
-use crate::install::Work;
 use crate::limits::PLAIN_NAME_BYTES_MAX;
 use crate::running;
 use crate::site::Claim;
 use crate::volume::{Volume, mount_of};
+use crate::work::Work;
 
 /// Fails if the commit of `changes` can be seen to fail.
 pub(crate) fn check(work: &Work, changes: &Changes) -> Result<(), Error> {

@@ -4,9 +4,9 @@
 
 use std::path::Path;
 
-use crate::commit::Changes;
+use crate::changes::Changes;
 use crate::error::Error;
-use crate::install::Work;
+use crate::work::Work;
 
 /// Fails if anything is to change while a program of the install runs, or while another program
 /// holds a file that is to change. The launcher's own files are allowed to be in use.

@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use ridgeline_proof::Name;
 use ridgeline_release::{Content, Manifest};
 
-use crate::commit::is_program;
+use crate::changes::is_program;
 use crate::running::is_exe;
 use crate::survey::Survey;
 

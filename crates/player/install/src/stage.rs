@@ -1,20 +1,18 @@
 //! Builds each changed file beside the install from chunks that are on the disk, and lists the rest.
 
 use std::fs::{self, File};
-use std::io;
 use std::path::PathBuf;
 
 use rayon::prelude::*;
 use ridgeline_durable::if_present;
-use ridgeline_proof::Hash;
 use ridgeline_release::{Chunk, ChunkReader, Content, Node, Places, placed};
 
 use crate::error::{Error, at};
-use crate::install::Work;
 use crate::limits::BLOCK_BYTES;
 use crate::progress::{Meter, Step};
-use crate::survey::Survey;
+use crate::survey::{Survey, digest};
 use crate::wanted::{Sink, Wanted, open_to_write};
+use crate::work::Work;
 
 /// A file to build.
 struct Job<'a> {
@@ -31,6 +29,8 @@ pub(crate) struct Gaps {
     pub local: Places,
     /// The entry of the first file that lacks something.
     pub first: Option<usize>,
+    /// The disk space that the staged files have yet to take, before any is copied.
+    pub room: u64,
 }
 
 /// Finds what the changed files lack. If it may `write`, it fills them as far as the disk allows.
@@ -38,8 +38,9 @@ pub(crate) fn copy(work: &Work, survey: &Survey, write: bool) -> Result<Gaps, Er
     let jobs = plan(work, survey, write)?;
     if jobs.is_empty() {
         let (wanted, local) = (Wanted::new(Places::default()), Places::default());
-        return Ok(Gaps { wanted, local, first: None });
+        return Ok(Gaps { wanted, local, first: None, room: 0 });
     }
+    let room = jobs.iter().map(Job::space_needed).sum();
     if write {
         work.site.make_room(jobs.iter().map(|job| (job.staged.as_path(), job.space_needed())))?;
     }
@@ -52,7 +53,7 @@ pub(crate) fn copy(work: &Work, survey: &Survey, write: bool) -> Result<Gaps, Er
     let missing = missing.collect::<Result<Vec<_>, _>>()?;
     let first = jobs.iter().zip(&missing).find(|(_, it)| !it.is_empty()).map(|(job, _)| job.entry);
     let wanted = Wanted::new(Places::new(jobs.iter().map(|job| job.staged.clone()).zip(missing)));
-    Ok(Gaps { wanted, local, first })
+    Ok(Gaps { wanted, local, first, room })
 }
 
 /// Says that [`check`] found each staged file to have its digest. A commit needs one.
@@ -73,11 +74,6 @@ pub(crate) fn check(work: &Work, entries: &[usize]) -> Result<Result<Sound, Vec<
     });
     let wrong: Vec<_> = wrong.filter_map(Result::transpose).collect::<Result<_, _>>()?;
     Ok(if wrong.is_empty() { Ok(Sound(())) } else { Err(wrong) })
-}
-
-/// Reads a file to its end.
-pub(crate) fn digest(file: impl io::Read) -> io::Result<Hash> {
-    Ok(blake3::Hasher::new().update_reader(file)?.finalize().into())
 }
 
 /// The files that the folder lacks. If it may `write`, deletes staged files that nobody wants.

@@ -9,13 +9,14 @@ use ridgeline_release::{Chunk, Packing, Places, Run, placed, route, total_length
 use crate::download::{self, Source};
 use crate::error::{Error, at};
 use crate::fetch::optional;
-use crate::install::Work;
+use crate::piece::Piece;
 use crate::plan::{Application, Plan};
 use crate::progress::Step;
 use crate::release::Release;
 use crate::stage::{self, Gaps, Sound};
 use crate::threads::blocking;
 use crate::wanted::{Sink, Wanted};
+use crate::work::Work;
 
 /// Fills the gaps in the staged files of `entries`, and checks each against its digest.
 ///
@@ -62,7 +63,7 @@ async fn follow(
         local.extend(plan.kept.iter().map(|(path, chunks)| (path.clone(), placed(chunks))));
     }
     let local = Arc::new(local);
-    for source in plan.pieces {
+    for sources in in_stages(plan.pieces) {
         let (local, wanted, lock) = (local.clone(), wanted.clone(), work.clone());
         let apply = move |Application { piece, secret, keep }, stored: Vec<u8>| {
             let _held = &lock;
@@ -78,12 +79,25 @@ async fn follow(
             wanted.write(piece.target(), &target)?;
             keep.map_or(Ok(()), |path| fs::write(&path, target).map_err(at(&path)))
         };
-        optional(download::run(&release.fetcher, vec![source], &meter, apply).await)?;
+        optional(download::run(&release.fetcher, sources, &meter, apply).await)?;
     }
     let scratch =
         blocking(work, |work| if_present(fs::remove_dir_all(work.site.chain_folder()))).await;
     scratch.map_err(at(&work.site.chain_folder()))?;
     release.download(plan.runs, &meter, writer(wanted, work)).await
+}
+
+/// A patch may need what came before it, so each delta has a stage to itself. Runs need nothing.
+fn in_stages(sources: Vec<Source<Application>>) -> Vec<Vec<Source<Application>>> {
+    let is_runs = |it: &Source<Application>| matches!(it.jobs[0].purpose.piece, Piece::Run(_));
+    let mut stages: Vec<Vec<_>> = Vec::new();
+    for source in sources {
+        match stages.last_mut() {
+            Some(stage) if is_runs(&stage[0]) && is_runs(&source) => stage.push(source),
+            _ => stages.push(vec![source]),
+        }
+    }
+    stages
 }
 
 /// Writes wanted chunks. It holds the folder's lock until the last write, even if the call is dropped.

@@ -15,12 +15,11 @@ use ridgeline_release::{
     Content, Entry, Manifest, Node, STATE_FOLDER, folded, is_executable, portable,
 };
 
-use crate::commit::{Changes, parent};
+use crate::changes::{Changes, parent};
 use crate::error::{Error, at};
 use crate::limits::REREAD_BYTES_MAX;
 use crate::progress::{Step, Watcher};
 use crate::site::{Claim, Record, Site, Stamp};
-use crate::stage;
 use crate::volume::mount_of;
 
 /// What is at one path.
@@ -242,7 +241,7 @@ impl<'a> Survey<'a> {
             let has_length = |manifest: &Manifest| {
                 matches!(manifest.get(path), Some(Node::File { content, .. }) if content.length() == length)
             };
-            let hashed = manifests.into_iter().any(has_length).then(|| open().and_then(stage::digest));
+            let hashed = manifests.into_iter().any(has_length).then(|| open().and_then(digest));
             *content = match hashed.and_then(|digest| known.get(&digest.ok()?)) {
                 Some(&known) => Some(Cow::Borrowed(known)),
                 None => open().and_then(Content::of).ok().map(Cow::Owned),
@@ -285,6 +284,11 @@ impl<'a> Survey<'a> {
             !(is_alias && new.get(path).is_some() && site.volume(path).ignores_case())
         });
     }
+}
+
+/// Reads a file to its end.
+pub(crate) fn digest(file: impl io::Read) -> io::Result<Hash> {
+    Ok(blake3::Hasher::new().update_reader(file)?.finalize().into())
 }
 
 fn inspect<'a>(path: &Path) -> io::Result<Found<'a>> {

@@ -152,7 +152,7 @@ impl Manifest {
             return Err("a part of the path is not a plain file name on this system");
         }
         match path.rsplit_once('/') {
-            None if folded(path) == STATE_FOLDER => return Err("an install keeps its state there"),
+            None if is_state_folder(path) => return Err("an install keeps its state there"),
             Some((parent, _)) if self.get(parent) != Some(&Node::Folder) => {
                 return Err("its parent is not a folder");
             }
@@ -179,6 +179,18 @@ fn check_link(path: &str, target: &str) -> Result<(), &'static str> {
     let plain = (1..=NAME_BYTES_MAX).contains(&target.len())
         && parts[up..].iter().all(|part| is_plain_part(part));
     plain.then_some(()).ok_or("a link's target must be any number of \"..\" and then plain names")
+}
+
+/// Whether some disk takes `name` for [`STATE_FOLDER`]. NTFS and FAT give that a short name too:
+/// `RIDGEL~1` and so on, or after four of those, two letters and four hex digits before the tilde.
+fn is_state_folder(name: &str) -> bool {
+    let name = folded(name);
+    let is_hashed = |it: &str| it.len() == 4 && it.bytes().all(|byte| byte.is_ascii_hexdigit());
+    let is_short_name = |(stem, number): (&str, &str)| {
+        matches!(number.as_bytes(), [b'1'..=b'9'])
+            && (stem == "ridgel" || stem.strip_prefix("ri").is_some_and(is_hashed))
+    };
+    name == STATE_FOLDER || name.split_once('~').is_some_and(is_short_name)
 }
 
 fn is_plain_part(part: &str) -> bool {

@@ -20,6 +20,7 @@ fn forged(paths: &[(&str, Option<&str>)]) -> Result<Manifest, ManifestError> {
 #[test]
 fn no_manifest_reaches_outside_its_folder() {
     assert!(forged(&[("a", None), ("a/b", Some("../c/./d")), ("here", Some("."))]).is_ok());
+    assert!(forged(&[("RIDGE~1", None), ("RIDGEL~1.TXT", None)]).is_ok());
     let escapes: &[&[_]] = &[
         &[("..", None)],
         &[("/etc", None)],
@@ -28,6 +29,8 @@ fn no_manifest_reaches_outside_its_folder() {
         &[("a", None), ("a/.", None)],
         &[("a\0b", None)],
         &[(".Ridgeline", None)],
+        &[("RIDGEL~1", None)],
+        &[("ri3F0a~1", None)],
         &[("a/b", None)],
         &[("a", Some("/etc"))],
         &[("a", Some(".."))],

@@ -35,7 +35,7 @@ pub(crate) fn patches(
     scratch: &Path,
     gauge: &Gauge,
 ) -> Result<Vec<Made>, DraftError> {
-    let samples = changes.sample(material.old);
+    let samples = changes.sample(material.downloaded);
     let changed = || {
         DraftError::Read(scratch.into(), io::Error::other("a file of the build changed meanwhile"))
     };

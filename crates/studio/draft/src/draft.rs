@@ -12,8 +12,8 @@ use ridgeline_install::Release;
 use ridgeline_proof::{Hash, Name, NameError};
 use ridgeline_release::limits::LOOK_UP_BYTES;
 use ridgeline_release::{
-    Chunk, Content, DeltaIndex, DraftError, Layout, Listing, Manifest, Node, Places, Secret,
-    ancestors, ancestors_name, block_name, delta_name, placed, secret_mark_name,
+    Content, DeltaIndex, DraftError, Layout, Listing, Manifest, Node, Places, Secret, ancestors,
+    ancestors_name, block_name, delta_name, placed, secret_mark_name,
 };
 use tempfile::{NamedTempFile, TempDir};
 
@@ -287,20 +287,15 @@ impl Scanned {
         if changes.targets.is_empty() {
             return Ok(Ok(Vec::new()));
         }
-        let old = Arc::new(Spool::new(&scratch).map_err(DraftError::Temporary)?);
-        let (spool, folder) = (old.clone(), scratch.clone());
-        let keep = move |chunk: &Chunk, bytes: &[u8]| {
-            let failed = |cause| ridgeline_install::Error::Disk { path: folder.clone(), cause };
-            spool.add(chunk, bytes).map_err(failed)
-        };
-        if let Err(error) = base.download_chunks(&changes.gone(), keep).await {
+        let old = Spool::new(&scratch).map_err(DraftError::Temporary)?;
+        if let Err(error) = old.download(base, &changes.gone()).await {
             return Ok(Err(error));
         }
         let this = self.clone();
         blocking(move || {
             let Self { folder, manifest, options, has_blocks, .. } = &*this;
             let files = manifest.files().map(|(path, it)| (folder.join(path), placed(&it.chunks)));
-            let material = Material { build: Places::new(files), old: &old };
+            let material = Material { build: Places::new(files), downloaded: &old };
             let report = |stage, done, total| {
                 if has_blocks.load(Ordering::Relaxed) {
                     (options.progress)(stage, done, total);
@@ -356,7 +351,7 @@ fn with_blocks(
 }
 
 /// A temporary folder that only its owner can enter, since even a public build is not out yet.
-fn private_folder() -> std::io::Result<TempDir> {
+pub(crate) fn private_folder() -> std::io::Result<TempDir> {
     let mut builder = tempfile::Builder::new();
     #[cfg(unix)]
     builder.permissions(std::os::unix::fs::PermissionsExt::from_mode(0o700));
@@ -364,7 +359,7 @@ fn private_folder() -> std::io::Result<TempDir> {
 }
 
 /// The name of one of the release's own parts.
-fn own(name: Result<Name, NameError>) -> Result<Name, DraftError> {
+pub(crate) fn own(name: Result<Name, NameError>) -> Result<Name, DraftError> {
     name.map_err(|why| DraftError::Name(ridgeline_release::STATE_FOLDER.into(), why))
 }
 
@@ -377,7 +372,7 @@ pub(crate) struct Gauge<'a> {
 }
 
 impl<'a> Gauge<'a> {
-    fn new(report: &'a (dyn Fn(Stage, u64, u64) + Sync), stage: Stage, total: u64) -> Self {
+    pub fn new(report: &'a (dyn Fn(Stage, u64, u64) + Sync), stage: Stage, total: u64) -> Self {
         report(stage, 0, total);
         Self { report, stage, done: AtomicU64::new(0), total }
     }

@@ -11,9 +11,11 @@ mod blocks;
 mod delta;
 mod diff;
 mod draft;
+mod later;
 mod limits;
 mod material;
 mod pairing;
 mod scan;
 
 pub use draft::{Bytes, Draft, Options, Part, Stage};
+pub use later::LaterDelta;

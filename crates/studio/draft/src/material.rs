@@ -1,18 +1,22 @@
-//! The chunks that patches are made from: the new build's, and the downloaded ones of the old.
+//! The chunks that patches are made from: those of a build on this disk, and downloaded ones.
 //!
-//! The old ones may be a secret release's, decrypted. So they go in a file that has no name: no
+//! The latter may be a secret release's, decrypted. So they go in a file that has no name: no
 //! other user can open it, and it ends with the process however that ends.
 
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::path::Path;
-use std::sync::{Mutex, MutexGuard};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use foldhash::HashMap;
+use ridgeline_install::{Error, Release};
 use ridgeline_release::{Chunk, ChunkId, ChunkReader, Places, total_length};
 
-/// The old release's chunks.
-pub(crate) struct Spool(Mutex<Spooled>);
+/// Downloaded chunks.
+pub(crate) struct Spool {
+    folder: PathBuf,
+    spooled: Mutex<Spooled>,
+}
 
 struct Spooled {
     file: File,
@@ -21,12 +25,25 @@ struct Spooled {
 
 impl Spool {
     /// An empty one, on the disk of `folder`.
-    pub fn new(folder: &Path) -> io::Result<Self> {
-        let file = tempfile::tempfile_in(folder)?;
-        Ok(Self(Mutex::new(Spooled { file, offsets: HashMap::default() })))
+    pub fn new(folder: &Path) -> io::Result<Arc<Self>> {
+        let spooled = Spooled { file: tempfile::tempfile_in(folder)?, offsets: HashMap::default() };
+        Ok(Arc::new(Self { folder: folder.to_owned(), spooled: Mutex::new(spooled) }))
     }
 
-    pub fn add(&self, chunk: &Chunk, bytes: &[u8]) -> io::Result<()> {
+    /// Adds these chunks of `release`.
+    pub async fn download(
+        self: &Arc<Self>,
+        release: &Release,
+        chunks: &[Chunk],
+    ) -> Result<(), Error> {
+        let this = self.clone();
+        let keep = move |chunk: &Chunk, bytes: &[u8]| {
+            this.add(chunk, bytes).map_err(|cause| Error::Disk { path: this.folder.clone(), cause })
+        };
+        release.download_chunks(chunks, keep).await
+    }
+
+    fn add(&self, chunk: &Chunk, bytes: &[u8]) -> io::Result<()> {
         let mut spooled = self.lock();
         let offset = spooled.file.seek(SeekFrom::End(0))?;
         spooled.file.write_all(bytes)?;
@@ -45,18 +62,18 @@ impl Spool {
     }
 
     fn lock(&self) -> MutexGuard<'_, Spooled> {
-        self.0.lock().expect("nothing panics under the lock")
+        self.spooled.lock().expect("nothing panics under the lock")
     }
 }
 
 pub(crate) struct Material<'a> {
     pub build: Places,
-    pub old: &'a Spool,
+    pub downloaded: &'a Spool,
 }
 
 impl Material<'_> {
     pub fn has(&self, chunk: &Chunk) -> bool {
-        self.build.has(chunk) || self.old.lock().offsets.contains_key(&chunk.id())
+        self.build.has(chunk) || self.downloaded.lock().offsets.contains_key(&chunk.id())
     }
 
     /// The bytes of `chunks`, end to end. `None` if one of them is not where it should be.
@@ -66,7 +83,7 @@ impl Material<'_> {
         for chunk in chunks {
             match reader.find(&self.build, chunk) {
                 Some(found) => bytes.extend_from_slice(found),
-                None => bytes.extend(self.old.read(chunk)?),
+                None => bytes.extend(self.downloaded.read(chunk)?),
             }
         }
         Some(bytes)

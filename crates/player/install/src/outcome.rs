@@ -1,0 +1,49 @@
+//! What a call reports.
+
+use std::path::PathBuf;
+
+use ridgeline_proof::Name;
+use serde::Serialize;
+
+/// What a call changed, or for one that changes nothing, what the update or the repair would.
+#[derive(Clone, Debug, Serialize)]
+pub struct Outcome {
+    /// The release.
+    pub release: Name,
+    /// Its number of files.
+    pub files: usize,
+    /// Their total length.
+    pub bytes: u64,
+    /// The paths that were missing or wrong.
+    pub changed: Vec<String>,
+    /// The paths that the release no longer has.
+    pub removed: Vec<String>,
+    /// Where files went that were kept out of the release's way: the player's own, and shipped
+    /// ones that had been changed.
+    pub displaced: Vec<PathBuf>,
+    /// About how many bytes the update downloads, with its manifest and without what is preloaded.
+    pub bytes_to_download: u64,
+    /// The free disk space that the update needs while it runs: changed files are built whole,
+    /// beside the old ones.
+    pub bytes_of_room: u64,
+    /// What could not be recorded or cleared away once the release was in place.
+    pub warnings: Vec<String>,
+}
+
+impl Outcome {
+    pub(crate) fn empty(release: Name) -> Self {
+        let (changed, removed, displaced, warnings) = Default::default();
+        let (files, bytes, bytes_to_download, bytes_of_room) = (0, 0, 0, 0);
+        Self {
+            release,
+            files,
+            bytes,
+            changed,
+            removed,
+            displaced,
+            bytes_to_download,
+            bytes_of_room,
+            warnings,
+        }
+    }
+}

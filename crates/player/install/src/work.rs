@@ -1,0 +1,47 @@
+//! What every step of one call needs.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use ridgeline_proof::Name;
+use ridgeline_release::{Content, Entry, Manifest, ManifestError, Node};
+
+use crate::changes::Changes;
+use crate::outcome::Outcome;
+use crate::progress::Watcher;
+use crate::site::Site;
+
+pub(crate) struct Work {
+    pub site: Arc<Site>,
+    pub release: Name,
+    pub manifest: Arc<Manifest>,
+    pub watcher: Watcher,
+    /// Paths that may be in use while they are replaced.
+    pub launcher: Vec<PathBuf>,
+}
+
+impl Work {
+    /// The path and content of an entry that is a file.
+    pub fn file(&self, entry: usize) -> (&str, &Content) {
+        match &self.manifest.entries()[entry] {
+            Entry { path, node: Node::File { content, .. } } => (path, content),
+            _ => unreachable!("only files are staged"),
+        }
+    }
+
+    pub fn name_of(&self, path: &str) -> Result<Name, ManifestError> {
+        self.release.join(path).or(Err(ManifestError::Path(path.into(), "its name is too long")))
+    }
+
+    pub fn outcome(&self, changes: &Changes) -> Outcome {
+        let changed = changes.place.iter().chain(&changes.set_mode);
+        Outcome {
+            release: self.release.clone(),
+            files: self.manifest.files().count(),
+            bytes: self.manifest.files().map(|(_, content)| content.length()).sum(),
+            changed: changed.map(|&at| self.manifest.entries()[at].path.clone()).collect(),
+            removed: changes.remove.clone(),
+            ..Outcome::empty(self.release.clone())
+        }
+    }
+}
