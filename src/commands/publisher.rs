@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use indicatif::DecimalBytes;
 use ridgeline_proof::{KeyRow, Label, Member, Publisher, Tables};
 use ridgeline_registry_client::limits::CHANNELS_PER_PUBLISHER_MAX;
-use ridgeline_registry_client::{Balance, Error, Refusal};
+use ridgeline_registry_client::{Balance, Error, Quota, Refusal};
 use serde_json::json;
 
 use super::key;
@@ -144,8 +144,7 @@ async fn list(context: &Context) -> Result<Report> {
             (it.live_bytes + it.unfinished_bytes, it.held_bytes, Some(it.unfinished_bytes))
         });
         let channels = tables.channels.rows().filter(|it| it.channel.publisher() == *name).count();
-        let (held_max, history_max) =
-            (Balance::held_allowance(account), Balance::history_allowance(account));
+        let Quota { held_bytes: held_max, history_bytes: history_max, .. } = Quota::of(account);
         let share = |used, most| format!("{} of {}", DecimalBytes(used), DecimalBytes(most));
         rows.push([
             name.to_string(),

@@ -137,6 +137,13 @@ impl Binding {
             == (&other.name, other.kind, other.length, other.digest)
     }
 
+    /// Whether `other` has its segments in the same leaves of the same trees, under any key.
+    pub fn same_trees(&self, other: &Self) -> bool {
+        let unsigned = |tree: &SignedRoot| (tree.root, tree.leaves);
+        self.first_leaf == other.first_leaf
+            && self.trees.iter().map(unsigned).eq(other.trees.iter().map(unsigned))
+    }
+
     /// Checks that the trees hold exactly this many segments. Checks no signature.
     pub fn check_shape(&self) -> Result<(), Invalid> {
         let (last, full) = self.trees.split_last().ok_or(Invalid::Malformed)?;

@@ -3,6 +3,7 @@
 //! The client trusts any peer that holds a registry credential: replicas fail, but do not lie.
 //! Every change carries an id that the registry remembers, so a retry never applies it twice.
 
+mod channels;
 mod claim;
 mod client;
 pub mod limits;
@@ -12,11 +13,12 @@ mod refusal;
 mod transport;
 mod upkeep;
 
+pub use channels::Sighting;
 pub use client::RegistryClient;
 pub use limits::commit_batches;
 pub use message::{
-    Answer, Change, ChangeId, Claim, Commit, Known, Life, Listing, Log, NameState, Query, Reply,
-    Request, Span, Survey,
+    Answer, Change, ChangeId, Claim, Commit, Known, Life, Listing, Log, Move, NameState, Query, Reply,
+    Request, Span, Survey, dates_log,
 };
-pub use quota::{Balance, Usage};
+pub use quota::{Balance, Quota, Usage};
 pub use refusal::{Error, Refusal};

@@ -29,6 +29,13 @@ pub(crate) const HISTORY_SHARE_OF_BYTES: u64 = 1000;
 /// Catalogue bytes that even the smallest quota allows.
 pub(crate) const HISTORY_BYTES_MIN: u64 = 1 << 20;
 
+/// A key that is limited to a folder adds nothing once one part in this many of a quota is used. A
+/// quota that holds a game's present release and its next then always has room for the next.
+pub const FOLDER_KEY_SHARE: u64 = 2;
+
+/// The same for history. Retiring is never refused, and can triple what the key's names took.
+pub(crate) const FOLDER_KEY_HISTORY_SHARE: u64 = 4;
+
 /// How long after its challenge a receipt is accepted.
 pub const RECEIPT_AGE_MAX: Duration = Duration::from_secs(30);
 

@@ -32,6 +32,15 @@ impl Request {
             Self::Query(query) => query.into(),
         }
     }
+
+    /// The lowest level of a replica that can read it.
+    pub fn level(&self) -> u8 {
+        match self {
+            Self::Change(_, Change::MoveChannelFrom(_) | Change::KeepChannel(_))
+            | Self::Query(Query::SurveyBefore { .. }) => 1,
+            _ => 0,
+        }
+    }
 }
 
 /// A change to the registry. It takes effect whole or not at all.
@@ -86,6 +95,25 @@ pub enum Change {
     DeleteChannels(Vec<Name>),
     /// Reserves a folder and room in the quota for the commits of one upload.
     Claim(Claim),
+    /// Like [`Change::MoveChannel`], but only from where the mover saw the channel.
+    MoveChannelFrom(Move),
+    /// Adds to a channel's log that it stays where it is.
+    KeepChannel(Name),
+}
+
+/// A move of a channel that is refused if another has come first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Move {
+    /// The channel, which is made if it is new.
+    pub channel: Name,
+    /// Its target.
+    pub release: Name,
+    /// Whether it may go from a release to a file, or the other way.
+    pub allow_kind_change: bool,
+    /// The last entry of the channel's log that the mover saw.
+    pub last_entry: Option<u64>,
+    /// An entry of that log which shows that the channel has been at `release` before.
+    pub precedent: Option<u64>,
 }
 
 /// What a publish of many commits is about to bind.
@@ -170,12 +198,27 @@ pub enum Query {
         /// The name and the position of the last entry of the page before.
         after: Option<(Name, u64)>,
     },
+    /// Asks for [`Answer::Survey`] of the names as they once were.
+    SurveyBefore {
+        /// The first catalogue entry that does not count.
+        entry: u64,
+        /// The names to cover.
+        span: Span,
+        /// The last name of the page before.
+        after: Option<Name>,
+    },
+}
+
+/// The name under which [`Log::Channels`] has the dates of a publisher's bindings. Each was bound
+/// at the time of the last entry before it. Version 0.2 wrote none.
+pub fn dates_log(publisher: &Label) -> Name {
+    format!("/{publisher}/.ridgeline/dates").parse().expect("a label can begin a name")
 }
 
 /// The entries of the catalogue that say who did something.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Log {
-    /// [`Entry::Channel`].
+    /// [`Entry::Channel`]. One that goes to where it comes from moves nothing.
     Channels,
     /// [`Entry::Hold`] and [`Entry::Revive`].
     Retires,

@@ -2,11 +2,11 @@
 
 use std::ops::{Add, Sub};
 
-use ridgeline_proof::{Binding, Publisher};
+use ridgeline_proof::{Binding, Label, Publisher, Tables};
 use serde::{Deserialize, Serialize};
 
 use crate::Refusal;
-use crate::limits::{HISTORY_BYTES_MIN, HISTORY_BYTES_PER_NAME, HISTORY_SHARE_OF_BYTES};
+use crate::limits::{CHANNELS_PER_PUBLISHER_MAX, FOLDER_KEY_HISTORY_SHARE, FOLDER_KEY_SHARE, HISTORY_BYTES_MIN, HISTORY_BYTES_PER_NAME, HISTORY_SHARE_OF_BYTES};
 
 /// A count of names and of their bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,11 +21,6 @@ impl Usage {
     /// What one name counts for.
     pub fn of(binding: &Binding) -> Self {
         Self { names: 1, bytes: binding.length }
-    }
-
-    /// The most that an account's live names may add up to.
-    pub fn quota_of(account: &Publisher) -> Self {
-        Self { names: account.quota_names, bytes: account.quota_bytes }
     }
 
     /// Whether both counts are within `quota`.
@@ -63,42 +58,85 @@ pub struct Balance {
     pub history_bytes: u64,
 }
 
-impl Balance {
-    /// The held bytes past which an account can publish no new name.
-    pub fn held_allowance(account: &Publisher) -> u64 {
-        account.quota_bytes
-    }
+/// How far one key may fill its publisher's account.
+#[derive(Clone, Debug)]
+pub struct Quota {
+    /// Whose account it is.
+    pub publisher: Label,
+    /// Its live names and their bytes.
+    pub live: Usage,
+    /// The held bytes past which no new name can be published.
+    pub held_bytes: u64,
+    /// The history past which no more can be added.
+    pub history_bytes: u64,
+    /// Its channels.
+    pub channels: usize,
+}
 
-    /// The history past which an account's keys can add no more to it. It follows from the quota:
-    /// enough for a quota's worth of names to be published, signed again and retired.
-    pub fn history_allowance(account: &Publisher) -> u64 {
+impl Quota {
+    /// The whole of an account. The history is enough for a quota's worth of names to be published,
+    /// signed again and retired.
+    pub fn of(account: &Publisher) -> Self {
         let for_names = account.quota_names.saturating_mul(HISTORY_BYTES_PER_NAME);
-        let wanted = for_names.saturating_add(account.quota_bytes / HISTORY_SHARE_OF_BYTES);
-        wanted.min(account.quota_bytes).max(HISTORY_BYTES_MIN)
+        let history = for_names.saturating_add(account.quota_bytes / HISTORY_SHARE_OF_BYTES);
+        Self {
+            publisher: account.name.clone(),
+            live: Usage { names: account.quota_names, bytes: account.quota_bytes },
+            held_bytes: account.quota_bytes,
+            history_bytes: history.min(account.quota_bytes).max(HISTORY_BYTES_MIN),
+            channels: CHANNELS_PER_PUBLISHER_MAX,
+        }
     }
 
+    /// For a key that is limited to a folder, which leaves the rest to the other keys.
+    pub fn of_folder_key(account: &Publisher) -> Self {
+        let whole = Self::of(account);
+        Self {
+            live: Usage {
+                names: whole.live.names / FOLDER_KEY_SHARE,
+                bytes: whole.live.bytes / FOLDER_KEY_SHARE,
+            },
+            held_bytes: whole.held_bytes / FOLDER_KEY_SHARE,
+            history_bytes: whole.history_bytes / FOLDER_KEY_HISTORY_SHARE,
+            channels: whole.channels / FOLDER_KEY_SHARE as usize,
+            ..whole
+        }
+    }
+
+    /// The least that any valid key of the account has, which is the first to fill up.
+    pub fn tightest(account: &Publisher, tables: &Tables) -> Self {
+        let valid = tables.keys.rows().filter(|row| !row.is_revoked());
+        let mut grants = valid.filter_map(|row| row.grant.peek_unverified().ok());
+        match grants.any(|grant| grant.publisher == account.name && grant.folder.is_some()) {
+            true => Self::of_folder_key(account),
+            false => Self::of(account),
+        }
+    }
+}
+
+impl Balance {
     /// Whether names that are not live now may be published. A publisher that is over a lowered
     /// quota can still sign its live names again.
-    pub fn check_room(&self, account: &Publisher, added: Usage) -> Result<(), Refusal> {
+    pub fn check_room(&self, quota: &Quota, added: Usage) -> Result<(), Refusal> {
         if added.names == 0 {
             return Ok(());
         }
-        self.check_quota(account, added)?;
-        self.check_history(account)
+        self.check_names(quota, added)?;
+        self.check_history(quota)
     }
 
     /// Whether the number of live names would fit the quota with `added`. Origins enforce the quota
     /// of bytes and the allowance for held ones, since only they know which bytes names share.
-    pub fn check_quota(&self, account: &Publisher, added: Usage) -> Result<(), Refusal> {
-        let (wanted, quota) = (self.live + added, Usage::quota_of(account));
-        let over = || Refusal::OverQuota { publisher: account.name.clone(), wanted, quota };
-        (wanted.names <= quota.names).then_some(()).ok_or_else(over)
+    pub fn check_names(&self, quota: &Quota, added: Usage) -> Result<(), Refusal> {
+        let (wanted, publisher) = (self.live + added, quota.publisher.clone());
+        let over = || Refusal::OverQuota { publisher, wanted, quota: quota.live };
+        (wanted.names <= quota.live.names).then_some(()).ok_or_else(over)
     }
 
-    /// Whether the account's keys may add to the catalogue.
-    pub fn check_history(&self, account: &Publisher) -> Result<(), Refusal> {
-        let allowance = Self::history_allowance(account);
-        let full = || Refusal::HistoryFull { publisher: account.name.clone(), allowance };
+    /// Whether more may be added to the catalogue.
+    pub fn check_history(&self, quota: &Quota) -> Result<(), Refusal> {
+        let allowance = quota.history_bytes;
+        let full = || Refusal::HistoryFull { publisher: quota.publisher.clone(), allowance };
         (self.history_bytes < allowance).then_some(()).ok_or_else(full)
     }
 }

@@ -85,12 +85,12 @@ pub enum Refusal {
     #[error("the commit has {valid} valid receipts and needs {needed}")]
     TooFewReceipts { valid: usize, needed: usize },
     #[error(
-        "{publisher} would have {} names and {} bytes, and its quota is {} names and {} bytes",
+        "{publisher} would have {} names and {} bytes, and this key's quota is {} names and {} bytes",
         wanted.names, wanted.bytes, quota.names, quota.bytes
     )]
     OverQuota { publisher: Label, wanted: Usage, quota: Usage },
     #[error(
-        "{publisher} would go over the {allowance} bytes of history that its quota allows \
+        "{publisher} would go over the {allowance} bytes of history that this key's quota allows \
          (see `publisher list`); have the operator raise the quota"
     )]
     HistoryFull { publisher: Label, allowance: u64 },
@@ -113,4 +113,13 @@ pub enum Refusal {
     OldIncarnation,
     #[error("another publish to {0} is under way, or died less than a minute ago; try again")]
     Claimed(String),
+    #[error("{0} has been moved since it was read")]
+    ChannelMoved(Name),
+    #[error(
+        "{0} has moved many times in the last minute, and its publisher's history is full; try \
+         again in a minute"
+    )]
+    MovedTooOften(Name),
+    #[error("this needs every replica of the registry to be upgraded first")]
+    NotUpgraded,
 }

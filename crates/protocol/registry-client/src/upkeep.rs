@@ -1,7 +1,7 @@
-//! The client's methods for holds, channels' logs, dry runs and origins.
+//! The client's methods for holds, surveys, dry runs and origins.
 
-use ridgeline_proof::catalogue::{ChannelMove, Entry};
-use ridgeline_proof::{Kind, Label, Name, UploadId};
+use ridgeline_proof::catalogue::Entry;
+use ridgeline_proof::{Label, Name, UploadId};
 
 use crate::limits::NAMES_MAX;
 use crate::{Answer, Balance, Change, Error, Known, Log, Query, RegistryClient, Span};
@@ -46,16 +46,6 @@ impl RegistryClient {
         }
     }
 
-    /// Like [`RegistryClient::move_channel`], but also from a release to a file or the other way.
-    pub async fn repurpose_channel(&self, channel: Name, release: Name) -> Result<(), Error> {
-        self.change(Change::RepurposeChannel { channel, release }).await
-    }
-
-    /// Deletes those of these channels that exist. Their logs stay.
-    pub async fn delete_channels(&self, channels: &[Name]) -> Result<(), Error> {
-        self.in_batches(channels, Change::DeleteChannels).await
-    }
-
     /// All that counts against a publisher's quota.
     pub async fn balance(&self, publisher: Label) -> Result<Balance, Error> {
         match self.query(Query::Balance(publisher)).await? {
@@ -72,26 +62,37 @@ impl RegistryClient {
         Ok(())
     }
 
-    /// Fails as a move of `channel` would, once `release` is published as a `kind`.
-    pub async fn check_channel(
-        &self,
-        channel: Name,
-        release: Name,
-        kind: Kind,
-        allow_kind_change: bool,
-    ) -> Result<(), Error> {
-        self.query(Query::CheckChannel { channel, release, kind, allow_kind_change })
-            .await
-            .map(drop)
+    /// What a name stands for, also if it is retired.
+    pub async fn known(&self, name: &Name) -> Result<Option<Known>, Error> {
+        let mut found = None;
+        self.survey(Span::One(name.clone()), |known| found = Some(known)).await?;
+        Ok(found)
     }
 
     /// Visits the names of `span` in byte order, retired ones included.
-    pub async fn survey(&self, span: Span, mut visit: impl FnMut(Known)) -> Result<(), Error> {
+    pub async fn survey(&self, span: Span, visit: impl FnMut(Known)) -> Result<(), Error> {
+        self.survey_pages(|after| Query::Survey { span: span.clone(), after }, visit).await
+    }
+
+    /// Like [`RegistryClient::survey`], for the names as they were just before a catalogue entry.
+    pub async fn survey_before(
+        &self,
+        entry: u64,
+        span: Span,
+        visit: impl FnMut(Known),
+    ) -> Result<(), Error> {
+        let query = |after| Query::SurveyBefore { entry, span: span.clone(), after };
+        self.survey_pages(query, visit).await
+    }
+
+    async fn survey_pages(
+        &self,
+        query: impl Fn(Option<Name>) -> Query,
+        mut visit: impl FnMut(Known),
+    ) -> Result<(), Error> {
         let mut after = None;
         loop {
-            let Answer::Survey(page) =
-                self.query(Query::Survey { span: span.clone(), after }).await?
-            else {
+            let Answer::Survey(page) = self.query(query(after)).await? else {
                 return Err(Error::Unexpected);
             };
             page.names.into_iter().for_each(&mut visit);
@@ -102,29 +103,23 @@ impl RegistryClient {
         }
     }
 
-    /// Visits the moves of the channels of `span` with their catalogue positions: by channel, and
-    /// then oldest first.
-    pub async fn channel_log(
-        &self,
-        span: Span,
-        mut visit: impl FnMut(u64, ChannelMove),
-    ) -> Result<(), Error> {
-        self.log(Log::Channels, span, |position, entry| {
-            if let Entry::Channel(moved) = entry {
-                visit(position, moved);
-            }
-        })
-        .await
-    }
-
     /// Visits a log's entries for `span` with their positions: by name, and then oldest first.
     pub async fn log(
         &self,
         log: Log,
         span: Span,
+        visit: impl FnMut(u64, Entry),
+    ) -> Result<(), Error> {
+        self.log_after(log, span, None, visit).await
+    }
+
+    pub(crate) async fn log_after(
+        &self,
+        log: Log,
+        span: Span,
+        mut after: Option<(Name, u64)>,
         mut visit: impl FnMut(u64, Entry),
     ) -> Result<(), Error> {
-        let mut after = None;
         loop {
             let Answer::Log(page) =
                 self.query(Query::Log { log, span: span.clone(), after }).await?

@@ -5,7 +5,7 @@ use std::io;
 
 use parking_lot::Mutex;
 use ridgeline_proof::{Label, Publisher};
-use ridgeline_registry_client::Balance;
+use ridgeline_registry_client::Quota;
 use ridgeline_upload::{Refused, Stored};
 
 use crate::Replica;
@@ -44,7 +44,7 @@ impl Replica {
         if used.saturating_add(wanted) > quota {
             return Err(Refused::OverQuota { quota, used, wanted });
         }
-        let allowance = Balance::held_allowance(account);
+        let allowance = Quota::of(account).held_bytes;
         if held > allowance {
             return Err(Refused::HoldFull { allowance, held });
         }

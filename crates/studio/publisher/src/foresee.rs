@@ -41,14 +41,11 @@ impl Publisher {
         self.registry().check_names(&names).await?;
         let added = additions(intent, self.registry().look_up(&names).await?)?;
 
-        let (publisher, tables) = (self.label().clone(), self.tables().await?);
-        let account = tables.publishers.get(&publisher);
-        let account = account.ok_or_else(|| Refusal::UnknownPublisher(publisher.clone()))?;
-        self.registry().balance(publisher.clone()).await?.check_room(account, added)?;
+        let (publisher, quota) = (self.label().clone(), self.quota(&self.tables().await?)?);
+        self.registry().balance(publisher.clone()).await?.check_room(&quota, added)?;
         // Origins store bytes that are already there only once, but the build itself must fit.
-        let quota = Usage::quota_of(account);
-        if !added.fits(quota) {
-            return Err(Refusal::OverQuota { publisher, wanted: added, quota }.into());
+        if !added.fits(quota.live) {
+            return Err(Refusal::OverQuota { publisher, wanted: added, quota: quota.live }.into());
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use ridgeline_config::{Config, PublisherKey};
 use ridgeline_control::{Credential, Identity};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Binding, KeyId, Label, Name, Publisher as Account, Tables};
-use ridgeline_registry_client::{NameState, Refusal, RegistryClient, Usage};
+use ridgeline_registry_client::{NameState, Quota, Refusal, RegistryClient, Usage};
 use tokio::sync::Semaphore;
 
 use crate::batch::{self, Batcher};
@@ -218,7 +218,7 @@ impl Publisher {
             new.extend(standing.is_none().then(|| ours.clone()));
             bindings.push(standing.unwrap_or(ours));
         }
-        balance.check_room(self.account(&tables)?, added)?;
+        balance.check_room(&self.quota(&tables)?, added)?;
         // The trees of standing names are offered too, which mends one that every origin has lost.
         let (listed, needed) = (roots_of(&bindings), roots_of(&new));
         trees.retain(|tree| listed.contains(&tree.root));
@@ -257,6 +257,16 @@ impl Publisher {
     pub(crate) fn account<'a>(&self, tables: &'a Tables) -> Result<&'a Account, Refusal> {
         let account = tables.publishers.get(&self.label);
         account.ok_or_else(|| Refusal::UnknownPublisher(self.label.clone()))
+    }
+
+    /// How far this key may fill the account.
+    pub fn quota(&self, tables: &Tables) -> Result<Quota, Refusal> {
+        let account = self.account(tables)?;
+        let grant = tables.keys.get(&self.key()).and_then(|row| row.grant.peek_unverified().ok());
+        Ok(match grant.and_then(|grant| grant.folder) {
+            Some(_) => Quota::of_folder_key(account),
+            None => Quota::of(account),
+        })
     }
 
     /// Uploads and commits a plan.

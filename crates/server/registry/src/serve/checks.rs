@@ -53,7 +53,7 @@ impl Checker<'_> {
                 batch(names)?.iter().try_for_each(|name| self.may_read(name.as_str()))
             }
             Query::List { prefix, .. } => self.may_read(prefix),
-            Query::Survey { span, .. } | Query::Log { span, .. } => match span {
+            Query::Survey { span, .. } | Query::SurveyBefore { span, .. } | Query::Log { span, .. } => match span {
                 Span::One(name) => self.may_read(name.as_str()),
                 Span::Prefix(prefix) => self.may_read(prefix),
             },
@@ -129,6 +129,14 @@ impl Checker<'_> {
             Change::Free(names) => self.may_change_all(&names).map(|()| Step::Free(names)),
             Change::MoveChannel { channel, release } => moved(channel, release, false),
             Change::RepurposeChannel { channel, release } => moved(channel, release, true),
+            Change::MoveChannelFrom(_) | Change::KeepChannel(_) if self.ledger.level == 0 => {
+                Err(Refusal::NotUpgraded)
+            }
+            Change::MoveChannelFrom(wanted) => {
+                self.may_point(&wanted.channel, &wanted.release)?;
+                Ok(Step::MoveChannelFrom(wanted))
+            }
+            Change::KeepChannel(name) => self.may_change(&name).map(|()| Step::KeepChannel(name)),
             Change::DeleteChannels(channels) => {
                 self.may_change_all(&channels).map(|()| Step::DeleteChannels(channels))
             }

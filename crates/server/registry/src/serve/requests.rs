@@ -169,9 +169,9 @@ fn names_in(change: &Change) -> Option<usize> {
         | Change::DeleteChannels(names) => names.len(),
         Change::EndHolds(positions) => positions.len(),
         Change::AbortAll(_, uploads) => uploads.len(),
-        Change::Abort(_) | Change::Claim(_) => 1,
+        Change::Abort(_) | Change::Claim(_) | Change::KeepChannel(_) => 1,
         // A move hashes the whole table of channels again.
-        Change::MoveChannel { .. } | Change::RepurposeChannel { .. } => NAMES_MAX / 8,
+        Change::MoveChannel { .. } | Change::RepurposeChannel { .. } | Change::MoveChannelFrom(_) => NAMES_MAX / 8,
     })
 }
 
@@ -181,6 +181,9 @@ fn read(ledger: &Ledger, names: &Names, query: &Query) -> Result<Answer, Failure
         Query::LookUp(wanted) => Answer::Names(names.look_up(wanted)?),
         Query::List { prefix, after } => Answer::Listing(names.list(prefix, after.as_ref())?),
         Query::Survey { span, after } => Answer::Survey(names.survey(span, after.as_ref())?),
+        Query::SurveyBefore { entry, span, after } => {
+            Answer::Survey(names.survey_before(*entry, span, after.as_ref())?)
+        }
         Query::Log { log, span, after } => {
             let after = after.as_ref().map(|(channel, position)| (channel, *position));
             Answer::Log(names.log(*log, span, after)?)

@@ -136,17 +136,27 @@ pub(super) struct Rows {
 }
 
 impl Rows {
-    /// The entries about a name, newest first.
+    /// The entries about a name that come before `end`, newest first.
     pub(super) fn history(
         &self,
         name: &Name,
+        end: u64,
     ) -> io::Result<impl Iterator<Item = io::Result<Mention>>> {
         let rows =
-            try_redb(|| Ok(self.names.range((bytes(name), 0)..(bytes(name), self.size))?))?;
+            try_redb(|| Ok(self.names.range((bytes(name), 0)..(bytes(name), end))?))?;
         Ok(rows.rev().map(|row| {
             let (key, is_binding) = try_redb(|| Ok(row?))?;
             Ok(Mention { position: key.value().1, is_binding: is_binding.value() })
         }))
+    }
+
+    /// The positions of the last `count` entries of a channel's log, newest first.
+    pub(super) fn last_moves(&self, channel: &Name, count: usize) -> io::Result<Vec<u64>> {
+        try_redb(|| {
+            let table = self.read.open_table(LOGS[Log::Channels as usize])?;
+            let rows = table.range((bytes(channel), 0)..(bytes(channel), self.size))?;
+            rows.rev().take(count).map(|row| Ok(row?.0.value().1)).collect()
+        })
     }
 
     pub(super) fn is_aborted(&self, upload: UploadId) -> io::Result<bool> {

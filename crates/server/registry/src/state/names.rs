@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 
 use ridgeline_catalogue::Catalogue;
-use ridgeline_proof::catalogue::Entry;
+use ridgeline_proof::catalogue::{ChannelMove, Entry};
 use ridgeline_proof::{Binding, KeyId, Name};
 use ridgeline_registry_client::limits::{NAMES_MAX, Room};
 use ridgeline_registry_client::{Known, Life, Listing, Log, NameState, Span, Survey};
@@ -43,9 +43,21 @@ impl<'a> Names<'a> {
     }
 
     pub(crate) fn survey(&self, span: &Span, after: Option<&Name>) -> io::Result<Survey> {
+        self.survey_before(u64::MAX, span, after)
+    }
+
+    /// The names as they were just before the entry at `end`.
+    pub(crate) fn survey_before(
+        &self,
+        end: u64,
+        span: &Span,
+        after: Option<&Name>,
+    ) -> io::Result<Survey> {
+        let end = end.min(self.catalogue.size());
         let known = |name: &Name| {
-            let Some((binding, life)) = self.find(name)? else { return Ok(None) };
-            Ok(Some(Known { binding, first: self.first(name)?, life }))
+            let Some((binding, life)) = self.find_before(name, end)? else { return Ok(None) };
+            let first = self.bindings(name, end)?.pop().ok_or_else(mismatch)?;
+            Ok(Some(Known { binding, first, life }))
         };
         let (names, next) = self.page(span, after, known, |it| &it.binding)?;
         Ok(Survey { names, next })
@@ -59,6 +71,19 @@ impl<'a> Names<'a> {
     ) -> io::Result<Vec<(u64, Entry)>> {
         let read = |position| Ok((position, self.catalogue.entry(position)?));
         self.rows.log(log, span, after, LOG_PAGE_ENTRIES)?.into_iter().map(read).collect()
+    }
+
+    /// The last `count` entries of a channel's log, newest first.
+    pub(super) fn last_moves(
+        &self,
+        channel: &Name,
+        count: usize,
+    ) -> io::Result<Vec<(u64, ChannelMove)>> {
+        let read = |position| match self.catalogue.entry(position)? {
+            Entry::Channel(moved) if moved.channel == *channel => Ok((position, moved)),
+            _ => Err(mismatch()),
+        };
+        self.rows.last_moves(channel, count)?.into_iter().map(read).collect()
     }
 
     /// As much of `span` as fits one reply, and the name to go on from.
@@ -92,15 +117,21 @@ impl<'a> Names<'a> {
 
     /// A name's latest binding, unless it has none or has been freed.
     pub(super) fn find(&self, name: &Name) -> io::Result<Option<(Binding, Life)>> {
-        if let Some(binding) = self.live(name)? {
+        self.find_before(name, self.catalogue.size())
+    }
+
+    fn find_before(&self, name: &Name, end: u64) -> io::Result<Option<(Binding, Life)>> {
+        let is_past = end < self.catalogue.size();
+        if !is_past && let Some(binding) = self.live(name)? {
             return Ok(Some((binding, Life::Live)));
         }
         let mut life = None;
-        for mention in self.rows.history(name)? {
+        for mention in self.rows.history(name, end)? {
             let position = mention?.position;
             match (self.entry_of(name, position)?, life) {
                 (Entry::Free(_), _) => return Ok(None),
                 (Entry::Bind(binding), Some(life)) => return Ok(Some((binding, life))),
+                (Entry::Bind(binding), None) if is_past => return Ok(Some((binding, Life::Live))),
                 (Entry::Hold { by, .. }, None) => life = Some(Life::Held { position, by }),
                 (Entry::Retire(_), None) => life = Some(Life::Gone),
                 (_, Some(_)) => {}
@@ -112,7 +143,7 @@ impl<'a> Names<'a> {
 
     /// Where a name that [`Names::find`] finds was first bound to its content.
     pub(super) fn first(&self, name: &Name) -> io::Result<u64> {
-        self.bindings(name)?.pop().ok_or_else(mismatch)
+        self.bindings(name, self.catalogue.size())?.pop().ok_or_else(mismatch)
     }
 
     /// The keys that have signed a name since it was last freed.
@@ -121,13 +152,13 @@ impl<'a> Names<'a> {
             Entry::Bind(binding) => Ok(binding.key),
             _ => Err(mismatch()),
         };
-        self.bindings(name)?.into_iter().map(signer).collect()
+        self.bindings(name, self.catalogue.size())?.into_iter().map(signer).collect()
     }
 
-    /// The positions of a name's bindings since it was last freed, newest first.
-    fn bindings(&self, name: &Name) -> io::Result<Vec<u64>> {
+    /// The positions of a name's bindings before `end` and since it was last freed, newest first.
+    fn bindings(&self, name: &Name, end: u64) -> io::Result<Vec<u64>> {
         let mut positions = Vec::new();
-        for mention in self.rows.history(name)? {
+        for mention in self.rows.history(name, end)? {
             let mention = mention?;
             if mention.is_binding {
                 positions.push(mention.position);

@@ -7,7 +7,7 @@ use ridgeline_proof::{
     Binding, ChannelRow, KeyId, KeyRow, Label, Member, Name, Publisher, Revocation, Signed,
     UploadId, codec,
 };
-use ridgeline_registry_client::{ChangeId, Claim};
+use ridgeline_registry_client::{ChangeId, Claim, Move};
 use serde::{Deserialize, Serialize};
 
 /// A change on its way through the log. Whatever depends on the order of changes is checked again
@@ -56,6 +56,8 @@ pub(crate) enum Step {
     EndHolds(Vec<u64>),
     MoveChannel { row: ChannelRow, allow_kind_change: bool },
     DeleteChannels(Vec<Name>),
+    MoveChannelFrom(Move),
+    KeepChannel(Name),
 }
 
 /// Distinct names of one publisher, and the origins that gave good receipts for them, each with

@@ -5,21 +5,40 @@
 //! that is the folder of its own releases, such as `/studio/game` for `/studio/game/1.4`.
 
 use std::collections::BTreeSet;
+use std::io;
 
 use ridgeline_proof::catalogue::{ChannelMove, Entry};
-use ridgeline_proof::{ChannelRow, Kind, Name};
-use ridgeline_registry_client::Refusal;
-use ridgeline_registry_client::limits::CHANNELS_PER_PUBLISHER_MAX;
+use ridgeline_proof::{Binding, ChannelRow, Kind, Name};
+use ridgeline_registry_client::{Move, Quota, Refusal};
 
 use super::{Draft, Failure};
 use crate::state::ledger::{Ledger, put};
 use crate::state::names::Names;
 
+/// Once a publisher's history is full, a channel that has moved this often cannot be rolled back.
+const MOVES_PER_MINUTE_MAX: usize = 10;
+
 impl Draft<'_> {
+    pub(super) fn move_channel_from(&mut self, wanted: Move) -> Result<(), Failure> {
+        let Move { channel, release, allow_kind_change, last_entry, precedent } = wanted;
+        if self.names.last_moves(&channel, 1)?.pop().map(|(entry, _)| entry) != last_entry {
+            return Err(Refusal::ChannelMoved(channel).into());
+        }
+        self.move_channel(ChannelRow { channel, release }, allow_kind_change, precedent)
+    }
+
+    pub(super) fn keep_channel(&mut self, channel: Name) -> Result<(), Failure> {
+        self.check_history(&channel.publisher())?;
+        let release = self.ledger.tables.channels.get(&channel.id()).map(|it| it.release.clone());
+        self.log(channel, release.clone(), release);
+        Ok(())
+    }
+
     pub(super) fn move_channel(
         &mut self,
         row: ChannelRow,
         allow_kind_change: bool,
+        precedent: Option<u64>,
     ) -> Result<(), Failure> {
         let Some(target) = self.names.live(&row.release)? else {
             return Err(Refusal::UnknownName(row.release).into());
@@ -29,16 +48,51 @@ impl Draft<'_> {
         match &from {
             Some(from) if *from == row.release => return Ok(()),
             Some(_) => {}
-            None => self.check_unclaimed(&row.channel, None)?,
+            None => {
+                self.check_unclaimed(&row.channel, None)?;
+                if self.is_folder_key() {
+                    check_count(&self.ledger, &self.quota(&row.channel.publisher())?)?;
+                }
+            }
         }
         check_channel(&self.ledger, self.names, &row, target.kind, allow_kind_change)?;
         // A channel that a thief has left on a dead release can be rescued whatever the allowance.
         let old = from.as_ref().map(|from| self.names.live(from)).transpose()?.flatten();
-        if old.is_none_or(|old| !self.ledger.tables.is_revoked(old.key)) {
-            self.check_history(&row.channel.publisher())?;
+        if old.is_none_or(|old| !self.ledger.tables.is_revoked(old.key))
+            && let Err(full) = self.check_history(&row.channel.publisher())
+        {
+            if !self.is_rollback(&row, precedent)? {
+                return Err(full.into());
+            }
+            self.check_pace(&row.channel)?;
         }
         self.log(row.channel.clone(), from, Some(row.release.clone()));
         Ok(put(&mut self.ledger.tables.channels, row)?)
+    }
+
+    /// Whether the entry at `precedent` shows that the channel has been there before.
+    fn is_rollback(&self, row: &ChannelRow, precedent: Option<u64>) -> io::Result<bool> {
+        let Some(position) = precedent.filter(|it| *it < self.names.catalogue.size()) else {
+            return Ok(false);
+        };
+        Ok(match self.names.catalogue.entry(position)? {
+            Entry::Channel(ChannelMove { channel, from, to, .. }) => {
+                channel == row.channel && [from, to].contains(&Some(row.release.clone()))
+            }
+            _ => false,
+        })
+    }
+
+    /// No quota bounds rollbacks, so their rate must. A wrong clock can only let more through, or
+    /// hold one up for a minute.
+    fn check_pace(&self, channel: &Name) -> Result<(), Failure> {
+        let latest = self.names.last_moves(channel, MOVES_PER_MINUTE_MAX)?;
+        match latest.get(MOVES_PER_MINUTE_MAX - 1) {
+            Some((_, oldest)) if oldest.by.unix_seconds.abs_diff(self.by.unix_seconds) < 60 => {
+                Err(Refusal::MovedTooOften(channel.clone()).into())
+            }
+            _ => Ok(()),
+        }
     }
 
     pub(super) fn delete_channels(&mut self, channels: Vec<Name>) -> Result<(), Failure> {
@@ -51,7 +105,7 @@ impl Draft<'_> {
         Ok(())
     }
 
-    fn log(&mut self, channel: Name, from: Option<Name>, to: Option<Name>) {
+    pub(super) fn log(&mut self, channel: Name, from: Option<Name>, to: Option<Name>) {
         let publisher = channel.publisher();
         self.append(&publisher, Entry::Channel(ChannelMove { channel, from, to, by: self.by }));
     }
@@ -98,9 +152,11 @@ pub(crate) fn check_channel(
             return Err(Refusal::KindChange { channel, from, to }.into());
         }
     }
-    // One page, so that a folder of millions of retired names holds up no other change.
+    // One page, so that a folder of millions of retired names holds up no other change. What a
+    // revoked key left there must not keep the channel from being put back.
+    let counts = |it: &Binding| ledger.level == 0 || !ledger.tables.is_revoked(it.key);
     if has_files(row, kind)
-        && let Some(under) = names.list(&format!("{channel}/"), None)?.bindings.into_iter().next()
+        && let Some(under) = names.list(&format!("{channel}/"), None)?.bindings.into_iter().find(counts)
     {
         return Err(Refusal::ShadowsChannel { name: under.name, channel }.into());
     }
@@ -112,13 +168,17 @@ pub(super) fn check_new_channel(
     names: &Names,
     row: &ChannelRow,
 ) -> Result<(), Failure> {
-    let (publisher, limit) = (row.channel.publisher(), CHANNELS_PER_PUBLISHER_MAX);
     if row.channel == row.release || names.find(&row.channel)?.is_some() {
         return Err(Refusal::ChannelClash(row.channel.clone()).into());
     }
+    Ok(check_count(ledger, &Quota::of(ledger.account(&row.channel.publisher())?))?)
+}
+
+fn check_count(ledger: &Ledger, quota: &Quota) -> Result<(), Refusal> {
+    let (publisher, limit) = (quota.publisher.clone(), quota.channels);
     let owned = ledger.tables.channels.rows().filter(|row| row.channel.publisher() == publisher);
     if owned.count() >= limit {
-        return Err(Refusal::TooManyChannels { publisher, limit }.into());
+        return Err(Refusal::TooManyChannels { publisher, limit });
     }
     Ok(())
 }

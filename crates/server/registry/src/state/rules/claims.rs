@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use ridgeline_proof::catalogue::Act;
 use ridgeline_proof::{Hash, Label, Name, UploadId};
+use ridgeline_registry_client::limits::FOLDER_KEY_SHARE;
 use ridgeline_registry_client::{Balance, Claim, Refusal, Usage};
 use serde::{Deserialize, Serialize};
 
@@ -33,16 +34,20 @@ impl Draft<'_> {
         let is_rival =
             |it: &&Claim| it.content != claim.content && overlap(&it.folder, &claim.folder);
         let rival = own().map(|it| &it.claim).find(is_rival);
-        let in_the_way = rival.or(own().nth(CLAIMS_PER_PUBLISHER_MAX - 1).map(|it| &it.claim));
+        let share = if self.is_folder_key() { FOLDER_KEY_SHARE as usize } else { 1 };
+        let last = CLAIMS_PER_PUBLISHER_MAX / share - 1;
+        let in_the_way = rival.or(own().nth(last).map(|it| &it.claim));
         if let Some(other) = in_the_way {
             return Err(Refusal::Claimed(other.folder.clone()).into());
         }
+        // Only a folder key's word says that two of its claims are of the same content.
+        let shared = (!self.is_folder_key()).then_some(claim.content);
         let mut balance =
-            self.with_claims(&publisher, self.ledger.balance(&publisher), Some(claim.content));
+            self.with_claims(&publisher, self.ledger.balance(&publisher), shared);
         balance.history_bytes = balance.history_bytes.saturating_add(claim.history_bytes);
-        let account = self.ledger.account(&publisher)?;
-        balance.check_history(account)?;
-        balance.check_room(account, claim.added)?;
+        let quota = self.quota(&publisher)?;
+        balance.check_history(&quota)?;
+        balance.check_room(&quota, claim.added)?;
         let reservation = Reservation { publisher, claim, last: self.by };
         Arc::make_mut(&mut self.ledger.claims).insert(reservation.claim.upload, reservation);
         Ok(())

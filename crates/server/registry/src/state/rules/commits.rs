@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use ridgeline_proof::catalogue::Entry;
-use ridgeline_proof::{Label, UploadId, lab};
+use ridgeline_proof::{Binding, Label, UploadId, lab};
 use ridgeline_registry_client::{Life, Refusal, Usage};
 
 use super::channels::check_name;
@@ -19,27 +19,29 @@ impl Draft<'_> {
         self.check_receipts(&publisher, upload, &origins)?;
         let (before, count) = (self.ledger.balance(&publisher), bindings.len() as u64);
         let (mut added, mut unheld, mut history) = (Usage::default(), Usage::default(), 0);
+        let mut is_dated = self.ledger.level == 0;
         for mut binding in bindings {
             match self.names.find(&binding.name)? {
                 None | Some((_, Life::Held { .. } | Life::Gone)) if only_live => continue,
                 Some((old, _)) if !old.same_content(&binding) => {
                     return Err(Refusal::Conflict(binding.name).into());
                 }
-                Some((old, Life::Live)) if !self.ledger.tables.outranks(binding.key, old.key) => {
-                    continue;
-                }
+                Some((old, Life::Live)) if !self.may_replace(&binding, &old) => continue,
                 Some((_, Life::Live)) => {}
                 known => {
                     check_name(&self.ledger, self.names, &binding.name)?;
                     self.check_unclaimed(&binding.name, Some(upload))?;
                     added = added + Usage::of(&binding);
+                    if !std::mem::replace(&mut is_dated, true) {
+                        self.date(&publisher)?;
+                    }
                     if known.is_some() {
                         let revive = Entry::Revive { name: binding.name.clone(), by: self.by };
                         history += self.append(&publisher, revive);
                     }
                     if let Some((old, Life::Held { .. })) = known {
                         unheld = unheld + Usage::of(&old);
-                        if !self.ledger.tables.outranks(binding.key, old.key) {
+                        if !self.may_replace(&binding, &old) {
                             binding = old;
                         }
                     }
@@ -50,11 +52,29 @@ impl Draft<'_> {
         if !self.draw_on_claim(upload, &publisher, (count, added), history) {
             let mut balance = self.with_claims(&publisher, before, None);
             balance.held = balance.held - unheld;
-            balance.check_room(self.ledger.account(&publisher)?, added)?;
+            balance.check_room(&self.quota(&publisher)?, added)?;
+            self.check_folder_keys_history(&publisher, added)?;
         }
         let balance = self.ledger.balance_mut(&publisher);
         (balance.live, balance.held) = (balance.live + added, balance.held - unheld);
         Ok(())
+    }
+
+    /// Origins delete the trees that a new binding replaces, with no hold. So while a name's key is
+    /// valid, a later key, which may be stolen, can sign its trees again but not swap them.
+    fn may_replace(&self, new: &Binding, old: &Binding) -> bool {
+        let tables = &self.ledger.tables;
+        tables.outranks(new.key, old.key)
+            && (self.ledger.level == 0 || tables.is_revoked(old.key) || new.same_trees(old))
+    }
+
+    /// Other keys may pass their limit by one change, but a folder key's must fit whole.
+    pub(super) fn check_folder_keys_history(
+        &self,
+        publisher: &Label,
+        added: Usage,
+    ) -> Result<(), Refusal> {
+        if self.is_folder_key() && added.names > 0 { self.check_history(publisher) } else { Ok(()) }
     }
 
     /// An origin that has started again since it gave its receipt may have another disk.

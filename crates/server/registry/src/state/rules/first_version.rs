@@ -6,7 +6,7 @@ use std::io;
 
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{ChannelRow, Kind, Label, Name};
-use ridgeline_registry_client::{Life, Refusal, Usage};
+use ridgeline_registry_client::{Life, Quota, Refusal, Usage};
 
 use super::channels::check_new_channel;
 use super::{Draft, Failure};
@@ -38,7 +38,7 @@ impl Draft<'_> {
             }
             self.entries.push(Entry::Bind(binding));
         }
-        let quota = Usage::quota_of(self.ledger.account(&publisher)?);
+        let quota = Quota::of(self.ledger.account(&publisher)?).live;
         if wanted != before && !wanted.fits(quota) {
             return Err(Refusal::OverQuota { publisher, wanted, quota }.into());
         }

@@ -92,11 +92,12 @@ impl Draft<'_> {
             }
         }
         if let Some((publisher, before)) = limited.zip(before).filter(|_| added.names > 0) {
-            let account = self.ledger.account(&publisher)?;
-            before.check_quota(account, added)?;
+            let quota = self.quota(&publisher)?;
+            before.check_names(&quota, added)?;
             // A revoked key retires nothing more, so undoing its work cannot go on for ever.
             if may_repeat {
-                before.check_history(account)?;
+                before.check_history(&quota)?;
+                self.check_folder_keys_history(&publisher, added)?;
             }
         }
         Ok(())
@@ -130,16 +131,17 @@ impl Draft<'_> {
         self.append(&publisher, Entry::Retire(binding.name.clone()));
     }
 
-    /// Refuses a file that the nearest release above it may need. The registry reads no manifest,
-    /// but a release's files are bound before it is, and are served under a valid key if it is.
+    /// Refuses a file that a release above it may need. The registry reads no manifest, but a
+    /// release's files are bound before it is, and are served under a valid key if it is.
     fn check_not_in_release(&self, file: &Binding, folders: &mut Folders) -> Result<(), Failure> {
+        let only_nearest = self.ledger.level == 0;
         for folder in file.name.folders() {
             if !folders.contains_key(&folder) {
                 folders.insert(folder.clone(), self.folder(&folder)?);
             }
             let (release, first) = match &folders[&folder] {
-                Folder::Plain => continue,
-                Folder::RetiredRelease => break,
+                Folder::RetiredRelease if only_nearest => break,
+                Folder::Plain | Folder::RetiredRelease => continue,
                 Folder::LiveRelease(release, first) => (release, first),
             };
             let is_revoked = |binding: &Binding| self.ledger.tables.is_revoked(binding.key);
@@ -149,7 +151,9 @@ impl Draft<'_> {
                 let (name, release) = (file.name.clone(), folder);
                 return Err(Refusal::PartOfRelease { name, release }.into());
             }
-            break;
+            if only_nearest {
+                break;
+            }
         }
         Ok(())
     }

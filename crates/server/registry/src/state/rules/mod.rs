@@ -8,6 +8,7 @@
 mod channels;
 mod claims;
 mod commits;
+mod dates;
 mod first_version;
 mod holds;
 
@@ -15,7 +16,7 @@ use std::io;
 
 use ridgeline_proof::catalogue::{Act, Entry};
 use ridgeline_proof::{ChannelRow, Label, codec};
-use ridgeline_registry_client::Refusal;
+use ridgeline_registry_client::{Quota, Refusal};
 
 pub(crate) use self::channels::{check_channel, check_names};
 pub(super) use self::claims::Reservation;
@@ -106,8 +107,10 @@ impl<'a> Draft<'a> {
             Step::Restore(names) => self.restore(names),
             Step::EndHolds(positions) => self.end_holds(positions),
             Step::MoveChannel { row, allow_kind_change } => {
-                self.move_channel(row, allow_kind_change)
+                self.move_channel(row, allow_kind_change, None)
             }
+            Step::MoveChannelFrom(wanted) => self.move_channel_from(wanted),
+            Step::KeepChannel(channel) => self.keep_channel(channel),
             Step::DeleteChannels(channels) => self.delete_channels(channels),
         }
     }
@@ -125,6 +128,19 @@ impl<'a> Draft<'a> {
         if self.by.key.is_none() {
             return Ok(());
         }
-        self.ledger.balance(publisher).check_history(self.ledger.account(publisher)?)
+        self.ledger.balance(publisher).check_history(&self.quota(publisher)?)
+    }
+
+    /// How far the key that makes this change may fill the account.
+    fn quota(&self, publisher: &Label) -> Result<Quota, Refusal> {
+        let account = self.ledger.account(publisher)?;
+        Ok(if self.is_folder_key() { Quota::of_folder_key(account) } else { Quota::of(account) })
+    }
+
+    /// Whether the change is held to the share of a key that is limited to a folder.
+    fn is_folder_key(&self) -> bool {
+        let row = self.by.key.and_then(|key| self.ledger.tables.keys.get(&key));
+        let grant = row.and_then(|row| row.grant.peek_unverified().ok());
+        self.ledger.level >= 1 && grant.is_some_and(|grant| grant.folder.is_some())
     }
 }

@@ -1,0 +1,21 @@
+//! Dating bindings, so that `key undo` can tell which names came after a theft.
+//!
+//! A binding holds no time, and relays of version 0.2 read no new kind of entry. So the dates are
+//! the log of a channel that never exists: a name was bound at the time of the last entry before it.
+
+use ridgeline_proof::Label;
+use ridgeline_registry_client::dates_log;
+
+use super::{Draft, Failure};
+
+impl Draft<'_> {
+    /// Dates the entries that follow, unless the publisher's last date is this very second.
+    pub(super) fn date(&mut self, publisher: &Label) -> Result<(), Failure> {
+        let log = dates_log(publisher);
+        let last = self.names.last_moves(&log, 1)?.pop();
+        if last.is_none_or(|(_, last)| last.by.unix_seconds != self.by.unix_seconds) {
+            self.log(log, None, None);
+        }
+        Ok(())
+    }
+}
