@@ -34,3 +34,8 @@ pub fn date(act: Act) -> String {
 pub fn is_internal(release: &Name, name: &Name) -> bool {
     release.join(STATE_FOLDER).is_ok_and(|own| name.is_under(&own))
 }
+
+/// Who made a change.
+pub fn actor(act: Act) -> String {
+    act.key.map_or("the root key".to_owned(), |key| format!("key {key}"))
+}

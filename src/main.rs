@@ -6,6 +6,7 @@ mod exit;
 #[cfg(all(unix, feature = "lab"))]
 mod lab;
 mod listing;
+mod moving;
 mod output;
 mod registry;
 mod retiring;

@@ -1,52 +1,198 @@
-//! The steps that `retire` and `key undo` share.
+//! Withdrawing names and bringing them back, so that no live release ever lacks a file.
+//!
+//! The registry reads no manifests. It knows only that a release's files are under its name and are
+//! bound before it, so a release *may need* every such name. Releases can be nested, and share files.
+
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use anyhow::Result;
+use ridgeline_client::Client;
+use ridgeline_config::Config;
 use ridgeline_proof::limits::REVOCATION_WINDOW;
 use ridgeline_proof::{Binding, Kind, Name, Tables};
-use ridgeline_registry_client::{Refusal, RegistryClient};
+use ridgeline_registry_client::{Known, Life, NameState, Refusal, RegistryClient, Span};
+use ridgeline_release::Manifest;
 
+use crate::exit::Exit;
+use crate::listing::is_internal;
 use crate::registry::failed;
 
-/// The names in the order in which to withdraw them: releases before files, so that no live release
-/// ever lacks a file. They are brought back in the opposite order.
-pub fn withdrawal_order(bindings: &[Binding]) -> Vec<Name> {
-    let of_kind =
-        |kind| bindings.iter().filter(move |it| it.kind == kind).map(|it| it.name.clone());
-    of_kind(Kind::Release).chain(of_kind(Kind::File)).collect()
+/// Takes out of `chosen` what a channel points to, and the files that a release which stays live may
+/// need. Returns the reason for each.
+pub async fn spare_needed(
+    config: &Config,
+    client: &RegistryClient,
+    tables: &Tables,
+    chosen: &mut Vec<Known>,
+) -> Result<Vec<Refusal>> {
+    let targets: HashMap<_, _> = tables.channels.rows().map(|it| (&it.release, it)).collect();
+    let mut spared = Vec::new();
+    for known in chosen.extract_if(.., |it| targets.contains_key(&it.binding.name)) {
+        let channel = targets[&known.binding.name].channel.clone();
+        spared.push(Refusal::InUse { name: known.binding.name, channel });
+    }
+    for release in releases_over(client, chosen).await? {
+        let name = &release.binding.name;
+        let is_live_file = |it: &Known| {
+            (it.life, it.binding.kind) == (Life::Live, Kind::File) && it.binding.name.is_under(name)
+        };
+        // A thief may have put names there before the owner's release. Only the manifest can tell.
+        let is_suspect =
+            |it: &Known| tables.is_revoked(it.binding.key) && !tables.is_revoked(release.binding.key);
+        let is_older = |it: &Known| it.first < release.first;
+        let mut listed = None;
+        if chosen.iter().any(|it| is_live_file(it) && is_suspect(it) && is_older(it)) {
+            listed = listed_files(config, name).await.ok();
+        }
+        let is_needed = |it: &Known| {
+            let is_own = is_internal(name, &it.binding.name);
+            let is_listed = listed.as_ref().is_none_or(|all| all.contains(&it.binding.name));
+            if is_suspect(it) { is_older(it) && (is_own || is_listed) } else { is_older(it) || is_own }
+        };
+        for file in chosen.extract_if(.., |it| is_live_file(it) && is_needed(it)) {
+            spared.push(Refusal::PartOfRelease { name: file.binding.name, release: name.clone() });
+        }
+    }
+    Ok(spared)
 }
 
-/// Makes held names live again, under the keys that had signed them.
-pub async fn restore(client: &RegistryClient, bindings: &[Binding]) -> Result<()> {
-    let mut names = withdrawal_order(bindings);
+/// The live releases that some of `chosen` are under, and that are not chosen themselves.
+async fn releases_over(client: &RegistryClient, chosen: &[Known]) -> Result<Vec<Known>> {
+    let mut folders: BTreeSet<_> = chosen.iter().flat_map(|it| it.binding.name.folders()).collect();
+    for known in chosen {
+        folders.remove(&known.binding.name);
+    }
+    let mut releases = Vec::new();
+    for state in client.look_up(&Vec::from_iter(folders)).await.map_err(failed)? {
+        if let NameState::Bound(Binding { name, kind: Kind::Release, .. }) = state {
+            releases.extend(client.known(&name).await.map_err(failed)?);
+        }
+    }
+    Ok(releases)
+}
+
+/// The names of a release's files, by its manifest on an edge.
+pub async fn listed_files(config: &Config, release: &Name) -> Result<HashSet<Name>> {
+    let unread = |error: ridgeline_client::Error| Exit::from(error.status()).because(error);
+    let player = Client::new(ridgeline_client::Config::of(config)?).map_err(unread)?;
+    let mut reader = player.get(release).await.map_err(unread)?;
+    let mut bytes = Vec::new();
+    while let Some(chunk) = reader.next().await.map_err(unread)? {
+        bytes.extend_from_slice(&chunk.bytes);
+        Manifest::check_length(bytes.len() as u64)?;
+    }
+    // A manifest that cannot be read is secret, and then its files have no names of their own.
+    let manifest = Manifest::decode(&bytes);
+    let paths = manifest.iter().flat_map(|manifest| manifest.files()).map(|(path, _)| path);
+    Ok(paths.filter_map(|path| release.join(path).ok()).collect())
+}
+
+/// The names in the order in which to withdraw them: releases before files.
+pub fn withdrawal_order(chosen: &[Known]) -> Vec<Name> {
+    let of_kind = |kind| chosen.iter().filter(move |it| it.binding.kind == kind);
+    of_kind(Kind::Release).chain(of_kind(Kind::File)).map(|it| it.binding.name.clone()).collect()
+}
+
+/// A held release that cannot come back, and a file that it would lack.
+pub struct Broken {
+    pub release: Name,
+    pub file: Name,
+}
+
+impl std::fmt::Display for Broken {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}, which would lack {}", self.release, self.file)
+    }
+}
+
+/// Makes `chosen` fit to be restored. Each release gets the held files that it may need. One that
+/// has lost a file, or needs one that `can_return` refuses, is taken out with what is under it.
+pub async fn make_whole(
+    client: &RegistryClient,
+    chosen: &mut Vec<Known>,
+    can_return: impl Fn(&Binding) -> bool,
+) -> Result<Vec<Broken>> {
+    let (mut broken, mut needed) = (Vec::new(), HashMap::new());
+    for release in chosen.iter().filter(|it| it.binding.kind == Kind::Release) {
+        let absent = absent_files(client, release).await?;
+        match absent.iter().find(|it| it.life == Life::Gone || !can_return(&it.binding)) {
+            Some(Known { binding, .. }) => broken
+                .push(Broken { release: release.binding.name.clone(), file: binding.name.clone() }),
+            None => needed.extend(absent.into_iter().map(|it| (it.binding.name.clone(), it))),
+        }
+    }
+    let left: HashSet<_> = broken.iter().map(|it| &it.release).collect();
+    chosen.retain(|Known { binding: Binding { name, kind, .. }, .. }| {
+        let is_left = match kind {
+            Kind::Release => left.contains(name),
+            Kind::File => name.folders().any(|folder| left.contains(&folder)),
+        };
+        !is_left && !needed.contains_key(name)
+    });
+    chosen.extend(needed.into_values());
+    chosen.sort_by(|one, other| one.binding.name.cmp(&other.binding.name));
+    Ok(broken)
+}
+
+/// The files that a held release may need, and that are not live now. A freed one counts as gone.
+async fn absent_files(client: &RegistryClient, release: &Known) -> Result<Vec<Known>> {
+    let Life::Held { position: retired, .. } = release.life else { return Ok(Vec::new()) };
+    let (span, mut files) = (Span::Prefix(format!("{}/", release.binding.name)), HashMap::new());
+    let note = |then: Known| {
+        if (then.life, then.binding.kind) == (Life::Live, Kind::File) && then.first < release.first {
+            files.insert(then.binding.name.clone(), Known { life: Life::Gone, ..then });
+        }
+    };
+    client.survey_before(retired, span.clone(), note).await.map_err(failed)?;
+    let note = |now: Known| {
+        if let Some(file) = files.get_mut(&now.binding.name).filter(|it| it.first == now.first) {
+            *file = now;
+        }
+    };
+    client.survey(span, note).await.map_err(failed)?;
+    let mut absent: Vec<_> = files.into_values().filter(|it| it.life != Life::Live).collect();
+    absent.sort_by_key(|it| it.first);
+    Ok(absent)
+}
+
+/// Makes held names live again, under the keys that had signed them, and files before releases.
+pub async fn restore(client: &RegistryClient, chosen: &[Known]) -> Result<()> {
+    let mut names = withdrawal_order(chosen);
     names.reverse();
-    client.restore(&names).await.map_err(failed)
+    client.restore(&names).await.map_err(failed)?;
+    // A retire that ran meanwhile may have taken a file. From now on the registry refuses that.
+    for release in chosen.iter().filter(|it| it.binding.kind == Kind::Release) {
+        if let Some(file) = absent_files(client, release).await?.pop() {
+            let (release, file) = (release.binding.name.clone(), file.binding.name);
+            client.retire(std::slice::from_ref(&release)).await.map_err(failed)?;
+            anyhow::bail!("{release} stays retired, since {file} was retired meanwhile; try again");
+        }
+    }
+    Ok(())
+}
+
+/// The bindings in the order in which to sign them again: files before releases.
+pub fn signing_order<'a>(chosen: impl Iterator<Item = &'a Known>) -> Vec<Binding> {
+    let mut bindings: Vec<_> = chosen.map(|it| it.binding.clone()).collect();
+    bindings.sort_by_key(|it| it.kind == Kind::Release);
+    bindings
 }
 
 /// Lets names that only revoked keys have signed be bound to other content.
-pub async fn free(operator: &RegistryClient, tables: &Tables, bindings: &[Binding]) -> Result<()> {
-    check_revoked(tables, bindings)?;
-    if !bindings.is_empty() {
+pub async fn free(operator: &RegistryClient, tables: &Tables, chosen: &[Known]) -> Result<()> {
+    check_revoked(tables, chosen)?;
+    if !chosen.is_empty() {
         // The revocation may be only a moment old. A name must never have two meanings at once.
         tracing::warn!("waiting {REVOCATION_WINDOW:?}, until no relay can serve the old content");
         tokio::time::sleep(REVOCATION_WINDOW).await;
     }
-    operator.free(&withdrawal_order(bindings)).await.map_err(failed)
+    operator.free(&withdrawal_order(chosen)).await.map_err(failed)
 }
 
-/// Fails unless every binding is under a revoked key.
-pub fn check_revoked(tables: &Tables, bindings: &[Binding]) -> Result<()> {
-    match bindings.iter().find(|binding| !tables.is_revoked(binding.key)) {
+/// Fails unless every name is under a revoked key.
+pub fn check_revoked(tables: &Tables, chosen: &[Known]) -> Result<()> {
+    match chosen.iter().map(|it| &it.binding).find(|binding| !tables.is_revoked(binding.key)) {
         Some(it) => Err(failed(Refusal::StillSigned { name: it.name.clone(), key: it.key })),
-        None => Ok(()),
-    }
-}
-
-/// Fails if a channel points to any of these. The registry checks that too, but for each batch,
-/// and so might stop halfway.
-pub fn check_unused(tables: &Tables, bindings: &[Binding]) -> Result<()> {
-    let names: std::collections::HashSet<_> = bindings.iter().map(|it| &it.name).collect();
-    match tables.channels.rows().find(|row| names.contains(&row.release)).cloned() {
-        Some(row) => Err(failed(Refusal::InUse { name: row.release, channel: row.channel })),
         None => Ok(()),
     }
 }

@@ -4,13 +4,13 @@ use anyhow::{Result, anyhow};
 use ridgeline_client::Client;
 use ridgeline_proof::catalogue::ChannelMove;
 use ridgeline_proof::{Label, Name, Tables};
-use ridgeline_registry_client::Span;
+use ridgeline_registry_client::{Sighting, Span};
 use serde_json::json;
 
 use super::get;
 use crate::context::Context;
 use crate::exit::Exit;
-use crate::listing;
+use crate::{listing, moving};
 use crate::output::{Report, table};
 use crate::registry::{self, failed};
 
@@ -31,6 +31,9 @@ enum Action {
         /// Let it go from a release to a single file, or the other way
         #[arg(long)]
         allow_kind_change: bool,
+        /// Move it only if it still points to this
+        #[arg(long, value_name = "RELEASE")]
+        if_at: Option<Name>,
     },
     /// Delete channels. Their logs stay, and their names are free again
     Delete {
@@ -58,8 +61,8 @@ enum Action {
 pub fn run(args: Args, context: &Context) -> Result<Report> {
     context.block_on(async {
         match args.action {
-            Action::Set { channel, release, allow_kind_change } => {
-                set(context, channel, release, allow_kind_change).await
+            Action::Set { channel, release, allow_kind_change, if_at } => {
+                set(context, channel, release, allow_kind_change, if_at).await
             }
             Action::Delete { channels } => delete(context, channels).await,
             Action::Log { channel } => log(context, channel).await,
@@ -69,14 +72,17 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     })
 }
 
-async fn set(context: &Context, channel: Name, release: Name, any_kind: bool) -> Result<Report> {
-    let (client, tables) = registry::connect_for(context.config()?, &channel).await?;
-    let previous = target(&tables, &channel);
-    let moved = match any_kind {
-        true => client.repurpose_channel(channel.clone(), release.clone()).await,
-        false => client.move_channel(channel.clone(), release.clone()).await,
-    };
-    moved.map_err(failed)?;
+async fn set(
+    context: &Context,
+    channel: Name,
+    release: Name,
+    allow_kind_change: bool,
+    if_at: Option<Name>,
+) -> Result<Report> {
+    let (client, _) = registry::connect_for(context.config()?, &channel).await?;
+    let check = |seen: &Sighting| moving::check_at(seen, if_at.as_ref());
+    let previous =
+        moving::move_channel(&client, &channel, &release, allow_kind_change, check).await?.release;
     let was = previous.as_ref().map(|name| format!(" (it was {name})")).unwrap_or_default();
     Ok(Report::new(
         format!("{channel} points to {release}{was}"),

@@ -38,6 +38,8 @@ struct Row<'a> {
     files: u64,
     bytes: u64,
     digest: Hash,
+    /// The catalogue entry that first bound it.
+    entry: u64,
     key_id: KeyId,
     revoked: bool,
     channels: &'a [Name],
@@ -190,7 +192,8 @@ impl<'a> Tree<'a> {
         };
         let channels = self.channels.get(&name).map_or(&[][..], Vec::as_slice);
         let revoked = self.tables.is_revoked(key);
-        Row { name, kind, files, bytes, digest, key_id: key, revoked, channels, retired }
+        let entry = known.first;
+        Row { name, kind, files, bytes, digest, entry, key_id: key, revoked, channels, retired }
     }
 }
 

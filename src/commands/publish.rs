@@ -16,6 +16,7 @@ use super::publish_checks::CheckArgs;
 use super::publish_release::{Job, Prepared, ReleaseArgs, Summary};
 use crate::context::Context;
 use crate::exit::Exit;
+use crate::moving::Announcement;
 use crate::output::{Report, progress_bar};
 use crate::registry;
 
@@ -28,6 +29,9 @@ pub struct Args {
     /// Then point this channel at it, such as /studio/stable
     #[arg(long)]
     channel: Option<Name>,
+    /// Move the channel only if it points to this, even if this publish has run before
+    #[arg(long, value_name = "RELEASE", requires = "channel")]
+    if_at: Option<Name>,
     /// Read and check everything, but send and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -66,18 +70,19 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
     let (patience, began) = (Duration::from_secs(args.timeout.into()), Instant::now());
     let publisher = Publisher::connect_for(config, &args.name, patience).await;
     let publisher = publisher.map_err(failed)?;
+    let mut announcement = None;
+    if let Some(channel) = &args.channel {
+        let (client, if_at) = (publisher.registry(), args.if_at.as_ref());
+        announcement = Some(Announcement::begin(client, channel, &args.name, if_at).await?);
+    }
     let checked =
         args.checks.check(&publisher, &args.path, &args.name, args.channel.as_ref(), &args.release);
     let build = checked.await?;
     let (published, summary) = send(args, config, build.as_ref(), publisher.clone()).await?;
-    if let Some(channel) = args.channel.as_ref().filter(|_| !args.dry_run) {
-        let (client, from, to) = (publisher.registry(), channel.clone(), args.name.clone());
-        let moved = match args.checks.allow_kind_change {
-            true => client.repurpose_channel(from, to).await,
-            false => client.move_channel(from, to).await,
-        };
-        let what = || format!("{} is published, but {channel} may not have moved", args.name);
-        moved.map_err(registry::failed).with_context(what)?;
+    match announcement {
+        Some(it) if args.dry_run => it.foresee()?,
+        Some(it) => it.make(publisher.registry(), args.checks.allow_kind_change).await?,
+        None => {}
     }
     let left_out = build.as_ref().map_or(&[][..], |it| &it.left_out);
     Ok(report(args, (&published, summary), left_out, began.elapsed()))

@@ -4,16 +4,15 @@ use std::collections::HashSet;
 
 use anyhow::{Context as _, Result, anyhow};
 use indicatif::DecimalBytes;
-use ridgeline_client::Client;
 use ridgeline_config::Config;
 use ridgeline_proof::{Binding, Kind, Name, Tables};
 use ridgeline_publisher::Publisher;
 use ridgeline_registry_client::limits::PATIENCE;
 use ridgeline_registry_client::{Known, Life, Refusal, RegistryClient};
-use ridgeline_release::{Manifest, STATE_FOLDER};
+use ridgeline_release::STATE_FOLDER;
 use serde_json::json;
 
-use super::{get, publish};
+use super::publish;
 use crate::context::Context;
 use crate::exit::Exit;
 use crate::output::{Report, excerpt};
@@ -59,30 +58,39 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     }
     context.block_on(async {
         let (client, tables) = registry::connect_for(config, &args.name).await?;
-        let (chosen, others) = choose(config, &client, &tables, &args).await?;
+        let (mut chosen, others) = choose(config, &client, &tables, &args).await?;
+        let mut spared = Vec::new();
         match args.undo {
-            true => undo(config, &client, &tables, &args, chosen.clone()).await?,
-            false => withdraw(&client, &tables, &args, &chosen).await?,
+            true => undo(config, &client, &tables, &args, &mut chosen).await?,
+            false => spared = withdraw(config, &client, &tables, &args, &mut chosen).await?,
         }
-        Ok(report(&args, &chosen, others))
+        Ok(report(&args, &chosen, others, &spared))
     })
 }
 
+/// Returns why some of the files stay.
 async fn withdraw(
+    config: &Config,
     client: &RegistryClient,
     tables: &Tables,
     args: &Args,
-    chosen: &[Binding],
-) -> Result<()> {
-    retiring::check_unused(tables, chosen)?;
+    chosen: &mut Vec<Known>,
+) -> Result<Vec<Refusal>> {
+    let spared = retiring::spare_needed(config, client, tables, chosen).await?;
+    // A release can go without the files that it shares, unless the point is to delete them.
+    let may_share = !args.now && chosen.iter().any(|it| it.binding.kind == Kind::Release);
+    if let Some(why) = spared.iter().find(|it| !may_share || matches!(it, Refusal::InUse { .. })) {
+        return Err(failed(why.clone()));
+    }
     let names = retiring::withdrawal_order(chosen);
     match args {
-        Args { dry_run: true, free: true, .. } => retiring::check_revoked(tables, chosen),
-        Args { dry_run: true, .. } => Ok(()),
-        Args { free: true, .. } => retiring::free(client, tables, chosen).await,
-        Args { now: true, .. } => client.purge(&names).await.map_err(failed),
-        _ => client.retire(&names).await.map_err(failed),
+        Args { dry_run: true, free: true, .. } => retiring::check_revoked(tables, chosen)?,
+        Args { dry_run: true, .. } => {}
+        Args { free: true, .. } => retiring::free(client, tables, chosen).await?,
+        Args { now: true, .. } => client.purge(&names).await.map_err(failed)?,
+        _ => client.retire(&names).await.map_err(failed)?,
     }
+    Ok(spared)
 }
 
 /// A name under a revoked key is also signed again, but only if this machine signed it before.
@@ -91,39 +99,44 @@ async fn undo(
     client: &RegistryClient,
     tables: &Tables,
     args: &Args,
-    chosen: Vec<Binding>,
+    chosen: &mut Vec<Known>,
 ) -> Result<()> {
-    let (revoked, mut ours): (Vec<_>, Vec<_>) =
-        chosen.into_iter().partition(|it| tables.is_revoked(it.key));
-    let (mut signer, mut unknown) = (None, Vec::new());
-    if let Some(first) = revoked.first() {
-        let publisher = Publisher::connect_for(config, &first.name, PATIENCE).await;
+    let is_revoked = |it: &&Known| tables.is_revoked(it.binding.key);
+    let mut signer = None;
+    if let Some(first) = chosen.iter().find(is_revoked) {
+        let publisher = Publisher::connect_for(config, &first.binding.name, PATIENCE).await;
         let publisher = publisher.map_err(publish::failed)?;
-        let record = publisher.vouched().await.map_err(publish::failed)?;
-        let vouched;
-        (vouched, unknown) = revoked.into_iter().partition(|it| record.contains(it));
-        ours.extend(vouched.iter().cloned());
-        signer = Some((publisher, vouched));
+        signer = Some((publisher.vouched().await.map_err(publish::failed)?, publisher));
     }
+    let can_return = |it: &Binding| {
+        !tables.is_revoked(it.key) || signer.as_ref().is_some_and(|(record, _)| record.contains(it))
+    };
+    let unknown = chosen.extract_if(.., |it| !can_return(&it.binding));
+    let unknown: Vec<_> = unknown.map(|it| it.binding.name).collect();
+    let broken = retiring::make_whole(client, chosen, can_return).await?;
     if !args.dry_run {
-        retiring::restore(client, &ours).await?;
-        if let Some((publisher, vouched)) = signer {
+        retiring::restore(client, chosen).await?;
+        if let Some((_, publisher)) = &signer {
             let unsigned = "the names are back but not served yet; `key resign` finishes the job";
-            publisher.take_over(vouched).await.map_err(publish::failed).context(unsigned)?;
+            let signed = publisher.take_over(retiring::signing_order(chosen.iter().filter(is_revoked)));
+            signed.await.map_err(publish::failed).context(unsigned)?;
         }
     }
-    if unknown.is_empty() {
+    if unknown.is_empty() && broken.is_empty() {
         return Ok(());
     }
-    let heading = format!(
-        "{} names stay retired, and {} come back. Their key is revoked, and this machine has no \
-         record of signing them. Undo this where they were published, or publish them again from \
-         their sources, which uploads nothing:",
-        unknown.len(),
-        ours.len(),
-    );
-    let unknown: Vec<_> = unknown.into_iter().map(|binding| binding.name).collect();
-    Err(Exit::Revoked.because(anyhow!(excerpt(heading, &unknown).trim_end().to_owned())))
+    let text = [
+        format!("{} names {} back.\n", chosen.len(), if args.dry_run { "would come" } else { "came" }),
+        excerpt("These releases stay retired; publish them again from their sources:", &broken),
+        excerpt(
+            "These stay retired, since their key is revoked and this machine has no record of \
+             signing them. Undo this where they were published, or publish them again from their \
+             sources, which uploads nothing:",
+            &unknown,
+        ),
+    ];
+    let exit = if unknown.is_empty() { Exit::NotFound } else { Exit::Revoked };
+    Err(exit.because(anyhow!(text.concat().trim_end().to_owned())))
 }
 
 /// What the command is about, and how many other names under NAME `--recursive` would add.
@@ -132,7 +145,7 @@ async fn choose(
     client: &RegistryClient,
     tables: &Tables,
     args: &Args,
-) -> Result<(Vec<Binding>, usize)> {
+) -> Result<(Vec<Known>, usize)> {
     let (mut top, mut under, mut releases) = (None, Vec::new(), HashSet::new());
     let mut latest_other = None;
     listing::visit(client, args.name.as_str(), |known| {
@@ -140,7 +153,9 @@ async fn choose(
             top = Some(known);
             return;
         }
-        if known.binding.kind == Kind::Release {
+        // A live release takes along the files that a retired one under it had to leave.
+        let is_top_live = top.as_ref().is_some_and(|top: &Known| top.life == Life::Live);
+        if known.binding.kind == Kind::Release && (known.life == Life::Live || !is_top_live) {
             releases.insert(known.binding.name.clone());
         }
         match args.concerns(known.life) {
@@ -170,7 +185,7 @@ async fn choose(
         _ => {}
     }
     let chosen = top.filter(|top| args.concerns(top.life)).into_iter().chain(under);
-    Ok((chosen.map(|known| known.binding).collect(), others))
+    Ok((chosen.collect(), others))
 }
 
 /// Drops from `files` those that were published under the release's name, but not with it.
@@ -196,30 +211,16 @@ async fn keep_parts(
         files.retain(|file| tables.is_revoked(file.binding.key));
         return Ok(());
     }
-    let listed = listed_files(config, &release.binding.name).await.context(
+    let listed = retiring::listed_files(config, &release.binding.name).await.context(
         "cannot read from an edge which files the release has; --recursive takes all under its name",
     )?;
     files.retain(|file| is_own(file) || listed.contains(&file.binding.name));
     Ok(())
 }
 
-async fn listed_files(config: &Config, release: &Name) -> Result<HashSet<Name>> {
-    let player = Client::new(ridgeline_client::Config::of(config)?).map_err(get::failed)?;
-    let mut reader = player.get(release).await.map_err(get::failed)?;
-    let mut bytes = Vec::new();
-    while let Some(chunk) = reader.next().await.map_err(get::failed)? {
-        bytes.extend_from_slice(&chunk.bytes);
-        Manifest::check_length(bytes.len() as u64)?;
-    }
-    // A manifest that cannot be read is secret, and then its files have no names of their own.
-    let manifest = Manifest::decode(&bytes);
-    let paths = manifest.iter().flat_map(|manifest| manifest.files()).map(|(path, _)| path);
-    Ok(paths.filter_map(|path| release.join(path).ok()).collect())
-}
-
-fn report(args: &Args, chosen: &[Binding], others: usize) -> Report {
+fn report(args: &Args, chosen: &[Known], others: usize, spared: &[Refusal]) -> Report {
     let (name, count) = (&args.name, chosen.len());
-    let bytes = chosen.iter().fold(0_u64, |sum, binding| sum.saturating_add(binding.length));
+    let bytes = chosen.iter().fold(0_u64, |sum, it| sum.saturating_add(it.binding.length));
     let ([done, would], note) = match args {
         Args { undo: true, .. } => (["brought back", "would bring back"], ""),
         Args { free: true, .. } => (["freed", "would free"], ""),
@@ -236,8 +237,12 @@ fn report(args: &Args, chosen: &[Binding], others: usize) -> Report {
         text +=
             &format!("\n{others} other names under {name}/ are left; --recursive takes them too");
     }
+    if let Some(Refusal::PartOfRelease { release, .. }) = spared.first() {
+        text += &format!("\n{} files stay, since the release {release} may need them", spared.len());
+    }
     let json = json!({
-        "name": name, "names": count, "bytes": bytes, "other_names": others, "dry_run": args.dry_run,
+        "name": name, "names": count, "bytes": bytes, "other_names": others,
+        "shared_names": spared.len(), "dry_run": args.dry_run,
     });
     Report::new(text, json)
 }

@@ -1,6 +1,8 @@
 //! Mistakes, thieves and rotations, on real processes.
 
 mod keys;
+mod moves;
+mod quotas;
 mod retire;
 mod theft;
 

@@ -90,3 +90,53 @@ fn a_channels_log_outlives_it() {
     assert_eq!(json!(Vec::from_iter(moves)), expected);
     assert_eq!(overlay.account()["channels"], 0);
 }
+
+#[test]
+fn nested_releases_keep_the_files_that_they_share() {
+    let overlay = start();
+    overlay.build("one");
+    let (outer, inner) = ("publish one /studio/1", "publish one/data /studio/1/data");
+    let (inner_first, outer_second) = ("publish one/data /studio/2/data", "publish one /studio/2");
+    for (release, steps) in [("/studio/1", [outer, inner]), ("/studio/2", [inner_first, outer_second])] {
+        steps.iter().for_each(|step| _ = overlay.line(step).succeeds());
+        let is_whole = |name: &str| {
+            let folder = tempfile::tempdir().unwrap();
+            overlay.line(&format!("get {name} -o {}/got", folder.path().display())).code == 0
+        };
+        let refused = overlay.line(&format!("retire {release}/data --now")).fails_with(1);
+        assert!(refused.contains(&format!("of the release {release};")), "{refused}");
+        overlay.line(&format!("retire {release}/data")).succeeds();
+        assert!(is_whole(release) && !is_whole(&format!("{release}/data")));
+
+        // Whichever comes back brings the shared file along.
+        overlay.line(&format!("retire {release}")).succeeds();
+        assert_eq!(overlay.get(&format!("{release}/data/level"), &[]), Err(3));
+        for name in [&format!("{release}/data"), release] {
+            overlay.line(&format!("retire {name} --undo")).succeeds();
+            assert!(is_whole(name), "{name}");
+            overlay.line(&format!("retire {name} --recursive")).succeeds();
+        }
+    }
+}
+
+#[test]
+fn a_release_that_has_lost_a_file_is_not_brought_back() {
+    let overlay = start();
+    overlay.build("one");
+    overlay.publish("/studio/game/1/leak", b"gone before the release");
+    overlay.line("retire /studio/game/1/leak --now").succeeds();
+    for step in [
+        "publish one /studio/game/1",
+        "publish one /studio/game/2",
+        "retire /studio/game --recursive",
+        "retire /studio/game/2/game --now",
+    ] {
+        overlay.line(step).succeeds();
+    }
+    for undo in ["retire /studio/game/2 --undo", "retire /studio/game --recursive --undo"] {
+        let refused = overlay.line(undo).fails_with(3);
+        assert!(refused.contains("which would lack /studio/game/2/game"), "{refused}");
+    }
+    assert_eq!(overlay.names("/studio"), ["/studio/game/1"]);
+    overlay.line("get /studio/game/1 -o got").succeeds();
+}

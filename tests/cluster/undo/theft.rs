@@ -1,5 +1,7 @@
 //! The procedure of docs/keys.md, "After a stolen key".
 
+use std::time::{Duration, SystemTime};
+
 use serde_json::json;
 
 use super::start;
@@ -125,4 +127,86 @@ fn a_studio_needs_the_root_key_only_for_its_new_key() {
         [overlay.names("/studio"), overlay.names("/studio --held")],
         [["/studio/1"], ["/studio/2"]]
     );
+}
+
+/// A time that is later than all that has been done, and no later than what follows.
+fn next_second() -> String {
+    std::thread::sleep(Duration::from_secs(1));
+    humantime::format_rfc3339_seconds(SystemTime::now()).to_string()
+}
+
+#[test]
+fn names_from_before_the_theft_come_back_with_no_record_and_no_sources() {
+    let overlay = start();
+    ["good", "evil"].into_iter().for_each(|build| overlay.build(build));
+    ["builder", "thief"].into_iter().for_each(|machine| overlay.export(machine));
+    for step in [
+        "publish good /studio/1 --channel /studio/stable",
+        "publish good/game /studio/withdrawn",
+        "retire /studio/withdrawn",
+        "publish good/game /studio/replay",
+    ] {
+        overlay.on("builder", step).succeeds();
+    }
+    let (names, since) = (overlay.names("--all"), next_second());
+    overlay.on("thief", "publish evil/game /studio/planted").succeeds();
+    overlay.on("thief", "publish evil /studio/2 --channel /studio/stable").succeeds();
+    overlay.on("thief", "retire /studio/1").succeeds();
+    overlay.revoke_key();
+    overlay.add_key("");
+
+    let uploaded = overlay.uploaded();
+    overlay.line(&format!("key undo {} --since {since} --discard --now", overlay.key)).succeeds();
+    assert_eq!((overlay.names("--all"), overlay.uploaded()), (names, uploaded));
+    assert_eq!(overlay.names("--held"), ["/studio/withdrawn"]);
+    assert_eq!(overlay.installed("/studio/stable"), "good");
+    assert_eq!(overlay.get("/studio/replay", &[]).unwrap(), b"good");
+}
+
+#[test]
+fn a_thief_with_two_keys_is_undone_together_or_in_turn() {
+    let overlay = start();
+    let (first, second) = (overlay.key.to_string(), overlay.add_key(""));
+    for (machine, id) in [("first", &first), ("second", &second)] {
+        overlay.line(&format!("overlay export publisher studio {machine} --key {id}")).succeeds();
+    }
+    overlay.publish("/studio/a", b"a");
+    let since = next_second();
+    overlay.on("first", "retire /studio/a").succeeds();
+    overlay.on("second", "retire /studio/a --undo").succeeds();
+    overlay.on("second", "retire /studio/a").succeeds();
+    overlay.revoke_key();
+    overlay.add_key("");
+    let undo = |keys: &str| overlay.line(&format!("key undo {keys} --since {since}"));
+    assert_eq!(undo(&first).succeeds()["left_alone"], 1);
+    overlay.line(&format!("key revoke {second}")).succeeds();
+    assert!(undo(&second).fails_with(1).contains(&first));
+
+    let planned = undo(&format!("{first} --dry-run")).succeeds();
+    let done = undo(&format!("{first} {second}")).succeeds();
+    assert_eq!([&planned["restored"], &done["restored"]], [&json!(["/studio/a"]); 2]);
+    assert_eq!(overlay.get("/studio/a", &[]).unwrap(), b"a");
+}
+
+#[test]
+fn a_name_under_the_channel_does_not_keep_it_from_going_back() {
+    let overlay = start();
+    ["good", "evil"].into_iter().for_each(|build| overlay.build(build));
+    overlay.line("publish good /studio/1").succeeds();
+    overlay.line("channel set /studio/stable /studio/1").succeeds();
+    overlay.export("thief");
+    overlay.on("thief", "channel delete /studio/stable").succeeds();
+    overlay.on("thief", "publish evil/game /studio/stable/x --channel /studio/stable").succeeds();
+    overlay.on("thief", "publish evil/game /studio/kept").succeeds();
+    overlay.line("channel set /studio/owners /studio/kept").succeeds();
+    overlay.revoke_key();
+    overlay.add_key("");
+
+    let undo = format!("key undo {} --since 1h --discard --now", overlay.key);
+    let report = overlay.line(&undo).fails_with(1);
+    let (done, not_done) = report.split_once("are not put right").unwrap();
+    assert!(done.contains("/studio/stable/x") && !done.contains("/studio/kept"), "{report}");
+    assert!(not_done.contains("while channel /studio/owners points to it"), "{report}");
+    assert_eq!(overlay.names("/studio"), ["/studio/1", "/studio/kept"]);
+    assert_eq!(overlay.installed("/studio/stable"), "good");
 }

@@ -13,7 +13,7 @@ use ridgeline_proof::Role;
 use tokio::time::{sleep, timeout};
 
 use crate::limits::{DIAL_TIMEOUT, IDLE_LINKS_MAX, REPLY_TIMEOUT, RETRY_PAUSE};
-use crate::{Answer, Error, Reply, Request};
+use crate::{Answer, Error, Refusal, Reply, Request};
 
 pub(crate) struct Transport {
     pub(crate) identity: Identity,
@@ -123,6 +123,9 @@ impl Transport {
             Some(link) => link,
             None => self.open(way).await?,
         };
+        if link.level() < request.level() {
+            return Ok((Reply::Refused(Refusal::NotUpgraded), link));
+        }
         let address = link.remote();
         match timeout(*reply_timeout, link.call(request)).await {
             Ok(reply) => Ok((reply.map_err(|error| format!("{address}: {error}"))?, link)),

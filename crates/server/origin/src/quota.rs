@@ -4,8 +4,9 @@ use std::collections::HashMap;
 use std::io;
 
 use parking_lot::Mutex;
-use ridgeline_proof::{Label, Publisher};
+use ridgeline_proof::{GrantedKey, Label, Publisher};
 use ridgeline_registry_client::Quota;
+use ridgeline_registry_client::limits::FOLDER_KEY_SHARE;
 use ridgeline_upload::{Refused, Stored};
 
 use crate::Replica;
@@ -36,11 +37,22 @@ impl Replica {
     }
 
     /// Checks that the publisher may add so many trees, with so many bytes that are not here yet.
-    pub fn check_quota(&self, account: &Publisher, trees: u64, wanted: u64) -> Result<(), Refused> {
+    pub fn check_quota(
+        &self,
+        account: &Publisher,
+        key: &GrantedKey,
+        trees: u64,
+        wanted: u64,
+    ) -> Result<(), Refused> {
         let unsynced = self.unsynced.lock().get(&account.name).copied().unwrap_or(0);
         let usage = self.store.summary().usage_of(&account.name);
         let Stored { live_bytes, unfinished_bytes, held_bytes: held } = usage.stored();
-        let (quota, used) = (account.quota_bytes, live_bytes + unfinished_bytes + unsynced);
+        let (mut used, mut share) = (live_bytes + unfinished_bytes + unsynced, 1);
+        if key.folder().is_some() {
+            // It could bring what is held back, past its share.
+            (used, share) = (used + held, FOLDER_KEY_SHARE);
+        }
+        let quota = account.quota_bytes / share;
         if used.saturating_add(wanted) > quota {
             return Err(Refused::OverQuota { quota, used, wanted });
         }
@@ -48,7 +60,7 @@ impl Replica {
         if held > allowance {
             return Err(Refused::HoldFull { allowance, held });
         }
-        let fits = trees.saturating_add_signed(usage.unfinished_trees) <= UNFINISHED_TREES_MAX
+        let fits = trees.saturating_add_signed(usage.unfinished_trees) <= UNFINISHED_TREES_MAX / share
             && usage.bytes(Purpose::Dropped) <= quota.saturating_mul(DROPPED_QUOTAS_MAX);
         fits.then_some(()).ok_or(Refused::TooManyUnfinished)
     }

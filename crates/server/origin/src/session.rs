@@ -155,12 +155,12 @@ impl Session<'_> {
     }
 
     async fn check_quota(&self, trees: u64, bytes: u64) -> Result<(), Refused> {
-        if self.replica.check_quota(&self.authorize().await?, trees, bytes).is_ok() {
+        if self.replica.check_quota(&self.authorize().await?, &self.key, trees, bytes).is_ok() {
             return Ok(());
         }
         // The quota may just have been raised, or names retired.
         self.replica.catch_up().await?;
-        self.replica.check_quota(&self.authorize().await?, trees, bytes)
+        self.replica.check_quota(&self.authorize().await?, &self.key, trees, bytes)
     }
 
     async fn put(&mut self, put: Put) -> Result<Pending, LinkError> {

@@ -1,6 +1,6 @@
 //! Channels' logs, kinds and deletion, and claims on folders.
 
-use ridgeline_proof::testing::{label, name, operator};
+use ridgeline_proof::testing::{TestKey, label, name, operator};
 use ridgeline_proof::{Binding, Kind, Name, UploadId};
 use ridgeline_registry_client::limits::CHANNELS_PER_PUBLISHER_MAX;
 use ridgeline_registry_client::{Refusal, Span, commit_batches};
@@ -112,4 +112,83 @@ async fn a_claimed_publish_is_refused_whole_or_not_at_all() {
     assert_eq!(client.usage(label("studio")).await.unwrap().names, 5002);
     client.retire(&[ours[0].name.clone()]).await.unwrap();
     group.publish("/studio/new/later").await;
+}
+
+#[tokio::test]
+async fn a_move_from_a_stale_sighting_is_refused() {
+    let group = Group::start(1).await;
+    let (client, stable) = (group.publisher(&group.key), name("/studio/stable"));
+    let [one, two] = [release(&group, "/studio/1").await, release(&group, "/studio/2").await];
+    let unmade = client.see_channel(&stable).await.unwrap();
+    client.move_channel_from(&unmade, &one, false).await.unwrap();
+    let at_one = client.see_channel(&stable).await.unwrap();
+    for release in [&two, &one] {
+        client.move_channel(stable.clone(), release.clone()).await.unwrap();
+    }
+    for stale in [unmade, at_one] {
+        let refused = refusal(client.move_channel_from(&stale, &two, false).await);
+        assert_eq!(refused, Refusal::ChannelMoved(stable.clone()));
+    }
+}
+
+#[tokio::test]
+async fn a_full_history_slows_rollbacks_but_does_not_stop_them() {
+    let group = Group::start(1).await;
+    let (client, stable) = (group.publisher(&group.key), name("/studio/stable"));
+    let mut releases = Vec::new();
+    for number in 0..3 {
+        releases.push(release(&group, &format!("/studio/{number}")).await);
+    }
+    let set = async |release: &Name| {
+        client.move_channel_from(&client.see_channel(&stable).await?, release, false).await
+    };
+    set(&releases[0]).await.unwrap();
+    set(&releases[1]).await.unwrap();
+    for folder in ["/studio/junk", "/studio/more"] {
+        group.commit(&group.key, &files(&group.key, folder, 4000)).await.unwrap();
+    }
+    group.operator().set_publisher(account("studio", 2, 1)).await.unwrap();
+
+    assert!(matches!(refusal(set(&releases[2]).await), Refusal::HistoryFull { .. }));
+    let mut rollbacks = 0;
+    let slowed = loop {
+        match set(&releases[rollbacks % 2]).await {
+            Ok(()) if rollbacks < 100 => rollbacks += 1,
+            outcome => break refusal(outcome),
+        }
+    };
+    assert!(rollbacks >= 8 && slowed == Refusal::MovedTooOften(stable), "{rollbacks} {slowed}");
+}
+
+#[tokio::test]
+async fn a_folder_key_leaves_channels_claims_and_history_to_the_others() {
+    let group = Group::start(1).await;
+    let mut small = account("studio", 2, 1 << 20).peek_unverified().unwrap();
+    small.quota_names = 1_000_000;
+    group.operator().set_publisher(operator().sign(&small)).await.unwrap();
+    let key = TestKey::limited("/studio/replays", 7);
+    group.operator().grant(key.row.grant.clone()).await.unwrap();
+    let (server, replay) = (group.publisher(&key), [file(&key, "/studio/replays/a", b"a")]);
+    group.commit(&key, &replay).await.unwrap();
+    // Far more than the whole account has room for, and each is refused in the end.
+    let mut refusals = [0; 3];
+    for number in 0..1100 {
+        let channel = name(&format!("/studio/replays/live-{number}"));
+        refusals[0] += server.move_channel(channel, replay[0].name.clone()).await.is_err() as u32;
+    }
+    for number in 0..20 {
+        let claimed = files(&key, &format!("/studio/replays/claimed-{number}/"), 2);
+        refusals[1] += server.claim(UploadId([number + 2; 16]), &claimed).await.is_err() as u32;
+        let junk = files(&key, &format!("/studio/replays/{number}/{}", "x".repeat(900)), 100);
+        match group.commit(&key, &junk).await {
+            Ok(()) => server.retire(&Vec::from_iter(junk.into_iter().map(|it| it.name))).await.unwrap(),
+            Err(_) => refusals[2] += 1,
+        }
+    }
+    assert!(refusals.iter().all(|count| *count > 0), "{refusals:?}");
+
+    let (studio, game) = (group.publisher(&group.key), files(&group.key, "/studio/game/", 500));
+    studio.claim(UPLOAD, &game).await.unwrap();
+    group.commit(&group.key, &game).await.unwrap();
+    studio.move_channel(name("/studio/stable"), game[0].name.clone()).await.unwrap();
 }

@@ -198,3 +198,16 @@ async fn a_key_that_is_limited_to_a_folder_changes_nothing_outside_it() {
         assert_eq!(refusal(outcome), Refusal::OutsideFolder(name("/studio/replays")));
     }
 }
+
+#[tokio::test]
+async fn a_later_key_cannot_swap_the_trees_of_a_valid_name() {
+    let group = Group::start(1).await;
+    let (ours, thief) = (group.publish("/studio/a").await, group.grant("studio", 1).await);
+    let other_bytes = file(&thief, "/studio/a", b"other");
+    let swapped = [Binding { key: other_bytes.key, trees: other_bytes.trees, ..ours.clone() }];
+    for _live_and_then_held in 0..2 {
+        group.commit(&thief, &swapped).await.unwrap();
+        assert_eq!(known(&group, &ours.name).await, Some((ours.clone(), Life::Live)));
+        group.publisher(&thief).retire(std::slice::from_ref(&ours.name)).await.unwrap();
+    }
+}

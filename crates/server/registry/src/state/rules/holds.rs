@@ -93,7 +93,10 @@ impl Draft<'_> {
         }
         if let Some((publisher, before)) = limited.zip(before).filter(|_| added.names > 0) {
             let quota = self.quota(&publisher)?;
-            before.check_names(&quota, added)?;
+            // Nor may a thief, by filling the quota, keep the owner from undoing a retire.
+            if may_repeat || self.ledger.level == 0 || self.is_folder_key() {
+                before.check_names(&quota, added)?;
+            }
             // A revoked key retires nothing more, so undoing its work cannot go on for ever.
             if may_repeat {
                 before.check_history(&quota)?;

@@ -1,0 +1,225 @@
+//! Reading from the registry what a thief has left to be undone.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use anyhow::Result;
+use ridgeline_proof::catalogue::{Act, Entry};
+use ridgeline_proof::{Binding, KeyId, Kind, Label, Name, Tables};
+use ridgeline_publisher::Vouched;
+use ridgeline_registry_client::{Known, Life, Log, RegistryClient, Span};
+
+use super::since::{OpeningPublish, Since};
+use crate::registry::failed;
+use crate::{listing, retiring};
+
+/// What is known of the theft.
+pub struct Theft {
+    pub keys: Vec<KeyId>,
+    pub since: Since,
+    pub publisher: Label,
+    /// What every name that the keys could change starts with.
+    pub prefix: String,
+    pub record: Vouched,
+}
+
+/// What there is to do. A name is in one list, but for those both retired and unsigned.
+#[derive(Default)]
+pub struct Damage {
+    pub tables: Tables,
+    /// The owner's names that the thief retired.
+    pub retired: Vec<Known>,
+    /// The owner's names that are, or will be, live under a revoked key.
+    pub unsigned: Vec<Known>,
+    /// Names that the owner had retired, and the thief brought back.
+    pub revived: Vec<Known>,
+    /// The owner's names that only their sources can bring back.
+    pub lost: Vec<Known>,
+    /// Names that the stolen keys published since then, and that the record lacks.
+    pub unknown: Vec<Known>,
+    /// The same, but they may be older.
+    pub undated: Vec<Known>,
+    /// Where each channel that the thief changed last should point, if it should exist.
+    pub channels: BTreeMap<Name, Option<Name>>,
+    /// What the thief changed, and a valid key has changed since to something else than it was.
+    pub overruled: Vec<String>,
+    /// Other revoked keys that had just changed what the thief changed.
+    pub suspects: BTreeSet<KeyId>,
+}
+
+/// When a name was first bound, beside `--since`.
+#[derive(Clone, Copy, PartialEq)]
+enum Age {
+    Older,
+    Unsure,
+    Newer,
+}
+
+/// The acts on one name or channel since the theft began. `T` is its state.
+enum Trail<T> {
+    /// The last act is by a revoked key that is not said to be stolen.
+    Suspect(KeyId),
+    /// The thief found it so, and no valid key has acted since.
+    Stolen { was: T, after_suspect: Option<KeyId> },
+    Overruled { was: T, by: Act },
+}
+
+impl Theft {
+    /// Reads the registry.
+    pub async fn assess(&self, client: &RegistryClient) -> Result<Damage> {
+        let tables = client.tables().await.map_err(failed)?;
+        let mut logs = Vec::new();
+        for log in [Log::Retires, Log::Channels] {
+            let all = Span::Prefix(format!("/{}/", self.publisher));
+            client.log(log, all, |at, entry| logs.push((at, entry))).await.map_err(failed)?;
+        }
+        let boundary = self.since.place(&logs)?;
+        let opening = OpeningPublish::find(client, self.since, &self.keys, &logs).await?;
+        let (mut names, mut channels) = (BTreeMap::new(), BTreeMap::new());
+        for (_, entry) in logs.into_iter().filter(|(at, _)| *at >= boundary.start) {
+            match entry {
+                Entry::Hold { name, by } => self.follow(&tables, &mut names, name, true, by),
+                Entry::Revive { name, by } => self.follow(&tables, &mut names, name, false, by),
+                Entry::Channel(moved) if moved.from != moved.to => {
+                    self.follow(&tables, &mut channels, moved.channel, moved.from, moved.by);
+                }
+                _ => {}
+            }
+        }
+
+        let mut damage = Damage { tables, ..Damage::default() };
+        for (channel, trail) in channels {
+            let now = damage.target(&channel).cloned();
+            if let Some(was) = damage.judge(&channel, trail, &now).filter(|was| *was != now) {
+                damage.channels.insert(channel, was);
+            }
+        }
+        let (span, mut older) = (Span::Prefix(self.prefix.clone()), HashMap::new());
+        let note = |it: Known| _ = older.insert(it.binding.name.clone(), it.binding);
+        client.survey_before(boundary.older, span.clone(), note).await.map_err(failed)?;
+        let note = |known: Known| {
+            let (name, is_live) = (&known.binding.name, known.life == Life::Live);
+            let was_live = names.remove(name).and_then(|it| damage.judge(name, it, &is_live));
+            let opening = opening.as_ref().filter(|it| it.covers(&known));
+            let age = match known.first {
+                first if first >= boundary.start => Age::Newer,
+                _ if opening.is_some_and(|it| it.is_certain) => Age::Newer,
+                first if first >= boundary.older || opening.is_some() => Age::Unsure,
+                _ => Age::Older,
+            };
+            let older = older.remove(name).filter(|_| age == Age::Older);
+            self.sort(&mut damage, age, known, older, was_live);
+        };
+        client.survey(span, note).await.map_err(failed)?;
+        damage.keep_releases_whole(client).await?;
+        Ok(damage)
+    }
+
+    /// A valid key's act settles a name or a channel, so a second run finds nothing to do. Another
+    /// revoked key's does not, since the thief may have had that one too.
+    fn follow<T>(
+        &self,
+        tables: &Tables,
+        trails: &mut BTreeMap<Name, Trail<T>>,
+        name: Name,
+        was: T,
+        by: Act,
+    ) {
+        let revoked = by.key.filter(|key| tables.is_revoked(*key));
+        let trail = match (trails.remove(&name), revoked) {
+            (Some(stolen @ Trail::Stolen { .. }), Some(_)) => stolen,
+            (Some(Trail::Suspect(suspect)), Some(key)) if self.keys.contains(&key) => {
+                Trail::Stolen { was, after_suspect: Some(suspect) }
+            }
+            (_, Some(key)) if self.keys.contains(&key) => Trail::Stolen { was, after_suspect: None },
+            (_, Some(key)) => Trail::Suspect(key),
+            (Some(Trail::Stolen { was, .. } | Trail::Overruled { was, .. }), None) => {
+                Trail::Overruled { was, by }
+            }
+            (_, None) => return,
+        };
+        trails.insert(name, trail);
+    }
+
+    /// Puts a name in its list. `older` is its binding from before the theft, and `was_live` is
+    /// given if the thief was the last to retire it or bring it back.
+    fn sort(
+        &self,
+        damage: &mut Damage,
+        age: Age,
+        known: Known,
+        older: Option<Binding>,
+        was_live: Option<bool>,
+    ) {
+        let (binding, tables) = (&known.binding, &damage.tables);
+        let (is_revoked, is_stolen) = (tables.is_revoked(binding.key), self.keys.contains(&binding.key));
+        // A thief can bind the same name and digest to trees of other bytes, so the trees must match.
+        let older_key = older.filter(|it| is_stolen && it.same_trees(binding)).map(|it| it.key);
+        let is_trusted = |key| self.keys.contains(&key) || !tables.is_revoked(key);
+        let is_ours =
+            !is_revoked || self.record.contains(binding) || older_key.is_some_and(is_trusted);
+        let should_be_live = was_live.unwrap_or(known.life == Life::Live);
+        let list = match known.life {
+            _ if is_stolen && !is_ours && age == Age::Newer => &mut damage.unknown,
+            Life::Live if !should_be_live => &mut damage.revived,
+            _ if !should_be_live => return,
+            Life::Live if is_ours && is_revoked => &mut damage.unsigned,
+            Life::Live if is_ours || !is_stolen => return,
+            Life::Held { .. } if is_ours => &mut damage.retired,
+            _ if is_stolen && !is_ours && age == Age::Unsure => &mut damage.undated,
+            _ => {
+                damage.suspects.extend(older_key.filter(|_| !is_ours));
+                &mut damage.lost
+            }
+        };
+        list.push(known);
+    }
+}
+
+impl Damage {
+    /// What a channel points to.
+    pub fn target(&self, channel: &Name) -> Option<&Name> {
+        self.tables.channels.get(&channel.id()).map(|row| &row.release)
+    }
+
+    /// The state to go back to, if the thief has had the last word.
+    fn judge<T: PartialEq>(&mut self, name: &Name, trail: Trail<T>, now: &T) -> Option<T> {
+        match trail {
+            Trail::Stolen { was, after_suspect } => {
+                self.suspects.extend(after_suspect);
+                return Some(was);
+            }
+            Trail::Overruled { was, by } if was != *now => {
+                self.overruled.push(format!("{name}, by {}", listing::actor(by)));
+            }
+            _ => {}
+        }
+        None
+    }
+
+    /// A release is neither brought back nor signed without its files.
+    async fn keep_releases_whole(&mut self, client: &RegistryClient) -> Result<()> {
+        let wanted = self.retired.clone();
+        retiring::make_whole(client, &mut self.retired, |_| true).await?;
+        let coming: HashSet<_> = self.retired.iter().map(|it| it.binding.name.clone()).collect();
+        let (coming, left): (Vec<_>, Vec<_>) =
+            wanted.into_iter().partition(|it| coming.contains(&it.binding.name));
+        let is_revoked = |it: &Known| self.tables.is_revoked(it.binding.key);
+        self.unsigned.extend(coming.into_iter().filter(is_revoked));
+
+        let mut oldest_offline = HashMap::new();
+        for file in self.lost.iter().chain(&self.undated).filter(|it| it.life != Life::Gone) {
+            for folder in file.binding.name.folders() {
+                let first = oldest_offline.entry(folder).or_insert(file.first);
+                *first = file.first.min(*first);
+            }
+        }
+        let lacks_file = |it: &Known| {
+            it.binding.kind == Kind::Release
+                && oldest_offline.get(&it.binding.name).is_some_and(|first| *first < it.first)
+        };
+        self.lost.extend(self.retired.extract_if(.., |it| lacks_file(it)).chain(left));
+        let unsigned = self.unsigned.extract_if(.., |it| lacks_file(it));
+        self.lost.extend(unsigned.filter(|it| it.life == Life::Live));
+        Ok(())
+    }
+}

@@ -1,0 +1,130 @@
+//! Moving a channel only from where its mover saw it.
+
+use anyhow::{Result, bail};
+use ridgeline_proof::Name;
+use ridgeline_registry_client::{Error, Refusal, RegistryClient, Sighting};
+
+use crate::listing;
+use crate::registry::failed;
+
+/// Each further try follows someone else's entry in the channel's log.
+const TRIES_MAX: usize = 8;
+
+/// Points the channel at `release`, and returns where it was just before. Whenever it finds the
+/// channel elsewhere, `may_move` decides.
+pub async fn move_channel(
+    client: &RegistryClient,
+    channel: &Name,
+    release: &Name,
+    allow_kind_change: bool,
+    may_move: impl Fn(&Sighting) -> Result<()>,
+) -> Result<Sighting> {
+    for _ in 0..TRIES_MAX {
+        let seen = client.see_channel(channel).await.map_err(failed)?;
+        // A repeat of a move that was made succeeds.
+        if seen.release.as_ref() != Some(release) {
+            may_move(&seen)?;
+        }
+        match client.move_channel_from(&seen, release, allow_kind_change).await {
+            Err(Error::Refused(Refusal::ChannelMoved(_))) => {}
+            moved => return moved.map(|()| seen).map_err(failed),
+        }
+    }
+    Err(failed(Refusal::ChannelMoved(channel.clone())))
+}
+
+/// The check of `--if-at`.
+pub fn check_at(seen: &Sighting, expected: Option<&Name>) -> Result<()> {
+    match expected {
+        Some(expected) if seen.release.as_ref() != Some(expected) => {
+            bail!("{} is not at {expected}: {}", seen.channel, last_move(seen))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Who moved the channel last, when, and where to.
+fn last_move(seen: &Sighting) -> String {
+    let Some((entry, moved)) = &seen.last_move else {
+        return seen.release.as_ref().map_or("it does not exist".into(), |it| format!("it is at {it}"));
+    };
+    let what = moved.to.as_ref().map_or("deleted it".into(), |to| format!("moved it to {to}"));
+    format!("{} {what} at {} (entry {entry})", listing::actor(moved.by), listing::date(moved.by))
+}
+
+/// The move that ends a publish. It is made only if nobody has moved the channel since the publish
+/// began, and a rerun began when its name was first bound.
+pub struct Announcement {
+    release: Name,
+    at_start: Sighting,
+    /// Whether the channel had already moved on from an earlier run.
+    is_stale: bool,
+}
+
+impl Announcement {
+    /// Looks at the channel, before anything is read or sent.
+    pub async fn begin(
+        client: &RegistryClient,
+        channel: &Name,
+        release: &Name,
+        if_at: Option<&Name>,
+    ) -> Result<Self> {
+        let both = tokio::try_join!(client.see_channel(channel), client.known(release));
+        let (at_start, earlier_run) = both.map_err(failed)?;
+        if at_start.release.as_ref() != Some(release) {
+            check_at(&at_start, if_at)?;
+        }
+        let is_stale = if_at.is_none()
+            && earlier_run.is_some_and(|run| at_start.last_entry > Some(run.first))
+            && at_start.release.as_ref() != Some(release);
+        Ok(Self { release: release.clone(), at_start, is_stale })
+    }
+
+    /// Fails as [`Announcement::make`] is already bound to.
+    pub fn foresee(&self) -> Result<()> {
+        self.check(&self.at_start)
+    }
+
+    /// Moves the channel.
+    pub async fn make(&self, client: &RegistryClient, allow_kind_change: bool) -> Result<()> {
+        let (channel, release) = (&self.at_start.channel, &self.release);
+        let check = |now: &Sighting| self.check(now);
+        let moved = move_channel(client, channel, release, allow_kind_change, check).await;
+        if moved.as_ref().is_err_and(|error| error.is::<Overtaken>()) && !self.is_stale {
+            // The other move may be older than the name. This entry is not, so it stops a rerun too.
+            if let Err(error) = client.keep_channel(channel.clone()).await {
+                tracing::warn!("running this again would move the channel: {error}");
+            }
+        }
+        moved.map(drop).map_err(|error| match error.is::<Overtaken>() {
+            true => error,
+            false => error.context(format!("{release} is published, but {channel} may not have moved")),
+        })
+    }
+
+    fn check(&self, now: &Sighting) -> Result<()> {
+        if self.is_stale || now.has_moved_since(&self.at_start) {
+            let (channel, release) = (now.channel.clone(), self.release.clone());
+            bail!(Overtaken { channel, release, last_move: last_move(now) });
+        }
+        Ok(())
+    }
+}
+
+#[derive(Debug)]
+struct Overtaken {
+    channel: Name,
+    release: Name,
+    last_move: String,
+}
+
+impl std::fmt::Display for Overtaken {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { channel, release, last_move } = self;
+        write!(
+            f,
+            "{release} is published, but {channel} stays where it is: since that publish began, \
+             {last_move}. To move it all the same, run `channel set {channel} {release}`"
+        )
+    }
+}

@@ -1,0 +1,77 @@
+//! A channel moves only from where its mover saw it.
+
+use std::fs;
+
+use super::start;
+use crate::common::{Outcome, Overlay, eventually};
+
+impl Overlay {
+    fn stable(&self) -> String {
+        self.line("channel show /studio/stable").succeeds()["release"].as_str().unwrap().to_owned()
+    }
+}
+
+#[test]
+fn a_rerun_of_a_publish_does_not_overwrite_a_rollback() {
+    let overlay = start();
+    ["one", "two"].into_iter().for_each(|build| overlay.build(build));
+    overlay.line("publish one /studio/1 --channel /studio/stable").succeeds();
+    let publish = "publish two /studio/2 --channel /studio/stable";
+    for _ in 0..2 {
+        overlay.line(publish).succeeds();
+    }
+    overlay.line("channel set /studio/stable /studio/1").succeeds();
+    for rerun in [publish, &format!("{publish} --dry-run")] {
+        let refused = overlay.line(rerun).fails_with(1);
+        assert!(refused.contains("the root key moved it to /studio/1"), "{refused}");
+    }
+    assert_eq!(overlay.stable(), "/studio/1");
+
+    // Promotion to a channel that has not moved meanwhile is no rerun, and --if-at overrides.
+    overlay.line("publish two /studio/2 --channel /studio/beta").succeeds();
+    overlay.line(&format!("{publish} --if-at /studio/1")).succeeds();
+    assert_eq!(overlay.stable(), "/studio/2");
+}
+
+#[test]
+fn if_at_moves_a_channel_only_from_that_release() {
+    let overlay = start();
+    ["/studio/1", "/studio/2", "/studio/3"].iter().for_each(|it| overlay.publish(it, b"x"));
+    overlay.line("channel set /studio/stable /studio/2 --if-at /studio/1").fails_with(1);
+    overlay.line("channel set /studio/stable /studio/1").succeeds();
+    for _ in 0..2 {
+        overlay.line("channel set /studio/stable /studio/2 --if-at /studio/1").succeeds();
+    }
+    let refused = overlay.line("channel set /studio/stable /studio/3 --if-at /studio/1");
+    assert!(refused.fails_with(1).contains("the root key moved it to /studio/2"));
+    fs::write(overlay.path("file"), "4").unwrap();
+    overlay.line("publish file /studio/4 --channel /studio/stable --if-at /studio/1").fails_with(1);
+    assert_eq!((overlay.stable().as_str(), overlay.get("/studio/4", &[])), ("/studio/2", Err(3)));
+}
+
+#[test]
+fn a_slow_publish_and_its_retry_leave_a_rollback_alone() {
+    let mut overlay = start();
+    ["/studio/1", "/studio/2"].iter().for_each(|it| overlay.publish(it, b"x"));
+    overlay.line("channel set /studio/stable /studio/1").succeeds();
+    fs::write(overlay.path("file"), "3").unwrap();
+    let publish = "publish file /studio/3 --channel /studio/stable --timeout 100";
+    let uploaded = |it: &Overlay| it.metrics("origin-0").unwrap().get("origin_bytes_uploaded");
+    let before = uploaded(&overlay);
+    ["origin-1", "origin-2"].iter().for_each(|id| overlay.kill(id).unwrap());
+    let mut command = overlay.command();
+    command.current_dir(overlay.path("")).args(publish.split(' '));
+    let slow = std::thread::spawn(move || Outcome::of(&mut command));
+    eventually("the upload has begun", || uploaded(&overlay) > before);
+    // Away and back, so that the channel is where the publish saw it.
+    overlay.line("channel set /studio/stable /studio/2").succeeds();
+    overlay.line("channel set /studio/stable /studio/1").succeeds();
+    ["origin-1", "origin-2"].iter().for_each(|id| overlay.revive(id));
+    for outcome in [slow.join().unwrap(), overlay.line(publish)] {
+        let refused = outcome.fails_with(1);
+        assert!(refused.contains("the root key moved it to /studio/1"), "{refused}");
+    }
+    assert_eq!(overlay.get("/studio/3", &[]).unwrap(), b"3");
+    let log = overlay.line("channel log /studio/stable").succeeds();
+    assert_eq!((overlay.stable().as_str(), log["moves"].as_array().unwrap().len()), ("/studio/1", 3));
+}

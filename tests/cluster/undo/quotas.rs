@@ -1,0 +1,35 @@
+//! What a key for one folder can use up.
+
+use std::fs;
+
+use super::start;
+use crate::common::noise;
+
+#[test]
+fn a_folder_key_leaves_room_for_the_next_release() {
+    let overlay = start();
+    overlay.line("publisher set studio --quota-bytes 4MB --quota-names 40").succeeds();
+    let id = overlay.add_key("--folder /studio/replays");
+    overlay.line(&format!("overlay export publisher studio server --key {id}")).succeeds();
+    let mut count = 0;
+    let mut fill = |length| loop {
+        count += 1;
+        fs::write(overlay.path("replay"), noise(count, length)).unwrap();
+        let outcome = overlay.on("server", &format!("publish replay /studio/replays/{count}"));
+        if outcome.code != 0 {
+            return assert!(outcome.fails_with(1).contains("quota"));
+        }
+    };
+    // What it retires, it can bring back, so that makes no room.
+    fill(900_000);
+    overlay.on("server", "retire /studio/replays --recursive").succeeds();
+    fill(900_000);
+    overlay.on("server", "retire /studio/replays --recursive --undo").succeeds();
+    fill(10);
+    assert_eq!(overlay.account()["names"], 20);
+
+    overlay.build("one");
+    fs::write(overlay.path("one/data/level"), noise(0, 1_500_000)).unwrap();
+    overlay.line("publish one /studio/game/1 --channel /studio/stable").succeeds();
+    assert_eq!(overlay.installed("/studio/stable"), "one");
+}
