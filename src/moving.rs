@@ -46,7 +46,10 @@ pub fn check_at(seen: &Sighting, expected: Option<&Name>) -> Result<()> {
 /// Who moved the channel last, when, and where to.
 fn last_move(seen: &Sighting) -> String {
     let Some((entry, moved)) = &seen.last_move else {
-        return seen.release.as_ref().map_or("it does not exist".into(), |it| format!("it is at {it}"));
+        return seen
+            .release
+            .as_ref()
+            .map_or("it does not exist".into(), |it| format!("it is at {it}"));
     };
     let what = moved.to.as_ref().map_or("deleted it".into(), |to| format!("moved it to {to}"));
     format!("{} {what} at {} (entry {entry})", listing::actor(moved.by), listing::date(moved.by))
@@ -98,7 +101,9 @@ impl Announcement {
         }
         moved.map(drop).map_err(|error| match error.is::<Overtaken>() {
             true => error,
-            false => error.context(format!("{release} is published, but {channel} may not have moved")),
+            false => {
+                error.context(format!("{release} is published, but {channel} may not have moved"))
+            }
         })
     }
 

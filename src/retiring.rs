@@ -37,8 +37,9 @@ pub async fn spare_needed(
             (it.life, it.binding.kind) == (Life::Live, Kind::File) && it.binding.name.is_under(name)
         };
         // A thief may have put names there before the owner's release. Only the manifest can tell.
-        let is_suspect =
-            |it: &Known| tables.is_revoked(it.binding.key) && !tables.is_revoked(release.binding.key);
+        let is_suspect = |it: &Known| {
+            tables.is_revoked(it.binding.key) && !tables.is_revoked(release.binding.key)
+        };
         let is_older = |it: &Known| it.first < release.first;
         let mut listed = None;
         if chosen.iter().any(|it| is_live_file(it) && is_suspect(it) && is_older(it)) {
@@ -47,7 +48,11 @@ pub async fn spare_needed(
         let is_needed = |it: &Known| {
             let is_own = is_internal(name, &it.binding.name);
             let is_listed = listed.as_ref().is_none_or(|all| all.contains(&it.binding.name));
-            if is_suspect(it) { is_older(it) && (is_own || is_listed) } else { is_older(it) || is_own }
+            if is_suspect(it) {
+                is_older(it) && (is_own || is_listed)
+            } else {
+                is_older(it) || is_own
+            }
         };
         for file in chosen.extract_if(.., |it| is_live_file(it) && is_needed(it)) {
             spared.push(Refusal::PartOfRelease { name: file.binding.name, release: name.clone() });
@@ -139,7 +144,8 @@ async fn absent_files(client: &RegistryClient, release: &Known) -> Result<Vec<Kn
     let Life::Held { position: retired, .. } = release.life else { return Ok(Vec::new()) };
     let (span, mut files) = (Span::Prefix(format!("{}/", release.binding.name)), HashMap::new());
     let note = |then: Known| {
-        if (then.life, then.binding.kind) == (Life::Live, Kind::File) && then.first < release.first {
+        if (then.life, then.binding.kind) == (Life::Live, Kind::File) && then.first < release.first
+        {
             files.insert(then.binding.name.clone(), Known { life: Life::Gone, ..then });
         }
     };

@@ -10,9 +10,9 @@ use serde_json::json;
 use super::get;
 use crate::context::Context;
 use crate::exit::Exit;
-use crate::{listing, moving};
 use crate::output::{Report, table};
 use crate::registry::{self, failed};
+use crate::{listing, moving};
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -118,7 +118,8 @@ async fn undo(
         retiring::restore(client, chosen).await?;
         if let Some((_, publisher)) = &signer {
             let unsigned = "the names are back but not served yet; `key resign` finishes the job";
-            let signed = publisher.take_over(retiring::signing_order(chosen.iter().filter(is_revoked)));
+            let signed =
+                publisher.take_over(retiring::signing_order(chosen.iter().filter(is_revoked)));
             signed.await.map_err(publish::failed).context(unsigned)?;
         }
     }
@@ -126,7 +127,11 @@ async fn undo(
         return Ok(());
     }
     let text = [
-        format!("{} names {} back.\n", chosen.len(), if args.dry_run { "would come" } else { "came" }),
+        format!(
+            "{} names {} back.\n",
+            chosen.len(),
+            if args.dry_run { "would come" } else { "came" }
+        ),
         excerpt("These releases stay retired; publish them again from their sources:", &broken),
         excerpt(
             "These stay retired, since their key is revoked and this machine has no record of \
@@ -238,7 +243,8 @@ fn report(args: &Args, chosen: &[Known], others: usize, spared: &[Refusal]) -> R
             &format!("\n{others} other names under {name}/ are left; --recursive takes them too");
     }
     if let Some(Refusal::PartOfRelease { release, .. }) = spared.first() {
-        text += &format!("\n{} files stay, since the release {release} may need them", spared.len());
+        text +=
+            &format!("\n{} files stay, since the release {release} may need them", spared.len());
     }
     let json = json!({
         "name": name, "names": count, "bytes": bytes, "other_names": others,

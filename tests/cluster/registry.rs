@@ -186,7 +186,7 @@ fn relays_follow_a_restored_and_then_a_recovered_registry() {
     let restore = ["registry", "restore", "backup", &file];
     assert!(overlay.ridgeline(&restore).fails_with(1).contains("a running replica is using it"));
     REPLICAS.iter().for_each(|id| overlay.wipe(id));
-    assert_eq!(overlay.ridgeline(&restore).succeeds()["state"]["catalogue_entries"], 1);
+    assert_eq!(overlay.ridgeline(&restore).succeeds()["state"]["catalogue_entries"], 2);
     REPLICAS.iter().for_each(|id| overlay.restart(id).unwrap());
     eventually("the lost name is gone", || overlay.get("/studio/lost", &[]) == Err(3));
     overlay.publish("/studio/later", b"later");
@@ -221,7 +221,7 @@ fn a_wiped_replica_whose_seeds_name_only_itself_rejoins_and_founds_nothing() {
     overlay.wipe("registry-0");
     overlay.revive("registry-0");
     let entries = || overlay.metrics("registry-0").unwrap().sum("registry_catalogue_entries");
-    eventually("it has the others' catalogue", || entries() == 1.0);
+    eventually("it has the others' catalogue", || entries() == 2.0);
     overlay.line("overlay sync").succeeds();
     assert_eq!(overlay.get("/studio/kept", &[]).unwrap(), b"kept");
     overlay.revoke_key();

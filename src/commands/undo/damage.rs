@@ -59,8 +59,14 @@ enum Trail<T> {
     /// The last act is by a revoked key that is not said to be stolen.
     Suspect(KeyId),
     /// The thief found it so, and no valid key has acted since.
-    Stolen { was: T, after_suspect: Option<KeyId> },
-    Overruled { was: T, by: Act },
+    Stolen {
+        was: T,
+        after_suspect: Option<KeyId>,
+    },
+    Overruled {
+        was: T,
+        by: Act,
+    },
 }
 
 impl Theft {
@@ -130,7 +136,9 @@ impl Theft {
             (Some(Trail::Suspect(suspect)), Some(key)) if self.keys.contains(&key) => {
                 Trail::Stolen { was, after_suspect: Some(suspect) }
             }
-            (_, Some(key)) if self.keys.contains(&key) => Trail::Stolen { was, after_suspect: None },
+            (_, Some(key)) if self.keys.contains(&key) => {
+                Trail::Stolen { was, after_suspect: None }
+            }
             (_, Some(key)) => Trail::Suspect(key),
             (Some(Trail::Stolen { was, .. } | Trail::Overruled { was, .. }), None) => {
                 Trail::Overruled { was, by }
@@ -151,7 +159,8 @@ impl Theft {
         was_live: Option<bool>,
     ) {
         let (binding, tables) = (&known.binding, &damage.tables);
-        let (is_revoked, is_stolen) = (tables.is_revoked(binding.key), self.keys.contains(&binding.key));
+        let (is_revoked, is_stolen) =
+            (tables.is_revoked(binding.key), self.keys.contains(&binding.key));
         // A thief can bind the same name and digest to trees of other bytes, so the trees must match.
         let older_key = older.filter(|it| is_stolen && it.same_trees(binding)).map(|it| it.key);
         let is_trusted = |key| self.keys.contains(&key) || !tables.is_revoked(key);

@@ -158,7 +158,9 @@ impl Repair<'_> {
         self.obstacles.extend(spared.iter().map(Refusal::to_string));
         match fate {
             Fate::Free => retiring::free(client, &tables, &names).await,
-            Fate::Retire => client.retire(&retiring::withdrawal_order(&names)).await.map_err(failed),
+            Fate::Retire => {
+                client.retire(&retiring::withdrawal_order(&names)).await.map_err(failed)
+            }
         }
     }
 

@@ -64,7 +64,10 @@ pub fn dry_run(args: &Args, planned: &Tasks, damage: &Damage) -> Report {
         "The newest names to be signed again. If any is the thief's, give an earlier --since:",
         &with_entries(newest),
     );
-    Report::new(format!("A dry run: none of this was done.\n{text}{newest}{}", doubts(damage)), json)
+    Report::new(
+        format!("A dry run: none of this was done.\n{text}{newest}{}", doubts(damage)),
+        json,
+    )
 }
 
 /// `damage` and `left` are as they are after the repair. Fails unless nothing is left.

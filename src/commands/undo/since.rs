@@ -119,7 +119,11 @@ impl OpeningPublish {
         let start = recent.map(|(at, _)| *at).min().filter(|_| date.is_some()).unwrap_or(0);
         let last_move = earlier().map(|(at, _)| *at).filter(|at| *at < known.first).max();
         let is_certain = date.is_some() && matches!(since, Since::Entry(_));
-        Ok(Some(Self { release: release.clone(), start: start.max(last_move.unwrap_or(0)), is_certain }))
+        Ok(Some(Self {
+            release: release.clone(),
+            start: start.max(last_move.unwrap_or(0)),
+            is_certain,
+        }))
     }
 
     /// Whether it bound this name.
@@ -140,7 +144,12 @@ mod tests {
         let by = |unix_seconds| Act { key: None, unix_seconds };
         let hold = |time| Entry::Hold { name: name.clone(), by: by(time) };
         let date = |time| {
-            Entry::Channel(ChannelMove { channel: name.clone(), from: None, to: None, by: by(time) })
+            Entry::Channel(ChannelMove {
+                channel: name.clone(),
+                from: None,
+                to: None,
+                by: by(time),
+            })
         };
         let place = |logs: &[_]| Since::UnixSeconds(100).place(logs).ok();
         let between = |older, start| Some(Boundary { older, start });

@@ -73,5 +73,8 @@ fn a_slow_publish_and_its_retry_leave_a_rollback_alone() {
     }
     assert_eq!(overlay.get("/studio/3", &[]).unwrap(), b"3");
     let log = overlay.line("channel log /studio/stable").succeeds();
-    assert_eq!((overlay.stable().as_str(), log["moves"].as_array().unwrap().len()), ("/studio/1", 3));
+    assert_eq!(
+        (overlay.stable().as_str(), log["moves"].as_array().unwrap().len()),
+        ("/studio/1", 3)
+    );
 }

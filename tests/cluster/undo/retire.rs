@@ -97,7 +97,9 @@ fn nested_releases_keep_the_files_that_they_share() {
     overlay.build("one");
     let (outer, inner) = ("publish one /studio/1", "publish one/data /studio/1/data");
     let (inner_first, outer_second) = ("publish one/data /studio/2/data", "publish one /studio/2");
-    for (release, steps) in [("/studio/1", [outer, inner]), ("/studio/2", [inner_first, outer_second])] {
+    for (release, steps) in
+        [("/studio/1", [outer, inner]), ("/studio/2", [inner_first, outer_second])]
+    {
         steps.iter().for_each(|step| _ = overlay.line(step).succeeds());
         let is_whole = |name: &str| {
             let folder = tempfile::tempdir().unwrap();

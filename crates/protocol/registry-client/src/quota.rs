@@ -6,7 +6,10 @@ use ridgeline_proof::{Binding, Label, Publisher, Tables};
 use serde::{Deserialize, Serialize};
 
 use crate::Refusal;
-use crate::limits::{CHANNELS_PER_PUBLISHER_MAX, FOLDER_KEY_HISTORY_SHARE, FOLDER_KEY_SHARE, HISTORY_BYTES_MIN, HISTORY_BYTES_PER_NAME, HISTORY_SHARE_OF_BYTES};
+use crate::limits::{
+    CHANNELS_PER_PUBLISHER_MAX, FOLDER_KEY_HISTORY_SHARE, FOLDER_KEY_SHARE, HISTORY_BYTES_MIN,
+    HISTORY_BYTES_PER_NAME, HISTORY_SHARE_OF_BYTES,
+};
 
 /// A count of names and of their bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

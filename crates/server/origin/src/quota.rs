@@ -60,7 +60,8 @@ impl Replica {
         if held > allowance {
             return Err(Refused::HoldFull { allowance, held });
         }
-        let fits = trees.saturating_add_signed(usage.unfinished_trees) <= UNFINISHED_TREES_MAX / share
+        let fits = trees.saturating_add_signed(usage.unfinished_trees)
+            <= UNFINISHED_TREES_MAX / share
             && usage.bytes(Purpose::Dropped) <= quota.saturating_mul(DROPPED_QUOTAS_MAX);
         fits.then_some(()).ok_or(Refused::TooManyUnfinished)
     }

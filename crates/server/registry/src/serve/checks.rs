@@ -53,7 +53,9 @@ impl Checker<'_> {
                 batch(names)?.iter().try_for_each(|name| self.may_read(name.as_str()))
             }
             Query::List { prefix, .. } => self.may_read(prefix),
-            Query::Survey { span, .. } | Query::SurveyBefore { span, .. } | Query::Log { span, .. } => match span {
+            Query::Survey { span, .. }
+            | Query::SurveyBefore { span, .. }
+            | Query::Log { span, .. } => match span {
                 Span::One(name) => self.may_read(name.as_str()),
                 Span::Prefix(prefix) => self.may_read(prefix),
             },

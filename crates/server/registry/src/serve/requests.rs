@@ -171,7 +171,9 @@ fn names_in(change: &Change) -> Option<usize> {
         Change::AbortAll(_, uploads) => uploads.len(),
         Change::Abort(_) | Change::Claim(_) | Change::KeepChannel(_) => 1,
         // A move hashes the whole table of channels again.
-        Change::MoveChannel { .. } | Change::RepurposeChannel { .. } | Change::MoveChannelFrom(_) => NAMES_MAX / 8,
+        Change::MoveChannel { .. }
+        | Change::RepurposeChannel { .. }
+        | Change::MoveChannelFrom(_) => NAMES_MAX / 8,
     })
 }
 

@@ -142,8 +142,7 @@ impl Rows {
         name: &Name,
         end: u64,
     ) -> io::Result<impl Iterator<Item = io::Result<Mention>>> {
-        let rows =
-            try_redb(|| Ok(self.names.range((bytes(name), 0)..(bytes(name), end))?))?;
+        let rows = try_redb(|| Ok(self.names.range((bytes(name), 0)..(bytes(name), end))?))?;
         Ok(rows.rev().map(|row| {
             let (key, is_binding) = try_redb(|| Ok(row?))?;
             Ok(Mention { position: key.value().1, is_binding: is_binding.value() })

@@ -177,17 +177,19 @@ async fn a_folder_key_leaves_channels_claims_and_history_to_the_others() {
         refusals[0] += server.move_channel(channel, replay[0].name.clone()).await.is_err() as u32;
     }
     for number in 0..20 {
-        let claimed = files(&key, &format!("/studio/replays/claimed-{number}/"), 2);
+        let claimed = files(&key, &format!("/studio/replays/claimed-{number}"), 2);
         refusals[1] += server.claim(UploadId([number + 2; 16]), &claimed).await.is_err() as u32;
         let junk = files(&key, &format!("/studio/replays/{number}/{}", "x".repeat(900)), 100);
         match group.commit(&key, &junk).await {
-            Ok(()) => server.retire(&Vec::from_iter(junk.into_iter().map(|it| it.name))).await.unwrap(),
+            Ok(()) => {
+                server.retire(&Vec::from_iter(junk.into_iter().map(|it| it.name))).await.unwrap()
+            }
             Err(_) => refusals[2] += 1,
         }
     }
     assert!(refusals.iter().all(|count| *count > 0), "{refusals:?}");
 
-    let (studio, game) = (group.publisher(&group.key), files(&group.key, "/studio/game/", 500));
+    let (studio, game) = (group.publisher(&group.key), files(&group.key, "/studio/game", 500));
     studio.claim(UPLOAD, &game).await.unwrap();
     group.commit(&group.key, &game).await.unwrap();
     studio.move_channel(name("/studio/stable"), game[0].name.clone()).await.unwrap();

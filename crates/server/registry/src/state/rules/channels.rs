@@ -156,7 +156,8 @@ pub(crate) fn check_channel(
     // revoked key left there must not keep the channel from being put back.
     let counts = |it: &Binding| ledger.level == 0 || !ledger.tables.is_revoked(it.key);
     if has_files(row, kind)
-        && let Some(under) = names.list(&format!("{channel}/"), None)?.bindings.into_iter().find(counts)
+        && let Some(under) =
+            names.list(&format!("{channel}/"), None)?.bindings.into_iter().find(counts)
     {
         return Err(Refusal::ShadowsChannel { name: under.name, channel }.into());
     }

@@ -42,8 +42,7 @@ impl Draft<'_> {
         }
         // Only a folder key's word says that two of its claims are of the same content.
         let shared = (!self.is_folder_key()).then_some(claim.content);
-        let mut balance =
-            self.with_claims(&publisher, self.ledger.balance(&publisher), shared);
+        let mut balance = self.with_claims(&publisher, self.ledger.balance(&publisher), shared);
         balance.history_bytes = balance.history_bytes.saturating_add(claim.history_bytes);
         let quota = self.quota(&publisher)?;
         balance.check_history(&quota)?;
