@@ -20,7 +20,7 @@ fn forged(paths: &[(&str, Option<&str>)]) -> Result<Manifest, ManifestError> {
 #[test]
 fn no_manifest_reaches_outside_its_folder() {
     assert!(forged(&[("a", None), ("a/b", Some("../c/./d")), ("here", Some("."))]).is_ok());
-    assert!(forged(&[("RIDGE~1", None), ("RIDGEL~1.TXT", None)]).is_ok());
+    assert!(forged(&[("RIDGEL~1.TXT", None), ("RIDGE~1", None)]).is_ok());
     let escapes: &[&[_]] = &[
         &[("..", None)],
         &[("/etc", None)],
