@@ -1,5 +1,5 @@
-# Prometheus alert rules. They expect the job `ridgeline`, scraped every 5 s from the targets.json
-# that `ridgeline overlay export watcher` writes.
+# Prometheus alert rules. They expect the job `ridgeline`, scraped every 5 s from the /targets.json
+# that `ridgeline watch` serves.
 
 groups:
   - name: ridgeline

@@ -1,5 +1,7 @@
 //! `ridgeline overlay`: creating an overlay on real hosts, and changing its nodes.
 
+mod apply;
+
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
@@ -35,6 +37,8 @@ enum Action {
         #[arg(long, value_name = "DIR", default_value = DATA_ROOT)]
         data: PathBuf,
     },
+    /// Add and expel nodes until the overlay matches a layout file
+    Apply(apply::Args),
     /// Issue one more node, and admit it
     Add(NewNode),
     /// Have others stop choosing a node, which keeps serving whoever still asks
@@ -138,6 +142,7 @@ enum Export {
 pub fn run(args: Args, context: &Context) -> Result<Report> {
     match args.action {
         Action::Create { layout, dir, data } => create(&layout, &dir, &data),
+        Action::Apply(args) => apply::run(args, context),
         Action::Add(node) => add(node, context),
         Action::Drain { id } => set_standing(&id, Standing::Draining, context),
         Action::Resume { id } => set_standing(&id, Standing::Active, context),
@@ -154,7 +159,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
 fn create(layout: &Path, dir: &Path, data_root: &Path) -> Result<Report> {
     let specs = read_layout(layout)?;
     let operator = Operator::create(dir, &specs, data_root)?;
-    warn_of_weak_points(&operator)?;
+    warn_of_weak_points(&operator.members()?);
     let (config, anchor) = (operator.config().path(), operator.config().anchor);
     let text = format!(
         "Issued {} nodes. Copy each folder of {} to its host.\nConfig: {}",
@@ -192,16 +197,14 @@ fn report_issued(operator: &Operator, member: &Member, context: &Context) -> Res
     let (id, folder) = (&member.id, operator.node_folder(&member.id));
     let delivery = announce(operator, [member], context)
         .with_context(|| format!("{id} is issued; send its record with `overlay sync`"))?;
-    warn_of_weak_points(operator)?;
+    warn_of_weak_points(&operator.members()?);
     let copy = format!("Copy {} to the host of {id}, and start it.", folder.display());
     let text = format!("{copy}\n{}{delivery}", seeds_advice(member));
     Ok(Report::new(text, json!({"member": member, "folder": folder, "parcel": delivery.parcel})))
 }
 
-fn warn_of_weak_points(operator: &Operator) -> Result<()> {
-    let weak_points = ridgeline_overlay::weak_points(&operator.members()?);
-    weak_points.iter().for_each(|weak| tracing::warn!("{weak}"));
-    Ok(())
+fn warn_of_weak_points(members: &[Member]) {
+    ridgeline_overlay::weak_points(members).iter().for_each(|weak| tracing::warn!("{weak}"));
 }
 
 /// A replica that lost its disk asks its seeds. If they lack the others, it waits to be called.
@@ -221,7 +224,7 @@ fn set_standing(id: &Label, standing: Standing, context: &Context) -> Result<Rep
         operator.keep(&member)?;
     }
     let delivery = outcome?;
-    warn_of_weak_points(&operator)?;
+    warn_of_weak_points(&operator.members()?);
     let text = format!("{id} is {standing}.\n{}{delivery}", seeds_advice(&member));
     Ok(Report::new(text, json!({"member": member, "parcel": delivery.parcel})))
 }

@@ -157,7 +157,7 @@ fn the_sample_layout_gives_nodes_whose_mistakes_name_their_line() {
         |arguments: &[&str]| Outcome::of(Command::new(BINARY).current_dir(&folder).args(arguments));
     let create =
         ["overlay", "create", concat!(env!("CARGO_MANIFEST_DIR"), "/packaging/layout.toml"), "net"];
-    assert_eq!(run(&create).succeeds()["nodes"], 12);
+    assert_eq!(run(&create).succeeds()["nodes"], 14);
     assert!(run(&create).fails_with(1).contains("already holds an overlay"));
     let check = ["node", "net/nodes/edge-0/node.toml", "--check"];
     assert_eq!(run(&check).succeeds()["addresses"]["http"], Value::from("192.0.2.30:7403"));
@@ -195,4 +195,24 @@ fn a_layout_that_cannot_lose_a_node_draws_a_warning() {
     let thin = warnings("thin", &["registry", "registry", "origin"]);
     assert!(thin.contains("has two replicas") && thin.contains("has one origin"), "{thin}");
     assert_eq!(warnings("sound", &[["registry"; 3], ["origin"; 3]].concat()), "");
+}
+
+#[test]
+fn a_layout_that_one_region_can_stop_draws_warnings() {
+    let folder = tempfile::tempdir().unwrap();
+    let places = ["registry eu", "registry eu", "registry us", "origin eu", "core eu", "edge us"];
+    let node = |(at, place): (u8, &str)| {
+        let (role, region) = place.split_once(' ').unwrap();
+        format!("{{ id = 'n{at}', role = '{role}', region = '{region}', host = '192.0.2.{at}' }},")
+    };
+    let nodes: String = (1..).zip(places).map(node).collect();
+    fs::write(folder.path().join("layout.toml"), format!("nodes = [{nodes}]")).unwrap();
+    let create = ["overlay", "create", "layout.toml", "net"];
+    let warnings = Outcome::of(Command::new(BINARY).current_dir(&folder).args(create)).stderr;
+    for risk in
+        ["replicas elsewhere are no majority", "no other region has a core", "us has no core"]
+    {
+        assert!(warnings.contains(risk), "{warnings}");
+    }
+    assert!(!warnings.contains("losing the region us"), "{warnings}");
 }

@@ -8,20 +8,20 @@ use super::{Running, kill_the_followers, small_overlay};
 use crate::common::{Overlay, eventually};
 
 struct Prometheus {
-    _process: Running,
+    _processes: [Running; 2],
     port: u16,
 }
 
 impl Prometheus {
     /// Returns once it has read every node, and no alert is firing or pending.
     fn start(overlay: &mut Overlay) -> Self {
-        overlay.line("overlay export watcher watcher").succeeds();
+        let (watcher, url) = overlay.start_watcher();
         let config = serde_json::json!({
             "rule_files": [concat!(env!("CARGO_MANIFEST_DIR"), "/packaging/alerts.yml")],
             "scrape_configs": [{
                 "job_name": "ridgeline",
                 "scrape_interval": "2s",
-                "file_sd_configs": [{"files": ["watcher/targets.json"]}],
+                "http_sd_configs": [{"url": url + "targets.json", "refresh_interval": "2s"}],
             }],
         });
         std::fs::write(overlay.path("prometheus.yml"), config.to_string()).unwrap();
@@ -37,7 +37,7 @@ impl Prometheus {
             .stdout(Stdio::null())
             .spawn()
             .expect("prometheus is installed");
-        let prometheus = Self { _process: Running(process), port };
+        let prometheus = Self { _processes: [Running(process), watcher], port };
         let all_up = format!("sum(up) == {} unless on() ALERTS", overlay.nodes().len());
         eventually("every node is read, and nothing is wrong", || prometheus.finds(&all_up));
         prometheus

@@ -4,6 +4,7 @@
 mod alerts;
 #[cfg(feature = "program-tests")]
 mod browser;
+mod fleet;
 #[cfg(feature = "program-tests")]
 mod page;
 
@@ -13,7 +14,6 @@ use crate::common::{Overlay, eventually, noise};
 use ridgeline_watch::probe::{self, Health};
 
 /// A process that ends with the test.
-#[cfg_attr(not(feature = "program-tests"), expect(dead_code, reason = "only they start any"))]
 struct Running(Child);
 
 impl Drop for Running {

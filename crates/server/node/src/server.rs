@@ -13,7 +13,7 @@ use ridgeline_follower::Follower;
 use ridgeline_frontend::Frontend;
 use ridgeline_metrics::endpoint::Health;
 use ridgeline_origin::Origin;
-use ridgeline_proof::{Member, Role, Time};
+use ridgeline_proof::{Member, Role, Standing, Time};
 use ridgeline_relay::{Lag, Relay, Store};
 
 use self::faults::{DiskWatch, with_fault};
@@ -108,12 +108,23 @@ impl Server {
         };
         with_fault(health, (lag == Lag::Long).then(|| "its catalogue is behind".to_owned()))
     }
+
+    /// Browsers leave an edge only when its health check fails. Other roles' children read the record.
+    fn is_drained_edge(&self) -> bool {
+        let (me, view) = (self.relay.member(), self.follower.view());
+        let standing = view.and_then(|view| Some(view.tables.members.get(&me.id)?.standing));
+        me.role == Role::Edge && standing == Some(Standing::Draining)
+    }
 }
 
 impl Job for Server {
     fn health(&self) -> Health {
         let now = Time::now();
-        with_fault(with_fault(self.service(now), self.relay.disk_fault(now)), self.disk.fault())
+        let health = match self.service(now) {
+            Health::Healthy | Health::Degraded(_) if self.is_drained_edge() => Health::Drained,
+            health => health,
+        };
+        with_fault(with_fault(health, self.relay.disk_fault(now)), self.disk.fault())
     }
 
     fn reload(&self) {

@@ -83,7 +83,7 @@ mod tests {
             match supply.health(now, Role::Edge) {
                 Health::Healthy => "ok",
                 Health::Degraded(_) => "degraded",
-                Health::Unhealthy(_) => "unhealthy",
+                Health::Unhealthy(_) | Health::Drained => "unhealthy",
             }
         };
         steps.iter().map(state).collect()

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use ridgeline_config::file::{self, Access};
 use ridgeline_config::{Config, KeyFolder, PublisherKey};
-use ridgeline_proof::{Label, Member};
-use serde_json::json;
+use ridgeline_proof::Label;
+use ridgeline_watch::prometheus_targets;
 
 use crate::Operator;
 use crate::operator::EDGE_LIST;
@@ -59,12 +59,7 @@ impl Operator {
         for member in &members {
             config.save_member(&member.id, &self.sign(member))?;
         }
-        let target = |Member { id, role, region, addresses, .. }: &Member| {
-            let labels = json!({"node": id, "role": role, "region": region});
-            json!({"targets": [addresses.admin], "labels": labels})
-        };
-        let present = members.iter().filter(|member| !member.is_expelled());
-        let targets = serde_json::to_vec_pretty(&Vec::from_iter(present.map(target)))?;
+        let targets = serde_json::to_vec_pretty(&prometheus_targets(&members))?;
         file::write(&folder.join("targets.json"), &targets, Access::Shared)?;
         self.finish_export(config, "Settings for watching an overlay.")
     }

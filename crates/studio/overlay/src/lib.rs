@@ -4,6 +4,7 @@
 //! Nothing here talks to the registry, so the root key can stay on a machine with no network. It
 //! trusts the folder that it is given, and checks each record in it against the anchor.
 
+mod difference;
 mod export;
 #[cfg(unix)]
 pub mod local;
@@ -12,6 +13,7 @@ mod place;
 mod redundancy;
 mod spec;
 
+pub use difference::{Step, difference, pace};
 pub use operator::Operator;
 pub use place::{Hosts, Ports};
 pub use redundancy::weak_points;

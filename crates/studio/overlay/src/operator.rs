@@ -116,9 +116,7 @@ impl Operator {
     /// Issues one more node. It joins once its record has reached the registry.
     pub fn add(&self, spec: &NodeSpec, data_root: &Path) -> Result<Member> {
         let mut members = self.members()?;
-        let in_use = |known: &Member| (!known.is_expelled()).then(|| known.addresses.clone());
-        spec.check(members.iter().map(|known| (&known.id, in_use(known))))
-            .map_err(|e| anyhow!(e))?;
+        spec.check_among(&members)?;
         let key = SecretKey::generate();
         let member = spec.member(key.public());
         members.push(member.clone());

@@ -1,6 +1,6 @@
 //! Layouts that work, but survive less than their operator may think.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use ridgeline_proof::{Member, Role, Standing};
@@ -33,8 +33,47 @@ pub fn weak_points(members: &[Member]) -> Vec<String> {
         .into_iter()
         .chain(origins)
         .map(|weak| weak + "; use three")
+        .chain(regional_risks(members))
         .chain(members.iter().filter_map(|member| cut_off(member, members)))
         .collect()
+}
+
+/// A line for each thing that one region's loss would stop everywhere, and each region with no core.
+fn regional_risks(members: &[Member]) -> Vec<String> {
+    let active = Vec::from_iter(members.iter().filter(|it| it.standing == Standing::Active));
+    let regions = BTreeSet::from_iter(active.iter().map(|it| &it.region));
+    let groups = BTreeSet::from_iter(active.iter().flat_map(|it| &it.group));
+    let mut risks = Vec::new();
+    for &region in regions.iter().filter(|_| regions.len() > 1) {
+        // How many of the chosen nodes are in this region, and how many elsewhere.
+        let count = |is_chosen: &dyn Fn(&Member) -> bool| {
+            let chosen = active.iter().filter(|it| is_chosen(it));
+            let here = chosen.clone().filter(|it| it.region == *region).count();
+            (here, chosen.count() - here)
+        };
+        let mut stops =
+            |what: String| risks.push(format!("losing the region {region} stops {what}"));
+        let (replicas, others) = count(&|it| it.role == Role::Registry);
+        if replicas >= others {
+            stops("all delivery, since the replicas elsewhere are no majority".to_owned());
+        }
+        for group in &groups {
+            let (origins, others) = count(&|it| it.group.as_ref() == Some(group));
+            if origins >= others {
+                stops(format!(
+                    "publishing to the group {group}, whose origins elsewhere are no majority"
+                ));
+            }
+        }
+        let (cores, other_cores) = count(&|it| it.role == Role::Core);
+        if cores > 0 && other_cores == 0 {
+            stops("all delivery, since no other region has a core".to_owned());
+        }
+        if cores == 0 && count(&|it| it.role == Role::Edge).0 > 0 {
+            risks.push(format!("the region {region} has no core, so its edges fetch from afar"));
+        }
+    }
+    risks
 }
 
 /// Says so if a node has no address of the IP version that its parents listen on.

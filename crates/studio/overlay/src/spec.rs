@@ -6,7 +6,7 @@ use std::path::Path;
 use ridgeline_config::ConfigError;
 use ridgeline_config::file::{self, Version};
 use ridgeline_proof::limits::OUTGOING_ADDRESSES_MAX;
-use ridgeline_proof::{Addresses, Label, Member, PublicKey, Role, Standing};
+use ridgeline_proof::{Addresses, Label, Member, PublicKey, Role, SecretKey, Standing};
 use serde::Deserialize;
 use toml::Spanned;
 
@@ -63,6 +63,18 @@ impl NodeSpec {
         let group = (role == Role::Origin).then(|| group.unwrap_or_else(main));
         let (addresses, standing) = (self.addresses(), Standing::Active);
         Member { id, role, key, region, group, addresses, standing, serial: 1 }
+    }
+
+    /// That record with a key that nobody holds, for planning.
+    pub(crate) fn without_key(&self) -> Member {
+        self.member(SecretKey::generate().public())
+    }
+
+    /// Checks that the node can join these members.
+    pub(crate) fn check_among(&self, members: &[Member]) -> anyhow::Result<()> {
+        let in_use = |known: &Member| (!known.is_expelled()).then(|| known.addresses.clone());
+        let others = members.iter().map(|known| (&known.id, in_use(known)));
+        self.check(others).map_err(anyhow::Error::msg)
     }
 
     fn addresses(&self) -> Addresses {

@@ -87,6 +87,12 @@ function classesOf(node) {
   ].filter(Boolean).join(" ");
 }
 
+/** The legend's words for a node's classes. */
+function wordsFor(classes) {
+  const shown = [...document.querySelectorAll(".legend li")].filter((item) => classes.contains(item.dataset.for));
+  return shown.map((item) => item.textContent).join(", ");
+}
+
 /** Makes an element that `paint` refreshes in place, so that focus and hover survive an update. */
 function live(tag, className, paint) {
   const made = element(tag, className);
@@ -106,6 +112,7 @@ function cells(indexes) {
     const cell = live("button", "", (made) => {
       made.className = classesOf(state.nodes[index]);
       made.ariaPressed = id === chosen;
+      made.ariaLabel = `${id}: ${wordsFor(made.classList)}`;
     });
     return Object.assign(cell, { textContent: id, title: id, onclick: () => { chosen = id === chosen ? undefined : id; draw(); } });
   }));

@@ -1,4 +1,4 @@
-//! The live page: three built-in files, and the state that they fetch.
+//! The live page: three built-in files, the state that they fetch, and lists for other programs.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener};
@@ -12,8 +12,10 @@ use hyper::http::uri::Authority;
 use hyper::{Request, StatusCode, header};
 use ridgeline_metrics::endpoint::http::{self, PLAIN, Response, not_found, respond};
 use ridgeline_proof::Member;
+use serde_json::Value;
 use tokio::sync::{oneshot, watch};
 
+use crate::discovery::{edges_in_service, prometheus_targets};
 use crate::limits::SURVEY_GAP;
 use crate::overview::Overview;
 use crate::survey::survey;
@@ -38,7 +40,7 @@ impl Dashboard {
         let address = listener.local_addr()?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let listener = runtime.block_on(async { listener.try_into() })?;
-        let (latest, state) = watch::channel(encode(&Overview::default()));
+        let (latest, state) = watch::channel(State::of(&Overview::default(), &[]));
         let (stop, stopped) = oneshot::channel();
         runtime.spawn(http::serve(listener, move |_, request| {
             page(request, address, &state.borrow())
@@ -73,24 +75,47 @@ async fn keep_surveying(
     let mut overview = Overview::default();
     loop {
         let members = members.clone();
-        let Ok(readings) = tokio::task::spawn_blocking(move || survey(&members())).await else {
-            return;
+        let read = move || {
+            let members = members();
+            (survey(&members), members)
         };
+        let Ok((readings, members)) = tokio::task::spawn_blocking(read).await else { return };
         overview.update(Instant::now(), readings);
-        latest.send_replace(encode(&overview));
+        latest.send_replace(State::of(&overview, &members));
         tokio::time::sleep(SURVEY_GAP).await;
     }
 }
 
-/// An overview as JSON, and when it was made.
+/// What the latest survey gave, as JSON.
 struct State {
-    json: Bytes,
+    overview: Bytes,
+    /// These two are `None` rather than empty, since an empty list would have their readers drop
+    /// every node, and the fault may be the watcher's own.
+    targets: Option<Bytes>,
+    edges: Option<Bytes>,
     made: Instant,
 }
 
-fn encode(overview: &Overview) -> State {
-    let json = serde_json::to_vec(overview).expect("it has only text keys").into();
-    State { json, made: Instant::now() }
+impl State {
+    fn of(overview: &Overview, members: &[Member]) -> Self {
+        let is_filled = |list: &Value| list.as_array().is_some_and(|list| !list.is_empty());
+        let (targets, edges) = (prometheus_targets(members), edges_in_service(overview));
+        Self {
+            overview: serde_json::to_vec(overview).expect("it has only text keys").into(),
+            targets: is_filled(&targets).then(|| targets.to_string().into()),
+            edges: is_filled(&edges["edges"]).then(|| edges.to_string().into()),
+            made: Instant::now(),
+        }
+    }
+
+    fn answer(&self, json: Option<&Bytes>) -> Response {
+        let Some(json) = json else {
+            return respond(StatusCode::SERVICE_UNAVAILABLE, PLAIN, "the list would be empty\n");
+        };
+        let mut response = respond(StatusCode::OK, "application/json", json.clone());
+        response.headers_mut().insert(header::AGE, self.made.elapsed().as_secs().into());
+        response
+    }
 }
 
 fn page(request: &Request<Incoming>, address: SocketAddr, state: &State) -> Response {
@@ -105,11 +130,9 @@ fn page(request: &Request<Incoming>, address: SocketAddr, state: &State) -> Resp
         "/" => ("text/html; charset=utf-8", include_str!("../page/index.html").into()),
         "/page.css" => ("text/css", include_str!("../page/page.css").into()),
         "/page.js" => ("text/javascript", include_str!("../page/page.js").into()),
-        "/state.json" => {
-            let mut response = respond(StatusCode::OK, "application/json", state.json.clone());
-            response.headers_mut().insert(header::AGE, state.made.elapsed().as_secs().into());
-            return response;
-        }
+        "/state.json" => return state.answer(Some(&state.overview)),
+        "/targets.json" => return state.answer(state.targets.as_ref()),
+        "/edges.json" => return state.answer(state.edges.as_ref()),
         _ => return not_found(),
     };
     respond(StatusCode::OK, kind, body)

@@ -4,6 +4,7 @@
 //! What a node reports is untrusted text, since a relay may be in other hands.
 
 mod dashboard;
+mod discovery;
 mod limits;
 mod metrics;
 mod overview;
@@ -15,6 +16,7 @@ mod traffic;
 mod verdict;
 
 pub use dashboard::Dashboard;
+pub use discovery::prometheus_targets;
 pub use metrics::Metrics;
 pub use overview::{Overview, Spread};
 pub use survey::{Figures, Reading, in_parallel};

@@ -131,6 +131,10 @@ impl Overview {
         self.nodes.iter().map(|node| &node.reading)
     }
 
+    pub(crate) fn nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
     /// Takes in a survey.
     pub(crate) fn update(&mut self, now: Instant, readings: Vec<Reading>) {
         let before: HashMap<_, _> =
@@ -142,7 +146,7 @@ impl Overview {
         let mut answering: Vec<_> = readings.iter().filter(|node| node.metrics.is_some()).collect();
         answering.sort_by_key(|node| Reverse(node.role == Role::Edge));
         let mut hosts = HashSet::new();
-        answering.retain(|node| hosts.insert(node.host));
+        answering.retain(|node| hosts.insert(node.addresses.admin.ip()));
         let for_hosts: HashSet<_> = answering.iter().map(|node| node.id.clone()).collect();
 
         self.nodes.extend(readings.into_iter().map(|reading| {

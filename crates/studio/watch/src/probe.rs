@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::LazyLock;
 
-use ridgeline_metrics::endpoint::DEGRADED;
+use ridgeline_metrics::endpoint::{DEGRADED, DRAINED};
 use ureq::Agent;
 
 use crate::Metrics;
@@ -25,7 +25,7 @@ static AGENT: LazyLock<Agent> = LazyLock::new(|| {
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize)]
 #[serde(tag = "health", content = "why", rename_all = "snake_case")]
 pub enum Health {
-    /// The node can do its job.
+    /// The node can do its job, though it may be drained.
     Healthy,
     /// It can do part of its job, and says what fails and what still works.
     Degraded(String),
@@ -42,6 +42,7 @@ pub fn health(admin: SocketAddr) -> Health {
             Some(why) => Health::Degraded(printable(why, 200)),
             None => Health::Healthy,
         },
+        Ok((false, why)) if why == DRAINED => Health::Healthy,
         Ok((false, why)) => Health::Unhealthy(printable(&why, 200)),
         Err(error) => Health::Down(printable(&error.to_string(), 200)),
     }

@@ -1,11 +1,10 @@
 //! Reads every node at once, and boils each down to the figures that an operator looks at.
 
-use std::net::IpAddr;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 use std::time::Instant;
 
-use ridgeline_proof::{Label, Member, Role, Standing};
+use ridgeline_proof::{Addresses, Label, Member, Role, Standing};
 use serde::Serialize;
 
 use crate::Metrics;
@@ -37,7 +36,7 @@ pub struct Reading {
     #[serde(skip)]
     pub at: Instant,
     #[serde(skip)]
-    pub(crate) host: IpAddr,
+    pub(crate) addresses: Addresses,
     #[serde(skip)]
     pub(crate) metrics: Option<Metrics>,
 }
@@ -111,7 +110,8 @@ impl Figures {
 }
 
 impl Reading {
-    fn of(member: &Member) -> Self {
+    /// Reads one node.
+    pub fn of(member: &Member) -> Self {
         let Member { id, role, region, group, standing, addresses, .. } = member.clone();
         let health = probe::health(addresses.admin);
         let is_up = !matches!(health, Health::Down(_));
@@ -121,8 +121,20 @@ impl Reading {
             None => (None, None),
         };
         let figures = metrics.as_ref().map(|metrics| Figures::of(role, metrics));
-        let (at, host) = (Instant::now(), addresses.admin.ip());
-        Self { id, role, region, group, standing, health, figures, unread, at, host, metrics }
+        let at = Instant::now();
+        Self { id, role, region, group, standing, health, figures, unread, at, addresses, metrics }
+    }
+
+    /// Whether a player who asks it is served.
+    pub(crate) fn serves(&self) -> bool {
+        matches!(self.health, Health::Healthy | Health::Degraded(_))
+    }
+
+    /// Whether it is healthy, and as an origin has every tree that it should.
+    pub fn is_whole(&self) -> bool {
+        let lacks =
+            |it: &Metrics| it.sum("under_replicated_trees") + it.sum("origin_entries_behind");
+        self.health == Health::Healthy && self.metrics.as_ref().is_some_and(|it| lacks(it) == 0.0)
     }
 
     /// Whether its latest bulletin is recent, so that it knows what the registry knows.

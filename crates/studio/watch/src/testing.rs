@@ -3,7 +3,7 @@
 use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
-use ridgeline_proof::{Role, Standing};
+use ridgeline_proof::{Addresses, Role, Standing};
 
 use crate::probe::Health;
 use crate::{Figures, Metrics, Overview, Reading};
@@ -13,6 +13,7 @@ pub fn reading(id: &str, samples: &str) -> Reading {
     let roles = [Role::Registry, Role::Origin, Role::Core, Role::Edge];
     let role = roles.into_iter().find(|role| id.starts_with(&role.to_string())).unwrap();
     let metrics = Metrics::parse(&format!("\n{samples}").replace('\n', "\nridgeline_"));
+    let address = (Ipv4Addr::LOCALHOST, 1).into();
     Reading {
         unread: None,
         id: id.parse().unwrap(),
@@ -23,7 +24,16 @@ pub fn reading(id: &str, samples: &str) -> Reading {
         health: Health::Healthy,
         figures: Some(Figures::of(role, &metrics)),
         at: Instant::now(),
-        host: Ipv4Addr::LOCALHOST.into(),
+        addresses: Addresses {
+            control: address,
+            publish: None,
+            udp: None,
+            http: None,
+            https: None,
+            admin: address,
+            ipv6: None,
+            outgoing: Vec::new(),
+        },
         metrics: Some(metrics),
     }
 }

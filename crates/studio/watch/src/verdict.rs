@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use ridgeline_proof::Role;
+use ridgeline_proof::{Role, Standing};
 use serde::Serialize;
 
+use crate::Reading;
 use crate::limits::FLOOD_RATE_MIN;
 use crate::overview::Node;
 use crate::probe::Health;
@@ -54,7 +55,8 @@ impl Verdict {
     pub(crate) fn next(&self, now: Instant, nodes: &[Node]) -> Self {
         let Some(Fault { state, effect, cause, seconds }) = worst_fault(nodes) else {
             let (effect, since) = ("Players are being served", None);
-            let sentence = format!("{effect}{}.", flood(nodes).unwrap_or_default());
+            let flood = flood(nodes).map(|flood| format!(", {flood}"));
+            let sentence = format!("{effect}{}.", flood.unwrap_or_default());
             return Self { state: Delivery::Served, sentence, seconds: None, since, effect };
         };
         let lasted = Duration::try_from_secs_f64(seconds).ok().filter(|time| !time.is_zero());
@@ -67,7 +69,9 @@ impl Verdict {
         let since = reported.into_iter().chain(seen).min();
         let seconds = since.map(|since| (now - since).as_secs().max(1));
         let when = seconds.map(|seconds| format!(", since {} ago", span(seconds)));
-        let sentence = format!("{effect}{}: {cause}.", when.unwrap_or_default());
+        let flood = flood(nodes).map(|flood| format!(" The overlay is {flood}."));
+        let (when, flood) = (when.unwrap_or_default(), flood.unwrap_or_default());
+        let sentence = format!("{effect}{when}: {cause}.{flood}");
         Self { state, sentence, seconds, since, effect }
     }
 }
@@ -96,10 +100,16 @@ impl Set<'_> {
         self.any() && self.0.iter().all(|node| holds(node))
     }
 
-    /// How long each of them that answers has been unwell, or 0 if one is well.
+    /// How long each of them that answers has been unwell, or 0 if one is well. A node that started
+    /// during the fault knows only that it is at least so old.
     fn unwell_seconds(&self) -> f64 {
-        let figures = self.0.iter().filter_map(|node| node.reading.figures.as_ref());
-        figures.map(|figures| figures.unwell_seconds).reduce(f64::min).unwrap_or(0.0)
+        let readings = || self.0.iter().map(|node| &node.reading);
+        let seconds = |it: &Reading| Some(it.figures.as_ref()?.unwell_seconds);
+        let saw_it_begin = |it: &&Reading| {
+            it.metrics.as_ref().is_some_and(|it| it.get("has_been_healthy") != Some(0.0))
+        };
+        let seen = readings().filter(saw_it_begin).filter_map(seconds).reduce(f64::min);
+        seen.or_else(|| readings().filter_map(seconds).reduce(f64::max)).unwrap_or(0.0)
     }
 
     /// Such as "edge-0" or "edge-0 and 3 more".
@@ -125,7 +135,7 @@ fn is_down(node: &Node) -> bool {
 }
 
 fn serves(node: &Node) -> bool {
-    matches!(node.reading.health, Health::Healthy | Health::Degraded(_))
+    node.reading.serves()
 }
 
 fn is_degraded(node: &Node) -> bool {
@@ -200,25 +210,24 @@ fn worst_fault(nodes: &[Node]) -> Option<Fault> {
         let cause = format!("there is no spare capacity at {}", full.names());
         return fault(Impaired, "Some players are being turned away", cause, &full);
     }
-    let unsupplied = in_service.with(is_degraded);
-    if unsupplied.any() {
-        let cause = format!("no core delivered some files to {}", unsupplied.names());
-        return fault(Impaired, failing, cause, &unsupplied);
+    let refusing = in_service.with(|node| node.failed_at.is_some());
+    let unwell = refusing.with(is_degraded);
+    if unwell.any() {
+        return fault(Impaired, failing, unwell.complaint(), &unwell);
+    } else if refusing.any() {
+        let cause = format!("{} refused them or cut them short", refusing.names());
+        return fault(Impaired, failing, cause, &refusing);
     }
-    let out = edges.with(|node| !serves(node));
+    // A drained edge is not missed.
+    let out = edges.with(|node| !serves(node) && node.reading.standing == Standing::Active);
     if out.any() {
         let cause = out.complaint();
         return fault(Impaired, "Players are being served, but not by every edge", cause, &out);
     }
-    let refusing = in_service.with(|node| node.failed_at.is_some());
-    if refusing.any() {
-        let cause = format!("{} refused them or cut them short", refusing.names());
-        return fault(Impaired, failing, cause, &refusing);
-    }
     None
 }
 
-/// Such as ", under a flood of SYNs and datagrams at edge-0".
+/// Such as "under a flood of SYNs and datagrams at edge-0".
 fn flood(nodes: &[Node]) -> Option<String> {
     let flooded = Set(nodes.iter().filter(|node| node.flooded).collect());
     let kinds = flooded.0.iter().flat_map(|node| node.rates.junk.kinds());
@@ -228,13 +237,12 @@ fn flood(nodes: &[Node]) -> Option<String> {
         [only] => only.to_string(),
         [others @ .., last] => format!("{} and {last}", others.join(", ")),
     };
-    Some(format!(", under a flood of {kinds} at {}", flooded.names()))
+    Some(format!("under a flood of {kinds} at {}", flooded.names()))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Reading;
     use crate::testing::{overview_of, reading};
 
     /// An overlay whose first edge has these samples, and in which the nodes `down` do not answer.
@@ -272,6 +280,26 @@ mod tests {
             sentence("", &["edge-0", "edge-1"]),
             "Players are not being served, since 3 s ago: no edge answers."
         );
+    }
+
+    #[test]
+    fn an_absent_edge_hides_neither_failures_nor_a_flood() {
+        let samples = "relay_refusals{reason=\"unavailable\"} 9\nfilter_drops{reason=\"syn\"} 9000";
+        let overview = overview_of([survey("", &["edge-1"]), survey(samples, &["edge-1"])]);
+        let sentence = &overview.verdict().sentence;
+        assert!(sentence.contains("edge-0 refused them"), "{sentence}");
+        assert!(sentence.ends_with("under a flood of SYNs at edge-0."), "{sentence}");
+    }
+
+    #[test]
+    fn a_restarted_edge_does_not_make_an_outage_younger() {
+        let edge =
+            |id, samples| Reading { health: Health::Unhealthy("".into()), ..reading(id, samples) };
+        let nodes = vec![
+            edge("edge-0", "unhealthy_seconds 90\nhas_been_healthy 1"),
+            edge("edge-1", "unhealthy_seconds 2\nhas_been_healthy 0"),
+        ];
+        assert_eq!(overview_of([nodes]).verdict().seconds, Some(90));
     }
 
     #[test]

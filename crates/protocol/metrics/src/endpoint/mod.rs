@@ -28,11 +28,16 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 /// How the answer of a [degraded](Health::Degraded) node begins.
 pub const DEGRADED: &str = "degraded: ";
 
+/// The answer of a [drained](Health::Drained) edge.
+pub const DRAINED: &str = "drained\n";
+
 /// How much of its job a node can do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Health {
     /// All of it.
     Healthy,
+    /// All of it, but the operator wants its work to go elsewhere. It answers 503.
+    Drained,
     /// Part of it, and another node would do no better. It answers 200, so that a load balancer
     /// keeps it.
     Degraded(String),
@@ -47,6 +52,7 @@ impl Health {
         };
         match self {
             Self::Healthy => respond(StatusCode::OK, PLAIN, "ok\n"),
+            Self::Drained => respond(StatusCode::SERVICE_UNAVAILABLE, PLAIN, DRAINED),
             Self::Degraded(why) => {
                 respond(StatusCode::OK, PLAIN, format!("{DEGRADED}{}\n", reason(why)))
             }
@@ -70,6 +76,8 @@ metrics! {
         degraded_seconds: Gauge<f64, AtomicU64>,
         /// How long the node has been unhealthy, or 0.
         unhealthy_seconds: Gauge<f64, AtomicU64>,
+        /// 1 once the node has been healthy. Until then, a fault may be older than it knows.
+        has_been_healthy: Gauge,
     }
 }
 
@@ -111,6 +119,9 @@ async fn time_faults(faults: Faults, health: Arc<impl Fn() -> Health>) -> Infall
     let mut absent_at = [Instant::now(); 2];
     loop {
         let (now, health) = (Instant::now(), health());
+        if matches!(health, Health::Healthy | Health::Drained) {
+            faults.has_been_healthy.set(1);
+        }
         let found = [
             (&faults.degraded_seconds, matches!(health, Health::Degraded(_))),
             (&faults.unhealthy_seconds, matches!(health, Health::Unhealthy(_))),

@@ -16,6 +16,7 @@ pub fn with_fault(health: Health, fault: Option<String>) -> Health {
     match health {
         Health::Healthy => Health::Degraded(fault),
         Health::Degraded(why) => Health::Degraded(format!("{fault}; {why}")),
+        Health::Drained => Health::Unhealthy(format!("drained; {fault}")),
         Health::Unhealthy(why) => Health::Unhealthy(format!("{why}; {fault}")),
     }
 }

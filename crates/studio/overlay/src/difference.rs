@@ -1,0 +1,194 @@
+//! What must change for an overlay to match a layout file, and how much of that is safe at once.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::net::IpAddr;
+
+use anyhow::{Result, bail, ensure};
+use ridgeline_proof::{Addresses, Label, Member, Role, Standing};
+
+use crate::NodeSpec;
+
+/// One change of membership.
+#[derive(Clone, Debug)]
+pub enum Step {
+    /// The layout has a node that the overlay lacks.
+    Add(NodeSpec),
+    /// A node's outgoing addresses have changed.
+    Readdress(Member, Vec<IpAddr>),
+    /// The layout no longer has this node.
+    Expel(Member),
+}
+
+/// Nodes that stand in for each other.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Team {
+    Registry,
+    Origins(Option<Label>),
+    Relays(Role, Label),
+}
+
+impl Team {
+    fn of(member: &Member) -> Self {
+        match member.role {
+            Role::Registry => Self::Registry,
+            Role::Origin => Self::Origins(member.group.clone()),
+            role => Self::Relays(role, member.region.clone()),
+        }
+    }
+
+    /// Whether it keeps data by majority.
+    fn is_quorum(&self) -> bool {
+        !matches!(self, Self::Relays(..))
+    }
+}
+
+/// The steps from `members` to `layout`, additions first. A node that is draining stays so.
+pub fn difference(members: &[Member], layout: &[NodeSpec]) -> Result<Vec<Step>> {
+    let mut steps = Vec::new();
+    for spec in layout {
+        let Some(member) = members.iter().find(|member| member.id == spec.id) else {
+            spec.check_among(members)?;
+            steps.push(Step::Add(spec.clone()));
+            continue;
+        };
+        let (id, wanted) = (&spec.id, spec.without_key());
+        ensure!(!member.is_expelled(), "{id} was expelled for good: give the node a new id");
+        let fixed = |it: &Member| Addresses { outgoing: Vec::new(), ..it.addresses.clone() };
+        for (what, is_same) in [
+            ("role", wanted.role == member.role),
+            ("region", wanted.region == member.region),
+            ("group", wanted.group == member.group),
+            ("host or ports", fixed(&wanted) == fixed(member)),
+        ] {
+            if !is_same {
+                bail!("the {what} of {id} cannot change: give the node a new id");
+            }
+        }
+        if spec.outgoing != member.addresses.outgoing {
+            steps.push(Step::Readdress(member.clone(), spec.outgoing.clone()));
+        }
+    }
+    let is_listed = |member: &Member| layout.iter().any(|spec| spec.id == member.id);
+    let gone = members.iter().filter(|member| !member.is_expelled() && !is_listed(member));
+    steps.extend(gone.cloned().map(Step::Expel));
+    Ok(steps)
+}
+
+/// Gives each step with the reason why it must wait for a later run, if it must.
+///
+/// A new replica or origin counts toward majorities before it has any data. So each quorum changes
+/// by one node at a time, and only while the nodes that stay in it are whole. Nor does a relay go
+/// before those that stay in its region are serving.
+pub fn pace(
+    steps: Vec<Step>,
+    members: &[Member],
+    is_whole: impl Fn(&Member) -> bool,
+) -> Vec<(Step, Option<String>)> {
+    let leaves = |member: &Member| {
+        steps.iter().any(|step| matches!(step, Step::Expel(gone) if gone.id == member.id))
+    };
+    let mut changed = BTreeSet::new();
+    let mut obstacle = |step: &Step| {
+        let (team, is_new) = match step {
+            Step::Add(spec) => (Team::of(&spec.without_key()), true),
+            Step::Expel(member) => (Team::of(member), false),
+            Step::Readdress(..) => return None,
+        };
+        let present = members.iter().filter(|it| !it.is_expelled() && Team::of(it) == team);
+        let mut staying =
+            present.clone().filter(|it| it.standing == Standing::Active && !leaves(it));
+        if is_new && (!team.is_quorum() || present.count() == 0) {
+            changed.insert(team.clone());
+            return None;
+        } else if changed.contains(&team) {
+            return Some("an earlier step must take effect first".to_owned());
+        } else if team.is_quorum() {
+            changed.insert(team.clone());
+            if !is_new && staying.clone().count() == 0 {
+                return Some(
+                    "no other node would have its data; `overlay expel` allows that".into(),
+                );
+            }
+        }
+        staying.find(|peer| !is_whole(peer)).map(|peer| format!("{} must be healthy", peer.id))
+    };
+    steps.iter().map(|step| (step.clone(), obstacle(step))).collect()
+}
+
+impl Step {
+    /// Makes `members` what they will be after it, but for a new node's key.
+    pub fn foresee(&self, members: &mut Vec<Member>) {
+        match self {
+            Self::Add(spec) => members.push(spec.without_key()),
+            Self::Expel(gone) => members.retain(|member| member.id != gone.id),
+            Self::Readdress(changed, outgoing) => {
+                let member = members.iter_mut().filter(|member| member.id == changed.id);
+                member.for_each(|member| member.addresses.outgoing = outgoing.clone());
+            }
+        }
+    }
+}
+
+impl fmt::Display for Step {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Add(NodeSpec { id, role, region, host, .. }) => {
+                write!(f, "add {id}: {role} in {region}, at {}", host.first)
+            }
+            Self::Readdress(member, _) => {
+                write!(f, "change the outgoing addresses of {}", member.id)
+            }
+            Self::Expel(member) => write!(f, "expel {}, for good", member.id),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each id begins with its role, and ends in a digit of its own.
+    fn specs(ids: &str) -> Vec<NodeSpec> {
+        let spec = |id: &str| {
+            let (role, host) = id.split_once('-').unwrap();
+            let text = format!("id='{id}'\nrole='{role}'\nregion='r'\nhost='192.0.2.{host}'");
+            toml::from_str(&text).unwrap()
+        };
+        ids.split(' ').map(spec).collect()
+    }
+
+    /// The steps that need not wait.
+    fn due(members: &str, layout: &str, unwell: &str) -> Vec<String> {
+        let members = Vec::from_iter(specs(members).iter().map(NodeSpec::without_key));
+        let steps = difference(&members, &specs(layout)).unwrap();
+        let plan = pace(steps, &members, |member| member.id.as_str() != unwell);
+        let due = plan.into_iter().filter(|(_, obstacle)| obstacle.is_none());
+        due.map(|(step, _)| step.to_string().split([':', ',']).next().unwrap().to_owned()).collect()
+    }
+
+    #[test]
+    fn the_only_copy_is_never_expelled() {
+        assert_eq!(due("origin-1", "origin-2 origin-3", ""), ["add origin-2"]);
+        assert_eq!(due("origin-1 origin-2", "origin-2", "origin-2"), [""; 0]);
+        assert_eq!(due("origin-1 origin-2", "origin-2", ""), ["expel origin-1"]);
+        assert_eq!(due("origin-1 edge-2", "edge-2", ""), [""; 0]);
+    }
+
+    #[test]
+    fn a_dead_replica_can_be_replaced_and_a_new_group_comes_at_once() {
+        let three = "registry-1 registry-2 registry-3";
+        assert_eq!(
+            due(three, "registry-1 registry-2 registry-4", "registry-3"),
+            ["add registry-4"]
+        );
+        assert_eq!(due("edge-1", "edge-1 origin-2 origin-3 origin-4", "").len(), 3);
+    }
+
+    #[test]
+    fn relays_change_together_but_none_goes_before_its_successors_serve() {
+        assert_eq!(due("edge-1", "edge-2 edge-3", ""), ["add edge-2", "add edge-3"]);
+        assert_eq!(due("edge-1 edge-2 edge-3", "edge-3", "edge-3"), [""; 0]);
+        assert_eq!(due("edge-1 edge-2 edge-3", "edge-3", "").len(), 2);
+    }
+}

@@ -1,0 +1,124 @@
+//! `overlay apply`, and watchers that follow what it changes.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
+use ridgeline_proof::Member;
+use serde_json::Value;
+
+use super::{Running, small_overlay};
+use crate::common::{Overlay, eventually};
+
+impl Overlay {
+    fn members(&self) -> Vec<Member> {
+        self.config().members().unwrap()
+    }
+
+    /// The overlay as lines of a layout file.
+    pub(super) fn layout(&self) -> Vec<String> {
+        let line = |Member { id, role, region, addresses, .. }: Member| {
+            let (host, port) = (addresses.control.ip(), addresses.control.port());
+            format!(
+                "id = '{id}', role = '{role}', region = '{region}', host = '{host}', port = {port}"
+            )
+        };
+        self.members().into_iter().filter(|member| !member.is_expelled()).map(line).collect()
+    }
+
+    pub(super) fn new_line(&mut self, id: &str, role: &str) -> String {
+        let port = self.claim_ports().unwrap();
+        format!(
+            "id = '{id}', role = '{role}', region = 'region-0', host = '127.0.0.1', port = {port}"
+        )
+    }
+
+    pub(super) fn apply(&self, layout: &[String], options: &[&str]) -> crate::common::Outcome {
+        let nodes: String = layout.iter().map(|line| format!("{{ {line} }},\n")).collect();
+        fs::write(self.path("layout.toml"), format!("nodes = [\n{nodes}]")).unwrap();
+        self.ridgeline(&[&["overlay", "apply", "layout.toml"], options].concat())
+    }
+
+    pub(super) fn start_issued(&mut self, id: &str) {
+        let member = self.members().into_iter().find(|member| member.id.as_str() == id).unwrap();
+        self.adopt(&member).unwrap();
+        self.wait_until_healthy(id).unwrap();
+    }
+
+    /// Runs `watch` on an exported folder, and gives its URL.
+    #[cfg(feature = "program-tests")]
+    pub(super) fn start_watcher(&self) -> (Running, String) {
+        self.line("overlay export watcher watcher").succeeds();
+        start_watch(
+            self.command().args(["watch", "--config"]).arg(self.path("watcher/ridgeline.toml")),
+        )
+    }
+}
+
+fn start_watch(watch: &mut Command) -> (Running, String) {
+    watch.args(["--json", "--listen", "127.0.0.1:0"]).stdout(Stdio::piped());
+    let (mut process, mut line) = (watch.spawn().map(Running).unwrap(), String::new());
+    BufReader::new(process.0.stdout.as_mut().unwrap()).read_line(&mut line).unwrap();
+    let report: Value = serde_json::from_str(&line).unwrap();
+    (process, report["url"].as_str().unwrap().to_owned())
+}
+
+fn fetch(url: &str) -> (String, String) {
+    let output =
+        Command::new("curl").args(["-s", "--noproxy", "*", "-w", "%{http_code}", url]).output();
+    let mut body = String::from_utf8(output.unwrap().stdout).unwrap();
+    (body.split_off(body.len() - 3), body)
+}
+
+fn count(report: &Value, list: &str) -> usize {
+    report[list].as_array().unwrap().len()
+}
+
+#[test]
+fn apply_shows_its_plan_and_replaces_origins_one_at_a_time() {
+    let mut overlay = small_overlay();
+    let mut layout = overlay.layout();
+    assert_eq!(count(&overlay.apply(&layout, &["--yes"]).succeeds(), "steps"), 0);
+    layout.retain(|line| !line.contains("origin-0"));
+    layout.extend(["origin-a", "origin-b"].map(|id| overlay.new_line(id, "origin")));
+
+    let before = overlay.members();
+    assert!(
+        overlay.apply(&layout, &[]).succeeds()["steps"][0].to_string().contains("add origin-a")
+    );
+    assert_eq!(overlay.members(), before, "a plan changes nothing");
+    for id in ["origin-a", "origin-b"] {
+        eventually("it is issued", || {
+            overlay.apply(&layout, &["--yes"]).succeeds();
+            overlay.members().iter().any(|member| member.id.as_str() == id)
+        });
+        let again = overlay.apply(&layout, &["--yes"]).succeeds();
+        assert_eq!(count(&again, "steps"), 0, "{id} has no data yet: {again}");
+        assert!(overlay.layout().concat().contains("origin-0"));
+        overlay.start_issued(id);
+    }
+    eventually("nothing is left", || {
+        count(&overlay.apply(&layout, &["--yes"]).succeeds(), "later") == 0
+    });
+    assert_eq!(overlay.layout().len(), layout.len());
+    overlay.kill("origin-0").unwrap();
+    assert_eq!(overlay.curl("edge-0", "/studio/cold", &[]).0, 200);
+
+    layout[0] = layout[0].replace("region-0", "elsewhere");
+    assert!(overlay.apply(&layout, &["--yes"]).fails_with(1).contains("the region of"));
+}
+
+#[test]
+fn a_drained_edge_leaves_service_and_is_no_fault() {
+    let overlay = Overlay::start();
+    let mut watch = overlay.command();
+    let (_watcher, url) = start_watch(watch.arg("watch"));
+    let listed = |page: &str| fetch(&format!("{url}{page}")).1.contains("edge-0");
+    eventually("it is listed", || listed("edges.json"));
+    overlay.line("overlay drain edge-0").succeeds();
+    let healthz = format!("http://{}/healthz", overlay.node("edge-0").unwrap().admin);
+    eventually("it fails its health check", || fetch(&healthz).0 == "503");
+    eventually("it is out of service", || !listed("edges.json"));
+    assert!(listed("targets.json"));
+    overlay.line("status --check").succeeds();
+}
