@@ -43,7 +43,7 @@ pub(crate) fn votes(member: &Member) -> bool {
 
 /// The state of a new registry whose members are `seeds`.
 pub(crate) fn first_ledger(me: &Member, seeds: &[Member]) -> io::Result<Ledger> {
-    let listed = seeds.iter().find(|seed| seed.id == me.id && seed.serial > me.serial);
+    let listed = seeds.iter().find(|seed| seed.id == me.id && seed.serial >= me.serial);
     let me = listed.unwrap_or(me);
     let others = seeds.iter().filter(|seed| seed.id != me.id);
     let members = (1..).zip(others.clone().chain([me]).cloned()).collect();
