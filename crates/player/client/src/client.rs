@@ -7,6 +7,7 @@ use ridgeline_proof::{ChannelRow, KeyId, Name, RowProof, Time, codec};
 use ridgeline_wire::frame::CREDENTIAL_BYTES_MAX;
 use ridgeline_wire::{Ask, Span};
 
+use crate::choice::{Stripe, Want};
 use crate::edges::Edges;
 use crate::effort::Effort;
 use crate::inquiry::{Bulletins, Question};
@@ -31,6 +32,19 @@ pub(crate) struct Shared {
     pub readers: AtomicUsize,
     progressed: AtomicU64,
     bytes_received: AtomicU64,
+    payload_verified: AtomicU64,
+}
+
+/// Where a client's content has come from.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Usage {
+    /// The bytes of segments that each edge has sent, by its id.
+    pub by_edge: Vec<(String, u64)>,
+    /// Those that were not used: two edges sent them, they were false, or nobody read them.
+    pub fetched_twice: u64,
+    /// The links that were opened.
+    pub connections: u64,
 }
 
 impl Shared {
@@ -45,6 +59,10 @@ impl Shared {
         self.count(bytes);
     }
 
+    pub fn count_payload(&self, bytes: usize) {
+        self.payload_verified.fetch_add(bytes as u64, Ordering::Relaxed);
+    }
+
     /// Counts bytes that are no progress by themselves: an edge could send one proof for ever.
     pub fn count(&self, bytes: usize) {
         self.bytes_received.fetch_add(bytes as u64, Ordering::Relaxed);
@@ -57,6 +75,7 @@ impl Client {
         if config.edges.is_empty() && config.spares() == (&[], &[]) {
             return Err(Error::NoEdges);
         }
+        config.check_region()?;
         // No edge would read it, and a bad ticket counts as none.
         if config.ticket.len() > CREDENTIAL_BYTES_MAX {
             tracing::warn!("{}; going on without it", Error::TicketTooLong(config.ticket.len()));
@@ -72,6 +91,7 @@ impl Client {
             readers: AtomicUsize::new(0),
             progressed: AtomicU64::new(0),
             bytes_received: AtomicU64::new(0),
+            payload_verified: AtomicU64::new(0),
         })))
     }
 
@@ -79,6 +99,7 @@ impl Client {
     /// While a lease holds, this takes one round trip.
     pub async fn open(&self, name: &Name) -> Result<File, Error> {
         let effort = &mut Effort::new(&self.0);
+        effort.want = Want::Record(Some(Stripe::of(&name.id(), 0)));
         let mut file = File::find(effort, name, Time::ZERO).await?;
         file.permit(effort).await?;
         Ok(file)
@@ -88,7 +109,10 @@ impl Client {
     /// because the first segments travel while the proofs do.
     pub async fn get(&self, name: &Name) -> Result<Reader, Error> {
         let effort = &mut Effort::new(&self.0);
+        let stripe = Stripe::of(&name.id(), 0);
+        effort.want = Want::Content(stripe, 0);
         let link = effort.link().await?;
+        effort.want = Want::Record(Some(stripe));
         let span = Span::starting(0..HEAD_START_SEGMENTS);
         let early = link.ask(Ask::Run { name: name.id(), span });
         if self.0.keys.is_empty() {
@@ -97,6 +121,7 @@ impl Client {
             let table = effort.bulletin(Time::ZERO).await?.bulletin().tables.keys.root;
             let key = early.peek().and_then(|proof| proof.get(32..)?.first_chunk().copied());
             let ask = key.map(|key| Ask::Key { key: KeyId(key), table });
+            let link = effort.link().await?;
             effort.early = ask.map(|ask| (ask, link.ask(ask)));
         }
         let file = File::find(effort, name, Time::ZERO).await?;
@@ -111,6 +136,14 @@ impl Client {
             Ok(proof.check(&channel.id(), &bulletin.bulletin().tables.channels)?.release)
         });
         found.await
+    }
+
+    /// Where its content has come from so far. Bytes that await their reader count as unused.
+    pub fn usage(&self) -> Usage {
+        let (by_edge, connections) = self.0.edges.usage();
+        let sent: u64 = by_edge.iter().map(|(_, bytes)| bytes).sum();
+        let fetched_twice = sent.saturating_sub(self.0.payload_verified.load(Ordering::Relaxed));
+        Usage { by_edge, fetched_twice, connections }
     }
 
     /// The verified bytes received so far: segments, the proofs of their runs, and bindings.

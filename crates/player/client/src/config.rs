@@ -1,6 +1,8 @@
 //! What a player needs to know, and may choose.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
+use std::num::{NonZeroU32, NonZeroU64};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -8,8 +10,8 @@ use hyper_util::client::proxy::matcher::Matcher;
 use ridgeline_config::{ConfigError, Edge, Host, KnownEdges};
 use ridgeline_proof::{Hash, Label, PublicKey};
 
-use crate::Error;
 use crate::limits::TIMEOUT;
+use crate::{Error, Memory};
 
 /// How content travels from an edge. Either way it is verified alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,8 +47,14 @@ pub struct Config {
     /// An HTTP proxy's URL, in place of `HTTP_PROXY`, `HTTPS_PROXY` and `NO_PROXY`. An empty one
     /// means no proxy.
     pub proxy: Option<String>,
-    /// The region whose edges are tried first.
+    /// The region whose edges are tried first, until another is measured to be clearly nearer.
     pub region: Option<Label>,
+    /// How large an edge is beside the others, if not 1. Its share of content is in proportion.
+    pub edge_sizes: BTreeMap<Label, NonZeroU32>,
+    /// What has been measured of the regions and the line. A file keeps it beside `edge_cache`.
+    pub memory: Memory,
+    /// The bytes a second to take at most. No edge is added to a download that gets about as much.
+    pub line_rate: Option<NonZeroU64>,
     /// The only transport to use. By default it is the data port, and HTTP where that is blocked.
     pub via: Option<Via>,
     /// How long a call may go without progress. While edges say "busy", it waits three times that.
@@ -73,6 +81,9 @@ impl Config {
             edge_cache: None,
             proxy: None,
             region: None,
+            edge_sizes: BTreeMap::new(),
+            memory: Memory::default(),
+            line_rate: None,
             via: None,
             timeout: TIMEOUT,
             ticket: Vec::new(),
@@ -94,12 +105,28 @@ impl Config {
         let defaults = Self::new(file.anchor, known.current.clone());
         Ok(Self {
             region: file.region.clone(),
+            edge_sizes: file.edge_sizes.clone(),
+            memory: file.edge_cache().as_deref().map(Memory::beside).unwrap_or_default(),
             learn_edges: file.learns_edges(),
             edge_hosts: file.edge_hosts.clone(),
             edge_cache: file.edge_cache(),
             loaded: Some(known),
             ..defaults
         })
+    }
+
+    /// Refuses a misspelt region. One whose edges a program has left out, or that has only lost its
+    /// edges since the launcher was made, is no mistake.
+    pub(crate) fn check_region(&self) -> Result<(), Error> {
+        let loaded = self.loaded.iter().flat_map(|known| known.current.iter().chain(&known.older));
+        let known: BTreeSet<_> = loaded.chain(&self.edges).map(|edge| &edge.region).collect();
+        match &self.region {
+            Some(region) if !known.is_empty() && !known.contains(region) => {
+                let known = known.into_iter().map(Label::to_string).collect();
+                Err(Error::NoSuchRegion { region: region.to_string(), known })
+            }
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn learns(&self) -> bool {

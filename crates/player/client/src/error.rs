@@ -40,6 +40,14 @@ pub enum Error {
     /// The settings name no edge.
     #[error("the settings list no edge to download from")]
     NoEdges,
+    /// No edge that is known is in [`crate::Config::region`].
+    #[error("no edge is in the region {region}; the regions are {}", known.join(", "))]
+    NoSuchRegion {
+        /// The setting.
+        region: String,
+        /// The regions that have edges.
+        known: Vec<String>,
+    },
     /// Never returned: a ticket that is longer than any edge reads counts as none.
     #[error("a ticket has at most {CREDENTIAL_BYTES_MAX} bytes, and this one has {0}")]
     TicketTooLong(usize),
@@ -74,6 +82,8 @@ pub(crate) enum Fault {
     Silent,
     #[error("it is alive but does not deliver, as when the registry or the origins are down")]
     Withheld,
+    #[error("another edge is faster")]
+    Slow,
     #[error("it sent false data: {0}")]
     Lied(#[from] Invalid),
 }
@@ -85,6 +95,11 @@ impl From<io::Error> for Fault {
 }
 
 impl Fault {
+    /// Whether it says something of the name or the ask, and not only of the edge.
+    pub(crate) fn is_answer(self) -> bool {
+        self.refusal().is_some_and(|why| !matches!(why, Refusal::Busy | Refusal::Unavailable))
+    }
+
     pub(crate) fn refusal(self) -> Option<Refusal> {
         if let Self::Refused(refusal) = self { Some(refusal) } else { None }
     }

@@ -53,10 +53,11 @@ impl Question<'_> {
     /// Fetches the whole answer as of `bulletin`.
     async fn put(
         self,
-        link: &Arc<Link>,
+        link: Arc<Link>,
         bulletin: &Bulletin,
         mut early: Option<(Ask, Asked)>,
     ) -> Result<Bytes, Fault> {
+        let link = &link;
         let (tables, catalogue_size) = (&bulletin.tables, bulletin.catalogue.size);
         let ask = |page| match self {
             Self::Binding(name) => Ask::Entry { name: name.id(), catalogue_size, page },
@@ -113,12 +114,11 @@ impl Effort<'_> {
             if let Some(latest) = bulletins.latest(since) {
                 return Ok(latest);
             }
-            let link = self.link().await?;
             let nonce = Nonce { drawn: lease_clock(), value: Hash(random_bytes()) };
-            let mut asked = link.ask(Ask::Bulletin { nonce: nonce.value });
-            let confirmed = self
-                .bounded(asked.part())
-                .await?
+            let ask = Ask::Bulletin { nonce: nonce.value };
+            let (link, answer) =
+                self.race(|link| async move { link.ask(ask).part().await }).await?;
+            let confirmed = answer
                 .and_then(|bytes| Ok(codec::decode::<Attestation>(&bytes)?.check(anchor, &nonce)?));
             match confirmed {
                 Ok(confirmed) => {
@@ -147,9 +147,9 @@ impl Effort<'_> {
         let mut denials = 0;
         loop {
             let bulletin = self.bulletin(since).await?;
-            let link = self.link().await?;
-            let early = self.early.take_if(|_| matches!(question, Question::Key(_)));
-            let answer = self.bounded(question.put(&link, bulletin.bulletin(), early)).await?;
+            let mut early = self.early.take_if(|_| matches!(question, Question::Key(_)));
+            let put = |link| question.put(link, bulletin.bulletin(), early.take());
+            let (link, answer) = self.race(put).await?;
             let fault = match answer.and_then(|bytes| check(&bytes, &bulletin)) {
                 Ok(proven) => return Ok(proven),
                 Err(fault) => fault,

@@ -72,8 +72,6 @@ impl Key {
                 // If this fails the lease lapses, and the calls that need it say why.
                 let _ = key.prove(&mut Effort::new(&shared), drawn + RENEW_AFTER).await;
                 drop(alone);
-                // A renewal shows that the client is in lasting use.
-                shared.edges.come_home().await;
             });
         }
         true

@@ -18,8 +18,10 @@
 //! Calls need a Tokio runtime. To cancel one, drop its future or its [`Reader`].
 //!
 //! `reader` and `save` turn segments into bytes and files, `inquiry` and `keys` hold what is proven,
-//! `effort` decides what follows a setback, `edges` chooses whom to ask, and `link` carries asks.
+//! `choice` decides whom to ask, `effort` and `window` race records and segments among edges, `edges`
+//! holds the links, and `link` carries asks.
 
+pub mod choice;
 mod client;
 mod config;
 mod edges;
@@ -34,10 +36,12 @@ mod reader;
 mod resume;
 mod save;
 mod status;
+mod window;
 mod withdrawals;
 
-pub use client::Client;
+pub use client::{Client, Usage};
 pub use config::{Config, Via};
+pub use edges::Memory;
 pub use error::Error;
 pub use file::File;
 pub use reader::{Chunk, Reader};

@@ -54,85 +54,100 @@ pub const DENIALS_NEEDED: usize = 2;
 /// Proofs of retires that are kept. When full they are forgotten, and honest edges show them again.
 pub const WITHDRAWALS_MAX: usize = 4096;
 
-/// Edges that are greeted at the same moment. The first to answer is the nearest, and is used.
-pub const EDGES_PER_WAVE: usize = 3;
+/// Edges of each region that a survey times. The quicker counts, so one can neither hide nor delay it.
+pub const SURVEYED_EDGES: usize = 2;
 
-/// The time between such waves. Each recent failure also puts an edge back by one.
-pub const WAVE: Duration = Duration::from_millis(250);
+/// How long a first start waits for some region to answer the survey, before it asks any edge.
+pub const SURVEY_WAIT_MAX: Duration = Duration::from_secs(1);
 
-/// The waves that an edge's data port is put back by, for each such link after the first that has died.
-pub const WAVES_PER_DOUBT: u32 = 3;
+/// How long a survey's results hold, also for later processes.
+pub const SURVEY_EVERY: Duration = Duration::from_secs(30 * 60);
 
-/// The most of those deaths that count, so that the data port is still tried.
-pub const DOUBTS_MAX: u32 = 4;
+/// The least time between one process's surveys, when home is dark or seems to have moved.
+pub const SURVEY_PAUSE: Duration = Duration::from_secs(30);
 
-/// Ways to an edge that one search tries. If all fail, the next search takes others.
-pub const ROUTES_PER_SEARCH: usize = 16;
+/// Round trips that differ by less are alike, and no region nearer than this is sought.
+pub const NEAR: Duration = Duration::from_millis(10);
 
-/// How long a SYN may go unanswered before another connection is tried beside it. It is the least
-/// that RFC 8305 recommends.
-pub const REDIAL_EVERY: Duration = Duration::from_millis(100);
+/// Edges of the home region that fail in a row before it counts as dark. With a tenth of them
+/// frozen, that happens to one player in a thousand.
+pub const SILENT_EDGES_AT_HOME: u32 = 3;
 
-/// Attempts pending at once on one route. Past it, the kernel's own repeats remain.
-pub const DIALS_MAX: usize = 8;
+/// The same for another region: the edges of one survey.
+pub const SILENT_EDGES_ABROAD: u32 = SURVEYED_EDGES as u32;
 
-/// How long the data port may go unanswered before HTTP is tried too.
-pub const FALL_BACK_AFTER: Duration = Duration::from_millis(500);
+/// How long a dark region is passed over, from its latest failure.
+pub const DARK_FOR: Duration = Duration::from_secs(10);
 
-/// How long HTTP may go unanswered before HTTPS, which costs the edge more, is tried too.
-pub const TLS_AFTER: Duration = Duration::from_millis(250);
+/// The edges that share one stripe, or many small files. So many idle links are kept, too.
+pub const EDGES_AT_ONCE_MAX: usize = 4;
 
-/// How long one way to an edge may take to open.
-pub const CONNECT_WITHIN: Duration = Duration::from_secs(4);
+/// Links in use by all downloads together. Past it, content goes to the best edge that has one.
+pub const LINKS_MAX: usize = 2 * EDGES_AT_ONCE_MAX;
 
-/// How long a search then waits to be admitted. A connection that is given up sooner would still
-/// take its turn in an overloaded edge's queue, and the next would start at the back.
-pub const GREETING_WITHIN: Duration = Duration::from_secs(10);
+/// How often a link is opened for a small file, after the first few.
+pub const SMALL_DIAL_EVERY: Duration = Duration::from_secs(1);
 
-/// How often a client that is on HTTP, or in another region, tries a data port in its own again.
-pub const HOMECOMING_EVERY: Duration = Duration::from_secs(30);
+/// How long an edge is passed over after it said "busy".
+pub const BUSY_REST: Duration = Duration::from_secs(1);
 
-/// How long a call looks for another edge before it returns to one that refused it.
+/// The same after any other setback. Each further strike doubles it.
+pub const REST_FIRST: Duration = Duration::from_secs(2);
+
+/// The wait for a new link to an edge that has just failed, if no other is left. It doubles alike.
+pub const REDIAL_PAUSE: Duration = Duration::from_millis(15);
+
+/// The most doublings of those two: to about two minutes, and one second.
+pub const REST_DOUBLINGS_MAX: u32 = 6;
+
+/// The strikes that a lie counts as.
+pub const LIE_STRIKES: u32 = 3;
+
+/// How long after its rest an edge's strikes are kept.
+pub const STRIKES_FORGOTTEN: Duration = Duration::from_secs(120);
+
+/// They also go when one link has brought this much.
+pub const STRIKES_CLEARED_BY_BYTES: u64 = 4 << 20;
+
+/// How long a call keeps away from an edge that refused it, to hear another.
 pub const OTHER_EDGE_WITHIN: Duration = Duration::from_secs(1);
 
-/// How long an edge is left alone after sending something false. Each further lie doubles it.
-pub const SHUN_FIRST: Duration = Duration::from_millis(60);
-
-/// The most lies that double it: about a second.
-pub const SHUN_DOUBLINGS_MAX: u32 = 4;
-
-/// How long an edge's failures and lies count against it, from the latest.
-pub const GRUDGE: Duration = Duration::from_secs(120);
-
-/// The pause after a first setback. It doubles with each further one, up to [`PAUSE_MAX`].
+/// The pause after a call's first setback. It doubles with each further one, up to [`PAUSE_MAX`].
 pub const PAUSE_FIRST: Duration = Duration::from_millis(2);
 
 /// See [`PAUSE_FIRST`].
 pub const PAUSE_MAX: Duration = Duration::from_millis(250);
 
-/// The longest pause between two searches that find no edge. The first is [`PAUSE_MAX`].
-pub const SEARCH_PAUSE_MAX: Duration = Duration::from_secs(1);
+/// "Stale" answers in a row before a call tries another edge.
+pub const STALE_ANSWERS_MAX: u32 = 10;
 
-/// "Busy" or "stale" answers in a row before a call tries another edge: about a second's worth.
-pub const DELAYS_MAX: u32 = 10;
-
-/// Links kept open. Past it, the one that was preferred longest ago closes when its asks end.
-pub const LINKS_MAX: usize = 4;
+/// How often the same segments change edges to save time. After that they do so only when they must.
+pub const EARLY_RETRIES_MAX: u32 = 3;
 
 /// How often a link with open asks checks on them.
 pub const TICK: Duration = Duration::from_millis(100);
+
+/// How often a call that waits considers asking another edge too.
+pub const REVIEW_EVERY: Duration = Duration::from_millis(40);
+
+/// The least time between two looks at all links, however many calls there are.
+pub const OBSERVE_EVERY: Duration = Duration::from_millis(5);
 
 /// After this silence a link sends a request that does nothing. The edge may be waiting, for up to
 /// seconds, for an acknowledgement that a flood has displaced. The request carries another, and TCP
 /// repeats it until it arrives.
 pub const NUDGE_AFTER: Duration = TICK.saturating_mul(2);
 
-/// How long an edge may send no byte, not even a sign of life, before another is sought.
-pub const SILENCE: Duration = Duration::from_millis(600);
+/// How long a new link's greeting may take, besides four round trips, before its asks also go to
+/// another edge of the region.
+pub const GREETING: Duration = Duration::from_millis(40);
 
-/// How long it may send nothing for the ask that is first in line. It leaves time to renew a lease
-/// elsewhere.
-pub const STALL: Duration = Duration::from_secs(2);
+/// How long an edge may send no byte, not even a sign of life, before they go to any other edge too.
+pub const SILENCE: Duration = Duration::from_millis(400);
+
+/// The same if it only sends nothing for the ask that is first in line. It outlasts a cold edge's
+/// fetch from a far origin, and leaves time to renew a lease elsewhere.
+pub const STALL: Duration = Duration::from_millis(1500);
 
 /// The data that may arrive before a record is timed. It was in the edge's send buffer already.
 pub const BYTES_BEFORE_RECORD_MAX: usize = 512 << 10;
@@ -143,48 +158,92 @@ pub const SILENCE_ROUND_TRIPS: u32 = 3;
 /// How long a silent link's own edge is spared a second connection, in case it is only overloaded.
 pub const RECONNECT_AFTER: Duration = Duration::from_secs(2);
 
-/// Searches in a row, for links in trouble, before a client waits longer than [`SILENCE`]. Each
-/// further one doubles the wait.
-pub const RESCUES_FREE: u32 = 2;
+/// Links that are opened because others are late, before each further one doubles those waits. It
+/// is enough to leave a dark region, for content and for records.
+pub const ALARMS_FREE: u32 = 10;
 
-/// The most doublings of that wait.
-pub const RESCUE_DOUBLINGS_MAX: u32 = 4;
+/// A link that is opened for a stall counts as so many, since all edges may wait for one origin.
+pub const ALARMS_PER_STALL: u32 = 4;
 
-/// Searches are in a row if they are closer together than this.
-pub const RESCUES_FORGOTTEN: Duration = Duration::from_secs(20);
+/// One such link is forgotten in this time.
+pub const ALARMS_FADE_EVERY: Duration = Duration::from_secs(2);
 
-/// The longest round trip that those waits allow for. A longer handshake was held up by a loss.
+/// The most doublings of those waits.
+pub const PATIENCE_DOUBLINGS_MAX: u32 = 3;
+
+/// The round trip that is assumed until one is measured.
+pub const ROUND_TRIP_GUESS: Duration = Duration::from_millis(100);
+
+/// The longest round trip that waits allow for. A longer handshake was held up by a loss.
 pub const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
 
-/// The shortest time over which a link's rate is measured.
-pub const RATE_PERIOD: Duration = Duration::from_millis(1500);
+/// The shortest time over which the line's rate is measured.
+pub const RATE_PERIOD: Duration = Duration::from_millis(300);
 
-/// The bytes a second from which no faster edge is sought: 100 Mbit/s.
-pub const FAST_ENOUGH: f64 = 12.5e6;
+/// The same in round trips, since TCP starts slowly.
+pub const RATE_ROUND_TRIPS: u32 = 10;
 
-/// How long, on average, a link is known to be slower than that before another edge is tried.
-pub const TRIAL_FIRST_AFTER: Duration = Duration::from_millis(1500);
+/// The share of its capacity from which a line counts as full, and no edge is added.
+pub const LINE_FULL: f64 = 0.75;
 
-/// How many times faster the other edge must be.
-pub const TRIAL_GAIN: f64 = 2.0;
+/// The bytes a second that any line is suspected of carrying, until it has shown otherwise.
+pub const LINE_GUESS: f64 = 1e6;
 
-/// For how long it must keep that up.
-pub const TRIAL_TIME: Duration = Duration::from_millis(500);
+/// How long a line of unknown capacity is in use before an edge is added to find it. It is also the
+/// pause after one that did not help, which doubles each time.
+pub const WIDEN_FIRST_AFTER: Duration = Duration::from_millis(1500);
 
-/// Its head start, besides six round trips. A trial that fails lasts little longer than this.
-pub const TRIAL_GRACE: Duration = Duration::from_millis(150);
+/// The longest such pause, and how long a line that seems full is in use before that is tested.
+pub const WIDEN_PAUSE_MAX: Duration = Duration::from_secs(60);
 
-/// The pause after a first trial. Each further one makes it four times longer.
-pub const TRIAL_PAUSE: Duration = Duration::from_secs(15);
+/// How many times faster the download must get for an added edge to be kept.
+pub const WIDEN_GAIN: f64 = 1.2;
 
-/// The longest such pause.
-pub const TRIAL_PAUSE_MAX: Duration = Duration::from_secs(120);
+/// How long it is then kept. If the line is not full without it, it is added again.
+pub const NARROW_AFTER: Duration = Duration::from_secs(5);
+
+/// How many times sooner another edge must promise segments for them to be asked for twice.
+pub const OUTRUN_GAIN: f64 = 1.5;
+
+/// The longest queue that this edge may have, so that a race is soon decided.
+pub const HELPER_QUEUE_MAX: Duration = Duration::from_millis(100);
+
+/// The segments within which a rival must get ahead, and so the most that one race brings twice.
+pub const RACE_SEGMENTS: u32 = 8;
+
+/// The share of all bytes that may come twice. Past it, only a faltering edge is raced.
+pub const TWICE_SHARE_MAX: f64 = 0.02;
+
+/// The bytes that may come twice besides that share.
+pub const TWICE_FREE_BYTES: u64 = 64 << 10;
+
+/// How long a SYN to an edge at an unknown distance may go unanswered before another connection is
+/// tried beside it, as RFC 8305 recommends. At a known distance it is one and a half round trips.
+pub const REDIAL_FIRST: Duration = Duration::from_millis(250);
+
+/// The least such wait, which is also that RFC's.
+pub const REDIAL_MIN: Duration = Duration::from_millis(100);
+
+/// Attempts on one way to an edge. Past it, the kernel's own repeats remain.
+pub const DIALS_MAX: usize = 8;
+
+/// How long the data port may go unanswered before HTTP is tried too.
+pub const FALL_BACK_AFTER: Duration = Duration::from_millis(500);
+
+/// How long HTTP may go unanswered before HTTPS, which costs the edge more, is tried too.
+pub const TLS_AFTER: Duration = Duration::from_millis(250);
 
 /// How long a proxy may go unanswered before the data port is tried without it.
 pub const AROUND_PROXY_AFTER: Duration = Duration::from_secs(2);
 
-/// How long the known edges may go unanswered before the configured host names are tried too.
-pub const HOSTS_AFTER: Duration = Duration::from_secs(1);
+/// How long a way that got through in place of the usual one is tried first for other edges.
+pub const DETOUR_FOR: Duration = Duration::from_secs(60);
+
+/// How long one way to an edge may take to connect.
+pub const CONNECT_WITHIN: Duration = Duration::from_secs(4);
+
+/// The least time between two writes of what has been measured. The last is made at the end.
+pub const REMEMBER_EVERY: Duration = Duration::from_secs(5);
 
 /// The addresses of one host name that one attempt tries, drawn at random.
 pub const HOST_ADDRESSES_MAX: usize = 12;

@@ -1,20 +1,26 @@
 //! Ranges of a file as a stream of verified bytes, with runs asked for well ahead.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::ops::Range;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::task::Poll;
 
 use bytes::{Buf, Bytes};
-use ridgeline_proof::limits::SEGMENT_BYTES;
+use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
 use ridgeline_proof::{Invalid, ProvenRun, Stretch, Time, VerifiedSegments};
-use ridgeline_wire::{Ask, Refusal, Span};
+use ridgeline_wire::{Refusal, STRIPE_RUNS, Span};
+use tokio::time::{Instant, Sleep, sleep};
 
+use crate::choice::{Stripe, Want};
 use crate::effort::Effort;
 use crate::error::Fault;
 use crate::inquiry::lease_clock;
-use crate::limits::{HEAD_START_SEGMENTS, READ_AHEAD_MIN, READER_ASKS_MAX};
-use crate::link::{Asked, Link};
+use crate::limits::{HEAD_START_SEGMENTS, READ_AHEAD_MIN, READER_ASKS_MAX, REVIEW_EVERY};
+use crate::link::Asked;
+use crate::window::{Pending, Window};
 use crate::{Error, File};
 
 const SEGMENT: u64 = SEGMENT_BYTES as u64;
@@ -37,51 +43,33 @@ pub struct Reader {
     /// The segments that have not been asked for. No range is empty.
     unasked: VecDeque<Range<u32>>,
     /// The segments between the two, in order.
-    window: VecDeque<Pending>,
+    window: Window,
+    /// When the window is next reviewed.
+    review: Option<Pin<Box<Sleep>>>,
     /// How many segments the window holds, and how many it should.
     ahead: usize,
     ahead_wanted: usize,
+    last_want: Option<Want>,
     /// The run that was proved last.
     proof: Option<ProvenRun>,
     /// The segment that the last chunk came from, which the next range may share.
     current: Option<VerifiedSegments>,
 }
 
-/// An ask for segments of one run.
-#[derive(Debug)]
-struct Pending {
-    asked: Asked,
-    /// Those that have not been verified. Never empty.
-    segments: Range<u32>,
-    /// Whether the answer's proof has been taken.
-    proved: bool,
-    /// The payloads of the first of `segments`, as far as they have been taken from the link.
-    arrived: Bytes,
-}
-
-impl Pending {
-    fn new(asked: Asked, segments: Range<u32>) -> Self {
-        Self { asked, segments, proved: false, arrived: Bytes::new() }
-    }
-
-    fn ask(link: &Arc<Link>, file: &File, segments: Range<u32>) -> Self {
-        let span = Span::starting(segments);
-        Self::new(link.ask(Ask::Run { name: file.bound.name_id(), span }), span.indexes())
-    }
-}
-
 impl Reader {
     pub(crate) fn new(file: File, mut wanted: VecDeque<Range<u64>>) -> Self {
         wanted.retain(|range| !range.is_empty());
         file.shared.readers.fetch_add(1, Ordering::Relaxed);
-        let (unasked, window) = (segments_of(&wanted), VecDeque::new());
+        let (unasked, window) = (segments_of(&wanted), Window::new(file.bound.name_id()));
         Self {
             file,
             unasked,
             wanted,
             window,
+            review: None,
             ahead: 0,
             ahead_wanted: 1,
+            last_want: None,
             proof: None,
             current: None,
         }
@@ -94,14 +82,18 @@ impl Reader {
         effort: &mut Effort<'_>,
     ) -> Result<Self, Error> {
         let mut reader = file.read(..)?;
-        // The edge may have refused only because it had yet to hear of a new name.
-        if !matches!(early.outcome(), Some(Err(_)))
-            && let Some(segments) = reader.next_unasked(HEAD_START_SEGMENTS)
-        {
-            reader.window.push_back(Pending::new(early, segments));
+        match early.outcome() {
+            // The edge may have refused only because it had yet to hear of a new name.
+            Some(Err(fault)) if fault.is_answer() => {}
+            Some(Err(fault)) => effort.shared.edges.blame(&early.link, fault),
+            _ => {
+                let first = reader.next_unasked(HEAD_START_SEGMENTS);
+                let first = first.map(|(want, segments)| Pending::new(early, want, segments));
+                reader.window.pending.extend(first);
+            }
         }
         if !reader.unasked.is_empty() {
-            reader.ask_ahead(&effort.link().await?);
+            reader.ask_ahead();
         }
         reader.permit(effort).await?;
         Ok(reader)
@@ -171,7 +163,7 @@ impl Reader {
         // Most segments came with the one before. A failure here is met again below.
         if !self.holds(index)
             && !self.is_running_low()
-            && !self.window[0].arrived.is_empty()
+            && !self.window.pending[0].arrived.is_empty()
             && let Ok(now) = self.admit()
             && self.file.key.is_leased(now.counting_pauses(), &self.file.shared)
         {
@@ -186,7 +178,7 @@ impl Reader {
                 return Ok(self.current.as_ref().expect("just seen"));
             }
             if self.is_running_low() {
-                self.ask_ahead(&effort.link().await?);
+                self.ask_ahead();
             }
             if !leased {
                 self.permit(effort).await?;
@@ -203,19 +195,48 @@ impl Reader {
 
     /// Takes one step towards making the first segment of the window the current one.
     async fn receive(&mut self, effort: &Effort<'_>) -> Result<Result<(), Fault>, Error> {
-        let first = self.window.front_mut().expect("a wanted segment is asked for");
-        if first.arrived.is_empty() {
-            match effort.bounded(first.asked.part()).await? {
-                Ok(part) if first.proved => first.arrived = part,
-                Ok(proof) => return Ok(self.prove(&proof).map_err(Fault::Lied)),
-                Err(fault) => return Ok(Err(fault)),
+        if self.window.pending[0].arrived.is_empty() {
+            let (part, first) = (self.next_part(effort).await?, &mut self.window.pending[0]);
+            match part {
+                None => return Ok(Ok(())),
+                Some(Ok(mut part)) if first.proved => {
+                    let skipped = (first.skipped as usize).min(part.len() / SEGMENT_BYTES);
+                    part.advance(skipped * SEGMENT_BYTES);
+                    (first.arrived, first.skipped) = (part, first.skipped - skipped as u32);
+                    if first.arrived.is_empty() {
+                        return Ok(Ok(()));
+                    }
+                }
+                Some(Ok(proof)) => return Ok(self.prove(&proof).map_err(Fault::Lied)),
+                Some(Err(fault)) => return Ok(Err(fault)),
             }
         }
         Ok(self.admit().map(drop).map_err(Fault::Lied))
     }
 
+    /// The next part of the first ask, or `None` if it was time to review the window instead.
+    async fn next_part(
+        &mut self,
+        effort: &Effort<'_>,
+    ) -> Result<Option<Result<Bytes, Fault>>, Error> {
+        let review = self.review.get_or_insert_with(|| Box::pin(sleep(REVIEW_EVERY)));
+        let first = &mut self.window.pending[0];
+        let part = poll_fn(|context| match first.asked.poll_part(context) {
+            Poll::Pending => review.as_mut().poll(context).map(|()| None),
+            part => part.map(Some),
+        });
+        let part = part.await;
+        if part.is_none() {
+            let now = Time::now();
+            review.as_mut().reset(Instant::now() + REVIEW_EVERY);
+            effort.time_left(now)?;
+            self.window.review(now, &self.file.shared.edges);
+        }
+        Ok(part)
+    }
+
     fn prove(&mut self, encoded: &[u8]) -> Result<(), Invalid> {
-        let (File { bound, key, shared }, first) = (&self.file, &mut self.window[0]);
+        let (File { bound, key, shared }, first) = (&self.file, &mut self.window.pending[0]);
         if !self.proof.as_ref().is_some_and(|run| run.indexes().contains(&first.segments.start)) {
             let run = Span::starting(first.segments.clone()).run();
             let root = |stretch: Stretch| key.root(stretch.tree);
@@ -232,78 +253,92 @@ impl Reader {
     /// Verifies one segment, just before the caller reads it from the processor's cache. Returns
     /// the time.
     fn admit(&mut self) -> Result<Time, Invalid> {
-        let (first, proof) = (&mut self.window[0], self.proof.as_ref().expect("it comes first"));
+        let (first, proof) =
+            (&mut self.window.pending[0], self.proof.as_ref().expect("it comes first"));
         let payload = first.arrived.slice(..first.arrived.len().min(SEGMENT_BYTES));
         let segment = proof.admit(first.segments.start, payload)?;
         let (now, length) = (Time::now(), segment.payloads().len());
         self.file.shared.progress(now, length);
+        self.file.shared.count_payload(length);
         first.arrived.advance(length);
         first.segments.start += 1;
-        self.window.pop_front_if(|first| first.segments.is_empty());
+        self.window.pending.pop_front_if(|first| first.segments.is_empty());
         (self.current, self.ahead) = (Some(segment), self.ahead - 1);
         Ok(now)
     }
 
     /// Asks again for the first run of the window, and for all that is likely to fail alike.
     async fn recover(&mut self, effort: &mut Effort<'_>, mut fault: Fault) -> Result<(), Error> {
-        let blamed = self.window[0].asked.link.clone();
+        let first = &mut self.window.pending[0];
+        let blamed = first.asked.link.clone();
         // If this call is cancelled, the next must not take the rest of the answer for its start.
-        self.window[0].asked.fail(fault);
-        self.window[0].arrived.clear();
+        first.asked.fail(fault);
+        first.arrived.clear();
         // An honest edge sends this too, if it and we disagree on who signed the name last.
         if fault == Fault::Lied(Invalid::OtherKey) {
             fault = Fault::Refused(Refusal::Revoked);
         }
         if matches!(fault.refusal(), Some(Refusal::Revoked | Refusal::NotFound)) {
             let (now, mut file) = (lease_clock(), self.file.clone());
+            effort.want = Want::RecordFrom(blamed.edge);
             file.key.refresh(effort, now).await?;
             file.find_again(effort, now).await?;
             if self.adopt(file) {
                 return Ok(());
             }
         }
-        effort.setback(&blamed, fault).await?;
-        let link = effort.link().await?;
-        let (moved, lied) = (!Arc::ptr_eq(&link, &blamed), matches!(fault, Fault::Lied(_)));
-        for pending in &mut self.window {
-            let suspect = Arc::ptr_eq(&pending.asked.link, &blamed);
-            let again = match pending.asked.outcome() {
-                Some(Ok(())) => suspect && lied,
-                Some(Err(_)) => true,
-                None => suspect && moved,
-            };
-            if again {
-                *pending = Pending::ask(&link, &self.file, pending.segments.clone());
-            }
+        if matches!(fault, Fault::Lied(_)) {
+            self.window.distrust(&blamed);
         }
+        effort.setback(&blamed, fault).await?;
+        self.window.recover(Time::now(), &self.file.shared.edges);
         Ok(())
     }
 
     fn is_running_low(&self) -> bool {
         self.ahead < self.ahead_wanted
-            && self.window.len() < READER_ASKS_MAX
+            && self.window.pending.len() < READER_ASKS_MAX
             && !self.unasked.is_empty()
     }
 
-    /// Asks for this reader's share of what keeps `link` busy.
-    fn ask_ahead(&mut self, link: &Arc<Link>) {
-        let readers = self.file.shared.readers.load(Ordering::Relaxed).max(1);
-        self.ahead_wanted = (link.window() / readers).max(READ_AHEAD_MIN) / SEGMENT_BYTES;
+    /// Asks for this reader's share of what keeps the line busy.
+    fn ask_ahead(&mut self) {
+        let (now, shared) = (Time::now(), self.file.shared.clone());
+        let readers = shared.readers.load(Ordering::Relaxed).max(1);
+        self.ahead_wanted =
+            (shared.edges.window(now) / readers).max(READ_AHEAD_MIN) / SEGMENT_BYTES;
         while self.is_running_low()
-            && let Some(segments) = self.next_unasked(self.ahead_wanted as u32)
+            && let Some((want, segments)) = self.next_unasked(self.ahead_wanted as u32)
         {
-            self.window.push_back(Pending::ask(link, &self.file, segments));
+            let (link, name) = (shared.edges.link(now, want, &[]), self.file.bound.name_id());
+            self.window.pending.push_back(Pending::ask(&link, name, want, segments));
         }
     }
 
     /// Takes up to `most` segments of one run, which the caller puts in the window.
-    fn next_unasked(&mut self, most: u32) -> Option<Range<u32>> {
-        let range = self.unasked.front_mut()?;
-        let segments = Span::starting(range.start..range.end.min(range.start + most)).indexes();
-        range.start = segments.end;
+    fn next_unasked(&mut self, most: u32) -> Option<(Want, Range<u32>)> {
+        let range = self.unasked.front()?;
+        let span = Span::starting(range.start..range.end.min(range.start + most));
+        let (want, segments) = (self.want(span.run()), span.indexes());
+        self.unasked[0].start = segments.end;
         self.unasked.pop_front_if(|range| Range::is_empty(range));
         self.ahead += segments.len();
-        Some(segments)
+        Some((want, segments))
+    }
+
+    /// The stripe of the next run, and how much of it this reader wants.
+    fn want(&mut self, run: u32) -> Want {
+        let stripe = Stripe::of(&self.file.bound.name_id(), run);
+        if let Some(known @ Want::Content(last, _)) = self.last_want
+            && last == stripe
+        {
+            return known;
+        }
+        let start = run / STRIPE_RUNS * STRIPE_RUNS * RUN_SEGMENTS;
+        let all = start..start + STRIPE_RUNS * RUN_SEGMENTS;
+        let within = self.unasked.iter().take_while(|range| all.contains(&range.start));
+        let segments = within.take(RUN_SEGMENTS as usize).map(|it| it.end.min(all.end) - it.start);
+        *self.last_want.insert(Want::Content(stripe, u64::from(segments.sum::<u32>()) * SEGMENT))
     }
 }
 

@@ -1,6 +1,6 @@
 //! How a player learns where the edges are.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::net::{Ipv6Addr, SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
@@ -175,6 +175,31 @@ impl LearnedEdges {
     /// Replaces the file at `path`.
     pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
         let comment = "The edges that Ridgeline last heard of. It is safe to delete this file.";
+        file::write_toml(path, comment, self, Access::Shared)
+    }
+}
+
+/// What a player has measured, as it keeps it on disk.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Measurements {
+    version: Version,
+    /// When the regions are to be measured again.
+    pub expiry_unix_seconds: u64,
+    /// The most that the player's line was seen to carry.
+    pub line_bytes_per_second: Option<u64>,
+    /// By region.
+    pub round_trip_micros: BTreeMap<Label, u64>,
+}
+
+impl Measurements {
+    /// Reads the file at `path`.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        file::read_toml(path)
+    }
+
+    /// Replaces it.
+    pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
+        let comment = "How far away Ridgeline found each region. It is safe to delete this file.";
         file::write_toml(path, comment, self, Access::Shared)
     }
 }

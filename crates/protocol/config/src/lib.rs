@@ -15,7 +15,7 @@ use std::io;
 use std::path::PathBuf;
 
 pub use cluster::{ClusterFile, ClusterNode};
-pub use edges::{Edge, EdgeList, Host, KnownEdges, LearnedEdges};
+pub use edges::{Edge, EdgeList, Host, KnownEdges, LearnedEdges, Measurements};
 pub use keys::{KEY_LINE_PREFIX, KEY_VARIABLE, KeyFolder, PublisherKey, read_secret, write_secret};
 pub use members::listing_order;
 pub use node::{NodeSection, Seeds};

@@ -1,6 +1,8 @@
 //! `ridgeline.toml`: what an operator, a publisher or a launcher knows of an overlay.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use ridgeline_proof::{Label, PublicKey, SecretKey};
@@ -39,6 +41,9 @@ pub struct Config {
     pub edge_hosts: Vec<Host>,
     /// The file that learned edges are kept in, if not the default of [`Config::edge_cache`].
     pub edge_cache: Option<PathBuf>,
+    /// How large an edge is beside the others, by its id, if not 1.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub edge_sizes: BTreeMap<Label, NonZeroU32>,
     /// Edges to download from, besides those of `edge_list`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub edges: Vec<Edge>,
@@ -60,6 +65,7 @@ impl Config {
             edge_list: None,
             edge_hosts: Vec::new(),
             edge_cache: None,
+            edge_sizes: BTreeMap::new(),
             edges: Vec::new(),
             path: PathBuf::new(),
         }

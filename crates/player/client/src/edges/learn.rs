@@ -53,6 +53,7 @@ fn learn(shared: Arc<Shared>) -> BoxFuture<'static, ()> {
             let state = &mut *shared.edges.state.lock();
             state.members = Some(learned.members);
             state.roster.update(shared.config.pinned(), &edges);
+            state.choice.set_edges(&state.roster.candidates(&shared.config));
         }
         if let Some(path) = shared.config.edge_cache.clone()
             && let Err(error) = blocking(move || learned.save(&path)).await

@@ -1,51 +1,49 @@
-//! Which edge to ask: the open links, and the search for another.
+//! The links to edges. It opens and closes them as [`Choice`] decides, and tells it what they show.
 
 mod learn;
+mod memory;
 mod roster;
-mod trial;
-mod watch;
 
 use std::fmt::Display;
-use std::io;
+use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use ridgeline_proof::{Hash, Time};
-use tokio::time::{sleep, timeout};
+use ridgeline_wire::Refusal;
+use tokio::sync::Notify;
+use tokio::time::timeout;
 
-use self::roster::{Grudge, Roster};
-use self::trial::Trials;
-use crate::effort::jittered;
+pub use self::memory::Memory;
+use self::roster::Roster;
+use crate::choice::{Choice, Condition, Piece, Setback, Want};
 use crate::error::Fault;
-use crate::limits::{
-    CONNECT_WITHIN, GREETING_WITHIN, HOMECOMING_EVERY, LINKS_MAX, OTHER_EDGE_WITHIN, PAUSE_MAX,
-    SEARCH_PAUSE_MAX, SHUN_DOUBLINGS_MAX, SHUN_FIRST, SILENCE,
-};
-use crate::link::{Link, Route, Transport};
+use crate::limits::{OBSERVE_EVERY, REMEMBER_EVERY, REVIEW_EVERY};
+use crate::link::{Dialler, Link, Plan, Throttle, Transport};
 use crate::{Config, Error};
 
 #[derive(Debug)]
 pub(crate) struct Edges {
-    config: Arc<Config>,
     state: Mutex<State>,
-    /// Held during a search, so that a thousand calls open one link.
-    searching: tokio::sync::Mutex<()>,
+    news: Arc<Notify>,
 }
 
 #[derive(Debug)]
 struct State {
+    config: Arc<Config>,
     roster: Roster,
-    /// The preferred one first.
-    links: Vec<Arc<Link>>,
-    /// [`Edges::attended`], apart from what those links know.
+    choice: Choice,
+    /// One for each edge at most. A link that leaves this list lives on until its asks are dropped.
+    links: Vec<Held>,
+    throttle: Option<Arc<Throttle>>,
+    news: Arc<Notify>,
+    observed: Time,
+    connections: u64,
+    /// When an edge last said "busy" or sent segments.
     attended: Time,
-    next_homecoming: Time,
-    /// When a link in trouble last set off a search, and how many did in a row.
-    rescues: (Time, u32),
-    trials: Trials,
+    /// Whether there are measurements to write down, and when that may next be done.
+    has_news: bool,
+    next_save: Time,
     /// The root of the table of members that the roster reflects.
     members: Option<Hash>,
     /// When the table may next be fetched. `None` if edges are not to be learned.
@@ -53,26 +51,42 @@ struct State {
     trouble: Option<(Time, String)>,
 }
 
-impl State {
-    fn attended(&self) -> Time {
-        self.links.iter().map(|link| link.flowed()).fold(self.attended, Time::max)
-    }
+#[derive(Debug)]
+struct Held {
+    link: Arc<Link>,
+    /// The transport that it tries first, until it has opened.
+    expected: Option<Transport>,
 }
 
 impl Edges {
     pub fn new(config: Arc<Config>) -> Result<Self, Error> {
+        let (mut roster, news) = (Roster::new(&config)?, Arc::<Notify>::default());
         let state = State {
-            roster: Roster::new(&config, config.proxies()?),
+            choice: config.memory.recall(&config, &mut roster),
+            roster,
             links: Vec::new(),
+            throttle: config.line_rate.map(|rate| Arc::new(Throttle::new(rate))),
+            news: news.clone(),
+            observed: Time::ZERO,
+            connections: 0,
             attended: Time::ZERO,
-            next_homecoming: Time::ZERO,
-            rescues: (Time::ZERO, 0),
-            trials: Trials::default(),
+            has_news: false,
+            next_save: Time::now() + REMEMBER_EVERY,
             members: config.members_known(),
             next_lesson: config.learns().then_some(Time::ZERO),
             trouble: None,
+            config,
         };
-        Ok(Self { config, state: Mutex::new(state), searching: tokio::sync::Mutex::default() })
+        Ok(Self { state: Mutex::new(state), news })
+    }
+
+    /// The state, with a recent look at the links.
+    fn current(&self, now: Time) -> MutexGuard<'_, State> {
+        let mut state = self.state.lock();
+        if now >= state.observed + OBSERVE_EVERY {
+            state.observe(now);
+        }
+        state
     }
 
     /// How many edges are current.
@@ -80,164 +94,222 @@ impl Edges {
         self.state.lock().roster.count()
     }
 
-    /// The preferred open link to an edge that is not `avoided`.
-    pub fn open_link(&self, avoided: &[usize]) -> Option<Arc<Link>> {
-        let usable = |link: &&Arc<Link>| link.is_open() && !avoided.contains(&link.route.edge);
-        self.state.lock().links.iter().find(usable).cloned()
+    /// The payload bytes from each edge, and how many links were opened.
+    pub fn usage(&self) -> (Vec<(String, u64)>, u64) {
+        let state = self.state.lock();
+        (state.roster.tallies(), state.connections)
+    }
+
+    /// The bytes that all readers together should keep asked for.
+    pub fn window(&self, now: Time) -> usize {
+        self.current(now).choice.window()
     }
 
     /// When an edge last showed that waiting is worth while. It said "busy", or sent segments,
     /// which may have to wait for a bulletin or an earlier run before they can be verified.
     pub fn attended(&self) -> Time {
-        self.state.lock().attended()
+        self.current(Time::now()).attended
     }
 
-    /// Takes note of a "busy".
-    pub fn note_queued(&self, now: Time) {
-        self.state.lock().attended = now;
-    }
-
-    /// Opens a link, however long that takes. It is to an `avoided` edge only if no other answers.
-    pub async fn find_link(self: &Arc<Self>, mut avoided: &[usize]) -> Arc<Link> {
-        let mut pause = PAUSE_MAX;
-        loop {
-            if !avoided.is_empty() {
-                match timeout(OTHER_EDGE_WITHIN, self.search(avoided)).await {
-                    Ok(Some(link)) => return link,
-                    _ => avoided = &[],
-                }
-            }
-            if let Some(link) = self.search(avoided).await {
-                return link;
-            }
-            sleep(jittered(pause)).await;
-            pause = (2 * pause).min(SEARCH_PAUSE_MAX);
-        }
-    }
-
-    async fn search(self: &Arc<Self>, avoided: &[usize]) -> Option<Arc<Link>> {
-        let _alone = self.searching.lock().await;
-        if let Some(link) = self.open_link(avoided) {
-            return Some(link);
-        }
-        // To wait for the greeting costs a round trip, which only a sign of trouble is worth.
-        let routes = self.routes(avoided);
-        let doubtful = routes.len() > 1 && self.state.lock().roster.has_grudges(Time::now());
-        let greeting = (doubtful || !avoided.is_empty()).then_some(GREETING_WITHIN);
-        Some(self.adopt(self.race(routes, greeting).await?))
-    }
-
-    /// Tries routes, each after its own delay, and takes the first that opens. If `greeting` is
-    /// given, the edge must admit us within it: a frozen edge's kernel still completes handshakes.
-    async fn race(
-        &self,
-        routes: Vec<(Duration, Route)>,
-        greeting: Option<Duration>,
-    ) -> Option<Arc<Link>> {
-        let open = |route| async move {
-            let target = self.state.lock().roster.target(route);
-            let (target, proxy) = target.ok_or_else(|| io::Error::other("it has no such port"))?;
-            let opening = timeout(CONNECT_WITHIN, Link::open(&self.config, route, &target, proxy));
-            let link = Arc::new(opening.await.map_err(|_| io::Error::other(Fault::Silent))??);
-            if let Some(within) = greeting {
-                link.greeting(within).await.map_err(io::Error::other)?;
-            }
-            io::Result::Ok(link)
-        };
-        let attempt = |(delay, route): (Duration, Route)| async move {
-            if !delay.is_zero() {
-                sleep(delay).await;
-            }
-            (route, Box::pin(open(route)).await)
-        };
-        let mut attempts: FuturesUnordered<_> = routes.into_iter().map(attempt).collect();
-        while let Some((route, outcome)) = attempts.next().await {
-            match outcome {
-                Ok(link) => return Some(link),
-                Err(error) => {
-                    self.note(route.edge, error);
-                    self.begrudge(route.edge, |grudge| grudge.failures += 1);
-                }
+    /// The link to ask on. At a first start it waits for the nearest region to answer.
+    pub async fn find_link(&self, want: Want, avoided: &[usize]) -> Arc<Link> {
+        while self.is_searching(want) {
+            let mut news = pin!(self.news.notified());
+            news.as_mut().enable();
+            self.state.lock().observe(Time::now());
+            if self.is_searching(want) {
+                let _ = timeout(REVIEW_EVERY, news).await;
             }
         }
-        None
+        self.link(Time::now(), want, avoided)
     }
 
-    fn routes(&self, avoided: &[usize]) -> Vec<(Duration, Route)> {
-        self.state.lock().roster.routes(Time::now(), avoided)
+    fn is_searching(&self, want: Want) -> bool {
+        let (now, state) = (Time::now(), &mut *self.state.lock());
+        state.survey(now, want);
+        state.choice.is_searching(now)
     }
 
-    /// Leaves a link that was only the best to be had, if a better one opens now.
-    pub async fn come_home(self: &Arc<Self>) {
-        if let Some(route) = self.better_route()
-            && let Some(link) = self.race(vec![(Duration::ZERO, route)], Some(SILENCE)).await
-        {
-            self.adopt(link);
+    /// The link to ask on, which may still be opening.
+    pub fn link(&self, now: Time, want: Want, avoided: &[usize]) -> Arc<Link> {
+        let state = &mut *self.current(now);
+        state.drop_ended(now);
+        state.survey(now, want);
+        let edge = state.choice.pick(now, want, avoided);
+        state.link(now, edge)
+    }
+
+    /// Another link to ask on as well, if all that are `trying` are late.
+    pub fn relieve(&self, now: Time, want: Want, trying: &[&Arc<Link>]) -> Option<Arc<Link>> {
+        let state = &mut *self.current(now);
+        let traffic = Vec::from_iter(trying.iter().map(|link| (link.edge, link.traffic(now))));
+        let edge = state.choice.relieve(now, want, &traffic)?;
+        let (first, late) = traffic[0];
+        let is_stalled = state.choice.condition(now, first, &late) == Condition::Stalled;
+        state.note(now, first, if is_stalled { Fault::Withheld } else { Fault::Silent });
+        if edge == first {
+            state.links.retain(|held| held.link.edge != edge);
+            state.roster.note_death(edge);
         }
+        let link = state.link(now, edge);
+        state.survey(now, want);
+        Some(link)
     }
 
-    fn better_route(&self) -> Option<Route> {
-        let (now, current) = (Time::now(), self.open_link(&[])?.route);
-        let state = &mut *self.state.lock();
-        let due = now >= state.next_homecoming;
-        let route = due.then(|| state.roster.better_route(now, current))??;
-        state.next_homecoming = now + HOMECOMING_EVERY;
-        Some(route)
+    /// Whether the line has room for another edge.
+    pub fn has_room(&self, now: Time) -> bool {
+        self.current(now).choice.has_room()
     }
 
-    fn adopt(self: &Arc<Self>, link: Arc<Link>) -> Arc<Link> {
-        let (Route { edge, transport }, state) = (link.route, &mut *self.state.lock());
-        tracing::debug!(edge = state.roster.name(edge), ?transport, "connected");
-        let (edges, watched) = (Arc::downgrade(self), Arc::downgrade(&link));
-        tokio::spawn(watch::watch(edges, watched, link.health.clone()));
-        state.attended = state.attended();
-        state.links.retain(|other| other.is_open() && other.route != link.route);
-        state.links.insert(0, link.clone());
-        state.links.truncate(LINKS_MAX);
-        link
+    /// A link that would bring the piece much sooner.
+    pub fn outrun(&self, now: Time, want: Want, piece: Piece) -> Option<Arc<Link>> {
+        let state = &mut *self.current(now);
+        let edge = state.choice.outrun(now, want, piece)?;
+        Some(state.link(now, edge))
     }
 
-    /// Prefers any other open link from now on.
-    pub fn demote(&self, link: &Arc<Link>) {
-        self.state.lock().links.sort_by_key(|other| Arc::ptr_eq(other, link));
+    pub fn condition(&self, now: Time, link: &Link) -> Condition {
+        self.state.lock().choice.condition(now, link.edge, &link.traffic(now))
     }
 
-    /// Gives up a link that has failed.
-    pub fn close(&self, link: &Link) {
-        if link.close() {
-            self.begrudge(link.route.edge, |grudge| {
-                grudge.failures += 1;
-                grudge.direct_failures += u32::from(link.route.transport == Transport::Direct);
-            });
-        }
+    pub fn count_twice(&self, segments: u32) {
+        self.state.lock().choice.count_twice(segments);
     }
 
-    /// Gives up a link that carried something false. The wait before its edge is tried again stays
-    /// short, because anyone who can inject a TCP segment can make an honest edge seem to lie.
-    pub fn shun(&self, link: &Link) {
-        if link.close() {
-            self.begrudge(link.route.edge, |grudge| {
-                grudge.shunned_until =
-                    grudge.latest + SHUN_FIRST * (1 << grudge.lies.min(SHUN_DOUBLINGS_MAX));
-                grudge.lies += 1;
-                grudge.failures += 1;
-            });
-        }
+    /// Takes note of a fault, and closes the link if it is of no more use.
+    pub fn blame(&self, link: &Arc<Link>, fault: Fault) {
+        self.state.lock().blame(Time::now(), link, fault);
     }
 
-    fn begrudge(&self, edge: usize, change: impl FnOnce(&mut Grudge)) {
-        self.state.lock().roster.begrudge(Time::now(), edge, change);
-    }
-
-    /// Keeps a setback for the message of a call that times out.
-    pub fn note(&self, edge: usize, what: impl Display) {
-        let text = format!("{}: {what}", self.state.lock().roster.name(edge));
-        tracing::debug!("{text}");
-        self.state.lock().trouble = Some((Time::now(), text));
+    /// Keeps a fault for the message of a call that times out, and does nothing more about it.
+    pub fn note(&self, link: &Link, fault: Fault) {
+        self.state.lock().note(Time::now(), link.edge, fault);
     }
 
     pub fn trouble_since(&self, since: Time) -> String {
         let trouble = self.state.lock().trouble.clone().filter(|&(at, _)| at >= since);
         trouble.map_or_else(|| "no edge answered".to_owned(), |(_, text)| text)
+    }
+}
+
+impl State {
+    fn observe(&mut self, now: Time) {
+        self.observed = now;
+        self.drop_ended(now);
+        let mut traffic = Vec::with_capacity(self.links.len());
+        for Held { link, expected } in &mut self.links {
+            traffic.push((link.edge, link.traffic(now)));
+            self.attended = self.attended.max(link.flowed());
+            if let Some(transport) = link.transport()
+                && expected.take().is_some_and(|expected| expected != transport)
+            {
+                self.roster.note_detour(now, transport);
+            }
+        }
+        let surplus = self.choice.observe(now, &traffic);
+        self.links.retain(|held| !surplus.contains(&held.link.edge));
+        if self.choice.take_news() {
+            self.has_news |= self.config.memory.update(&self.choice, &self.roster);
+        }
+        if self.has_news && now >= self.next_save {
+            (self.has_news, self.next_save) = (false, now + REMEMBER_EVERY);
+            let memory = self.config.memory.clone();
+            tokio::task::spawn_blocking(move || memory.save());
+        }
+    }
+
+    fn drop_ended(&mut self, now: Time) {
+        let ended = |held: &Held| Some((held.link.clone(), held.link.ended()?));
+        while let Some((link, (fault, was_needed))) = self.links.iter().find_map(ended) {
+            if was_needed {
+                self.blame(now, &link, fault);
+            }
+            self.drop_link(&link);
+        }
+    }
+
+    fn drop_link(&mut self, link: &Arc<Link>) {
+        if let Some(place) = self.links.iter().position(|held| Arc::ptr_eq(&held.link, link)) {
+            self.links.swap_remove(place);
+            self.choice.forget_link(link.edge);
+        }
+    }
+
+    fn survey(&mut self, now: Time, want: Want) {
+        for edge in self.choice.survey(now, want) {
+            self.link(now, edge);
+        }
+    }
+
+    fn link(&mut self, now: Time, edge: usize) -> Arc<Link> {
+        if let Some(held) = self.links.iter().find(|held| held.link.edge == edge) {
+            return held.link.clone();
+        }
+        tracing::debug!(edge = self.roster.name(edge), "connecting");
+        let ways = self.roster.ways(now, edge);
+        let expected = ways.first().map(|way| way.transport);
+        let plan = Plan {
+            edge,
+            pause: self.choice.redial_pause(now, edge),
+            ways,
+            dialler: Dialler {
+                source: self.config.source,
+                round_trip: self.choice.round_trip(edge),
+            },
+            throttle: self.throttle.clone(),
+            tally: self.roster.tally(edge),
+            news: self.news.clone(),
+        };
+        let link = Arc::new(Link::open(&self.config, plan));
+        self.links.push(Held { link: link.clone(), expected });
+        self.connections += 1;
+        link
+    }
+
+    fn blame(&mut self, now: Time, link: &Arc<Link>, fault: Fault) {
+        let setback = match fault {
+            Fault::Left => return,
+            Fault::Refused(Refusal::Busy) | Fault::TurnedAway(Refusal::Busy) => Setback::Busy,
+            Fault::Refused(_) | Fault::Withheld | Fault::Slow => Setback::Unhelpful,
+            Fault::TurnedAway(_) | Fault::Closed | Fault::Broken(_) | Fault::Silent => {
+                Setback::Failed
+            }
+            Fault::Lied(_) => Setback::Lied,
+        };
+        match link.obstacle() {
+            Some(obstacle) => self.note(now, link.edge, obstacle),
+            None => self.note(now, link.edge, fault),
+        }
+        if setback == Setback::Busy {
+            self.attended = now;
+        }
+        if !matches!(fault, Fault::Refused(_) | Fault::Withheld | Fault::Slow) {
+            self.drop_link(link);
+            if !link.close() {
+                return;
+            }
+            if link.transport().is_some() && !matches!(fault, Fault::TurnedAway(_)) {
+                self.roster.note_death(link.edge);
+            }
+        }
+        self.choice.blame(now, link.edge, setback);
+    }
+
+    fn note(&mut self, now: Time, edge: usize, what: impl Display) {
+        let text = format!("{}: {what}", self.roster.name(edge));
+        tracing::debug!("{text}");
+        self.trouble = Some((now, text));
+    }
+}
+
+/// A short process ends before any write is due.
+impl Drop for State {
+    fn drop(&mut self) {
+        let now = Time::now();
+        let traffic = self.links.iter().map(|held| (held.link.edge, held.link.traffic(now)));
+        self.choice.observe(now, &Vec::from_iter(traffic));
+        if self.config.memory.update(&self.choice, &self.roster) || self.has_news {
+            self.config.memory.save();
+        }
     }
 }

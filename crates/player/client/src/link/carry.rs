@@ -4,17 +4,17 @@ use std::convert::Infallible;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, BytesMut};
 use parking_lot::Mutex;
 use ridgeline_proof::Time;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
-use tokio::sync::watch;
 use tokio::time::{Instant, Sleep, sleep};
 
-use super::dial::Dialled;
+use super::buffers;
 use super::exchange::Exchange;
-use super::{Health, buffers};
+use super::throttle::Throttle;
 use crate::error::Fault;
 use crate::limits::TICK;
 
@@ -23,19 +23,22 @@ pub(super) struct Carrier<S> {
     input: BytesMut,
     output: BytesMut,
     exchange: Arc<Mutex<Exchange>>,
-    health: watch::Sender<Health>,
+    /// The line's rate, if it is given, and the wait that the last read has earned.
+    throttle: Option<(Arc<Throttle>, Pin<Box<Sleep>>)>,
     tick: Pin<Box<Sleep>>,
     ticking: bool,
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Carrier<S> {
     pub fn new(
-        Dialled { stream, input, .. }: Dialled<S>,
+        stream: S,
+        input: BytesMut,
         exchange: Arc<Mutex<Exchange>>,
-        health: watch::Sender<Health>,
+        throttle: Option<Arc<Throttle>>,
     ) -> Self {
         let (output, tick) = (BytesMut::new(), Box::pin(sleep(TICK)));
-        Self { stream, input, output, exchange, health, tick, ticking: false }
+        let throttle = throttle.map(|throttle| (throttle, Box::pin(sleep(Duration::ZERO))));
+        Self { stream, input, output, exchange, throttle, tick, ticking: true }
     }
 
     pub async fn run(mut self) {
@@ -52,10 +55,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Carrier<S> {
         let read = self.poll_read(context)?;
         buffers::release(&mut self.input);
         while self.ticking && self.tick.as_mut().poll(context).is_ready() {
-            let health = self.exchange.lock().handle_tick(Time::now());
-            self.report(health.unwrap_or(Health::Fine));
+            let is_held_back = self.throttle.as_ref().is_some_and(|(_, wait)| !wait.is_elapsed());
             self.ticking = false;
-            if health.is_some() {
+            if is_held_back || self.exchange.lock().handle_tick(Time::now()) {
                 self.start_ticking();
             }
         }
@@ -70,10 +72,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Carrier<S> {
         if !std::mem::replace(&mut self.ticking, true) {
             self.tick.as_mut().reset(Instant::now() + TICK);
         }
-    }
-
-    fn report(&self, health: Health) {
-        self.health.send_if_modified(|known| std::mem::replace(known, health) != health);
     }
 
     /// Writes all the requests that have gathered since the last poll in one call.
@@ -95,30 +93,27 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Carrier<S> {
     }
 
     fn poll_read(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Fault>> {
+        let mut most = usize::MAX;
+        if let Some((throttle, wait)) = &mut self.throttle {
+            ready!(wait.as_mut().poll(context));
+            most = throttle.read_bytes();
+        }
         buffers::make_room(&mut self.input);
         let (held, capacity) = (self.input.len(), self.input.capacity());
-        let limit = self.exchange.lock().read_limit(held, capacity - held);
+        let limit = self.exchange.lock().read_limit(held, capacity - held).min(most);
         let room = &mut (&mut self.input).limit(limit);
         Poll::Ready(match ready!(pin!(self.stream.read_buf(room)).poll(context))? {
             0 => Err(Fault::Closed),
-            _ => self.handle_input(),
+            read => {
+                if let Some((throttle, wait)) = &mut self.throttle {
+                    wait.as_mut().reset(throttle.pay(read));
+                }
+                self.handle_input()
+            }
         })
     }
 
     fn handle_input(&mut self) -> Result<(), Fault> {
-        let exchange = &mut *self.exchange.lock();
-        let greeted = exchange.greeted;
-        exchange.handle_input(&mut self.input)?;
-        if exchange.greeted != greeted {
-            self.health.send_replace(Health::Fine);
-        }
-        Ok(())
-    }
-}
-
-/// The task is also dropped when its runtime shuts down.
-impl<S> Drop for Carrier<S> {
-    fn drop(&mut self) {
-        self.exchange.lock().end(Fault::Closed);
+        self.exchange.lock().handle_input(&mut self.input)
     }
 }

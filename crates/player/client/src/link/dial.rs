@@ -1,12 +1,13 @@
 //! Making connections: the TCP handshake, a tunnel through a proxy, and the HTTP upgrade.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use http_body_util::Empty;
 use hyper::client::conn::http1;
 use hyper::header::{CONNECTION, HOST, PROXY_AUTHORIZATION, UPGRADE};
@@ -18,8 +19,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::{Instant, timeout};
 
-use crate::Config;
-use crate::limits::{DIALS_MAX, HOST_ADDRESSES_MAX, REDIAL_EVERY, RESPONSE_BYTES_MAX};
+use crate::limits::{DIALS_MAX, HOST_ADDRESSES_MAX, REDIAL_FIRST, REDIAL_MIN, RESPONSE_BYTES_MAX};
 
 pub(super) trait Stream: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
 
@@ -34,59 +34,108 @@ pub(super) struct Dialled<S> {
     pub input: BytesMut,
 }
 
-/// Connects to `target`, which is `host:port`, through the proxy if there is one.
-pub(super) async fn connect(
-    config: &Config,
-    target: &str,
-    proxy: Option<Intercept>,
-) -> io::Result<Dialled<TcpStream>> {
-    let Some(proxy) = proxy else { return handshake(config, target).await };
-    let (host, port) = (proxy.uri().host().unwrap_or_default(), proxy.uri().port_u16());
-    let address = format!("{host}:{}", port.unwrap_or(80));
-    let tunnel = async {
+/// What every connection to one edge is made with.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Dialler {
+    pub source: Option<IpAddr>,
+    /// The round trip to expect, if one is known.
+    pub round_trip: Option<Duration>,
+}
+
+impl Dialler {
+    /// Connects to `target`, which is `host:port`, through the proxy if there is one.
+    pub(super) async fn connect(
+        self,
+        target: &str,
+        proxy: Option<&Intercept>,
+    ) -> io::Result<Dialled<TcpStream>> {
+        let Some(proxy) = proxy else { return self.handshake(target).await };
+        let tunnel = async {
+            let mut request = Request::connect(target).header(HOST, target);
+            if let Some(credentials) = proxy.basic_auth() {
+                request = request.header(PROXY_AUTHORIZATION, credentials);
+            }
+            take_over(self.reach(proxy).await?, request, |status| status.is_success()).await
+        };
+        Box::pin(tunnel).await.map_err(|error| blame_proxy(proxy, error))
+    }
+
+    /// Connects to the proxy itself.
+    pub(super) async fn reach(self, proxy: &Intercept) -> io::Result<TcpStream> {
         if proxy.uri().scheme_str() != Some("http") {
             return Err(io::Error::other("only http:// proxies are supported"));
         }
-        let mut request = Request::connect(target).header(HOST, target);
-        if let Some(credentials) = proxy.basic_auth() {
-            request = request.header(PROXY_AUTHORIZATION, credentials);
+        Ok(self.handshake(&address_of(proxy)).await?.stream)
+    }
+
+    async fn handshake(self, target: &str) -> io::Result<Dialled<TcpStream>> {
+        let attempt = |address: SocketAddr| async move {
+            let socket =
+                if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+            if let Some(source) = self.source {
+                socket.bind((source, 0).into())?;
+            }
+            socket.set_nodelay(true)?;
+            #[cfg(target_os = "linux")]
+            ridgeline_tcp::retransmit_promptly(&socket);
+            let began = Instant::now();
+            let stream = socket.connect(address).await?;
+            Ok(Dialled { stream, round_trip: began.elapsed(), input: BytesMut::new() })
+        };
+        self.race(in_turn(lookup_host(target).await?.collect()), attempt).await
+    }
+
+    /// The kernel repeats a lost SYN only after a second, so further attempts start until one
+    /// succeeds. They take the addresses in turn, and one that has failed is not tried again.
+    async fn race<T, Attempt: Future<Output = io::Result<T>>>(
+        self,
+        mut addresses: VecDeque<SocketAddr>,
+        attempt: impl Fn(SocketAddr) -> Attempt,
+    ) -> io::Result<T> {
+        let known = self.round_trip.map(|round_trip| (round_trip * 3 / 2).max(REDIAL_MIN));
+        let mut waits = [known.unwrap_or(REDIAL_FIRST)].into_iter();
+        let (mut attempts, mut left) = (FuturesUnordered::new(), addresses.len().max(DIALS_MAX));
+        let mut failure = io::Error::other("the host name has no address");
+        while let Some(&address) = addresses.front() {
+            if left > 0 {
+                attempts.push(attempt(address).map(move |outcome| (address, outcome)));
+                addresses.rotate_left(1);
+                left -= 1;
+            }
+            match timeout(waits.next().or(known).unwrap_or(REDIAL_MIN), attempts.next()).await {
+                Ok(Some((_, Ok(connected)))) => return Ok(connected),
+                Ok(Some((failed, Err(error)))) => {
+                    addresses.retain(|&address| address != failed);
+                    failure = error;
+                }
+                Ok(None) => break,
+                Err(_) => {}
+            }
         }
-        let stream = handshake(config, &address).await?.stream;
-        take_over(stream, request, |status| status.is_success()).await
-    };
-    let named = |error| io::Error::other(format!("the proxy {address}: {error}"));
-    Box::pin(tunnel).await.map_err(named)
+        Err(failure)
+    }
 }
 
-/// The kernel repeats a lost SYN only after a second, so further attempts start until one ends.
-/// They take a host's addresses in turn.
-async fn handshake(config: &Config, target: &str) -> io::Result<Dialled<TcpStream>> {
-    let attempt = |address: SocketAddr| async move {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
-        if let Some(source) = config.source {
-            socket.bind((source, 0).into())?;
-        }
-        socket.set_nodelay(true)?;
-        #[cfg(target_os = "linux")]
-        ridgeline_tcp::retransmit_promptly(&socket);
-        let began = Instant::now();
-        let stream = socket.connect(address).await?;
-        Ok(Dialled { stream, round_trip: began.elapsed(), input: BytesMut::new() })
-    };
-    let mut addresses: Vec<_> = lookup_host(target).await?.collect();
+/// A host's addresses in random order, with the two families taking turns (RFC 8305, section 4).
+fn in_turn(mut addresses: Vec<SocketAddr>) -> VecDeque<SocketAddr> {
+    let prefers_ipv4 = addresses.first().is_some_and(SocketAddr::is_ipv4);
     fastrand::shuffle(&mut addresses);
-    addresses.truncate(HOST_ADDRESSES_MAX);
-    let mut turns = addresses.iter().cycle().take(addresses.len().max(DIALS_MAX));
-    let (mut attempts, mut failures) = (FuturesUnordered::new(), 0);
-    loop {
-        attempts.extend(turns.next().copied().map(attempt));
-        match timeout(REDIAL_EVERY, attempts.next()).await {
-            Ok(Some(Err(_))) if failures + 1 < addresses.len() => failures += 1,
-            Ok(Some(ended)) => return ended,
-            Ok(None) => return Err(io::Error::other("the host name has no address")),
-            Err(_) => {}
-        }
-    }
+    let mut counts = [0, 0];
+    let turn = |address: SocketAddr| {
+        let family = usize::from(address.is_ipv4() != prefers_ipv4);
+        counts[family] += 1;
+        (counts[family], family, address)
+    };
+    let turns: BTreeSet<_> = addresses.into_iter().map(turn).collect();
+    turns.into_iter().take(HOST_ADDRESSES_MAX).map(|(.., address)| address).collect()
+}
+
+fn address_of(proxy: &Intercept) -> String {
+    format!("{}:{}", proxy.uri().host().unwrap_or_default(), proxy.uri().port_u16().unwrap_or(80))
+}
+
+pub(super) fn blame_proxy(proxy: &Intercept, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("the proxy {}: {error}", address_of(proxy)))
 }
 
 /// Turns an HTTP connection into one of asks and frames.
@@ -122,4 +171,41 @@ async fn take_over<S: Stream>(
     let parts = upgraded.downcast::<TokioIo<S>>().expect("the stream that was given");
     let (stream, input) = (parts.io.into_inner(), parts.read_buf[..].into());
     Ok(Dialled { stream, round_trip: began.elapsed(), input })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+
+    use super::*;
+
+    /// The addresses that SYNs go to, for a player with IPv4 only that is 220 ms from the host.
+    async fn syns(round_trip: Option<Duration>, addresses: &[&str]) -> Vec<SocketAddr> {
+        let sent = RefCell::new(Vec::new());
+        let attempt = async |address: SocketAddr| {
+            if address.is_ipv6() {
+                return Err(io::ErrorKind::NetworkUnreachable.into());
+            }
+            sent.borrow_mut().push(address);
+            tokio::time::sleep(Duration::from_millis(220)).await;
+            Ok(())
+        };
+        let addresses = in_turn(addresses.iter().map(|text| text.parse().unwrap()).collect());
+        Dialler { source: None, round_trip }.race(addresses, attempt).await.unwrap();
+        sent.into_inner()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_address_that_cannot_be_reached_does_not_fail_a_slow_one() {
+        let near = Some(Duration::from_millis(1));
+        assert!(!syns(near, &["[2001:db8::1]:80", "192.0.2.1:80"]).await.is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_far_edge_gets_one_syn_and_a_near_one_that_is_silent_gets_more() {
+        for (expected_ms, count) in [(None, 1), (Some(220), 1), (Some(20), 3)] {
+            let sent = syns(expected_ms.map(Duration::from_millis), &["192.0.2.1:80"]).await;
+            assert_eq!(sent.len(), count);
+        }
+    }
 }

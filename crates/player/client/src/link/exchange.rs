@@ -2,23 +2,22 @@
 //! waits are counted in ticks, so a pause of this process is never held against the edge.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use ridgeline_proof::limits::SEGMENT_BYTES;
 use ridgeline_proof::{Invalid, Time};
+use ridgeline_wire::Ask;
 use ridgeline_wire::frame::{
     CONNECTION, HEADER_BYTES, Header, IN_LINE_FOR, Kind, LEVEL, NOTES, Request, encode_hello,
 };
-use ridgeline_wire::{Ask, Span};
 
-use super::Health;
-use super::pace::Pace;
+use crate::choice::Traffic;
 use crate::error::Fault;
-use crate::limits::{
-    BYTES_BEFORE_RECORD_MAX, FAST_ENOUGH, NUDGE_AFTER, SILENCE, SILENCE_ROUND_TRIPS, STALL, TICK,
-};
+use crate::limits::{BYTES_BEFORE_RECORD_MAX, NUDGE_AFTER, TICK};
 
 const MALFORMED: Fault = Fault::Lied(Invalid::Malformed);
 
@@ -28,13 +27,15 @@ pub(super) struct Exchange {
     pub output: BytesMut,
     /// Wakes the task that writes them.
     pub writer: Option<Waker>,
-    pub pace: Pace,
+    pub traffic: Traffic,
+    /// The payload bytes that the edge has sent on all its links, wanted or not.
+    tally: Arc<AtomicU64>,
     /// The last tick before which data had come.
     pub flowed: Time,
-    /// Whether the edge has admitted us.
-    pub greeted: bool,
     /// Why the connection is over.
     pub ended: Option<Fault>,
+    /// Whether that was a loss. An edge may close a link that is idle.
+    pub was_needed: bool,
     /// By id, which is also the order of asking.
     answers: BTreeMap<u32, Answer>,
     next_id: u32,
@@ -47,8 +48,6 @@ pub(super) struct Exchange {
     received: u64,
     /// The same, at the last tick.
     received_by_tick: u64,
-    /// What is added to each wait, for TCP to repair losses in.
-    pub slack: Duration,
     /// How long the edge may withhold an ask that is first in line.
     timeout: Duration,
 }
@@ -61,6 +60,8 @@ struct Answer {
     /// The kind of frame that may come next, and how much data.
     expected: Kind,
     allowance: usize,
+    /// How many segments have come.
+    segments: u32,
     end: Option<Result<(), Fault>>,
     /// How long it has been first in line with nothing arriving.
     waited: Duration,
@@ -70,16 +71,17 @@ struct Answer {
 }
 
 impl Exchange {
-    pub fn new(ticket: &[u8], round_trip: Duration, timeout: Duration) -> Self {
+    pub fn new(ticket: &[u8], timeout: Duration, tally: Arc<AtomicU64>) -> Self {
         let mut output = BytesMut::new();
         encode_hello(ticket, &mut output);
         Request::Level(LEVEL).encode(&mut output);
         Self {
             output,
             writer: None,
-            pace: Pace::new(round_trip),
+            traffic: Traffic::default(),
+            tally,
             flowed: Time::ZERO,
-            greeted: false,
+            was_needed: false,
             ended: None,
             answers: BTreeMap::new(),
             // A forger who guesses TCP's sequence number must guess this too to refuse an ask.
@@ -89,7 +91,6 @@ impl Exchange {
             is_in_line: false,
             received: 0,
             received_by_tick: 0,
-            slack: SILENCE_ROUND_TRIPS * round_trip,
             timeout,
         }
     }
@@ -112,27 +113,54 @@ impl Exchange {
                 parts,
                 expected,
                 allowance,
+                segments: 0,
                 end,
                 waited,
                 asked_at: self.received,
                 reader: None,
             },
         );
+        if end.is_none() {
+            self.traffic.asks += 1;
+            self.traffic.queued += allowance as u64;
+        }
         self.send(Request::Ask(id, ask));
         id
     }
 
-    /// Drops what has come for an ask, and cancels it if it is still open.
-    pub fn fail(&mut self, id: u32, fault: Fault) {
-        let Some(answer) = self.answers.get_mut(&id) else { return };
-        answer.parts.clear();
-        if answer.end.replace(Err(fault)).is_none_or(|end| end == Err(Fault::Withheld)) {
+    /// Cancels what is left of an ask. What has come can still be taken.
+    pub fn cancel(&mut self, id: u32) {
+        if self.answers.get(&id).is_some_and(|answer| answer.end.is_none()) {
+            self.close(id, Err(Fault::Left));
             self.send(Request::Cancel(id));
         }
     }
 
+    /// Also drops what has come.
+    pub fn fail(&mut self, id: u32, fault: Fault) {
+        self.cancel(id);
+        let Some(answer) = self.answers.get_mut(&id) else { return };
+        answer.parts.clear();
+        (answer.end, answer.segments) = (Some(Err(fault)), 0);
+    }
+
+    fn close(&mut self, id: u32, end: Result<(), Fault>) {
+        let answer = self.answers.get_mut(&id).filter(|answer| answer.end.is_none());
+        let Some(answer) = answer else { return };
+        answer.end = Some(end);
+        answer.reader.take().into_iter().for_each(Waker::wake);
+        self.traffic.asks -= 1;
+        self.traffic.queued -= answer.allowance as u64;
+        if self.traffic.queued == 0 && answer.expected != Kind::Record {
+            self.traffic.drains = self.traffic.drains.wrapping_add(1);
+        }
+        if answer.waited >= self.traffic.stalled {
+            self.traffic.stalled = Duration::ZERO;
+        }
+    }
+
     pub fn forget(&mut self, id: u32) {
-        self.fail(id, Fault::Left);
+        self.cancel(id);
         self.answers.remove(&id);
     }
 
@@ -163,10 +191,18 @@ impl Exchange {
         self.answers[&id].end
     }
 
+    /// How many of its segments have come.
+    pub fn segments(&self, id: u32) -> u32 {
+        self.answers[&id].segments
+    }
+
     /// Fails every open ask. What has arrived can still be taken.
     pub fn end(&mut self, fault: Fault) {
         let fault = *self.ended.get_or_insert(fault);
-        self.answers.values_mut().for_each(|answer| answer.close(Err(fault)));
+        self.was_needed |= self.traffic.asks > 0 || !self.traffic.is_greeted;
+        for id in Vec::from_iter(self.answers.keys().copied()) {
+            self.close(id, Err(fault));
+        }
     }
 
     /// How much to read into `room` bytes, so that no segment straddles the end of a block.
@@ -179,7 +215,7 @@ impl Exchange {
 
     /// Takes all whole records, proofs and segments off `input`, which has just grown.
     pub fn handle_input(&mut self, input: &mut BytesMut) -> Result<(), Fault> {
-        self.silent_for = Duration::ZERO;
+        (self.silent_for, self.traffic.silent) = (Duration::ZERO, Duration::ZERO);
         loop {
             let mut frame = match (self.frame.take(), input.first_chunk()) {
                 (Some(frame), _) => frame,
@@ -208,95 +244,83 @@ impl Exchange {
         match (frame.id, frame.kind) {
             (CONNECTION, Kind::Refused(why)) => return Err(Fault::TurnedAway(why)),
             (_, Kind::Alive | Kind::InLine) => {
-                self.greeted = true;
+                self.traffic.is_greeted = true;
                 return Ok(());
             }
             (id, _) if id == CONNECTION || id >= self.next_id => return Err(MALFORMED),
             _ => {}
         }
+        if frame.kind == Kind::Data {
+            self.tally.fetch_add(body.len() as u64, Ordering::Relaxed);
+        }
         // Frames of a cancelled ask may have been on their way.
         let answer = self.answers.get_mut(&frame.id).filter(|answer| answer.end.is_none());
-        let Some(answer) = answer else { return Ok(()) };
+        let Some(answer) = answer else {
+            self.traffic.discarded += body.len() as u64;
+            return Ok(());
+        };
+        self.traffic.received += body.len() as u64;
+        if answer.waited >= self.traffic.stalled {
+            self.traffic.stalled = Duration::ZERO;
+        }
         match frame.kind {
-            Kind::Refused(why) => answer.close(Err(Fault::Refused(why))),
+            Kind::Refused(why) => self.close(frame.id, Err(Fault::Refused(why))),
             kind if kind != answer.expected => return Err(MALFORMED),
             Kind::Data if body.is_empty() => {}
             Kind::Data => {
                 let segments = body.len().next_multiple_of(SEGMENT_BYTES);
                 answer.allowance = answer.allowance.checked_sub(segments).ok_or(MALFORMED)?;
                 self.received += body.len() as u64;
-                self.pace.count(body.len());
+                self.traffic.queued -= segments as u64;
+                answer.segments += (segments / SEGMENT_BYTES) as u32;
                 answer.push(body);
             }
-            _ => {
-                answer.expected = Kind::Data;
+            kind => {
+                if kind == Kind::Proof {
+                    answer.expected = Kind::Data;
+                }
                 answer.push(body);
             }
         }
         if frame.last || frame.kind == Kind::Record {
-            answer.close(Ok(()));
+            self.close(frame.id, Ok(()));
         }
         Ok(())
     }
 
-    /// Lets one [`TICK`] pass. `None` if no ask is open, and then no more ticks are needed.
+    /// Lets one [`TICK`] pass. Says whether any ask is open, and so more ticks are needed.
     ///
     /// The edge answers records in order and runs in order, so only the oldest ask of each sort is
     /// timed. The others are queued, however long that takes.
-    pub fn handle_tick(&mut self, now: Time) -> Option<Health> {
+    pub fn handle_tick(&mut self, now: Time) -> bool {
         let flowing = std::mem::replace(&mut self.received_by_tick, self.received) < self.received;
         if flowing {
             self.flowed = now;
         }
         let mut longest = None;
         for runs in [false, true] {
-            let first = |answer: &&mut Answer| {
+            let first = |(_, answer): &(&u32, &mut Answer)| {
                 answer.end.is_none() && matches!(answer.ask, Ask::Run { .. }) == runs
             };
-            let Some(answer) = self.answers.values_mut().find(first) else { continue };
+            let Some((&id, answer)) = self.answers.iter_mut().find(first) else { continue };
             let queued = !runs
                 && flowing
                 && self.received - answer.asked_at < BYTES_BEFORE_RECORD_MAX as u64;
             answer.waited = if queued { Duration::ZERO } else { answer.waited + TICK };
             longest = longest.max(Some(answer.waited));
             if answer.waited > self.timeout {
-                answer.close(Err(Fault::Withheld));
+                self.close(id, Err(Fault::Withheld));
+                self.send(Request::Cancel(id));
             }
         }
         self.silent_for = if longest.is_some() { self.silent_for + TICK } else { Duration::ZERO };
         if self.silent_for == NUDGE_AFTER && !self.is_in_line {
             self.send(Request::Cancel(CONNECTION));
         }
-        self.pace.handle_tick(self.first_run().is_some());
-        let (longest, slack) = (longest?, self.slack);
         let announced = if self.is_in_line { IN_LINE_FOR } else { Duration::ZERO };
-        Some(if self.silent_for >= announced + SILENCE + slack {
-            Health::Silent
-        } else if longest > STALL + slack {
-            Health::Stalled
-        } else if self.pace.rate().is_some_and(|rate| rate < FAST_ENOUGH) {
-            Health::Slow
-        } else {
-            Health::Fine
-        })
-    }
-
-    /// The ask that has been first in line for longest, less the segments that have come.
-    pub fn longest_waiting(&self) -> Option<Ask> {
-        let open = self.answers.values().rev().filter(|answer| answer.end.is_none());
-        let Answer { ask, allowance, .. } = open.max_by_key(|answer| answer.waited)?;
-        let Ask::Run { name, span } = *ask else { return Some(*ask) };
-        let end = span.indexes().end;
-        Some(Ask::Run { name, span: Span::starting(end - (allowance / SEGMENT_BYTES) as u32..end) })
-    }
-
-    fn first_run(&self) -> Option<Ask> {
-        let open = self.answers.values().filter(|answer| answer.end.is_none());
-        open.map(|answer| answer.ask).find(|ask| matches!(ask, Ask::Run { .. }))
-    }
-
-    pub fn progress(&self) -> Option<(f64, Ask)> {
-        self.pace.rate().zip(self.first_run())
+        self.traffic.silent = self.silent_for.saturating_sub(announced);
+        self.traffic.stalled = longest.unwrap_or_default().saturating_sub(announced);
+        longest.is_some()
     }
 }
 
@@ -306,22 +330,20 @@ impl Answer {
         self.waited = Duration::ZERO;
         self.reader.take().into_iter().for_each(Waker::wake);
     }
-
-    fn close(&mut self, end: Result<(), Fault>) {
-        self.end.get_or_insert(end);
-        self.reader.take().into_iter().for_each(Waker::wake);
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use ridgeline_proof::Name;
 
+    use ridgeline_wire::Span;
+
     use super::*;
+    use crate::limits::SILENCE;
 
     /// An exchange with one open ask, whose requests have all been written.
     fn waiting() -> Exchange {
-        let mut exchange = Exchange::new(&[], Duration::ZERO, Duration::MAX);
+        let mut exchange = Exchange::new(&[], Duration::MAX, Arc::default());
         let name = "/studio/patch".parse::<Name>().unwrap().id();
         exchange.ask(Ask::Run { name, span: Span::starting(0..64) });
         exchange.output.clear();
@@ -329,7 +351,8 @@ mod tests {
     }
 
     fn time_until_silent(exchange: &mut Exchange) -> Duration {
-        let is_silent = |_: &u32| exchange.handle_tick(Time::ZERO) == Some(Health::Silent);
+        let is_silent =
+            |_: &u32| exchange.handle_tick(Time::ZERO) && exchange.traffic.silent >= SILENCE;
         TICK * (1..100).find(is_silent).unwrap()
     }
 

@@ -4,130 +4,112 @@ mod buffers;
 mod carry;
 mod dial;
 mod exchange;
-mod pace;
+mod opening;
+mod throttle;
 mod tls;
 
-use std::io;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use hyper_util::client::proxy::matcher::Intercept;
 use parking_lot::Mutex;
 use ridgeline_proof::Time;
 use ridgeline_wire::Ask;
-use tokio::sync::watch;
+use tokio::sync::Notify;
 use tokio::task::AbortHandle;
-use tokio::time::timeout;
 
 use self::carry::Carrier;
-use self::dial::{Dialled, Stream};
+pub(crate) use self::dial::Dialler;
 use self::exchange::Exchange;
+use self::opening::Opening;
+pub(crate) use self::opening::{Transport, Way};
+pub(crate) use self::throttle::Throttle;
 use crate::Config;
+use crate::choice::Traffic;
 use crate::error::Fault;
-use crate::limits::ROUND_TRIP_MAX;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Transport {
-    Direct,
-    Http,
-    Https,
-}
-
-/// A way to an edge.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Route {
-    /// The edge's place in the roster.
+/// How to open a link.
+pub(crate) struct Plan {
     pub edge: usize,
-    pub transport: Transport,
-}
-
-/// How the edge is treating the open asks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Health {
-    Fine,
-    /// Not even a sign of life is coming.
-    Silent,
-    /// The edge is alive, but nothing is coming for the ask that is first in line.
-    Stalled,
-    /// Data is coming, but asks have been open for a while and another edge might be faster.
-    Slow,
+    /// How long to wait first.
+    pub pause: Duration,
+    pub ways: Vec<Way>,
+    pub dialler: Dialler,
+    pub throttle: Option<Arc<Throttle>>,
+    /// Counts the payload bytes that come.
+    pub tally: Arc<AtomicU64>,
+    /// Hears when it has connected or failed.
+    pub news: Arc<Notify>,
 }
 
 #[derive(Debug)]
 pub(crate) struct Link {
-    pub route: Route,
-    /// Its sender is dropped when the link ends.
-    pub health: watch::Receiver<Health>,
+    /// The edge's place in the roster.
+    pub edge: usize,
+    dialled: Time,
     exchange: Arc<Mutex<Exchange>>,
+    /// The way that got through, or why none did.
+    opened: Arc<OnceLock<Result<Transport, String>>>,
     task: AbortHandle,
     blamed: AtomicBool,
 }
 
+/// Ends the exchange with its task, which is also dropped when its runtime shuts down.
+struct Ending(Arc<Mutex<Exchange>>, Arc<Notify>);
+
+impl Drop for Ending {
+    fn drop(&mut self) {
+        self.0.lock().end(Fault::Closed);
+        self.1.notify_waiters();
+    }
+}
+
 impl Link {
-    /// Connects. Asks can follow the hello at once, before the edge has admitted us.
-    pub async fn open(
-        config: &Config,
-        route: Route,
-        target: &str,
-        proxy: Option<Intercept>,
-    ) -> io::Result<Self> {
-        let dialled = dial::connect(config, target, proxy).await?;
-        Ok(match route.transport {
-            Transport::Direct => Self::start(config, route, dialled),
-            Transport::Http => {
-                Self::start(config, route, dial::upgrade(dialled.stream, target).await?)
+    /// Begins to connect. Asks can be made at once, and travel with the hello.
+    pub fn open(config: &Config, plan: Plan) -> Self {
+        let Plan { edge, pause, ways, dialler, throttle, tally, news } = plan;
+        let exchange = Arc::new(Mutex::new(Exchange::new(&config.ticket, config.timeout, tally)));
+        let opened = Arc::new(OnceLock::new());
+        let (ending, outcome) = (Ending(exchange.clone(), news), opened.clone());
+        let task = tokio::spawn(async move {
+            let Ending(exchange, news) = &ending;
+            if !pause.is_zero() {
+                tokio::time::sleep(pause).await;
             }
-            Transport::Https => {
-                let stream = Box::new(Box::pin(tls::secure(dialled.stream, target)).await?);
-                Self::start(config, route, dial::upgrade(stream, target).await?)
+            match Box::pin(Opening { dialler, exchange, news }.run(&ways)).await {
+                Ok((transport, stream, input)) => {
+                    let _ = outcome.set(Ok(transport));
+                    Carrier::new(stream, input, exchange.clone(), throttle).run().await;
+                }
+                Err(error) => {
+                    let _ = outcome.set(Err(error.to_string()));
+                    exchange.lock().end(error.into());
+                }
             }
-        })
-    }
-
-    fn start(config: &Config, route: Route, dialled: Dialled<impl Stream>) -> Self {
-        let round_trip = dialled.round_trip.min(ROUND_TRIP_MAX);
-        let exchange = Exchange::new(&config.ticket, round_trip, config.timeout);
-        let (exchange, (report, health)) =
-            (Arc::new(Mutex::new(exchange)), watch::channel(Health::Fine));
-        let task = tokio::spawn(Carrier::new(dialled, exchange.clone(), report).run());
-        Self { route, health, exchange, task: task.abort_handle(), blamed: AtomicBool::new(false) }
-    }
-
-    /// Waits until the edge has admitted us, which shows that it runs and is able to serve.
-    pub async fn greeting(&self, within: Duration) -> Result<(), Fault> {
-        let mut health = self.health.clone();
-        let greeted = async { while !self.is_greeted() && health.changed().await.is_ok() {} };
-        timeout(within + self.slack(), greeted).await.or(Err(Fault::Silent))?;
-        self.exchange.lock().ended.map_or(Ok(()), Err)
-    }
-
-    pub fn is_greeted(&self) -> bool {
-        self.exchange.lock().greeted
+        });
+        let (dialled, task) = (Time::now() + pause, task.abort_handle());
+        Self { edge, dialled, exchange, opened, task, blamed: AtomicBool::new(false) }
     }
 
     pub fn ask(self: &Arc<Self>, ask: Ask) -> Asked {
         Asked { link: self.clone(), id: self.exchange.lock().ask(ask) }
     }
 
-    /// The bytes that its readers together should keep asked for.
-    pub fn window(&self) -> usize {
-        self.exchange.lock().pace.window()
+    pub fn traffic(&self, now: Time) -> Traffic {
+        let traffic = self.exchange.lock().traffic;
+        if traffic.is_greeted { traffic } else { Traffic { silent: now - self.dialled, ..traffic } }
     }
 
-    /// What to add to a wait, for TCP to repair losses in.
-    pub fn slack(&self) -> Duration {
-        self.exchange.lock().slack
+    /// The way that got through.
+    pub fn transport(&self) -> Option<Transport> {
+        self.opened.get()?.as_ref().ok().copied()
     }
 
-    /// The bytes a second that come while it is kept busy, and the ask that it is working on.
-    pub fn progress(&self) -> Option<(f64, Ask)> {
-        self.exchange.lock().progress()
-    }
-
-    pub fn longest_waiting(&self) -> Option<Ask> {
-        self.exchange.lock().longest_waiting()
+    /// Why no way did.
+    pub fn obstacle(&self) -> Option<&str> {
+        Some(self.opened.get()?.as_ref().err()?)
     }
 
     /// When segments that were asked for last came, verified or not.
@@ -135,8 +117,10 @@ impl Link {
         self.exchange.lock().flowed
     }
 
-    pub fn is_open(&self) -> bool {
-        self.exchange.lock().ended.is_none()
+    /// Why it has ended, if it has, and whether it was needed then.
+    pub fn ended(&self) -> Option<(Fault, bool)> {
+        let exchange = self.exchange.lock();
+        exchange.ended.map(|fault| (fault, exchange.was_needed))
     }
 
     /// Fails every open ask. Only the first caller gets `true`, so that a link is blamed once.
@@ -163,8 +147,21 @@ pub(crate) struct Asked {
 impl Asked {
     /// Waits for the next unverified part: a record, or a proof and then whole segments.
     pub async fn part(&mut self) -> Result<Bytes, Fault> {
-        let exchange = &self.link.exchange;
-        std::future::poll_fn(|context| exchange.lock().poll_part(self.id, context.waker())).await
+        std::future::poll_fn(|context| self.poll_part(context)).await
+    }
+
+    pub fn poll_part(&mut self, context: &Context<'_>) -> Poll<Result<Bytes, Fault>> {
+        self.link.exchange.lock().poll_part(self.id, context.waker())
+    }
+
+    /// How many of its segments have come.
+    pub fn segments(&self) -> u32 {
+        self.link.exchange.lock().segments(self.id)
+    }
+
+    /// Cancels what has yet to come. What has come can still be taken.
+    pub fn cancel(&self) {
+        self.link.exchange.lock().cancel(self.id);
     }
 
     /// The next part if it has come, without taking it.

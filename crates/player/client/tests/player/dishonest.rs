@@ -9,6 +9,7 @@ use ridgeline_wire::{Ask, Refusal};
 
 use crate::edge::{Reply, TestEdge, client, fetch, honestly, impatient};
 use crate::overlay::{Answer, Overlay, SEGMENT};
+use crate::region::region;
 
 /// Flips a bit of segment 40.
 fn forging(overlay: &Overlay, ask: &Ask) -> Reply {
@@ -195,4 +196,17 @@ async fn a_retire_that_was_undone_does_not_hide_the_name() {
         _ => honestly(overlay, ask),
     });
     assert_eq!(fetch(&client(&[&liar, &honest]), &name).await.unwrap(), bytes);
+}
+
+#[tokio::test]
+async fn one_edge_of_a_region_cannot_serve_a_retired_name() {
+    let overlay = Overlay::default();
+    let (edges, config) = region(&overlay, 2);
+    edges[0].behave(|overlay, ask| Some(overlay.answer(ask, false)));
+    for number in 0..20 {
+        let (name, _) = overlay.publish(&format!("/studio/{number}"), 100);
+        overlay.retire(&name);
+        let outcome = fetch(&ridgeline_client::Client::new(config.clone()).unwrap(), &name).await;
+        assert!(matches!(outcome, Err(Error::NotFound(_))), "{name}");
+    }
 }

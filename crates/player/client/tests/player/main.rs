@@ -9,4 +9,5 @@ mod overlay;
 mod overload;
 mod proxy;
 mod reading;
+mod region;
 mod saving;

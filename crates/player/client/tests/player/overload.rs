@@ -6,7 +6,7 @@ use ridgeline_client::{Client, Error, Reader, Via};
 use ridgeline_wire::{Ask, Refusal};
 
 use crate::edge::{TestEdge, client, config, fetch, honestly, impatient, until};
-use crate::overlay::{End, Overlay, SEGMENT};
+use crate::overlay::{End, Overlay};
 
 async fn read_some(reader: &mut Reader, bytes: usize) -> Vec<u8> {
     let mut got = Vec::new();
@@ -155,17 +155,6 @@ async fn a_slow_edge_is_left_for_a_faster_one() {
     slow.state().pause = Duration::from_millis(100);
     assert!(fetch(&client(&[&slow, &fast]), &name).await.unwrap() == bytes);
     assert!(fast.take_segments().contains(&511));
-}
-
-#[tokio::test]
-async fn a_slow_edge_is_not_left_for_one_that_is_no_faster() {
-    let overlay = Overlay::default();
-    let (first, second) = (TestEdge::start(&overlay, "a"), TestEdge::start(&overlay, "b"));
-    let (name, bytes) = overlay.publish("/studio/f", 300 * SEGMENT);
-    (first.state().pause, second.state().pause) = [Duration::from_millis(20); 2].into();
-    assert!(fetch(&client(&[&first, &second]), &name).await.unwrap() == bytes);
-    assert_eq!(second.state().hellos.len(), 1, "one trial");
-    assert!(!second.take_segments().contains(&299));
 }
 
 /// The forger can cut the connection or slip bytes into it, again and again.

@@ -1,0 +1,162 @@
+//! The player's own line: how much to keep asked for, and from how many edges.
+//!
+//! TCP sets the rate, and asks only have to stay ahead of it. A player cannot see whether the edge or
+//! its line is the limit, so it adds an edge and keeps it if the total rises.
+
+use std::time::Duration;
+
+use ridgeline_proof::Time;
+
+use crate::limits::{
+    EDGES_AT_ONCE_MAX, LINE_FULL, LINE_GUESS, NARROW_AFTER, RATE_PERIOD, RATE_ROUND_TRIPS,
+    READ_AHEAD_FIRST, READ_AHEAD_MAX, READ_AHEAD_MIN, READ_AHEAD_ROUND_TRIPS, READ_AHEAD_TIME,
+    WIDEN_FIRST_AFTER, WIDEN_GAIN, WIDEN_PAUSE_MAX,
+};
+
+/// The most bytes a second that the line carries.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Capacity {
+    /// Nothing has been downloaded yet.
+    #[default]
+    Unknown,
+    /// It has carried this much, and may carry more.
+    Seen(f64),
+    /// The program says so.
+    Given(f64),
+}
+
+/// Bytes, and the time that they took.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Sample {
+    pub time: Duration,
+    pub bytes: f64,
+}
+
+impl Sample {
+    pub fn add(&mut self, more: Self) {
+        (self.time, self.bytes) = (self.time + more.time, self.bytes + more.bytes);
+    }
+
+    pub fn rate(self) -> f64 {
+        self.bytes / self.time.as_secs_f64()
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Line {
+    pub capacity: Capacity,
+    /// How many edges may share one stripe.
+    pub width: usize,
+    /// What has come while some edge was sending throughout, and the rate of the sample before.
+    sample: Sample,
+    rate: f64,
+    /// The rate before the last edge was added, and whether that edge has had a sample to start in.
+    trial: Option<(f64, bool)>,
+    /// No edge is added before then, and the pause that follows the next one that does not help.
+    calm_until: Time,
+    pause: Duration,
+    /// How much longer it must flow before an edge is added even though the line seems full.
+    doubt_in: Duration,
+    narrow_at: Time,
+    /// What has come in this period of the read-ahead, and the most in an earlier one, fading.
+    period: Sample,
+    peak: f64,
+}
+
+impl Line {
+    pub fn new(capacity: Capacity) -> Self {
+        let is_unknown = capacity == Capacity::Unknown;
+        Self {
+            capacity,
+            width: 1,
+            sample: Sample::default(),
+            rate: 0.0,
+            trial: None,
+            calm_until: Time::ZERO,
+            pause: WIDEN_FIRST_AFTER,
+            doubt_in: if is_unknown { WIDEN_FIRST_AFTER } else { WIDEN_PAUSE_MAX },
+            narrow_at: Time::ZERO,
+            period: Sample::default(),
+            peak: READ_AHEAD_FIRST as f64,
+        }
+    }
+
+    /// The bytes that all readers together should keep asked for: what arrives in one period. That
+    /// is long enough for TCP to repair a few losses and for a cold edge to reach an origin.
+    pub fn window(&self) -> usize {
+        (self.peak.max(self.period.bytes) as usize).clamp(READ_AHEAD_MIN, READ_AHEAD_MAX)
+    }
+
+    /// The bytes a second that are thought to be unused.
+    pub fn spare(&self) -> f64 {
+        match self.capacity {
+            Capacity::Given(capacity) => capacity - self.rate,
+            Capacity::Seen(capacity) if self.trial.is_none() => capacity - self.rate,
+            Capacity::Seen(capacity) => capacity.max(LINE_GUESS) - self.rate,
+            Capacity::Unknown => 0.0,
+        }
+    }
+
+    /// Counts what came while something was asked for.
+    pub fn count(&mut self, arrived: Sample, round_trip: Duration) {
+        self.period.add(arrived);
+        if self.period.time >= READ_AHEAD_TIME + READ_AHEAD_ROUND_TRIPS * round_trip {
+            self.peak = self.period.bytes.max(self.peak * 0.75).min(READ_AHEAD_MAX as f64);
+            self.period = Sample::default();
+        }
+    }
+
+    /// Takes what came while an edge was sending throughout, or `None` after a break.
+    pub fn flow(&mut self, now: Time, arrived: Option<Sample>, round_trip: Duration) {
+        if self.width > 1 && now >= self.narrow_at {
+            (self.width, self.trial, self.narrow_at) = (self.width - 1, None, now + NARROW_AFTER);
+        }
+        let Some(arrived) = arrived else {
+            self.sample = Sample::default();
+            return;
+        };
+        self.sample.add(arrived);
+        if self.sample.time >= RATE_PERIOD.max(RATE_ROUND_TRIPS * round_trip) {
+            let sample = std::mem::take(&mut self.sample);
+            self.doubt_in = self.doubt_in.saturating_sub(sample.time);
+            self.rate = sample.rate();
+            self.judge_trial(now);
+            self.consider_trial(now, sample.time);
+        }
+    }
+
+    fn judge_trial(&mut self, now: Time) {
+        match self.trial.take() {
+            Some((before, false)) => self.trial = Some((before, true)),
+            Some((before, true)) if self.rate < WIDEN_GAIN * before => {
+                (self.width, self.calm_until) = (self.width - 1, now + self.pause);
+                self.pause = (2 * self.pause).min(WIDEN_PAUSE_MAX);
+                if let Capacity::Seen(capacity) = &mut self.capacity {
+                    *capacity = self.rate.max(before);
+                }
+            }
+            Some(_) => (self.pause, self.doubt_in) = (WIDEN_FIRST_AFTER, Duration::ZERO),
+            None => {}
+        }
+    }
+
+    fn consider_trial(&mut self, now: Time, period: Duration) {
+        let has_room = match &mut self.capacity {
+            Capacity::Given(capacity) => self.rate < LINE_FULL * *capacity,
+            Capacity::Seen(capacity) => {
+                // Halfway, since bytes that waited behind a lost packet come in a burst.
+                *capacity = capacity.max(capacity.midpoint(self.rate));
+                self.rate < LINE_FULL * *capacity || self.doubt_in.is_zero()
+            }
+            Capacity::Unknown => {
+                self.capacity = Capacity::Seen(self.rate);
+                false
+            }
+        };
+        let may_widen = self.trial.is_none() && now >= self.calm_until;
+        if has_room && may_widen && self.width < EDGES_AT_ONCE_MAX {
+            (self.width, self.trial) = (self.width + 1, Some((self.rate, false)));
+            (self.doubt_in, self.narrow_at) = (WIDEN_PAUSE_MAX, now + NARROW_AFTER + 2 * period);
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! What the open links show: which are late, how fast each is, and which are no longer needed.
+
+use std::time::Duration;
+
+use ridgeline_proof::Time;
+use ridgeline_proof::limits::SEGMENT_BYTES;
+
+use super::line::Sample;
+use super::{Choice, Setback};
+use crate::limits::{
+    EDGES_AT_ONCE_MAX, GREETING, RATE_PERIOD, ROUND_TRIP_GUESS, ROUND_TRIP_MAX, SILENCE,
+    SILENCE_ROUND_TRIPS, STALL, STRIKES_CLEARED_BY_BYTES, TICK,
+};
+
+/// The state of one link.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    /// How long TCP took to connect.
+    pub handshake: Option<Duration>,
+    /// Whether the edge has sent anything. A frozen edge's kernel still completes handshakes.
+    pub is_greeted: bool,
+    /// The asks that are open, and the bytes of segments that they may still bring.
+    pub asks: usize,
+    /// See `asks`.
+    pub queued: u64,
+    /// How often `queued` has fallen to zero.
+    pub drains: u32,
+    /// The bytes of all answers so far.
+    pub received: u64,
+    /// The bytes that came for asks that had been cancelled.
+    pub discarded: u64,
+    /// How long it has been without even a sign of life, while one was due.
+    pub silent: Duration,
+    /// How long nothing has come for the ask that is first in line.
+    pub stalled: Duration,
+}
+
+/// How an edge is treating a link. Worse ones come later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Condition {
+    /// Nothing is overdue.
+    Fine,
+    /// Its greeting is overdue, which one lost packet can cause.
+    Late,
+    /// It is alive, but nothing comes for the ask that is first in line.
+    Stalled,
+    /// Not even a sign of life comes.
+    Silent,
+}
+
+#[derive(Debug)]
+pub(super) struct Watched {
+    pub edge: usize,
+    traffic: Traffic,
+    /// It stays stalled or silent until something comes.
+    condition: Condition,
+    /// When it was last picked. A survey's link may never be.
+    used: Option<Time>,
+    /// The bytes that it was asked for since it was last observed.
+    pub promised: u64,
+    /// What came while it had a queue, fading.
+    sample: Sample,
+}
+
+impl Watched {
+    pub fn new(edge: usize) -> Self {
+        let (traffic, sample) = Default::default();
+        Self { edge, traffic, condition: Condition::Fine, used: None, promised: 0, sample }
+    }
+
+    pub fn engage(&mut self, now: Time) {
+        self.used = Some(now);
+        self.traffic.asks += 1;
+    }
+
+    pub fn is_in_use(&self) -> bool {
+        self.traffic.asks > 0
+    }
+
+    pub fn queued(&self) -> u64 {
+        self.traffic.queued + self.promised
+    }
+
+    /// Bytes a second, and never zero.
+    pub fn rate(&self) -> Option<f64> {
+        (self.sample.time >= RATE_PERIOD / 2).then(|| self.sample.rate().max(1.0))
+    }
+
+    /// Whether the edge has begun to send content, and has had more to send ever since `self.traffic`.
+    fn flows(&self, next: &Traffic) -> bool {
+        let Traffic { queued, received, drains, .. } = self.traffic;
+        queued > 0 && received >= SEGMENT_BYTES as u64 && drains == next.drains
+    }
+}
+
+impl Choice {
+    /// Takes the state of every open link, and returns the edges whose links are to be closed.
+    pub fn observe(&mut self, now: Time, links: &[(usize, Traffic)]) -> Vec<usize> {
+        let time = now - std::mem::replace(&mut self.observed, now);
+        let (mut bytes, mut flows) = (0.0, false);
+        let was_asking = self.links.iter().any(|link| link.traffic.queued > 0);
+        let is_idle = !self.links.iter().any(|link| link.flows(&link.traffic));
+        for &(edge, traffic) in links {
+            let (condition, region) = (self.condition(now, edge, &traffic), self.region(edge));
+            let Some(link) = self.link_mut(edge) else { continue };
+            let arrived = Sample { time, bytes: (traffic.received - link.traffic.received) as f64 };
+            if link.flows(&traffic) {
+                let kept = (-time.div_duration_f64(2 * RATE_PERIOD)).exp();
+                link.sample.time = link.sample.time.mul_f64(kept);
+                link.sample.bytes *= kept;
+                link.sample.add(arrived);
+                flows = true;
+            }
+            bytes += arrived.bytes;
+            link.promised = 0;
+            let before = std::mem::replace(&mut link.traffic, traffic);
+            self.received_twice += traffic.discarded - before.discarded;
+            if let (None, Some(handshake)) = (before.handshake, traffic.handshake) {
+                self.regions.measure(region, handshake, is_idle);
+                self.has_news = true;
+            }
+            let has_answered = arrived.bytes > 0.0 || traffic.is_greeted != before.is_greeted;
+            if has_answered {
+                self.regions.note_answer(region);
+            }
+            if before.received / STRIKES_CLEARED_BY_BYTES
+                < traffic.received / STRIKES_CLEARED_BY_BYTES
+            {
+                self.edges[edge].strikes = 0;
+            }
+            self.judge(now, edge, condition, has_answered);
+        }
+        self.received += bytes as u64;
+        let round_trip = self.regions.home_round_trip().unwrap_or(ROUND_TRIP_GUESS);
+        let round_trip = round_trip.min(ROUND_TRIP_MAX);
+        let asking = if was_asking { time.min(TICK) } else { Duration::ZERO };
+        self.line.count(Sample { time: asking, bytes }, round_trip);
+        let capacity = self.line.capacity;
+        self.line.flow(now, flows.then_some(Sample { time, bytes }), round_trip);
+        self.has_news |= self.line.capacity != capacity;
+        self.shed_links()
+    }
+
+    /// How a link to this edge is doing. The waits follow its round trip.
+    pub fn condition(&self, now: Time, edge: usize, link: &Traffic) -> Condition {
+        let round_trip = link.handshake.unwrap_or(self.round_trip_or_guess(edge));
+        let round_trip = round_trip.min(ROUND_TRIP_MAX);
+        let wait = |least| self.patience(now, least + SILENCE_ROUND_TRIPS * round_trip);
+        if link.silent >= wait(SILENCE) {
+            Condition::Silent
+        } else if link.stalled >= wait(STALL) {
+            Condition::Stalled
+        } else if !link.is_greeted && link.silent >= wait(GREETING + round_trip) {
+            Condition::Late
+        } else {
+            Condition::Fine
+        }
+    }
+
+    /// Rests an edge that begins to falter, and ends its rest if it recovers.
+    fn judge(&mut self, now: Time, edge: usize, condition: Condition, has_answered: bool) {
+        let faltered = self.falters(edge);
+        match condition {
+            Condition::Silent if !faltered => self.blame(now, edge, Setback::Failed),
+            Condition::Stalled if !faltered => self.blame(now, edge, Setback::Unhelpful),
+            Condition::Fine if faltered && has_answered => self.edges[edge].rests_until = now,
+            Condition::Fine | Condition::Late if faltered => return,
+            _ => {}
+        }
+        self.link_mut(edge).into_iter().for_each(|link| link.condition = condition);
+    }
+
+    /// Drops idle links that falter, and keeps the few of the others that were used last. One that
+    /// has yet to be greeted stays, to show whether its edge is there.
+    fn shed_links(&mut self) -> Vec<usize> {
+        self.links.sort_by_key(|link| std::cmp::Reverse((link.is_in_use(), link.used)));
+        let near = self.regions.ranked(self.observed).first().copied();
+        let is_surplus = |(place, link): &(usize, &Watched)| {
+            let is_far = link.used.is_none() && Some(self.region(link.edge)) != near;
+            let is_spare = link.traffic.is_greeted && (*place >= EDGES_AT_ONCE_MAX || is_far);
+            !link.is_in_use() && (is_spare || link.condition > Condition::Late)
+        };
+        let surplus = self.links.iter().enumerate().filter(is_surplus);
+        let edges: Vec<_> = surplus.map(|(_, link)| link.edge).collect();
+        self.links.retain(|link| !edges.contains(&link.edge));
+        edges
+    }
+
+    pub(super) fn link(&self, edge: usize) -> Option<&Watched> {
+        self.links.iter().find(|link| link.edge == edge)
+    }
+
+    pub(super) fn link_mut(&mut self, edge: usize) -> Option<&mut Watched> {
+        self.links.iter_mut().find(|link| link.edge == edge)
+    }
+
+    /// Whether the edge has a link on which nothing is overdue.
+    pub(super) fn is_prompt(&self, edge: usize) -> bool {
+        self.link(edge).is_some_and(|link| link.condition == Condition::Fine)
+    }
+
+    pub(super) fn falters(&self, edge: usize) -> bool {
+        self.link(edge).is_some_and(|link| link.condition > Condition::Late)
+    }
+}

@@ -1,0 +1,164 @@
+//! Which region is nearest, and which have gone dark.
+//!
+//! A region's edges are all about as far away, so players who compared single edges would disagree
+//! by chance and their caches would not add up. A *survey* instead times a handshake with two edges
+//! of every region at the same moment, and the nearest region becomes *home*.
+
+use std::time::Duration;
+
+use ridgeline_proof::Time;
+
+use crate::limits::{
+    DARK_FOR, NEAR, SILENT_EDGES_ABROAD, SILENT_EDGES_AT_HOME, SURVEY_EVERY, SURVEY_PAUSE,
+    SURVEY_WAIT_MAX,
+};
+
+/// Host names stand in a region of their own, which is never home and is tried after the real ones.
+pub const HOSTS: usize = 0;
+
+/// So do edges that are no longer listed.
+pub const FORMER: usize = 1;
+
+/// The number of the first real region.
+pub const FIRST_REGION: usize = 2;
+
+#[derive(Clone, Debug, Default)]
+struct Region {
+    /// The least that was measured since the last survey which it answered.
+    round_trip: Option<Duration>,
+    /// That is from before the latest survey.
+    is_stale: bool,
+    edges: Vec<usize>,
+    /// The edges that have failed since one last answered, and when the latest did.
+    silent: u32,
+    silent_at: Time,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Regions {
+    all: Vec<Region>,
+    home: Option<usize>,
+    /// When this process last began a survey.
+    surveyed: Option<Time>,
+    /// When the measurements are too old.
+    expiry: Time,
+    /// Handshakes in a row, on an idle line, that took far longer than home's should.
+    surprises: u32,
+}
+
+impl Regions {
+    /// Takes the region of each edge.
+    pub fn set_edges(&mut self, regions: impl Iterator<Item = usize>) {
+        self.all.iter_mut().for_each(|region| region.edges.clear());
+        for (edge, region) in regions.enumerate() {
+            self.all.resize_with(self.all.len().max(region + 1), Region::default);
+            self.all[region].edges.push(edge);
+        }
+        self.home = self.home.filter(|&home| !self.all[home].edges.is_empty());
+        if self.real().count() == 1 {
+            self.home = self.real().last();
+        }
+        self.reconsider();
+    }
+
+    /// Starts from a hint and from earlier measurements, which hold until `expiry`.
+    pub fn recall(&mut self, hint: Option<usize>, known: &[(usize, Duration)], expiry: Time) {
+        for &(region, round_trip) in known {
+            self.all[region].round_trip = Some(round_trip);
+        }
+        (self.home, self.expiry) = (hint.or(self.home), expiry);
+        self.reconsider();
+    }
+
+    pub fn edges(&self, region: usize) -> &[usize] {
+        &self.all[region].edges
+    }
+
+    pub fn round_trip(&self, region: usize) -> Option<Duration> {
+        self.all[region].round_trip
+    }
+
+    pub fn home_round_trip(&self) -> Option<Duration> {
+        self.round_trip(self.home?)
+    }
+
+    pub fn expiry(&self) -> Time {
+        self.expiry
+    }
+
+    pub fn real(&self) -> impl Iterator<Item = usize> {
+        (FIRST_REGION..self.all.len()).filter(|&region| !self.all[region].edges.is_empty())
+    }
+
+    /// The best first. A dark one goes behind all that have failed less.
+    pub fn ranked(&self, now: Time) -> Vec<usize> {
+        let mut ranked: Vec<_> = (0..self.all.len()).collect();
+        ranked.sort_by_key(|&region| {
+            let distance = self.round_trip(region).unwrap_or(Duration::MAX);
+            (self.darkness(now, region), region < FIRST_REGION, Some(region) != self.home, distance)
+        });
+        ranked
+    }
+
+    fn darkness(&self, now: Time, region: usize) -> u32 {
+        let Region { silent, silent_at, .. } = self.all[region];
+        let is_home = Some(region) == self.home;
+        let allowed = if is_home { SILENT_EDGES_AT_HOME } else { SILENT_EDGES_ABROAD };
+        if now < silent_at + DARK_FOR { silent / allowed } else { 0 }
+    }
+
+    /// Whether the first survey has yet to find any region.
+    pub fn is_searching(&self, now: Time) -> bool {
+        self.home.is_none() && self.surveyed.is_some_and(|began| now < began + SURVEY_WAIT_MAX)
+    }
+
+    /// Says whether a survey is due, and if so takes it as begun.
+    pub fn begin_survey(&mut self, now: Time) -> bool {
+        let is_due = self.home.is_none_or(|home| {
+            let may_be_nearer = self.round_trip(home).is_some_and(|it| it > NEAR);
+            (may_be_nearer && now >= self.expiry)
+                || self.surprises > 1
+                || self.darkness(now, home) > 0
+        });
+        let is_too_soon = self.surveyed.is_some_and(|last| now < last + SURVEY_PAUSE);
+        if !is_due || is_too_soon || self.real().count() < 2 {
+            return false;
+        }
+        self.all.iter_mut().for_each(|region| region.is_stale = true);
+        (self.surveyed, self.expiry, self.surprises) = (Some(now), now + SURVEY_EVERY, 0);
+        true
+    }
+
+    /// A handshake is slow on a line that is in use, which says nothing about where the player is.
+    pub fn measure(&mut self, region: usize, handshake: Duration, line_is_idle: bool) {
+        let it = &mut self.all[region];
+        let before = it.round_trip.filter(|_| !it.is_stale).unwrap_or(handshake);
+        (it.round_trip, it.is_stale) = (Some(before.min(handshake)), false);
+        if Some(region) == self.home && line_is_idle {
+            let is_surprise = handshake > 2 * (before + NEAR);
+            self.surprises = if is_surprise { self.surprises + 1 } else { 0 };
+        }
+        self.reconsider();
+    }
+
+    /// Home moves only to a region that is clearly nearer, by measurements of the same age.
+    fn reconsider(&mut self) {
+        let current =
+            |region: usize| self.round_trip(region).filter(|_| !self.all[region].is_stale);
+        let measured = self.real().filter_map(|region| Some((current(region)?, region)));
+        let Some((least, nearest)) = measured.min() else { return };
+        let is_farther = |home| current(home).is_some_and(|it| it > least + least / 4 + NEAR);
+        if self.home.is_none_or(is_farther) {
+            self.home = Some(nearest);
+        }
+    }
+
+    pub fn note_answer(&mut self, region: usize) {
+        self.all[region].silent = 0;
+    }
+
+    pub fn note_silence(&mut self, now: Time, region: usize) {
+        let region = &mut self.all[region];
+        (region.silent, region.silent_at) = (region.silent + 1, now);
+    }
+}

@@ -1,0 +1,131 @@
+//! Finding a way to one edge. Each way is sent all requests so far, and the first to answer is kept.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::{Pin, pin};
+use std::task::{Poll, ready};
+use std::time::Duration;
+
+use bytes::BytesMut;
+use futures_util::FutureExt;
+use hyper_util::client::proxy::matcher::Intercept;
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWrite};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::dial::{self, Dialled, Dialler, Stream};
+use super::exchange::Exchange;
+use super::tls;
+use crate::error::Fault;
+use crate::limits::{CONNECT_WITHIN, RECONNECT_AFTER};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Transport {
+    Direct,
+    Http,
+    Https,
+}
+
+/// A way to an edge.
+#[derive(Debug)]
+pub(crate) struct Way {
+    pub transport: Transport,
+    /// Its `host:port`, and the proxy that leads there.
+    pub target: String,
+    pub proxy: Option<Intercept>,
+    /// How long the way before it may go unanswered before this one is tried too.
+    pub after: Duration,
+}
+
+/// The way that answered, its connection, and what was read from that.
+type Opened = (Transport, Box<dyn Stream>, BytesMut);
+
+pub(super) struct Opening<'a> {
+    pub dialler: Dialler,
+    pub exchange: &'a Mutex<Exchange>,
+    pub news: &'a Notify,
+}
+
+impl Opening<'_> {
+    /// Fails with the first way's error once all have failed.
+    pub async fn run(&self, ways: &[Way]) -> io::Result<Opened> {
+        let (mut ways, mut attempts, mut failure) = (ways.iter().peekable(), Vec::new(), None);
+        let (mut timer, mut began) = (pin!(sleep(Duration::ZERO)), Instant::now());
+        poll_fn(|context| {
+            loop {
+                // An edge that has taken the connection may only be overloaded.
+                let is_connected = self.exchange.lock().traffic.handshake.is_some();
+                let least = match self.dialler.round_trip {
+                    _ if is_connected => RECONNECT_AFTER,
+                    round_trip => 2 * round_trip.unwrap_or_default(),
+                };
+                let is_due = |way: &&Way| {
+                    attempts.is_empty() || {
+                        timer.as_mut().reset(began + way.after.max(least));
+                        timer.as_mut().poll(context).is_ready()
+                    }
+                };
+                if let Some(way) = ways.next_if(is_due) {
+                    attempts.push(Box::pin(self.attempt(way)));
+                    began = Instant::now();
+                    continue;
+                }
+                if attempts.is_empty() {
+                    let none = || io::Error::other("it has no such port");
+                    return Poll::Ready(Err(failure.take().unwrap_or_else(none)));
+                }
+                let mut polled = attempts.iter_mut().map(|it| it.poll_unpin(context)).enumerate();
+                match polled.find(|(_, outcome)| outcome.is_ready()) {
+                    Some((place, Poll::Ready(Err(error)))) => {
+                        drop(attempts.remove(place));
+                        failure.get_or_insert(error);
+                    }
+                    Some((_, opened)) => return opened,
+                    None => return Poll::Pending,
+                }
+            }
+        })
+        .await
+    }
+
+    async fn attempt(&self, way: &Way) -> io::Result<Opened> {
+        let unanswered = |_| io::Error::new(io::ErrorKind::TimedOut, Fault::Silent);
+        let connected = timeout(CONNECT_WITHIN, self.connect(way)).await.map_err(unanswered)?;
+        let (mut stream, mut input) = connected?;
+        let mut written = 0;
+        poll_fn(|context| {
+            let exchange = &mut *self.exchange.lock();
+            exchange.writer = Some(context.waker().clone());
+            while written < exchange.output.len() {
+                let unwritten = &exchange.output[written..];
+                written += ready!(Pin::new(&mut stream).poll_write(context, unwritten))?;
+            }
+            ready!(Pin::new(&mut stream).poll_flush(context))?;
+            if input.is_empty() && ready!(pin!(stream.read_buf(&mut input)).poll(context))? == 0 {
+                return Poll::Ready(Err(io::Error::other(Fault::Closed)));
+            }
+            exchange.output.clear();
+            Poll::Ready(Ok(()))
+        })
+        .await?;
+        Ok((way.transport, stream, input))
+    }
+
+    async fn connect(&self, way: &Way) -> io::Result<(Box<dyn Stream>, BytesMut)> {
+        fn boxed(dialled: Dialled<impl Stream>) -> (Box<dyn Stream>, BytesMut) {
+            (Box::new(dialled.stream), dialled.input)
+        }
+        let dialled = self.dialler.connect(&way.target, way.proxy.as_ref()).await?;
+        self.exchange.lock().traffic.handshake.get_or_insert(dialled.round_trip);
+        self.news.notify_waiters();
+        Ok(match way.transport {
+            Transport::Direct => boxed(dialled),
+            Transport::Http => boxed(dial::upgrade(dialled.stream, &way.target).await?),
+            Transport::Https => {
+                let stream = Box::new(Box::pin(tls::secure(dialled.stream, &way.target)).await?);
+                boxed(dial::upgrade(stream, &way.target).await?)
+            }
+        })
+    }
+}

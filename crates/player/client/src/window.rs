@@ -1,0 +1,235 @@
+//! The segments that a reader has asked for, in order, and the races among edges to bring them.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ridgeline_proof::limits::SEGMENT_BYTES;
+use ridgeline_proof::{NameId, Time};
+use ridgeline_wire::{Ask, Span};
+
+use crate::choice::{Condition, Piece, Want, Winner};
+use crate::edges::Edges;
+use crate::error::Fault;
+use crate::limits::EARLY_RETRIES_MAX;
+use crate::link::{Asked, Link};
+
+/// An ask for segments of one run.
+#[derive(Debug)]
+pub(crate) struct Pending {
+    pub asked: Asked,
+    want: Want,
+    /// The first segment of the answer.
+    began: u32,
+    /// Those that have not been verified. Never empty.
+    pub segments: Range<u32>,
+    /// Whether the answer's proof has been taken.
+    pub proved: bool,
+    /// The payloads of the first of `segments`, as far as they have been taken from the link.
+    pub arrived: Bytes,
+    /// The segments at the start of the answer that another ask has brought, and are yet to be dropped.
+    pub skipped: u32,
+    /// The same ask on another link, from where this one had got to.
+    rival: Option<Box<Self>>,
+    retries: u32,
+}
+
+impl Pending {
+    pub fn new(asked: Asked, want: Want, segments: Range<u32>) -> Self {
+        let (began, arrived) = (segments.start, Bytes::new());
+        let (proved, rival) = (false, None);
+        Self { asked, want, began, segments, proved, arrived, skipped: 0, rival, retries: 0 }
+    }
+
+    pub fn ask(link: &Arc<Link>, name: NameId, want: Want, segments: Range<u32>) -> Self {
+        let asked = link.ask(Ask::Run { name, span: Span::starting(segments.clone()) });
+        Self::new(asked, want, segments)
+    }
+
+    /// The segments that have yet to come.
+    fn missing(&self) -> Range<u32> {
+        (self.began + self.asked.segments()).clamp(self.segments.start, self.segments.end)
+            ..self.segments.end
+    }
+
+    fn fault(&self) -> Option<Fault> {
+        self.asked.outcome()?.err()
+    }
+
+    fn may_retry(&self) -> bool {
+        self.retries < EARLY_RETRIES_MAX
+    }
+
+    fn is_on(&self, link: &Arc<Link>) -> bool {
+        Arc::ptr_eq(&self.asked.link, link)
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Window {
+    pub pending: VecDeque<Pending>,
+    name: NameId,
+}
+
+impl Window {
+    pub fn new(name: NameId) -> Self {
+        Self { pending: VecDeque::new(), name }
+    }
+
+    /// Settles the races that are decided, and starts one for what is late or slow. Only the first
+    /// ask on a late link is raced, and for one segment if it is stalled: where the wait is further up, every edge has it too.
+    pub fn review(&mut self, now: Time, edges: &Edges) {
+        let has_room = edges.has_room(now);
+        // Each link that was met, and the bytes that it has to bring first.
+        let mut queues = Vec::<(Arc<Link>, u64)>::new();
+        let mut place = 0;
+        while place < self.pending.len() {
+            self.settle(now, place, edges);
+            self.retry_early(now, place, edges);
+            let pending = &mut self.pending[place];
+            let (link, mut missing) = (pending.asked.link.clone(), pending.missing());
+            place += 1;
+            if missing.is_empty() || pending.asked.outcome().is_some() {
+                continue;
+            }
+            let left = (missing.len() * SEGMENT_BYTES) as u64;
+            let queue = queues.iter_mut().find(|(other, _)| Arc::ptr_eq(other, &link));
+            let behind = queue.map(|(_, bytes)| std::mem::replace(bytes, *bytes + left));
+            let mut other = None;
+            if behind.is_none() {
+                let rival = pending.rival.as_ref().map(|rival| &rival.asked.link);
+                other = edges.relieve(
+                    now,
+                    pending.want,
+                    &Vec::from_iter([&link].into_iter().chain(rival)),
+                );
+                queues.push((link.clone(), left));
+            }
+            if has_room && other.is_none() && pending.rival.is_none() && pending.may_retry() {
+                let piece = Piece { edge: link.edge, left, behind: behind.unwrap_or(0) };
+                other = edges.outrun(now, pending.want, piece);
+                if let Some(other) = other.take_if(|_| piece.behind > 0) {
+                    let mut rest = Pending::ask(&other, self.name, pending.want, missing);
+                    rest.retries = pending.retries + 1;
+                    place += self.hand_over(place - 1, rest);
+                    continue;
+                }
+            }
+            if let Some(other) = other {
+                if edges.condition(now, &link) == Condition::Stalled {
+                    missing.end = missing.start + 1;
+                }
+                pending.rival = Some(Pending::ask(&other, self.name, pending.want, missing).into());
+            }
+        }
+    }
+
+    fn settle(&mut self, now: Time, place: usize, edges: &Edges) {
+        let pending = &mut self.pending[place];
+        let Some(rival) = pending.rival.take() else { return };
+        if let Some(fault) = rival.fault() {
+            return edges.blame(&rival.asked.link, fault);
+        }
+        let (reached, rival_reached) = (pending.missing().start, rival.missing().start);
+        let winner = Winner::of(reached, rival_reached, (rival.began, rival.segments.end));
+        if winner.is_some() {
+            edges.count_twice(reached.min(rival_reached).saturating_sub(rival.began));
+        }
+        let link = pending.asked.link.clone();
+        match (winner, pending.fault()) {
+            (Some(Winner::First), _) => pending.retries += 1,
+            (_, Some(_)) if reached < rival.began => {}
+            (None, None) => pending.rival = Some(rival),
+            (_, Some(fault)) => {
+                edges.blame(&link, fault);
+                self.hand_over(place, *rival);
+            }
+            (Some(Winner::Rival), None) => {
+                let is_late = edges.condition(now, &link) != Condition::Fine;
+                let was_sending = reached > rival.began;
+                self.hand_over(place, *rival);
+                if is_late || was_sending {
+                    edges.blame(&link, if is_late { Fault::Withheld } else { Fault::Slow });
+                }
+                if is_late {
+                    self.ask_again(now, edges, |pending| pending.is_on(&link));
+                }
+            }
+        }
+    }
+
+    /// An edge that is busy for the next stripe is passed over before the reader gets there.
+    fn retry_early(&mut self, now: Time, place: usize, edges: &Edges) {
+        let pending = &mut self.pending[place];
+        let fault = pending.fault().filter(|fault| !fault.is_answer());
+        if let Some(fault) = fault.filter(|_| place > 0 && !pending.missing().is_empty())
+            && pending.may_retry()
+        {
+            edges.blame(&pending.asked.link, fault);
+            self.ask_for_the_rest(now, place, edges);
+        }
+    }
+
+    /// Drops all that came on `link`, since some of it is false.
+    pub fn distrust(&mut self, link: &Arc<Link>) {
+        for pending in &mut self.pending {
+            pending.rival.take_if(|rival| rival.is_on(link));
+            if pending.is_on(link) {
+                pending.asked.fail(Fault::Left);
+                pending.arrived.clear();
+            }
+        }
+    }
+
+    /// Asks again for all that has failed.
+    pub fn recover(&mut self, now: Time, edges: &Edges) {
+        self.ask_again(now, edges, |pending| pending.fault().is_some());
+    }
+
+    fn ask_again(&mut self, now: Time, edges: &Edges, is_lost: impl Fn(&Pending) -> bool) {
+        let mut place = 0;
+        while let Some(pending) = self.pending.get(place) {
+            if !pending.missing().is_empty() && is_lost(pending) {
+                place += self.ask_for_the_rest(now, place, edges);
+            }
+            place += 1;
+        }
+    }
+
+    fn ask_for_the_rest(&mut self, now: Time, place: usize, edges: &Edges) -> usize {
+        let pending = &mut self.pending[place];
+        let (want, missing) = (pending.want, pending.missing());
+        let rival = pending
+            .rival
+            .take()
+            .filter(|it| it.fault().is_none() && it.segments.contains(&missing.start));
+        let mut rest = rival.map_or_else(
+            || Pending::ask(&edges.link(now, want, &[]), self.name, want, missing),
+            |rival| *rival,
+        );
+        rest.retries = pending.retries + 1;
+        self.hand_over(place, rest)
+    }
+
+    /// Gives the end of an ask's segments to another link. Returns how many asks come before `rest`.
+    fn hand_over(&mut self, place: usize, mut rest: Pending) -> usize {
+        let unraced = rest.segments.end..self.pending[place].segments.end;
+        if !unraced.is_empty() {
+            let more = Pending::ask(&rest.asked.link, self.name, rest.want, unraced);
+            self.pending.insert(place + 1, more);
+        }
+        let pending = &mut self.pending[place];
+        if rest.began > pending.segments.start {
+            pending.asked.cancel();
+            pending.segments.end = rest.began;
+            self.pending.insert(place + 1, rest);
+            return 1;
+        }
+        // The reader skips what it has had already.
+        rest.segments.start = pending.segments.start;
+        rest.skipped = rest.segments.start - rest.began;
+        *pending = rest;
+        0
+    }
+}

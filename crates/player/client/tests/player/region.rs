@@ -1,0 +1,106 @@
+//! Several edges of one region: who is asked for what.
+
+use std::time::Duration;
+
+use ridgeline_client::{Client, Config, Error};
+use ridgeline_proof::Name;
+use ridgeline_proof::testing::label;
+use ridgeline_wire::{Ask, Refusal};
+
+use crate::edge::{TestEdge, block, config, fetch, honestly};
+use crate::overlay::{Overlay, SEGMENT};
+
+/// Edges of one region, and settings that name no region.
+pub fn region(overlay: &Overlay, count: usize) -> (Vec<TestEdge>, Config) {
+    let start = |number| TestEdge::start(overlay, &format!("edge-{number}"));
+    let mut edges: Vec<_> = (0..count).map(start).collect();
+    edges.iter_mut().for_each(|edge| edge.edge.region = label("home"));
+    let mut config = config(&Vec::from_iter(&edges));
+    config.region = None;
+    (edges, config)
+}
+
+/// Fetches as a new process, and gives the edges that sent content, the one that sent most first.
+async fn sources(config: &Config, name: &Name, bytes: &[u8]) -> Vec<String> {
+    let client = Client::new(config.clone()).unwrap();
+    assert!(fetch(&client, name).await.unwrap() == bytes);
+    let mut sources = client.usage().by_edge;
+    sources.sort_by_key(|&(_, bytes)| std::cmp::Reverse(bytes));
+    sources.into_iter().map(|(edge, _)| edge).collect()
+}
+
+#[tokio::test]
+async fn players_take_a_file_from_one_edge_and_from_the_same_other_when_that_is_busy() {
+    let overlay = Overlay::default();
+    let ((edges, config), (name, bytes)) =
+        (region(&overlay, 6), overlay.publish("/studio/f", 9999));
+    // On a loaded machine an edge can be late, and is then rightly passed over.
+    let usual = async || {
+        let mut firsts = Vec::new();
+        for _ in 0..9 {
+            firsts.push(sources(&config, &name, &bytes).await.remove(0));
+        }
+        firsts.sort();
+        assert!(firsts.iter().filter(|&edge| *edge == firsts[4]).count() >= 7, "{firsts:?}");
+        firsts.remove(4)
+    };
+    let first = usual().await;
+    let busy = edges.iter().find(|edge| edge.edge.id.as_str() == first).unwrap();
+    busy.behave(|overlay, ask| match ask {
+        Ask::Run { .. } => Some(Err(Refusal::Busy)),
+        _ => honestly(overlay, ask),
+    });
+    assert_ne!(usual().await, first);
+}
+
+#[tokio::test]
+async fn a_large_file_comes_by_stripes() {
+    let overlay = Overlay::default();
+    let ((_edges, config), (name, bytes)) =
+        (region(&overlay, 6), overlay.publish("/studio/f", 64 << 20));
+    assert!(sources(&config, &name, &bytes).await.len() > 1);
+}
+
+#[tokio::test]
+async fn slow_edges_add_up_unless_the_line_is_full() {
+    let overlay = Overlay::default();
+    let (name, bytes) = overlay.publish("/studio/f", 256 * SEGMENT);
+    for (line_rate, pause_ms, is_shared) in [(100_000_000, 20, true), (2_000_000, 0, false)] {
+        let (edges, mut config) = region(&overlay, 3);
+        edges.iter().for_each(|edge| edge.state().pause = Duration::from_millis(pause_ms));
+        config.line_rate = Some(line_rate.try_into().unwrap());
+        let client = Client::new(config).unwrap();
+        assert!(fetch(&client, &name).await.unwrap() == bytes);
+        let usage = client.usage();
+        let most = usage.by_edge.iter().map(|(_, bytes)| *bytes as usize).max().unwrap();
+        assert_eq!(most < bytes.len(), is_shared, "{usage:?}");
+        assert!(usage.fetched_twice < bytes.len() as u64 / 10, "{usage:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_dark_region_is_left_after_a_few_of_its_edges() {
+    let overlay = Overlay::default();
+    let ((mut home, _), (name, bytes)) = (region(&overlay, 1), overlay.publish("/studio/f", 100));
+    let (abroad, _wall) = (TestEdge::start(&overlay, "abroad"), block(&mut home[0].edge.udp));
+    let mut config = config(&[&home[0], &abroad]);
+    config.via = Some(ridgeline_client::Via::Direct);
+    for number in 1..110 {
+        config.edges.push(ridgeline_client::Edge {
+            id: label(&format!("edge-{number}")),
+            ..home[0].edge.clone()
+        });
+    }
+    let client = Client::new(config).unwrap();
+    assert_eq!(fetch(&client, &name).await.unwrap(), bytes);
+    assert!(client.usage().connections < 20, "{:?}", client.usage());
+}
+
+#[test]
+fn a_misspelt_region_is_an_error() {
+    let (_edges, mut config) = region(&Overlay::default(), 1);
+    config.region = Some(label("hoem"));
+    let error = Client::new(config).unwrap_err();
+    assert!(matches!(error, Error::NoSuchRegion { .. }));
+    assert!(error.to_string().ends_with("the regions are home"), "{error}");
+}
