@@ -190,7 +190,10 @@ mod behind_a_card {
         let (rig, overlay, _) = start(&[]);
         let metric = |name| overlay.metrics("edge-0").unwrap().sum(name);
         for kind in BLIND {
-            let share = share_counted(&rig, &overlay, kind, || metric("filter_drops"));
+            // The kernel gets the first few thousand SYNs, which might be a crowd's.
+            let syns =
+                || overlay.metrics("edge-0").unwrap().sum_where("filter_passed", "kind", "syn");
+            let share = share_counted(&rig, &overlay, kind, || metric("filter_drops") + syns());
             assert!((0.9..1.1).contains(&share), "{kind:?}: {share}");
         }
         let _flood = flood(&overlay, "edge-0", &BLIND);

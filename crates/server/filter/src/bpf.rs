@@ -33,6 +33,23 @@ pub fn attach(program: impl AsFd, interface: u32, hook: Hook) -> io::Result<Owne
     }
 }
 
+/// The index of the interface that an XDP link is on. It is 0 once that interface has gone.
+pub fn interface_of(link: impl AsFd) -> Option<u32> {
+    described(link, "ifindex:")
+}
+
+/// What tells one map from another.
+pub fn map_id(map: impl AsFd) -> Option<u32> {
+    described(map, "map_id:")
+}
+
+/// A number from the kernel's description of a descriptor.
+fn described(descriptor: impl AsFd, label: &str) -> Option<u32> {
+    let path = format!("/proc/thread-self/fdinfo/{}", number(&descriptor));
+    let about = std::fs::read_to_string(path).ok()?;
+    about.lines().find_map(|line| line.strip_prefix(label))?.trim().parse().ok()
+}
+
 /// Loads an XDP program that uses no map.
 #[cfg(all(test, feature = "root-tests"))]
 pub fn load_xdp(instructions: &[u64]) -> io::Result<OwnedFd> {
@@ -82,9 +99,7 @@ pub fn test_run(
 /// How many instructions the verifier stepped through before it accepted a program.
 #[cfg(all(test, feature = "root-tests"))]
 pub fn verified_instructions(program: impl AsFd) -> u32 {
-    let about = std::fs::read_to_string(format!("/proc/self/fdinfo/{}", number(&program))).unwrap();
-    let count = about.lines().find_map(|line| line.strip_prefix("verified_insns:"));
-    count.unwrap().trim().parse().unwrap()
+    described(program, "verified_insns:").unwrap()
 }
 
 /// `arguments` is the start of the command's member of `union bpf_attr`. The rest is taken as zero.

@@ -8,6 +8,7 @@ mod blocks;
 mod bpf;
 mod btf;
 pub mod census;
+mod host;
 mod limits;
 mod metrics;
 mod placement;
@@ -20,20 +21,22 @@ mod tenant;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
-use std::os::fd::AsFd;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, Result};
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
 
 use crate::blocks::Blocks;
 use crate::limits::{BLOCK_TIME_MAX, CENSUS_EVERY, UPKEEP_EVERY};
-use crate::placement::Place;
+use crate::placement::{Interface, Place};
 pub use crate::programs::give_up_privileges;
+pub use crate::rules::limits::{PREFIXES_V4, PREFIXES_V6};
+use crate::rules::tables::Role;
 pub use crate::settings::Settings;
 use crate::sharing::Attached;
 use crate::sink::Sink;
@@ -41,18 +44,19 @@ use crate::tenant::Tenant;
 
 /// A node's filter. Clones share it, and it is removed when the last one is dropped.
 ///
-/// The default one watches no port, and only keeps the list of blocked addresses.
+/// The default one watches no port.
 #[derive(Clone, Debug, Default)]
 pub struct Filter(Arc<Shared>);
 
 #[derive(Debug, Default)]
 struct Shared {
     settings: Settings,
+    listeners: Vec<(SocketAddr, Role)>,
     sink: Option<Sink>,
     blocks: Mutex<Blocks>,
     tenants: RwLock<Vec<Arc<Tenant>>>,
-    /// Where XDP is wanted and not in use.
-    unfiltered: Mutex<Vec<Place>>,
+    /// Why XDP is not in use everywhere that it is wanted.
+    obstacle: Mutex<Option<String>>,
 }
 
 /// Keeps forged segments away from one outgoing connection, until it is dropped.
@@ -75,10 +79,13 @@ impl Filter {
     ) -> io::Result<Self> {
         let data = data.into();
         let (settings, sink) = (settings.clone(), data.map(Sink::bind).transpose()?);
-        let shared = Arc::new(Shared { settings, sink, ..Shared::default() });
-        match shared.attach(data, others) {
-            Ok(interfaces) => tracing::info!("filtering with XDP on {interfaces}"),
-            Err(why) => tracing::info!("filtering with a socket filter, not XDP: {why:#}"),
+        let listeners = placement::listeners(data, others);
+        let shared = Arc::new(Shared { settings, listeners, sink, ..Shared::default() });
+        if !shared.listeners.is_empty() {
+            host::check_settings();
+        }
+        if shared.wants_xdp() {
+            shared.look_after(Attached::join_or_attach);
         }
         metrics::register(&shared, registry);
         let weak = Arc::downgrade(&shared);
@@ -86,7 +93,7 @@ impl Filter {
         Ok(Self(shared))
     }
 
-    /// Whether to serve a connection just accepted from `peer`. If not, [`evict`](Self::evict) it.
+    /// Whether to serve a connection just accepted from `peer`.
     pub fn admits(&self, peer: IpAddr) -> bool {
         self.0.blocks.lock().admits(peer, Instant::now())
     }
@@ -99,11 +106,13 @@ impl Filter {
         Guard { port: local.port(), tenants }
     }
 
-    /// Makes closing `connection` reset it. The kernel then forgets it at once, with all that was
-    /// unsent, so whatever else its peer sends is dropped as belonging to no connection.
-    pub fn evict(&self, connection: &impl AsFd) {
-        // This fails only for something that is not a socket.
-        let _ = rustix::net::sockopt::set_socket_linger(connection, Some(Duration::ZERO));
+    /// For `time`, lets the network of `bits` that `address` is in open only `per_second` connections
+    /// to each port, and each only once its first request has come. `bits` is one of [`PREFIXES_V4`]
+    /// or [`PREFIXES_V6`]. A later call replaces this one. Without XDP it does nothing.
+    pub fn ration(&self, address: IpAddr, bits: u8, per_second: u32, time: Duration) {
+        for tenant in self.0.tenants.read().iter() {
+            tenant.ration(address, bits, per_second, time);
+        }
     }
 
     /// Refuses new connections from `peer`, or from its /64 in IPv6, for `time`. Those that are
@@ -111,7 +120,6 @@ impl Filter {
     pub fn block(&self, peer: IpAddr, time: Duration) {
         let time = time.min(BLOCK_TIME_MAX);
         self.0.blocks.lock().block(peer, Instant::now(), time);
-        self.0.tenants.read().iter().for_each(|tenant| tenant.block(peer, time));
     }
 }
 
@@ -122,48 +130,53 @@ impl Drop for Guard {
 }
 
 impl Shared {
-    /// Returns the names of the interfaces.
-    fn attach(&self, data: Option<SocketAddr>, others: &[SocketAddr]) -> anyhow::Result<String> {
-        ensure!(self.settings.xdp, "filter.xdp is false");
-        let mut places = placement::places(&self.settings, data, others)?;
-        let mut names: Vec<_> = places.iter().map(|place| place.interface.name.clone()).collect();
-        names.sort();
-        names.dedup();
-        let mut outcome = Ok(names.join(", "));
-        places.retain(|place| {
-            let moved_in = Attached::join_or_attach(place.interface.index)
-                .and_then(|attached| self.move_in(place, attached))
-                .with_context(|| format!("on {}", place.interface.name));
-            moved_in.map_err(|error| outcome = Err(error)).is_err()
-        });
-        *self.unfiltered.lock() = places;
-        outcome
+    fn wants_xdp(&self) -> bool {
+        self.settings.xdp && !self.listeners.is_empty()
     }
 
-    fn move_in(&self, place: &Place, attached: Attached) -> anyhow::Result<()> {
+    /// Puts XDP wherever it is missing, and reports what stands in the way.
+    fn look_after(&self, attach: impl Fn(&Interface) -> Result<Attached>) {
+        let had_xdp = self.uses_xdp();
+        let outcome = self.settle(attach);
+        let mut obstacle = self.obstacle.lock();
+        match outcome {
+            Ok(interfaces) => {
+                if !had_xdp {
+                    tracing::info!("filtering with XDP on {interfaces}");
+                }
+                *obstacle = None;
+            }
+            // The first reason is the best, since only the first try had privileges.
+            Err(why) => _ = obstacle.get_or_insert(format!("{why:#}")),
+        }
+        host::report_xdp(obstacle.as_deref());
+        host::report_cookies(self.tenants.read().iter().any(|it| it.slot().trials.are_failing()));
+    }
+
+    /// Returns the names of the interfaces.
+    fn settle(&self, attach: impl Fn(&Interface) -> Result<Attached>) -> Result<String> {
+        let (mut names, mut outcome) = (BTreeSet::new(), Ok(()));
+        for place in placement::places(&self.settings, &self.listeners)? {
+            let tenant = self.tenants.read().iter().find(|tenant| tenant.is_at(&place)).cloned();
+            let settled = match tenant {
+                Some(tenant) => tenant.follow(&place.interface),
+                None => attach(&place.interface).and_then(|it| self.move_in(&place, it)),
+            };
+            outcome = outcome.and(settled.with_context(|| format!("on {}", place.interface.name)));
+            names.insert(place.interface.name);
+        }
+        outcome.map(|()| Vec::from_iter(names).join(", "))
+    }
+
+    fn move_in(&self, place: &Place, attached: Attached) -> Result<()> {
         let sign_of_life = match &self.sink {
             Some(sink) => sink.socket.try_clone()?,
             None => Sink::bind((place.address, 0).into())?.socket,
         };
-        let tenant = Tenant::move_in(place, attached, &self.settings, sign_of_life)?;
+        let tenant = Tenant::move_in(place, attached, sign_of_life)?;
         self.tenants.write().push(Arc::new(tenant));
         self.take_census();
         Ok(())
-    }
-
-    /// While a host's nodes are upgraded one by one, the old build's program keeps the interface.
-    /// The last node to restart attaches the new one, and the others join it here.
-    fn join_later_nodes(&self) {
-        let mut places = self.unfiltered.lock().clone();
-        places.retain(|place| {
-            let attached = Attached::join(place.interface.index);
-            let joined = attached.is_some_and(|attached| self.move_in(place, attached).is_ok());
-            if joined {
-                tracing::info!("now filtering with XDP on {}", place.interface.name);
-            }
-            !joined
-        });
-        *self.unfiltered.lock() = places;
     }
 
     /// If it fails, the last census runs out, and the programs look up every packet.
@@ -177,7 +190,7 @@ impl Shared {
     }
 
     fn uses_xdp(&self) -> bool {
-        !self.tenants.read().is_empty() && self.unfiltered.lock().is_empty()
+        !self.tenants.read().is_empty() && self.obstacle.lock().is_none()
     }
 }
 
@@ -188,7 +201,11 @@ fn keep_up(shared: &Weak<Shared>) {
         thread::sleep(UPKEEP_EVERY);
         let Some(shared) = shared.upgrade() else { return };
         shared.sink.as_ref().map(Sink::dropped);
-        shared.join_later_nodes();
+        if shared.wants_xdp() {
+            // While a host's nodes are upgraded one by one, the old build's program keeps the
+            // interface. The last node to restart attaches the new one, and the others join it.
+            shared.look_after(|it| Attached::join(it).context("restart the node to filter there"));
+        }
         if counted.elapsed() >= CENSUS_EVERY {
             counted = Instant::now();
             shared.take_census();

@@ -14,9 +14,9 @@ pub const SHARING_PATIENCE: Duration = Duration::from_millis(500);
 /// The pause between its tries.
 pub const SHARING_PAUSE: Duration = Duration::from_millis(20);
 
-/// How often a node without XDP looks for one that will share, and reads the kernel's 32-bit count of
-/// datagrams, which wraps only after minutes.
-pub const UPKEEP_EVERY: Duration = Duration::from_secs(5);
+/// How often a node checks that XDP is in place, and reads the kernel's 32-bit count of datagrams,
+/// which wraps only after minutes.
+pub const UPKEEP_EVERY: Duration = Duration::from_secs(2);
 
 /// How often a node tells the XDP program of all its connections, so that idle ones are not forgotten.
 pub const CENSUS_EVERY: Duration = Duration::from_secs(30);

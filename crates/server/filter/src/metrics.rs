@@ -13,9 +13,8 @@ use crate::Shared;
 use crate::rules::Verdict;
 
 /// The kernel's own counters that show a flood of TCP, under the names that they are given here.
-const HOST_EVENTS: [(&str, &[&str]); 6] = [
+const HOST_EVENTS: [(&str, &[&str]); 5] = [
     ("segment", &["Tcp:InSegs"]),
-    ("reset_sent", &["Tcp:OutRsts"]),
     ("syn_cookie_sent", &["TcpExt:SyncookiesSent"]),
     ("listener_drop", &["TcpExt:ListenDrops"]),
     (
@@ -57,8 +56,10 @@ impl Collector for Reader {
             ("no_connection", counted(Verdict::NoConnection) + counted(Verdict::Stray)),
             ("out_of_window", counted(Verdict::OutOfWindow)),
             ("forged_icmp", counted(Verdict::ForgedIcmp)),
-            ("blocked", counted(Verdict::Blocked) + shared.blocks.lock().refused),
-            ("too_many_connections", counted(Verdict::TooManyConnections)),
+            ("closed", counted(Verdict::Closed)),
+            ("blocked", shared.blocks.lock().refused),
+            ("no_request", counted(Verdict::Deferred)),
+            ("too_many_connections", counted(Verdict::Rationed)),
         ];
         family(
             &mut encoder,
@@ -70,6 +71,7 @@ impl Collector for Reader {
         let passed = [
             ("segment", counted(Verdict::Fits)),
             ("syn", counted(Verdict::Syn)),
+            ("flood_syn", counted(Verdict::FloodSyn)),
             ("handshake", counted(Verdict::Handshake)),
         ];
         family(

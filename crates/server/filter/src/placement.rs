@@ -27,20 +27,22 @@ pub(crate) struct Interface {
     pub mtu: u16,
 }
 
-/// Where to filter. Loopback addresses are left out, since no flood comes to them.
-pub(crate) fn places(
-    settings: &Settings,
+/// The ports to filter. Loopback addresses are left out, since no flood comes to them.
+pub(crate) fn listeners(
     data: Option<SocketAddr>,
     others: &[SocketAddr],
-) -> Result<Vec<Place>> {
+) -> Vec<(SocketAddr, Role)> {
+    let others = others.iter().map(|&address| (address, Role::Listener));
+    let all = data.map(|data| (data, Role::DataPort)).into_iter().chain(others);
+    all.filter(|(address, _)| !address.ip().to_canonical().is_loopback()).collect()
+}
+
+/// Where to filter them, as the interfaces are now.
+pub(crate) fn places(settings: &Settings, listeners: &[(SocketAddr, Role)]) -> Result<Vec<Place>> {
     let mut by_address = BTreeMap::<_, Vec<_>>::new();
-    let listeners = others.iter().map(|&address| (address, Role::Listener));
-    for (address, role) in data.map(|data| (data, Role::DataPort)).into_iter().chain(listeners) {
+    for &(address, role) in listeners {
         by_address.entry(address.ip().to_canonical()).or_default().push((address.port(), role));
     }
-    by_address.retain(|address, _| !address.is_loopback());
-    ensure!(!by_address.is_empty(), "the node listens only on loopback");
-
     let known: Vec<_> = getifaddrs().context("cannot list the interfaces")?.collect();
     let mut places = Vec::new();
     for (address, mut ports) in by_address {

@@ -15,6 +15,7 @@ use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 use siphasher::sip::SipHasher13;
 
 use crate::btf::Btf;
+use crate::host;
 use crate::rules::kernel::{Constants, OPEN_CONNECTION};
 use crate::rules::tables::Tables;
 
@@ -58,6 +59,15 @@ pub(crate) struct Programs {
 unsafe impl Pod for Constants {}
 
 impl Programs {
+    pub fn try_clone(&self) -> io::Result<Self> {
+        Ok(Self {
+            judge: self.judge.try_clone()?,
+            admit: self.admit.try_clone()?,
+            tables: self.tables.try_clone()?,
+            nodes: self.nodes.try_clone()?,
+        })
+    }
+
     /// See [`Constants::stopped_clock`].
     pub fn load(stopped_clock: u32) -> Result<Self> {
         ensure!(
@@ -66,8 +76,7 @@ impl Programs {
         );
         // The kernel would refuse the connections that cookies promise.
         for setting in ["tcp_syncookies", "tcp_sack", "tcp_window_scaling"] {
-            let value = fs::read_to_string(format!("/proc/sys/net/ipv4/{setting}"));
-            ensure!(value.is_ok_and(|value| value.trim() != "0"), "net.ipv4.{setting} is off");
+            ensure!(host::is_on(setting), "net.ipv4.{setting} is off");
         }
         let types = fs::read(TYPES).with_context(|| format!("cannot read {TYPES}"))?;
         let types = Btf::parse(&types).with_context(|| format!("{TYPES} is malformed"))?;
@@ -84,6 +93,9 @@ impl Programs {
             written: offset("tcp_sock", "write_seq")?,
             first_sent: offset("tcp_request_sock", "snt_isn")?,
             written_when_closed: offset("sock_common", "skc_tw_snd_nxt")?,
+            handshakes: offset("inet_connection_sock", "icsk_accept_queue")?
+                + offset("request_sock_queue", "qlen")?,
+            handshakes_max: offset("sock", "sk_max_ack_backlog")?,
             stopped_clock,
         };
         let object = with_kernel_call(open);

@@ -1,7 +1,5 @@
 //! What an operator can set.
 
-use std::num::NonZeroU32;
-
 use serde::{Deserialize, Serialize};
 
 /// The `[filter]` section of a node file.
@@ -15,18 +13,13 @@ pub struct Settings {
     /// Whether to filter the other ports of the node's addresses too: TCP and UDP that no socket of
     /// this host would take is dropped, and so are fragments. It breaks forwarding and port mapping.
     pub whole_address: bool,
-    /// The new connections that one IPv4 address or IPv6 /64 may open in a second. It may open 20
-    /// seconds' worth at once.
-    pub connections_per_address: NonZeroU32,
+    /// Read from older files, and ignored.
+    #[serde(rename = "connections_per_address", skip_serializing)]
+    pub retired: Option<u32>,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self {
-            xdp: true,
-            interfaces: Vec::new(),
-            whole_address: false,
-            connections_per_address: const { NonZeroU32::new(500).unwrap() },
-        }
+        Self { xdp: true, interfaces: Vec::new(), whole_address: false, retired: None }
     }
 }

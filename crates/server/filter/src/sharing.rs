@@ -11,7 +11,8 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Instant;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
+use parking_lot::Mutex;
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags, recvmsg, sendmsg, sockopt,
@@ -20,57 +21,76 @@ use socket2::{Domain, SockAddr, Socket, Type};
 
 use crate::bpf::{self, Hook};
 use crate::limits::{SHARING_PATIENCE, SHARING_PAUSE};
+use crate::placement::Interface;
 use crate::programs::{self, Programs, give_up_privileges};
 use crate::rules::limits::SLOTS;
 
-const DESCRIPTORS: usize = 4;
+const DESCRIPTORS: usize = 6;
 
 /// The programs on one interface. They stay there as long as any process has this.
 #[derive(Debug)]
 pub(crate) struct Attached {
-    pub tables: OwnedFd,
-    pub nodes: OwnedFd,
-    links: [OwnedFd; 2],
+    pub programs: Programs,
+    /// In the driver, and at ingress.
+    links: Mutex<[OwnedFd; 2]>,
 }
 
 impl Attached {
     /// Joins the nodes that are on the interface, or else is the first.
-    pub fn join_or_attach(interface: u32) -> Result<Self> {
-        if let Some(joined) = Self::join(interface) {
-            return Ok(joined);
+    pub fn join_or_attach(interface: &Interface) -> Result<Self> {
+        match Self::join(interface) {
+            Some(joined) => Ok(joined),
+            None => Self::attach(Programs::load(0)?, interface),
         }
-        let Programs { judge, admit, tables, nodes } = Programs::load(0)?;
+    }
+
+    /// Gives another node's programs if that node attached first. It needs no capability.
+    fn attach(programs: Programs, interface: &Interface) -> Result<Self> {
         // Attaching can take long. This one goes first, so that whoever gets the driver's hook is
         // ready to share right after.
-        let ingress =
-            bpf::attach(admit, interface, Hook::Ingress).context("cannot attach at ingress")?;
-        let mut first_refused = None;
-        let driver = loop {
-            let error = match bpf::attach(&judge, interface, Hook::Driver) {
-                Ok(link) => break link,
-                Err(error) => error,
-            };
-            if !matches!(error.kind(), ErrorKind::ResourceBusy | ErrorKind::AlreadyExists) {
-                return Err(error).context("its driver does not take the XDP program");
-            }
-            // It may be that of a node which started at the same moment.
-            let refused = *first_refused.get_or_insert_with(Instant::now);
-            thread::sleep(SHARING_PAUSE);
-            match Self::join(interface) {
-                Some(joined) => return Ok(joined),
-                None if refused.elapsed() < SHARING_PATIENCE => {}
-                None => return Err(anyhow!("it has another XDP program")),
-            }
+        let ingress = bpf::attach(&programs.admit, interface.index, Hook::Ingress);
+        let links = ingress.and_then(|ingress| {
+            Ok([bpf::attach(&programs.judge, interface.index, Hook::Driver)?, ingress])
+        });
+        let error = match links {
+            Ok(links) => return Ok(Self { programs, links: links.into() }),
+            Err(error) => error,
         };
-        Ok(Self { tables, nodes, links: [driver, ingress] })
+        if !matches!(error.kind(), ErrorKind::ResourceBusy | ErrorKind::AlreadyExists) {
+            return Err(error).context("its driver does not take the XDP program");
+        }
+        // It may be that of a node which started at the same moment.
+        let refused = Instant::now();
+        while refused.elapsed() < SHARING_PATIENCE {
+            thread::sleep(SHARING_PAUSE);
+            if let Some(joined) = Self::join(interface) {
+                return Ok(joined);
+            }
+        }
+        Err(anyhow!("it has another XDP program"))
     }
 
     /// Gets the descriptors from another node. It needs no capability.
-    pub fn join(interface: u32) -> Option<Self> {
-        (0..SLOTS as u32).find_map(|slot| Self::ask(interface, slot).ok()?)
+    pub fn join(interface: &Interface) -> Option<Self> {
+        let mut offers = (0..SLOTS as u32).filter_map(|slot| Self::ask(interface, slot).ok()?);
+        offers.find(|offer| offer.is_on(interface))
     }
 
-    fn ask(interface: u32, slot: u32) -> io::Result<Option<Self>> {
+    /// False once the interface has been deleted, even if another has its name and index.
+    pub fn is_on(&self, interface: &Interface) -> bool {
+        bpf::interface_of(&self.links.lock()[0]) == Some(interface.index)
+    }
+
+    /// Attaches the same programs to an interface that has taken the place of theirs.
+    pub fn move_to(&self, interface: &Interface) -> Result<()> {
+        let moved = Self::attach(self.programs.try_clone()?, interface)?;
+        let is_same = bpf::map_id(&moved.programs.tables) == bpf::map_id(&self.programs.tables);
+        ensure!(is_same, "it has been made anew; restart the node to filter there");
+        *self.links.lock() = moved.links.into_inner();
+        Ok(())
+    }
+
+    fn ask(interface: &Interface, slot: u32) -> io::Result<Option<Self>> {
         let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
         socket.set_read_timeout(Some(SHARING_PATIENCE))?;
         socket.set_write_timeout(Some(SHARING_PATIENCE))?;
@@ -83,13 +103,16 @@ impl Attached {
             return Ok(None);
         };
         let descriptors = <[_; DESCRIPTORS]>::try_from(descriptors.collect::<Vec<_>>()).ok();
-        Ok(descriptors.map(|[tables, nodes, links @ ..]| Self { tables, nodes, links }))
+        Ok(descriptors.map(|[judge, admit, tables, nodes, links @ ..]| Self {
+            programs: Programs { judge, admit, tables, nodes },
+            links: links.into(),
+        }))
     }
 
     fn hand_to(&self, node: &Socket) -> io::Result<()> {
         check_user(node)?;
-        let descriptors =
-            [&self.tables, &self.nodes, &self.links[0], &self.links[1]].map(AsFd::as_fd);
+        let (Programs { judge, admit, tables, nodes }, links) = (&self.programs, self.links.lock());
+        let descriptors = [judge, admit, tables, nodes, &links[0], &links[1]].map(AsFd::as_fd);
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(DESCRIPTORS))];
         let mut sent = SendAncillaryBuffer::new(&mut space);
         sent.push(SendAncillaryMessage::ScmRights(&descriptors));
@@ -108,7 +131,7 @@ pub(crate) struct Membership {
 
 impl Membership {
     /// Takes the first free slot, and hands `attached` to later nodes.
-    pub fn take(interface: u32, attached: Arc<Attached>) -> Result<Self> {
+    pub fn take(interface: &Interface, attached: Arc<Attached>) -> Result<Self> {
         let listener = Arc::new(Socket::new(Domain::UNIX, Type::STREAM, None)?);
         let is_free =
             |&slot: &u32| name(interface, slot).and_then(|name| listener.bind(&name)).is_ok();
@@ -139,9 +162,10 @@ impl Drop for Membership {
     }
 }
 
-/// Abstract names belong to the network namespace, as an interface's index does.
-fn name(interface: u32, slot: u32) -> io::Result<SockAddr> {
-    SockAddr::unix(format!("\0ridgeline-filter/{:016x}/{interface}/{slot}", programs::version()))
+/// Abstract names belong to the network namespace, as an interface's name does.
+fn name(interface: &Interface, slot: u32) -> io::Result<SockAddr> {
+    let (version, interface) = (programs::version(), &interface.name);
+    SockAddr::unix(format!("\0ridgeline-filter/{version:016x}/{interface}/{slot}"))
 }
 
 /// Anyone can use an abstract name, and whoever has the tables can drop the interface's traffic.

@@ -10,38 +10,54 @@ use rustix::time::{ClockId, clock_gettime};
 use socket2::Socket;
 
 use crate::census::Connection;
-use crate::placement::Place;
+use crate::placement::{Interface, Place};
 use crate::programs::Mapped;
 use crate::rules::Verdict;
-use crate::rules::limits::{CENSUS_LIFE, CLAIMS_PER_PORT, SECOND};
+use crate::rules::limits::{CENSUS_LIFE, CLAIMS_PER_PORT};
 use crate::rules::packet::Address;
 use crate::rules::tables::{Claim, Role, Slot, Tables};
 use crate::rules::word::Word;
 use crate::sharing::{Attached, Membership};
-use crate::{Settings, bpf};
+use crate::{bpf, host};
 
 #[derive(Debug)]
 pub(crate) struct Tenant {
     _sign_of_life: Socket,
+    place: Place,
+    attached: Arc<Attached>,
     tables: Mapped,
     membership: Membership,
 }
 
 impl Tenant {
     /// The programs act for it from now until `sign_of_life` is closed.
-    pub fn move_in(
-        place: &Place,
-        attached: Attached,
-        settings: &Settings,
-        sign_of_life: Socket,
-    ) -> Result<Self> {
-        let (tables, attached) = (Mapped::new(&attached.tables)?, Arc::new(attached));
-        let membership = Membership::take(place.interface.index, attached.clone())?;
+    pub fn move_in(place: &Place, attached: Attached, sign_of_life: Socket) -> Result<Self> {
+        let (tables, attached) = (Mapped::new(&attached.programs.tables)?, Arc::new(attached));
+        let membership = Membership::take(&place.interface, attached.clone())?;
         let mut key = [0; 16];
         getrandom::fill(&mut key)?;
-        furnish(&tables, membership.slot, place, settings, key)?;
-        bpf::insert_socket(&attached.nodes, membership.slot, &sign_of_life)?;
-        Ok(Self { _sign_of_life: sign_of_life, tables, membership })
+        furnish(&tables, membership.slot, place, key)?;
+        bpf::insert_socket(&attached.programs.nodes, membership.slot, &sign_of_life)?;
+        let place = place.clone();
+        let tenant = Self { _sign_of_life: sign_of_life, place, attached, tables, membership };
+        tenant.follow(&tenant.place.interface)?;
+        Ok(tenant)
+    }
+
+    pub fn is_at(&self, place: &Place) -> bool {
+        (self.place.address, &self.place.interface.name) == (place.address, &place.interface.name)
+    }
+
+    /// Keeps up with changes to the host, and to the interface, which may have been made anew.
+    pub fn follow(&self, interface: &Interface) -> Result<()> {
+        let slot = self.slot();
+        slot.mtu.set_if_changed(interface.mtu.into());
+        slot.sends_timestamps.set_if_changed(host::is_on("tcp_timestamps").into());
+        if !self.attached.is_on(interface) {
+            self.tables.slots.iter().for_each(|slot| slot.trials.clear());
+            self.attached.move_to(interface)?;
+        }
+        Ok(())
     }
 
     /// Claims the port of an outgoing connection, if the address is this one and there is room.
@@ -54,9 +70,9 @@ impl Tenant {
         replace(&self.tables.ports[usize::from(port)], self.outgoing(), 0);
     }
 
-    pub fn block(&self, peer: IpAddr, time: Duration) {
-        let until = now() + time.as_nanos() as u64;
-        self.tables.block(self.slot().hash_source(words(peer)), until);
+    pub fn ration(&self, address: IpAddr, bits: u8, per_second: u32, time: Duration) {
+        let until = now().saturating_add(time.as_nanos().try_into().unwrap_or(u64::MAX));
+        self.tables.rations.set(self.slot(), words(address), bits, per_second, until);
     }
 
     pub fn take_census(&self, connections: &[Connection]) {
@@ -77,13 +93,7 @@ impl Tenant {
 }
 
 /// Clears away what an earlier node left in a slot, and describes `place` in it.
-pub(crate) fn furnish(
-    tables: &Tables,
-    number: u32,
-    place: &Place,
-    settings: &Settings,
-    key: [u8; 16],
-) -> Result<()> {
+pub(crate) fn furnish(tables: &Tables, number: u32, place: &Place, key: [u8; 16]) -> Result<()> {
     for claims in &tables.ports {
         for old in claims.get().to_le_bytes() {
             if old != 0 && Claim(old).slot() == number {
@@ -108,8 +118,11 @@ pub(crate) fn furnish(
     }
     slot.salt.set(slot.hash([]));
     slot.mtu.set(place.interface.mtu.into());
-    slot.connection_interval.set(SECOND / u64::from(settings.connections_per_address.get()));
-    slot.cookies_until.set(0);
+    slot.timestamp_offset.set(slot.hash([0]));
+    slot.sends_timestamps.set(1);
+    slot.trials.clear();
+    slot.flood_until.set(0);
+    slot.rations_until.set(0);
     slot.census_until.set(0);
     for &(port, role) in &place.ports {
         let has_room = replace(&tables.ports[usize::from(port)], 0, Claim::new(number, role).0);

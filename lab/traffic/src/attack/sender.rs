@@ -20,9 +20,6 @@ use super::{BATCH, Kind, connections, source};
 use crate::limits::PLAIN_CONNECTION_EVERY;
 use crate::rig;
 
-/// Replies to forged frames go to this hardware address, and so no further than the link.
-const NOBODY_MAC: [u8; 6] = [2, 0, 0, 0, 0, 67];
-
 const SYN_OPTIONS: [TcpOptionElement; 5] = [
     TcpOptionElement::MaximumSegmentSize(1460),
     TcpOptionElement::SelectiveAcknowledgementPermitted,
@@ -108,7 +105,7 @@ fn wrap(
         let nobody = rig::source(rig::SERVER.into(), NOBODY_BLOCK, rng.u16(..).into());
         Ends { peer: SocketAddrV4::new(nobody, rng.u16(1024..)), target: to.data_port }
     });
-    let ip = PacketBuilder::ethernet2(NOBODY_MAC, rig::SERVER_MAC).ipv4(
+    let ip = PacketBuilder::ethernet2(rig::WORLD_MAC, rig::SERVER_MAC).ipv4(
         peer.ip().octets(),
         target.ip().octets(),
         64,

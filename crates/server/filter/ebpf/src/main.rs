@@ -17,9 +17,10 @@ use aya_ebpf::macros::{classifier, map, xdp};
 use aya_ebpf::maps::Array;
 use aya_ebpf::programs::{TcContext, XdpContext};
 
+use crate::rules::newcomers::{Admission, admit};
+use crate::rules::{Host, Verdict};
 use crate::rules::packet::Packet;
 use crate::rules::tables::Tables;
-use crate::rules::{Admission, Verdict};
 use crate::sockets::Kernel;
 
 #[map]
@@ -47,10 +48,11 @@ fn ridgeline_judge(mut context: XdpContext) -> u32 {
 fn ridgeline_admit(context: TcContext) -> i32 {
     let kernel = Kernel(context.skb.skb.cast());
     let goes_on = (|| {
+        let tables = TABLES.get(0).filter(|tables| kernel.now() < tables.admitting_until.get())?;
         let packet = Packet::parse(&context)?;
-        let admission = rules::admit(&packet, TABLES.get(0)?, &kernel)?;
+        let admission = admit(&context, &packet, tables, &kernel)?;
         kernel.with_listener(&packet, |listener| match admission {
-            Admission::Open(options) => kernel.open_connection(listener, &packet, options),
+            Admission::Open(opening) => kernel.open_connection(listener, &packet, opening),
             Admission::Drop => false,
         })
     })();

@@ -14,9 +14,10 @@ use aya_ebpf::helpers::generated::{
 use aya_ebpf::macros::map;
 use aya_ebpf::maps::SockMap;
 
-use crate::rules::cookie::{OWN_WINDOW_SCALE, Options};
+use crate::rules::cookie::OWN_WINDOW_SCALE;
 use crate::rules::kernel::{Constants, OPEN_CONNECTION};
 use crate::rules::limits::{SECOND, SLOTS};
+use crate::rules::newcomers::Opening;
 use crate::rules::packet::{ACK, Packet, RST, SYN};
 use crate::rules::{Host, Socket, State};
 
@@ -31,6 +32,8 @@ static CONSTANTS: Constants = Constants {
     written: 0,
     first_sent: 0,
     written_when_closed: 0,
+    handshakes: 0,
+    handshakes_max: 0,
     stopped_clock: 0,
 };
 
@@ -45,7 +48,8 @@ struct ConnectionAttributes {
     has_ecn: bool,
     has_scale: bool,
     has_sack: bool,
-    unused: [u8; 5],
+    has_timestamps: bool,
+    unused: [u8; 4],
 }
 
 type Lookup = unsafe fn(*mut c_void, *mut bpf_sock_tuple, u32, u64, u64) -> *mut bpf_sock;
@@ -99,13 +103,13 @@ impl Kernel {
         })?
     }
 
-    /// Has the kernel take the current segment as the end of a handshake with these options.
+    /// Has the kernel take the current segment as the end of a handshake.
     #[inline(always)]
     pub fn open_connection(
         &self,
         listener: *mut bpf_sock,
         segment: &Packet,
-        options: Options,
+        Opening { options, has_timestamps, clocks }: Opening,
     ) -> bool {
         let scale = options.window_scale();
         let attributes = ConnectionAttributes {
@@ -113,7 +117,9 @@ impl Kernel {
             own_scale: scale.map_or(0, |_| OWN_WINDOW_SCALE),
             peer_scale: scale.unwrap_or(0),
             has_scale: scale.is_some(),
-            has_sack: options.sack(),
+            has_sack: scale.is_some(),
+            has_timestamps,
+            timestamps: clocks,
             ..ConnectionAttributes::default()
         };
         type Open =
@@ -176,7 +182,12 @@ unsafe fn describe(socket: *mut c_void, state: u32, packet: &Packet) -> Option<S
             BPF_TCP_LISTEN if has_kernel_cookie(socket, packet) => {
                 Socket::new(State::GaveCookie, 0)
             }
-            BPF_TCP_LISTEN => Socket::new(State::Listening, 0),
+            BPF_TCP_LISTEN => {
+                let listener = bpf_skc_to_tcp_sock(socket);
+                let most = field(listener, &CONSTANTS.handshakes_max)?;
+                let is_crowded = field(listener, &CONSTANTS.handshakes)? > most - most / 8;
+                Socket::new(if is_crowded { State::Crowded } else { State::Listening }, 0)
+            }
             BPF_TCP_NEW_SYN_RECV => {
                 let first = field(bpf_skc_to_tcp_request_sock(socket), &CONSTANTS.first_sent)?;
                 Socket::new(State::Opening, first.wrapping_add(1))

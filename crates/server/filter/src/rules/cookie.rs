@@ -7,53 +7,49 @@
 //! | 6-0 | The SYN's [`Options`] |
 //!
 //! The kernel's own cookies keep the window scale and SACK only for peers that send TCP timestamps.
-//! These keep them for all.
+//! These keep them for all, and the timestamps too.
 
 use super::limits::COOKIE_PERIOD;
+use super::options::NO_SCALE;
 use super::packet::Packet;
 use super::tables::Slot;
 
 /// The window scale that a SYN-ACK with a cookie announces. It allows a window of 64 MiB.
 pub const OWN_WINDOW_SCALE: u8 = 10;
 
-/// The segment sizes that a cookie can hold, for IPv4 and IPv6, in 16 bits each. The least is
-/// the least that the kernel takes.
-const SEGMENT_SIZES: [u64; 2] =
-    [536 | 1300 << 16 | 1400 << 32 | 1460 << 48, 1220 | 1340 << 16 | 1400 << 32 | 1440 << 48];
+/// The segment sizes that a cookie can hold, for IPv4 and IPv6. The least is the least that the
+/// kernel takes. The others are those of tunnels, VPNs, PPPoE and Ethernet.
+const SEGMENT_SIZES: [[u16; 8]; 2] = [
+    [536, 1024, 1200, 1240, 1320, 1360, 1400, 1460],
+    [1220, 1240, 1280, 1320, 1340, 1360, 1400, 1440],
+];
 
-/// What a SYN asked for: a choice of segment size in bits 6-5, SACK in bit 4, and the window scale.
+/// What a SYN asked for: a choice of segment size in bits 6-4, and the window scale. A peer that has
+/// a scale also has SACK, and one that lacks either gets neither.
 #[derive(Clone, Copy, PartialEq, Eq)]
 #[cfg_attr(test, derive(Debug))]
 pub struct Options(u8);
 
 impl Options {
-    /// Stands for the window scale of a peer that has none. Real ones go up to 14.
-    pub const NO_SCALE: u8 = 15;
-
     /// The segment size is rounded down to one that a cookie can hold.
     #[inline(always)]
-    pub fn new(is_v6: bool, segment_size: u16, sack: bool, scale: u8) -> Self {
-        let fits = |choice: u8| u8::from(Self(choice << 5).segment_size(is_v6) <= segment_size);
-        Self((fits(1) + fits(2) + fits(3)) << 5 | u8::from(sack) << 4 | scale & 15)
+    pub(super) fn new(is_v6: bool, segment_size: u16, scale: u8) -> Self {
+        // A subtraction, since each comparison would double the paths that the verifier follows.
+        let is_above = |size: &u16| u32::from(segment_size).wrapping_sub((*size).into()) >> 31;
+        let above: u32 = SEGMENT_SIZES[usize::from(is_v6)][1..].iter().map(is_above).sum();
+        Self((7 - above as u8) << 4 | scale & 15)
     }
 
     /// The largest payload that the peer takes.
     #[inline(always)]
     pub fn segment_size(self, is_v6: bool) -> u16 {
-        let sizes = if is_v6 { SEGMENT_SIZES[1] } else { SEGMENT_SIZES[0] };
-        (sizes >> ((self.0 >> 5 & 3) * 16)) as u16
+        SEGMENT_SIZES[usize::from(is_v6)][usize::from(self.0 >> 4 & 7)]
     }
 
-    /// Whether the peer takes selective acknowledgements.
-    #[inline(always)]
-    pub fn sack(self) -> bool {
-        self.0 & 16 != 0
-    }
-
-    /// The peer's window scale, if it has one.
+    /// The peer's window scale, if it has one and takes selective acknowledgements.
     #[inline(always)]
     pub fn window_scale(self) -> Option<u8> {
-        Some(self.0 & 15).filter(|&scale| scale != Self::NO_SCALE)
+        Some(self.0 & 15).filter(|&scale| scale != NO_SCALE)
     }
 }
 

@@ -19,6 +19,10 @@ pub struct Constants {
     pub first_sent: u32,
     /// The offset of `sock_common.skc_tw_snd_nxt`.
     pub written_when_closed: u32,
+    /// The offset of `inet_connection_sock.icsk_accept_queue.qlen`: a listener's open handshakes.
+    pub handshakes: u32,
+    /// The offset of `sock.sk_max_ack_backlog`: the most that it keeps.
+    pub handshakes_max: u32,
     /// If not zero, the clock stands still at this second, so that a test can foresee each verdict.
     pub stopped_clock: u32,
 }

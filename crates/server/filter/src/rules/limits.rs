@@ -16,9 +16,35 @@ pub const CLAIMS_PER_PORT: usize = 8;
 /// Processors with counters of their own. Later ones share, and may lose counts.
 pub const PROCESSORS: usize = 256;
 
-/// Places in the tables of source addresses. Sources that fall in one place share a ration, and the
-/// later of their blocks is kept. The node's own list of blocks is exact.
-pub const SOURCES: usize = 65_536;
+/// Places for networks that are in debt.
+pub const DEBTS: usize = 1 << 16;
+
+/// The lengths of the IPv4 prefixes that can be rationed. The last stands for all of IPv4.
+pub const PREFIXES_V4: [u8; 4] = [32, 24, 16, 0];
+
+/// The same for IPv6.
+pub const PREFIXES_V6: [u8; 4] = [64, 48, 32, 0];
+
+/// Places for the paths of one slot that are proved.
+pub const PATHS: usize = 1024;
+
+/// The time from a trial to the next. It outlasts the first repeats of a SYN.
+pub const TRIAL_GAP_FIRST: u64 = 4 * SECOND;
+
+/// How often that doubles while trials prove nothing: to 17 minutes.
+pub const TRIAL_GAP_DOUBLINGS: u64 = 8;
+
+/// The time from a proof to the next trial, which notices if the path has changed.
+pub const TRIAL_GAP_PROVED: u64 = 60 * SECOND;
+
+/// In a flood on a path that is not proved, one SYN in this many gets a cookie.
+pub const SAMPLED_SYNS: u64 = 16;
+
+/// How long it is the same ones. A SYN that is repeated within 8 s is in another sample.
+pub const SAMPLE_PERIOD: u64 = 1 << 29;
+
+/// The longest round trip, in milliseconds, that a connection from a cookie starts with.
+pub const ROUND_TRIP_CLAIMED_MAX: u32 = 400;
 
 /// Handshakes that are remembered, for the segments right behind them. One that is displaced costs its peer a retransmission.
 pub const HANDSHAKES: usize = 4096;
@@ -46,11 +72,11 @@ pub const POSITION_PERIOD: u64 = 1 << 29;
 /// buffer that `packaging/ridgeline.sysctl` allows.
 pub const POSITION_BYTES: u32 = 1 << 26;
 
-/// SYNs that the kernel answers and nobody follows up. Each takes a place in the listener's queue
-/// for 63 s, so there are never more than 3,406 of them. Past it, SYNs get cookies.
-pub const UNANSWERED_SYNS: Rate = Rate::new(50, 256);
+/// SYNs that nobody follows up. Past it there is a flood, as there is when a listener's queue is
+/// nearly full. The kernel takes about a hundredth of a core to answer this many.
+pub const UNANSWERED_SYNS: Rate = Rate::new(2000, 4096);
 
-/// How long all SYNs get cookies after that, so that a peer's repeated SYN gets the same answer.
+/// How long a flood lasts after that, so that a peer's repeated SYN gets the same answer.
 pub const COOKIES_GO_ON_FOR: u64 = 5 * SECOND;
 
 /// Cookies change every 34 s. It is a power of two, so that finding the period needs no division.
@@ -59,7 +85,7 @@ pub const COOKIE_PERIOD: u64 = 1 << 35;
 /// A cookie is good in its own period and the next.
 pub const COOKIE_LIFE: u64 = 2 * COOKIE_PERIOD;
 
-/// SYNs with the addresses and ports of a socket that exists. The rest are dropped.
+/// SYNs with the addresses and ports of a socket that exists, which nobody follows up. The rest are dropped.
 pub const REPEATED_SYNS: Rate = Rate::new(2000, 2000);
 
 /// Segments of no connection that the kernel gets to reset. The rest are dropped.
@@ -67,9 +93,6 @@ pub const STRAYS: Rate = Rate::new(200, 200);
 
 /// Segments that do not quite fit their connection. Past it, none of them passes.
 pub const DOUBTFUL: Rate = Rate::new(500, 500);
-
-/// An address may open this many seconds' worth of its connections at once.
-pub const CONNECTION_BURST_SECONDS: u64 = 20;
 
 /// The largest window that TCP has (RFC 7323, section 2.3).
 pub const WINDOW_BYTES_MAX: u32 = 1 << 30;

@@ -7,7 +7,7 @@
 use super::limits::{POSITION_PERIOD, POSITIONS, SIGHTING_PERIOD, SIGHTINGS};
 use super::packet::Address;
 use super::tables::Slot;
-use super::word::{AtomicU8, Word};
+use super::word::{AtomicU8, Word, mix};
 use super::{Socket, State};
 
 /// The two tables.
@@ -20,9 +20,11 @@ pub struct Memory {
 }
 
 /// One connection's places in the tables, at one moment.
+#[derive(Clone, Copy)]
 pub struct Trace<'a> {
     memory: &'a Memory,
-    hash: u64,
+    /// A secret hash of the connection.
+    pub(super) hash: u64,
     now: u64,
 }
 
@@ -35,7 +37,7 @@ impl Memory {
     }
 }
 
-impl Trace<'_> {
+impl<'a> Trace<'a> {
     /// Notes that the connection exists, or is about to.
     #[inline(always)]
     pub fn note_sighting(&self) {
@@ -70,6 +72,16 @@ impl Trace<'_> {
         })
     }
 
+    /// Whether a position was noted in this period or the one before.
+    #[inline(always)]
+    pub(super) fn was_open_just_now(&self) -> bool {
+        let is_noted = |now| {
+            let ([first, _], tag) = Self { now, ..*self }.position_and_tag();
+            first.get() >> 32 == tag
+        };
+        self.was_sighted() && (is_noted(self.now) || is_noted(self.now - POSITION_PERIOD))
+    }
+
     /// It is never zero, which is what an unused place holds.
     #[inline(always)]
     fn period(&self) -> u8 {
@@ -82,14 +94,8 @@ impl Trace<'_> {
     }
 
     #[inline(always)]
-    fn position_and_tag(&self) -> (&[Word; 2], u64) {
+    fn position_and_tag(&self) -> (&'a [Word; 2], u64) {
         let place = &self.memory.positions[(self.hash >> 48) as usize % POSITIONS];
         (place, mix(self.hash, self.now / POSITION_PERIOD) >> 32)
     }
-}
-
-#[inline(always)]
-fn mix(hash: u64, word: u64) -> u64 {
-    let mixed = hash ^ word;
-    (mixed ^ mixed >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }

@@ -7,15 +7,17 @@ pub mod cookie;
 pub mod kernel;
 pub mod limits;
 pub mod memory;
+pub mod newcomers;
+mod options;
 pub mod packet;
-pub mod reply;
+pub mod rations;
+mod reply;
 pub mod tables;
+pub mod trial;
 pub mod word;
 
-use self::cookie::Options;
 use self::limits::{
-    COOKIE_LIFE, COOKIES_GO_ON_FOR, DOUBTFUL, LATE_BYTES_MAX, POSITION_BYTES, REPEATED_SYNS,
-    STRAYS, UNANSWERED_SYNS, WINDOW_BYTES_MAX,
+    DOUBTFUL, LATE_BYTES_MAX, POSITION_BYTES, REPEATED_SYNS, STRAYS, WINDOW_BYTES_MAX,
 };
 use self::memory::Trace;
 use self::packet::{ACK, Frame, Kind, Packet, RST, SYN};
@@ -54,7 +56,9 @@ pub enum State {
     Closed,
     /// There is no connection, but the port takes new ones.
     Listening,
-    /// The same, and the packet returns a SYN cookie that the kernel itself gave out.
+    /// The same, and its queue of handshakes is nearly full.
+    Crowded,
+    /// There is none, and the packet returns a SYN cookie that the kernel itself gave out.
     GaveCookie,
     /// The kernel has answered a SYN. The acknowledgement of what was written ends the handshake.
     Opening,
@@ -80,6 +84,8 @@ pub enum Verdict {
     Fits,
     /// Passed: a SYN for the kernel to answer.
     Syn,
+    /// Passed: the same, in a flood on a path where a cookie might be lost.
+    FloodSyn,
     /// Passed: it completes a handshake.
     Handshake,
     /// Passed so that the kernel resets its sender: it belongs to no connection.
@@ -94,14 +100,16 @@ pub enum Verdict {
     Malformed,
     /// Dropped: it belongs to no connection.
     NoConnection,
+    /// Dropped: it belongs to a connection that has just been closed.
+    Closed,
     /// Dropped: it has a connection's addresses and ports, but not its sequence numbers.
     OutOfWindow,
     /// Dropped: an ICMP error about something that the node has not just sent.
     ForgedIcmp,
-    /// Dropped: a new connection from an address that is blocked.
-    Blocked,
-    /// Dropped: a new connection from an address that opens too many.
-    TooManyConnections,
+    /// Dropped: it would open a debtor's connection before there is a request.
+    Deferred,
+    /// Dropped: it would open a connection past a debtor's ration.
+    Rationed,
 }
 
 impl Verdict {
@@ -117,7 +125,9 @@ impl Verdict {
 pub fn judge(frame: &mut impl Frame, tables: &Tables, host: &impl Host) -> Option<(u32, Verdict)> {
     let packet = Packet::parse(frame)?;
     let claim = tables.claim_on(&packet, host)?;
-    let case = Case { packet: &packet, tables, slot: tables.slot(claim), claim };
+    let (slot, now) = (tables.slot(claim), host.now());
+    let trace = tables.memory.trace(slot, packet.remote, packet.ports(), now);
+    let case = Case { packet: &packet, tables, slot, claim, trace, now };
     let verdict = match packet.kind {
         Kind::LaterFragment => Verdict::Fragment,
         Kind::Udp | Kind::IcmpAboutUdp => case.datagram(host)?,
@@ -127,47 +137,14 @@ pub fn judge(frame: &mut impl Frame, tables: &Tables, host: &impl Host) -> Optio
     Some((claim.slot(), verdict))
 }
 
-/// What to do with a passed segment if it turns out to have reached a listening socket.
-#[derive(Clone, Copy, PartialEq, Eq)]
-#[cfg_attr(test, derive(Debug))]
-pub enum Admission {
-    /// It returns a cookie, so make a connection with these options.
-    Open(Options),
-    /// It came behind one that did, for which the listener had no room. The kernel would answer it
-    /// with a reset, so drop it, and the peer will send both again.
-    Drop,
-}
-
-/// The second look at a frame that [`judge`] has passed. XDP cannot make a connection, so this runs
-/// a little later, where a program can.
-#[inline(always)]
-pub fn admit(packet: &Packet, tables: &Tables, host: &impl Host) -> Option<Admission> {
-    if packet.kind != Kind::Tcp || packet.flags & (SYN | RST | ACK) != ACK {
-        return None;
-    }
-    let claim = tables.claim_on(packet, host).filter(|claim| claim.role().listens())?;
-    let (slot, now) = (tables.slot(claim), host.now());
-    if !has_cookies_out(slot, now) {
-        return None;
-    }
-    match cookie::check(slot, packet, now) {
-        Some(options) => Some(Admission::Open(options)),
-        None => (tables.bytes_after_handshake(packet, now)? > 0).then_some(Admission::Drop),
-    }
-}
-
-#[inline(always)]
-fn has_cookies_out(slot: &Slot, now: u64) -> bool {
-    let until = slot.cookies_until.get();
-    until != 0 && now < until + COOKIE_LIFE
-}
-
 /// One packet, and the node that it is aimed at.
 struct Case<'a> {
     packet: &'a Packet,
     tables: &'a Tables,
     slot: &'a Slot,
     claim: Claim,
+    trace: Trace<'a>,
+    now: u64,
 }
 
 impl Case<'_> {
@@ -183,40 +160,43 @@ impl Case<'_> {
 
     #[inline(always)]
     fn segment(&self, frame: &mut impl Frame, host: &impl Host) -> Option<Verdict> {
-        let (&Self { packet, slot, tables, .. }, now) = (self, host.now());
-        let trace = tables.memory.trace(slot, packet.remote, packet.ports(), now);
-        let socket = if self.is_sure_to_be_new(&trace, now) {
+        let Self { packet, slot, trace, now, .. } = *self;
+        let is_syn = packet.flags & (SYN | RST | ACK) == SYN;
+        let socket = if self.is_sure_to_be_new(is_syn) {
             Socket::new(State::Listening, 0)
-        } else if let Some(verdict) = self.by_position(&trace, now) {
+        } else if let Some(verdict) = self.by_position() {
             return Some(verdict);
         } else {
             host.socket(packet)
         };
-        let is_listening = matches!(socket.state, State::Listening | State::GaveCookie);
+        let is_listening =
+            matches!(socket.state, State::Listening | State::Crowded | State::GaveCookie);
         if is_listening && !self.claim.role().listens() {
             return None;
         }
         if packet.kind == Kind::IcmpAboutTcp {
             return Some(icmp_error(packet.seq, socket));
         }
-        let is_syn = packet.flags & (SYN | RST | ACK) == SYN;
         let verdict = match socket.state {
-            State::Listening if is_syn => self.syn(frame, now),
-            _ if is_listening => self.without_connection(socket.state == State::GaveCookie, now),
-            State::Closed => self.stray(now),
+            listener if is_listening && is_syn => self.syn(frame, listener),
+            listener if is_listening => self.without_connection(frame, listener),
+            State::Closed => self.stray(),
             // Its first SYN-ACK was lost, or the peer has started afresh on the same port.
             _ if is_syn && slot.repeated_syns.take(REPEATED_SYNS, now) => Verdict::Syn,
             _ if is_syn => Verdict::OutOfWindow,
             State::Opening if packet.flags & (RST | ACK) == ACK && packet.ack == socket.written => {
-                self.handshake(now)
+                self.handshake(frame, false)
             }
-            State::Opening => self.doubtful(packet.flags & RST != 0, now),
-            _ => self.on_connection(socket, now),
+            State::Opening => self.doubtful(packet.flags & RST != 0),
+            _ => self.on_connection(socket),
         };
         if socket.state == State::Open {
             trace.note_position(socket);
+            if slot.trials.awaits(trace.hash) {
+                slot.trials.prove(self.path(frame), now);
+            }
         }
-        if matches!(verdict, Verdict::Fits | Verdict::Syn | Verdict::Handshake) {
+        if verdict.passes() && verdict != Verdict::Stray {
             trace.note_sighting();
         }
         Some(verdict)
@@ -225,117 +205,56 @@ impl Case<'_> {
     /// Whether the packet is known to have no connection. Only a flood makes it worth trusting that:
     /// a connection that has moved here from another interface is unknown until the next census.
     #[inline(always)]
-    fn is_sure_to_be_new(&self, trace: &Trace<'_>, now: u64) -> bool {
-        let slot = self.slot;
-        let is_flooded = has_cookies_out(slot, now) || !slot.strays.has_one(STRAYS, now);
+    fn is_sure_to_be_new(&self, is_syn: bool) -> bool {
+        let Self { slot, now, .. } = *self;
+        let is_flooded = match is_syn {
+            true => self.is_syn_flood(),
+            false => slot.had_flood_lately(now) || !slot.strays.has_one(STRAYS, now),
+        };
         is_flooded
             && self.claim.role().listens()
             && now < slot.census_until.get()
-            && !trace.was_sighted()
+            && !self.trace.was_sighted()
     }
 
     /// The verdict, if the numbers that the connection had a moment ago are enough to give it.
     #[inline(always)]
-    fn by_position(&self, trace: &Trace<'_>, now: u64) -> Option<Verdict> {
+    fn by_position(&self) -> Option<Verdict> {
         let Packet { seq, ack, flags, .. } = *self.packet;
         let Socket { unacknowledged, written, expected, .. } =
-            trace.position().filter(|_| flags & (SYN | ACK) == ACK)?;
+            self.trace.position().filter(|_| flags & (SYN | ACK) == ACK)?;
         if within(ack, unacknowledged, written) && near(seq, expected, WINDOW_BYTES_MAX) {
             return Some(Verdict::Fits);
         }
-        let is_flooded = !self.slot.doubtful.has_one(DOUBTFUL, now);
+        let is_flooded = !self.slot.doubtful.has_one(DOUBTFUL, self.now);
         (is_flooded && !near(ack, written, POSITION_BYTES)).then_some(Verdict::OutOfWindow)
     }
 
     /// Every segment that a peer sends afresh, retransmissions included, acknowledges something
     /// between `unacknowledged` and `written`. So this can delay a connection but never stop it.
     #[inline(always)]
-    fn on_connection(&self, socket: Socket, now: u64) -> Verdict {
+    fn on_connection(&self, socket: Socket) -> Verdict {
         let Socket { state, unacknowledged, written, expected } = socket;
         let Packet { seq, ack, flags, has_data, .. } = *self.packet;
         if state == State::Open && !near(seq, expected, WINDOW_BYTES_MAX) {
-            return self.doubtful(false, now);
+            return self.doubtful(false);
         }
         if flags & ACK == 0 {
-            return self.doubtful(flags & RST != 0, now);
+            return self.doubtful(flags & RST != 0);
         }
         let is_late = within(ack, unacknowledged.wrapping_sub(LATE_BYTES_MAX), unacknowledged);
         if within(ack, unacknowledged, written) || is_late && !has_data && flags == ACK {
             return Verdict::Fits;
         }
-        self.doubtful(is_late, now)
+        self.doubtful(is_late)
     }
 
     /// Overtaken data and bare resets may be real, but are also the easiest to forge. They pass
     /// while few segments are in doubt. Wrong guesses use up the ration, so the right one fails too.
     #[inline(always)]
-    fn doubtful(&self, may_be_real: bool, now: u64) -> Verdict {
-        let is_quiet = self.slot.doubtful.take(DOUBTFUL, now);
+    fn doubtful(&self, may_be_real: bool) -> Verdict {
+        let is_quiet = self.slot.doubtful.take(DOUBTFUL, self.now);
         if is_quiet && may_be_real { Verdict::Fits } else { Verdict::OutOfWindow }
-    }
-
-    #[inline(always)]
-    fn syn(&self, frame: &mut impl Frame, now: u64) -> Verdict {
-        let Self { packet, slot, tables, .. } = *self;
-        if !slot.unanswered_syns.take(UNANSWERED_SYNS, now) {
-            slot.cookies_until.set_if_changed(now + COOKIES_GO_ON_FOR);
-        }
-        if now >= slot.cookies_until.get() {
-            let is_blocked = tables.is_blocked(slot.hash_source(packet.remote), now);
-            return if is_blocked { Verdict::Blocked } else { Verdict::Syn };
-        }
-        if packet.is_fragment {
-            return Verdict::Fragment;
-        }
-        match reply::answer_syn(frame, packet, slot, now) {
-            Some(()) => Verdict::Cookie,
-            None => Verdict::Malformed,
-        }
-    }
-
-    #[inline(always)]
-    fn without_connection(&self, kernel_cookie: bool, now: u64) -> Verdict {
-        let Self { packet, slot, tables, .. } = *self;
-        if packet.flags & (SYN | RST | ACK) != ACK {
-            return self.stray(now);
-        }
-        if tables.bytes_after_handshake(packet, now).is_some() {
-            return Verdict::Fits;
-        }
-        let is_proven = kernel_cookie
-            || has_cookies_out(slot, now) && cookie::check(slot, packet, now).is_some();
-        if is_proven { self.handshake(now) } else { self.stray(now) }
-    }
-
-    /// The source has now proved that it receives at its address.
-    #[inline(always)]
-    fn handshake(&self, now: u64) -> Verdict {
-        let Self { packet, slot, tables, .. } = *self;
-        if tables.bytes_after_handshake(packet, now).is_some() {
-            return Verdict::Fits;
-        }
-        let source = slot.hash_source(packet.remote);
-        if tables.is_blocked(source, now) {
-            return Verdict::Blocked;
-        }
-        if !tables.connections_from(source).take(slot.connection_rate(), now) {
-            return Verdict::TooManyConnections;
-        }
-        // The kernel makes the connection only after this batch of packets has been judged.
-        tables.note_handshake(packet, now);
-        slot.unanswered_syns.give_back(UNANSWERED_SYNS);
-        Verdict::Handshake
-    }
-
-    /// A peer whose connection is gone learns of it from the kernel's reset. But while cookies are
-    /// out, a stray may be from a new connection whose first segment was lost.
-    #[inline(always)]
-    fn stray(&self, now: u64) -> Verdict {
-        let may_reset = self.packet.flags & RST == 0 && !has_cookies_out(self.slot, now);
-        if may_reset && self.slot.strays.take(STRAYS, now) {
-            return Verdict::Stray;
-        }
-        Verdict::NoConnection
     }
 }
 

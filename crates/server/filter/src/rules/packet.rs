@@ -60,6 +60,13 @@ impl Address {
         self.0[0] == 0 && self.0[1] as u32 == Self::MAPPED
     }
 
+    /// Whether it ends in the address of an IPv4 host, which may be behind a translator (RFC 6052).
+    #[inline(always)]
+    pub fn stands_for_v4(self) -> bool {
+        const TRANSLATED: u64 = u64::from_le_bytes([0, 0x64, 0xff, 0x9b, 0, 0, 0, 0]);
+        self.is_v4() || self.0[0] == TRANSLATED && self.0[1] as u32 == 0
+    }
+
     /// The last four bytes, which are all of an IPv4 address.
     #[inline(always)]
     pub fn v4_bytes(self) -> [u8; 4] {

@@ -1,6 +1,6 @@
 //! The memory that the kernel's programs share with every node on their interface.
 //!
-//! All zeros is its empty state. The programs take no lock, so two processors that use a ration at
+//! All zeros is its empty state. The programs take no lock, so two processors that use a bucket at
 //! the same moment may both be given its last share.
 
 use core::hash::Hasher;
@@ -8,11 +8,12 @@ use core::hash::Hasher;
 use siphasher::sip::SipHasher13;
 
 use super::limits::{
-    CLAIMS_PER_PORT, CONNECTION_BURST_SECONDS, HANDSHAKE_TIME, HANDSHAKES, PROCESSORS, SECOND,
-    SLOTS, SOURCES,
+    CLAIMS_PER_PORT, COOKIE_LIFE, HANDSHAKE_TIME, HANDSHAKES, PROCESSORS, SECOND, SLOTS,
 };
 use super::memory::Memory;
 use super::packet::{Address, Kind, Packet};
+use super::rations::Rations;
+use super::trial::Trials;
 use super::word::{Word, blurred};
 use super::{Host, Verdict};
 
@@ -28,15 +29,16 @@ pub struct Tables {
     pub ports: [Word; 1 << 16],
     /// What is known of connections.
     pub memory: Memory,
-    connections: [Ration; SOURCES],
-    /// The high half of a source's hash, and the second at which its block ends.
-    blocks: [Word; SOURCES],
+    /// Who is in debt.
+    pub rations: Rations,
+    /// Until when a segment that returns a cookie may be on its way to the second program.
+    pub admitting_until: Word,
     handshakes: [Handshake; HANDSHAKES],
     /// By processor, slot and verdict.
     counts: [[[Word; 16]; SLOTS]; PROCESSORS],
 }
 
-const _: () = assert!((Verdict::TooManyConnections as usize) < 16 && CLAIMS_PER_PORT == 8);
+const _: () = assert!((Verdict::Rationed as usize) < 16 && CLAIMS_PER_PORT == 8);
 
 /// One address of one node.
 #[repr(C, align(64))]
@@ -49,18 +51,24 @@ pub struct Slot {
     pub key: [Word; 2],
     /// The interface's MTU.
     pub mtu: Word,
-    /// The nanoseconds that one new connection takes from its source's ration.
-    pub connection_interval: Word,
-    /// Until when SYNs get cookies, or zero if they never have.
-    pub cookies_until: Word,
+    /// Not zero if the host's TCP sends timestamps.
+    pub sends_timestamps: Word,
+    /// What those of its cookies add to the clock.
+    pub timestamp_offset: Word,
+    /// Until when there is a flood of SYNs, or zero if there never was.
+    pub flood_until: Word,
+    /// Until when some network is rationed.
+    pub rations_until: Word,
     /// The secret of its places in [`Memory`].
     pub salt: Word,
     /// Until when each of its connections is sure to have a sighting there.
     pub census_until: Word,
-    pub(super) unanswered_syns: Ration,
-    pub(super) repeated_syns: Ration,
-    pub(super) strays: Ration,
-    pub(super) doubtful: Ration,
+    pub(super) unanswered_syns: Bucket,
+    pub(super) repeated_syns: Bucket,
+    pub(super) strays: Bucket,
+    pub(super) doubtful: Bucket,
+    /// Where its cookies arrive.
+    pub trials: Trials,
 }
 
 #[repr(C)]
@@ -149,23 +157,6 @@ impl Tables {
         &self.slots[claim.slot() as usize]
     }
 
-    /// The ration of new connections of the source with this hash.
-    #[inline(always)]
-    pub(super) fn connections_from(&self, source: u64) -> &Ration {
-        &self.connections[source as usize % SOURCES]
-    }
-
-    /// Blocks the source with this hash. The time is rounded down to a second.
-    pub fn block(&self, source: u64, until: u64) {
-        self.blocks[source as usize % SOURCES].set(source >> 32 << 32 | (until / SECOND));
-    }
-
-    #[inline(always)]
-    pub(super) fn is_blocked(&self, source: u64, now: u64) -> bool {
-        let block = self.blocks[source as usize % SOURCES].get();
-        block >> 32 == source >> 32 && now < u64::from(block as u32) * SECOND
-    }
-
     #[inline(always)]
     pub(super) fn note_handshake(&self, segment: &Packet, now: u64) {
         let (handshake, peer) = self.handshake(segment);
@@ -226,19 +217,21 @@ impl Slot {
         hasher.finish()
     }
 
-    /// The hash of an IPv4 address, or of the /64 of an IPv6 address.
+    /// Whether cookies from a flood may still come back.
     #[inline(always)]
-    pub fn hash_source(&self, address: Address) -> u64 {
-        self.hash([address.0[0], if address.is_v4() { address.0[1] } else { 0 }])
+    pub(super) fn had_flood_lately(&self, now: u64) -> bool {
+        let until = self.flood_until.get();
+        until != 0 && now < until + COOKIE_LIFE
     }
 
+    /// Its clock for TCP timestamps, in milliseconds. The offset hides the host's uptime.
     #[inline(always)]
-    pub(super) fn connection_rate(&self) -> Rate {
-        Rate { interval: self.connection_interval.get(), credit: CONNECTION_BURST_SECONDS * SECOND }
+    pub(super) fn timestamp(&self, now: u64) -> u32 {
+        ((now / (SECOND / 1000)) as u32).wrapping_add(self.timestamp_offset.get() as u32)
     }
 }
 
-/// How fast a [`Ration`] fills, and how much it holds.
+/// How fast a [`Bucket`] fills, and how much it holds.
 #[derive(Clone, Copy)]
 pub struct Rate {
     interval: u64,
@@ -246,6 +239,12 @@ pub struct Rate {
 }
 
 impl Rate {
+    /// One for each `interval`, and a second's worth at once.
+    #[inline(always)]
+    pub(super) fn each(interval: u64) -> Self {
+        Self { interval, credit: SECOND }
+    }
+
     pub(super) const fn new(per_second: u64, burst: u64) -> Self {
         Self { interval: SECOND / per_second, credit: SECOND / per_second * burst }
     }
@@ -253,9 +252,9 @@ impl Rate {
 
 /// A token bucket, kept as the time at which it will be full again. An empty one is only read.
 #[repr(transparent)]
-pub struct Ration(Word);
+pub struct Bucket(Word);
 
-impl Ration {
+impl Bucket {
     #[inline(always)]
     pub(super) fn take(&self, rate: Rate, now: u64) -> bool {
         let has_one = self.has_one(rate, now);

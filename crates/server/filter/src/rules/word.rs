@@ -67,3 +67,10 @@ pub(super) fn blurred(number: usize, mask: usize) -> usize {
     static ZERO: Word = Word(AtomicU64::new(0));
     (number ^ ZERO.get() as usize) & mask
 }
+
+/// One step of a quick hash. Its high bits are the best.
+#[inline(always)]
+pub(super) fn mix(hash: u64, word: u64) -> u64 {
+    let mixed = hash ^ word;
+    (mixed ^ mixed >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}

@@ -21,6 +21,15 @@ pub const OPTIONS: &[TcpOptionElement] = &[
     TcpOptionElement::SelectiveAcknowledgementPermitted,
 ];
 
+/// What Linux puts in one.
+pub const WITH_TIMESTAMPS: &[TcpOptionElement] = &[
+    TcpOptionElement::MaximumSegmentSize(1240),
+    TcpOptionElement::SelectiveAcknowledgementPermitted,
+    TcpOptionElement::Timestamp(77, 0),
+    TcpOptionElement::Noop,
+    TcpOptionElement::WindowScale(7),
+];
+
 #[derive(Clone, Copy, Debug)]
 pub struct Segment {
     pub from: SocketAddr,
@@ -43,11 +52,15 @@ impl Segment {
     }
 
     pub fn frame(self) -> Vec<u8> {
+        self.frame_with(if self.flags & SYN != 0 { OPTIONS } else { &[] })
+    }
+
+    pub fn frame_with(self, options: &[TcpOptionElement]) -> Vec<u8> {
         let mut header = TcpHeader::new(self.from.port(), self.to.port(), self.seq, 1000);
         [header.fin, header.syn, header.rst, header.ack] =
             [FIN, SYN, RST, ACK].map(|flag| self.flags & flag != 0);
         header.acknowledgment_number = self.ack;
-        header.set_options(if header.syn { OPTIONS } else { &[] }).unwrap();
+        header.set_options(options).unwrap();
         let mut frame = Vec::new();
         ip(self.from.ip(), self.to.ip())
             .tcp_header(header)

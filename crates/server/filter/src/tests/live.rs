@@ -1,141 +1,23 @@
-//! The filter on a link between two namespaces, with the kernel's TCP at both ends.
+//! The filter on real connections.
 
-use std::io::{ErrorKind, Read, Write};
-use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream, UdpSocket};
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use prometheus_client::registry::Registry;
-use socket2::{Domain, SockRef, Type};
 
-use super::frames::{ETHERNET_BYTES, Segment, datagram, icmp_error, too_big};
+use super::frames::{Segment, datagram, icmp_error, too_big};
+use super::link::{
+    Link, PATIENCE, PEER, address, counted, eventually, eventually_some, exchange, has_program,
+    start,
+};
 use super::model::{DATA_PORT, NODE};
-use super::network::{Namespace, run};
+use super::network::run;
 use crate::bpf::{self, Hook};
 use crate::rules::Verdict;
 use crate::rules::packet::{ACK, RST};
 use crate::{Filter, Settings, give_up_privileges};
-
-const PATIENCE: Duration = Duration::from_secs(20);
-const NODE_MAC: &str = "02:00:00:00:00:02";
-const PEER: [&str; 2] = ["10.20.0.1", "fd20::1"];
-
-/// The thread that made it is left in the node's namespace.
-struct Link {
-    outside: Namespace,
-    inside: Namespace,
-}
-
-impl Link {
-    fn new() -> Self {
-        let (inside, outside) = (Namespace::enter_new(), Namespace::enter_new());
-        let up = |name, [v4, v6]: [&str; 2]| {
-            run(&format!(
-                "ip address add {v4}/8 dev {name}; ip address add {v6}/8 dev {name} nodad; ip link set {name} up"
-            ));
-            // The kernel starts to receive at an IPv6 address a little later, from a work queue.
-            eventually(|| run("ip -6 route show table local").contains(&format!("local {v6} ")));
-        };
-        run(&format!(
-            "ip link add wan type veth peer nic address {NODE_MAC} netns {}",
-            inside.path()
-        ));
-        // A veth takes frames that XDP sends back only with GRO on. Windows sends no timestamps.
-        run("ethtool -K wan gro on tx off; echo 0 > /proc/sys/net/ipv4/tcp_timestamps");
-        up("wan", PEER);
-        // A burst that had to wait for ARP would overflow its queue.
-        for host in NODE {
-            run(&format!("ip neighbour add {host} lladdr {NODE_MAC} dev wan"));
-        }
-        inside.enter();
-        up("nic", NODE);
-        Self { outside, inside }
-    }
-
-    fn outside<T>(&self, work: impl FnOnce() -> T) -> T {
-        self.outside.enter();
-        let result = work();
-        self.inside.enter();
-        result
-    }
-
-    /// The peer's end and the node's.
-    fn connect(&self, listener: &TcpListener) -> [TcpStream; 2] {
-        let address = listener.local_addr().unwrap();
-        let peer = self.outside(|| TcpStream::connect_timeout(&address, PATIENCE).unwrap());
-        SockRef::from(listener).set_read_timeout(Some(PATIENCE)).unwrap();
-        [peer, listener.accept().unwrap().0]
-    }
-
-    /// Sends segments under any source address.
-    fn forge(&self, segments: impl Iterator<Item = Segment>) {
-        segments.for_each(|segment| self.send_frame(segment.to, &segment.frame()));
-    }
-
-    fn send_frame(&self, to: SocketAddr, frame: &[u8]) {
-        let raw = || {
-            socket2::Socket::new(Domain::for_address(to), Type::RAW, Some(libc::IPPROTO_RAW.into()))
-        };
-        let (raw, to) = (self.outside(raw).unwrap(), SocketAddr::new(to.ip(), 0));
-        raw.send_to(&frame[ETHERNET_BYTES..], &to.into()).unwrap();
-    }
-
-    fn send_datagram(&self, to: SocketAddr) {
-        self.outside(|| UdpSocket::bind("[::]:0").unwrap()).send_to(b"datagram", to).unwrap();
-    }
-}
-
-fn address(host: &str, port: u16) -> SocketAddr {
-    SocketAddr::new(host.parse().unwrap(), port)
-}
-
-fn start(data: SocketAddr) -> Filter {
-    Filter::start(&Settings::default(), data, &[], &mut Registry::default()).unwrap()
-}
-
-fn counted(filter: &Filter, verdict: Verdict) -> u64 {
-    filter.0.tenants.read().iter().map(|tenant| tenant.counted(verdict)).sum()
-}
-
-fn has_program() -> bool {
-    run("ip link show nic").contains("xdp")
-}
-
-#[track_caller]
-fn eventually(condition: impl Fn() -> bool) {
-    eventually_some(|| condition().then_some(()));
-}
-
-#[track_caller]
-fn eventually_some<T>(attempt: impl Fn() -> Option<T>) -> T {
-    let started = Instant::now();
-    loop {
-        if let Some(found) = attempt() {
-            return found;
-        }
-        assert!(started.elapsed() < PATIENCE);
-        thread::sleep(Duration::from_millis(5));
-    }
-}
-
-/// Sends 4 MiB each way at once, closes, and checks what arrived.
-fn exchange(ends: &[TcpStream; 2]) {
-    let sent: Vec<_> = (0..1 << 20_u32).flat_map(u32::to_le_bytes).collect();
-    thread::scope(|scope| {
-        for mut end in ends {
-            let sent = &sent;
-            scope.spawn(move || {
-                end.write_all(sent).and_then(|()| end.shutdown(Shutdown::Write)).unwrap()
-            });
-            scope.spawn(move || {
-                let mut received = Vec::new();
-                end.set_read_timeout(Some(PATIENCE)).unwrap();
-                end.read_to_end(&mut received).unwrap();
-                assert!(received == *sent);
-            });
-        }
-    });
-}
 
 #[test]
 fn connections_from_before_the_filter_and_after_it_lose_no_packet() {
@@ -154,17 +36,20 @@ fn connections_from_before_the_filter_and_after_it_lose_no_packet() {
 
 #[test]
 fn under_a_flood_of_syns_a_newcomer_gets_a_full_connection_from_a_cookie() {
-    for (host, nobody) in NODE.into_iter().zip(["10.67.0.1", "fd67::1"]) {
+    // Windows sends no timestamps.
+    for (host, timestamps) in NODE.into_iter().flat_map(|host| [(host, 0), (host, 1)]) {
         let (link, data) = (Link::new(), address(host, DATA_PORT));
+        link.outside(|| run(&format!("echo {timestamps} > /proc/sys/net/ipv4/tcp_timestamps")));
         let (listener, filter) = (TcpListener::bind(data).unwrap(), start(data));
-        link.forge((1..1000).map(|port| Segment::syn(address(nobody, port), data)));
-        eventually(|| counted(&filter, Verdict::Cookie) > 0);
+        exchange(&link.connect(&listener));
+        link.flood(&filter, data);
 
         let ends = link.connect(&listener);
         let state = run("ss --tcp --info --options state established");
         assert!(state.contains("sack") && state.contains(",10 "), "{state}");
+        assert_eq!(state.contains(" ts "), timestamps == 1, "{state}");
         exchange(&ends);
-        assert_eq!(counted(&filter, Verdict::Handshake), 1);
+        assert_eq!([Verdict::FloodSyn, Verdict::Handshake].map(|it| counted(&filter, it)), [0, 2]);
     }
 }
 
@@ -174,10 +59,11 @@ fn the_kernel_s_own_cookies_still_work() {
         let (link, data) = (Link::new(), address(host, DATA_PORT));
         run("echo 2 > /proc/sys/net/ipv4/tcp_syncookies");
         let (listener, filter) = (TcpListener::bind(data).unwrap(), start(data));
-        exchange(&link.connect(&listener));
+        // The first is the filter's trial.
+        [(); 2].map(|()| link.connect(&listener)).iter().for_each(exchange);
         assert_eq!(
             [Verdict::Cookie, Verdict::Handshake].map(|verdict| counted(&filter, verdict)),
-            [0, 1]
+            [1, 2]
         );
     }
 }
@@ -235,18 +121,20 @@ fn forged_icmp_neither_ends_a_connection_nor_makes_its_packets_tiny() {
 }
 
 #[test]
-fn an_evicted_peer_is_reset_and_a_blocked_one_gets_no_answer() {
+fn a_debtor_s_connections_open_with_their_requests_and_all_get_in_at_last() {
     let (link, data) = (Link::new(), address(NODE[0], DATA_PORT));
     let (listener, filter) = (TcpListener::bind(data).unwrap(), start(data));
-    let [mut peer, own] = link.connect(&listener);
-    let from = peer.local_addr().unwrap();
-    filter.evict(&own);
-    filter.block(from.ip(), Duration::MAX);
-    drop(own);
-    assert_eq!(peer.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
-    link.forge([Segment::syn(from, data)].into_iter());
-    eventually(|| counted(&filter, Verdict::Blocked) == 1);
-    assert!(!filter.admits(from.ip()));
+    exchange(&link.connect(&listener));
+    filter.ration(PEER[0].parse().unwrap(), 32, 2, Duration::MAX);
+    let peers = [(); 4].map(|()| link.outside(|| TcpStream::connect(data).unwrap()));
+    eventually(|| counted(&filter, Verdict::Deferred) == 4);
+    assert_eq!(run("ss --no-header --tcp state established state syn-recv"), "");
+
+    peers.iter().for_each(|mut peer| peer.write_all(b"request").unwrap());
+    for _ in &peers {
+        listener.accept().unwrap().0.read_exact(&mut [0; 7]).unwrap();
+    }
+    assert!(counted(&filter, Verdict::Rationed) > 0);
 }
 
 #[test]
@@ -294,13 +182,12 @@ fn without_the_means_a_node_says_why() {
     let _link = Link::new();
     let why_not = |host, interfaces: &[&str]| {
         let interfaces = interfaces.iter().map(|&name| name.into()).collect();
-        let shared = crate::Shared {
-            settings: Settings { interfaces, ..Settings::default() },
-            ..Default::default()
-        };
-        format!("{:#}", shared.attach(None, &[address(host, DATA_PORT)]).unwrap_err())
+        let settings = Settings { interfaces, ..Settings::default() };
+        let ports = [address(host, DATA_PORT)];
+        let filter = Filter::start(&settings, None, &ports, &mut Registry::default()).unwrap();
+        filter.0.obstacle.lock().clone().unwrap_or_default()
     };
-    assert_eq!(why_not("127.0.0.1", &["nic"]), "the node listens only on loopback");
+    assert_eq!(why_not("127.0.0.1", &["nic"]), "");
     assert!(why_not("0.0.0.0", &[]).ends_with("name one in filter.interfaces"));
     assert_eq!(why_not("0.0.0.0", &["eth9"]), "there is no interface \"eth9\"");
     assert_eq!(why_not("0.0.0.0", &["lo"]), "lo is not an Ethernet interface");

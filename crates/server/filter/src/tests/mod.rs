@@ -3,10 +3,17 @@
 
 mod frames;
 #[cfg(feature = "root-tests")]
+mod installed;
+#[cfg(feature = "root-tests")]
+mod link;
+#[cfg(feature = "root-tests")]
 mod live;
 mod model;
 #[cfg(feature = "root-tests")]
 mod network;
+mod newcomers;
+#[cfg(feature = "root-tests")]
+mod paths;
 #[cfg(feature = "root-tests")]
 mod twin;
 mod verdicts;

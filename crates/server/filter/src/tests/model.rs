@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::net::{IpAddr, SocketAddr};
 
+use super::frames::Segment;
 use crate::Settings;
 use crate::census::Connection;
 use crate::placement::{Interface, Place};
@@ -25,6 +26,8 @@ pub struct Model {
     pub tables: Box<Tables>,
     pub now: u64,
     pub is_alive: bool,
+    /// The state of its listeners.
+    pub listener: State,
     /// How often a socket has been looked up.
     pub lookups: Cell<u32>,
     /// The peer's address, the local port, and the socket.
@@ -54,7 +57,7 @@ pub fn describe_node(tables: &Tables, settings: &Settings) {
         ports.extend(settings.whole_address.then_some((ANY_PORT, Role::WholeAddress)));
         let interface = Interface { name: String::new(), index: 0, mtu: 1500 };
         let place = Place { interface, address: address.parse().unwrap(), ports };
-        furnish(tables, slot, &place, settings, [slot as u8; 16]).unwrap();
+        furnish(tables, slot, &place, [slot as u8; 16]).unwrap();
     }
 }
 
@@ -68,6 +71,7 @@ impl Model {
             tables,
             now: 1000 * SECOND,
             is_alive: true,
+            listener: State::Listening,
             lookups: Cell::new(0),
             connections: Vec::new(),
         }
@@ -86,11 +90,40 @@ impl Model {
             .for_each(|slot| note_all(tables, slot, &connections, self.now));
     }
 
+    /// Has `peer`'s path proved, as its first connection does.
+    pub fn prove_path(&mut self, peer: SocketAddr) {
+        let syn = Segment::syn(peer, node(peer, HTTP_PORT));
+        let answer = syn.after(&self.judge(syn.frame()).1);
+        assert_eq!(self.judge(answer.frame()).0, Some(Verdict::Handshake));
+        let open = Socket { expected: answer.seq, ..Socket::new(State::Open, answer.ack) };
+        self.connections.push((peer, HTTP_PORT, open));
+        assert_eq!(self.judge(answer.frame()).0, Some(Verdict::Fits));
+        self.connections.pop();
+    }
+
+    pub fn verdict(&self, segment: Segment) -> Verdict {
+        self.judge(segment.frame()).0.expect("it is aimed at the node")
+    }
+
+    /// Sends SYNs until they are a flood, and says how many were not.
+    pub fn flood(&self, is_v6: bool) -> usize {
+        let syn = |number| Segment::syn(peer(is_v6, number), node(peer(is_v6, 0), HTTP_PORT));
+        let is_flood = || self.now < self.tables.slots[usize::from(is_v6)].flood_until.get();
+        (1..).map(|number| self.verdict(syn(number))).take_while(|_| !is_flood()).count()
+    }
+
     /// The verdict, and the frame as it was left.
     pub fn judge(&self, mut frame: Vec<u8>) -> (Option<Verdict>, Vec<u8>) {
         let judged = rules::judge(&mut frame, &self.tables, self);
         judged.inspect(|&(slot, verdict)| self.tables.count(0, slot, verdict));
         (judged.map(|(_, verdict)| verdict), frame)
+    }
+}
+
+/// Runs a test on a fresh model with a peer in IPv4, and again in IPv6.
+pub fn in_both_families(settings: &Settings, test: impl Fn(&mut Model, SocketAddr)) {
+    for is_v6 in [false, true] {
+        test(&mut Model::new(settings), peer(is_v6, 0));
     }
 }
 
@@ -111,7 +144,7 @@ impl Host for Model {
         });
         match (found, packet.local_port) {
             (Some(&(.., socket)), _) => socket,
-            (None, DATA_PORT | HTTP_PORT | OTHER_PORT) => Socket::new(State::Listening, 0),
+            (None, DATA_PORT | HTTP_PORT | OTHER_PORT) => Socket::new(self.listener, 0),
             (None, _) => Socket::new(State::Closed, 0),
         }
     }

@@ -13,6 +13,10 @@ impl Namespace {
     pub fn enter_new() -> Self {
         unshare(CloneFlags::CLONE_NEWNET).expect("these tests need root");
         run("ip link set lo up");
+        Self::current()
+    }
+
+    pub fn current() -> Self {
         Self(File::open("/proc/thread-self/ns/net").unwrap())
     }
 

@@ -3,14 +3,14 @@
 use std::collections::HashSet;
 use std::io::Write;
 use std::net::{SocketAddr, TcpListener, UdpSocket};
-use std::num::NonZeroU32;
 use std::os::fd::AsRawFd;
 
 use fastrand::Rng;
 use socket2::{Domain, Type};
 
 use super::frames::{
-    ETHERNET_BYTES, Segment, as_fragment, datagram, too_big, with_ip_options, with_vlan_tag,
+    ETHERNET_BYTES, Segment, WITH_TIMESTAMPS, as_fragment, datagram, too_big, with_ip_options,
+    with_vlan_tag,
 };
 use super::model::{
     DATA_PORT, HTTP_PORT, Model, NODE, OTHER_PORT, OUTGOING_PORT, describe_node, node, peer,
@@ -21,7 +21,7 @@ use crate::rules::limits::SECOND;
 use crate::rules::packet::{ACK, SYN};
 use crate::rules::{Socket, State, Verdict};
 use crate::tenant::words;
-use crate::{Settings, bpf};
+use crate::{PREFIXES_V4, PREFIXES_V6, Settings, bpf};
 
 const DROP: u32 = 1;
 const PASS: u32 = 2;
@@ -46,12 +46,7 @@ fn the_kernel_and_the_rules_agree_on_random_frames() {
 
     let mut seen = HashSet::new();
     for seed in 0..4 {
-        let connections_per_address = NonZeroU32::MIN;
-        let settings = Settings {
-            whole_address: seed % 2 == 1,
-            connections_per_address,
-            ..Settings::default()
-        };
+        let settings = Settings { whole_address: seed % 2 == 1, ..Settings::default() };
         let mut model = Model::new(&settings);
         let written = FIRST.wrapping_add(WRITTEN as u32);
         let open = Socket { state: State::Open, unacknowledged: FIRST, written, expected: FIRST };
@@ -65,9 +60,13 @@ fn the_kernel_and_the_rules_agree_on_random_frames() {
         describe_node(&tables, &settings);
         for slot in 0..2 {
             bpf::insert_socket(&programs.nodes, slot, &other).unwrap();
-            let source = tables.slots[slot as usize].hash_source(words(peer(slot == 1, 1).ip()));
-            tables.block(source, model.now + SECOND);
-            model.tables.block(source, model.now + SECOND);
+            for tables in [&*tables, &*model.tables] {
+                let (debtor, until) = (words(peer(slot == 1, 1).ip()), model.now + SECOND);
+                let bits = [PREFIXES_V4, PREFIXES_V6][slot as usize][0];
+                tables.rations.set(&tables.slots[slot as usize], debtor, bits, 1, until);
+                // The real listeners' queues stay empty, so a flood has to be declared.
+                tables.slots[slot as usize].flood_until.set(if seed > 0 { until } else { 0 });
+            }
         }
 
         if seed >= 2 {
@@ -91,7 +90,8 @@ fn the_kernel_and_the_rules_agree_on_random_frames() {
                 (expected_action, &expected),
                 "{verdict:?} for {frame:02x?}"
             );
-            proof = (action == SEND_BACK).then(|| segment.after(&after));
+            proof = (action == SEND_BACK)
+                .then(|| Segment { payload: rng.usize(..2), ..segment.after(&after) });
             seen.extend(verdict);
         }
         for (slot, &verdict) in seen.iter().flat_map(|verdict| [(0, verdict), (1, verdict)]) {
@@ -102,7 +102,9 @@ fn the_kernel_and_the_rules_agree_on_random_frames() {
             );
         }
     }
-    assert_eq!(seen.len(), Verdict::TooManyConnections as usize + 1, "only {seen:?} came up");
+    // No connection is closed here.
+    seen.insert(Verdict::Closed);
+    assert_eq!(seen.len(), Verdict::Rationed as usize + 1, "only {seen:?} came up");
 }
 
 /// The verifier gives up after a million. Linux 6 counts ten or more times as many as Linux 7.3.
@@ -117,6 +119,7 @@ fn the_programs_are_far_below_the_verifiers_limit() {
 
 fn random_segment(rng: &mut Rng) -> Segment {
     let from = peer(rng.bool(), rng.u16(..4));
+    let from = SocketAddr::new(from.ip(), if rng.bool() { from.port() } else { rng.u16(..) });
     let port = rng.choice([DATA_PORT, DATA_PORT, HTTP_PORT, OUTGOING_PORT, OTHER_PORT, 9]).unwrap();
     let any_flags = rng.u8(..);
     let flags = rng.choice([SYN, ACK, ACK, any_flags]).unwrap();
@@ -132,6 +135,7 @@ fn random_frame(segment: Segment, rng: &mut Rng) -> Vec<u8> {
         0 => datagram(from, to),
         1 => too_big(from.ip(), to.ip(), &datagram(to, from)),
         2 => too_big(from.ip(), to.ip(), &Segment { from: to, to: from, ..segment }.frame()),
+        3 | 4 => segment.frame_with(&WITH_TIMESTAMPS[..rng.usize(..=WITH_TIMESTAMPS.len())]),
         _ => segment.frame(),
     };
     while rng.u8(..4) == 0 && frame[ETHERNET_BYTES] & 0xf < 0xf {

@@ -1,0 +1,120 @@
+//! An edge that is installed as docs/operating.md says. `.ci/debian` runs this in a virtual machine.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use super::frames::Segment;
+use super::link::{Link, address};
+use super::model::NODE;
+use super::network::run;
+
+/// The release archive's files, which only that machine has.
+const ARCHIVE: &str = "/archive";
+
+/// For an emulated processor.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+const LAYOUT: &str = r#"nodes = [
+  { id = "registry-0", role = "registry", region = "main", host = "10.20.0.1", port = 7500 },
+  { id = "origin-0", role = "origin", region = "main", host = "10.20.0.1", port = 7600 },
+  { id = "core-0", role = "core", region = "main", host = "10.20.0.1", port = 7700 },
+  { id = "edge-0", role = "edge", region = "main", host = "10.20.0.2" },
+]"#;
+
+#[test]
+#[ignore = "it installs a node on the host, so only .ci/debian runs it"]
+fn an_installed_edge_serves_newcomers_during_a_flood_of_syns() {
+    std::env::set_current_dir(ARCHIVE).expect("this is not the virtual machine");
+    let link = Link::here();
+    link.outside(|| run("ethtool -K wan gro off tx on"));
+    install(&link);
+
+    println!("a default veth: {}", download_in_a_flood(&link, "passed_total{kind=\"flood_syn\"}"));
+
+    link.outside(|| run("ethtool -K wan gro on"));
+    restart(&link);
+    link.outside(download);
+    println!("a veth with GRO: {}", download_in_a_flood(&link, "drops_total{reason=\"syn\"}"));
+
+    let tag = |name: &str, host: &str| {
+        run(&format!(
+            "ip address flush dev {name}; ip link add link {name} name tagged type vlan id 7
+            ip address add {host}/8 dev tagged; ip link set tagged up"
+        ))
+    };
+    link.outside(|| tag("wan", "10.20.0.1"));
+    tag("nic", NODE[0]);
+    run("printf '[filter]\\ninterfaces = [\"nic\"]\\n' >> /etc/ridgeline/edge-0/node.toml");
+    restart(&link);
+    println!("a VLAN: {}", download_in_a_flood(&link, "passed_total{kind=\"flood_syn\"}"));
+}
+
+/// The other nodes run beyond the link. The edge is installed by the guide's own commands.
+fn install(link: &Link) {
+    fs::write("layout.toml", LAYOUT).unwrap();
+    run("./ridgeline overlay create layout.toml net; cp -r net/nodes/edge-0 .");
+    let guide = fs::read_to_string("docs/operating.md").unwrap();
+    let mut blocks = guide.split("```sh\n").filter_map(|rest| rest.split("```").next());
+    run(blocks.find(|block| block.contains("systemctl enable")).unwrap());
+    link.outside(|| {
+        run("for node in registry-0 origin-0 core-0; do
+              printf '[filter]\\nxdp = false\\n' >> net/nodes/$node/node.toml
+              ridgeline node net/nodes/$node/node.toml > $node.log 2>&1 &
+            done");
+    });
+    wait_for_health(link);
+    link.outside(|| {
+        run("export RIDGELINE_CONFIG=net/ridgeline.toml; head -c 2M /dev/urandom > patch
+            ridgeline publisher add studio; ridgeline publish patch /studio/patch")
+    });
+}
+
+fn restart(link: &Link) {
+    run("systemctl restart ridgeline@edge-0");
+    wait_for_health(link);
+}
+
+fn wait_for_health(link: &Link) {
+    let ask = "curl -sf --retry 120 --retry-delay 1 --retry-all-errors 10.20.0.2:7405/healthz";
+    link.outside(|| run(ask));
+}
+
+fn download() -> String {
+    run("curl -sSf --max-time 30 -o got -w '%{time_connect}' 10.20.0.2:7403/studio/patch
+        cmp got patch
+        RIDGELINE_CONFIG=net/ridgeline.toml ridgeline get /studio/patch -o - | cmp - patch")
+}
+
+/// `counter` must show the flood.
+fn download_in_a_flood(link: &Link, counter: &str) -> String {
+    let metrics = || run("curl -sSf 10.20.0.2:7405/metrics");
+    let count = |name: &str| -> u64 {
+        let name = format!("ridgeline_filter_{name} ");
+        metrics().lines().find_map(|line| line.strip_prefix(&name)).unwrap().parse().unwrap()
+    };
+    let (started, is_over) = (Instant::now(), AtomicBool::new(false));
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let goes_on = |_: &u32| !is_over.load(Relaxed) && started.elapsed() < PATIENCE;
+            link.forge((0..).take_while(goes_on).map(|number: u32| {
+                let from = address(&format!("10.67.0.{}", number >> 16 & 0xff), number as u16);
+                Segment::syn(from, address(NODE[0], 7402 + number as u16 % 2))
+            }));
+        });
+        while count(counter) < 2000 {
+            assert!(started.elapsed() < PATIENCE, "no flood was seen:\n{}", metrics());
+        }
+        let before = count(counter);
+        let times: Vec<_> = (0..10).map(|_| link.outside(download)).collect();
+        let (during, took) = (count(counter) - before, started.elapsed());
+        is_over.store(true, Relaxed);
+        assert!(during > 2000 && took < PATIENCE && count("xdp") == 1);
+        let lacks = metrics()
+            .lines()
+            .filter(|it| it.starts_with("ridgeline_host_lacks"))
+            .collect::<String>();
+        format!("20 downloads among {during} false SYNs; curl connected in {times:?} s. {lacks}")
+    })
+}
