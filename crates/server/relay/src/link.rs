@@ -8,13 +8,14 @@ use std::task::{Context, Poll, Waker, ready};
 
 use ridgeline_control::{connect, explain_reset};
 use ridgeline_proof::{Member, Time};
+use ridgeline_tcp::round_trip;
 use ridgeline_wire::frame::encode_hello;
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use crate::fetch::ParentId;
-use crate::limits::{CONNECT_TIME_MAX, DIAL_PAUSE, READS_PER_TURN, REDIAL_EVERY, SILENCE_MAX};
+use crate::limits::{DIAL_PAUSE, READS_PER_TURN, REDIAL_EVERY};
 use crate::{Worker, credential};
 
 /// Wakes the task that keeps one parent's connection.
@@ -68,8 +69,9 @@ impl Link {
     ) -> io::Result<std::convert::Infallible> {
         let port = parent.addresses.udp.expect("a parent has a data port");
         let address = parent.addresses.port_for(port, &worker.relay.member().addresses);
-        let mut stream =
-            timeout(CONNECT_TIME_MAX, connect(&worker.relay.identity, address)).await??;
+        let time = worker.fetcher.borrow().patience(id).to_connect();
+        let mut stream = timeout(time, connect(&worker.relay.identity, address)).await??;
+        worker.fetcher.borrow_mut().handle_opened(id, round_trip(&stream).unwrap_or_default());
         stream.set_nodelay(true)?;
         let _guard = worker.relay.filter.guard(stream.local_addr()?);
         let mut hello = Vec::new();
@@ -84,7 +86,8 @@ impl Link {
             let fetcher = worker.fetcher.borrow();
             let unanswered = (!fetcher.is_reachable(id)).then_some(greeted);
             let since = fetcher.silent_since(id).or(unanswered);
-            if reading.is_pending() && since.is_some_and(|since| now - since > SILENCE_MAX) {
+            let silence_max = fetcher.patience(id).before_closing();
+            if reading.is_pending() && since.is_some_and(|since| now - since > silence_max) {
                 return Poll::Ready(Err(io::Error::other("it does not answer")));
             }
             match fetcher.member(id) {

@@ -6,19 +6,21 @@
 //! A driver keeps one connection for each parent, and:
 //!
 //! 1. feeds in [`Fetcher::set_tables`], [`Fetcher::fetch`] and [`Fetcher::handle_timeout`];
-//! 2. writes [`Fetcher::output`], reads through [`Fetcher::receive`], and reports the end of a
-//!    connection with [`Fetcher::handle_closed`];
+//! 2. writes [`Fetcher::output`], reads through [`Fetcher::receive`], and reports a
+//!    connection's start and end with [`Fetcher::handle_opened`] and [`Fetcher::handle_closed`];
 //! 3. carries out what [`Fetcher::poll_event`] gives.
 //!
 //! The same inputs give the same outputs in the same order.
 
 mod backlog;
 mod parents;
+mod patience;
 mod receive;
 mod stalls;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use ridgeline_proof::{BoundFile, Member, Tables, Time};
 use ridgeline_wire::frame::{ASKS_OPEN_MAX, Request};
@@ -28,7 +30,8 @@ use smallvec::SmallVec;
 use self::backlog::Backlog;
 pub use self::parents::ParentId;
 use self::parents::{Parent, Parents};
-use crate::limits::{ATTEMPTS_MAX, CONNECT_TIME_MAX, RECEIVE_BUFFER_BYTES};
+pub use self::patience::Patience;
+use crate::limits::{ATTEMPTS_MAX, RECEIVE_BUFFER_BYTES};
 use crate::{Claim, Metrics, RunRoots};
 
 /// Something for the driver to do.
@@ -159,11 +162,22 @@ impl Fetcher {
         &mut self.parents.all[id.0].output
     }
 
+    /// How long to wait for the parent.
+    pub fn patience(&self, id: ParentId) -> Patience {
+        self.parents.all[id.0].patience
+    }
+
+    /// A connection has opened, and its handshake measured this round trip.
+    pub fn handle_opened(&mut self, id: ParentId, round_trip: Duration) {
+        self.parent(id).patience = Patience::new(round_trip);
+    }
+
     /// The connection has ended, or could not be made. The next one starts afresh.
     pub fn handle_closed(&mut self, now: Time, id: ParentId) {
         let parent = &mut self.parents.all[id.0];
         let worked = std::mem::take(&mut parent.incoming).was_admitted();
-        parent.silent |= !parent.asked.is_empty() && now - parent.heard_at >= CONNECT_TIME_MAX;
+        parent.silent |=
+            !parent.asked.is_empty() && now - parent.heard_at >= parent.patience.to_connect();
         // A parent closes connections that are idle.
         if !(worked && parent.asked.is_empty()) && std::mem::replace(&mut parent.reachable, false) {
             tracing::warn!("lost the connection to {}", parent.member.id);

@@ -7,7 +7,7 @@ use ridgeline_proof::limits::RUN_SEGMENTS;
 use ridgeline_proof::{BoundFile, Member, Role, Standing, Tables, Time, lab};
 
 use super::receive::Incoming;
-use super::{Asked, Fetch};
+use super::{Asked, Fetch, Patience};
 use crate::id::tag;
 use crate::limits::{AVOID_FIRST, SHUN_FIRST, STRIKES_KEPT, STRIKES_MAX};
 
@@ -49,6 +49,7 @@ pub(super) struct Parent {
     /// It is a core of another region, and this region has cores of its own.
     pub foreign: bool,
     seed: u64,
+    pub patience: Patience,
     pub reachable: bool,
     /// Its last connection timed out, so asking it would only make readers wait as long again.
     pub silent: bool,
@@ -79,6 +80,7 @@ impl Parent {
             member,
             current: true,
             foreign: false,
+            patience: Patience::default(),
             reachable: true,
             silent: false,
             suspect: false,

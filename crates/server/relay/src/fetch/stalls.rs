@@ -10,9 +10,7 @@ use ridgeline_proof::Time;
 
 use super::parents::Parent;
 use super::{Asked, Fetch, Fetcher, ParentId, Probe};
-use crate::limits::{
-    IDLE_AFTER, LATE_AFTER, LEAVE_REGION_AFTER, PROBE_EVERY, PROBE_MARGIN, silent_after,
-};
+use crate::limits::{LEAVE_REGION_AFTER, PROBE_EVERY, PROBE_MARGIN};
 
 impl Fetcher {
     /// Drops fetches that nobody waits for, and races parents that seem stuck. Call it every
@@ -28,7 +26,7 @@ impl Fetcher {
             let parent = &self.parents.all[id.0];
             for fetch in parent.asked.values().filter_map(Asked::fetch).chain(&parent.queued) {
                 owed += fetch.claim.bytes_left();
-                longest_wait = longest_wait.max(now - fetch.asked_at);
+                longest_wait = longest_wait.max(parent.patience.queueing(now - fetch.asked_at));
             }
         }
         self.backlog.measure(now, owed, longest_wait);
@@ -55,15 +53,18 @@ impl Fetcher {
     }
 
     fn race(&mut self, now: Time, id: ParentId) {
-        let (parent, patience) = (&self.parents.all[id.0], silent_after(self.me.role));
+        let (parent, role) = (&self.parents.all[id.0], self.me.role);
+        let patience = parent.patience;
         let mut fetches =
             parent.asked.iter().filter_map(|(ask, asked)| Some((*ask, asked.fetch()?)));
         let Some((ask, oldest)) = fetches.next() else { return };
         let (stalled, waited) = (now - parent.progress_at, now - oldest.asked_at);
-        let is_silent =
-            |parent: &Parent| !parent.asked.is_empty() && now - parent.heard_at >= patience;
-        let seems_stuck =
-            is_silent(parent) || stalled.min(waited) >= IDLE_AFTER || waited >= LATE_AFTER;
+        let is_silent = |parent: &Parent| {
+            !parent.asked.is_empty() && now - parent.heard_at >= parent.patience.with_silence(role)
+        };
+        let seems_stuck = is_silent(parent)
+            || stalled.min(waited) >= patience.with_idleness()
+            || waited >= patience.with_one_ask();
         if now < parent.next_probe || !seems_stuck {
             return;
         }
@@ -85,7 +86,7 @@ impl Fetcher {
         });
         if let Some(other) = other {
             let probe = Probe { rival: Some((id, ask)), ..oldest.probe(now) };
-            self.parent(id).next_probe = now + patience;
+            self.parent(id).next_probe = now + patience.with_silence(role);
             self.send_probe(now, other, probe);
         } else if let Some(Asked::Fetch(stuck)) = self.parent(id).asked.get_mut(&ask) {
             // Those that refused it may have it by now, and this parent may never answer.
@@ -115,16 +116,16 @@ impl Fetcher {
 
     /// A probe has come back while the ask that it raced is still open.
     pub(super) fn handle_outrun(&mut self, now: Time, (id, ask): (ParentId, u32), since: Time) {
-        let (parent, patience) = (&self.parents.all[id.0], silent_after(self.me.role));
+        let parent = &self.parents.all[id.0];
         let Some(fetch) = parent.asked.get(&ask).and_then(Asked::fetch) else { return };
         // A move makes the next parent fetch a second copy, so a near win is not enough.
         let (waited, margin) = (now - fetch.asked_at, (now - since) * PROBE_MARGIN);
-        let is_idle = now - parent.progress_at >= IDLE_AFTER.max(margin);
-        if since - parent.heard_at >= patience || is_idle {
+        let is_idle = now - parent.progress_at >= parent.patience.with_idleness().max(margin);
+        if since - parent.heard_at >= parent.patience.with_silence(self.me.role) || is_idle {
             self.metrics.count_drop("parent_stalled");
             self.avoid(now, id, "has stalled");
             self.move_all(now, id, false);
-        } else if waited >= LATE_AFTER.max(margin)
+        } else if waited >= parent.patience.with_one_ask().max(margin)
             && let Some(mut fetch) = self.cancel(id, ask)
         {
             self.metrics.count_drop("parent_late");

@@ -321,3 +321,25 @@ fn a_silent_parent_is_left_quickly_unless_it_speaks_before_the_probe_is_back() {
         assert!(probe.0 != FAR && edge.asks().is_empty() == speaks);
     }
 }
+
+#[test]
+fn a_distant_parent_may_lose_a_packet_and_grow_its_window_and_still_is_left_if_it_stops() {
+    let (mut edge, round_trip) = (Edge::new(), Duration::from_millis(400));
+    (0..3).for_each(|parent| edge.fetcher.handle_opened(ParentId(parent), round_trip));
+    let (run, parent, id, span) = edge.want(0);
+    edge.wait(2 * round_trip, &[]);
+    let frames = edge.frames(id, span);
+    let (mut rest, mut window) = (&frames[..], 14_000);
+    while !rest.is_empty() {
+        edge.wait(round_trip, &[]);
+        assert!(edge.asks().is_empty() && !edge.fetcher.is_overloaded());
+        edge.hear(parent, rest.split_off(..window.min(rest.len())).unwrap());
+        window *= 2;
+    }
+    assert!(edge.is_whole(&run));
+
+    (0..3).for_each(|parent| edge.fetcher.handle_opened(ParentId(parent), Duration::MAX));
+    let _run = edge.want(1);
+    edge.wait(Duration::from_millis(3500), &[]);
+    assert_eq!(edge.asks().len(), 1);
+}
