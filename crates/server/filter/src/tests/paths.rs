@@ -78,7 +78,7 @@ fn behind_a_usual_firewall_the_packaged_rules_let_a_narrow_hop_be_found() {
             nft -f - <<'END'\n{rules}END
             nft 'table inet usual {{ chain input {{ type filter hook input priority 0; policy drop
                 ct state invalid drop; ct state established,related accept; tcp dport 7403 accept
-                meta l4proto {{ icmp, ipv6-icmp }} ct state untracked accept; }}; }}'"
+                meta l4proto {{ icmp, icmpv6 }} ct state untracked accept; }}; }}'"
         ));
         let (listener, _filter) = (TcpListener::bind(data).unwrap(), start(data));
         player.enter();

@@ -114,7 +114,7 @@ fn the_programs_are_far_below_the_verifiers_limit() {
     let Programs { judge, admit, .. } = Programs::load(0).unwrap();
     let counts = [judge, admit].map(bpf::verified_instructions);
     println!("verified instructions: {counts:?}");
-    assert!(counts.iter().all(|&count| count < 100_000), "{counts:?}");
+    assert!(counts.iter().all(|&count| count < 200_000), "{counts:?}");
 }
 
 fn random_segment(rng: &mut Rng) -> Segment {

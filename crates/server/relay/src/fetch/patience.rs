@@ -13,8 +13,8 @@ const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
 /// An answer takes one round trip, and the repair of its last packet two more.
 const ROUND_TRIPS_TO_ANSWER: u32 = 3;
 
-/// TCP takes about this many to grow its window to a run.
-const ROUND_TRIPS_TO_FILL: u32 = 8;
+/// TCP takes about this many to grow its window to a few runs, with a loss on the way.
+const ROUND_TRIPS_TO_FILL: u32 = 12;
 
 /// The time-outs for one parent.
 #[derive(Clone, Copy, Debug, Default)]
