@@ -8,13 +8,16 @@ use std::{fs, thread};
 use super::frames::Segment;
 use super::link::{Link, address};
 use super::model::NODE;
-use super::network::run;
+use super::network::{Namespace, run};
 
 /// The release archive's files, which only that machine has.
 const ARCHIVE: &str = "/archive";
 
 /// For an emulated processor.
 const PATIENCE: Duration = Duration::from_secs(120);
+
+const COOKIES: &str = "drops_total{reason=\"syn\"}";
+const LEFT_TO_KERNEL: &str = "passed_total{kind=\"flood_syn\"}";
 
 const LAYOUT: &str = r#"nodes = [
   { id = "registry-0", role = "registry", region = "main", host = "10.20.0.1", port = 7500 },
@@ -27,16 +30,18 @@ const LAYOUT: &str = r#"nodes = [
 #[ignore = "it installs a node on the host, so only .ci/debian runs it"]
 fn an_installed_edge_serves_newcomers_during_a_flood_of_syns() {
     std::env::set_current_dir(ARCHIVE).expect("this is not the virtual machine");
-    let link = Link::here();
-    link.outside(|| run("ethtool -K wan gro off tx on"));
+    let link = Link::to(Namespace::current());
+    link.lose_replies();
     install(&link);
 
-    println!("a default veth: {}", download_in_a_flood(&link, "passed_total{kind=\"flood_syn\"}"));
+    println!("a default veth: {}", download_in_a_flood(&link, LEFT_TO_KERNEL));
 
-    link.outside(|| run("ethtool -K wan gro on"));
+    link.take_replies();
+    link.outside(|| run("ethtool -K wan tx off"));
     restart(&link);
     link.outside(download);
-    println!("a veth with GRO: {}", download_in_a_flood(&link, "drops_total{reason=\"syn\"}"));
+    println!("a veth that takes replies: {}", download_in_a_flood(&link, COOKIES));
+    assert_eq!(count(LEFT_TO_KERNEL), 0);
 
     let tag = |name: &str, host: &str| {
         run(&format!(
@@ -48,7 +53,7 @@ fn an_installed_edge_serves_newcomers_during_a_flood_of_syns() {
     tag("nic", NODE[0]);
     run("printf '[filter]\\ninterfaces = [\"nic\"]\\n' >> /etc/ridgeline/edge-0/node.toml");
     restart(&link);
-    println!("a VLAN: {}", download_in_a_flood(&link, "passed_total{kind=\"flood_syn\"}"));
+    println!("a VLAN: {}", download_in_a_flood(&link, LEFT_TO_KERNEL));
 }
 
 /// The other nodes run beyond the link. The edge is installed by the guide's own commands.
@@ -87,13 +92,17 @@ fn download() -> String {
         RIDGELINE_CONFIG=net/ridgeline.toml ridgeline get /studio/patch -o - | cmp - patch")
 }
 
+fn metrics() -> String {
+    run("curl -sSf 10.20.0.2:7405/metrics")
+}
+
+fn count(name: &str) -> u64 {
+    let name = format!("ridgeline_filter_{name} ");
+    metrics().lines().find_map(|line| line.strip_prefix(&name)).unwrap().parse().unwrap()
+}
+
 /// `counter` must show the flood.
 fn download_in_a_flood(link: &Link, counter: &str) -> String {
-    let metrics = || run("curl -sSf 10.20.0.2:7405/metrics");
-    let count = |name: &str| -> u64 {
-        let name = format!("ridgeline_filter_{name} ");
-        metrics().lines().find_map(|line| line.strip_prefix(&name)).unwrap().parse().unwrap()
-    };
     let (started, is_over) = (Instant::now(), AtomicBool::new(false));
     thread::scope(|scope| {
         scope.spawn(|| {

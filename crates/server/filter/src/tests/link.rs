@@ -2,15 +2,19 @@
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream, UdpSocket};
+use std::os::fd::OwnedFd;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use nix::net::if_::if_nametoindex;
+use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use socket2::{Domain, SockRef, Type};
 
 use super::frames::{ETHERNET_BYTES, Segment};
 use super::model::NODE;
 use super::network::{Namespace, run};
+use crate::bpf::{self, Hook};
 use crate::rules::Verdict;
 use crate::{Filter, Settings};
 
@@ -22,25 +26,25 @@ pub const PEER: [&str; 2] = ["10.20.0.1", "fd20::1"];
 pub struct Link {
     outside: Namespace,
     inside: Namespace,
+    /// A veth takes the frames that XDP sends back only if its far end has a program too.
+    far_program: Mutex<Option<OwnedFd>>,
 }
 
 impl Link {
     pub fn new() -> Self {
-        let link = Self { inside: Namespace::enter_new(), outside: Namespace::enter_new() };
-        link.lay();
-        link
+        Self::to(Namespace::enter_new())
     }
 
-    /// The same, with this thread's own namespace as the node's.
-    pub fn here() -> Self {
-        let link = Self { inside: Namespace::current(), outside: Namespace::enter_new() };
+    /// The same, with a given namespace as the node's.
+    pub fn to(inside: Namespace) -> Self {
+        let link = Self { inside, outside: Namespace::enter_new(), far_program: Mutex::default() };
         link.lay();
         link
     }
 
     /// Makes the pair of interfaces.
     pub fn lay(&self) {
-        let Self { inside, outside } = self;
+        let Self { inside, outside, .. } = self;
         outside.enter();
         let up = |name, [v4, v6]: [&str; 2]| {
             run(&format!(
@@ -53,8 +57,7 @@ impl Link {
             "ip link add wan type veth peer nic address {NODE_MAC} netns {}",
             inside.path()
         ));
-        // A veth takes frames that XDP sends back only with GRO on.
-        run("ethtool -K wan gro on tx off");
+        run("ethtool -K wan tx off");
         up("wan", PEER);
         // A burst that had to wait for ARP would overflow its queue.
         for host in NODE {
@@ -62,6 +65,17 @@ impl Link {
         }
         inside.enter();
         up("nic", NODE);
+        self.take_replies();
+    }
+
+    pub fn take_replies(&self) {
+        *self.far_program.lock() = Some(self.outside(|| pass_all("wan")));
+    }
+
+    /// Makes it a veth as it comes.
+    pub fn lose_replies(&self) {
+        self.far_program.lock().take();
+        self.outside(|| run("ethtool -K wan tx on"));
     }
 
     pub fn outside<T>(&self, work: impl FnOnce() -> T) -> T {
@@ -117,6 +131,12 @@ impl Link {
     pub fn send_datagram(&self, to: SocketAddr) {
         self.outside(|| UdpSocket::bind("[::]:0").unwrap()).send_to(b"datagram", to).unwrap();
     }
+}
+
+/// Attaches an XDP program that does nothing.
+pub fn pass_all(interface: &str) -> OwnedFd {
+    let program = bpf::load_xdp(&[2 << 32 | 0xb7, 0x95]).unwrap();
+    bpf::attach(program, if_nametoindex(interface).unwrap(), Hook::Driver).unwrap()
 }
 
 pub fn address(host: &str, port: u16) -> SocketAddr {

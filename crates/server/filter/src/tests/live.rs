@@ -10,11 +10,10 @@ use prometheus_client::registry::Registry;
 use super::frames::{Segment, datagram, icmp_error, too_big};
 use super::link::{
     Link, PATIENCE, PEER, address, counted, eventually, eventually_some, exchange, has_program,
-    start,
+    pass_all, start,
 };
 use super::model::{DATA_PORT, NODE};
 use super::network::run;
-use crate::bpf::{self, Hook};
 use crate::rules::Verdict;
 use crate::rules::packet::{ACK, RST};
 use crate::{Filter, Settings, give_up_privileges};
@@ -162,9 +161,7 @@ fn nodes_share_an_interface_and_each_takes_its_filter_with_it() {
 #[test]
 fn another_program_is_left_in_place_and_the_node_joins_a_later_one() {
     let (link, data) = (Link::new(), address(NODE[0], DATA_PORT));
-    let pass_all = bpf::load_xdp(&[2 << 32 | 0xb7, 0x95]).unwrap();
-    let other =
-        bpf::attach(pass_all, nix::net::if_::if_nametoindex("nic").unwrap(), Hook::Driver).unwrap();
+    let other = pass_all("nic");
     let (before, filter) = (run("ip link show nic | grep prog/xdp"), start(data));
     assert!(!filter.0.uses_xdp());
     assert_eq!(run("ip link show nic | grep prog/xdp"), before);

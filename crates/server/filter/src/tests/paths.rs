@@ -16,7 +16,7 @@ use crate::rules::Verdict;
 #[test]
 fn on_a_default_veth_newcomers_get_in_during_a_flood() {
     let (link, data) = (Link::new(), address(NODE[0], DATA_PORT));
-    link.outside(|| run("ethtool -K wan gro off tx on"));
+    link.lose_replies();
     let (listener, filter) = (TcpListener::bind(data).unwrap(), start(data));
     for _ in 0..5 {
         link.flood(&filter, data);
