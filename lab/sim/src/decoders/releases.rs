@@ -1,6 +1,6 @@
 //! What a release publishes besides its plain files, and what an install keeps of it.
 
-use ridgeline_install::RecordHeader;
+use ridgeline_install::{Blob, Note, RecordHeader, Subject};
 use ridgeline_proof::{Hash, Name, codec};
 use ridgeline_release::patch::{self, Step};
 use ridgeline_release::{
@@ -29,6 +29,7 @@ pub const ALL: &[Decoder] = &[
         feed: ancestors,
     },
     Decoder { name: "preload-record", samples: preload_records, feed: preload_record },
+    Decoder { name: "preload-note", samples: preload_notes, feed: preload_note },
 ];
 
 const PATCH_BYTES: u32 = 50;
@@ -147,4 +148,18 @@ fn preload_records() -> Vec<Vec<u8>> {
 
 fn preload_record(bytes: &[u8]) -> bool {
     RecordHeader::decode(bytes).inspect(|header| assert_eq!(header.encode(), bytes)).is_some()
+}
+
+fn preload_notes() -> Vec<Vec<u8>> {
+    let blob = Blob { digest: Hash::of(b"bytes"), length: 5 };
+    let subject = Subject { name: name(), channel: name(), number: 1, secret: Some(blob.digest) };
+    let notes =
+        [Note::Release(subject), Note::Part(name(), blob), Note::Manifest(blob), Note::Complete];
+    notes.iter().map(codec::encode).collect()
+}
+
+fn preload_note(bytes: &[u8]) -> bool {
+    let note = codec::decode::<Note>(bytes).ok();
+    note.inspect(|it| assert_eq!(codec::decode(&codec::encode(it)).ok().as_ref(), Some(it)))
+        .is_some()
 }
