@@ -7,6 +7,7 @@ use ridgeline_proof::{Label, Name, Tables};
 use ridgeline_registry_client::{Sighting, Span};
 use serde_json::json;
 
+use super::channel_delta::DeltaArgs;
 use super::get;
 use crate::context::Context;
 use crate::exit::Exit;
@@ -34,6 +35,8 @@ enum Action {
         /// Move it only if it still points to this
         #[arg(long, value_name = "RELEASE")]
         if_at: Option<Name>,
+        #[command(flatten)]
+        deltas: DeltaArgs,
     },
     /// Delete channels. Their logs stay, and their names are free again
     Delete {
@@ -61,8 +64,8 @@ enum Action {
 pub fn run(args: Args, context: &Context) -> Result<Report> {
     context.block_on(async {
         match args.action {
-            Action::Set { channel, release, allow_kind_change, if_at } => {
-                set(context, channel, release, allow_kind_change, if_at).await
+            Action::Set { channel, release, allow_kind_change, if_at, deltas } => {
+                set(context, channel, release, allow_kind_change, if_at, &deltas).await
             }
             Action::Delete { channels } => delete(context, channels).await,
             Action::Log { channel } => log(context, channel).await,
@@ -77,16 +80,35 @@ async fn set(
     channel: Name,
     release: Name,
     allow_kind_change: bool,
-    if_at: Option<Name>,
+    mut if_at: Option<Name>,
+    deltas: &DeltaArgs,
 ) -> Result<Report> {
-    let (client, _) = registry::connect_for(context.config()?, &channel).await?;
+    let config = context.config()?;
+    let (client, _) = registry::connect_for(config, &channel).await?;
+    if deltas.any() {
+        let seen = client.see_channel(&channel).await.map_err(failed)?;
+        if seen.release.as_ref() != Some(&release) {
+            moving::check_at(&seen, if_at.as_ref())?;
+        }
+        deltas.publish(config, &release, seen.release.as_ref()).await?;
+        // That was slow, and must not overwrite a move that was made meanwhile.
+        if_at = seen.release;
+    }
     let check = |seen: &Sighting| moving::check_at(seen, if_at.as_ref());
     let previous =
         moving::move_channel(&client, &channel, &release, allow_kind_change, check).await?.release;
     let was = previous.as_ref().map(|name| format!(" (it was {name})")).unwrap_or_default();
+    let base = previous.iter().chain(&deltas.delta_from).find(|it| **it != release);
+    let (bytes, cost) = match base.filter(|_| !deltas.no_estimate) {
+        Some(base) => deltas.cost(config, &channel, [base, &release]).await,
+        None => Default::default(),
+    };
     Ok(Report::new(
-        format!("{channel} points to {release}{was}"),
-        json!({"channel": channel, "release": release, "previous": previous}),
+        format!("{channel} points to {release}{was}{cost}"),
+        json!({
+            "channel": channel, "release": release, "previous": previous,
+            "bytes_to_download": bytes,
+        }),
     ))
 }
 

@@ -1,6 +1,7 @@
 //! The subcommands, in the order that `--help` lists them. Those that run nodes need Unix.
 
 mod channel;
+mod channel_delta;
 mod completions;
 #[cfg(unix)]
 #[cfg_attr(not(feature = "demo"), path = "demo_beside.rs")]
@@ -15,6 +16,7 @@ mod publish;
 mod publish_checks;
 mod publish_release;
 mod publish_secrecy;
+mod published;
 mod publisher;
 mod registry;
 mod resign;

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, anyhow, bail};
 use indicatif::DecimalBytes;
-use ridgeline_client::Client;
 use ridgeline_config::Config;
 use ridgeline_draft::{Bytes, Draft, Options, Part, Stage};
 use ridgeline_install::{Error, Release};
@@ -16,7 +15,8 @@ use ridgeline_registry_client::NameState;
 use ridgeline_release::{Listing, ManifestError, Secret, ancestors_name, delta_name};
 use serde::Serialize;
 
-use super::{get, publish_secrecy, secret, update};
+use super::published::Releases;
+use super::{publish_secrecy, secret, update};
 use crate::exit::Exit;
 use crate::registry;
 
@@ -114,7 +114,7 @@ impl ReleaseArgs {
             let follows = job.channels_release().await?;
             publish_secrecy::check(job.publisher.registry(), job.name, follows.as_ref()).await?;
         }
-        let mut bases = Bases { job: &job, secrets: self.secrets()?, client: None };
+        let mut bases = Bases { job: &job, secrets: self.secrets()?, releases: None };
         let previous = if self.no_delta { None } else { bases.of_channel(self.public).await? };
         let mut others = Vec::<Release>::new();
         for name in &self.delta_from {
@@ -216,33 +216,22 @@ impl Job<'_> {
     }
 }
 
-/// Reads earlier releases from the edges, as a player does.
+/// The releases to make deltas from. A publish that needs none needs no edge.
 struct Bases<'a> {
     job: &'a Job<'a>,
     secrets: Vec<Secret>,
-    client: Option<Client>,
+    releases: Option<Releases>,
 }
 
 impl Bases<'_> {
-    fn client(&mut self) -> Result<&Client> {
-        if self.client.is_none() {
-            let mut config = ridgeline_client::Config::of(self.job.config)?;
-            config.timeout = self.job.patience;
-            self.client = Some(Client::new(config).map_err(get::failed)?);
-        }
-        Ok(self.client.as_ref().expect("it was just made"))
-    }
-
-    /// Tries each secret in turn. The outer error says that the settings list no edge.
+    /// The outer error says that the settings list no edge.
     async fn open(&mut self, name: &Name) -> Result<Result<Release, Error>> {
-        let client = self.client()?.clone();
-        let mut opened = Release::open(&client, name, self.secrets.first()).await;
-        for secret in self.secrets.iter().skip(1) {
-            if matches!(opened, Err(Error::Manifest(ManifestError::WrongSecret))) {
-                opened = Release::open(&client, name, Some(secret)).await;
-            }
-        }
-        Ok(opened)
+        let Job { config, patience, .. } = self.job;
+        let releases = match &self.releases {
+            Some(releases) => releases,
+            None => self.releases.insert(Releases::new(config, *patience, self.secrets.clone())?),
+        };
+        Ok(releases.open(name).await)
     }
 
     /// The release that the channel points to. One that cannot be downloaded, such as a thief's

@@ -1,6 +1,7 @@
 //! What updates and installs download, and what happens when a delta cannot be used.
 
 mod preloads;
+mod promotions;
 
 use std::fs;
 use std::process::Stdio;

@@ -202,7 +202,9 @@ impl Publisher {
 
     pub async fn move_channel(&self, channel: &Name, release: &Name) -> bool {
         let start = self.scene.recorder.now();
-        let reply = self.run(&["channel", "set", channel.as_str(), release.as_str()]).await;
+        let reply = self
+            .run(&["channel", "set", channel.as_str(), release.as_str(), "--no-estimate"])
+            .await;
         let (channel, release) = (channel.clone(), release.clone());
         self.scene.recorder.record(start, What::Move { channel, release, acked: reply.is_some() });
         reply.is_some()

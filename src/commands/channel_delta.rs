@@ -1,0 +1,146 @@
+//! What `ridgeline channel set` does for players: it says what they will download, and can add the
+//! delta that a promotion or a rollback lacks.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result, anyhow};
+use indicatif::DecimalBytes;
+use ridgeline_config::Config;
+use ridgeline_draft::LaterDelta;
+use ridgeline_install::{Error, Estimate};
+use ridgeline_proof::Name;
+use ridgeline_publisher::{Item, Publisher};
+use ridgeline_registry_client::NameState;
+use ridgeline_release::{ManifestError, Secret, delta_name};
+
+use super::published::Releases;
+use super::{publish, update};
+use crate::exit::Exit;
+use crate::output::progress_bar;
+use crate::registry;
+
+/// How long a delta's downloads and its publish may make no progress.
+const DELTA_PATIENCE: Duration = Duration::from_secs(20);
+
+/// The channel has moved by the time of the estimate, so that must not keep its mover waiting. It
+/// gives up after so long with no progress, or after so long in all.
+const ESTIMATE_PATIENCE: Duration = Duration::from_secs(2);
+const ESTIMATE_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// No delta is suggested for a shorter download.
+const SUGGESTED_BYTES_MIN: u64 = 256 << 10;
+
+#[derive(clap::Args)]
+pub struct DeltaArgs {
+    /// First publish a delta from the channel's present release, if there is none
+    #[arg(long)]
+    delta: bool,
+    /// First publish a delta from this release, if there is none. May be repeated
+    #[arg(long, value_name = "RELEASE")]
+    pub delta_from: Vec<Name>,
+    /// Do not ask an edge what players will download
+    #[arg(long)]
+    pub no_estimate: bool,
+    /// A secret that opens one of the releases. May be repeated
+    #[arg(long, value_name = "FILE")]
+    secret: Vec<PathBuf>,
+}
+
+impl DeltaArgs {
+    /// Whether [`DeltaArgs::publish`] has anything to do, and so may take long.
+    pub fn any(&self) -> bool {
+        self.delta || !self.delta_from.is_empty()
+    }
+
+    /// Publishes the missing deltas to `release`. The channel points to `present`.
+    pub async fn publish(
+        &self,
+        config: &Config,
+        release: &Name,
+        present: Option<&Name>,
+    ) -> Result<()> {
+        if self.delta_from.iter().any(|it| it == release || it.publisher() != release.publisher()) {
+            let cause = anyhow!("--delta-from takes another release of the same publisher");
+            return Err(Exit::Usage.because(cause));
+        }
+        let publisher = Publisher::connect_for(config, release, DELTA_PATIENCE).await;
+        let publisher = publisher.map_err(publish::failed)?;
+        let releases = Releases::new(config, DELTA_PATIENCE, self.secrets()?)?;
+        let present = present.filter(|it| self.delta && *it != release);
+        for base in present.into_iter().chain(&self.delta_from) {
+            let state = publisher.registry().look_up(&[delta_name(release, Some(base))?]).await;
+            if matches!(state.map_err(registry::failed)?[..], [NameState::Bound(_)]) {
+                continue;
+            }
+            let added = add_delta(&publisher, &releases, base, release).await;
+            added.with_context(|| {
+                format!("cannot make a delta from {base}, so the channel has not moved")
+            })?;
+        }
+        Ok(())
+    }
+
+    /// What a player who has `previous` downloads to get `release`, and a line that says so. There
+    /// is nothing to say of a single file.
+    pub async fn cost(
+        &self,
+        config: &Config,
+        channel: &Name,
+        [previous, release]: [&Name; 2],
+    ) -> (Option<u64>, String) {
+        let estimate = async {
+            let releases = Releases::new(config, ESTIMATE_PATIENCE, self.secrets()?)?;
+            Ok::<_, anyhow::Error>(releases.estimate(previous, release).await)
+        };
+        let why = match tokio::time::timeout(ESTIMATE_TIME_MAX, estimate).await {
+            Ok(Ok(Ok(Estimate { bytes, has_delta }))) => {
+                let size = DecimalBytes(bytes);
+                let mut text =
+                    format!("\nplayers will download about {size} to update from {previous}");
+                if !has_delta && bytes >= SUGGESTED_BYTES_MIN {
+                    text += &format!(
+                        "\nthere is no delta; `channel set {channel} {release} --delta-from \
+                         {previous}` adds one"
+                    );
+                }
+                return (Some(bytes), text);
+            }
+            Ok(Ok(Err(Error::NotARelease(_)))) => return (None, String::new()),
+            Ok(Ok(Err(error))) => explain(error),
+            Ok(Err(error)) => error,
+            Err(_) => anyhow!("the manifests take too long to download"),
+        };
+        (None, format!("\nwhat players will download is not known: {why:#}"))
+    }
+
+    fn secrets(&self) -> Result<Vec<Secret>> {
+        Ok(self.secret.iter().map(|file| Secret::load(file)).collect::<Result<_, _>>()?)
+    }
+}
+
+async fn add_delta(
+    publisher: &Publisher,
+    releases: &Releases,
+    base: &Name,
+    release: &Name,
+) -> Result<()> {
+    let opened = tokio::try_join!(releases.open(base), releases.open(release));
+    let ((base, release), bar) = (opened.map_err(explain)?, progress_bar("making a delta"));
+    let show = move |done, total| {
+        bar.set_length(total);
+        bar.set_position(done);
+    };
+    let delta = LaterDelta::make(base, release, show).await?.map_err(update::failed)?;
+    let item = Item::path(delta.name.clone(), &delta.path);
+    publisher.publish(vec![item]).await.map(drop).map_err(publish::failed)
+}
+
+fn explain(error: Error) -> anyhow::Error {
+    match error {
+        Error::Manifest(ManifestError::NoSecret | ManifestError::WrongSecret) => {
+            Exit::Usage.because(anyhow!("a release is secret; give each secret with --secret"))
+        }
+        error => update::failed(error),
+    }
+}

@@ -1,0 +1,48 @@
+//! `channel set` says what players will download, and makes the delta that they lack.
+
+use super::{assert_near, program};
+use crate::releases::{MIB, downloaded, make, small};
+
+#[test]
+fn a_rollback_and_a_promotion_can_be_as_small_as_an_update() {
+    for secret in ["", " --secret secret"] {
+        let overlay = small();
+        overlay.line("secret new secret").succeeds();
+        let run = |words: &str| overlay.line(&format!("{words}{secret}")).succeeds();
+        let update = |folder: &str| downloaded(&run(&format!("update /studio/stable {folder}")));
+        let mut forward = 0;
+        for (version, channel) in [(1, "stable"), (2, "stable"), (3, "beta")] {
+            let things = [("game", program(1, version)), ("same", program(2, 1))];
+            make(&overlay.path(&version.to_string()), &things);
+            run(&format!("publish {version} /studio/{version} --channel /studio/{channel}"));
+            forward = forward.max(if version == 2 { update("game") } else { 0 });
+            update("game");
+            update("other");
+        }
+
+        let back = run("channel set /studio/stable /studio/1");
+        assert!(back["bytes_to_download"].as_u64().unwrap() > MIB as u64, "{back}");
+        assert_near(&back["bytes_to_download"], update("other"));
+        run("channel set /studio/stable /studio/1 --delta-from /studio/2");
+        assert!(update("game") < forward * 5 / 4);
+        overlay.assert_installed("1");
+
+        let promoted = run("channel set /studio/stable /studio/3 --delta");
+        let bytes = update("game");
+        assert!(bytes < forward * 5 / 4, "{bytes} {forward}");
+        assert_near(&promoted["bytes_to_download"], bytes);
+        overlay.assert_installed("3");
+    }
+}
+
+#[test]
+fn a_channel_moves_without_an_estimate_but_not_without_a_delta_that_was_asked_for() {
+    let mut overlay = small();
+    overlay.release("1", &[("game", program(1, 1))]);
+    overlay.release("2", &[("game", program(1, 2))]);
+    overlay.line("channel set /studio/stable /studio/1 --delta-from /studio/none").fails_with(3);
+    assert_eq!(overlay.line("channel show /studio/stable").succeeds()["release"], "/studio/2");
+    overlay.kill("edge-0").unwrap();
+    let moved = overlay.line("channel set /studio/stable /studio/1").succeeds();
+    assert!(moved["release"] == "/studio/1" && moved["bytes_to_download"].is_null(), "{moved}");
+}
