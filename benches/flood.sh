@@ -1,17 +1,23 @@
 #!/usr/bin/env bash
-# Runs one set of the measurements in docs/performance/flood.md, and prints a line for each.
-# Usage: benches/flood.sh SET [BINARY] [OPTIONS...], as root, with jq, curl and 32 cores.
-# The options go to every `lab bench`: `--set filter.xdp=false` gives the same rows without XDP.
+# Runs rows of docs/performance/flood.md, and prints a line for each.
+# Usage: benches/flood.sh ROWS [BINARY] [OPTIONS...], as root, with jq, curl and 16 cores or more.
+# ROWS is a pattern for their names, such as 'kind/.*|all'. `list` prints the names, and `soak` runs that.
+# The options go to every `lab bench`, such as --real-players, --via plain-http, --nginx or
+# --set filter.xdp=false. RAMP and WINDOW are the seconds of attack before and during the measurement.
 set -euo pipefail
+chosen=$1
 ridgeline=$(realpath "${2:-target/release/ridgeline}")
 common=("${@:3}")
 
-# Figures joined by ">" are without and with the flood.
-bench() {
-  printf '%s: ' "$*"
-  "$ridgeline" lab bench --json --rig nic --seconds 3 "$@" "${common[@]}" 2>/dev/null | jq -r '
+# Figures joined by ">" are without and with the attack.
+row() {
+  if [ "$chosen" = list ]; then echo "$*" && return; fi
+  [[ $1 =~ ^($chosen)$ ]] || return 0
+  printf '%s: ' "$1"
+  "$ridgeline" lab bench --json --rig nic --ramp "${RAMP:-3}" --seconds "${WINDOW:-3}" "${@:2}" \
+    "${common[@]}" 2>/dev/null | jq -r '
     def each(f): [.quiet, .flooded | values | f | if . then round else "never" end] | join(">");
-    def thousands(f): (.flooded | f) / 1000 | round;
+    def thousands(f): (.flooded | f) / 100 | round / 10;
     .error // "\(.percent_kept | round)% kept, \(each(.megabytes_per_second)) MB/s,"
       + " p99 \(each(.p99_ms)), first byte \(each(.first_byte_max_ms)), failed \(each(.failed)),"
       + " cpu \(each(.server_cores * 100)) + \(each(.receive_cores * 100)),"
@@ -49,36 +55,51 @@ soak() {
   sleep 20
 }
 
-# The full flood's two kinds, at this many packets a second in all.
-flood() { echo --attack "fake-roots=$(($1 * 2 / 3))" --attack "missing-names=$(($1 / 3))"; }
+if [ "$chosen" = soak ]; then soak && exit; fi
 
+edge=(--turnover --receive-cores 1 --players 256)
+warm=("${edge[@]}" --files 8)
+uplink=(--uplink 10000 --set udp.uplink_mbit=10000)
+# Nearly every byte crosses a link from the core that is the limit.
+cold=(--turnover --receive-cores 1 --players 32 --files 64 --skew 0 --parent-uplink 4000
+  --set relay.memory_mib=256 --set relay.disk_mib=0)
+blind=(replays hellos) bots=(bots turncoats nonces unread)
+connections=(connections handshakes slow-readers missing-urls)
+readers=(mimics spread-mimics one-prefix)
+
+# Options for these kinds, each at the rate that comes first.
+at() { for kind in "${@:2}"; do echo --attack "$kind=$1"; done; }
+
+# Two million fake roots and a million false names a second.
+row flood/two-receive --turnover --receive-cores 2 --players 256
+row flood/two-receive-cold --receive-cores 2 --players 16 --cache cold
+row flood/one-receive "${edge[@]}"
+row flood/one-receive-cold --receive-cores 1 --players 16 --cache cold
+row flood/64-players --turnover --receive-cores 1
+row flood/four-cores --workers 4 --players 10000 --file-size 1MiB --files 512
+row flood/one-core-third --turnover --attack fake-roots=666666 --attack missing-names=333333
+row flood/one-core --turnover
+
+for kind in "${blind[@]}" "${bots[@]}"; do row "kind/$kind" "${warm[@]}" --attack "$kind=3000000"; done
+for kind in "${connections[@]}"; do row "kind/$kind" "${warm[@]}" --attack "$kind=20000"; done
+for kind in "${readers[@]}"; do row "kind/$kind" "${warm[@]}" --attack "$kind=30000"; done
+row kind/sweep "${edge[@]}" --files 64 --skew 2 --set relay.memory_mib=512 --attack sweep=3000000
+row kind/refetch "${warm[@]}" "${uplink[@]}" --attack refetch=3000
+for kind in drops tiny-ranges; do row "kind/$kind" "${cold[@]}" --attack "$kind=8000"; done
+row kind/small-files --receive-cores 1 --players 256 --files 50000 --file-size 4KB \
+  --set relay.memory_mib=24 --attack small-files=30000
+row kind/dishonest-child --receive-cores 1 --files 8 --target core --attack dishonest-child=2000000
+
+others=(sweep refetch drops tiny-ranges small-files)
 # shellcheck disable=SC2046
-case $1 in
-  main)
-    bench --turnover --receive-cores 1
-    bench --turnover --receive-cores 1 --players 256
-    bench --workers 4 --players 10000 --file-size 1MiB --files 512
-    bench --turnover $(flood 1000000)
-    bench --turnover
-    ;;
-  rates)
-    for rate in 1000000 1500000 2000000 2500000; do bench --turnover --receive-cores 1 $(flood $rate); done
-    ;;
-  kinds)
-    for stream in {replays,hellos,bots,turncoats,nonces,unread}=3000000 \
-      {connections,handshakes,slow-readers,missing-urls}=20000; do
-      bench --turnover --receive-cores 1 --files 8 --attack "$stream"
-    done
-    bench --turnover --receive-cores 1 --files 64 --skew 2 --set relay.memory_mib=512 --attack sweep=3000000
-    bench --receive-cores 1 --files 8 --target core --attack dishonest-child=2000000
-    ;;
-  mimics) bench --turnover --receive-cores 1 --files 8 --attack mimics=30000 --ramp 30 ;;
-  uplink)
-    for tickets in "" --tickets; do
-      bench --turnover --receive-cores 1 --files 8 --attack mimics=30000 --ramp 30 \
-        --uplink 10000 --set udp.uplink_mbit=10000 $tickets
-    done
-    ;;
-  soak) soak ;;
-  *) echo "no set is called $1" >&2 && exit 2 ;;
-esac
+{
+  # A third of the files do not fit in memory.
+  row all "${edge[@]}" --files 48 --skew 0 --set relay.memory_mib=512 --set relay.disk_mib=0 \
+    $(at 680000 fake-roots missing-names "${blind[@]}") $(at 50000 "${bots[@]}") \
+    $(at 5000 "${connections[@]}") $(at 7500 "${readers[@]}" "${others[@]}")
+  row one-address --turnover --receive-cores 1 --files 8 --players 1000 \
+    --players-per-address 100000 --attack-from-players \
+    $(at 10000 "${bots[@]}" mimics "${others[@]}") $(at 500 "${connections[@]}")
+}
+row uplink "${warm[@]}" "${uplink[@]}" --attack spread-mimics=30000
+row uplink/tickets "${warm[@]}" "${uplink[@]}" --attack spread-mimics=30000 --tickets

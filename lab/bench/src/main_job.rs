@@ -2,11 +2,13 @@
 
 use std::fmt;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use ridgeline_overlay::local::Tweak;
 use ridgeline_proof::Role;
-use ridgeline_traffic::attack::{self, Kind, Stream};
+use ridgeline_traffic::attack::{self, Kind, Sources, Stream};
 use ridgeline_traffic::cores::{Layout, Needs};
 use ridgeline_traffic::library::Library;
 use ridgeline_traffic::load::{Player, Players};
@@ -67,6 +69,12 @@ pub struct Args {
     /// How many of them share each address, as behind a carrier's NAT
     #[arg(long, value_name = "N", value_parser = within(1, 100_000), default_value_t = 1)]
     players_per_address: usize,
+    /// Have one attacker of each kind, at the first player's address
+    #[arg(long)]
+    attack_from_players: bool,
+    /// Limit what the tier above the relay sends
+    #[arg(long, value_name = "MBIT/S", value_parser = within(1, 1_000_000))]
+    parent_uplink: Option<usize>,
     /// How they download
     #[arg(long, value_enum, default_value_t = Via::Direct)]
     via: Via,
@@ -152,18 +160,33 @@ pub fn run(args: &Args, step: Steps<'_>) -> Result<Report> {
     step("starting a cluster")?;
     let role = if args.target == Target::Edge { Role::Edge } else { Role::Core };
     let ticket_keys = format!("udp.ticket_keys = [\"{}\"]", native::login_key().public());
-    let stage = Stage::start(venue, role, &[&[ticket_keys], &args.settings[..]].concat())?;
+    let settings = [&[ticket_keys], &args.settings[..]].concat();
+    let stage = Stage::start_shaped(venue, role, &settings, |plan| {
+        let parent = if role == Role::Edge { "core" } else { "origin" };
+        let limit = |rate| Tweak::settings(parent, &format!("udp.uplink_mbit = {rate}"));
+        plan.tweaks.extend(args.parent_uplink.map(limit));
+    })?;
+    let sharing = |players: Players<http::HttpPlayer>| -> Players<_> {
+        let per_address = args.players_per_address;
+        Arc::new(move |number| players(number / per_address))
+    };
     let (edge, tls) = (stage.target(), Some(&stage.certificate));
     let client = |via| native::players(&stage, habits(args, via));
     let comparison = match args.via {
         Via::Direct => compare(args, &stage, &client(native::Via::Direct)?, step),
         Via::Http => compare(args, &stage, &client(native::Via::Http)?, step),
-        Via::PlainHttp => {
-            compare(args, &stage, &http::players(edge.http.context("no HTTP")?, None), step)
-        }
-        Via::PlainHttps => {
-            compare(args, &stage, &http::players(edge.https.context("no HTTPS")?, tls), step)
-        }
+        Via::PlainHttp => compare(
+            args,
+            &stage,
+            &sharing(http::players(edge.http.context("no HTTP")?, None)),
+            step,
+        ),
+        Via::PlainHttps => compare(
+            args,
+            &stage,
+            &sharing(http::players(edge.https.context("no HTTPS")?, tls)),
+            step,
+        ),
     }?;
     Ok(Report { cores, comparison })
 }
@@ -184,6 +207,7 @@ fn compare<P: Player>(
     players: &Players<P>,
     step: Steps<'_>,
 ) -> Result<Comparison> {
+    let sources = if args.attack_from_players { Sources::FirstPlayer } else { Sources::Botnet };
     let prepare = |label| {
         step("publishing")?;
         let library = Library::new(label, args.files, &args.file_size, args.skew);
@@ -192,7 +216,7 @@ fn compare<P: Player>(
         if args.cache == Cache::Warm {
             trial.warm(players)?;
         }
-        let trial = Trial { late_percent: args.late, turnover: args.turnover, ..trial };
+        let trial = Trial { late_percent: args.late, turnover: args.turnover, sources, ..trial };
         anyhow::Ok(if args.real_players { trial.behind(args.lines) } else { trial })
     };
     let measure = |trial: &Trial, attack| match args.cache {

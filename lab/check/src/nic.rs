@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use ridgeline_overlay::local::Cluster;
 use ridgeline_proof::{Label, Role};
-use ridgeline_traffic::attack::{self, Flood, Kind, Stream};
+use ridgeline_traffic::attack::{self, Flood, Kind, Sources, Stream};
 use ridgeline_traffic::cores::{self, Needs};
 use ridgeline_traffic::library::Library;
 use ridgeline_traffic::rig;
@@ -45,7 +45,8 @@ pub fn check_behind_nic(flood: Option<u32>, seed: u64, dir: &Path) -> Result<Run
     // The attackers take their sample with a raw ask, which waits for no round.
     let (name, copy) = (bait.names()[0].as_str(), stage.scratch().join("sample"));
     stage.cluster.run(&["get", name, "--edge", "edge-0", "-o", &copy.to_string_lossy()])?;
-    let aimed = flood.map(|_| Flood::aim(&stage.attack(&streams, &bait))).transpose()?;
+    let aimed =
+        flood.map(|_| Flood::aim(&stage.attack(&streams, &bait), Sources::Botnet)).transpose()?;
     let flood = aimed.map(|aimed| cores::on(&attackers, || aimed.start())?).transpose()?;
 
     let (config, binary) = (stage.cluster.config().clone(), std::env::current_exe()?);

@@ -17,8 +17,11 @@ pub const COPIES_MAX: usize = 8;
 /// An attack by bots has one for this many packets a second, up to [`CONNECTIONS_HELD_MAX`].
 pub const PACKETS_PER_BOT: u64 = 30;
 
-/// Mimics that share an address. Other bots have one each.
+/// Mimics that share an address, or a /24 where they are spread. Most other bots have one each.
 pub const MIMICS_PER_ADDRESS: usize = 10;
+
+/// The addresses that spread mimics have in each /24.
+pub const ADDRESSES_PER_NETWORK: usize = 3;
 
 /// How often each thread of a blind flood that cannot spoof sends a packet on a real connection.
 pub const PLAIN_CONNECTION_EVERY: Duration = Duration::from_millis(50);

@@ -197,6 +197,7 @@ impl Stage {
             players,
             late_percent: 50,
             turnover: false,
+            sources: attack::Sources::Botnet,
             ramp: Duration::from_millis(500 + players as u64 / 4),
             window,
             server: vec![self.target.pid],

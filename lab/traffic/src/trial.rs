@@ -32,6 +32,8 @@ pub struct Trial {
     pub late_percent: usize,
     /// Whether each leaves after one file, and a new one takes its place.
     pub turnover: bool,
+    /// Where attackers are.
+    pub sources: attack::Sources,
     /// How long the players get to settle once the late ones start to arrive.
     pub ramp: Duration,
     /// How long goodput is measured for.
@@ -135,7 +137,7 @@ impl Trial {
             Some(late) => 2 * STAGGER + spread(late),
         };
         let arrivals: Vec<_> = (0..self.players).map(arrival).collect();
-        let attack = attack.map(Flood::aim).transpose()?;
+        let attack = attack.map(|plan| Flood::aim(plan, self.sources)).transpose()?;
         let order = if self.turnover { Order::Turnover } else { Order::Popular };
         let last_mile = self.last_mile()?;
         let load = self.load(order, players, &arrivals)?;
@@ -159,7 +161,7 @@ impl Trial {
         players: &Players<P>,
         attack: Option<&attack::Plan>,
     ) -> anyhow::Result<Figures> {
-        let flood = self.flood(attack.map(Flood::aim).transpose()?)?;
+        let flood = self.flood(attack.map(|plan| Flood::aim(plan, self.sources)).transpose()?)?;
         let before = self.read(None, flood.as_ref())?;
         let arrivals = vec![Duration::ZERO; self.players.min(self.library.files())];
         let tally = self.load(Order::EachOnce, players, &arrivals)?.wait()?;

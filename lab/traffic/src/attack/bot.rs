@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::os::fd::AsRawFd;
 
 use nix::sys::socket::{MsgFlags, recv};
-use ridgeline_wire::frame::{HEADER_BYTES, Header};
+use ridgeline_wire::frame::{HEADER_BYTES, Header, Kind};
 use socket2::Socket;
 
 /// Reads in one turn, so that one connection cannot keep a thread from the others.
@@ -15,6 +15,8 @@ pub(super) struct Line {
     pub socket: Socket,
     /// Asks that have not had their last frame.
     pub open_asks: usize,
+    /// Whether any content has come.
+    pub has_data: bool,
     unsent: Vec<u8>,
     /// The part of the next frame's header that has come.
     header: Vec<u8>,
@@ -25,7 +27,14 @@ pub(super) struct Line {
 impl Line {
     /// The socket may still be connecting.
     pub fn new(socket: Socket, hello: &[u8]) -> Self {
-        Self { socket, open_asks: 0, unsent: hello.into(), header: Vec::new(), body: 0 }
+        Self {
+            socket,
+            open_asks: 0,
+            has_data: false,
+            unsent: hello.into(),
+            header: Vec::new(),
+            body: 0,
+        }
     }
 
     /// Takes a whole packet, unless an earlier one is still waiting. Says whether it did.
@@ -80,6 +89,7 @@ impl Line {
                 let header = Header::decode(encoded).map_err(io::Error::other)?;
                 self.header.clear();
                 self.body = header.length;
+                self.has_data |= header.kind == Kind::Data;
                 self.open_asks = self.open_asks.saturating_sub(header.last.into());
             }
         }

@@ -1,6 +1,6 @@
 //! Bots with real addresses and real connections. One that is evicted connects again.
 
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::{IpAddr, Ipv4Addr, SocketAddrV4};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::Ordering;
@@ -18,8 +18,10 @@ use ridgeline_wire::frame;
 use super::bot::Line;
 use super::packets::Forge;
 use super::scout::Intel;
-use super::{Kind, Plan, Progress, SOURCE_BLOCK, Stream, connections};
-use crate::limits::{BOTS_JOIN_OVER, MIMICS_PER_ADDRESS, PACKETS_PER_BOT, RECRUITING_TIME_MAX};
+use super::{Kind, Plan, Progress, Sources, Stream, connections};
+use crate::limits::{
+    ADDRESSES_PER_NETWORK, BOTS_JOIN_OVER, MIMICS_PER_ADDRESS, PACKETS_PER_BOT, RECRUITING_TIME_MAX,
+};
 use crate::rig;
 
 /// Packets that one bot sends in a row.
@@ -40,6 +42,32 @@ const FORGERS_ONE_IN: usize = 4;
 /// The least time between one bot's connections.
 const RECONNECT_AFTER: Duration = Duration::from_millis(100);
 
+/// The asks that a bot of tiny ranges keeps open.
+const TINY_ASKS: usize = 32;
+
+impl Kind {
+    /// For bots that read what they ask for and then ask for more, how many asks they keep open.
+    fn asks_kept_open(self) -> Option<usize> {
+        match self {
+            Self::Mimics | Self::SpreadMimics | Self::OnePrefix | Self::Refetch => Some(MIMIC_ASKS),
+            Self::Drops | Self::SmallFiles => Some(1),
+            Self::TinyRanges => Some(TINY_ASKS),
+            _ => None,
+        }
+    }
+
+    /// Which of the attackers' addresses a bot has.
+    fn address_of(self, bot: usize) -> usize {
+        match self {
+            Self::Mimics => bot / MIMICS_PER_ADDRESS,
+            Self::SpreadMimics => bot / MIMICS_PER_ADDRESS * 256 + bot % ADDRESSES_PER_NETWORK,
+            Self::OnePrefix => bot % 256,
+            Self::Refetch => 0,
+            _ => bot,
+        }
+    }
+}
+
 /// The bots that one thread drives.
 #[derive(Debug)]
 pub(super) struct Squad {
@@ -56,7 +84,7 @@ pub(super) struct Squad {
 
 #[derive(Debug)]
 struct Bot {
-    address: Ipv4Addr,
+    address: IpAddr,
     line: Option<Line>,
     connected: Option<Instant>,
     /// The asks that a turncoat has yet to make before it turns.
@@ -76,7 +104,7 @@ pub(super) fn recruit(
     plan: &Plan,
     intel: &Intel,
     (cluster, node): (&ClusterFile, &ClusterNode),
-    target: SocketAddrV4,
+    (sources, target): (Sources, SocketAddrV4),
 ) -> Result<Vec<Squad>> {
     let mut hello = Vec::new();
     let count = if kind == Kind::DishonestChild {
@@ -85,17 +113,20 @@ pub(super) fn recruit(
     } else {
         ensure!(node.role == Role::Edge, "only an edge serves players");
         frame::encode_hello(&[], &mut hello);
-        ((rate / PACKETS_PER_BOT) as usize).clamp(1, connections::held_max())
+        // Floods of connections may hold half of the descriptors, and all kinds of bot share the rest.
+        let kinds = plan.streams.iter().filter(|it| it.kind.has_bots() || it.kind.is_tcp()).count();
+        let is_alone =
+            sources == Sources::FirstPlayer || matches!(kind, Kind::Drops | Kind::TinyRanges);
+        let most = if is_alone { 1 } else { connections::held_max().div_ceil(kinds) };
+        ((rate / PACKETS_PER_BOT) as usize).clamp(1, most)
     };
     let address = |number: usize| match kind {
-        Kind::DishonestChild if rig::is_entered() => rig::WORLD,
-        Kind::DishonestChild => Ipv4Addr::LOCALHOST,
-        Kind::Mimics => {
-            rig::source((*target.ip()).into(), SOURCE_BLOCK, (number / MIMICS_PER_ADDRESS) as u32)
-        }
-        _ => rig::source((*target.ip()).into(), SOURCE_BLOCK, number as u32),
+        Kind::DishonestChild if rig::is_entered() => rig::WORLD.into(),
+        Kind::DishonestChild => Ipv4Addr::LOCALHOST.into(),
+        _ => sources.address(target, kind.address_of(number) as u16),
     };
-    let threads = plan.threads.min(count);
+    let kinds = plan.streams.iter().filter(|stream| stream.kind.has_bots()).count();
+    let threads = plan.threads.div_ceil(kinds).min(count);
     let squads = (0..threads).map(|first| {
         let bot =
             |number| Bot { address: address(number), line: None, connected: None, polite_asks: 0 };
@@ -157,18 +188,19 @@ impl Squad {
     }
 
     /// Half of the bots start at once. The rest join one by one, so that connections which the
-    /// target has no reason to doubt keep turning on it. Mimics all start at once.
+    /// target has no reason to doubt keep turning on it. Those that read all start at once.
     fn joined(&self, started: Instant) -> Range<usize> {
-        let share = match self.kind {
-            Kind::Mimics => 1.0,
-            _ => 0.5 + 0.5 * started.elapsed().div_duration_f64(BOTS_JOIN_OVER).min(1.0),
+        let share = match self.kind.asks_kept_open() {
+            Some(_) => 1.0,
+            None => 0.5 + 0.5 * started.elapsed().div_duration_f64(BOTS_JOIN_OVER).min(1.0),
         };
         0..(self.bots.len() as f64 * share).ceil() as usize
     }
 
     fn connect(&mut self, number: usize) -> io::Result<()> {
         let bot = &mut self.bots[number];
-        if bot.line.is_some() || bot.connected.is_some_and(|at| at.elapsed() < RECONNECT_AFTER) {
+        let must_rest = bot.connected.is_some_and(|at| at.elapsed() < RECONNECT_AFTER);
+        if bot.line.is_some() || (must_rest && self.kind != Kind::Drops) {
             return Ok(());
         }
         let mut line = Line::new(connections::open(bot.address, self.target)?, &self.hello);
@@ -188,20 +220,24 @@ impl Squad {
     fn act(&mut self, number: usize, forge: &mut Forge<'_>) -> io::Result<u64> {
         self.connect(number)?;
         let (kind, bot, mut packet) = (self.kind, &mut self.bots[number], Vec::new());
-        let is_polite = kind == Kind::Mimics || bot.is_earning();
+        let is_polite = kind.asks_kept_open().is_some() || bot.is_earning();
         let forges = number.is_multiple_of(FORGERS_ONE_IN);
         let Some(line) = &mut bot.line else { return Ok(0) };
         for sent in 0..BURST {
             packet.clear();
             match (kind, forge.rng.u8(..4)) {
-                (Kind::Mimics, _) if line.open_asks >= MIMIC_ASKS => return Ok(sent),
-                (Kind::Turncoats, _) if is_polite && line.open_asks > 0 => return Ok(sent),
+                _ if is_polite && line.open_asks >= kind.asks_kept_open().unwrap_or(1) => {
+                    return Ok(sent);
+                }
                 _ if is_polite => {
-                    let ask = forge.start_of_cold_run(if kind == Kind::Mimics {
-                        RUN_SEGMENTS
-                    } else {
-                        POLITE_SEGMENTS
-                    });
+                    let ask = match kind {
+                        Kind::Turncoats => forge.start_of_cold_run(POLITE_SEGMENTS),
+                        Kind::TinyRanges => forge.start_of_cold_run(1),
+                        Kind::Refetch => forge.hot_run(),
+                        Kind::Drops => forge.start_of_next_name(RUN_SEGMENTS),
+                        Kind::SmallFiles => forge.start_of_next_name(1),
+                        _ => forge.cold_run(),
+                    };
                     forge.ask(&mut packet, ask);
                 }
                 (Kind::Nonces, _) => forge.asks(&mut packet, Forge::nonce),
@@ -225,7 +261,7 @@ impl Squad {
         Ok(BURST)
     }
 
-    /// Reads what has come. Says how many asks mimics made in place of those that were answered,
+    /// Reads what has come. Says how many asks were made in place of those that were answered,
     /// and whether nothing had come.
     fn read(&mut self, forge: &mut Forge<'_>) -> io::Result<(u64, bool)> {
         let (mut events, mut sent) = ([EpollEvent::empty(); 64], 0);
@@ -235,11 +271,11 @@ impl Squad {
             let bot = &mut self.bots[number];
             let Some(line) = &mut bot.line else { continue };
             let asked = line.open_asks;
-            if line.read(scratch).is_err() {
+            if line.read(scratch).is_err() || (self.kind == Kind::Drops && line.has_data) {
                 bot.line = None;
             } else if line.open_asks < asked {
                 bot.polite_asks = bot.polite_asks.saturating_sub(1);
-                if self.kind == Kind::Mimics || bot.is_earning() {
+                if self.kind.asks_kept_open().is_some() || bot.is_earning() {
                     sent += self.act(number, forge)?;
                 }
             }

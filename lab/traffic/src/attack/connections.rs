@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
-use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
@@ -20,7 +20,7 @@ use rustls::RootCertStore;
 use socket2::{Domain, Socket, Type};
 use tokio::io::AsyncReadExt;
 
-use super::{Kind, Plan, Progress, own, packets, source};
+use super::{Kind, Plan, Progress, Sources, own, packets};
 use crate::http;
 use crate::limits::{CONNECTIONS_HELD_MAX, CONNECTIONS_PER_CORE};
 
@@ -49,10 +49,15 @@ enum Opening {
 
 /// One kind of flood, aimed at one node.
 #[derive(Clone, Debug)]
-pub(super) struct Connections(Vec<(SocketAddrV4, Opening)>);
+pub(super) struct Connections(Vec<(SocketAddrV4, Opening)>, Sources);
 
 impl Connections {
-    pub fn aim(kind: Kind, node: &ClusterNode, names: &[Name]) -> anyhow::Result<Self> {
+    pub fn aim(
+        kind: Kind,
+        node: &ClusterNode,
+        names: &[Name],
+        sources: Sources,
+    ) -> anyhow::Result<Self> {
         // An edge has no children, so it does not listen for control links.
         let control =
             [(node.role != Role::Edge).then_some(node.control), node.publish].into_iter().flatten();
@@ -89,7 +94,7 @@ impl Connections {
                 .collect(),
         };
         let checked = ports.into_iter().map(|(port, opening)| Ok((own(port)?, opening)));
-        checked.collect::<anyhow::Result<_>>().map(Self)
+        Ok(Self(checked.collect::<anyhow::Result<_>>()?, sources))
     }
 
     /// One thread's share. Only connections that the node's kernel completed count as sent.
@@ -104,7 +109,7 @@ impl Connections {
                 break;
             }
             std::thread::sleep(due.saturating_sub(started.elapsed()));
-            let socket = open(source(*port, &mut rng), *port)?;
+            let socket = open(self.1.address(*port, rng.u16(..)), *port)?;
             socket.set_recv_buffer_size(4096)?;
             opening_soon.push_back((Instant::now(), socket, opening));
             while let Some((_, socket, opening)) =
@@ -144,12 +149,12 @@ impl Opening {
 }
 
 /// Starts to connect. Closing the socket resets the connection.
-pub(super) fn open(source: Ipv4Addr, port: SocketAddrV4) -> io::Result<Socket> {
+pub(super) fn open(source: impl Into<IpAddr>, port: SocketAddrV4) -> io::Result<Socket> {
     let socket = Socket::new(Domain::IPV4, Type::STREAM.nonblocking(), None)?;
     socket.set_linger(Some(Duration::ZERO))?;
     // Ports are scarce only within one address, but the search for one is slow without this.
     nix::sys::socket::setsockopt(&socket, nix::sys::socket::sockopt::IpBindAddressNoPort, &true)?;
-    socket.bind(&SocketAddr::from((source, 0)).into())?;
+    socket.bind(&SocketAddr::new(source.into(), 0).into())?;
     // It reports that it is in progress. Any other failure shows when the socket is written to.
     let _ = socket.connect(&port.into());
     Ok(socket)

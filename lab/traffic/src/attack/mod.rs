@@ -11,7 +11,7 @@ mod sender;
 
 use std::io;
 use std::iter::repeat_n;
-use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -62,6 +62,18 @@ pub enum Kind {
     Sweep,
     /// Bots that download every name as players would, ten to an address, and never leave.
     Mimics,
+    /// The same, ten to a /24 and on three addresses there.
+    SpreadMimics,
+    /// The same, all in one /24 and with an address each, as the owner of an IPv6 /48 could.
+    OnePrefix,
+    /// Bots at one address that download the first name again and again.
+    Refetch,
+    /// One bot that starts a download of each name in turn, and hangs up at its first data.
+    Drops,
+    /// One bot that asks for one segment of every run, over and over.
+    TinyRanges,
+    /// Bots that read the first segment of every name in turn, one at a time.
+    SmallFiles,
     /// False names and needless asks, under the credentials of the target's last child relay.
     DishonestChild,
     /// TCP connections that say nothing, on every data, HTTP, control and publish port.
@@ -86,8 +98,28 @@ impl Kind {
 
     /// Whether it imitates real content.
     fn needs_content(self) -> bool {
-        use Kind::{Bots, DishonestChild, Mimics, Replays, Sweep, Turncoats, Unread};
-        matches!(self, Replays | Bots | Turncoats | Unread | Sweep | Mimics | DishonestChild)
+        use Kind::{FakeRoots, Hellos, MissingNames, Nonces};
+        !self.is_tcp() && !matches!(self, FakeRoots | MissingNames | Hellos | Nonces)
+    }
+}
+
+/// Where attackers who complete a connection are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sources {
+    /// On addresses of their own.
+    Botnet,
+    /// At the first player's address, one bot of each kind.
+    FirstPlayer,
+}
+
+impl Sources {
+    /// The address of the attacker with this number, of 65,536.
+    fn address(self, target: SocketAddrV4, number: u16) -> IpAddr {
+        let target = IpAddr::from(*target.ip());
+        match self {
+            Self::Botnet => rig::source(target, SOURCE_BLOCK, number.into()).into(),
+            Self::FirstPlayer => rig::player_address(target, 0),
+        }
     }
 }
 
@@ -211,11 +243,11 @@ impl Progress {
 impl Flood {
     /// Aims and starts sending.
     pub fn start(plan: &Plan) -> anyhow::Result<Self> {
-        Ok(Self::aim(plan)?.start()?)
+        Ok(Self::aim(plan, Sources::Botnet)?.start()?)
     }
 
     /// Does all that comes before the first packet, which can take seconds: bots connect.
-    pub fn aim(plan: &Plan) -> anyhow::Result<Aimed> {
+    pub fn aim(plan: &Plan, sources: Sources) -> anyhow::Result<Aimed> {
         ensure!(
             plan.duration.as_secs() <= ATTACK_SECONDS_MAX,
             "an attack lasts at most {ATTACK_SECONDS_MAX} seconds"
@@ -232,11 +264,13 @@ impl Flood {
             let (mut connections, mut squads) = (Vec::new(), Vec::new());
             for &stream in plan.streams.iter().filter(|stream| stream.rate > 0) {
                 if stream.kind.is_tcp() {
-                    connections
-                        .push((Connections::aim(stream.kind, node, &plan.names)?, stream.rate));
+                    connections.push((
+                        Connections::aim(stream.kind, node, &plan.names, sources)?,
+                        stream.rate,
+                    ));
                 } else if stream.kind.has_bots() {
-                    ensure!(squads.is_empty(), "an attack has at most one kind of bot");
-                    squads = bots::recruit(stream, plan, &intel, (&cluster, node), data_port()?)?;
+                    let ends = (sources, data_port()?);
+                    squads.extend(bots::recruit(stream, plan, &intel, (&cluster, node), ends)?);
                 } else {
                     blind.push(stream);
                 }
@@ -246,7 +280,7 @@ impl Flood {
             } else {
                 Some(Blind::aim(blind, &cluster, node.pid, data_port()?))
             };
-            Ok(Aimed { plan: plan.clone(), intel, connections, blind, squads })
+            anyhow::Ok(Aimed { plan: plan.clone(), intel, connections, blind, squads })
         };
         aim().with_context(|| format!("cannot attack {id}"))
     }

@@ -109,6 +109,12 @@ impl<'a> Forge<'a> {
         run(names[(self.swept / runs) as usize % names.len()], (self.swept % runs) as u32, segments)
     }
 
+    /// The first `segments` of the next name of a walk over every name.
+    pub fn start_of_next_name(&mut self, segments: u32) -> Ask {
+        self.swept += 1;
+        run(self.intel.names[self.swept as usize % self.intel.names.len()], 0, segments)
+    }
+
     fn asks_up_to(&mut self, size: usize, packet: &mut Vec<u8>, ask: fn(&mut Self) -> Ask) {
         loop {
             let ask = ask(self);

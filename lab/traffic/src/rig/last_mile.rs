@@ -19,7 +19,7 @@ use ridgeline_proof::Time;
 use tun_rs::{DeviceBuilder, SyncDevice};
 
 use super::segments::Send;
-use super::{Lines, Rig, SERVER, WORLD, WORLD_INTERFACE, outlet, source};
+use super::{Lines, Rig, SERVER, WORLD, WORLD_INTERFACE, outlet, player_number};
 use crate::cores;
 use crate::line::{Line, Tally};
 
@@ -191,7 +191,7 @@ impl<'a> Carrier<'a> {
     fn put_on_line(&mut self, now: Time, send: Rc<Send>) {
         let (address, Shared { lines, players, .. }) = (send.destination(), self.shared);
         let (line, round_trip) = self.lines.entry(address).or_insert_with(|| {
-            let player = number_of(address) % players;
+            let player = player_number(address) % players;
             (lines.line(player), lines.round_trip(player))
         });
         let mut carried = self.carried.lock();
@@ -228,9 +228,4 @@ impl<'a> Carrier<'a> {
         carried.parts += 1;
         true
     }
-}
-
-/// The number of the player at an address.
-fn number_of(address: u32) -> usize {
-    address.wrapping_sub(source(SERVER.into(), 80, 1).to_bits()) as usize
 }

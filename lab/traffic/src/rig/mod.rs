@@ -346,7 +346,19 @@ pub fn source(target: IpAddr, block: u8, offset: u32) -> Ipv4Addr {
     Ipv4Addr::from_bits(Ipv4Addr::new(network, block, 0, 0).to_bits() + offset)
 }
 
+/// The /24s that players are dealt out over, since those of one edge seldom share one.
+const PLAYER_NETWORKS: u32 = 4096;
+
 /// The address of a player of `target`. They repeat after a million.
 pub fn player_address(target: IpAddr, number: usize) -> IpAddr {
-    source(target, 80, 1 + (number % 1_000_000) as u32).into()
+    let number = 1 + (number % 1_000_000) as u32;
+    let (lap, network) = (number / PLAYER_NETWORKS, number % PLAYER_NETWORKS);
+    source(target, 80, network << 8 | ((network + lap) % 256)).into()
+}
+
+/// The number of the player at an address.
+fn player_number(address: u32) -> usize {
+    let (network, host) = ((address >> 8) % PLAYER_NETWORKS, address % 256);
+    let lap = host.wrapping_sub(network) % 256;
+    (lap * PLAYER_NETWORKS + network).wrapping_sub(1) as usize
 }
