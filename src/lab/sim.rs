@@ -1,7 +1,7 @@
 //! `ridgeline lab sim`.
 
 use anyhow::{Result, ensure};
-use ridgeline_sim::{Summary, simulate, simulate_origins, simulate_registry};
+use ridgeline_sim::{Summary, simulate, simulate_crowd, simulate_origins, simulate_registry};
 use tracing::subscriber::{NoSubscriber, set_default};
 
 use super::seeds::Seeds;
@@ -18,6 +18,9 @@ pub struct Args {
     /// Simulate origins whose names share bytes, and not the relays
     #[arg(long, conflicts_with = "registry")]
     origins: bool,
+    /// Simulate an edge's scheduler among players and bots, and not the relays
+    #[arg(long, conflicts_with_all = ["registry", "origins"])]
+    crowd: bool,
     /// Print every fault, change and answer on stderr
     #[arg(long)]
     trace: bool,
@@ -27,6 +30,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     let simulate = match args {
         Args { registry: true, .. } => simulate_registry,
         Args { origins: true, .. } => simulate_origins,
+        Args { crowd: true, .. } => simulate_crowd,
         _ => simulate,
     };
     let runs = args.seeds.each(1, |seed| {

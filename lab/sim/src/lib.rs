@@ -1,12 +1,14 @@
-//! Three simulations. One seed always gives the same run, so a failure replays exactly.
+//! Four simulations. One seed always gives the same run, so a failure replays exactly.
 //!
-//! [`simulate_registry`] runs the real registry, and [`simulate_origins`] real origins.
+//! [`simulate_registry`] runs the real registry, [`simulate_origins`] real origins, and
+//! [`simulate_crowd`] an edge's real scheduler.
 //! [`simulate`] runs the real rounds, lease, pending table and memory cache of five relays, on a
 //! network with false clocks, crashes and a lying core. In that one the registry, the origins, the
 //! catalogue and the disks are models, which it trusts.
 
 mod consensus;
 mod content;
+mod crowd;
 pub mod decoders;
 mod faults;
 mod hosts;
@@ -23,6 +25,7 @@ mod world;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 pub use consensus::simulate_registry;
+pub use crowd::simulate_crowd;
 pub use storage::simulate_origins;
 pub use summary::{Run, Summary, Tally};
 

@@ -4,41 +4,41 @@ use std::cell::Cell;
 use std::io;
 use std::net::IpAddr;
 use std::rc::Rc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use ridgeline_proof::{Role, Time};
+use ridgeline_proof::Time;
+use ridgeline_proof::limits::RUN_BYTES;
 use ridgeline_relay::{Directory, Filling, Listed, Payload, Reading};
-use ridgeline_wire::frame::ALIVE_EVERY;
+use ridgeline_wire::frame::{ALIVE_EVERY, IN_LINE_FOR};
 use ridgeline_wire::{Refusal, Span};
 use tokio::net::TcpStream;
 
-use crate::class::{Asker, Class};
+use crate::asker::Asker;
 use crate::frontend::{Protocol, Shared};
-use crate::limits::{
-    BLOCKED_FOR, ESTABLISHED_AFTER_BYTES, EVICTION_CREDIT_BYTES, EVICTION_CREDIT_TIME,
-    FIRST_ANSWER_WITHIN, TURN_BYTES_MIN, TURN_WAIT_MAX,
-};
+use crate::limits::{ESTABLISHED_AFTER_BYTES, FIRST_ANSWER_WITHIN, QUIET_MAX, REQUEST_BYTES};
 use crate::metrics::{Cut, PortMetrics};
-use crate::newcomers::Newcomers;
+use crate::scheduler::{Cost, Progress};
 use crate::sender::Sender;
-use crate::turns::Share;
 use crate::worker::Local;
 
 pub(crate) struct Connection {
     pub local: Rc<Local>,
     pub peer: IpAddr,
-    pub port: Protocol,
     pub asker: Asker,
-    /// It has asked for something, and the relay has yet to get it.
-    pub kept_waiting: Cell<bool>,
     pub sender: Sender,
-    share: Rc<Share>,
+    /// It has asked for content, and waits for a turn or for the relay to get it.
+    pub kept_waiting: Cell<bool>,
+    /// It speaks plain HTTP, whose clients cannot resume elsewhere.
+    pub is_http: Cell<bool>,
     metrics: PortMetrics,
-    opened: Time,
-    /// The tokens that it has from [`Local::newcomers_runs`].
-    runs_on_trust: Cell<u32>,
+    /// The content that the peer is known to have taken.
+    taken: Cell<u64>,
+    /// The bytes that it had acknowledged at the last sweep, until it is established.
+    acknowledged: Cell<u64>,
+    /// When it last took content or waited for some.
+    downloading_at: Cell<Option<Time>>,
+    has_had_turn: Cell<bool>,
     cut: Cell<Option<Cut>>,
 }
 
@@ -55,14 +55,15 @@ impl Connection {
         metrics.connections.inc();
         Self {
             peer,
-            port: protocol.clone(),
-            runs_on_trust: Cell::new(0),
-            asker: Asker::new(local.shared.addresses.of(peer)),
-            kept_waiting: false.into(),
+            asker: Asker::new(local.clone(), now, peer),
             sender: Sender::new(local.clone(), stream, protocol, now),
-            share: Rc::default(),
+            kept_waiting: false.into(),
+            is_http: (!matches!(protocol, Protocol::Asks)).into(),
             metrics,
-            opened: now,
+            taken: Cell::new(0),
+            acknowledged: Cell::new(0),
+            downloading_at: Cell::new(None),
+            has_had_turn: false.into(),
             cut: Cell::new(None),
             local,
         }
@@ -76,20 +77,8 @@ impl Connection {
         self.local.shared.relay.directory()
     }
 
-    pub fn newcomers(&self) -> &Newcomers {
-        self.local.newcomers(&self.port)
-    }
-
     pub fn written(&self) -> u64 {
         self.sender.written()
-    }
-
-    pub fn last_write(&self) -> Time {
-        self.sender.last_write()
-    }
-
-    pub fn limit_unsent(&self, bytes: u32) -> io::Result<()> {
-        self.sender.limit_unsent(bytes)
     }
 
     /// Whether the peer has shown that it reads what it asks for, or is a child relay.
@@ -97,38 +86,44 @@ impl Connection {
         self.written() >= ESTABLISHED_AFTER_BYTES || self.asker.is_member()
     }
 
-    /// Bytes sent for each second open.
-    pub fn usefulness(&self, now: Time) -> u64 {
-        let bytes = self.written() + EVICTION_CREDIT_BYTES;
-        (bytes as f64 / (now - self.opened + EVICTION_CREDIT_TIME).as_secs_f64()) as u64
+    /// Polls the connection's `session`, and charges for it. Nothing is read before its first turn,
+    /// so no handshake is made, and a debtor does nothing at all between turns.
+    pub fn poll_charged(
+        &self,
+        cx: &mut Context,
+        session: impl FnOnce(&mut Context) -> Poll<()>,
+    ) -> Poll<()> {
+        let (started, written) = (Time::now(), self.written());
+        if self.asker.is_debtor() || !self.has_had_turn.get() {
+            ready!(self.poll_credit(cx, started));
+            self.has_had_turn.set(true);
+        }
+        let polled = session(cx);
+        if self.asker.is_debtor() {
+            self.asker.spend(REQUEST_BYTES);
+        }
+        let (now, sent_bytes) = (Time::now(), self.written() - written);
+        self.asker.charge(now, Cost { time: now - started, sent_bytes, fetched_bytes: 0 });
+        polled
     }
 
     /// The bytes that it may send before others get a turn.
     pub fn poll_credit(&self, cx: &Context, now: Time) -> Poll<usize> {
-        self.local.turns.poll_credit(cx, now, &self.share, || self.place())
-    }
-
-    fn place(&self) -> (Class, u64) {
-        (self.asker.class(), self.asker.group())
+        self.asker.poll_credit(cx, now)
     }
 
     /// Whether it is a player whose turn is over, in a line that moves slowly.
-    pub fn has_long_wait(&self, now: Time) -> bool {
-        self.share.is_spent()
-            && !self.asker.is_member()
-            && self.local.turns.wait(now, self.place()) >= ALIVE_EVERY / 2
+    pub fn has_long_wait(&self) -> bool {
+        !self.asker.is_member() && self.asker.may_wait_over(ALIVE_EVERY / 2)
     }
 
-    pub fn spend(&self, now: Time, bytes: usize) {
-        self.local.turns.spend(now, &self.share, self.asker.class(), bytes);
-    }
-
-    /// Whether a download that starts with `span` can begin. Past capacity it is refused at once, so
-    /// that those under way finish.
-    pub fn may_begin(&self, now: Time, listed: &Listed, span: Span) -> Result<(), Refusal> {
-        let Local { reader, turns, shared, .. } = &*self.local;
-        let must_wait = turns.wait(now, self.place()) > TURN_WAIT_MAX
-            || (reader.is_overloaded() && !reader.has(&listed.file, span));
+    /// Whether a download that starts with `span` can begin. One that would wait for longer than its
+    /// client does is refused at once, so that those under way finish and it can try another edge.
+    pub fn may_begin(&self, _: Time, listed: &Listed, span: Span) -> Result<(), Refusal> {
+        let Local { reader, shared, .. } = &*self.local;
+        let patience = if self.is_http.get() { FIRST_ANSWER_WITHIN } else { IN_LINE_FOR };
+        let must_wait = self.asker.expected_wait() > patience
+            || (!self.is_http.get() && reader.is_overloaded() && !reader.has(&listed.file, span));
         if must_wait && !self.asker.is_member() {
             shared.metrics.serve.turned_away.inc();
             return Err(Refusal::Busy);
@@ -136,42 +131,27 @@ impl Connection {
         Ok(())
     }
 
+    /// The bytes that it may have open ahead of what it has been sent.
+    pub fn read_ahead_max(&self) -> usize {
+        if self.asker.is_debtor() { RUN_BYTES } else { usize::MAX }
+    }
+
     /// Starts reading part of a file for the peer.
     pub fn read(&self, now: Time, listed: &Listed, span: Span) -> Result<Reading, Refusal> {
-        // Bots that never read must not fill the memory that the players' misses need.
-        let is_at_risk = !self.is_established() && listed.file.length > TURN_BYTES_MIN as u64;
-        let runs = &self.local.newcomers_runs;
-        let is_whole = !is_at_risk || runs.borrow().wait(now).is_zero();
-        let filling = if is_whole { Filling::Whole } else { Filling::ByThePiece };
+        let filling = if self.asker.is_debtor() { Filling::ByThePiece } else { Filling::Whole };
         let reading = self.local.reader.read(now, listed, span, filling)?;
-        if is_at_risk && !reading.was_hit() && runs.borrow_mut().take(now) {
-            self.runs_on_trust.update(|runs| runs + 1);
+        if !reading.was_hit() {
+            let fetched_bytes = reading.bytes_left() as u64;
+            self.asker.charge(now, Cost { fetched_bytes, ..Cost::default() });
         }
-        let place = (listed.file.file_id(), span.indexes().start);
-        self.shared().addresses.note(now, &self.asker.address, place, reading.bytes_left());
-        self.asker.note_content();
         Ok(reading)
     }
 
     /// Records that `bytes` of `payload` are about to be handed to this connection.
-    pub fn hold(&self, now: Time, payload: &Payload, bytes: usize) {
-        self.spend(now, bytes);
+    pub fn hold(&self, _: Time, payload: &Payload, bytes: usize) {
+        self.asker.note_content(bytes);
         self.shared().metrics.serve.content_bytes.inc_by(bytes as u64);
         self.sender.hold(payload, bytes);
-    }
-
-    /// Whether the connection holds nothing that is barred, and has sent something lately.
-    pub fn may_stay(&self, now: Time, quiet_max: Duration) -> Result<(), Cut> {
-        self.sender.sweep(now)?;
-        let limit = if self.written() == 0 { FIRST_ANSWER_WITHIN } else { Duration::MAX };
-        let alive =
-            now - self.sender.last_write() <= limit.min(quiet_max) || self.kept_waiting.get();
-        alive.then_some(()).ok_or(Cut::TimedOut)
-    }
-
-    /// Records why the connection ends. The first reason stands.
-    pub fn cut(&self, reason: Cut) {
-        self.cut.set(self.cut.get().or(Some(reason)));
     }
 
     /// Counts `bytes` that the sender has just written.
@@ -180,28 +160,69 @@ impl Connection {
         self.metrics.sent_bytes.inc_by(bytes as u64);
         self.local.turns.uplink.note_sent(now, bytes);
         if before < ESTABLISHED_AFTER_BYTES && self.written() >= ESTABLISHED_AFTER_BYTES {
-            self.asker.address.downloads.fetch_add(1, Relaxed);
-            self.local.newcomers_runs.borrow_mut().give_back(self.runs_on_trust.take());
             self.sender.establish(self.asker.is_member())?;
         }
         Ok(())
+    }
+
+    /// Settles its account. Says whether it holds nothing that is barred, and has sent something lately.
+    pub fn sweep(&self, now: Time) -> Result<(), Cut> {
+        self.sender.sweep(now)?;
+        let progress = self.progress();
+        if progress != Progress::Stalled {
+            self.downloading_at.set(Some(now));
+        }
+        // An established reader that pauses has earned what was fetched ahead of it.
+        let has_paused = progress == Progress::Stalled && self.is_established();
+        self.asker.settle(now, if has_paused { Progress::Paused } else { progress });
+        let limit = if self.written() == 0 { FIRST_ANSWER_WITHIN } else { QUIET_MAX };
+        let alive = now - self.sender.last_write() <= limit || self.kept_waiting.get();
+        alive.then_some(()).ok_or(Cut::TimedOut)
+    }
+
+    /// Whether it has taken content, or been kept waiting for some, within `time`.
+    pub fn has_downloaded_within(&self, now: Time, time: Duration) -> bool {
+        self.downloading_at.get().is_some_and(|at| now - at <= time)
+            || (self.asker.content() > self.taken.get() && self.is_established())
+    }
+
+    /// Whether nothing that it has asked for is still on its way, and it has been so for `time`.
+    pub fn is_idle_for(&self, now: Time, time: Duration) -> bool {
+        now - self.sender.last_write() > time && !self.kept_waiting.get() && self.sender.delivered()
+    }
+
+    /// Records why the connection ends. The first reason stands.
+    pub fn cut(&self, reason: Cut) {
+        self.cut.set(self.cut.get().or(Some(reason)));
+    }
+
+    /// What has become of its content since the last call. The kernel takes the first bytes whether
+    /// or not the peer reads, so until it is established only acknowledgements count.
+    fn progress(&self) -> Progress {
+        if self.asker.content() > self.taken.get() {
+            let acknowledged =
+                if self.is_established() { self.written() } else { self.sender.acknowledged() };
+            let before = self.acknowledged.replace(acknowledged);
+            if acknowledged == self.written() {
+                self.taken.set(self.asker.content());
+                return Progress::Taken;
+            } else if acknowledged > before {
+                return Progress::UnderWay;
+            }
+        } else if self.kept_waiting.get() {
+            return Progress::UnderWay;
+        }
+        Progress::Stalled
     }
 }
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        let (address, shared) = (&self.asker.address, self.shared());
-        let has_downloaded = self.written() >= ESTABLISHED_AFTER_BYTES;
-        if has_downloaded {
-            address.downloads.fetch_sub(1, Relaxed);
+        let (now, cut) = (Time::now(), self.cut.get());
+        if cut != Some(Cut::Malformed) && self.progress() == Progress::Taken {
+            self.asker.settle(now, Progress::Taken);
         }
-        // Only members reach other nodes, and several may share an address.
-        let is_edge = shared.relay.member().role == Role::Edge;
-        if self.cut.get() == Some(Cut::Malformed) && is_edge && address.note_offence(has_downloaded)
-        {
-            shared.filter.block(self.peer, BLOCKED_FOR);
-        }
-        let cut = self.cut.get();
+        self.asker.settle(now, Progress::Stalled);
         self.metrics.connections.dec();
         if let Some(reason) = cut {
             self.metrics.cut(reason);

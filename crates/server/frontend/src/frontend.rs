@@ -3,8 +3,6 @@
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::thread::JoinHandle;
 use std::time::Duration;
 use std::{io, thread};
@@ -21,13 +19,15 @@ use rustls::pki_types::pem;
 use tokio::sync::{Semaphore, watch};
 use tokio_rustls::TlsAcceptor;
 
-use crate::addresses::Addresses;
+use crate::door::Door;
 use crate::limits::ROUND_WAITERS_MAX;
 use crate::metrics::Metrics;
+use crate::scheduler::Ledger;
 use crate::tls::Certificate;
 use crate::turns::Uplink;
 use crate::worker::{Inbox, Worker};
 use crate::{DataSettings, HttpSettings, socket};
+use parking_lot::Mutex;
 
 /// Why the ports could not be opened.
 #[derive(Debug, thiserror::Error)]
@@ -73,7 +73,7 @@ pub struct Parts<'a> {
     pub relay: Arc<Relay>,
     /// Whose connections are accepted.
     pub admits: Box<dyn Fn(IpAddr) -> bool + Send + Sync>,
-    /// Keeps away addresses that are blocked.
+    /// Holds debtors to their rations in the kernel.
     pub filter: Filter,
     /// The operator's settings for workers and the data port.
     pub data: &'a DataSettings,
@@ -96,13 +96,12 @@ pub(crate) struct Shared {
     pub filter: Filter,
     pub ticket_keys: ArcSwap<Keys>,
     pub loss_percent: f64,
-    pub addresses: Addresses,
+    pub ledger: Mutex<Ledger>,
     pub uplink: Arc<Uplink>,
     pub inboxes: Vec<Inbox>,
     /// The connections that one worker may have.
     pub capacity: usize,
     pub round_waiters: Semaphore,
-    pub draining: AtomicBool,
     pub hasher: RandomState,
     pub metrics: Metrics,
 }
@@ -151,12 +150,11 @@ impl Frontend {
             filter,
             ticket_keys: ArcSwap::from_pointee(data.read_ticket_keys()?),
             loss_percent: data.loss_percent,
-            addresses: Addresses::default(),
+            ledger: Mutex::default(),
             uplink: Arc::new(Uplink::new(data.uplink_mbit)),
             inboxes,
             capacity: connections_max(http).div_ceil(workers),
             round_waiters: Semaphore::new(ROUND_WAITERS_MAX),
-            draining: false.into(),
             hasher: RandomState::default(),
             metrics,
         });
@@ -176,7 +174,7 @@ impl Frontend {
                 .build()?;
             let own = listeners.iter().map(|(listener, protocol)| {
                 let _inside = runtime.enter();
-                Ok((tokio::net::TcpListener::from_std(listener.try_clone()?)?, protocol.clone()))
+                Door::new(listener.try_clone()?, protocol.clone())
             });
             let own = own.collect::<io::Result<_>>()?;
             let (shared, stop_by) = (frontend.shared.clone(), frontend.stop_by.subscribe());
@@ -212,7 +210,6 @@ impl Frontend {
     }
 
     fn stop(&mut self, limit: Duration) {
-        self.shared.draining.store(true, Relaxed);
         self.stop_by.send_replace(Some(Time::now() + limit));
         for worker in self.workers.drain(..) {
             if worker.join().is_err() {

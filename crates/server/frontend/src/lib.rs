@@ -4,20 +4,20 @@
 //! It owns the listeners, the connections and the worker threads. It trusts the relay, which hands
 //! it only verified payloads, and nothing that arrives on a socket.
 //!
-//! A connection goes from `newcomers` and `worker` (accepting, time-outs, eviction) through
-//! `session` (TLS) to `asks` or `http`. `turns` decides who may send next, by the `class` that the
-//! asker has earned. Every byte leaves through `sender`, which is where a revocation stops it.
+//! A connection goes from `door` (accepting) and `worker` (time-outs, eviction) through `session`
+//! (TLS) to `asks` or `http`. Its `asker` is charged for all that it causes, and the [`scheduler`],
+//! which `turns` runs, decides who goes next. Every byte leaves through `sender`, which is where a revocation stops it.
 
-mod addresses;
+mod asker;
 mod asks;
-mod class;
 mod connection;
+mod door;
 mod frontend;
 mod http;
 pub mod limits;
 mod metrics;
-mod newcomers;
 mod read_ahead;
+pub mod scheduler;
 mod sender;
 mod session;
 mod settings;

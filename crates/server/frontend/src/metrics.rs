@@ -17,11 +17,13 @@ pub(crate) enum Cut {
     NoLease,
     /// Nothing was sent on it for too long.
     TimedOut,
-    /// The table was full, and it was the least useful.
+    /// The table was full, and it had the weakest claim to a place.
     Evicted,
     /// The table was full of downloads when it arrived.
     NoRoom,
-    /// Its address is blocked, or this port serves only members.
+    /// Its address or network is in debt, and has opened all the connections that it may for now.
+    Rationed,
+    /// This port serves only members.
     NotAdmitted,
     /// Its TLS handshake failed.
     Handshake,

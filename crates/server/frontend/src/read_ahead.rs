@@ -7,7 +7,6 @@ use ridgeline_proof::lab;
 use ridgeline_proof::limits::{RUN_BYTES, SEGMENT_BYTES};
 use ridgeline_relay::Reading;
 
-use crate::class::Class;
 use crate::connection::Connection;
 use crate::limits::{
     HITS_TO_END_READ_AHEAD, READ_AHEAD_BYTES_FIRST, READ_AHEAD_BYTES_MAX, READ_AHEAD_BYTES_MEMBER,
@@ -39,8 +38,7 @@ impl ReadAhead {
         connection: &Connection,
         open: impl Iterator<Item = &'a Reading> + Clone,
     ) {
-        let window = match connection.asker.class() {
-            Class::Suspect => RUN_BYTES,
+        let window = match () {
             _ if lab::switch("no-read-ahead") => RUN_BYTES,
             _ if connection.asker.is_member() => READ_AHEAD_BYTES_MEMBER,
             _ if connection.local.reader.is_overloaded() => 2 * RUN_BYTES,
@@ -48,6 +46,7 @@ impl ReadAhead {
                 READ_AHEAD_BYTES_MAX.min(READ_AHEAD_BYTES_FIRST + 4 * connection.written() as usize)
             }
         };
+        let window = window.min(connection.read_ahead_max());
         let ready: usize =
             open.clone().take_while(|reading| reading.has_arrived()).map(weight).sum();
         let all: usize = open.map(weight).sum();

@@ -105,6 +105,11 @@ impl Sender {
         SockRef::from(&*self.stream.borrow()).set_tcp_notsent_lowat(bytes)
     }
 
+    /// The bytes that the peer has acknowledged.
+    pub fn acknowledged(&self) -> u64 {
+        self.written().saturating_sub(unacknowledged(&*self.stream.borrow()))
+    }
+
     /// Whether the peer has acknowledged every byte written, or has gone.
     pub fn delivered(&self) -> bool {
         let stream = self.stream.borrow();
@@ -141,8 +146,7 @@ impl Sender {
     fn release_delivered(&self) {
         let mut holds = self.holds.borrow_mut();
         if !holds.is_empty() {
-            let acknowledged =
-                self.written().saturating_sub(unacknowledged(&*self.stream.borrow()));
+            let acknowledged = self.acknowledged();
             holds.retain(|hold| hold.end.is_none_or(|end| end > acknowledged));
             self.spliced.borrow_mut().retain(|(end, _)| *end > acknowledged);
         }

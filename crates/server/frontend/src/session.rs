@@ -49,6 +49,7 @@ async fn speak_asks(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     early: BytesMut,
 ) -> Result<(), Cut> {
+    connection.is_http.set(false);
     asks::serve(connection, stream, early).await?;
     // Closing with asks unread would reset the connection, and could take a refusal with it.
     if stream.shutdown().await.is_ok() {

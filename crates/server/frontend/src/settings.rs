@@ -29,7 +29,7 @@ pub struct DataSettings {
     pub ticket_keys: Vec<PublicKey>,
     /// Files with more such keys, of any kind: each a public key in PEM, or a JSON Web Key Set.
     pub ticket_key_files: Vec<PathBuf>,
-    /// The rate of the host's uplink, in Mbit/s. With it, classes keep their shares when the uplink
+    /// The rate of the host's uplink, in Mbit/s. With it, payers keep their shares when the uplink
     /// is what is full.
     pub uplink_mbit: Option<NonZeroU32>,
 }

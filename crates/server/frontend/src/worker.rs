@@ -1,40 +1,34 @@
-//! One thread's table of connections: who gets in, and who has to go.
+//! One thread's table of connections, from their arrival to the node's shutdown.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
+use std::cmp::Reverse;
 use std::future::poll_fn;
-use std::io::{self, ErrorKind};
-use std::net::IpAddr;
+use std::net::{IpAddr, TcpStream};
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
-use futures_util::future::join_all;
-use ridgeline_proof::limits::RUN_BYTES;
-use ridgeline_proof::{Budget, Time};
-use ridgeline_relay::limits::KEEP_FOR_READER;
+use ridgeline_proof::Time;
+use ridgeline_wire::frame::IN_LINE_FOR;
 use slab::Slab;
-use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
-use tokio::task::{AbortHandle, spawn_local, unconstrained, yield_now};
+use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::sleep;
 
 use crate::connection::Connection;
+use crate::door::Door;
 use crate::frontend::{Protocol, Shared};
-use crate::limits::{
-    ACCEPT_PAUSE, BACKLOG, BEGUN_BYTES_PER_SECOND, EVICTION_SAMPLE, NEWCOMER_MEMORY_PARTS,
-    QUIET_MAX, QUIET_MAX_DRAINING, READ_AHEAD_BYTES_FIRST, SWEEP_EVERY,
-};
+use crate::limits::{BACKLOG, EVICTION_SAMPLE, ROUND_TIME, SWEEP_EVERY};
 use crate::metrics::Cut;
-use crate::newcomers::{Metered, Newcomers, clock};
+use crate::scheduler::{Payer, Standing, Terms};
 use crate::session;
 use crate::splice::Pipe;
 use crate::turns::Turns;
 
 /// A connection that one worker has accepted for another.
-pub(crate) type Handed = (std::net::TcpStream, IpAddr, Protocol);
+pub(crate) type Handed = (TcpStream, IpAddr, Protocol);
 
 /// How other workers reach this one.
 pub(crate) struct Inbox {
@@ -55,22 +49,16 @@ pub(crate) struct Local {
     pub shared: Arc<Shared>,
     pub reader: Rc<ridgeline_relay::Worker>,
     pub turns: Turns,
-    /// For each port, so that a flood of dear handshakes on one keeps nobody waiting at another.
-    newcomers: [Newcomers; 3],
-    /// A token for each run that is fetched whole for a connection that is not established.
-    pub newcomers_runs: RefCell<Budget>,
     /// `None` where every send has to copy.
     pub pipe: Option<Pipe>,
+    /// The worker is about to stop, so askers are to go elsewhere.
+    pub is_closing: Cell<bool>,
+    number: usize,
 }
 
 impl Local {
-    pub fn newcomers(&self, port: &Protocol) -> &Newcomers {
-        let [asks, http, https] = &self.newcomers;
-        match port {
-            Protocol::Asks => asks,
-            Protocol::Http => http,
-            Protocol::Https(_) => https,
-        }
+    pub fn terms(&self, now: Time, payer: Payer, own: Standing) -> Terms {
+        self.shared.ledger.lock().terms(now, payer, own, self.number)
     }
 }
 
@@ -81,7 +69,6 @@ struct Entry {
 
 pub(crate) struct Worker {
     local: Rc<Local>,
-    number: usize,
     table: RefCell<Slab<Entry>>,
 }
 
@@ -89,148 +76,140 @@ impl Worker {
     pub fn new(shared: Arc<Shared>, number: usize) -> Rc<Self> {
         let pipe = Pipe::new()
             .inspect_err(|error| tracing::warn!(%error, "cannot splice, so every send copies"));
-        let memory = shared.relay.memory_bytes() / NEWCOMER_MEMORY_PARTS / shared.inboxes.len();
-        let runs = (memory.max(READ_AHEAD_BYTES_FIRST) / RUN_BYTES) as u32;
         let local = Rc::new(Local {
             reader: ridgeline_relay::Worker::start(shared.relay.clone()),
             turns: Turns::new(shared.uplink.clone()),
-            newcomers: Default::default(),
-            newcomers_runs: Budget::new(runs / KEEP_FOR_READER.as_secs() as u32, runs).into(),
             pipe: pipe.ok(),
+            is_closing: false.into(),
+            number,
             shared,
         });
-        Rc::new(Self { local, number, table: RefCell::default() })
+        Rc::new(Self { local, table: RefCell::default() })
     }
 
     /// Serves until `stop_by` names a time, then drains until that time.
     pub async fn run(
         self: Rc<Self>,
-        ports: Vec<(TcpListener, Protocol)>,
+        doors: Vec<Door>,
         handed: mpsc::Receiver<Handed>,
         mut stop_by: watch::Receiver<Option<Time>>,
     ) {
-        let (dealer, this) = (self.local.clone(), self.clone());
+        let dealer = self.local.clone();
         spawn_local(async move { dealer.turns.deal().await });
-        // The newcomers' share sets the limit, not the runtime's own budget for a task.
-        let serving = spawn_local(unconstrained(async move {
-            let accepting =
-                join_all(ports.iter().map(|(port, protocol)| this.accept(port, protocol)));
-            tokio::join!(accepting, this.take_handed(handed), this.sweep_while(QUIET_MAX, || true));
-        }));
+        spawn_local(self.clone().sweep());
+        let (data, http): (Vec<_>, Vec<_>) =
+            doors.into_iter().partition(|door| matches!(door.protocol, Protocol::Asks));
+        let open = |doors: Vec<Door>| {
+            Vec::from_iter(doors.into_iter().map(|door| spawn_local(self.clone().accept(door))))
+        };
+        let (mut data, http) = (open(data), open(http));
+        data.push(spawn_local(self.clone().take_handed(handed)));
         let deadline = stop_by.wait_for(Option::is_some).await.ok().and_then(|deadline| *deadline);
-        serving.abort();
-        let draining = || Some(Time::now()) < deadline && !self.table.borrow().is_empty();
-        self.sweep_while(QUIET_MAX_DRAINING, draining).await;
-        self.table.borrow_mut().clear();
+
+        // Our own client resumes anywhere, so it is served for as long as HTTP downloads are.
+        http.iter().for_each(|task| task.abort());
+        self.drain(deadline, |connection| connection.is_http.get()).await;
+        data.iter().for_each(|task| task.abort());
+        self.local.is_closing.set(true);
+        self.drain(deadline, |_| true).await;
+        self.table.take().drain().for_each(|entry| entry.task.abort());
     }
 
-    async fn accept(self: &Rc<Self>, port: &TcpListener, protocol: &Protocol) {
-        loop {
-            let admit = |cx: &mut Context| {
-                self.local.newcomers(protocol).charged(|| self.poll_admit(cx, port, protocol))
-            };
-            match poll_fn(admit).await {
-                Err(error) if error.kind() != ErrorKind::ConnectionAborted => {
-                    sleep(ACCEPT_PAUSE).await
-                }
-                _ => yield_now().await,
-            }
+    /// Waits until the connections that `is_awaited` picks have ended, and closes the idle ones.
+    async fn drain(&self, deadline: Option<Time>, is_awaited: impl Fn(&Connection) -> bool) {
+        let any_left = || self.table.borrow().iter().any(|(_, it)| is_awaited(&it.connection));
+        while Some(Time::now()) < deadline && any_left() {
+            sleep(SWEEP_EVERY).await;
+            let now = Time::now();
+            self.retain(|it| match is_awaited(it) && it.is_idle_for(now, ROUND_TIME) {
+                true => Err(Cut::TimedOut),
+                false => Ok(()),
+            });
         }
     }
 
-    /// Accepts as many as the newcomers' share allows. It is pending if fewer were waiting.
-    fn poll_admit(
-        self: &Rc<Self>,
-        cx: &mut Context,
-        port: &TcpListener,
-        protocol: &Protocol,
-    ) -> Poll<io::Result<()>> {
-        let shared = &self.local.shared;
-        for _ in 0..self.local.newcomers(protocol).allowed(clock()) {
-            let (stream, peer) = ready!(port.poll_accept(cx))?;
-            let peer = peer.ip().to_canonical();
-            if !(shared.filter.admits(peer) && (shared.admits)(peer)) {
-                shared.metrics.port(protocol).cut(Cut::NotAdmitted);
-                continue;
-            }
-            // Whichever worker is awake accepts, and the one with the fewest connections serves.
-            let load = |number: &usize| {
-                (shared.inboxes[*number].connections.load(Relaxed), *number != self.number)
-            };
-            let number = (0..shared.inboxes.len()).min_by_key(load).unwrap_or(self.number);
-            let inbox = &shared.inboxes[number];
-            match inbox.handed.try_reserve().ok().filter(|_| number != self.number) {
-                Some(place) => {
-                    place.send((stream.into_std()?, peer, protocol.clone()));
-                    inbox.connections.fetch_add(1, Relaxed);
-                }
-                None => {
-                    self.count().fetch_add(1, Relaxed);
-                    self.admit(stream, peer, protocol.clone());
-                }
-            }
-        }
-        Poll::Ready(Ok(()))
+    async fn accept(self: Rc<Self>, door: Door) {
+        let hand_over = |stream, peer| self.hand_over((stream, peer, door.protocol.clone()));
+        door.keep(&self.local, hand_over).await;
     }
 
-    async fn take_handed(self: &Rc<Self>, mut handed: mpsc::Receiver<Handed>) {
-        while let Some((stream, peer, protocol)) = handed.recv().await {
-            match TcpStream::from_std(stream) {
-                Ok(stream) => {
-                    self.local.newcomers(&protocol).charged(|| self.admit(stream, peer, protocol))
-                }
-                Err(_) => _ = self.count().fetch_sub(1, Relaxed),
-            }
+    /// Whichever worker is awake accepts, and the one with the fewest connections serves.
+    fn hand_over(self: &Rc<Self>, handed: Handed) {
+        let (inboxes, own) = (&self.local.shared.inboxes, self.local.number);
+        let load = |number: &usize| (inboxes[*number].connections.load(Relaxed), *number != own);
+        let other = (0..inboxes.len()).min_by_key(load).filter(|number| *number != own);
+        let place = |number: usize| Some((number, inboxes[number].handed.try_reserve().ok()?));
+        let (number, place) = other.and_then(place).unzip();
+        inboxes[number.unwrap_or(own)].connections.fetch_add(1, Relaxed);
+        match place {
+            Some(place) => place.send(handed),
+            None => self.serve(handed),
+        }
+    }
+
+    async fn take_handed(self: Rc<Self>, mut inbox: mpsc::Receiver<Handed>) {
+        while let Some(handed) = inbox.recv().await {
+            self.serve(handed);
         }
     }
 
     fn count(&self) -> &AtomicUsize {
-        &self.local.shared.inboxes[self.number].connections
+        &self.local.shared.inboxes[self.local.number].connections
     }
 
-    fn admit(self: &Rc<Self>, stream: TcpStream, peer: IpAddr, protocol: Protocol) {
+    fn serve(self: &Rc<Self>, (stream, peer, protocol): Handed) {
         let (now, shared) = (Time::now(), &self.local.shared);
-        if self.table.borrow().len() >= shared.capacity && !self.evict(now) {
+        let has_room = self.table.borrow().len() < shared.capacity || self.evict(now);
+        let Some(Ok(stream)) = has_room.then(|| tokio::net::TcpStream::from_std(stream)) else {
             self.count().fetch_sub(1, Relaxed);
             return shared.metrics.port(&protocol).cut(Cut::NoRoom);
-        }
+        };
         let connection = Rc::new(Connection::new(self.local.clone(), stream, peer, &protocol, now));
         let mut table = self.table.borrow_mut();
         let slot = table.vacant_entry();
-        let (key, this) = (slot.key(), self.clone());
-        let mut session =
-            Metered::new(connection.clone(), session::serve(connection.clone(), protocol));
+        let (key, this, own) = (slot.key(), self.clone(), connection.clone());
         let task = spawn_local(async move {
-            (&mut session).await;
+            let mut session = pin!(session::serve(own.clone(), protocol));
+            poll_fn(|cx| own.poll_charged(cx, |cx| session.as_mut().poll(cx))).await;
             this.table.borrow_mut().remove(key);
             this.count().fetch_sub(1, Relaxed);
         });
         slot.insert(Entry { connection, task: task.abort_handle() });
     }
 
-    /// Refusing every newcomer would let a flood lock everyone out by holding the table. Addresses
-    /// say little, since bots have many and players share them, so the least useful connection goes.
-    /// If even that one is downloading, the table is full of players, and the newcomer has to wait.
+    /// Refusing every newcomer would let a flood lock everyone out by holding the table. So a debtor
+    /// goes, or one that is not downloading, or one whose network holds most of the table.
     fn evict(&self, now: Time) -> bool {
         let mut table = self.table.borrow_mut();
+        let claim = |key: usize| {
+            let connection = &*table[key].connection;
+            let Connection { asker, sender, .. } = connection;
+            let is_safe = connection.has_downloaded_within(now, IN_LINE_FOR)
+                && !asker.is_debtor()
+                && (asker.neighbours() <= table.len() / 2 || asker.is_member());
+            let rank = (asker.content() > 0, Reverse(asker.neighbours()), sender.last_write());
+            (!is_safe).then_some((!asker.is_debtor(), rank, key))
+        };
         // The table is full, so its keys have no gaps.
-        let sample =
-            std::iter::repeat_with(|| fastrand::usize(..table.len())).take(EVICTION_SAMPLE);
-        let idlest = sample.map(|key| (table[key].connection.usefulness(now), key)).min();
-        let idlest = idlest.filter(|(usefulness, _)| *usefulness < BEGUN_BYTES_PER_SECOND);
-        idlest.map(|(_, key)| self.cut(&table.remove(key), Cut::Evicted)).is_some()
+        let sample = std::iter::repeat_with(|| fastrand::usize(..table.len()));
+        let weakest = sample.take(EVICTION_SAMPLE).filter_map(claim).min();
+        weakest.map(|(.., key)| self.cut(&table.remove(key), Cut::Evicted)).is_some()
     }
 
     /// A blocked connection makes no write that could notice a revocation, so this looks for it.
-    async fn sweep_while(&self, quiet_max: Duration, go_on: impl Fn() -> bool) {
-        while go_on() {
-            let now = Time::now();
-            self.table.borrow_mut().retain(|_, entry| {
-                let verdict = entry.connection.may_stay(now, quiet_max);
-                verdict.inspect_err(|&reason| self.cut(entry, reason)).is_ok()
-            });
+    async fn sweep(self: Rc<Self>) {
+        loop {
             sleep(SWEEP_EVERY).await;
+            let (now, Local { turns, reader, .. }) = (Time::now(), &*self.local);
+            turns.scheduler_mut().tick(now, reader.is_overloaded());
+            self.retain(|connection| connection.sweep(now));
         }
+    }
+
+    fn retain(&self, verdict: impl Fn(&Connection) -> Result<(), Cut>) {
+        self.table.borrow_mut().retain(|_, entry| {
+            verdict(&entry.connection).inspect_err(|&reason| self.cut(entry, reason)).is_ok()
+        });
     }
 
     /// The task never runs again, so it cannot remove a later entry that has taken its key.

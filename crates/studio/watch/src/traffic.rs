@@ -54,7 +54,7 @@ impl Traffic {
             _ => 0.0,
         };
         // A connection that was cut for junk has usually asked for nothing, too.
-        let cut = cuts(&["malformed", "handshake", "not_admitted", "evicted"]);
+        let cut = cuts(&["malformed", "handshake", "not_admitted", "rationed", "evicted"]);
         let junk = [
             ("datagrams", drops(&["datagram", "fragment"])),
             (FORGED, drops(&["malformed", "no_connection", "out_of_window", "forged_icmp"])),

@@ -9,7 +9,6 @@ mod runs;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::rc::Rc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -31,10 +30,7 @@ use self::output::Output;
 use self::pace::Pace;
 use self::runs::Runs;
 use crate::connection::Connection;
-use crate::limits::{
-    ASK_COST_BYTES, ASKS_OPEN_MAX_NEW, BULLETIN_EVERY, CHILD_ALIVE_EVERY, INPUT_BYTES,
-    LOOKUPS_OPEN_MAX, SHORT_ASK_SEGMENTS, TURN_BYTES_MIN,
-};
+use crate::limits::{CHILD_ALIVE_EVERY, INPUT_BYTES, LOOKUPS_OPEN_MAX, SHORT_ASK_SEGMENTS};
 use crate::metrics::Cut;
 
 /// Serves until the asker closes. `input` is what has been read already.
@@ -71,7 +67,6 @@ pub(crate) async fn serve(
         keep_open: connection.asker.is_member().then(keep_open),
         level: 0,
         has_begun: false,
-        next_bulletin: Time::ZERO,
         is_stalling: false,
         loss: Loss::new(connection.shared().loss_percent),
     };
@@ -89,7 +84,7 @@ fn admit(connection: &Connection, credential: Bytes) -> Result<(), Refusal> {
     if !connection.directory().is_ready(Time::now()) {
         return Err(Refusal::Unavailable);
     }
-    if !connection.asker.show(connection.shared(), &credential) {
+    if !connection.asker.show(Time::now(), &credential) {
         tracing::debug!("{} is refused: it shows no child's credential", connection.peer);
         return Err(Refusal::NotFound);
     }
@@ -98,7 +93,7 @@ fn admit(connection: &Connection, credential: Bytes) -> Result<(), Refusal> {
 
 fn refuse(to: &Connection, output: &mut Output, id: u32, why: Refusal) {
     if matches!(why, Refusal::NotFound | Refusal::Revoked | Refusal::PastEnd | Refusal::Stale) {
-        to.asker.note_waste();
+        to.asker.note_refusal();
     }
     to.shared().metrics.count_refusal(why);
     output.signal(Header::refused(id, why));
@@ -128,7 +123,6 @@ struct Session<'a> {
     level: u8,
     /// It has been given content, and so is not turned away under overload.
     has_begun: bool,
-    next_bulletin: Time,
     is_stalling: bool,
     loss: Loss,
 }
@@ -148,7 +142,7 @@ impl<'a> Session<'a> {
             }
             let now = Time::now();
             self.note_flushed(now)?;
-            if self.connection.shared().draining.load(Relaxed) {
+            if self.connection.local.is_closing.get() {
                 return Poll::Ready(Ok(()));
             }
             let mut has_read = false;
@@ -163,12 +157,14 @@ impl<'a> Session<'a> {
             self.poll_lookups(cx, now);
             self.take_requests(cx, now)?;
             self.gather(cx, now);
+            let has_runs = self.short.len() + self.long.len() > 0;
+            self.connection.kept_waiting.set(has_runs && self.output.bytes() == 0);
             if self.output.bytes() == 0 && !has_read {
                 ready!(self.poll_alive(cx, now, alive.as_mut()));
             }
             may_write = self.output.bytes() > 0;
             if may_write {
-                self.announce_wait(now);
+                self.announce_wait();
             }
             self.gathered = may_write.then_some((now, self.output.bytes()));
             self.loss.draw(self.output.bytes());
@@ -178,7 +174,9 @@ impl<'a> Session<'a> {
     fn note_flushed(&mut self, now: Time) -> Result<(), Cut> {
         let unsent =
             self.gathered.take().and_then(|(at, bytes)| self.pace.note_write(bytes, now - at));
-        unsent.map_or(Ok(()), |bytes| self.connection.limit_unsent(bytes)).or(Err(Cut::Broken))
+        unsent
+            .map_or(Ok(()), |bytes| self.connection.sender.limit_unsent(bytes))
+            .or(Err(Cut::Broken))
     }
 
     fn open_asks(&self) -> usize {
@@ -189,7 +187,7 @@ impl<'a> Session<'a> {
         let lookups_max =
             if self.connection.asker.is_member() { ASKS_OPEN_MAX } else { LOOKUPS_OPEN_MAX };
         let asks_max =
-            if self.connection.is_established() { ASKS_OPEN_MAX } else { ASKS_OPEN_MAX_NEW };
+            if self.connection.is_established() { ASKS_OPEN_MAX } else { LOOKUPS_OPEN_MAX };
         while !self.input.is_empty()
             // One more than an asker may have open, so that a request to cancel is always read.
             && self.open_asks() <= asks_max
@@ -198,7 +196,7 @@ impl<'a> Session<'a> {
             && self.connection.poll_credit(cx, now).is_ready()
             && let Some(request) = Request::decode(&mut self.input).or(Err(Cut::Malformed))?
         {
-            self.connection.spend(now, ASK_COST_BYTES);
+            self.connection.asker.note_request();
             match request {
                 Request::Ask(id, ask) => self.take_ask(cx, now, id, ask),
                 Request::Level(level) => {
@@ -222,14 +220,9 @@ impl<'a> Session<'a> {
         let (connection, directory) = (self.connection, self.connection.directory());
         connection.shared().metrics.serve.asks.inc();
         let Ask::Run { name, span } = ask else {
-            if matches!(ask, Ask::Bulletin { .. })
-                && now < std::mem::replace(&mut self.next_bulletin, now + BULLETIN_EVERY)
-            {
-                connection.asker.note_waste();
-            }
             let mut record = directory.record(now, ask, connection.asker.priority());
             match record.poll_unpin(cx) {
-                Poll::Ready(record) => self.answer(now, id, record),
+                Poll::Ready(record) => self.answer(id, record),
                 Poll::Pending => self.records.push((id, record)),
             }
             return;
@@ -254,7 +247,7 @@ impl<'a> Session<'a> {
         let (mut records, mut files) =
             (std::mem::take(&mut self.records), std::mem::take(&mut self.files));
         records.retain_mut(|(id, record)| {
-            record.poll_unpin(cx).map(|record| self.answer(now, *id, record)).is_pending()
+            record.poll_unpin(cx).map(|record| self.answer(*id, record)).is_pending()
         });
         files.retain_mut(|(id, span, file)| {
             file.poll_unpin(cx).map(|found| self.queue(now, *id, *span, found)).is_pending()
@@ -262,10 +255,10 @@ impl<'a> Session<'a> {
         (self.records, self.files) = (records, files);
     }
 
-    fn answer(&mut self, now: Time, id: u32, record: Result<Bytes, Refusal>) {
+    fn answer(&mut self, id: u32, record: Result<Bytes, Refusal>) {
         match record {
             Ok(record) => {
-                self.connection.spend(now, record.len());
+                self.connection.asker.spend(record.len());
                 self.output.frame(id, Kind::Record, &record, true);
             }
             Err(why) => refuse(self.connection, &mut self.output, id, why),
@@ -296,8 +289,7 @@ impl<'a> Session<'a> {
             && let Poll::Ready(credit) = self.connection.poll_credit(cx, now)
         {
             // Frames' headers and proofs must not cut the last segment off a run that would fit.
-            let bytes_max = credit.next_multiple_of(TURN_BYTES_MIN).min(self.pace.write_bytes)
-                + SEGMENT_BYTES / 2;
+            let bytes_max = credit.min(self.pace.write_bytes) + SEGMENT_BYTES / 2;
             for runs in [&mut self.short, &mut self.long] {
                 runs.gather(cx, now, self.connection, &mut self.output, bytes_max);
             }
@@ -321,7 +313,7 @@ impl<'a> Session<'a> {
         }
         loop {
             ready!(timer.as_mut().poll(cx));
-            let quiet = now - self.connection.last_write();
+            let quiet = now - self.connection.sender.last_write();
             if quiet >= self.quiet_max {
                 self.output.signal(Header::ALIVE);
                 return Poll::Ready(());
@@ -332,9 +324,9 @@ impl<'a> Session<'a> {
 
     /// Ends a write by saying if the next is far off. To tell each of a crowd five times a second
     /// that it still waits would take the time that its turns need.
-    fn announce_wait(&mut self, now: Time) {
+    fn announce_wait(&mut self) {
         self.quiet_max = ALIVE_EVERY;
-        if self.connection.has_long_wait(now) {
+        if self.connection.has_long_wait() {
             self.output.signal(Header::IN_LINE);
             self.quiet_max = IN_LINE_FOR;
         }

@@ -17,7 +17,7 @@ use ridgeline_wire::{Refusal, Span};
 use tokio::time::{Sleep, sleep, timeout};
 
 use crate::connection::Connection;
-use crate::limits::{CONTENT_WAIT_MAX, RETRY_PAUSE, TURN_BYTES_MIN};
+use crate::limits::{CONTENT_WAIT_MAX, RETRY_PAUSE};
 use crate::metrics::Cut;
 use crate::read_ahead::ReadAhead;
 
@@ -194,8 +194,7 @@ impl Runs {
             self.next_index = span.indexes().end;
         }
         let reading = self.open.front_mut().expect("one is always opened");
-        let payload =
-            ready!(reading.poll_payload(cx, now, credit.next_multiple_of(TURN_BYTES_MIN)));
+        let payload = ready!(reading.poll_payload(cx, now, credit));
         self.open.pop_front_if(|reading| reading.is_done());
         connection.kept_waiting.set(false);
         Poll::Ready(payload)

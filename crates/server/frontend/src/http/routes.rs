@@ -15,7 +15,6 @@ use ridgeline_wire::frame::{ASKS_PATH, ASKS_PROTOCOL};
 use super::body::Body;
 use super::{file, resolve};
 use crate::connection::Connection;
-use crate::limits::REQUEST_COST_BYTES;
 
 /// No publisher's name starts with a dot, so this path hides no file.
 const CHANNELS_PATH: &str = "/.ridgeline/channels";
@@ -25,9 +24,9 @@ const METHODS: &str = "GET, HEAD, OPTIONS";
 pub(crate) type Response = hyper::Response<Body>;
 
 pub(crate) async fn respond(connection: &Rc<Connection>, request: Request<Incoming>) -> Response {
-    let now = Time::now();
-    poll_fn(|cx| connection.poll_credit(cx, now)).await;
-    connection.spend(now, REQUEST_COST_BYTES);
+    connection.kept_waiting.set(true);
+    poll_fn(|cx| connection.poll_credit(cx, Time::now())).await;
+    connection.asker.note_request();
     let outcome = match (request.method(), request.uri().path()) {
         (&Method::GET, ASKS_PATH) => Ok(upgrade(&request)),
         (&Method::GET | &Method::HEAD, path) => match path.strip_prefix(CHANNELS_PATH) {
@@ -37,8 +36,9 @@ pub(crate) async fn respond(connection: &Rc<Connection>, request: Request<Incomi
         (&Method::OPTIONS, _) => Ok(preflight()),
         _ => Err(StatusCode::METHOD_NOT_ALLOWED),
     };
-    if outcome.is_err() {
-        connection.asker.note_waste();
+    connection.kept_waiting.set(false);
+    if outcome.as_ref().is_err_and(StatusCode::is_client_error) {
+        connection.asker.note_refusal();
     }
     let mut response = outcome.unwrap_or_else(failure);
     set(&mut response, header::ACCESS_CONTROL_ALLOW_ORIGIN, "*");
@@ -108,7 +108,7 @@ pub(crate) fn failure(status: StatusCode) -> Response {
     let mut response = small(status, "text/plain; charset=utf-8", why.into());
     if status.is_server_error() {
         set(&mut response, header::RETRY_AFTER, "1");
-        // A client that asks again at once has to connect again, where its cost is capped.
+        // A client that asks again at once has to connect again, where it can be rationed.
         set(&mut response, header::CONNECTION, "close");
     } else if status == StatusCode::METHOD_NOT_ALLOWED {
         set(&mut response, header::ALLOW, METHODS);

@@ -178,7 +178,8 @@ fn a_slow_asker_is_reset_when_the_key_of_its_unsent_bytes_is_revoked() {
 #[test]
 fn junk_closes_the_connection_and_is_counted() {
     let edge = Edge::start();
-    Asker::of(&edge, &[]).client.write(&[0xee; 100]);
+    let mut asker = Asker::of(&edge, &[]);
+    asker.client.write(&[0xee; 100]);
     Client::over(dial(edge.frontend.ports().data)).write(b"GET / HTTP/1.1\r\n\r\n");
     eventually(|| edge.metric("data_cuts_total{reason=\"malformed\"}") == 2);
 }

@@ -1,0 +1,157 @@
+//! Who is at the other end of a connection, and what it is charged.
+
+use std::cell::{Cell, RefCell};
+use std::hash::BuildHasher;
+use std::net::IpAddr;
+use std::rc::Rc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use ridgeline_proof::{Role, Time};
+use ridgeline_wire::Priority;
+
+use crate::limits::{CONNECTION_COST, REQUEST_BYTES};
+use crate::scheduler::{Conduct, Cost, FlowId, Payer, Progress, Standing, Terms};
+use crate::turns::Credit;
+use crate::worker::Local;
+
+pub(crate) struct Asker {
+    local: Rc<Local>,
+    flow: FlowId,
+    credit: Rc<Credit>,
+    terms: Cell<Terms>,
+    conduct: RefCell<Conduct>,
+    /// The content that it has been handed.
+    content: Cell<u64>,
+    /// Whether it has done anything since it was last settled.
+    has_run: Cell<bool>,
+}
+
+impl Asker {
+    pub fn new(local: Rc<Local>, now: Time, peer: IpAddr) -> Self {
+        let (terms, credit) = (local.terms(now, Payer::at(peer), Standing::Unknown), Rc::default());
+        let flow = local.turns.scheduler_mut().open(terms, Rc::clone(&credit));
+        let cost = Cost { time: CONNECTION_COST, ..Cost::default() };
+        local.turns.scheduler_mut().charge(now, flow, cost);
+        let (conduct, content, has_run) = Default::default();
+        Self { local, flow, credit, terms: terms.into(), conduct, content, has_run }
+    }
+
+    /// Checks the credential of a hello, and says whether the asker may stay. At an edge it is a
+    /// ticket, and a bad one counts as none. Cores and origins serve only their children.
+    pub fn show(&self, now: Time, credential: &[u8]) -> bool {
+        let shared = &self.local.shared;
+        let id = |name: &str| shared.hasher.hash_one(name);
+        if shared.relay.member().role != Role::Edge {
+            let Some(child) = shared.relay.child(credential) else { return false };
+            self.review(now, Payer::Child(id(child.as_str())));
+        } else if !credential.is_empty() {
+            let keys = shared.ticket_keys.load();
+            let player = ridgeline_ticket::check(credential, &keys, ridgeline_ticket::unix_time());
+            shared.metrics.count_ticket(player.is_ok());
+            if let Ok(player) = player {
+                self.review(now, Payer::Ticket(id(&player)));
+            }
+        }
+        true
+    }
+
+    pub fn is_member(&self) -> bool {
+        matches!(self.terms.get().payer, Payer::Child(_))
+    }
+
+    pub fn is_debtor(&self) -> bool {
+        self.terms.get().is_debtor
+    }
+
+    /// Its rank when a round has little room left for nonces.
+    pub fn priority(&self) -> Priority {
+        match self.terms.get().payer {
+            _ if self.is_debtor() => Priority::Newcomer,
+            Payer::Child(_) => Priority::Member,
+            Payer::Ticket(_) => Priority::Ticketed,
+            Payer::Prefix(..) if self.content() > 0 => Priority::Proven,
+            Payer::Prefix(..) => Priority::Newcomer,
+        }
+    }
+
+    pub fn content(&self) -> u64 {
+        self.content.get()
+    }
+
+    /// The bytes that it may send before others get a turn.
+    pub fn poll_credit(&self, cx: &Context, now: Time) -> Poll<usize> {
+        self.local.turns.poll_credit(cx, now, self.flow, &self.credit)
+    }
+
+    /// Uses up part of its turn.
+    pub fn spend(&self, bytes: usize) {
+        self.credit.spend(bytes);
+    }
+
+    pub fn note_request(&self) {
+        self.spend(REQUEST_BYTES);
+        self.conduct.borrow_mut().note_request();
+    }
+
+    /// Notes that a request was for something that is not there.
+    pub fn note_refusal(&self) {
+        self.conduct.borrow_mut().note_refusal();
+    }
+
+    pub fn note_content(&self, bytes: usize) {
+        self.spend(bytes);
+        self.content.update(|content| content + bytes as u64);
+        self.conduct.borrow_mut().note_content(bytes as u64);
+    }
+
+    pub fn charge(&self, now: Time, cost: Cost) {
+        self.has_run.set(true);
+        self.conduct.borrow_mut().note_cost(cost.time, cost.fetched_bytes);
+        self.local.turns.scheduler_mut().charge(now, self.flow, cost);
+    }
+
+    /// How long it would wait between turns, at the least.
+    pub fn expected_wait(&self) -> Duration {
+        self.local.turns.scheduler().expected_wait(self.flow)
+    }
+
+    /// Whether its turn is over, and the next may be more than `wait` away.
+    pub fn may_wait_over(&self, wait: Duration) -> bool {
+        self.credit.is_spent() && self.local.turns.scheduler().may_wait_over(self.flow, wait)
+    }
+
+    /// The connections that its network has on this worker.
+    pub fn neighbours(&self) -> usize {
+        self.local.turns.scheduler().neighbours(self.flow)
+    }
+
+    /// Posts what it has earned or wasted to its payer's accounts, and takes the terms that follow.
+    pub fn settle(&self, now: Time, progress: Progress) {
+        let (amount, payer) =
+            (self.conduct.borrow_mut().settle(now, progress), self.terms.get().payer);
+        if amount != 0.0 {
+            self.local.shared.ledger.lock().post(now, payer, amount);
+        }
+        if self.has_run.take() || amount != 0.0 || self.credit.is_spent() {
+            self.review(now, payer);
+        }
+    }
+
+    fn review(&self, now: Time, payer: Payer) {
+        let terms = self.local.terms(now, payer, self.conduct.borrow_mut().standing(now));
+        let before = self.terms.replace(terms);
+        if terms.is_debtor && !before.is_debtor {
+            self.credit.forfeit();
+        }
+        if terms != before {
+            self.local.turns.set_terms(now, self.flow, terms);
+        }
+    }
+}
+
+impl Drop for Asker {
+    fn drop(&mut self) {
+        self.local.turns.scheduler_mut().close(self.flow);
+    }
+}

@@ -1,0 +1,92 @@
+//! A listening socket, and who gets through it.
+//!
+//! The kernel's queue is emptied as fast as it fills, so that players never wait in it behind bots.
+//! A debtor's connection past its ration is closed before anything is spent on it.
+
+use std::io::{self, ErrorKind};
+use std::net::{IpAddr, TcpListener, TcpStream};
+
+use ridgeline_proof::Time;
+use socket2::SockRef;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::task::yield_now;
+use tokio::time::sleep;
+
+use crate::frontend::Protocol;
+use crate::limits::{BURST, CONNECTION_COST, ROUND_TIME, SWEEP_EVERY};
+use crate::metrics::Cut;
+use crate::scheduler::{Payer, Ration};
+use crate::worker::Local;
+
+pub(crate) struct Door {
+    listener: AsyncFd<TcpListener>,
+    pub protocol: Protocol,
+}
+
+impl Door {
+    /// It must be called inside the worker's runtime.
+    #[expect(unsafe_code, reason = "tokio's own listener registers each socket that it accepts")]
+    pub fn new(listener: TcpListener, protocol: Protocol) -> io::Result<Self> {
+        // SAFETY: a `TcpListener` owns its descriptor, and this one is never replaced.
+        let listener = unsafe { AsyncFd::register_with_interest(listener, Interest::READABLE) }?;
+        Ok(Self { listener, protocol })
+    }
+
+    /// Hands each connection that is let in to `serve`, for ever.
+    pub async fn keep(&self, local: &Local, serve: impl Fn(TcpStream, IpAddr)) {
+        loop {
+            match self.accept_some(local, &serve).await {
+                // The process has no descriptor or no memory left, until a sweep frees some.
+                Err(error) if error.kind() != ErrorKind::ConnectionAborted => {
+                    sleep(SWEEP_EVERY).await;
+                }
+                _ => yield_now().await,
+            }
+        }
+    }
+
+    async fn accept_some(
+        &self,
+        local: &Local,
+        serve: impl Fn(TcpStream, IpAddr),
+    ) -> io::Result<()> {
+        let mut ready = self.listener.readable().await?;
+        let flags = libc::SOCK_NONBLOCK | libc::SOCK_CLOEXEC;
+        let started = Time::now();
+        while let Ok(accepted) = ready.try_io(|it| SockRef::from(it.get_ref()).accept4(flags)) {
+            let ((socket, peer), now) = (accepted?, Time::now());
+            let peer = peer.as_socket().ok_or(ErrorKind::ConnectionAborted)?.ip().to_canonical();
+            match admit(local, now, peer) {
+                Ok(()) => serve(socket.into(), peer),
+                Err(reason) => {
+                    local.turns.scheduler_mut().note_overhead(CONNECTION_COST);
+                    local.shared.metrics.port(&self.protocol).cut(reason);
+                }
+            }
+            if now - started > BURST {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn admit(local: &Local, now: Time, peer: IpAddr) -> Result<(), Cut> {
+    let (shared, payer) = (&local.shared, Payer::at(peer));
+    if local.turns.scheduler().is_short(now) {
+        let admission = shared.ledger.lock().admit(now, payer);
+        if let Some(Ration { network, prefix_len, per_second }) = admission.ration {
+            // Each connection that the filter lets through renews this, until the debt is gone.
+            shared.filter.ration(network, prefix_len, per_second, 2 * ROUND_TIME);
+        }
+        if !admission.is_admitted {
+            return Err(Cut::Rationed);
+        }
+    }
+    if !(shared.admits)(peer) {
+        shared.ledger.lock().post(now, payer, -CONNECTION_COST.as_secs_f64());
+        return Err(Cut::NotAdmitted);
+    }
+    Ok(())
+}

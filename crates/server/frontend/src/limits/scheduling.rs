@@ -1,0 +1,68 @@
+//! The scheduler's prices and times.
+
+use std::time::Duration;
+
+use ridgeline_wire::frame::IN_LINE_FOR;
+
+use super::TURN_BYTES_MAX;
+
+/// The longest wait for a turn, while overdue connections fit their part. It is under the time after
+/// which a player looks for another edge.
+pub const TURN_WAIT_MAX: Duration = IN_LINE_FOR.checked_div(4).unwrap().saturating_mul(3);
+
+/// Turns are as long as lets everyone have one within this time.
+pub const ROUND_TIME: Duration = IN_LINE_FOR.checked_div(2).unwrap();
+
+/// The credit that is given out before the worker looks at its sockets again.
+pub const CYCLE_BYTES: usize = 4 * TURN_BYTES_MAX;
+
+/// What may be done at once, as time: sending on the uplink, serving debtors, or accepting. It must
+/// outlast a timer's 1 ms.
+pub const BURST: Duration = Duration::from_millis(3);
+
+/// The part of the uplink's rate that is filled with payload. Headers take 6%, and the rest keeps
+/// the network's queue empty.
+pub const UPLINK_PAYLOAD_PERCENT: u8 = 92;
+
+/// What a worker sends at best. A turn is charged at this rate when it begins, and the rest as it
+/// is measured.
+pub const BYTES_PER_NANOSECOND: usize = 8;
+
+/// The part of a turn that a request uses up: what could be sent in the half microsecond that the
+/// cheapest takes.
+pub const REQUEST_BYTES: usize = 512 * BYTES_PER_NANOSECOND;
+
+/// What opening and closing a connection costs, with the kernel's work.
+pub const CONNECTION_COST: Duration = Duration::from_micros(50);
+
+/// What a byte from a parent or a disk costs, with the memory that it takes.
+pub const FETCHED_BYTE_COST: Duration = Duration::from_nanos(1);
+
+/// The waste that an address is allowed before it is in debt: twenty idle connections, or one run
+/// fetched for nothing.
+pub const WASTE_ALLOWED: Duration = CONNECTION_COST.saturating_mul(20);
+
+/// The time in which that much debt is forgiven.
+pub const DEBT_FORGIVEN_IN: Duration = Duration::from_secs(10);
+
+/// Useful cost pays for this many times as much waste. Our client greets three edges to use one.
+pub const WASTE_EARNED: f64 = 4.0;
+
+/// While the edge is short of something, debtors get one part in this many between them. Where they
+/// are few, each gets at most that part of a player's share.
+pub const DEBTORS_ONE_IN: u32 = 16;
+
+/// The new connections that any debtor may open in a second. They cost twice what is forgiven, so a
+/// flood stays in debt.
+pub const RATION_MIN: u32 = (2 * WASTE_ALLOWED.as_micros() / CONNECTION_COST.as_micros()) as u32
+    / DEBT_FORGIVEN_IN.as_secs() as u32;
+
+/// Connections that have waited [`TURN_WAIT_MAX`] are served out of turn, with up to one byte in this
+/// many. That is also the most that a payer can gain by opening more.
+pub const OVERDUE_ONE_IN: usize = 8;
+
+/// A ticket's share, against a network's.
+pub const TICKET_WEIGHT: u32 = 8;
+
+/// Accounts of addresses, networks and tickets: a few for each connection that may be open.
+pub const ACCOUNTS_MAX: usize = 4 * super::CONNECTIONS_MAX;

@@ -1,0 +1,77 @@
+//! What someone has earned by taking content, less what it has wasted.
+
+use std::time::Duration;
+
+use ridgeline_proof::Time;
+
+use crate::limits::{DEBT_FORGIVEN_IN, ROUND_TIME, WASTE_ALLOWED};
+
+/// What an account says of its holder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Standing {
+    /// It has wasted more than it may.
+    Debtor,
+    /// It has done too little to tell.
+    Unknown,
+    /// It has lately taken content.
+    Good,
+}
+
+/// Amounts are seconds of the edge's time.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Account {
+    balance: f64,
+    /// What it has earned, fading as credit does.
+    earned: f64,
+    at: Time,
+    /// A network may waste twice as much as an address, whose debt stops at just that. So one bot
+    /// cannot put its neighbours in debt.
+    is_network: bool,
+}
+
+impl Account {
+    pub fn of_network() -> Self {
+        Self { is_network: true, ..Self::default() }
+    }
+
+    /// Adds `amount`, and gives the part of it that counted: debt stops at twice the allowance.
+    pub fn post(&mut self, now: Time, amount: f64) -> f64 {
+        self.age(now);
+        let amount = amount.max(-2.0 * self.allowance() - self.balance);
+        self.balance += amount;
+        self.earned += amount.max(0.0);
+        amount
+    }
+
+    pub fn standing(&mut self, now: Time) -> Standing {
+        self.age(now);
+        match self.balance {
+            balance if balance > 0.0 => Standing::Good,
+            // Rounding must not tip a network whose one bot owes all that it can.
+            balance if balance < -1.001 * self.allowance() => Standing::Debtor,
+            _ => Standing::Unknown,
+        }
+    }
+
+    /// What it has lately earned in a second.
+    pub fn income(&self) -> Duration {
+        Duration::from_secs_f64(self.earned / ROUND_TIME.as_secs_f64())
+    }
+
+    fn allowance(&self) -> f64 {
+        WASTE_ALLOWED.as_secs_f64() * if self.is_network { 2.0 } else { 1.0 }
+    }
+
+    /// Credit fades within a few rounds, so that a good name cannot be saved up for an attack.
+    fn age(&mut self, now: Time) {
+        let elapsed = now - self.at;
+        let kept = (-elapsed.div_duration_f64(ROUND_TIME)).exp();
+        let forgiven = WASTE_ALLOWED.as_secs_f64() * elapsed.div_duration_f64(DEBT_FORGIVEN_IN);
+        self.at = self.at.max(now);
+        self.earned *= kept;
+        self.balance = match self.balance {
+            credit if credit > 0.0 => credit * kept,
+            debt => (debt + forgiven).min(0.0),
+        };
+    }
+}

@@ -1,0 +1,101 @@
+//! Which part of one connection's cost was useful, and which was waste.
+//!
+//! Cost is useful once the peer has taken content for it. All else is waste: connecting and saying
+//! nothing, asking for what is not there, never reading, and having bytes fetched only to drop them.
+
+use std::time::Duration;
+
+use ridgeline_proof::Time;
+
+use super::account::{Account, Standing};
+use crate::limits::{CONNECTION_COST, FETCHED_BYTE_COST, WASTE_EARNED};
+
+/// What became of a connection's content since it was last settled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Progress {
+    /// The peer took it.
+    Taken,
+    /// It is on its way, or the peer is kept waiting for it.
+    UnderWay,
+    /// The peer has taken some before, and may go on.
+    Paused,
+    /// The peer takes none, or has gone.
+    Stalled,
+}
+
+/// One connection's record. Amounts are seconds of the edge's time.
+#[derive(Debug)]
+pub struct Conduct {
+    account: Account,
+    /// The cost, the requests and the refusals since it was last settled.
+    fresh: f64,
+    requests: u32,
+    refusals: u32,
+    /// Earlier cost for which no content has been taken yet.
+    unproven: f64,
+    /// Bytes fetched for it, less the bytes that it has been sent since.
+    ahead: u64,
+    /// What was counted as waste while it stalled, and is given back if it goes on.
+    doubted: f64,
+}
+
+impl Default for Conduct {
+    fn default() -> Self {
+        let (account, requests, refusals, unproven, ahead, doubted) = Default::default();
+        let fresh = CONNECTION_COST.as_secs_f64();
+        Self { account, fresh, requests, refusals, unproven, ahead, doubted }
+    }
+}
+
+impl Conduct {
+    /// Notes the worker's time that it took, and the bytes that were fetched or read from disk for it.
+    pub fn note_cost(&mut self, time: Duration, fetched_bytes: u64) {
+        self.fresh += time.as_secs_f64();
+        self.ahead += fetched_bytes;
+    }
+
+    /// Notes content that was handed to the connection.
+    pub fn note_content(&mut self, bytes: u64) {
+        self.ahead = self.ahead.saturating_sub(bytes);
+    }
+
+    /// Notes an ask or an HTTP request.
+    pub fn note_request(&mut self) {
+        self.requests = self.requests.saturating_add(1);
+    }
+
+    /// Notes that a request was for something that is not there.
+    pub fn note_refusal(&mut self) {
+        self.refusals = self.refusals.saturating_add(1);
+    }
+
+    /// Judges what has happened since the last call. Gives the amount for its payer's account.
+    pub fn settle(&mut self, now: Time, progress: Progress) -> f64 {
+        let (fresh, requests) = (std::mem::take(&mut self.fresh), self.requests.max(1));
+        let refused = fresh * (f64::from(self.refusals) / f64::from(requests)).min(1.0);
+        (self.requests, self.refusals) = (0, 0);
+        self.unproven += fresh - refused;
+        let (earned, doubted) = match progress {
+            Progress::Taken => (std::mem::take(&mut self.unproven), 0.0),
+            Progress::UnderWay => (0.0, 0.0),
+            Progress::Paused => (0.0, self.unproven),
+            Progress::Stalled => {
+                (0.0, self.unproven + self.ahead as f64 * FETCHED_BYTE_COST.as_secs_f64())
+            }
+        };
+        // Useful cost earns the more, the less of it goes with refusals.
+        let earned =
+            earned * WASTE_EARNED * if refused > 0.0 { 1.0 - refused / fresh } else { 1.0 };
+        let amount = earned - refused - (doubted - self.doubted);
+        self.doubted = doubted;
+        if amount != 0.0 {
+            self.account.post(now, amount);
+        }
+        amount
+    }
+
+    /// What the connection's own record says of it.
+    pub fn standing(&mut self, now: Time) -> Standing {
+        self.account.standing(now)
+    }
+}

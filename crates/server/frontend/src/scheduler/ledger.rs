@@ -1,0 +1,137 @@
+//! The accounts of addresses and networks, which all of a node's workers share.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+use quick_cache::unsync::Cache;
+use ridgeline_proof::Time;
+
+use super::account::{Account, Standing};
+use super::{Payer, Terms};
+use crate::limits::{
+    ACCOUNTS_MAX, CONNECTION_COST, QUIET_MAX, RATION_MIN, ROUND_TIME, SWEEP_EVERY,
+};
+
+/// The connections that everyone in a prefix may open between them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ration {
+    /// The prefix's first address.
+    pub network: IpAddr,
+    /// Its length.
+    pub prefix_len: u8,
+    /// Connections a second.
+    pub per_second: u32,
+}
+
+/// What to do with a new connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Admission {
+    /// If not, it is closed unread.
+    pub is_admitted: bool,
+    /// News for the kernel's filter, which can then refuse the next ones for less.
+    pub ration: Option<Ration>,
+}
+
+#[derive(Default)]
+struct Entry {
+    account: Account,
+    /// When the connections that it has opened in debt will be within its ration.
+    rationed_until: Time,
+    announced_at: Option<Time>,
+    /// The workers that have served it in this round, and in the one before, as bits.
+    workers: [u64; 2],
+    round: u64,
+}
+
+/// When it is full, the account that has been used least is forgotten.
+pub struct Ledger(Cache<Payer, Entry>);
+
+impl Default for Ledger {
+    fn default() -> Self {
+        Self(Cache::new(ACCOUNTS_MAX))
+    }
+}
+
+impl Ledger {
+    /// Adds what [`Conduct::settle`](super::Conduct::settle) gave to a payer's accounts.
+    pub fn post(&mut self, now: Time, payer: Payer, amount: f64) {
+        let counted = self.with(payer, |entry| entry.account.post(now, amount));
+        if payer.network() != payer {
+            self.with(payer.network(), |entry| entry.account.post(now, counted));
+        }
+    }
+
+    /// The terms on which `worker` serves a connection whose own record says `own`.
+    pub fn terms(&mut self, now: Time, payer: Payer, own: Standing, worker: usize) -> Terms {
+        let round = now.as_nanos() / ROUND_TIME.as_nanos() as u64;
+        let workers = self.with(payer.network(), |entry| {
+            entry.workers = match round.saturating_sub(entry.round) {
+                0 => entry.workers,
+                1 => [0, entry.workers[0]],
+                _ => [0, 0],
+            };
+            entry.round = entry.round.max(round);
+            entry.workers[0] |= 1 << (worker % 64);
+            (entry.workers[0] | entry.workers[1]).count_ones()
+        });
+        let is_debtor = match own {
+            Standing::Unknown => self.debtor(now, payer).is_some(),
+            known => known == Standing::Debtor,
+        };
+        Terms { payer, is_debtor, workers }
+    }
+
+    /// Decides on a connection that comes while the edge is short of something. A debtor may open as
+    /// many as its players' downloads pay for, and never fewer than [`RATION_MIN`] a second.
+    pub fn admit(&mut self, now: Time, payer: Payer) -> Admission {
+        let Some(debtor @ Payer::Prefix(network, prefix_len)) = self.debtor(now, payer) else {
+            return Admission { is_admitted: true, ration: None };
+        };
+        let admission = self.with(debtor, |entry| {
+            let paid_for = entry.account.income().div_duration_f64(CONNECTION_COST) as u32;
+            let per_second = paid_for.saturating_add(RATION_MIN);
+            let until = entry.rationed_until.max(now) + Duration::from_secs(1) / per_second;
+            // The filter only delays a connection, and this ends it, so a crowd gets a long grace.
+            let is_admitted = until - now <= QUIET_MAX;
+            if is_admitted {
+                entry.rationed_until = until;
+            }
+            let is_news = entry.announced_at.is_none_or(|at| now - at >= SWEEP_EVERY);
+            if is_news {
+                entry.announced_at = Some(now);
+            }
+            let ration = is_news.then_some(Ration { network, prefix_len, per_second });
+            Admission { is_admitted, ration }
+        });
+        if !admission.is_admitted {
+            self.post(now, payer, -CONNECTION_COST.as_secs_f64());
+        }
+        admission
+    }
+
+    /// The prefix whose debt a stranger at `payer` shares. An address in good standing shares none.
+    fn debtor(&mut self, now: Time, payer: Payer) -> Option<Payer> {
+        let mut standing = |payer| {
+            self.0.get_mut(&payer).map_or(Standing::Unknown, |mut it| it.account.standing(now))
+        };
+        match (standing(payer), standing(payer.network())) {
+            (Standing::Good, _) => None,
+            (_, Standing::Debtor) => Some(payer.network()),
+            (Standing::Debtor, _) => Some(payer),
+            (Standing::Unknown, _) => None,
+        }
+    }
+
+    fn with<T>(&mut self, payer: Payer, change: impl FnOnce(&mut Entry) -> T) -> T {
+        if let Some(mut entry) = self.0.get_mut(&payer) {
+            return change(&mut entry);
+        }
+        let mut entry = Entry::default();
+        if matches!(payer, Payer::Prefix(..)) && payer.network() == payer {
+            entry.account = Account::of_network();
+        }
+        let result = change(&mut entry);
+        self.0.insert(payer, entry);
+        result
+    }
+}

@@ -1,0 +1,219 @@
+//! A queue that serves the least served network, the least served address in it, and the least served
+//! connection there. Each level is start-time fair queueing (Goyal, Vin and Cheng, 1996).
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::Duration;
+
+use foldhash::fast::RandomState;
+use ridgeline_proof::Time;
+use slab::Slab;
+
+use super::Payer;
+
+/// A connection's place in a [`Line`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Seat(usize);
+
+const ROOT: usize = 0;
+
+/// The root, a network, an address or a connection. What it has been served is in nanoseconds, which
+/// a `u128` cannot run out of.
+#[derive(Default)]
+struct Node {
+    parent: usize,
+    served: u128,
+    /// What its latest child had been served when its turn began. One that has been idle starts
+    /// from here, so nobody saves up turns.
+    clock: u128,
+    /// Its children that wait, in the order in which they will be served.
+    waiting: BTreeSet<Place>,
+    /// Its own place among its parent's.
+    place: Option<Place>,
+    /// The connections at or under it.
+    seats: usize,
+    /// For a connection, its owner's number.
+    flow: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Place {
+    served: u128,
+    arrival: u64,
+    node: usize,
+}
+
+pub(super) struct Line {
+    nodes: Slab<Node>,
+    /// Networks and addresses, by their parent.
+    children: HashMap<(usize, Payer), usize, RandomState>,
+    /// The connections that wait, oldest first.
+    by_arrival: BTreeMap<u64, (Time, Seat)>,
+    arrivals: u64,
+    networks: usize,
+}
+
+impl Default for Line {
+    fn default() -> Self {
+        let (children, by_arrival) = Default::default();
+        let nodes = Slab::from_iter([(ROOT, Node::default())]);
+        Self { nodes, children, by_arrival, arrivals: 0, networks: 0 }
+    }
+}
+
+impl Line {
+    /// Gives a connection a seat, which does not wait yet.
+    pub fn join(&mut self, payer: Payer, flow: usize) -> Seat {
+        let mut parent = ROOT;
+        for key in [payer.network(), payer] {
+            let new = || self.nodes.insert(Node { parent, ..Node::default() });
+            let node = *self.children.entry((parent, key)).or_insert_with(new);
+            self.networks += usize::from(parent == ROOT && self.nodes[node].seats == 0);
+            self.nodes[node].seats += 1;
+            parent = node;
+        }
+        Seat(self.nodes.insert(Node { parent, flow, seats: 1, ..Node::default() }))
+    }
+
+    /// Gives a seat up. Says since when it had waited, if it did.
+    pub fn leave(&mut self, seat: Seat) -> Option<Time> {
+        let since = self.withdraw(seat);
+        let [_, address, network] = self.path(seat);
+        self.nodes.remove(seat.0);
+        self.nodes[address].seats -= 1;
+        self.nodes[network].seats -= 1;
+        self.networks -= usize::from(self.nodes[network].seats == 0);
+        since
+    }
+
+    pub fn wait(&mut self, since: Time, seat: Seat) {
+        if self.nodes[seat.0].place.is_some() {
+            return;
+        }
+        self.arrivals += 1;
+        self.by_arrival.insert(self.arrivals, (since, seat));
+        for node in self.path(seat) {
+            if self.nodes[node].place.is_none() {
+                self.enqueue(node);
+            }
+        }
+    }
+
+    /// Takes the least served connection out of the queue, and gives its owner's number.
+    pub fn take_least_served(&mut self) -> Option<usize> {
+        let mut node = ROOT;
+        while let Some(&first) = self.nodes[node].waiting.first() {
+            if self.nodes[first.node].served > first.served {
+                // It was charged while it waited.
+                self.nodes[node].waiting.remove(&first);
+                self.enqueue(first.node);
+            } else {
+                self.nodes[node].clock = first.served;
+                node = first.node;
+            }
+        }
+        (node != ROOT).then(|| self.take(Seat(node)))
+    }
+
+    /// The same for the connection that has waited longest, if that is at least `wait`.
+    pub fn take_oldest(&mut self, now: Time, wait: Duration) -> Option<usize> {
+        let (_, &(since, seat)) = self.by_arrival.first_key_value()?;
+        (now - since >= wait).then(|| self.take(seat))
+    }
+
+    /// Counts `cost` against the connection, its address and its network.
+    pub fn charge(&mut self, seat: Seat, cost: Duration) {
+        for node in self.path(seat) {
+            self.nodes[node].served += cost.as_nanos();
+        }
+    }
+
+    /// The connections that wait.
+    pub fn waiting(&self) -> usize {
+        self.by_arrival.len()
+    }
+
+    /// The networks that have a connection.
+    pub fn networks(&self) -> usize {
+        self.networks
+    }
+
+    /// The connections of `seat`'s network.
+    pub fn neighbours(&self, seat: Seat) -> usize {
+        let [.., network] = self.path(seat);
+        self.nodes[network].seats
+    }
+
+    /// About how many turns are given from one of `seat`'s to its next.
+    pub fn round(&self, seat: Seat) -> usize {
+        let rivals = |node: usize| {
+            let Node { parent, place, .. } = self.nodes[node];
+            self.nodes[parent].waiting.len() + usize::from(place.is_none())
+        };
+        self.path(seat).into_iter().map(rivals).fold(1, usize::saturating_mul)
+    }
+
+    /// Forgets addresses and networks with no connection, once coming back would gain them nothing.
+    pub fn tidy(&mut self) {
+        let nodes = &mut self.nodes;
+        let is_even = |nodes: &Slab<Node>, node: usize| {
+            let (own, parent) = (&nodes[node], &nodes[nodes[node].parent]);
+            own.seats == 0 && (own.served <= parent.clock || parent.waiting.is_empty())
+        };
+        // The addresses of a network with no connection are all even, so none outlives its network.
+        let even: Vec<_> = self.children.extract_if(|_, node| is_even(nodes, *node)).collect();
+        for (_, node) in even {
+            nodes.remove(node);
+        }
+    }
+
+    fn path(&self, seat: Seat) -> [usize; 3] {
+        let address = self.nodes[seat.0].parent;
+        [seat.0, address, self.nodes[address].parent]
+    }
+
+    fn take(&mut self, seat: Seat) -> usize {
+        self.withdraw(seat);
+        self.nodes[seat.0].flow
+    }
+
+    fn enqueue(&mut self, node: usize) {
+        let Node { parent, served, place, .. } = self.nodes[node];
+        let served = served.max(self.nodes[parent].clock);
+        let arrival = place.map_or(self.arrivals, |place| place.arrival);
+        let place = Place { served, arrival, node };
+        (self.nodes[node].served, self.nodes[node].place) = (served, Some(place));
+        self.nodes[parent].waiting.insert(place);
+    }
+
+    fn withdraw(&mut self, seat: Seat) -> Option<Time> {
+        let (since, _) = self.by_arrival.remove(&self.nodes[seat.0].place?.arrival)?;
+        for node in self.path(seat) {
+            let own = &mut self.nodes[node];
+            if let Some(place) = own.place.take_if(|_| own.waiting.is_empty()) {
+                let parent = own.parent;
+                self.nodes[parent].waiting.remove(&place);
+            }
+        }
+        Some(since)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nothing_is_left_of_payers_who_have_gone() {
+        let mut line = Line::default();
+        let payer = |number: usize| Payer::at([10, 0, number as u8 % 7, number as u8].into());
+        let seats: Vec<_> = (0..100).map(|number| line.join(payer(number), number)).collect();
+        for &seat in &seats {
+            line.wait(Time::ZERO, seat);
+            line.charge(seat, Duration::from_secs(1));
+        }
+        assert_eq!((line.networks(), line.waiting()), (7, 100));
+        assert!(seats.into_iter().all(|seat| line.leave(seat).is_some()));
+        line.tidy();
+        assert_eq!((line.networks(), line.waiting(), line.nodes.len()), (0, 0, 1));
+    }
+}

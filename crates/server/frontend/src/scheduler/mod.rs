@@ -1,0 +1,284 @@
+//! Who is served next, when a worker cannot serve everyone at once. It has no socket and no clock.
+//!
+//! There are two rules.
+//!
+//! 1. Every cost is charged to the [`Payer`] who caused it, and the least served goes next.
+//! 2. A payer whose cost is mostly waste is in debt. While the edge is short of anything, debtors
+//!    get a small part of it between them, and their new connections are rationed.
+//!
+//! A [`Conduct`] tells a connection's waste from its useful cost, the [`Ledger`] adds that up by
+//! address and network, and gives the [`Terms`] on which a worker's [`Scheduler`] serves it. The
+//! driver calls [`Scheduler::wait`] for a connection that wants to do something, gives out each
+//! [`Scheduler::next_turn`], reports what it cost with [`Scheduler::charge`], and calls
+//! [`Scheduler::tick`] a few times a second.
+
+mod account;
+mod conduct;
+mod ledger;
+mod line;
+mod payer;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use ridgeline_proof::Time;
+use ridgeline_proof::limits::SEGMENT_BYTES;
+use slab::Slab;
+
+pub use self::account::Standing;
+pub use self::conduct::{Conduct, Progress};
+pub use self::ledger::{Admission, Ledger, Ration};
+use self::line::{Line, Seat};
+pub use self::payer::Payer;
+use crate::limits::{
+    BURST, BYTES_PER_NANOSECOND, DEBT_FORGIVEN_IN, DEBTORS_ONE_IN, FETCHED_BYTE_COST,
+    OVERDUE_ONE_IN, ROUND_TIME, TICKET_WEIGHT, TURN_BYTES_MIN, TURN_WAIT_MAX,
+};
+
+/// How a connection is served.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Terms {
+    /// Who pays.
+    pub payer: Payer,
+    /// Whether it waits with the debtors.
+    pub is_debtor: bool,
+    /// The workers that serve its network. Each charges for all, so more of them give it no more.
+    pub workers: u32,
+}
+
+/// What a connection has used.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cost {
+    /// The worker's time.
+    pub time: Duration,
+    /// Bytes for the uplink.
+    pub sent_bytes: u64,
+    /// Bytes fetched from a parent or read from a disk, with the memory that they take.
+    pub fetched_bytes: u64,
+}
+
+/// A connection that a [`Scheduler`] knows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FlowId(usize);
+
+struct Flow<T> {
+    owner: T,
+    terms: Terms,
+    seat: Seat,
+    /// The longest turn that it has a use for.
+    wanted: usize,
+    /// What its turns were expected to cost, and have yet to.
+    prepaid: Duration,
+}
+
+/// One worker's turns. Each connection has a `T`, by which the driver knows it.
+pub struct Scheduler<T> {
+    flows: Slab<Flow<T>>,
+    players: Line,
+    debtors: Line,
+    /// The uplink's time for a byte, in seconds. Zero if its rate is not known.
+    sent_byte_cost: f64,
+    /// When debtors will have had no more than their part.
+    debtors_due: Time,
+    /// The bytes that overdue connections may be given out of turn.
+    overdue_room: usize,
+    short_until: Time,
+    /// Bytes a second, while a queue stands.
+    rate: Option<f64>,
+    period: Period,
+}
+
+/// What has happened since the last tick.
+#[derive(Default)]
+struct Period {
+    since: Time,
+    cost: Duration,
+    given_bytes: usize,
+    has_emptied: bool,
+}
+
+impl<T> Scheduler<T> {
+    /// `uplink` is in bytes a second.
+    pub fn new(now: Time, uplink: Option<f64>) -> Self {
+        Self {
+            flows: Slab::new(),
+            players: Line::default(),
+            debtors: Line::default(),
+            sent_byte_cost: uplink.map_or(0.0, f64::recip),
+            debtors_due: now,
+            overdue_room: 0,
+            short_until: now,
+            rate: None,
+            period: Period { since: now, ..Period::default() },
+        }
+    }
+
+    /// Adds a connection.
+    pub fn open(&mut self, terms: Terms, owner: T) -> FlowId {
+        let id = self.flows.vacant_key();
+        let seat = self.line_mut(terms).join(terms.payer, id);
+        FlowId(self.flows.insert(Flow { owner, terms, seat, wanted: 0, prepaid: Duration::ZERO }))
+    }
+
+    /// Removes one.
+    pub fn close(&mut self, id: FlowId) {
+        let Flow { terms, seat, .. } = self.flows.remove(id.0);
+        self.line_mut(terms).leave(seat);
+    }
+
+    /// Changes a connection's terms. If it waits, it goes on waiting.
+    pub fn set_terms(&mut self, now: Time, id: FlowId, terms: Terms) {
+        let flow = &mut self.flows[id.0];
+        let (before, seat) = (std::mem::replace(&mut flow.terms, terms), flow.seat);
+        if (before.payer, before.is_debtor) != (terms.payer, terms.is_debtor) {
+            let was_waiting = self.line_mut(before).leave(seat).is_some();
+            let seat = self.line_mut(terms).join(terms.payer, id.0);
+            self.flows[id.0].seat = seat;
+            if was_waiting {
+                self.line_mut(terms).wait(now, seat);
+            }
+        }
+    }
+
+    /// Puts a connection in line for a turn of up to `wanted` bytes.
+    pub fn wait(&mut self, now: Time, id: FlowId, wanted: usize) {
+        self.flows[id.0].wanted = wanted;
+        let Flow { terms, seat, .. } = self.flows[id.0];
+        self.line_mut(terms).wait(now, seat);
+    }
+
+    /// Whose turn it is, and the bytes that it may send.
+    pub fn next_turn(&mut self, now: Time) -> Option<(&T, usize)> {
+        let (id, bytes) = self.choose(now)?;
+        // The charge comes at once, or one payer's connections would take all turns before it did.
+        let time = Duration::from_nanos((bytes / BYTES_PER_NANOSECOND) as u64);
+        let expected = self.total(Cost { time, sent_bytes: bytes as u64, fetched_bytes: 0 });
+        let unused = std::mem::replace(&mut self.flows[id].prepaid, expected);
+        self.bill(now, id, expected.saturating_sub(unused));
+        self.period.given_bytes += bytes;
+        Some((&self.flows[id].owner, bytes))
+    }
+
+    /// When a debtor that waits will be due a turn.
+    pub fn wake_at(&self) -> Option<Time> {
+        (self.debtors.waiting() > 0).then_some(self.debtors_due.min(self.short_until))
+    }
+
+    /// Charges a connection's payer.
+    pub fn charge(&mut self, now: Time, id: FlowId, cost: Cost) {
+        let cost = self.total(cost);
+        let prepaid = &mut self.flows[id.0].prepaid;
+        let covered = cost.min(*prepaid);
+        *prepaid -= covered;
+        self.period.cost += cost;
+        if cost > covered {
+            self.bill(now, id.0, cost - covered);
+        }
+    }
+
+    /// Counts time that no open connection can be charged for.
+    pub fn note_overhead(&mut self, time: Duration) {
+        self.period.cost += time;
+    }
+
+    /// Takes stock. `has_backlog` says that misses queue for a parent, the disk or memory.
+    pub fn tick(&mut self, now: Time, has_backlog: bool) {
+        let has_emptied = self.players.waiting() == 0;
+        let next = Period { since: now, has_emptied, ..Period::default() };
+        let period = std::mem::replace(&mut self.period, next);
+        let elapsed = now - period.since;
+        let has_stood = !(period.has_emptied || has_emptied) && period.given_bytes > 0;
+        self.rate = has_stood.then(|| period.given_bytes as f64 / elapsed.as_secs_f64());
+        if has_stood || has_backlog || period.cost > elapsed / 2 {
+            // Holding debtors back ends the shortage, so it counts for as long as a debt does.
+            self.short_until = now + DEBT_FORGIVEN_IN;
+        }
+        self.players.tidy();
+        self.debtors.tidy();
+    }
+
+    /// Whether something has lately been scarce.
+    pub fn is_short(&self, now: Time) -> bool {
+        now < self.short_until
+    }
+
+    /// How long a connection would wait between turns, if they were the shortest.
+    pub fn expected_wait(&self, id: FlowId) -> Duration {
+        let Flow { terms, seat, .. } = self.flows[id.0];
+        let Some(rate) = self.rate.filter(|_| !terms.is_debtor) else { return Duration::ZERO };
+        let in_turn = self.players.round(seat).saturating_mul(TURN_BYTES_MIN);
+        let overdue = self.players.waiting() * OVERDUE_ONE_IN * SEGMENT_BYTES;
+        Duration::from_secs_f64(in_turn.min(overdue) as f64 / rate)
+    }
+
+    /// Whether a connection's next turn may be more than `wait` away.
+    pub fn may_wait_over(&self, id: FlowId, wait: Duration) -> bool {
+        let Flow { terms, seat, wanted, .. } = self.flows[id.0];
+        let round_bytes = || self.players.round(seat).saturating_mul(wanted) as f64;
+        terms.is_debtor || self.rate.is_some_and(|rate| round_bytes() > rate * wait.as_secs_f64())
+    }
+
+    /// The connections that this one's network has here, of those with its standing.
+    pub fn neighbours(&self, id: FlowId) -> usize {
+        let Flow { terms, seat, .. } = self.flows[id.0];
+        if terms.is_debtor { &self.debtors } else { &self.players }.neighbours(seat)
+    }
+
+    fn choose(&mut self, now: Time) -> Option<(usize, usize)> {
+        let shortest = |id| (id, TURN_BYTES_MIN);
+        if self.debtors_due <= now
+            && let Some(id) = self.debtors.take_least_served()
+        {
+            return Some(shortest(id));
+        }
+        // However many share its address, a download that has begun keeps moving.
+        if self.overdue_room >= SEGMENT_BYTES
+            && let Some(id) = self.players.take_oldest(now, TURN_WAIT_MAX)
+        {
+            self.overdue_room -= SEGMENT_BYTES;
+            return Some((id, SEGMENT_BYTES));
+        }
+        if let Some(id) = self.players.take_least_served() {
+            let bytes = self.turn_bytes(&self.flows[id]);
+            self.overdue_room = self.overdue_room.min(SEGMENT_BYTES) + bytes / (OVERDUE_ONE_IN - 1);
+            return Some((id, bytes));
+        }
+        self.period.has_emptied = true;
+        if self.is_short(now) { None } else { self.debtors.take_least_served().map(shortest) }
+    }
+
+    /// Long turns are cheaper, and short ones keep a long line moving.
+    fn turn_bytes(&self, flow: &Flow<T>) -> usize {
+        let fits =
+            |rate: f64| rate * ROUND_TIME.as_secs_f64() / self.players.round(flow.seat) as f64;
+        self.rate
+            .map_or(usize::MAX, |rate| fits(rate) as usize)
+            .min(flow.wanted)
+            .max(TURN_BYTES_MIN)
+    }
+
+    /// All costs are times, so whichever resource is scarce weighs the most.
+    fn total(&self, Cost { time, sent_bytes, fetched_bytes }: Cost) -> Duration {
+        let sending = sent_bytes as f64 * self.sent_byte_cost;
+        let fetching = fetched_bytes as f64 * FETCHED_BYTE_COST.as_secs_f64();
+        time + Duration::from_nanos(((sending + fetching) * 1e9) as u64)
+    }
+
+    fn bill(&mut self, now: Time, id: usize, cost: Duration) {
+        let Flow { terms, seat, .. } = self.flows[id];
+        let weight = if matches!(terms.payer, Payer::Ticket(_)) { TICKET_WEIGHT } else { 1 };
+        self.line_mut(terms).charge(seat, cost * terms.workers / weight);
+        if terms.is_debtor {
+            // A few debtors among many players share less, so that debt is never the better place.
+            let outnumbered = (self.players.networks() / self.debtors.networks()).max(1) as u32;
+            let pause = cost.saturating_mul(outnumbered.saturating_mul(DEBTORS_ONE_IN));
+            let idle_since = Time::ZERO + (now - Time::ZERO).saturating_sub(BURST);
+            self.debtors_due = (self.debtors_due.max(idle_since) + pause).min(now + TURN_WAIT_MAX);
+        }
+    }
+
+    fn line_mut(&mut self, terms: Terms) -> &mut Line {
+        if terms.is_debtor { &mut self.debtors } else { &mut self.players }
+    }
+}

@@ -1,0 +1,245 @@
+//! The rules as properties, with one bot among many players and the other way round.
+
+use std::net::{IpAddr, Ipv6Addr};
+
+use proptest::prelude::*;
+
+use super::*;
+use crate::limits::{CONNECTION_COST, RATION_MIN, SWEEP_EVERY, TURN_BYTES_MAX, WASTE_ALLOWED};
+
+/// 1 Gbit/s.
+const UPLINK: f64 = 125e6;
+
+fn at(network: u32, host: u8) -> Terms {
+    let [_, _, high, low] = network.to_be_bytes();
+    Terms { payer: Payer::at([10, high, low, host].into()), is_debtor: false, workers: 1 }
+}
+
+/// Players who each have a network, from number 1,000 on.
+fn players(count: u32) -> impl Iterator<Item = Terms> {
+    (0..count).map(|number| at(1000 + number, 1))
+}
+
+/// What each connection got from a full uplink, when all wanted as much as they could have.
+struct Outcome {
+    bytes: Vec<usize>,
+    longest_wait: Vec<Duration>,
+}
+
+impl Outcome {
+    fn of(connections: impl IntoIterator<Item = Terms>) -> Self {
+        let (mut now, mut next_tick) = (Time::ZERO, Time::ZERO + SWEEP_EVERY);
+        let mut scheduler = Scheduler::new(now, Some(UPLINK));
+        let open = |(number, terms)| {
+            let flow = scheduler.open(terms, number);
+            scheduler.wait(now, flow, 2 * TURN_BYTES_MIN);
+            (flow, now)
+        };
+        let mut flows: Vec<_> = connections.into_iter().enumerate().map(open).collect();
+        let (mut bytes, mut longest_wait) =
+            (vec![0; flows.len()], vec![Duration::ZERO; flows.len()]);
+        let (settled, end) = (Time::ZERO + 5 * ROUND_TIME, Time::ZERO + 35 * ROUND_TIME);
+        while now < end {
+            let Some((&number, turn)) = scheduler.next_turn(now) else {
+                now += BURST;
+                continue;
+            };
+            let (flow, since) = flows[number];
+            if now >= settled {
+                bytes[number] += turn;
+                longest_wait[number] = longest_wait[number].max(now - since);
+            }
+            now += Duration::from_secs_f64(turn as f64 / UPLINK);
+            scheduler.charge(now, flow, Cost { sent_bytes: turn as u64, ..Cost::default() });
+            scheduler.wait(now, flow, TURN_BYTES_MAX);
+            flows[number].1 = now;
+            if now >= next_tick {
+                scheduler.tick(now, false);
+                next_tick = now + SWEEP_EVERY;
+            }
+        }
+        for (longest, (_, since)) in longest_wait.iter_mut().zip(flows) {
+            *longest = (now - since).max(*longest);
+        }
+        Self { bytes, longest_wait }
+    }
+
+    /// The share of the first `count` connections together.
+    fn share(&self, count: usize) -> f64 {
+        self.bytes[..count].iter().sum::<usize>() as f64 / self.bytes.iter().sum::<usize>() as f64
+    }
+}
+
+fn crowds() -> impl Strategy<Value = u32> {
+    prop_oneof![Just(1), 2..1000_u32, Just(1000)]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    #[test]
+    fn nobody_gains_by_misbehaving(bots in crowds(), others in crowds()) {
+        let share = |is_debtor| {
+            let all = (0..bots).map(|number| Terms { is_debtor, ..at(number, 1) });
+            Outcome::of(all.chain(players(others))).share(bots as usize)
+        };
+        let in_debt = share(true);
+        prop_assert!(in_debt > 0.0 && in_debt < share(false) / 2.0, "{in_debt}");
+        prop_assert!(in_debt < 1.2 / f64::from(DEBTORS_ONE_IN), "{in_debt}");
+    }
+
+    #[test]
+    fn more_connections_or_addresses_gain_only_what_keeps_them_alive(
+        connections in crowds(),
+        addresses in 1..=256_u32,
+        others in crowds(),
+    ) {
+        let own = (0..connections).map(|number| at(0, (number % addresses) as u8));
+        let share = Outcome::of(own.chain(players(others))).share(connections as usize);
+        let alive = f64::from(connections) * SEGMENT_BYTES as f64 / TURN_WAIT_MAX.as_secs_f64();
+        let alive = (alive / UPLINK).min(1.0 / OVERDUE_ONE_IN as f64);
+        prop_assert!(share < 1.1 * alive.max(1.0 / f64::from(others + 1)), "{share}");
+    }
+
+    #[test]
+    fn a_bot_does_not_crowd_out_its_neighbour(connections in 1..100_u32, others in 0..20_u32) {
+        let bot = (0..connections).map(|_| at(0, 2));
+        let outcome = Outcome::of([at(0, 1)].into_iter().chain(bot).chain(players(others)));
+        prop_assert!(outcome.share(1) > 0.05 / f64::from(others + 1), "{}", outcome.share(1));
+        prop_assert!(outcome.longest_wait[0] < 2 * TURN_WAIT_MAX);
+    }
+
+    #[test]
+    fn players_behind_one_address_all_keep_moving(behind in crowds(), others in crowds()) {
+        let outcome = Outcome::of((0..behind).map(|_| at(0, 1)).chain(players(others)));
+        let longest = outcome.longest_wait.iter().max().unwrap();
+        prop_assert!(*longest < Duration::from_secs(5), "{longest:?}");
+    }
+}
+
+#[test]
+fn an_ipv6_48_has_one_share() {
+    let payer = |subnet| Payer::at(IpAddr::V6(Ipv6Addr::new(0x2001, 0xdb8, 1, subnet, 0, 0, 0, 1)));
+    let own = (0..200).map(|subnet| Terms { payer: payer(subnet), ..at(0, 0) });
+    assert!((0.09..0.11).contains(&Outcome::of(own.chain(players(9))).share(200)));
+}
+
+#[test]
+fn a_ticket_has_its_weight_however_few_have_one() {
+    let ticket = Terms { payer: Payer::Ticket(1), ..at(0, 0) };
+    let share = Outcome::of([ticket].into_iter().chain(players(192))).share(1);
+    assert!((0.035..0.045).contains(&share), "{share}");
+}
+
+#[test]
+fn a_network_on_four_workers_gets_a_quarter_share_from_each() {
+    let share = Outcome::of([Terms { workers: 4, ..at(0, 1) }, at(1, 1)]).share(1);
+    assert!((0.19..0.21).contains(&share), "{share}");
+}
+
+#[test]
+fn a_newcomer_goes_ahead_of_those_who_have_been_served() {
+    let mut scheduler = Scheduler::new(Time::ZERO, None);
+    let flows: Vec<_> = players(100).map(|terms| scheduler.open(terms, "old")).collect();
+    for _ in 0..2 {
+        flows.iter().for_each(|&flow| scheduler.wait(Time::ZERO, flow, TURN_BYTES_MAX));
+        while scheduler.next_turn(Time::ZERO).is_some() {}
+        let cost = Cost { time: BURST, ..Cost::default() };
+        flows.iter().for_each(|&flow| scheduler.charge(Time::ZERO, flow, cost));
+    }
+    let new = scheduler.open(at(0, 1), "new");
+    flows.iter().chain([&new]).for_each(|&flow| scheduler.wait(Time::ZERO, flow, TURN_BYTES_MAX));
+    assert_eq!(scheduler.next_turn(Time::ZERO), Some((&"new", TURN_BYTES_MAX)));
+}
+
+#[test]
+fn a_debtor_is_not_held_back_while_nothing_is_short() {
+    let mut scheduler = Scheduler::new(Time::ZERO, None);
+    let flow = scheduler.open(Terms { is_debtor: true, ..at(0, 1) }, ());
+    let is_served = |scheduler: &mut Scheduler<()>| {
+        scheduler.charge(Time::ZERO, flow, Cost { time: BURST, ..Cost::default() });
+        scheduler.wait(Time::ZERO, flow, 0);
+        scheduler.next_turn(Time::ZERO).is_some()
+    };
+    assert!(is_served(&mut scheduler));
+    scheduler.tick(Time::ZERO, true);
+    assert!(!is_served(&mut scheduler));
+    assert!(scheduler.next_turn(scheduler.wake_at().unwrap()).is_some());
+}
+
+/// Posts `count` connections that did nothing.
+fn waste(ledger: &mut Ledger, now: Time, terms: Terms, count: usize) {
+    for _ in 0..count {
+        ledger.post(now, terms.payer, Conduct::default().settle(now, Progress::Stalled));
+    }
+}
+
+fn is_debtor(ledger: &mut Ledger, now: Time, terms: Terms) -> bool {
+    ledger.terms(now, terms.payer, Standing::Unknown, 0).is_debtor
+}
+
+#[test]
+fn a_few_junk_connections_cost_nothing_and_debt_is_forgiven() {
+    let (mut ledger, now) = (Ledger::default(), Time::ZERO);
+    waste(&mut ledger, now, at(0, 1), 10);
+    assert!(!is_debtor(&mut ledger, now, at(0, 1)));
+    waste(&mut ledger, now, at(0, 1), 100_000);
+    assert!(is_debtor(&mut ledger, now, at(0, 1)));
+    assert!(!is_debtor(&mut ledger, now + DEBT_FORGIVEN_IN, at(0, 1)));
+}
+
+#[test]
+fn one_bot_does_not_put_its_network_in_debt_and_many_do() {
+    let (mut ledger, mut now) = (Ledger::default(), Time::ZERO);
+    for _ in 0..1000 {
+        now += SWEEP_EVERY;
+        waste(&mut ledger, now, at(0, 1), 100);
+        assert!(!is_debtor(&mut ledger, now, at(0, 2)));
+    }
+    (0..=255).for_each(|host| waste(&mut ledger, now, at(1, host), 1));
+    assert!(is_debtor(&mut ledger, now, at(1, 7)) && !is_debtor(&mut ledger, now, at(2, 7)));
+    assert!(!ledger.terms(now, at(1, 7).payer, Standing::Good, 0).is_debtor);
+}
+
+#[test]
+fn a_debtor_may_open_as_many_connections_as_its_players_pay_for() {
+    let admitted_in_a_second = |income: Duration| {
+        let (mut ledger, terms, mut admitted) = (Ledger::default(), at(0, 1), 0);
+        for millis in 0..200_000 {
+            let now = Time::ZERO + Duration::from_millis(millis);
+            ledger.post(now, terms.payer, income.as_secs_f64() / 1000.0);
+            waste(&mut ledger, now, terms, 1);
+            admitted += u32::from(ledger.admit(now, terms.payer).is_admitted && millis >= 100_000);
+        }
+        admitted / 100
+    };
+    assert_eq!(admitted_in_a_second(Duration::ZERO), RATION_MIN);
+    assert!((95..110).contains(&admitted_in_a_second(100 * CONNECTION_COST)));
+}
+
+#[test]
+fn what_is_fetched_and_dropped_is_waste_and_what_is_taken_late_is_not() {
+    let fetched = || {
+        let mut conduct = Conduct::default();
+        conduct.note_cost(Duration::ZERO, 4 << 20);
+        assert_eq!(conduct.settle(Time::ZERO, Progress::UnderWay), 0.0);
+        let doubted = conduct.settle(Time::ZERO, Progress::Stalled);
+        (conduct, doubted)
+    };
+    let (mut conduct, doubted) = fetched();
+    assert!(-doubted > WASTE_ALLOWED.as_secs_f64());
+    assert_eq!(conduct.standing(Time::ZERO), Standing::Debtor);
+    assert!(doubted + conduct.settle(Time::ZERO, Progress::Taken) > 0.0);
+    assert_eq!(conduct.standing(Time::ZERO), Standing::Good);
+}
+
+#[test]
+fn a_little_content_does_not_pay_for_many_false_names() {
+    let amount = |refusals| {
+        let mut conduct = Conduct::default();
+        (0..100).for_each(|_| conduct.note_request());
+        (0..refusals).for_each(|_| conduct.note_refusal());
+        conduct.settle(Time::ZERO, Progress::Taken)
+    };
+    assert!(amount(75) < 0.0 && amount(50) > 0.0);
+}
