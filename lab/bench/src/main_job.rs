@@ -18,6 +18,8 @@ use ridgeline_traffic::trial::{Comparison, Trial};
 use ridgeline_traffic::{http, native, rig};
 use serde::Serialize;
 
+use crate::peers::Defended;
+
 /// Old and new commits are compared with these options, so none may change its meaning.
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -78,6 +80,9 @@ pub struct Args {
     /// How they download
     #[arg(long, value_enum, default_value_t = Via::Direct)]
     via: Via,
+    /// Put a defended nginx in the edge's place; players must use plain HTTP or HTTPS
+    #[arg(long)]
+    nginx: bool,
     /// Give each of them a ticket
     #[arg(long)]
     tickets: bool,
@@ -147,6 +152,7 @@ pub fn run(args: &Args, step: Steps<'_>) -> Result<Report> {
     ensure!((0.0..=10.0).contains(&args.skew), "--skew must be from 0 to 10");
     let plain = matches!(args.via, Via::PlainHttp | Via::PlainHttps);
     ensure!(!plain || args.target == Target::Edge, "a core serves no ordinary HTTP");
+    ensure!(plain || !args.nginx, "--nginx needs --via plain-http or plain-https");
     let needed = if args.no_flood { 0 } else { attack::cores_for(&args.streams) };
     let attackers = args.attack_cores.unwrap_or(needed);
     let needs = Needs { server: args.workers, attackers, cached: args.cache == Cache::Warm };
@@ -161,29 +167,34 @@ pub fn run(args: &Args, step: Steps<'_>) -> Result<Report> {
     let role = if args.target == Target::Edge { Role::Edge } else { Role::Core };
     let ticket_keys = format!("udp.ticket_keys = [\"{}\"]", native::login_key().public());
     let settings = [&[ticket_keys], &args.settings[..]].concat();
-    let stage = Stage::start_shaped(venue, role, &settings, |plan| {
+    let mut stage = Stage::start_shaped(venue, role, &settings, |plan| {
         let parent = if role == Role::Edge { "core" } else { "origin" };
         let limit = |rate| Tweak::settings(parent, &format!("udp.uplink_mbit = {rate}"));
         plan.tweaks.extend(args.parent_uplink.map(limit));
     })?;
+    let share_address = args.players_per_address > 1;
+    let nginx = args.nginx.then(|| Defended::start(&mut stage, &cores.server, share_address));
+    let nginx = nginx.transpose()?;
+    let server = nginx.as_ref().map_or(Ok(vec![stage.target().pid]), Defended::pids)?;
     let sharing = |players: Players<http::HttpPlayer>| -> Players<_> {
         let per_address = args.players_per_address;
         Arc::new(move |number| players(number / per_address))
     };
     let (edge, tls) = (stage.target(), Some(&stage.certificate));
     let client = |via| native::players(&stage, habits(args, via));
+    let measured = (&stage, &server[..]);
     let comparison = match args.via {
-        Via::Direct => compare(args, &stage, &client(native::Via::Direct)?, step),
-        Via::Http => compare(args, &stage, &client(native::Via::Http)?, step),
+        Via::Direct => compare(args, measured, &client(native::Via::Direct)?, step),
+        Via::Http => compare(args, measured, &client(native::Via::Http)?, step),
         Via::PlainHttp => compare(
             args,
-            &stage,
+            measured,
             &sharing(http::players(edge.http.context("no HTTP")?, None)),
             step,
         ),
         Via::PlainHttps => compare(
             args,
-            &stage,
+            measured,
             &sharing(http::players(edge.https.context("no HTTPS")?, tls)),
             step,
         ),
@@ -203,7 +214,7 @@ fn habits(args: &Args, via: native::Via) -> native::Habits {
 
 fn compare<P: Player>(
     args: &Args,
-    stage: &Stage,
+    (stage, server): (&Stage, &[u32]),
     players: &Players<P>,
     step: Steps<'_>,
 ) -> Result<Comparison> {
@@ -211,8 +222,9 @@ fn compare<P: Player>(
     let prepare = |label| {
         step("publishing")?;
         let library = Library::new(label, args.files, &args.file_size, args.skew);
+        let window = Duration::from_secs(args.seconds as u64);
         let trial =
-            stage.publish(library, args.players, Duration::from_secs(args.seconds as u64))?;
+            Trial { server: server.into(), ..stage.publish(library, args.players, window)? };
         if args.cache == Cache::Warm {
             trial.warm(players)?;
         }

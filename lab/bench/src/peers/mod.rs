@@ -2,6 +2,7 @@
 
 mod chart;
 mod daemon;
+mod defended;
 mod iroh;
 mod nginx;
 mod page_cache;
@@ -16,6 +17,7 @@ use anyhow::{Result, bail, ensure};
 use ridgeline_traffic::options::{Steps, or_all, within};
 use ridgeline_traffic::rig;
 
+pub(crate) use self::defended::Defended;
 pub use self::results::Results;
 use self::round::Round;
 use self::work::{Server, Work};

@@ -89,7 +89,7 @@ pub(super) fn drop_udp(rig: &Rig) -> Result<()> {
     ))
 }
 
-fn start(stage: &Stage, place: &Place, site: &str) -> Result<(Daemon, SocketAddr)> {
+pub(super) fn start(stage: &Stage, place: &Place, site: &str) -> Result<(Daemon, SocketAddr)> {
     // Workers that became `nobody` could not enter the scratch folder.
     let user = if rustix::process::geteuid().is_root() { "user root;" } else { "" };
     let temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
