@@ -266,7 +266,7 @@ fn an_edge_whose_cores_are_all_gone_fetches_through_another_region() {
 }
 
 #[test]
-fn a_crowd_behind_a_slow_origin_is_served_in_full_or_refused_at_once() {
+fn a_crowd_behind_a_slow_origin_is_served_in_full() {
     let overlay = start(|plan| {
         plan.origins = 1;
         plan.tweaks.push(Tweak::settings("origin", "udp.uplink_mbit = 50"));
@@ -289,6 +289,5 @@ fn a_crowd_behind_a_slow_origin_is_served_in_full_or_refused_at_once() {
         let crowd: Vec<_> = (0..100).map(|number| scope.spawn(move || is_served(number))).collect();
         crowd.into_iter().filter_map(|player| player.join().unwrap().then_some(())).count()
     });
-    assert_eq!(served + count(&overlay, "edge-0", "serve_turned_away"), 100);
-    assert!(served >= 20 && count(&overlay, "edge-0", "relay_fetches_failed") == 0, "{served}");
+    assert_eq!((served, count(&overlay, "edge-0", "relay_fetches_failed")), (100, 0));
 }

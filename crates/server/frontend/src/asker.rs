@@ -33,6 +33,7 @@ impl Asker {
         let flow = local.turns.scheduler_mut().open(terms, Rc::clone(&credit));
         let cost = Cost { time: CONNECTION_COST, ..Cost::default() };
         local.turns.scheduler_mut().charge(now, flow, cost);
+        local.shared.metrics.serve.debtors.inc_by(terms.is_debtor.into());
         let (conduct, content, has_run) = Default::default();
         Self { local, flow, credit, terms: terms.into(), conduct, content, has_run }
     }
@@ -99,6 +100,13 @@ impl Asker {
         self.conduct.borrow_mut().note_refusal();
     }
 
+    /// Notes that the node could not answer a request just now.
+    pub fn note_failure(&self) {
+        if self.is_debtor() {
+            self.local.shared.metrics.serve.debtor_refusals.inc();
+        }
+    }
+
     pub fn note_content(&self, bytes: usize) {
         self.spend(bytes);
         self.content.update(|content| content + bytes as u64);
@@ -145,6 +153,8 @@ impl Asker {
             self.credit.forfeit();
         }
         if terms != before {
+            let change = i64::from(terms.is_debtor) - i64::from(before.is_debtor);
+            self.local.shared.metrics.serve.debtors.inc_by(change);
             self.local.turns.set_terms(now, self.flow, terms);
         }
     }
@@ -153,5 +163,6 @@ impl Asker {
 impl Drop for Asker {
     fn drop(&mut self) {
         self.local.turns.scheduler_mut().close(self.flow);
+        self.local.shared.metrics.serve.debtors.dec_by(self.is_debtor().into());
     }
 }

@@ -31,6 +31,8 @@ pub(crate) struct Connection {
     pub kept_waiting: Cell<bool>,
     /// It speaks plain HTTP, whose clients cannot resume elsewhere.
     pub is_http: Cell<bool>,
+    /// It has made a valid request.
+    pub has_asked: Cell<bool>,
     metrics: PortMetrics,
     /// The content that the peer is known to have taken.
     taken: Cell<u64>,
@@ -59,6 +61,7 @@ impl Connection {
             sender: Sender::new(local.clone(), stream, protocol, now),
             kept_waiting: false.into(),
             is_http: (!matches!(protocol, Protocol::Asks)).into(),
+            has_asked: false.into(),
             metrics,
             taken: Cell::new(0),
             acknowledged: Cell::new(0),
@@ -125,7 +128,7 @@ impl Connection {
         let must_wait = self.asker.expected_wait() > patience
             || (!self.is_http.get() && reader.is_overloaded() && !reader.has(&listed.file, span));
         if must_wait && !self.asker.is_member() {
-            shared.metrics.serve.turned_away.inc();
+            shared.metrics.serve.turned_away.inc_by((!self.asker.is_debtor()).into());
             return Err(Refusal::Busy);
         }
         Ok(())
@@ -224,6 +227,7 @@ impl Drop for Connection {
         }
         self.asker.settle(now, Progress::Stalled);
         self.metrics.connections.dec();
+        self.metrics.silent.inc_by((!self.has_asked.get()).into());
         if let Some(reason) = cut {
             self.metrics.cut(reason);
         }

@@ -47,6 +47,8 @@ metrics! {
     pub(crate) struct PortMetrics {
         /// Connections accepted.
         accepted: Counter,
+        /// Connections that ended without one valid request.
+        silent: Counter,
         /// Connections open.
         connections: Gauge,
         /// Bytes written to connections.
@@ -75,8 +77,12 @@ metrics! {
         content_bytes: HotCounter,
         /// Asks received from players and child relays.
         asks: HotCounter,
-        /// Downloads refused at their start because the node was past its capacity.
+        /// Downloads refused at their start because the node was past its capacity, except debtors'.
         turned_away: Counter,
+        /// Those answers of "busy", "unavailable", 503 and 504 that went to debtors.
+        debtor_refusals: HotCounter,
+        /// Connections whose payer is in debt.
+        debtors: Gauge,
         /// Tickets shown, by result.
         tickets: Labelled,
     }
@@ -111,8 +117,8 @@ impl Metrics {
         self.http.responses.get_or_create(&[("status", status.as_u16())]).inc();
     }
 
-    pub fn count_refusal(&self, why: Refusal) {
-        self.refusals.get_or_create(&[("reason", why.into())]).inc();
+    pub fn count_refusal(&self, reason: &'static str) {
+        self.refusals.get_or_create(&[("reason", reason)]).inc();
     }
 
     pub fn count_ticket(&self, is_good: bool) {

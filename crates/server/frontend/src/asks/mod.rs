@@ -92,10 +92,11 @@ fn admit(connection: &Connection, credential: Bytes) -> Result<(), Refusal> {
 }
 
 fn refuse(to: &Connection, output: &mut Output, id: u32, why: Refusal) {
-    if matches!(why, Refusal::NotFound | Refusal::Revoked | Refusal::PastEnd | Refusal::Stale) {
-        to.asker.note_refusal();
+    match why {
+        Refusal::Busy | Refusal::Unavailable => to.asker.note_failure(),
+        _ => to.asker.note_refusal(),
     }
-    to.shared().metrics.count_refusal(why);
+    to.shared().metrics.count_refusal(why.into());
     output.signal(Header::refused(id, why));
 }
 
@@ -205,7 +206,9 @@ impl<'a> Session<'a> {
                     }
                 }
                 Request::Unknown(id) => {
-                    refuse(self.connection, &mut self.output, id, Refusal::Unavailable);
+                    self.connection.asker.note_refusal();
+                    self.connection.shared().metrics.count_refusal("unknown_ask");
+                    self.output.signal(Header::refused(id, Refusal::Unavailable));
                 }
                 Request::Cancel(id) => {
                     self.files.retain(|(open, ..)| *open != id);
@@ -219,6 +222,7 @@ impl<'a> Session<'a> {
     fn take_ask(&mut self, cx: &mut Context, now: Time, id: u32, ask: Ask) {
         let (connection, directory) = (self.connection, self.connection.directory());
         connection.shared().metrics.serve.asks.inc();
+        connection.has_asked.set(true);
         let Ask::Run { name, span } = ask else {
             let mut record = directory.record(now, ask, connection.asker.priority());
             match record.poll_unpin(cx) {

@@ -24,6 +24,7 @@ const METHODS: &str = "GET, HEAD, OPTIONS";
 pub(crate) type Response = hyper::Response<Body>;
 
 pub(crate) async fn respond(connection: &Rc<Connection>, request: Request<Incoming>) -> Response {
+    connection.has_asked.set(true);
     connection.kept_waiting.set(true);
     poll_fn(|cx| connection.poll_credit(cx, Time::now())).await;
     connection.asker.note_request();
@@ -37,8 +38,10 @@ pub(crate) async fn respond(connection: &Rc<Connection>, request: Request<Incomi
         _ => Err(StatusCode::METHOD_NOT_ALLOWED),
     };
     connection.kept_waiting.set(false);
-    if outcome.as_ref().is_err_and(StatusCode::is_client_error) {
-        connection.asker.note_refusal();
+    match outcome {
+        Err(status) if status.is_server_error() => connection.asker.note_failure(),
+        Err(_) => connection.asker.note_refusal(),
+        Ok(_) => {}
     }
     let mut response = outcome.unwrap_or_else(failure);
     set(&mut response, header::ACCESS_CONTROL_ALLOW_ORIGIN, "*");
