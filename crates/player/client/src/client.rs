@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
-use ridgeline_proof::{ChannelRow, KeyId, Name, RowProof, Time, codec};
+use ridgeline_proof::{ChannelRow, KeyId, Member, Name, RowProof, Table, Time, codec};
 use ridgeline_wire::frame::CREDENTIAL_BYTES_MAX;
 use ridgeline_wire::{Ask, Span};
 
 use crate::choice::{Stripe, Want};
 use crate::edges::Edges;
 use crate::effort::Effort;
-use crate::inquiry::{Bulletins, Question};
+use crate::inquiry::{Bulletins, Question, lease_clock};
 use crate::keys::Keys;
 use crate::limits::HEAD_START_SEGMENTS;
 use crate::withdrawals::Withdrawals;
@@ -28,6 +28,8 @@ pub(crate) struct Shared {
     pub bulletins: Bulletins,
     pub keys: Keys,
     pub withdrawals: Withdrawals,
+    /// The last table of members that was proved. Empty until one is needed.
+    pub members: tokio::sync::Mutex<Table<Member>>,
     /// The readers that share the read-ahead.
     pub readers: AtomicUsize,
     progressed: AtomicU64,
@@ -88,6 +90,7 @@ impl Client {
             bulletins: Bulletins::default(),
             keys: Keys::default(),
             withdrawals: Withdrawals::default(),
+            members: tokio::sync::Mutex::default(),
             readers: AtomicUsize::new(0),
             progressed: AtomicU64::new(0),
             bytes_received: AtomicU64::new(0),
@@ -102,6 +105,7 @@ impl Client {
         effort.want = Want::Record(Some(Stripe::of(&name.id(), 0)));
         let mut file = File::find(effort, name, Time::ZERO).await?;
         file.permit(effort).await?;
+        self.0.learn_edges().finish().await;
         Ok(file)
     }
 
@@ -135,7 +139,15 @@ impl Client {
             let proof: RowProof<ChannelRow> = codec::decode(bytes)?;
             Ok(proof.check(&channel.id(), &bulletin.bulletin().tables.channels)?.release)
         });
-        found.await
+        let found = found.await;
+        self.0.learn_edges().finish().await;
+        found
+    }
+
+    /// Every node of the overlay, expelled ones too, as of some moment after the call began. Only
+    /// what has changed since the last call is fetched.
+    pub async fn members(&self) -> Result<Vec<Member>, Error> {
+        Ok(self.0.members(lease_clock()).await?.rows().cloned().collect())
     }
 
     /// Where its content has come from so far. Bytes that await their reader count as unused.

@@ -3,19 +3,19 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use ridgeline_proof::catalogue::EntryProof;
 use ridgeline_proof::{
-    Attestation, Bulletin, Confirmed, Hash, Invalid, KeyId, Member, Name, Nonce, TableChanges,
-    Time, codec, random_bytes,
+    Attestation, Bulletin, Confirmed, Hash, Invalid, KeyId, Member, Name, Nonce, Table, Time,
+    codec, random_bytes,
 };
-use ridgeline_wire::{Ask, BINDING_PAGE_BYTES, MEMBERS_PER_PAGE, Refusal};
+use ridgeline_wire::{Ask, BINDING_PAGE_BYTES, Refusal};
 
 use crate::Error;
+use crate::edges::fetch_members;
 use crate::effort::Effort;
 use crate::error::Fault;
-use crate::limits::{DENIALS_NEEDED, MEMBER_PAGES_AHEAD};
+use crate::limits::DENIALS_NEEDED;
 use crate::link::{Asked, Link};
 
 /// Reads the clock that nonces, leases and every `since` are on. It counts a virtual machine's
@@ -45,8 +45,8 @@ pub(crate) enum Question<'a> {
     Binding(&'a Name),
     Channel(&'a Name),
     Key(KeyId),
-    /// The whole table of members.
-    Members,
+    /// The whole table of members, given an earlier one.
+    Members(&'a Table<Member>),
 }
 
 impl Question<'_> {
@@ -63,16 +63,11 @@ impl Question<'_> {
             Self::Binding(name) => Ask::Entry { name: name.id(), catalogue_size, page },
             Self::Channel(name) => Ask::Channel { channel: name.id(), table: tables.channels.root },
             Self::Key(key) => Ask::Key { key, table: tables.keys.root },
-            Self::Members => Ask::Members { table: tables.members.root, page },
+            Self::Members(_) => Ask::Members { table: tables.members.root, page },
         };
-        if let Self::Members = self {
-            let pages = (tables.members.rows as usize).div_ceil(MEMBERS_PER_PAGE) as u16;
-            let rows = |page| async move {
-                let bytes = link.ask(ask(page)).part().await?;
-                Ok::<TableChanges<Member>, Fault>(codec::decode(&bytes)?)
-            };
-            let rows = stream::iter(0..pages).map(rows).buffered(MEMBER_PAGES_AHEAD).try_concat();
-            return Ok(codec::encode(&Box::pin(rows).await?).into());
+        if let Self::Members(known) = self {
+            let rows = Box::pin(fetch_members(link, known, tables.members)).await?;
+            return Ok(codec::encode(&rows).into());
         }
         let mut whole = Vec::new();
         for page in 0..=(EntryProof::ENCODED_BYTES_MAX / BINDING_PAGE_BYTES) as u16 {
@@ -121,12 +116,7 @@ impl Effort<'_> {
             let confirmed = answer
                 .and_then(|bytes| Ok(codec::decode::<Attestation>(&bytes)?.check(anchor, &nonce)?));
             match confirmed {
-                Ok(confirmed) => {
-                    let confirmed = Arc::new(confirmed);
-                    *bulletins.latest.lock() = Some(confirmed.clone());
-                    drop(alone);
-                    self.shared.learn_edges(confirmed.bulletin()).await;
-                }
+                Ok(confirmed) => *bulletins.latest.lock() = Some(Arc::new(confirmed)),
                 Err(fault) => {
                     drop(alone);
                     self.setback(&link, fault).await?;

@@ -72,6 +72,7 @@ impl Key {
                 // If this fails the lease lapses, and the calls that need it say why.
                 let _ = key.prove(&mut Effort::new(&shared), drawn + RENEW_AFTER).await;
                 drop(alone);
+                shared.learn_edges();
             });
         }
         true

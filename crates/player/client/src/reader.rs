@@ -15,6 +15,7 @@ use ridgeline_wire::{Refusal, STRIPE_RUNS, Span};
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::choice::{Stripe, Want};
+use crate::edges::Lesson;
 use crate::effort::Effort;
 use crate::error::Fault;
 use crate::inquiry::lease_clock;
@@ -50,6 +51,8 @@ pub struct Reader {
     ahead: usize,
     ahead_wanted: usize,
     last_want: Option<Want>,
+    /// It is waited for at the end, so that it delays no byte.
+    lesson: Lesson,
     /// The run that was proved last.
     proof: Option<ProvenRun>,
     /// The segment that the last chunk came from, which the next range may share.
@@ -70,6 +73,7 @@ impl Reader {
             ahead: 0,
             ahead_wanted: 1,
             last_want: None,
+            lesson: Lesson::default(),
             proof: None,
             current: None,
         }
@@ -96,6 +100,7 @@ impl Reader {
             reader.ask_ahead();
         }
         reader.permit(effort).await?;
+        reader.lesson = effort.shared.learn_edges();
         Ok(reader)
     }
 
@@ -112,7 +117,10 @@ impl Reader {
     /// The next bytes, or `None` at the end. After a cancelled call or [`Error::Unavailable`], the
     /// next call carries on from the same place.
     pub async fn next(&mut self) -> Result<Option<Chunk>, Error> {
-        let Some(Range { start, end }) = self.wanted.front().cloned() else { return Ok(None) };
+        let Some(Range { start, end }) = self.wanted.front().cloned() else {
+            self.lesson.finish().await;
+            return Ok(None);
+        };
         let mut bytes = self.segment((start / SEGMENT) as u32).await?.clone().into_payloads();
         let stop = end.min((start / SEGMENT + 1) * SEGMENT);
         bytes.advance((start % SEGMENT) as usize);

@@ -1,10 +1,11 @@
 //! How a player learns where the edges are.
 
 use std::collections::{BTreeMap, HashSet};
+use std::io::{self, Write};
 use std::net::{Ipv6Addr, SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
-use std::{env, fmt};
+use std::{env, fmt, fs};
 
 use ridgeline_proof::{Hash, Label, Member, PublicKey, Record, Signed, Standing, Table};
 use serde::{Deserialize, Serialize};
@@ -197,10 +198,16 @@ impl Measurements {
         file::read_toml(path)
     }
 
-    /// Replaces it.
+    /// Replaces it, without waiting for the disk. A crash may leave a file that does not load.
     pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
-        let comment = "How far away Ridgeline found each region. It is safe to delete this file.";
-        file::write_toml(path, comment, self, Access::Shared)
+        let replace = || -> io::Result<()> {
+            let folder = ridgeline_durable::folder_of(path);
+            fs::create_dir_all(folder)?;
+            let mut file = tempfile::NamedTempFile::new_in(folder)?;
+            file.write_all(toml::to_string(self).map_err(io::Error::other)?.as_bytes())?;
+            Ok(file.persist(path).map(drop)?)
+        };
+        replace().map_err(file::failed("write", path))
     }
 }
 

@@ -1,8 +1,9 @@
 //! A small sorted table under a Merkle root: relays copy it by changes, players ask for one row.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt::Debug;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -63,11 +64,18 @@ pub struct Table<R: Row> {
     version: u64,
     slots: Arc<[Arc<Slot<R>>]>,
     tree: Arc<Tree>,
+    /// The slots' places, the latest changes first, once a page has been asked for.
+    newest: Arc<OnceLock<Vec<usize>>>,
 }
 
 impl<R: Row> Default for Table<R> {
     fn default() -> Self {
-        Self { version: 0, slots: Arc::new([]), tree: Arc::new(Tree::new(Vec::new())) }
+        Self {
+            version: 0,
+            slots: Arc::new([]),
+            tree: Arc::new(Tree::new(Vec::new())),
+            newest: Arc::default(),
+        }
     }
 }
 
@@ -112,10 +120,16 @@ impl<R: Row> Table<R> {
         changed.map(|slot| (slot.version, slot.row.clone())).collect()
     }
 
-    /// Page number `page` of the rows, in key order. All pages together [`Table::merge`] into a copy.
+    /// Page number `page` of the rows, the latest changes first. All pages together
+    /// [`Table::merge`] into a copy, and the first few bring a recent copy up to date.
     pub fn page(&self, page: usize, rows_per_page: usize) -> TableChanges<R> {
-        let slots = self.slots.chunks(rows_per_page).nth(page).unwrap_or_default();
-        slots.iter().map(|slot| (slot.version, slot.row.clone())).collect()
+        let newest = self.newest.get_or_init(|| {
+            let mut places = Vec::from_iter(0..self.slots.len());
+            places.sort_by_key(|&at| Reverse(self.slots[at].version));
+            places
+        });
+        let places = newest.chunks(rows_per_page).nth(page).unwrap_or_default();
+        places.iter().map(|&at| (self.slots[at].version, self.slots[at].row.clone())).collect()
     }
 
     /// Adds or replaces rows on the caller's word, such as rows from its own disk.
@@ -148,6 +162,7 @@ impl<R: Row> Table<R> {
             version: slots.values().map(|slot| slot.version).max().unwrap_or(0),
             tree: Arc::new(Tree::new(slots.values().map(|slot| slot.leaf).collect())),
             slots: slots.into_values().collect(),
+            newest: Arc::default(),
         })
     }
 

@@ -113,7 +113,8 @@ pub enum Ask {
         /// The channel table's root in the asker's bulletin.
         table: Hash,
     },
-    /// One page of the table of members, as `TableChanges<Member>`. Past the end it is empty.
+    /// One page of the table of members, as `TableChanges<Member>`. Past the end it is empty. From
+    /// level 1 on, the latest changes come first.
     Members {
         /// The table's root in the asker's bulletin.
         table: Hash,

@@ -14,6 +14,7 @@ use ridgeline_wire::Refusal;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
+pub(crate) use self::learn::{Lesson, fetch_members};
 pub use self::memory::Memory;
 use self::roster::Roster;
 use crate::choice::{Choice, Condition, Piece, Setback, Want};

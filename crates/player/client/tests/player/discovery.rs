@@ -115,6 +115,21 @@ async fn an_unchanged_table_is_not_fetched_and_a_damaged_cache_is_replaced() {
 }
 
 #[tokio::test]
+async fn after_a_change_only_that_is_fetched() {
+    let launcher = Launcher::new();
+    let edge = launcher.add_edge("a");
+    launcher.ship(&[&edge], "");
+    launcher.run().await;
+    launcher.comes_to_know(&["a"]).await;
+    launcher.overlay.admit(member("core-99", Role::Core, ([127, 0, 0, 1], 1).into()));
+    edge.take_asks();
+    let client = launcher.run().await;
+    assert_eq!(client.members().await.unwrap().len(), 42);
+    let asks = edge.take_asks();
+    assert_eq!(asks.iter().filter(|ask| matches!(ask, Ask::Members { .. })).count(), 1);
+}
+
+#[tokio::test]
 async fn one_host_name_is_enough_when_every_known_edge_is_gone() {
     let launcher = Launcher::new();
     let (old, new) = (launcher.add_edge("a"), launcher.add_edge("b"));
