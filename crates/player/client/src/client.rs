@@ -144,6 +144,13 @@ impl Client {
         found
     }
 
+    /// Whether a key of this overlay is revoked, as of some moment after the call began.
+    pub async fn is_revoked(&self, key: KeyId) -> Result<bool, Error> {
+        let (effort, key) = (&mut Effort::new(&self.0), self.0.keys.get(key));
+        key.refresh(effort, effort.called).await?;
+        Ok(key.is_revoked())
+    }
+
     /// Every node of the overlay, expelled ones too, as of some moment after the call began. Only
     /// what has changed since the last call is fetched.
     pub async fn members(&self) -> Result<Vec<Member>, Error> {

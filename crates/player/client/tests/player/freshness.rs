@@ -45,7 +45,10 @@ async fn a_revocation_ends_a_download_under_way() {
     let client = client(&[&edge]);
     let mut reader = client.get(&name).await.unwrap();
     reader.next().await.unwrap();
+    let (key, other) = (reader.file().binding().key, crate::edge::client(&[&edge]));
+    assert!(!other.is_revoked(key).await.unwrap());
     overlay.revoke(1);
+    assert!(other.is_revoked(key).await.unwrap());
     assert!(matches!(reader.to_vec().await, Err(Error::Revoked(_))));
     assert!(matches!(client.open(&name).await, Err(Error::Revoked(_))));
 }
