@@ -4,6 +4,7 @@
 mod browser;
 #[path = "../common/mod.rs"]
 mod common;
+mod distance;
 mod downloaders;
 mod link;
 mod peers;

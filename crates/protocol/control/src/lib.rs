@@ -18,7 +18,7 @@ mod tls;
 mod warnings;
 
 pub use identity::{Credential, Identity, IdentityError, Peer};
-pub use link::{Link, LinkError, LinkReader, LinkWriter, Purpose, connect, dial, within};
+pub use link::{Link, LinkError, LinkReader, LinkWriter, Purpose, connect, dial, patience, within};
 pub use listener::{Admission, Listener, local_address};
 pub use warnings::{OUTGOING, Warnings, explain_reset, warn_refused};
 

@@ -16,6 +16,9 @@ pub const SHORT_FRAME_BYTES_MAX: usize = 4096;
 /// For TCP, TLS and the greetings together: several round trips on the worst link.
 pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
 
+/// The longest round trip that time-outs make room for.
+pub const ROUND_TRIP_MAX: Duration = Duration::from_millis(600);
+
 /// Handshakes under way, for familiar addresses and again for strangers. The oldest makes way,
 /// because an honest handshake is over in a few round trips and a stalling one never is.
 pub const HANDSHAKES_MAX: usize = 512;

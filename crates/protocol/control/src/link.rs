@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use futures_util::StreamExt;
@@ -16,7 +16,7 @@ use tokio_rustls::TlsStream;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 use crate::limits::{
-    FRAME_BYTES_MAX, HANDSHAKE_TIME_MAX, KEEPALIVE, REQUEST_FRAME_BYTES_MAX, SHORT_FRAME_BYTES_MAX,
+    FRAME_BYTES_MAX, HANDSHAKE_TIME_MAX, KEEPALIVE, REQUEST_FRAME_BYTES_MAX, ROUND_TRIP_MAX, SHORT_FRAME_BYTES_MAX,
 };
 use crate::listener::Slot;
 use crate::{Credential, Identity, OUTGOING, Peer, explain_reset, tls};
@@ -174,6 +174,7 @@ pub struct Link {
     pub(crate) key: PublicKey,
     purpose: Purpose,
     level: u8,
+    round_trip: Duration,
     remote: SocketAddr,
     pub(crate) reader: LinkReader,
     writer: LinkWriter,
@@ -237,6 +238,12 @@ pub(crate) async fn answer(identity: &Identity, tcp: TcpStream) -> Result<Link, 
     .await
 }
 
+/// How long to wait for something that takes at most `nearby` with no distance. Four round trips
+/// are enough to open a link and ask, or to ask through another node and repair a loss.
+pub fn patience(nearby: Duration, round_trip: Duration) -> Duration {
+    nearby + 4 * round_trip.min(ROUND_TRIP_MAX)
+}
+
 /// Runs one step on a link, which fails with [`LinkError::TimedOut`] if it takes over `limit`.
 pub async fn within<T>(
     limit: Duration,
@@ -280,7 +287,9 @@ impl Link {
         if let Some(purpose) = purpose {
             writer.send(&ours(purpose)).await?;
         }
+        let greeted = Instant::now();
         let theirs: Greeting = reader.recv().await?;
+        let round_trip = greeted.elapsed();
         let peer = theirs.credential.check(identity.anchor(), &key).or(Err(LinkError::Stranger))?;
         let (purpose, frame_bytes_max) = match purpose {
             Some(purpose) => (purpose, FRAME_BYTES_MAX),
@@ -296,6 +305,7 @@ impl Link {
             key,
             purpose,
             level,
+            round_trip,
             remote,
             reader,
             writer,
@@ -316,7 +326,8 @@ impl Link {
         let peer = credential.check(other.anchor(), &key).expect("an identity has been checked");
         let reader = LinkReader { frames: Frames::Channel(receive), slot: None };
         let writer = LinkWriter(Sink::Channel(send));
-        Self { peer, credential, key, purpose, level: crate::LEVEL, remote, reader, writer }
+        let (level, round_trip) = (crate::LEVEL, Duration::ZERO);
+        Self { peer, credential, key, purpose, level, round_trip, remote, reader, writer }
     }
 
     /// Who is at the other end.
@@ -332,6 +343,11 @@ impl Link {
     /// The highest [`crate::LEVEL`] that both ends know.
     pub fn level(&self) -> u8 {
         self.level
+    }
+
+    /// For the end that dialled: how long the other took to return its greeting.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
     }
 
     /// The other end's address.

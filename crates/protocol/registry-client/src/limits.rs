@@ -42,10 +42,11 @@ pub const RECEIPT_AGE_MAX: Duration = Duration::from_secs(30);
 /// How long a client keeps trying by default: several elections.
 pub const PATIENCE: Duration = Duration::from_secs(15);
 
-/// How long a replica may take to open a link before the next one is tried.
+/// How long a replica may take to open a link before the next one is tried, beside the round trips
+/// once a link has shown them. It doubles each time that it runs out.
 pub(crate) const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// How long a replica may take to reply the first time. It doubles with each request that runs
+/// How long a replica may take to reply the first time, beside the round trips. It doubles with each request that runs
 /// out, so that a paused leader is left soon and a slow one is still heard.
 pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 

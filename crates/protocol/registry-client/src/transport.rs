@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use ridgeline_control::limits::HANDSHAKE_TIME_MAX;
 use ridgeline_control::{Identity, Link, Peer, Purpose, dial};
 use ridgeline_proof::Role;
 use tokio::time::{sleep, timeout};
@@ -24,6 +25,7 @@ pub(crate) struct Transport {
     idle: Mutex<Vec<Link>>,
     /// How the last new link got an answer.
     worked: Mutex<Option<Way>>,
+    dial_timeout: Mutex<Duration>,
 }
 
 /// A way to the leader.
@@ -41,6 +43,7 @@ impl Transport {
             turn: AtomicUsize::new(0),
             idle: Mutex::default(),
             worked: Mutex::default(),
+            dial_timeout: Mutex::new(DIAL_TIMEOUT),
         }
     }
 
@@ -127,7 +130,7 @@ impl Transport {
             return Ok((Reply::Refused(Refusal::NotUpgraded), link));
         }
         let address = link.remote();
-        match timeout(*reply_timeout, link.call(request)).await {
+        match timeout(ridgeline_control::patience(*reply_timeout, link.round_trip()), link.call(request)).await {
             Ok(reply) => Ok((reply.map_err(|error| format!("{address}: {error}"))?, link)),
             Err(_) => {
                 *reply_timeout *= 2;
@@ -146,9 +149,14 @@ impl Transport {
             Way::Direct(address) => (address, Purpose::Registry),
             Way::Through(address) => (address, Purpose::Detour),
         };
-        let link = within(DIAL_TIMEOUT, dial(&self.identity, address, purpose))
-            .await
-            .map_err(|cause| format!("{address}: {cause}"))?;
+        let limit = *self.dial_timeout.lock();
+        let Ok(link) = timeout(limit, dial(&self.identity, address, purpose)).await else {
+            *self.dial_timeout.lock() = HANDSHAKE_TIME_MAX.min(2 * limit);
+            return Err(format!("{address}: no link within {limit:.1?}"));
+        };
+        let link = link.map_err(|cause| format!("{address}: {cause}"))?;
+        // The next replica may be further away than this one.
+        *self.dial_timeout.lock() = limit.max(ridgeline_control::patience(DIAL_TIMEOUT, link.round_trip()));
         match link.peer() {
             Peer::Node(member) if member.role == Role::Registry => Ok(link),
             _ => Err(format!("{address} is not a registry replica")),

@@ -78,6 +78,8 @@ async fn run_link(shared: Arc<Shared>, parent: SocketAddr, mut requests: mpsc::R
                 "{parent} closed the link without answering. Unless it is starting or stopping, \
                  this node is expelled or has a newer key"
             ));
+        } else if !sent.is_empty() {
+            OUTGOING.warn(format_args!("no bulletin from {parent}: {error}"));
         }
     }
     requests.close();

@@ -8,7 +8,7 @@ use ridgeline_wire::Priority;
 /// From the start of a core's or an origin's round to the next, when nobody is waiting.
 pub const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 
-/// After this, such a round also goes to the next replica.
+/// After this, such a round also goes to the next replica, unless rounds usually take as long.
 pub const ROUND_LATE: Duration = Duration::from_millis(600);
 
 /// The same interval for an edge: half of a core's, so that it joins each of the core's rounds.
@@ -20,6 +20,12 @@ pub const EDGE_ROUND_LATE: Duration = ROUND_INTERVAL.saturating_add(ROUND_LATE);
 /// A round that someone waits for also goes to the next parent after twice the time that the last
 /// such round took, but no sooner than this. A parent's own rate limit takes up to 100 ms of it.
 pub const URGENT_ROUND_LATE_MIN: Duration = Duration::from_millis(250);
+
+/// The longest that any round waits for one parent, however slow the last one was.
+pub const ROUND_LATE_MAX: Duration = Duration::from_secs(3);
+
+/// Where rounds take longer than this, one starts this often, so that the lease stays long.
+pub const SLOW_ROUND_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The most rounds a second that a node starts, whoever is waiting.
 pub const ROUNDS_PER_SECOND_MAX: u32 = 10;
@@ -72,7 +78,8 @@ pub const CHILD_PAGES_PER_SECOND: u32 = 100;
 /// How long a core holds a request for entries that it is still fetching itself.
 pub const PAGE_HOLD_MAX: Duration = Duration::from_secs(1);
 
-/// How long a page may take before the next parent is asked. It doubles with each failure in a row.
+/// How long a page may take, beside the round trips, before the next parent is asked. It doubles
+/// with each failure in a row.
 pub const PAGE_TIME_MIN: Duration = Duration::from_secs(2);
 
 /// The longest that a page may take: the largest one at 1 Mbit/s.

@@ -4,14 +4,15 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use ridgeline_catalogue::limits::PAGE_BYTES;
-use ridgeline_control::{Link, LinkError, Purpose, dial};
+use ridgeline_control::{Link, LinkError, OUTGOING, Purpose, dial, patience, within};
 use ridgeline_durable::blocking;
 use ridgeline_proof::catalogue::{Head, Page};
 use ridgeline_proof::{Bulletin, Time};
 use ridgeline_wire::follow::{PageReply, PageRequest};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::follower::Shared;
 use crate::limits::{
@@ -128,10 +129,10 @@ impl Pages {
         from: u64,
         head: Head,
     ) -> io::Result<()> {
-        let asking = self.ask(core, PageRequest { from, size: head.size });
-        let (full, answered) = match timeout(PAGE_TIME_MIN, asking).await {
-            Ok(Ok(Ok(page))) => (self.append(page, head).await?, false),
-            reply => (false, matches!(reply, Ok(Ok(Err(_))))),
+        let request = PageRequest { from, size: head.size };
+        let (full, answered) = match self.ask(core, request, PAGE_TIME_MIN).await {
+            Ok(Ok(page)) => (self.append(page, head).await?, false),
+            reply => (false, reply.is_ok()),
         };
         if full || answered {
             sources.heard(Time::now());
@@ -155,7 +156,7 @@ impl Pages {
             kept.unwrap_or_else(|| (of_rounds.clone(), of_rounds.current(), Time::now()));
         route.set_parents(of_rounds.parents().to_vec());
         let parent = route.current().expect("a parent gave the view");
-        let patience = route.doubled(PAGE_TIME_MIN, PAGE_TIME_MAX);
+        let limit = route.doubled(PAGE_TIME_MIN, PAGE_TIME_MAX);
         // Rounds notice a frozen parent long before a page's time is up.
         let mut views = shared.views.subscribe();
         let left = async {
@@ -163,15 +164,15 @@ impl Pages {
                 views.changed().await.expect("`shared` holds the sender");
             }
         };
-        let asking = timeout(patience, self.ask(parent, PageRequest { from, size: head.size }));
+        let asking = self.ask(parent, PageRequest { from, size: head.size }, limit);
         let reply = tokio::select! {
             biased;
             reply = asking => reply,
             () = left, if Some(parent) == began_at => return Ok(()),
         };
         let (full, leader) = match reply {
-            Ok(Ok(Ok(page))) => (self.append(page, head).await?, None),
-            Ok(Ok(Err(elsewhere))) => (false, leader_address(&view.tables, elsewhere.leader)),
+            Ok(Ok(page)) => (self.append(page, head).await?, None),
+            Ok(Err(elsewhere)) => (false, leader_address(&view.tables, elsewhere.leader)),
             _ => (false, None),
         };
         if full {
@@ -188,12 +189,17 @@ impl Pages {
         self.blocking(move |shared, observer| append(shared, observer, &page, &head)).await
     }
 
-    async fn ask(&mut self, to: SocketAddr, request: PageRequest) -> Result<PageReply, LinkError> {
+    async fn ask(&mut self, to: SocketAddr, request: PageRequest, limit: Duration) -> Result<PageReply, LinkError> {
         let mut link = match self.link.take() {
             Some((parent, link)) if parent == to => link,
             _ => dial(&self.shared.identity, to, Purpose::Catalogue).await?,
         };
-        let reply = link.call(&request).await?;
+        let reply = within(patience(limit, link.round_trip()), link.call(&request)).await;
+        let reply = reply.inspect_err(|error| {
+            if matches!(error, LinkError::TimedOut) {
+                OUTGOING.warn(format_args!("no page of the catalogue from {to}: {error}"));
+            }
+        })?;
         self.link = Some((to, link));
         Ok(reply)
     }

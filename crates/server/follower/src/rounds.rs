@@ -10,7 +10,7 @@ use ridgeline_wire::follow::{Round, RoundReply, RoundRequest};
 
 use crate::limits::{
     EDGE_ROUND_INTERVAL, EDGE_ROUND_LATE, FLIGHT_TIME_MAX, FLIGHTS_MAX, HOMING_INTERVAL,
-    ROUND_INTERVAL, ROUND_LATE, ROUNDS_PER_SECOND_MAX, URGENT_ROUND_LATE_MIN,
+    ROUND_INTERVAL, ROUND_LATE, ROUND_LATE_MAX, ROUNDS_PER_SECOND_MAX, SLOW_ROUND_INTERVAL, URGENT_ROUND_LATE_MIN,
 };
 use crate::parents::{Route, leader_address};
 use crate::{Lease, View};
@@ -118,8 +118,8 @@ struct Asked {
     parent: SocketAddr,
     /// The tables that it was told we have.
     base: Tables,
-    /// When, if it was told to hurry.
-    hurried: Option<Time>,
+    at: Time,
+    hurried: bool,
 }
 
 /// One node's rounds. `W` stands for whoever waits for a nonce's attestation.
@@ -140,6 +140,8 @@ pub struct Rounds<W> {
     homings: usize,
     /// How long the last parent that was told to hurry took.
     latency: Duration,
+    /// How long the last one took that was not.
+    idle_latency: Duration,
     /// Our tables may be from before a restore, so ask for whole ones.
     resync: bool,
     urgent: bool,
@@ -163,6 +165,7 @@ impl<W> Rounds<W> {
             homing_at: Time::ZERO,
             homings: 0,
             latency: Duration::ZERO,
+            idle_latency: Duration::ZERO,
             resync: false,
             urgent: true,
             nonces: Vec::new(),
@@ -207,7 +210,7 @@ impl<W> Rounds<W> {
         attempt: Attempt,
         reply: Option<RoundReply>,
     ) -> Result<(), Failure> {
-        let Some((at, Asked { base, hurried, .. })) = self.take_attempt(attempt) else {
+        let Some((at, Asked { base, at: asked, hurried, .. })) = self.take_attempt(attempt) else {
             return Ok(());
         };
         let (outcome, leader) = match reply {
@@ -224,7 +227,10 @@ impl<W> Rounds<W> {
             }
         })?;
         self.route.answered(attempt.parent);
-        self.latency = hurried.map_or(self.latency, |asked| now - asked);
+        match hurried {
+            true => self.latency = now - asked,
+            false => self.idle_latency = now - asked,
+        }
         self.finish(at, Some(outcome));
         Ok(())
     }
@@ -257,6 +263,9 @@ impl<W> Rounds<W> {
             FLIGHTS_MAX.. => None,
             _ if self.urgent => Some(allowed),
             0 => Some(allowed.max(self.due)),
+            _ if self.idle_latency > SLOW_ROUND_INTERVAL => {
+                self.flights.last().map(|last| allowed.max(last.nonce.drawn + SLOW_ROUND_INTERVAL))
+            }
             _ => None,
         }
     }
@@ -291,8 +300,11 @@ impl<W> Rounds<W> {
 
     fn ask_next(&mut self, now: Time, at: usize) {
         let flight = &mut self.flights[at];
-        let hurried = (2 * self.latency).clamp(URGENT_ROUND_LATE_MIN, self.pace.late);
-        flight.ask_at = now + if flight.is_pressing() { hurried } else { self.pace.late };
+        let late = match flight.is_pressing() {
+            true => URGENT_ROUND_LATE_MIN.max(2 * self.latency),
+            false => self.pace.late.max(self.idle_latency * 3 / 2),
+        };
+        flight.ask_at = now + late.min(ROUND_LATE_MAX);
         let idle = self.route.in_order().filter(|&parent| !flight.has_asked(parent));
         let next =
             idle.min_by_key(|parent| flight.failed.iter().filter(|it| *it == parent).count());
@@ -306,7 +318,7 @@ impl<W> Rounds<W> {
         let urgent = self.flights[at].is_pressing();
         let Flight { round, nonce, asked, .. } = &mut self.flights[at];
         let request = RoundRequest { nonce: nonce.value, have: base.head(), urgent };
-        asked.push(Asked { parent, base, hurried: urgent.then_some(now) });
+        asked.push(Asked { parent, base, at: now, hurried: urgent });
         self.actions.push_back(Action::Send(Attempt { round: *round, parent }, request));
     }
 

@@ -1,19 +1,28 @@
 //! The registry's timers and bounds.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use ridgeline_control::limits::ROUND_TRIP_MAX;
 use ridgeline_proof::limits::LEASE;
 use ridgeline_registry_client::limits::NAMES_MAX;
 
 /// How often the leader shows that it is alive.
 pub const HEARTBEAT: Duration = Duration::from_millis(100);
 
-/// The shortest wait before a campaign is tried again.
-pub const ELECTION_MIN: Duration = Duration::from_millis(250);
+/// How long a leader may be silent before its followers vote for another, beside
+/// [`LEADER_SILENCE_ROUND_TRIPS`].
+pub const LEADER_SILENCE: Duration = Duration::from_millis(500);
 
-/// The longest such wait, and how long a silent leader keeps its followers' votes. The round trip
-/// between replicas must be below half of it.
-pub const ELECTION_MAX: Duration = Duration::from_millis(500);
+/// Heartbeats are a round trip apart, and a lost one takes two more to repair.
+pub const LEADER_SILENCE_ROUND_TRIPS: u32 = 3;
+
+/// openraft's longest election time-out, which is fixed when it starts and so must suit the longest
+/// round trip. A leader takes no write once a majority has been silent for this long.
+pub const RAFT_LEASE: Duration = Duration::from_millis(2500);
+
+/// The wait before a replica that knows of no leader campaigns, or campaigns again.
+pub const CAMPAIGN_RETRY: Duration = Duration::from_millis(250);
 
 /// When the leader has gone silent, each replica campaigns this long after the one before it.
 pub const CAMPAIGN_TURN: Duration = Duration::from_millis(80);
@@ -21,7 +30,22 @@ pub const CAMPAIGN_TURN: Duration = Duration::from_millis(80);
 /// The longest pause between the campaigns of failed elections: enough for syncs of a second.
 pub const CAMPAIGN_PAUSE_MAX: Duration = Duration::from_secs(4);
 
-/// How long a replica may take over a heartbeat or a question about its log.
+/// The pause between measurements of the round trip to one replica.
+pub const PROBE_PAUSE: Duration = Duration::from_millis(500);
+
+/// The round trip is the least of this many measurements.
+pub const PROBES_KEPT: usize = 3;
+
+/// How often the leader looks for a replica that is nearer to a majority.
+pub const MOVE_PAUSE: Duration = Duration::from_secs(2);
+
+/// It hands over once it has found one this many times in a row.
+pub const MOVE_CHECKS: u32 = 3;
+
+/// What a move must take off the round trip to a majority, beside a fifth of it.
+pub const MOVE_GAIN_MIN: Duration = Duration::from_millis(20);
+
+/// How long a replica may take over a heartbeat or a question about its log, beside the round trips.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How long a peer may take over one large frame or one write to its disk. Then its link is closed.
@@ -30,8 +54,9 @@ pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a replica may take to install a snapshot that it has received.
 pub const INSTALL_TIMEOUT: Duration = Duration::from_secs(600);
 
-/// Links kept open to each other replica: for heartbeats, entries and votes. Any more are closed.
-pub const IDLE_LINKS_MAX: usize = 3;
+/// Links kept open to each other replica: for reads, heartbeats, entries, votes and probes. Any more
+/// are closed.
+pub const IDLE_LINKS_MAX: usize = READS_MAX + 5;
 
 /// How long a replica waits for the entries that the others reported before it asks again. The
 /// only copy of an entry that was never committed may be gone.
@@ -42,9 +67,6 @@ pub const POLL_PAUSE: Duration = Duration::from_millis(40);
 
 /// How long a replica may wait for the others at its start before the log says what for.
 pub const START_QUIET: Duration = Duration::from_secs(3);
-
-/// A replica that has not been heard for this long counts as down.
-pub const SILENCE_MAX: Duration = Duration::from_secs(2);
 
 /// Entries after which the state is saved and the log cut.
 pub const UNSAVED_ENTRIES_MAX: u64 = 1024;
@@ -100,8 +122,12 @@ pub const ROUNDS_PIPELINED_MAX: usize = 8;
 /// Nonces under one bulletin, and waiting for the next. Further ones wait for room.
 pub const ROUND_NONCES_MAX: usize = 4096;
 
-/// The pause after a bulletin, in which the next one's nonces gather.
-pub const ROUND_PAUSE: Duration = Duration::from_millis(2);
+/// Reads for bulletins that are under way at once. Further nonces wait.
+pub const READS_MAX: usize = 8;
+
+/// The pause after a read begins, in which the next one's nonces gather. Within these bounds it
+/// spreads the reads evenly over the time that one takes.
+pub const READ_PAUSE: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(100);
 
 /// Catalogue pages in memory for one member. Further requests wait.
 pub const PAGES_PER_MEMBER_MAX: usize = 4;
@@ -123,6 +149,10 @@ pub const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Silence after which a client's link is closed.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 
-// Several elections in a row must fit in what is left of a lease.
-const _: () = assert!(4 * 2 * ELECTION_MAX.as_millis() < LEASE.as_millis());
-const _: () = assert!(2 * HEARTBEAT.as_millis() < ELECTION_MIN.as_millis());
+// The longest silence and an election must fit in what is left of a lease.
+const _: () = {
+    let round_trips = LEADER_SILENCE_ROUND_TRIPS as u128 * ROUND_TRIP_MAX.as_millis();
+    assert!(LEADER_SILENCE.as_millis() + round_trips <= RAFT_LEASE.as_millis());
+    assert!(3 * RAFT_LEASE.as_millis() < LEASE.as_millis());
+};
+const _: () = assert!(2 * HEARTBEAT.as_millis() < LEADER_SILENCE.as_millis());

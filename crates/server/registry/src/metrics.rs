@@ -56,6 +56,8 @@ metrics! {
         leader: Gauge,
         /// Raft's term, which grows with each election.
         term: Gauge,
+        /// To the furthest replica.
+        round_trip_milliseconds: Gauge,
         /// Replicas that vote.
         voters: Gauge,
         /// The registry's identity: drawn at its founding, and higher after each restore or recovery.

@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
@@ -15,10 +16,10 @@ use tokio::time::{sleep, timeout};
 
 use crate::compare::{self, Verdict};
 use crate::directory::Directory;
-use crate::limits::{HEARTBEAT, SILENCE_MAX, UNSAVED_BYTES_MAX, WRITE_TIMEOUT};
+use crate::limits::{HEARTBEAT, RAFT_LEASE, UNSAVED_BYTES_MAX, WRITE_TIMEOUT};
 use crate::metrics::Metrics;
 use crate::raft::founding::Beginning;
-use crate::raft::{Log, LogId, Memory, Peers, Raft, Report, campaigns, startup, voters};
+use crate::raft::{Log, LogId, Memory, Peers, Raft, Report, campaigns, distances, placement, startup, voters};
 use crate::state::{Action, Encoded, LEVEL, Ledger, Outcome, Proposal, State};
 
 // A link's level says which rules its peer can apply.
@@ -104,7 +105,15 @@ impl Node {
 
     /// Joins the others and then looks after Raft, until something fails.
     pub(crate) async fn run(self: Arc<Self>, beginning: Beginning) {
-        let joined = match startup::join(&self, beginning).await {
+        tokio::select! {
+            biased;
+            () = self.take_part(beginning) => {}
+            never = distances::measure(&self) => match never {},
+        }
+    }
+
+    async fn take_part(&self, beginning: Beginning) {
+        let joined = match startup::join(self, beginning).await {
             Ok(joined) => joined,
             Err(error) => return self.fail(error),
         };
@@ -112,10 +121,11 @@ impl Node {
         tokio::select! {
             biased;
             error = self.watch(&joined) => self.fail(error),
-            error = startup::recall(&self) => self.fail(error),
-            never = compare::run(&self, &joined) => match never {},
+            error = startup::recall(self) => self.fail(error),
+            never = compare::run(self, &joined) => match never {},
             never = self.steer(&joined) => match never {},
-            never = campaigns::pace(&self, &joined) => match never {},
+            never = placement::run(self, &joined) => match never {},
+            never = campaigns::pace(self, &joined) => match never {},
         }
         // A replica that has failed must not go on voting.
         let _ = joined.raft.shutdown().await;
@@ -129,6 +139,11 @@ impl Node {
     /// The runtime's clock, which the simulation controls. No promise may rest on it.
     pub(crate) fn now(&self) -> Time {
         Time::ZERO + self.started.elapsed()
+    }
+
+    /// How long to wait for something that takes at most `nearby` when all replicas are together.
+    pub(crate) fn patience(&self, nearby: Duration) -> Duration {
+        self.peers.distances.patience(nearby)
     }
 
     pub(crate) fn joined(&self) -> Option<Joined> {
@@ -207,6 +222,7 @@ impl Node {
         loop {
             let report = joined.report();
             self.metrics.observe(&report, is_in_touch(&report), &self.state.ledger());
+            self.metrics.round_trip_milliseconds.set(self.peers.distances.longest().as_millis() as i64);
             if let Some(failure) = self.failure() {
                 return io::Error::other(failure);
             }
@@ -261,7 +277,7 @@ fn is_in_touch(report: &Report) -> bool {
         true => report.last_quorum_acked,
         false => report.last_leader_contact,
     };
-    heard.is_some_and(|heard| heard.elapsed() <= SILENCE_MAX)
+    heard.is_some_and(|heard| heard.elapsed() <= RAFT_LEASE)
 }
 
 /// An error's text, with the cure if it means a damaged disk.

@@ -19,8 +19,9 @@ impl Node {
     pub(crate) async fn confirm(&self) -> Result<Arc<Ledger>, NotLeading> {
         let raft = self.joined().ok_or(NotLeading)?.raft;
         let read = LinearizerOption::from(ReadPolicy::ReadIndex).with_relaxed(true);
-        let read = read.with_wait_timeout(CALL_TIMEOUT);
-        match timeout(CALL_TIMEOUT, raft.ensure_linearizable(read)).await {
+        let patience = self.patience(CALL_TIMEOUT);
+        let read = read.with_wait_timeout(patience);
+        match timeout(patience, raft.ensure_linearizable(read)).await {
             Ok(Ok(_)) => self.trusted_ledger(),
             _ => Err(NotLeading),
         }
@@ -30,7 +31,8 @@ impl Node {
     /// answer as soon as there is a leader.
     pub(crate) async fn read_current(&self) -> Result<Arc<Ledger>, NotLeading> {
         let joined = self.joined().ok_or(NotLeading)?;
-        if joined.report().last_leader_contact.is_some_and(|heard| heard.elapsed() > CALL_TIMEOUT) {
+        let patience = self.patience(CALL_TIMEOUT);
+        if joined.report().last_leader_contact.is_some_and(|heard| heard.elapsed() > patience) {
             return Err(NotLeading);
         }
         let attempts = async {
@@ -57,7 +59,7 @@ impl Node {
                 }
             }
         };
-        timeout(CALL_TIMEOUT, attempts).await.unwrap_or(Err(NotLeading))
+        timeout(patience, attempts).await.unwrap_or(Err(NotLeading))
     }
 
     /// The leader confirms its state, and this replica applies at least as much.

@@ -2,6 +2,7 @@
 
 mod tunnel;
 mod wire;
+pub mod world;
 
 use std::fmt;
 use std::fs::File;

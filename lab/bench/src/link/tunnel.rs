@@ -23,7 +23,7 @@ pub const NEAR: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
 const FAR: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 2);
 
 /// How long a direction's thread may take to notice that the tunnel is gone.
-const STOP_WITHIN: Duration = Duration::from_millis(50);
+pub(super) const STOP_WITHIN: Duration = Duration::from_millis(50);
 
 type Direction = Mutex<Wire<Vec<u8>>>;
 

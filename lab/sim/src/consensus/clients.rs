@@ -45,9 +45,10 @@ pub struct Clients {
 }
 
 impl Clients {
-    pub fn new(replicas: Vec<SocketAddr>, origin: &Member) -> Self {
+    pub fn new(replicas: Vec<SocketAddr>, origin: &Member, is_far: bool) -> Self {
+        let patience = if is_far { ridgeline_registry_client::limits::PATIENCE } else { PATIENCE };
         let key = Arc::new(TestKey::new("studio", 0));
-        let client = |me| RegistryClient::new(me, replicas.clone()).with_patience(PATIENCE);
+        let client = |me| RegistryClient::new(me, replicas.clone()).with_patience(patience);
         let (operator, studio) =
             (client(Identity::operator(operator())), client(publisher_identity(&key)));
         Self { record: Arc::default(), operator, studio, origin: client(identity(origin)), key }

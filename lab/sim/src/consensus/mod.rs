@@ -6,6 +6,7 @@ mod faults;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -22,17 +23,21 @@ use crate::world::Verdict;
 type Host = hosts::Host<SimulatedReplica>;
 
 /// Faults begin within this span. The registry is founded before it.
-const TROUBLE: std::ops::Range<Duration> = Duration::from_secs(3)..Duration::from_secs(20);
+const TROUBLE: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(20);
 
 /// How long after the last fault every replica must be healthy. A call may hang for 10 s.
 const RECOVERY: Duration = Duration::from_secs(20);
 
+/// From this seed on, hosts are 400 ms apart. Faults then begin later, and go on for longer.
+const FAR_SEEDS: u64 = 1_000_000;
+const FAR_TROUBLE: Range<Duration> = Duration::from_secs(15)..Duration::from_secs(45);
+
 /// Simulates three replicas for an even seed, and five for an odd one.
 pub fn simulate_registry(seed: u64, trace: Option<&mut dyn FnMut(String)>) -> Run {
     let isolation = Isolation::begin(seed);
-    let mut world =
-        World::new(if seed.is_multiple_of(2) { 3 } else { 5 }, isolation.disks(), trace);
-    let violation = world.run().err();
+    let (replicas, is_far) = (if seed.is_multiple_of(2) { 3 } else { 5 }, seed >= FAR_SEEDS);
+    let mut world = World::new(replicas, is_far, isolation.disks(), trace);
+    let violation = world.run(if is_far { FAR_TROUBLE } else { TROUBLE }).err();
     let at = world.now.as_secs_f64();
     let (events, operations) =
         (world.wires.borrow().frames, world.clients.record.lock().operations.clone());
@@ -59,6 +64,7 @@ struct World<'a> {
 impl<'a> World<'a> {
     fn new(
         replicas: usize,
+        is_far: bool,
         scratch: &std::path::Path,
         trace: Option<&'a mut dyn FnMut(String)>,
     ) -> Self {
@@ -66,10 +72,10 @@ impl<'a> World<'a> {
         let members = hosts::members(roles.chain([(Role::Origin, 0), (Role::Core, 0)]));
         let hosts = members[..replicas].iter().map(|it| Host::new(it.clone(), scratch)).collect();
 
-        let wires = Wires::lay();
+        let wires = Wires::lay(if is_far { &[180..220, 0..400] } else { &[0..1, 0..20, 0..80] });
         let addresses = || members[..replicas].iter().map(|replica| &replica.addresses);
         let clients =
-            Clients::new(addresses().filter_map(|at| at.publish).collect(), &members[replicas]);
+            Clients::new(addresses().filter_map(|at| at.publish).collect(), &members[replicas], is_far);
         let (users, core) = (hosts::runtime(), &members[replicas + 1]);
         (0..3).for_each(|writer| drop(users.spawn(clients.clone().write(writer))));
         if fastrand::u8(..3) == 0 {
@@ -81,11 +87,11 @@ impl<'a> World<'a> {
         Self { now, members, hosts, wires, clients, users, steps, drawn, states, faults, trace }
     }
 
-    fn run(&mut self) -> Verdict {
+    fn run(&mut self, trouble: Range<Duration>) -> Verdict {
         (0..self.hosts.len()).try_for_each(|host| self.take(Step::Start(host)))?;
-        let (mut next_fault, calm_max) = (TROUBLE.start, [800, 2500, 6000][fastrand::usize(..3)]);
-        while self.now < TROUBLE.end || !self.steps.is_empty() {
-            if self.now >= next_fault && TROUBLE.contains(&self.now) {
+        let (mut next_fault, calm_max) = (trouble.start, [800, 2500, 6000][fastrand::usize(..3)]);
+        while self.now < trouble.end || !self.steps.is_empty() {
+            if self.now >= next_fault && trouble.contains(&self.now) {
                 self.draw_fault();
                 next_fault = self.now + hosts::millis(1..calm_max);
             }
@@ -225,7 +231,7 @@ mod tests {
     fn no_seed_loses_a_write_or_forks_the_registry() {
         // In the last two, an entry was once committed by a voter whose seat was then forgotten,
         // and by one that a drain had left alone.
-        for seed in (0..12).chain([20_270, 20_864]) {
+        for seed in (0..12).chain([20_270, 20_864]).chain(FAR_SEEDS..FAR_SEEDS + 4) {
             let run = simulate_registry(seed, None);
             let replay =
                 format!("replay with `ridgeline lab sim --registry --seed {seed} --trace`");

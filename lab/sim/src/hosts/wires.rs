@@ -5,6 +5,7 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -49,16 +50,19 @@ pub struct Wires {
     /// The host whose code is running.
     pub running: usize,
     pub frames: u64,
-    latency_max: Duration,
+    /// One way, for each frame.
+    latency: Range<Duration>,
     ports: Vec<Port>,
     lanes: Vec<Lane>,
 }
 
 impl Wires {
-    /// Makes wires with a latency drawn from the seed. They carry all that this thread dials.
-    pub fn lay() -> Rc<RefCell<Self>> {
-        let latency_max = Duration::from_millis([1, 20, 80][fastrand::usize(..3)]);
-        let wires = Rc::new(RefCell::new(Self { latency_max, ..Self::default() }));
+    /// Makes wires with one of these latencies, in milliseconds, drawn from the seed. They carry
+    /// all that this thread dials.
+    pub fn lay(latencies: &[Range<u64>]) -> Rc<RefCell<Self>> {
+        let Range { start, end } = &latencies[fastrand::usize(..latencies.len())];
+        let latency = Duration::from_millis(*start)..Duration::from_millis(*end);
+        let wires = Rc::new(RefCell::new(Self { latency, ..Self::default() }));
         let dialled = wires.clone();
         let dial = move |me: &Identity, to, why| dialled.borrow_mut().dial(me, to, why);
         simulated::set_dialler(Some(Box::new(dial)));
@@ -105,7 +109,8 @@ impl Wires {
                     frame => frame.ok(),
                 };
                 lane.is_closed = frame.is_none();
-                lane.flying.push_back((now + self.latency_max.mul_f64(fastrand::f64()), frame));
+                let Range { start, end } = self.latency;
+                lane.flying.push_back((now + start + (end - start).mul_f64(fastrand::f64()), frame));
             }
             let passes = |(due, frame): &mut (Duration, Option<Bytes>)| {
                 let bytes = frame.as_ref().map_or(1, Bytes::len);

@@ -86,7 +86,7 @@ impl<'a> World<'a> {
             now: Duration::ZERO,
             origins: members[1..].iter().map(|it| Host::new(it.clone(), disks)).collect(),
             registry: Host::new(members[0].clone(), disks),
-            wires: Wires::lay(),
+            wires: Wires::lay(&[0..1, 0..20, 0..80]),
             studio: Studio::new(&members),
             users: hosts::runtime(),
             tasks: Vec::new(),

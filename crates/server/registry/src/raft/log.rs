@@ -22,7 +22,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::restarts::{Incarnation, Incarnations};
 use super::seal::{Seal, Stamp};
 use super::{LogEntry, LogId, StoredMembership, Types, Vote};
-use crate::limits::{APPEND_BYTES, ELECTION_MAX, LOG_CACHE_BYTES};
+use crate::limits::{APPEND_BYTES, LEADER_SILENCE, LOG_CACHE_BYTES};
 use crate::state::try_redb;
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries/1");
@@ -277,7 +277,7 @@ impl Writer {
             self.health = self.write(&batch);
         }
         if lab::switch("slow-sync") {
-            std::thread::sleep(ELECTION_MAX);
+            std::thread::sleep(LEADER_SILENCE);
         }
         for (_, durable) in batch {
             let failed = |error| io::Error::other(format!("cannot write the log: {error}"));

@@ -1,6 +1,7 @@
 //! openraft, fitted to the state machine and to control links.
 
 pub(crate) mod campaigns;
+pub(crate) mod distances;
 pub(crate) mod founding;
 #[cfg(feature = "testing")]
 pub mod fuzzing;
@@ -8,6 +9,7 @@ mod log;
 mod machine;
 mod memory;
 mod network;
+pub(crate) mod placement;
 mod restarts;
 mod runtime;
 mod seal;
@@ -27,7 +29,7 @@ use self::machine::Machine;
 pub(crate) use self::memory::Memory;
 pub(crate) use self::network::Peers;
 use crate::limits::{
-    ELECTION_MAX, ELECTION_MIN, ENTRIES_KEPT, HEARTBEAT, INSTALL_TIMEOUT, UNSAVED_ENTRIES_MAX,
+    ENTRIES_KEPT, HEARTBEAT, INSTALL_TIMEOUT, RAFT_LEASE, UNSAVED_ENTRIES_MAX,
 };
 use crate::node::Node;
 use crate::state::{Encoded, Ledger, Outcome};
@@ -48,8 +50,8 @@ pub(crate) type Report = openraft::RaftMetrics<Types>;
 async fn start(node: &Node) -> io::Result<Raft> {
     let config = Config {
         heartbeat_interval: HEARTBEAT.as_millis() as u64,
-        election_timeout_min: ELECTION_MIN.as_millis() as u64,
-        election_timeout_max: ELECTION_MAX.as_millis() as u64,
+        election_timeout_min: RAFT_LEASE.as_millis() as u64 / 2,
+        election_timeout_max: RAFT_LEASE.as_millis() as u64,
         enable_elect: false,
         enable_leader_restore: Some(false),
         enable_pre_vote: Some(true),

@@ -17,10 +17,13 @@ use ridgeline_control::{Identity, Link, LinkError, OUTGOING, Purpose, dial, with
 use ridgeline_proof::{Hash, Label, Member};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
+use super::distances::Distances;
 use super::machine::{Snapshot, SnapshotData, SnapshotMeta};
 use super::memory::{Memory, Sender};
-use super::restarts::{Incarnation, Verdict};
+use super::restarts::{Answer, Incarnation, Verdict};
+use super::startup::Progress;
 use super::{LogId, Types, Vote};
 use crate::directory::Directory;
 use crate::limits::{CALL_TIMEOUT, IDLE_LINKS_MAX, INSTALL_TIMEOUT, TRANSFER_TIMEOUT};
@@ -59,6 +62,8 @@ pub(super) enum Call {
     Confirm,
     /// Gets [`State::digest_at`] this sequence.
     Digest(u64),
+    /// Gets the round trip from the receiver to a majority, if it could lead. Since level 1.
+    ToMajority,
 }
 
 /// The links to the other replicas. Clones share them.
@@ -71,6 +76,7 @@ pub(crate) struct Peers {
     idle: Arc<Mutex<HashMap<Label, Vec<Link>>>>,
     /// The level of the last link that was opened to each.
     levels: Arc<Mutex<HashMap<Label, u8>>>,
+    pub(crate) distances: Arc<Distances>,
 }
 
 impl Peers {
@@ -80,15 +86,33 @@ impl Peers {
         state: Arc<State>,
         memory: Arc<Memory>,
     ) -> Self {
-        Self { identity, directory, state, memory, idle: Arc::default(), levels: Arc::default() }
+        Self { identity, directory, state, memory, idle: Arc::default(), levels: Arc::default(), distances: Arc::default() }
     }
 
-    /// Every request may be repeated, so an idle link that has died is passed over.
+    /// Makes a call that takes at most `limit` if the peer is near.
     pub(super) async fn call<R: DeserializeOwned>(
         &self,
         peer: &Member,
+        limit: Duration,
         request: &Request,
     ) -> Result<(Incarnation, R), LinkError> {
+        let (reply, _) = within(self.distances.patience(limit), self.time(peer, request)).await?;
+        Ok(reply)
+    }
+
+    /// Measures the round trip. It has time for the longest, so it can show that others need more.
+    pub(super) async fn probe(&self, peer: &Member) -> Result<Duration, LinkError> {
+        let call = self.time::<Answer<Progress>>(peer, &Request::Progress);
+        Ok(within(TRANSFER_TIMEOUT, call).await?.1)
+    }
+
+    /// Makes a call, and says how long it took once there was a link. Every request may be
+    /// repeated, so an idle link that has died is passed over.
+    async fn time<R: DeserializeOwned>(
+        &self,
+        peer: &Member,
+        request: &Request,
+    ) -> Result<((Incarnation, R), Duration), LinkError> {
         loop {
             let idle = self.idle.lock().get_mut(&peer.id).and_then(Vec::pop);
             let idle = idle.filter(|link| self.leads_to(link, peer));
@@ -97,10 +121,11 @@ impl Peers {
                 Some(link) => link,
                 None => self.dial(peer).await?,
             };
+            let began = Instant::now();
             match link.call(&self.enclose(request)).await {
                 Err(_) if was_idle => {}
                 reply => {
-                    return reply.map(|reply| self.open(reply)).inspect(|_| self.keep(peer, link));
+                    return reply.map(|reply| (self.open(reply), began.elapsed())).inspect(|_| self.keep(peer, link));
                 }
             }
         }
@@ -108,17 +133,30 @@ impl Peers {
 
     /// Everything that was acknowledged before this call is at or before the entry returned.
     pub(crate) async fn confirm(&self, leader: &Member, era: u64) -> Option<LogId> {
-        self.call(leader, &Request::Raft(era, Call::Confirm)).await.ok()?.1
+        self.call(leader, CALL_TIMEOUT, &Request::Raft(era, Call::Confirm)).await.ok()?.1
     }
 
-    pub(crate) async fn digest(
-        &self,
-        peer: &Member,
-        era: u64,
-        sequence: u64,
-    ) -> Option<(u64, Hash)> {
-        let request = Request::Raft(era, Call::Digest(sequence));
-        within(CALL_TIMEOUT, self.call(peer, &request)).await.ok()?.1
+    pub(crate) async fn digest(&self, peer: &Member, era: u64, at: u64) -> Option<(u64, Hash)> {
+        self.poll(peer, Request::Raft(era, Call::Digest(at))).await?
+    }
+
+    pub(super) async fn to_majority(&self, peer: &Member, era: u64) -> Option<Duration> {
+        (self.level(&peer.id) >= 1).then_some(())?;
+        self.poll(peer, Request::Raft(era, Call::ToMajority)).await?
+    }
+
+    /// Whether the peer would vote as asked.
+    pub(super) async fn would_vote(&self, peer: &Member, era: u64, request: VoteRequest<Types>) -> bool {
+        let reply = self.poll(peer, Request::Raft(era, Call::PreVote(request))).await;
+        reply.is_some_and(|reply: VoteResponse<Types>| reply.vote_granted)
+    }
+
+    /// For a caller that may stop once a majority has answered. The call is finished all the same,
+    /// or the link to a distant replica would be closed and opened again each time.
+    async fn poll<R: DeserializeOwned + Send + 'static>(&self, peer: &Member, request: Request) -> Option<R> {
+        let (peers, peer) = (self.clone(), peer.clone());
+        let call = tokio::spawn(async move { peers.call(&peer, CALL_TIMEOUT, &request).await });
+        Some(call.await.ok()?.ok()?.1)
     }
 
     fn enclose<'a>(&self, request: &'a Request) -> Envelope<&'a Request> {
@@ -194,7 +232,7 @@ impl Caller {
         limit: Duration,
         call: Call,
     ) -> Result<(Incarnation, R), RPCError<Types>> {
-        let reply = within(limit, self.peers.call(&self.peer, &self.request(call))).await;
+        let reply = self.peers.call(&self.peer, limit, &self.request(call)).await;
         reply.map_err(|error| Unreachable::new(&error).into())
     }
 

@@ -5,7 +5,7 @@ use std::io::{self, Seek, Write};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use openraft::raft::{StreamAppendResult, VoteResponse};
+use openraft::raft::{StreamAppendResult, VoteRequest, VoteResponse};
 use ridgeline_control::{Link, LinkError, within};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Member, codec, era};
@@ -13,7 +13,7 @@ use ridgeline_proof::{Member, codec, era};
 use super::machine::{Snapshot, SnapshotData};
 use super::network::{Call, Envelope, FORMAT, Request};
 use super::startup::{self, Progress};
-use super::{Types, Vote};
+use super::{Types, Vote, campaigns, placement};
 use crate::limits::{CALL_TIMEOUT, TRANSFER_TIMEOUT};
 use crate::metrics::DropReason;
 use crate::node::{Joined, Node};
@@ -61,14 +61,15 @@ pub(crate) async fn serve(node: &Node, peer: &Member, mut link: Link) -> Result<
 
 async fn answer(
     node: &Node,
-    Joined { raft, .. }: &Joined,
+    joined: &Joined,
     link: &mut Link,
     call: Call,
 ) -> Result<Vec<u8>, DropReason> {
     fn encode<T: serde::Serialize, E>(reply: Result<T, E>) -> Result<Vec<u8>, DropReason> {
         reply.map(|reply| codec::encode(&reply)).map_err(|_| DropReason::Stopping)
     }
-    let floor = &node.memory.floor();
+    let (raft, floor) = (&joined.raft, &node.memory.floor());
+    let is_leaderless = || campaigns::is_leaderless(node, &joined.report());
     match call {
         Call::Append(request) => encode(
             raft.append_entries(request)
@@ -81,6 +82,15 @@ async fn answer(
             Ok(codec::encode(&VoteResponse::<Types>::new(vote, floor.clone(), false)))
         }
         Call::TakeOver(_) if node.log.last() < *floor => Err(DropReason::Starting),
+        // openraft would stand by a silent leader for the longest round trip's sake, unless that
+        // leader has handed over.
+        Call::Vote(request) if is_leaderless() => {
+            let leadership_transfer_from = Some(joined.report().vote);
+            encode(raft.vote(VoteRequest { leadership_transfer_from, ..request }).await)
+        }
+        Call::PreVote(request) if is_leaderless() => {
+            Ok(codec::encode(&campaigns::pre_vote(node, joined.report().vote, &request)))
+        }
         Call::Vote(request) => encode(raft.vote(request).await),
         Call::PreVote(request) => encode(raft.pre_vote(request).await),
         Call::TakeOver(request) => encode(raft.handle_transfer_leader(request).await),
@@ -88,6 +98,7 @@ async fn answer(
             Ok(codec::encode(&node.confirm().await.ok().and_then(|ledger| ledger.applied.clone())))
         }
         Call::Digest(sequence) => Ok(codec::encode(&node.state.digest_at(sequence))),
+        Call::ToMajority => Ok(codec::encode(&placement::to_majority(node, &joined.report()))),
         Call::Snapshot(vote, meta) => {
             let snapshot = SnapshotData::Received(receive_image(node, link).await?);
             node.metrics.snapshots_received.inc();

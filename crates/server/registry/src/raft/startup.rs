@@ -8,7 +8,7 @@ use std::io;
 
 use futures_util::future::join_all;
 use openraft::storage::RaftLogStorage;
-use ridgeline_control::{OUTGOING, within};
+use ridgeline_control::OUTGOING;
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Label, Member, Time, era};
 use serde::{Deserialize, Serialize};
@@ -79,7 +79,7 @@ impl<'a> Survey<'a> {
             silent.retain(|other| other.id != *me);
         }
         silent.retain(|other| !self.heard.get(&other.id).is_some_and(|heard| heard.remembers));
-        let ask = |other| within(CALL_TIMEOUT, node.peers.call(other, &Request::Progress));
+        let ask = |other| node.peers.call(other, CALL_TIMEOUT, &Request::Progress);
         let replies = join_all(silent.iter().map(ask)).await;
         for (other, reply) in silent.iter().zip(replies) {
             let Ok((_, answer)) = reply else { continue };
@@ -194,7 +194,7 @@ pub(crate) async fn recall(node: &Node) -> io::Error {
         if !memory.remembers() && node.log.last() >= memory.floor() {
             memory.caught_up();
         }
-        let is_stuck = !memory.remembers() && node.now() - asked > FLOOR_PATIENCE;
+        let is_stuck = !memory.remembers() && node.now() - asked > node.patience(FLOOR_PATIENCE);
         if is_stuck || memory.is_outdated() {
             if let Err(error) = ask_again(node).await {
                 return error;

@@ -10,7 +10,7 @@ use ridgeline_proof::{Label, Member, Standing};
 use tokio::sync::RwLock;
 
 use super::{Raft, Report};
-use crate::limits::{CALL_TIMEOUT, ENTRIES_KEPT, SILENCE_MAX, WRITE_TIMEOUT};
+use crate::limits::{ENTRIES_KEPT, RAFT_LEASE, WRITE_TIMEOUT};
 use crate::state::Ledger;
 
 /// Takes the next step, if there is one. `ledger` must be current. Each write holds `writes` shared.
@@ -40,13 +40,20 @@ pub(crate) async fn adjust(raft: &Raft, report: &Report, ledger: &Ledger, writes
 /// Passes the lead to the voter that is best placed, which spares an election's wait. False if
 /// there is none.
 pub(crate) async fn hand_over(raft: &Raft, report: &Report, ledger: &Ledger) -> bool {
-    let is_fit = |id: &Label| *id != report.id && is_up(report, id) && is_active(ledger, id);
-    let candidates = report.membership_config.voter_ids().filter(is_fit);
+    let candidates = report.membership_config.voter_ids().filter(|id| is_fit_successor(report, ledger, id));
     let Some(successor) = candidates.max_by_key(|id| matched(report, id)) else { return false };
+    hand_to(raft, successor).await;
+    true
+}
+
+pub(super) fn is_fit_successor(report: &Report, ledger: &Ledger, voter: &Label) -> bool {
+    *voter != report.id && is_up(report, voter) && is_active(ledger, voter)
+}
+
+pub(super) async fn hand_to(raft: &Raft, successor: Label) {
     // If either step fails, the others elect a leader as they would after a crash.
     let _ = raft.trigger().transfer_leader(successor.clone()).await;
-    let _ = raft.wait(Some(CALL_TIMEOUT)).current_leader(successor, "handed over").await;
-    true
+    let _ = raft.wait(Some(RAFT_LEASE)).current_leader(successor, "handed over").await;
 }
 
 fn is_active(ledger: &Ledger, id: &Label) -> bool {
@@ -84,7 +91,7 @@ fn next_step(report: &Report, ledger: &Ledger) -> Option<ChangeMembers<Label, Me
 
 fn is_up(report: &Report, id: &Label) -> bool {
     let heard = report.heartbeat.as_ref().and_then(|heard| heard.get(id)?.as_ref());
-    *id == report.id || heard.is_some_and(|heard| heard.elapsed() < SILENCE_MAX)
+    *id == report.id || heard.is_some_and(|heard| heard.elapsed() < RAFT_LEASE)
 }
 
 fn matched(report: &Report, id: &Label) -> Option<u64> {
