@@ -123,9 +123,9 @@ impl Relay {
         match request {
             Request::Round(attempt, request) => {
                 if request.urgent {
-                    self.rounds.hurry();
+                    self.rounds.hurry(attempt.scope);
                 }
-                self.rounds.join(request.nonce, (from, attempt, request));
+                self.rounds.join(attempt.scope, request.nonce, (from, attempt, request));
             }
             Request::Asks { connection, is_first, bytes } => {
                 if is_first {

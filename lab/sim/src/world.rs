@@ -179,7 +179,7 @@ impl<'a> World<'a> {
             return Ok(());
         }
         if random.u8(..20) == 0 {
-            relay.rounds.hurry();
+            relay.rounds.hurry(ridgeline_follower::Scope::Full);
         }
         self.asks.insert(number, Ask { edge, at });
         relay.content.want(&relay.rounds.lease, &self.registry, ask, Waiter::Player(number));

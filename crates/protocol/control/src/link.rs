@@ -16,7 +16,8 @@ use tokio_rustls::TlsStream;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
 use crate::limits::{
-    FRAME_BYTES_MAX, HANDSHAKE_TIME_MAX, KEEPALIVE, REQUEST_FRAME_BYTES_MAX, ROUND_TRIP_MAX, SHORT_FRAME_BYTES_MAX,
+    FRAME_BYTES_MAX, HANDSHAKE_TIME_MAX, KEEPALIVE, REQUEST_FRAME_BYTES_MAX, ROUND_TRIP_MAX,
+    SHORT_FRAME_BYTES_MAX,
 };
 use crate::listener::Slot;
 use crate::{Credential, Identity, OUTGOING, Peer, explain_reset, tls};
@@ -41,12 +42,14 @@ pub enum Purpose {
     Detour,
     /// That replica's link to the leader. It begins with [`Link::speak_for`].
     Proxy,
+    /// Like `Rounds`, and the bulletins may be local. To a peer of level 0 it is `Rounds`.
+    LocalRounds,
 }
 
 impl Purpose {
     fn request_bytes_max(self) -> usize {
         match self {
-            Self::Rounds | Self::Catalogue => SHORT_FRAME_BYTES_MAX,
+            Self::Rounds | Self::LocalRounds | Self::Catalogue => SHORT_FRAME_BYTES_MAX,
             Self::Registry | Self::Upload | Self::Repair | Self::Detour | Self::Proxy => {
                 REQUEST_FRAME_BYTES_MAX
             }
@@ -277,6 +280,10 @@ impl Link {
         let remote = tcp.peer_addr()?;
         let key = tls::peer_key(connection).ok_or(LinkError::Stranger)?;
         let level = tls::level(connection);
+        let purpose = match purpose {
+            Some(Purpose::LocalRounds) if level == 0 => Some(Purpose::Rounds),
+            purpose => purpose,
+        };
         let (read, write) = tokio::io::split(stream);
         let frames =
             LengthDelimitedCodec::builder().max_frame_length(SHORT_FRAME_BYTES_MAX).new_read(read);

@@ -1,10 +1,14 @@
 //! Bulletins: the registry's signed state, shown to be fresh by a Merkle tree of nonces.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{LEASE, NONCE_PATH_STEPS_MAX};
+use crate::limits::{LEASE, LOCAL_AGE_MAX, NONCE_PATH_STEPS_MAX};
 use crate::merkle::{Side, Tree};
-use crate::{Hash, Invalid, Member, PublicKey, Record, Role, Signed, TablesHead, Time, catalogue};
+use crate::{
+    Hash, Invalid, Member, PublicKey, Record, Role, SecretKey, Signed, TablesHead, Time, catalogue,
+};
 
 /// The registry's state, as it was at some moment after every nonce under `nonces` was drawn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +28,35 @@ pub struct Bulletin {
 
 impl Record for Bulletin {
     const DOMAIN: &'static str = "ridgeline/1 bulletin";
+}
+
+/// A bulletin from a replica that asked no other for it. It is as good as a full one whose nonces
+/// were drawn `age` earlier.
+///
+/// It is longer than a [`Bulletin`] and signed under another label, so nothing takes it for one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LocalBulletin {
+    /// The replica's state.
+    pub bulletin: Bulletin,
+    /// On the replica's clock, from before it last asked the leader to after the nonces arrived.
+    pub age: Duration,
+}
+
+impl Record for LocalBulletin {
+    const DOMAIN: &'static str = "ridgeline/1 local bulletin";
+}
+
+impl LocalBulletin {
+    /// A bulletin of this age, for a nonce from `drawn`, has all that was acknowledged before the
+    /// time returned. The signer's clock may be 1% slow, and ours 1% fast.
+    pub fn as_of(drawn: Time, age: Duration) -> Option<Time> {
+        (age <= LOCAL_AGE_MAX).then(|| drawn.checked_sub(age + age / 32))?
+    }
+
+    /// Signs it for [`Attestation::bulletin`].
+    pub fn sign(&self, replica: &SecretKey) -> Signed<Bulletin> {
+        replica.sign(self).cast()
+    }
 }
 
 /// An unguessable value, and a time no later than when anyone else could first see it.
@@ -68,7 +101,7 @@ impl NonceTree {
 /// A bulletin with all that is needed to trust it, given only the anchor and one's own nonce.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Attestation {
-    /// Signed by `replica`.
+    /// Signed by `replica`. For one who asked for that, it may be a [`LocalBulletin`].
     pub bulletin: Signed<Bulletin>,
     /// The signer's credential.
     pub replica: Signed<Member>,
@@ -77,30 +110,53 @@ pub struct Attestation {
 }
 
 impl Attestation {
-    /// Checks that a registry replica signed this bulletin after `nonce` was drawn.
+    /// Checks that a registry replica signed this full bulletin after `nonce` was drawn.
     pub fn check(&self, anchor: &PublicKey, nonce: &Nonce) -> Result<Confirmed, Invalid> {
+        let replica = self.signer(anchor, nonce, &self.bulletin.peek_unverified()?)?;
+        let bulletin = self.bulletin.open(&replica.key)?;
+        Ok(Confirmed { bulletin, replica, drawn: nonce.drawn, is_local: false })
+    }
+
+    /// Like [`Attestation::check`], and also takes a [`LocalBulletin`].
+    pub fn check_local(&self, anchor: &PublicKey, nonce: &Nonce) -> Result<Confirmed, Invalid> {
+        let signed = self.bulletin.clone().cast::<LocalBulletin>();
+        let Ok(unverified) = signed.peek_unverified() else { return self.check(anchor, nonce) };
+        let replica = self.signer(anchor, nonce, &unverified.bulletin)?;
+        let LocalBulletin { bulletin, age } = signed.open(&replica.key)?;
+        let drawn = LocalBulletin::as_of(nonce.drawn, age).ok_or(Invalid::Malformed)?;
+        Ok(Confirmed { bulletin, replica, drawn, is_local: true })
+    }
+
+    /// The replica that must have signed `bulletin`, if that holds `nonce`.
+    fn signer(
+        &self,
+        anchor: &PublicKey,
+        nonce: &Nonce,
+        bulletin: &Bulletin,
+    ) -> Result<Member, Invalid> {
         if self.path.0.len() > NONCE_PATH_STEPS_MAX {
             return Err(Invalid::Malformed);
         }
         // Hashes come before signatures, so that a replayed bulletin is cheap to refuse.
         let top = self.path.0.iter().fold(nonce.value, |node, (side, hash)| side.join(&node, hash));
-        if self.bulletin.peek_unverified()?.nonces != top {
+        if bulletin.nonces != top {
             return Err(Invalid::BadPath);
         }
         let replica = self.replica.open(anchor)?;
         if replica.role != Role::Registry || replica.is_expelled() {
             return Err(Invalid::WrongSigner);
         }
-        Ok(Confirmed { bulletin: self.bulletin.open(&replica.key)?, replica, drawn: nonce.drawn })
+        Ok(replica)
     }
 }
 
-/// A bulletin that is known to be no older than one of our own nonces.
+/// A bulletin whose age is known from one of our own nonces.
 #[derive(Clone, Debug)]
 pub struct Confirmed {
     bulletin: Bulletin,
     replica: Member,
     drawn: Time,
+    is_local: bool,
 }
 
 impl Confirmed {
@@ -114,7 +170,13 @@ impl Confirmed {
         &self.replica
     }
 
-    /// The bulletin reflects everything that was acknowledged before this time.
+    /// Whether it was a [`LocalBulletin`].
+    pub fn is_local(&self) -> bool {
+        self.is_local
+    }
+
+    /// The bulletin reflects everything that was acknowledged before this time: when the nonce was
+    /// drawn, less a local bulletin's age.
     pub fn drawn(&self) -> Time {
         self.drawn
     }

@@ -113,6 +113,11 @@ impl<T: Record> Signed<T> {
         self.peek_unverified()
     }
 
+    /// The same bytes, for a field that holds either kind of record. They open as only one.
+    pub(crate) fn cast<U>(self) -> Signed<U> {
+        Signed { body: self.body, signature: self.signature, record: PhantomData }
+    }
+
     /// Parses without checking: to learn who should have signed, or to read what was checked before.
     pub fn peek_unverified(&self) -> Result<T, Invalid> {
         codec::decode(&self.body)

@@ -38,7 +38,7 @@ pub use binding::{
     Binding, BoundFile, FileId, Kind, Place, SignedRoot, Stretch, payload_bytes, segment_count,
 };
 pub use budget::Budget;
-pub use bulletin::{Attestation, Bulletin, Confirmed, Nonce, NoncePath, NonceTree};
+pub use bulletin::{Attestation, Bulletin, Confirmed, LocalBulletin, Nonce, NoncePath, NonceTree};
 pub use digest::{Digester, PayloadHash};
 pub use hash::{Hash, random_bytes};
 pub use keys::{KeyId, PublicKey, Record, SecretKey, Signature, Signed};

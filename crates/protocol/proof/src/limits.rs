@@ -60,6 +60,9 @@ pub const PUBLISHERS_MAX: usize = 4096;
 /// How long a bulletin is trusted, counted from the drawing of the nonce in it.
 pub const LEASE: Duration = Duration::from_secs(8);
 
+/// The oldest that a local bulletin's state may be. Its age comes out of the [`LEASE`].
+pub const LOCAL_AGE_MAX: Duration = Duration::from_secs(2);
+
 /// Promise P4: how long after a revocation a relay may still use the key.
 pub const REVOCATION_WINDOW: Duration = Duration::from_secs(10);
 

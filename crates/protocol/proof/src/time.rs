@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::sync::{LazyLock, Mutex};
 use std::time::{Duration, SystemTime};
 
+use crate::limits::LEASE;
+
 /// The wall clock may move this far against the monotonic one before it counts as a step.
 const STEP_MIN_NANOS: u64 = 100_000_000;
 
@@ -55,7 +57,13 @@ impl Time {
             return self;
         }
         let wall = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        self + STEPS.total(self, wall, Self::now)
+        // The head start leaves room for times from before this process began.
+        self + LEASE + STEPS.total(self, wall, Self::now)
+    }
+
+    /// The time `span` earlier, unless that is before [`Time::ZERO`].
+    pub fn checked_sub(self, span: Duration) -> Option<Self> {
+        self.0.checked_sub(span.as_nanos().try_into().ok()?).map(Self)
     }
 
     /// The inverse of [`Time::as_nanos`].

@@ -130,7 +130,12 @@ impl Transport {
             return Ok((Reply::Refused(Refusal::NotUpgraded), link));
         }
         let address = link.remote();
-        match timeout(ridgeline_control::patience(*reply_timeout, link.round_trip()), link.call(request)).await {
+        match timeout(
+            ridgeline_control::patience(*reply_timeout, link.round_trip()),
+            link.call(request),
+        )
+        .await
+        {
             Ok(reply) => Ok((reply.map_err(|error| format!("{address}: {error}"))?, link)),
             Err(_) => {
                 *reply_timeout *= 2;
@@ -156,7 +161,8 @@ impl Transport {
         };
         let link = link.map_err(|cause| format!("{address}: {cause}"))?;
         // The next replica may be further away than this one.
-        *self.dial_timeout.lock() = limit.max(ridgeline_control::patience(DIAL_TIMEOUT, link.round_trip()));
+        *self.dial_timeout.lock() =
+            limit.max(ridgeline_control::patience(DIAL_TIMEOUT, link.round_trip()));
         match link.peer() {
             Peer::Node(member) if member.role == Role::Registry => Ok(link),
             _ => Err(format!("{address} is not a registry replica")),

@@ -11,16 +11,18 @@ use ridgeline_wire::follow::{Elsewhere, PageReply, PageRequest, Round, RoundRepl
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
+use crate::Scope;
 use crate::follower::{Joined, Shared, lease_now};
 use crate::limits::{
-    CHILD_PAGES_PER_SECOND, CHILD_ROUNDS_PER_SECOND, FLIGHT_TIME_MAX, LINK_REQUESTS_MAX,
-    PAGE_HOLD_MAX,
+    CHILD_PAGES_PER_SECOND, FLIGHT_TIME_MAX, LINK_REQUESTS_MAX, PAGE_HOLD_MAX,
+    child_rounds_per_second,
 };
 
 pub(crate) async fn serve(shared: &Arc<Shared>, link: Link) {
     let Some(child) = link.peer().member().cloned() else { return };
     let served = match (shared.me.role, link.purpose()) {
-        (Role::Core, Purpose::Rounds) => rounds(shared, &child, link).await,
+        (Role::Core, Purpose::Rounds) => rounds(shared, &child, Scope::Full, link).await,
+        (Role::Core, Purpose::LocalRounds) => rounds(shared, &child, Scope::Local, link).await,
         (Role::Core, Purpose::Catalogue) => pages(shared, &child, link).await,
         _ => Err(LinkError::Stranger),
     };
@@ -67,16 +69,23 @@ fn hears_the_registry(shared: &Shared) -> bool {
         && replicas.any(|replica| Some(address(replica)) == rounds.route().current())
 }
 
-async fn rounds(shared: &Shared, child: &Member, link: Link) -> Result<(), LinkError> {
-    let (mut reader, mut writer) = link.split();
+async fn rounds(
+    shared: &Shared,
+    child: &Member,
+    scope: Scope,
+    link: Link,
+) -> Result<(), LinkError> {
+    let (purpose, (mut reader, mut writer)) = (link.purpose(), link.split());
     let (joined, mut in_order) = mpsc::channel(LINK_REQUESTS_MAX);
     let read = async {
         while let Ok(place) = joined.reserve().await {
             let RoundRequest { nonce, have, urgent } = reader.recv().await?;
-            turn(shared, child, Purpose::Rounds, CHILD_ROUNDS_PER_SECOND).await?;
+            turn(shared, child, purpose, child_rounds_per_second(scope)).await?;
             let (waiter, outcome) = oneshot::channel();
             if child.role == Role::Edge || hears_the_registry(shared) {
-                shared.join(nonce, Priority::Member, urgent, Joined::Child(waiter));
+                // Local rounds have no beat to wait for.
+                let urgent = urgent || scope == Scope::Local;
+                shared.join(scope, nonce, Priority::Member, urgent, Joined::Child(waiter));
             }
             place.send((have, outcome));
         }

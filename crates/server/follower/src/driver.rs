@@ -15,7 +15,9 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::follower::{Joined, Shared, lease_now};
 use crate::limits::{FLIGHT_TIME_MAX, LINK_IDLE_MAX, LINK_REQUESTS_MAX, RECENT_VIEWS_MAX};
-use crate::{Action, Attempt, Failure, Finished, Observer, Rounds, View, pages, parents_of};
+use crate::{
+    Action, Attempt, Failure, Finished, Observer, Rounds, Scope, View, nearness, pages, parents_of,
+};
 
 type Request = (Attempt, RoundRequest);
 
@@ -25,6 +27,7 @@ pub(crate) async fn run(shared: Arc<Shared>, observer: Arc<dyn Observer>) {
         () = drive(&shared) => {}
         () = purge(&shared, &observer) => {}
         () = pages::follow(&shared, &observer) => {}
+        () = nearness::measure(&shared) => {}
         () = pages::keep_saved(&shared) => {}
         () = shared.stopping.cancelled() => pages::save(&shared),
     }
@@ -39,8 +42,13 @@ pub(crate) fn with_seeds(mut parents: Vec<SocketAddr>, seeds: &[SocketAddr]) -> 
     parents
 }
 
+pub(crate) fn choose_parents(shared: &Shared, rounds: &mut Rounds<Joined>, tables: &Tables) {
+    let parents = nearness::nearest_first(parents_of(&shared.me, tables), &shared.distances.lock());
+    rounds.set_parents(with_seeds(parents, &shared.seeds));
+}
+
 async fn drive(shared: &Arc<Shared>) {
-    let mut links = HashMap::<SocketAddr, mpsc::Sender<Request>>::new();
+    let mut links = HashMap::<(SocketAddr, Scope), mpsc::Sender<Request>>::new();
     loop {
         let (action, wait) = {
             let (mut rounds, now) = (shared.rounds.lock(), lease_now());
@@ -49,9 +57,9 @@ async fn drive(shared: &Arc<Shared>) {
         match action {
             Some(Action::Send(attempt, request)) => {
                 links.retain(|_, link| !link.is_closed());
-                let link = links.entry(attempt.parent).or_insert_with(|| {
+                let link = links.entry((attempt.parent, attempt.scope)).or_insert_with(|| {
                     let (link, requests) = mpsc::channel(LINK_REQUESTS_MAX);
-                    tokio::spawn(run_link(shared.clone(), attempt.parent, requests));
+                    tokio::spawn(run_link(shared.clone(), attempt, requests));
                     link
                 });
                 if link.try_send((attempt, request)).is_err() {
@@ -69,9 +77,13 @@ async fn drive(shared: &Arc<Shared>) {
 }
 
 /// Carries requests to one parent until the link fails or falls idle. Reports each exactly once.
-async fn run_link(shared: Arc<Shared>, parent: SocketAddr, mut requests: mpsc::Receiver<Request>) {
+async fn run_link(
+    shared: Arc<Shared>,
+    Attempt { parent, scope, .. }: Attempt,
+    mut requests: mpsc::Receiver<Request>,
+) {
     let mut sent = VecDeque::new();
-    if let Err(error) = exchange(&shared, parent, &mut requests, &mut sent).await {
+    if let Err(error) = exchange(&shared, (parent, scope), &mut requests, &mut sent).await {
         tracing::debug!("rounds through {parent}: {error}");
         if matches!(error, LinkError::Closed) && !sent.is_empty() {
             OUTGOING.warn(format_args!(
@@ -91,11 +103,15 @@ async fn run_link(shared: Arc<Shared>, parent: SocketAddr, mut requests: mpsc::R
 
 async fn exchange(
     shared: &Shared,
-    parent: SocketAddr,
+    (parent, scope): (SocketAddr, Scope),
     requests: &mut mpsc::Receiver<Request>,
     sent: &mut VecDeque<(Attempt, Instant)>,
 ) -> Result<(), LinkError> {
-    let mut link = dial(&shared.identity, parent, Purpose::Rounds).await?;
+    let purpose = match scope {
+        Scope::Full => Purpose::Rounds,
+        Scope::Local => Purpose::LocalRounds,
+    };
+    let mut link = dial(&shared.identity, parent, purpose).await?;
     loop {
         // TCP backs off for minutes on a dead path, so a silent link is replaced, not waited for.
         let deadline = sent.front().map_or(Instant::now() + LINK_IDLE_MAX, |&(_, due)| due);
@@ -140,7 +156,7 @@ fn publish(shared: &Shared, rounds: &mut Rounds<Joined>) {
     let Some(view) = rounds.lease.view().cloned() else { return };
     let before = shared.views.borrow().as_ref().map(|view| view.bulletin);
     if before.is_none_or(|before| before.tables.members != view.bulletin.tables.members) {
-        rounds.set_parents(with_seeds(parents_of(&shared.me, &view.tables), &shared.seeds));
+        choose_parents(shared, rounds, &view.tables);
         let members = view.tables.members.rows().filter(|row| !row.is_expelled());
         let addresses = members.flat_map(|row| row.addresses.sources());
         shared.member_addresses.store(Arc::new(addresses.collect()));

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::JoinHandle;
+use std::time::Duration;
 use std::{fmt, io};
 
 use arc_swap::ArcSwap;
@@ -24,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 use crate::limits::{FLIGHT_TIME_MAX, nonces_max};
 use crate::metrics::{self, Metrics};
 use crate::saved::Saved;
-use crate::{Lease, Pace, Permits, Rounds, View, children, driver};
+use crate::{Lease, Pace, Permits, Rounds, Scope, View, children, driver};
 
 /// Hears what a [`Follower`] learns. Each method runs on a thread where it may block.
 pub trait Observer: Send + Sync + 'static {
@@ -69,6 +70,8 @@ pub(crate) struct Shared {
     pub viewed: Notify,
     /// One view for each of the latest versions of the tables, newest first.
     pub recent: ArcSwap<VecDeque<Arc<View>>>,
+    /// For a core: the round trip to each replica.
+    pub distances: Mutex<HashMap<SocketAddr, Duration>>,
     pub member_addresses: ArcSwap<HashSet<IpAddr>>,
     /// One entry for each child that has shown a credential.
     pub child_budgets: Mutex<HashMap<(Label, Purpose), Budget>>,
@@ -118,14 +121,21 @@ impl Shared {
     }
 
     /// Puts a nonce in the next round, or hands the waiter back if its class has no room.
-    pub fn join(&self, nonce: Hash, class: Priority, urgent: bool, who: Joined) -> Option<Joined> {
+    pub fn join(
+        &self,
+        scope: Scope,
+        nonce: Hash,
+        class: Priority,
+        urgent: bool,
+        who: Joined,
+    ) -> Option<Joined> {
         let mut rounds = self.rounds.lock();
-        if rounds.waiting() >= nonces_max(class) {
+        if rounds.waiting(scope) >= nonces_max(class) {
             self.metrics.nonces_refused.inc();
             return Some(who);
         }
-        rounds.join(nonce, who);
-        if urgent && rounds.hurry() {
+        rounds.join(scope, nonce, who);
+        if urgent && rounds.hurry(scope) {
             self.poke.notify_one();
         }
         None
@@ -165,6 +175,7 @@ impl Follower {
             views: watch::Sender::default(),
             viewed: Notify::new(),
             recent: ArcSwap::default(),
+            distances: Mutex::default(),
             member_addresses: ArcSwap::default(),
             child_budgets: Mutex::default(),
             metrics: metrics::register(metrics, shared.clone()),
@@ -267,7 +278,7 @@ impl Follower {
     /// it lacks was not acknowledged before the call. Many calls share one round.
     pub async fn fresh(&self) -> Result<Arc<View>, Refusal> {
         let asked = lease_now();
-        if self.0.rounds.lock().hurry() {
+        if self.0.rounds.lock().hurry(Scope::Full) {
             self.0.poke.notify_one();
         }
         let fresh = async {
@@ -279,15 +290,15 @@ impl Follower {
     }
 
     /// Puts a player's nonce in the next round. `waiter` gets the encoded attestation or a refusal.
-    pub fn attest(&self, nonce: Hash, priority: Priority, waiter: Waiter) {
+    pub fn attest(&self, scope: Scope, nonce: Hash, priority: Priority, waiter: Waiter) {
         if let Some(Joined::Player(waiter)) =
-            self.0.join(nonce, priority, true, Joined::Player(waiter))
+            self.0.join(scope, nonce, priority, true, Joined::Player(waiter))
         {
             waiter(Answer::Refused(Refusal::Busy));
         }
     }
 
-    /// Answers a child's [`Purpose::Rounds`] or [`Purpose::Catalogue`] link until it ends.
+    /// Answers a child's link for rounds or pages until it ends.
     pub async fn serve(&self, link: Link) {
         self.0.stopping.run_until_cancelled(children::serve(&self.0, link)).await;
     }

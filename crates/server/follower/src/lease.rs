@@ -156,6 +156,12 @@ impl Lease {
         }
         let known = self.mark.filter(|_| !era::is_planted_away());
         let is_latest = known.map_or(Ok(true), |it| it.is_reached_by(Mark::of(&bulletin)))?;
+        // A local bulletin rests on a replica's clock. It may bring news, but never time.
+        let drawn = match in_era {
+            _ if !confirmed.is_local() => drawn,
+            Some(view) if is_latest => view.drawn,
+            _ => return Ok(()),
+        };
         let mut next = match in_era {
             _ if is_latest => View { tables: tables.clone(), bulletin, drawn },
             // Overlapping rounds can end in any order.

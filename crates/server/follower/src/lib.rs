@@ -9,9 +9,11 @@
 mod children;
 mod driver;
 mod follower;
+mod lane;
 mod lease;
 pub mod limits;
 mod metrics;
+mod nearness;
 mod pages;
 mod parents;
 mod rounds;
@@ -19,6 +21,7 @@ mod saved;
 mod sources;
 
 pub use follower::{Follower, Observer};
+pub use lane::Pace;
 pub use lease::{Lease, Mark, Permits, View};
 pub use parents::{parents_of, rank};
-pub use rounds::{Action, Attempt, Failure, Finished, Pace, Rounds};
+pub use rounds::{Action, Attempt, Failure, Finished, Rounds, Scope};

@@ -5,6 +5,8 @@ use std::time::Duration;
 use ridgeline_proof::limits::LEASE;
 use ridgeline_wire::Priority;
 
+use crate::Scope;
+
 /// From the start of a core's or an origin's round to the next, when nobody is waiting.
 pub const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -18,7 +20,7 @@ pub const EDGE_ROUND_INTERVAL: Duration = Duration::from_millis(250);
 pub const EDGE_ROUND_LATE: Duration = ROUND_INTERVAL.saturating_add(ROUND_LATE);
 
 /// A round that someone waits for also goes to the next parent after twice the time that the last
-/// such round took, but no sooner than this. A parent's own rate limit takes up to 100 ms of it.
+/// such round took, but no sooner than this. A parent's own rate limit takes up to 50 ms of it.
 pub const URGENT_ROUND_LATE_MIN: Duration = Duration::from_millis(250);
 
 /// The longest that any round waits for one parent, however slow the last one was.
@@ -27,11 +29,21 @@ pub const ROUND_LATE_MAX: Duration = Duration::from_secs(3);
 /// Where rounds take longer than this, one starts this often, so that the lease stays long.
 pub const SLOW_ROUND_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The most rounds a second that a node starts, whoever is waiting.
-pub const ROUNDS_PER_SECOND_MAX: u32 = 10;
+/// The most full rounds a second that a node starts, whoever is waiting.
+pub const ROUNDS_PER_SECOND_MAX: u32 = 20;
 
-/// Rounds under way at once, so that a long path does not slow their rate. Further nonces wait.
-pub const FLIGHTS_MAX: usize = 4;
+/// The same for local rounds.
+pub const LOCAL_ROUNDS_PER_SECOND_MAX: u32 = 50;
+
+/// A large round delays the next of its scope, so that a flood of nonces gets no more than this.
+pub const NONCES_PER_SECOND_MAX: u32 = 40_000;
+
+/// Once local rounds have been needed, one starts at least this often to keep their link open.
+pub const LOCAL_ROUND_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Rounds of one scope under way at once, so that a long path does not slow their rate. Further
+/// nonces wait.
+pub const FLIGHTS_MAX: usize = 8;
 
 /// After this a round is given up, and those who wait for it are told to ask elsewhere.
 pub const FLIGHT_TIME_MAX: Duration = Duration::from_secs(4);
@@ -45,6 +57,15 @@ pub const RETRY_PAUSE_MAX: Duration = Duration::from_millis(160);
 /// How often a node that has failed over also tries one of the parents that it prefers.
 pub const HOMING_INTERVAL: Duration = Duration::from_secs(5);
 
+/// The same for local rounds, where any other parent may be an ocean away.
+pub const LOCAL_HOMING_INTERVAL: Duration = Duration::from_millis(250);
+
+/// How often a core measures its round trip to each replica.
+pub const NEARNESS_INTERVAL: Duration = Duration::from_secs(60);
+
+/// Replicas whose round trips are in the same multiple of this count as equally near.
+pub const NEARNESS_STEP: Duration = Duration::from_millis(10);
+
 /// Parents kept, in memory and on disk. Those ranked lower are never asked.
 pub const PARENTS_MAX: usize = 64;
 
@@ -52,7 +73,7 @@ pub const PARENTS_MAX: usize = 64;
 pub const LINK_IDLE_MAX: Duration = Duration::from_secs(10);
 
 /// Unanswered requests on one link. A child stops being read; a parent counts as failed.
-pub const LINK_REQUESTS_MAX: usize = 4 * FLIGHTS_MAX;
+pub const LINK_REQUESTS_MAX: usize = 2 * FLIGHTS_MAX;
 
 /// How many nonces may already wait for one of this class to join them. Each class leaves room
 /// for those above it, and a full round costs about 20 ms to answer. Further ones are refused.
@@ -70,7 +91,12 @@ pub const fn nonces_max(priority: Priority) -> usize {
 pub const RECENT_VIEWS_MAX: usize = 32;
 
 /// Round requests a second from one child, over all its links. Further ones wait.
-pub const CHILD_ROUNDS_PER_SECOND: u32 = 3 * ROUNDS_PER_SECOND_MAX;
+pub const fn child_rounds_per_second(scope: Scope) -> u32 {
+    match scope {
+        Scope::Full => 2 * ROUNDS_PER_SECOND_MAX,
+        Scope::Local => 2 * LOCAL_ROUNDS_PER_SECOND_MAX,
+    }
+}
 
 /// Catalogue pages a second for one child, over all its links. Further ones wait.
 pub const CHILD_PAGES_PER_SECOND: u32 = 100;

@@ -189,7 +189,12 @@ impl Pages {
         self.blocking(move |shared, observer| append(shared, observer, &page, &head)).await
     }
 
-    async fn ask(&mut self, to: SocketAddr, request: PageRequest, limit: Duration) -> Result<PageReply, LinkError> {
+    async fn ask(
+        &mut self,
+        to: SocketAddr,
+        request: PageRequest,
+        limit: Duration,
+    ) -> Result<PageReply, LinkError> {
         let mut link = match self.link.take() {
             Some((parent, link)) if parent == to => link,
             _ => dial(&self.shared.identity, to, Purpose::Catalogue).await?,

@@ -1,46 +1,31 @@
-//! Rounds, with no sockets or clocks: when to start one, whom to ask, and what to believe.
+//! Rounds, with no sockets or clocks: what to believe, and the two [`Lane`]s that ask.
 
-use std::collections::VecDeque;
-use std::mem;
 use std::net::SocketAddr;
-use std::time::Duration;
 
-use ridgeline_proof::{Attestation, Budget, Hash, Nonce, NonceTree, Role, Tables, Time};
+use ridgeline_proof::{Attestation, Hash, Nonce, NonceTree, Tables, Time};
 use ridgeline_wire::follow::{Round, RoundReply, RoundRequest};
 
-use crate::limits::{
-    EDGE_ROUND_INTERVAL, EDGE_ROUND_LATE, FLIGHT_TIME_MAX, FLIGHTS_MAX, HOMING_INTERVAL,
-    ROUND_INTERVAL, ROUND_LATE, ROUND_LATE_MAX, ROUNDS_PER_SECOND_MAX, SLOW_ROUND_INTERVAL, URGENT_ROUND_LATE_MIN,
-};
+use crate::lane::{Lane, Pace};
 use crate::parents::{Route, leader_address};
 use crate::{Lease, View};
 
-/// How a node spaces its rounds.
-#[derive(Clone, Copy, Debug)]
-pub struct Pace {
-    /// From one start to the next when nobody is waiting.
-    interval: Duration,
-    /// After this a round that nobody waits for also goes to the next parent.
-    late: Duration,
-}
-
-impl Pace {
-    /// The registry answers at once, so its children set the beat. A core holds an edge's nonce
-    /// for its own next round, so an edge asks sooner and is in every one of them.
-    pub fn of(role: Role) -> Self {
-        match role {
-            Role::Edge => Self { interval: EDGE_ROUND_INTERVAL, late: EDGE_ROUND_LATE },
-            _ => Self { interval: ROUND_INTERVAL, late: ROUND_LATE },
-        }
-    }
+/// How far a round goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Scope {
+    /// To a replica, its leader and a majority. Only these rounds extend a node's lease.
+    Full,
+    /// To the nearest replica, which may answer with a local bulletin. They are for players.
+    Local,
 }
 
 /// One request of one round to one parent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Attempt {
-    round: u64,
+    pub(crate) round: u64,
     /// The parent.
     pub parent: SocketAddr,
+    /// Which of the two links to that parent it takes.
+    pub scope: Scope,
 }
 
 /// Why an [`Attempt`] gave no bulletin.
@@ -76,9 +61,9 @@ pub enum Action<W> {
 /// A round that has ended.
 #[derive(Debug)]
 pub struct Finished<W> {
-    waiters: Vec<W>,
-    tree: NonceTree,
-    outcome: Option<(Attestation, View)>,
+    pub(crate) waiters: Vec<W>,
+    pub(crate) tree: NonceTree,
+    pub(crate) outcome: Option<(Attestation, View)>,
 }
 
 impl<W> Finished<W> {
@@ -99,29 +84,6 @@ impl<W> Finished<W> {
     }
 }
 
-#[derive(Debug)]
-struct Flight<W> {
-    round: u64,
-    nonce: Nonce,
-    tree: NonceTree,
-    waiters: Vec<W>,
-    urgent: bool,
-    /// Parents that have yet to reply.
-    asked: Vec<Asked>,
-    /// Parents that gave no bulletin. They are asked again only once all others have been.
-    failed: Vec<SocketAddr>,
-    ask_at: Time,
-}
-
-#[derive(Debug)]
-struct Asked {
-    parent: SocketAddr,
-    /// The tables that it was told we have.
-    base: Tables,
-    at: Time,
-    hurried: bool,
-}
-
 /// One node's rounds. `W` stands for whoever waits for a nonce's attestation.
 ///
 /// After any call, drain [`Rounds::poll_action`], and call it again at [`Rounds::wake_at`].
@@ -129,78 +91,45 @@ struct Asked {
 pub struct Rounds<W> {
     /// What the rounds have established.
     pub lease: Lease,
-    pace: Pace,
-    secret: [u8; 32],
-    route: Route,
-    budget: Budget,
-    started: u64,
-    due: Time,
-    homing_at: Time,
-    /// How often a preferred parent has been tried again.
-    homings: usize,
-    /// How long the last parent that was told to hurry took.
-    latency: Duration,
-    /// How long the last one took that was not.
-    idle_latency: Duration,
     /// Our tables may be from before a restore, so ask for whole ones.
     resync: bool,
-    urgent: bool,
-    nonces: Vec<Hash>,
-    waiters: Vec<W>,
-    flights: Vec<Flight<W>>,
-    actions: VecDeque<Action<W>>,
+    /// By [`Scope`].
+    lanes: [Lane<W>; 2],
 }
 
 impl<W> Rounds<W> {
     /// Nonces are derived from `secret`, which must be unguessable and never used again.
     pub fn new(lease: Lease, pace: Pace, secret: [u8; 32]) -> Self {
-        Self {
-            lease,
-            pace,
-            secret,
-            route: Route::default(),
-            budget: Budget::new(ROUNDS_PER_SECOND_MAX, FLIGHTS_MAX as u32),
-            started: 0,
-            due: Time::ZERO,
-            homing_at: Time::ZERO,
-            homings: 0,
-            latency: Duration::ZERO,
-            idle_latency: Duration::ZERO,
-            resync: false,
-            urgent: true,
-            nonces: Vec::new(),
-            waiters: Vec::new(),
-            flights: Vec::new(),
-            actions: VecDeque::new(),
-        }
+        let lanes =
+            [Lane::new(Scope::Full, pace, secret), Lane::new(Scope::Local, Pace::LOCAL, secret)];
+        let mut rounds = Self { lease, resync: false, lanes };
+        rounds.hurry(Scope::Full);
+        rounds
     }
 
     /// Whom to ask, best first.
     pub fn set_parents(&mut self, parents: Vec<SocketAddr>) {
-        if parents != self.route.parents() {
-            self.route.set_parents(parents);
-            (self.homing_at, self.homings) = (Time::ZERO, 0);
-        }
+        self.lanes.iter_mut().for_each(|lane| lane.set_parents(&parents));
     }
 
+    /// Where full rounds go.
     pub(crate) fn route(&self) -> &Route {
-        &self.route
+        self.lanes[Scope::Full as usize].route()
     }
 
     /// How many nonces wait for the next round.
-    pub fn waiting(&self) -> usize {
-        self.nonces.len()
+    pub fn waiting(&self, scope: Scope) -> usize {
+        self.lanes[scope as usize].waiting()
     }
 
     /// Puts a child's or player's nonce in the next round.
-    pub fn join(&mut self, nonce: Hash, waiter: W) {
-        self.nonces.push(nonce);
-        self.waiters.push(waiter);
+    pub fn join(&mut self, scope: Scope, nonce: Hash, waiter: W) {
+        self.lanes[scope as usize].join(nonce, waiter);
     }
 
     /// Starts the next round as soon as the rate allows. Returns whether that is news.
-    pub fn hurry(&mut self) -> bool {
-        !mem::replace(&mut self.urgent, true)
+    pub fn hurry(&mut self, scope: Scope) -> bool {
+        self.lanes[scope as usize].hurry()
     }
 
     /// Takes a parent's reply, or `None` if the link failed.
@@ -210,133 +139,45 @@ impl<W> Rounds<W> {
         attempt: Attempt,
         reply: Option<RoundReply>,
     ) -> Result<(), Failure> {
-        let Some((at, Asked { base, at: asked, hurried, .. })) = self.take_attempt(attempt) else {
-            return Ok(());
-        };
+        let lane = attempt.scope as usize;
+        let Some((nonce, asked)) = self.lanes[lane].take(attempt) else { return Ok(()) };
         let (outcome, leader) = match reply {
-            Some(Ok(round)) => (self.accept(now, self.flights[at].nonce, &base, round), None),
+            Some(Ok(round)) => (self.accept(now, attempt.scope, nonce, &asked.base, round), None),
             Some(Err(elsewhere)) => (Err(Failure::Elsewhere), elsewhere.leader),
             None => (Err(Failure::Unreachable), None),
         };
         let outcome = outcome.inspect_err(|_| {
-            let pause = self.route.failed(attempt.parent, leader_address(&self.tables(), leader));
-            let flight = &mut self.flights[at];
-            flight.failed.push(attempt.parent);
-            if self.route.current().is_some_and(|next| !flight.has_asked(next)) {
-                flight.ask_at = flight.ask_at.min(now + pause);
-            }
+            let leader = leader_address(&self.tables(), leader);
+            self.lanes[lane].failed(now, attempt, leader);
         })?;
-        self.route.answered(attempt.parent);
-        match hurried {
-            true => self.latency = now - asked,
-            false => self.idle_latency = now - asked,
-        }
-        self.finish(at, Some(outcome));
+        self.lanes[lane].answered(now, attempt, &asked, outcome);
         Ok(())
     }
 
     /// The next thing to do.
     pub fn poll_action(&mut self, now: Time) -> Option<Action<W>> {
-        while let Some(at) = self.flights.iter().position(|flight| now >= flight.deadline()) {
-            self.finish(at, None);
-        }
-        if self.start_at(now).is_some_and(|at| now >= at) {
-            self.start(now);
-        }
-        for at in 0..self.flights.len() {
-            if now >= self.flights[at].ask_at {
-                self.ask_next(now, at);
-            }
-        }
-        self.actions.pop_front()
+        let base = if self.resync { Tables::default() } else { self.tables() };
+        self.lanes.iter_mut().find_map(|lane| lane.poll_action(now, &base))
     }
 
     /// When to poll again if nothing else happens.
     pub fn wake_at(&self, now: Time) -> Time {
-        let flights = self.flights.iter().map(|flight| flight.ask_at.min(flight.deadline()));
-        flights.chain(self.start_at(now)).min().expect("a round is under way or due")
-    }
-
-    fn start_at(&self, now: Time) -> Option<Time> {
-        let allowed = now + self.budget.wait(now);
-        match self.flights.len() {
-            FLIGHTS_MAX.. => None,
-            _ if self.urgent => Some(allowed),
-            0 => Some(allowed.max(self.due)),
-            _ if self.idle_latency > SLOW_ROUND_INTERVAL => {
-                self.flights.last().map(|last| allowed.max(last.nonce.drawn + SLOW_ROUND_INTERVAL))
-            }
-            _ => None,
-        }
-    }
-
-    fn start(&mut self, now: Time) {
-        self.budget.take(now);
-        (self.started, self.due) = (self.started + 1, now + self.pace.interval);
-        // Our own nonce makes the root unguessable, whatever the children sent.
-        self.nonces.push(Hash::of(&[&self.secret[..], &self.started.to_be_bytes()].concat()));
-        let tree = NonceTree::new(mem::take(&mut self.nonces));
-        self.flights.push(Flight {
-            round: self.started,
-            nonce: Nonce { value: tree.root(), drawn: now },
-            tree,
-            waiters: mem::take(&mut self.waiters),
-            urgent: mem::take(&mut self.urgent),
-            asked: Vec::new(),
-            failed: Vec::new(),
-            ask_at: now,
-        });
-        let at = self.flights.len() - 1;
-        self.ask_next(now, at);
-        // A node drifts back to the parents that it prefers, so that the load stays spread and
-        // near. One of them races the current one, so trying it delays nothing.
-        let preferred = self.route.preferred();
-        if now >= self.homing_at && !preferred.is_empty() {
-            let home = preferred[self.homings % preferred.len()];
-            (self.homing_at, self.homings) = (now + HOMING_INTERVAL, self.homings + 1);
-            self.ask(now, at, home);
-        }
-    }
-
-    fn ask_next(&mut self, now: Time, at: usize) {
-        let flight = &mut self.flights[at];
-        let late = match flight.is_pressing() {
-            true => URGENT_ROUND_LATE_MIN.max(2 * self.latency),
-            false => self.pace.late.max(self.idle_latency * 3 / 2),
-        };
-        flight.ask_at = now + late.min(ROUND_LATE_MAX);
-        let idle = self.route.in_order().filter(|&parent| !flight.has_asked(parent));
-        let next =
-            idle.min_by_key(|parent| flight.failed.iter().filter(|it| *it == parent).count());
-        if let Some(parent) = next {
-            self.ask(now, at, parent);
-        }
-    }
-
-    fn ask(&mut self, now: Time, at: usize, parent: SocketAddr) {
-        let base = if self.resync { Tables::default() } else { self.tables() };
-        let urgent = self.flights[at].is_pressing();
-        let Flight { round, nonce, asked, .. } = &mut self.flights[at];
-        let request = RoundRequest { nonce: nonce.value, have: base.head(), urgent };
-        asked.push(Asked { parent, base, at: now, hurried: urgent });
-        self.actions.push_back(Action::Send(Attempt { round: *round, parent }, request));
-    }
-
-    fn take_attempt(&mut self, attempt: Attempt) -> Option<(usize, Asked)> {
-        let at = self.flights.iter().position(|flight| flight.round == attempt.round)?;
-        let asked = &mut self.flights[at].asked;
-        let index = asked.iter().position(|asked| asked.parent == attempt.parent)?;
-        Some((at, asked.swap_remove(index)))
+        let lanes = self.lanes.iter().filter_map(|lane| lane.wake_at(now));
+        lanes.min().expect("a full round is under way or due")
     }
 
     fn accept(
         &mut self,
         now: Time,
+        scope: Scope,
         nonce: Nonce,
         base: &Tables,
         Round { attestation, changes }: Round,
     ) -> Result<(Attestation, View), Failure> {
-        let confirmed = attestation.check(self.lease.anchor(), &nonce);
+        let confirmed = match scope {
+            Scope::Full => attestation.check(self.lease.anchor(), &nonce),
+            Scope::Local => attestation.check_local(self.lease.anchor(), &nonce),
+        };
         let confirmed = confirmed.map_err(|_| Failure::BadBulletin)?;
         let bulletin = *confirmed.bulletin();
         // A bulletin gives no lease without its tables: a parent could be hiding a revocation.
@@ -344,35 +185,10 @@ impl<W> Rounds<W> {
         self.resync = tables.is_err();
         let tables = tables.map_err(|_| Failure::BadTables)?;
         self.lease.install(now, &confirmed, &tables)?;
-        Ok((attestation, View { tables, bulletin, drawn: nonce.drawn }))
-    }
-
-    fn finish(&mut self, at: usize, outcome: Option<(Attestation, View)>) {
-        let Flight { waiters, tree, asked, .. } = self.flights.remove(at);
-        if outcome.is_none() {
-            for Asked { parent, .. } in asked {
-                self.route.failed(parent, None);
-            }
-        }
-        self.actions.push_back(Action::Finish(Finished { waiters, tree, outcome }));
+        Ok((attestation, View { tables, bulletin, drawn: confirmed.drawn() }))
     }
 
     fn tables(&self) -> Tables {
         self.lease.view().map(|view| view.tables.clone()).unwrap_or_default()
-    }
-}
-
-impl<W> Flight<W> {
-    /// A round that is already late should not also wait for the next parent's beat.
-    fn is_pressing(&self) -> bool {
-        self.urgent || !self.asked.is_empty()
-    }
-
-    fn has_asked(&self, parent: SocketAddr) -> bool {
-        self.asked.iter().any(|asked| asked.parent == parent)
-    }
-
-    fn deadline(&self) -> Time {
-        self.nonce.drawn + FLIGHT_TIME_MAX
     }
 }

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ridgeline_follower::{Action, Attempt, Failure, Lease, Pace, Rounds, parents_of, rank};
-use ridgeline_proof::testing::{TestKey, attest, bulletin, member, operator};
-use ridgeline_proof::{Bulletin, Hash, Nonce, Role, Standing, Tables, Time, era};
+use ridgeline_follower::{Action, Attempt, Failure, Lease, Pace, Rounds, Scope, parents_of, rank};
+use ridgeline_proof::testing::{TestKey, attest, bulletin, member, operator, secret};
+use ridgeline_proof::{Bulletin, Hash, LocalBulletin, Nonce, Role, Standing, Tables, Time, era};
 use ridgeline_wire::Refusal;
 use ridgeline_wire::follow::{Round, RoundRequest};
 
@@ -153,10 +153,31 @@ fn neither_a_second_founding_nor_a_registry_that_lost_state_extends_the_lease() 
 }
 
 #[test]
+fn a_local_bulletin_brings_news_but_no_time_and_passes_for_no_full_one() {
+    let local = |request: &RoundRequest, sequence| {
+        let mut round = answer(request, 0, sequence);
+        let bulletin = round.attestation.bulletin.peek_unverified().unwrap();
+        let replica = secret(round.attestation.replica.peek_unverified().unwrap().id.as_str());
+        round.attestation.bulletin = LocalBulletin { bulletin, age: Duration::ZERO }.sign(&replica);
+        round
+    };
+    let mut core = Core::leased();
+    let (full, request) = core.next();
+    core.rounds.hurry(Scope::Local);
+    let (attempt, local_request) = core.next();
+    assert_eq!((full.scope, attempt.scope), (Scope::Full, Scope::Local));
+    core.reply(attempt, local(&local_request, 2)).unwrap();
+    assert_eq!(core.reply(full, local(&request, 2)), Err(Failure::BadBulletin));
+    assert_eq!(core.may_use_at(600), Err(Refusal::Revoked));
+    core.rounds.lease.purged(&[key().row.id]);
+    assert!(!core.rounds.lease.permits().leased(Time::from_nanos(1) + Duration::from_secs(8)));
+}
+
+#[test]
 fn overlapping_rounds_never_take_the_state_back() {
     let mut core = Core::leased();
     let (slow, slow_request) = core.next();
-    core.rounds.hurry();
+    core.rounds.hurry(Scope::Full);
     core.round(0, 2).unwrap();
     core.reply(slow, answer(&slow_request, 0, 1)).unwrap();
     assert_eq!(core.rounds.lease.view().unwrap().bulletin.sequence, 2);
@@ -165,7 +186,7 @@ fn overlapping_rounds_never_take_the_state_back() {
 #[test]
 fn a_late_round_goes_to_the_next_parent_which_then_keeps_the_job() {
     let mut core = Core::new();
-    core.rounds.join(Hash::of(b"player"), Hash::of(b"player"));
+    core.rounds.join(Scope::Full, Hash::of(b"player"), Hash::of(b"player"));
     let ((first, request), (second, again)) = (core.next(), core.next());
     assert_eq!((first.parent, second.parent, again.nonce), (parent(1), parent(2), request.nonce));
     core.reply(second, answer(&again, 0, 1)).unwrap();
@@ -190,7 +211,7 @@ fn a_late_round_gets_past_a_parent_that_fails_at_once() {
 #[test]
 fn a_waiting_player_is_held_up_by_a_silent_parent_for_a_quarter_of_a_second() {
     let mut core = Core::leased();
-    core.rounds.hurry();
+    core.rounds.hurry(Scope::Full);
     let (first, asked) = (core.next().0, core.now);
     assert_eq!((first.parent, core.next().0.parent), (parent(1), parent(2)));
     assert_eq!((core.now - asked).as_millis(), 250);
@@ -220,7 +241,7 @@ fn the_third_parent_is_past_a_dead_region_or_a_cut_from_the_registry() {
 #[test]
 fn with_every_parent_silent_waiters_are_told_so() {
     let mut core = Core::new();
-    core.rounds.join(Hash::ZERO, Hash::ZERO);
+    core.rounds.join(Scope::Full, Hash::ZERO, Hash::ZERO);
     while core.attested.is_empty() {
         core.next();
     }
@@ -228,10 +249,10 @@ fn with_every_parent_silent_waiters_are_told_so() {
 }
 
 #[test]
-fn no_demand_starts_more_than_ten_rounds_a_second() {
+fn no_demand_starts_more_than_twenty_rounds_a_second() {
     let mut core = Core::new();
-    for _ in 0..104 {
-        core.rounds.hurry();
+    for _ in 0..204 {
+        core.rounds.hurry(Scope::Full);
         core.round(0, 1).unwrap();
     }
     assert_eq!((core.now - Time::ZERO).as_secs(), 10);

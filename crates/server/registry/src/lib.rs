@@ -6,6 +6,7 @@
 //! | `state` | What the log's entries do, and how the result is stored. No network, no clock. |
 //! | `raft` | openraft's log and links, the start-up rule, and the choice of voters |
 //! | `serve` | Rounds, catalogue pages and requests, with the checks of who asks and who signed |
+//! | `reads`, `freshness` | How a replica knows that its state is current, or how old it is |
 //! | `compare` | Checking the state against the other replicas' |
 //! | [`recovery`] | The operator's ways back from a lost majority |
 //!
@@ -14,6 +15,7 @@
 
 mod compare;
 mod directory;
+mod freshness;
 pub mod limits;
 mod metrics;
 mod node;

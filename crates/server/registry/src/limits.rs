@@ -116,6 +116,15 @@ pub const CLAIM_IDLE_SECONDS: u64 = 60;
 /// Rounds a second for one member, twice what it needs. Further requests wait.
 pub const ROUNDS_PER_SECOND: u32 = 40;
 
+/// The same for local rounds.
+pub const LOCAL_ROUNDS_PER_SECOND: u32 = 100;
+
+/// Replicas that are all within this round trip sign only full bulletins, which cost no more.
+pub const NEARBY: Duration = Duration::from_millis(10);
+
+/// While local bulletins are asked for, a read begins at least this often to keep them young.
+pub const LOCAL_READ_INTERVAL: Duration = Duration::from_millis(500);
+
 /// Round requests of one link that are under way. Further ones are left unread.
 pub const ROUNDS_PIPELINED_MAX: usize = 8;
 
@@ -127,7 +136,8 @@ pub const READS_MAX: usize = 8;
 
 /// The pause after a read begins, in which the next one's nonces gather. Within these bounds it
 /// spreads the reads evenly over the time that one takes.
-pub const READ_PAUSE: RangeInclusive<Duration> = Duration::from_millis(2)..=Duration::from_millis(100);
+pub const READ_PAUSE: RangeInclusive<Duration> =
+    Duration::from_millis(2)..=Duration::from_millis(100);
 
 /// Catalogue pages in memory for one member. Further requests wait.
 pub const PAGES_PER_MEMBER_MAX: usize = 4;

@@ -46,6 +46,8 @@ metrics! {
         links_ended: Labelled,
         /// Bulletins signed.
         bulletins: Counter,
+        /// Those of them that were local.
+        local_bulletins: Counter,
         /// Snapshots taken from a leader.
         snapshots_received: Counter,
         /// Times that the index was rebuilt, or the whole state copied again, by what was wrong.

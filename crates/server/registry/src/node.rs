@@ -16,10 +16,13 @@ use tokio::time::{sleep, timeout};
 
 use crate::compare::{self, Verdict};
 use crate::directory::Directory;
+use crate::freshness::Freshness;
 use crate::limits::{HEARTBEAT, RAFT_LEASE, UNSAVED_BYTES_MAX, WRITE_TIMEOUT};
 use crate::metrics::Metrics;
 use crate::raft::founding::Beginning;
-use crate::raft::{Log, LogId, Memory, Peers, Raft, Report, campaigns, distances, placement, startup, voters};
+use crate::raft::{
+    Log, LogId, Memory, Peers, Raft, Report, campaigns, distances, placement, startup, voters,
+};
 use crate::state::{Action, Encoded, LEVEL, Ledger, Outcome, Proposal, State};
 
 // A link's level says which rules its peer can apply.
@@ -34,6 +37,7 @@ pub(crate) struct Node {
     pub(crate) memory: Arc<Memory>,
     pub(crate) metrics: Metrics,
     pub(crate) verdict: watch::Sender<Verdict>,
+    pub(crate) freshness: Mutex<Freshness>,
     started: tokio::time::Instant,
     phase: Mutex<Phase>,
     phase_changed: Notify,
@@ -94,6 +98,7 @@ impl Node {
             memory,
             metrics,
             verdict,
+            freshness: Mutex::default(),
             started,
             phase,
             phase_changed,
@@ -222,7 +227,9 @@ impl Node {
         loop {
             let report = joined.report();
             self.metrics.observe(&report, is_in_touch(&report), &self.state.ledger());
-            self.metrics.round_trip_milliseconds.set(self.peers.distances.longest().as_millis() as i64);
+            self.metrics
+                .round_trip_milliseconds
+                .set(self.peers.distances.longest().as_millis() as i64);
             if let Some(failure) = self.failure() {
                 return io::Error::other(failure);
             }

@@ -1,7 +1,8 @@
 //! Reads that see every change acknowledged before they began, on the leader or on any replica
-//! that it can reach. Neither rests on a clock.
+//! that it can reach. Neither rests on a clock; only [`Node::read_local`] does.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
@@ -9,6 +10,7 @@ use openraft::{LinearizerOption, ReadPolicy};
 use ridgeline_proof::Label;
 use tokio::time::{sleep, timeout};
 
+use crate::freshness;
 use crate::limits::{CALL_TIMEOUT, POLL_PAUSE};
 use crate::node::{Joined, Node, NotLeading};
 use crate::state::Ledger;
@@ -30,6 +32,19 @@ impl Node {
     /// The current state, on any replica. It waits through an election, so that its caller has an
     /// answer as soon as there is a leader.
     pub(crate) async fn read_current(&self) -> Result<Arc<Ledger>, NotLeading> {
+        let began = freshness::now();
+        let ledger = self.read_through_any_leader().await?;
+        self.freshness.lock().confirm(began, freshness::now());
+        Ok(ledger)
+    }
+
+    /// The state as it is here, and a bound on its age, if it is young enough for a local bulletin.
+    pub(crate) fn read_local(&self) -> Option<(Arc<Ledger>, Duration)> {
+        let age = self.freshness.lock().age(freshness::now())?;
+        Some((self.trusted_ledger().ok()?, age))
+    }
+
+    async fn read_through_any_leader(&self) -> Result<Arc<Ledger>, NotLeading> {
         let joined = self.joined().ok_or(NotLeading)?;
         let patience = self.patience(CALL_TIMEOUT);
         if joined.report().last_leader_contact.is_some_and(|heard| heard.elapsed() > patience) {

@@ -57,7 +57,8 @@ impl World {
         let device = Arc::new(DeviceBuilder::new().name("world").mtu(1500).build_sync()?);
         device.set_nonblocking(true)?;
         shell(ROUTES)?;
-        let place = |[.., region, host]: [u8; 4]| Place { region: region.into(), is_user: host == USERS };
+        let place =
+            |[.., region, host]: [u8; 4]| Place { region: region.into(), is_user: host == USERS };
         let shape = move |from, to| Shape {
             megabits: 1000.0,
             round_trip: round_trip(place(from), place(to)),
@@ -136,6 +137,7 @@ fn carry(device: &Weak<SyncDevice>, shape: impl Fn([u8; 4], [u8; 4]) -> Shape) {
         let next = wires.values().filter_map(Wire::next_arrival).min();
         let wait = next.map_or(STOP_WITHIN, |due| due - Time::now()).min(STOP_WITHIN);
         // Only a signal makes this fail, and then the loop goes round again.
-        let _ = ppoll(&mut [PollFd::new(device.as_fd(), PollFlags::POLLIN)], Some(wait.into()), None);
+        let _ =
+            ppoll(&mut [PollFd::new(device.as_fd(), PollFlags::POLLIN)], Some(wait.into()), None);
     }
 }

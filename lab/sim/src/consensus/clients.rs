@@ -28,11 +28,12 @@ pub struct Record {
     pub violation: Option<String>,
     /// Tells the writers to stop.
     pub closing: bool,
-    revoked: Vec<KeyId>,
+    /// Each with when it was acknowledged.
+    revoked: Vec<(KeyId, Time)>,
     /// Whether each name is live. One with a change that was never answered is left out.
     names: BTreeMap<Name, bool>,
-    /// The latest state in any bulletin.
-    sequence: u64,
+    /// The state in each bulletin, and when that arrived.
+    sequences: Vec<(u64, Time)>,
 }
 
 #[derive(Clone)]
@@ -85,7 +86,7 @@ impl Clients {
         let row = TestKey::new("studio", number + 1).row;
         self.operator.grant(row.grant).await?;
         self.operator.revoke(operator().sign(&Revocation { key: row.id })).await?;
-        self.record.lock().revoked.push(row.id);
+        self.record.lock().revoked.push((row.id, Time::now()));
         Ok(())
     }
 
@@ -142,13 +143,13 @@ impl Clients {
     }
 
     /// Asks one replica for bulletins, for ever.
-    pub async fn follow(self, core: Member, replica: SocketAddr) {
+    pub async fn follow(self, core: Member, replica: SocketAddr, purpose: Purpose) {
         let (core, mut link) = (identity(&core), None);
         loop {
             let round = async {
                 let open = match link.take() {
                     Some(link) => link,
-                    None => dial(&core, replica, Purpose::Rounds).await?,
+                    None => dial(&core, replica, purpose).await?,
                 };
                 self.round(open).await
             };
@@ -158,22 +159,23 @@ impl Clients {
     }
 
     async fn round(&self, mut link: Link) -> Result<Link, LinkError> {
-        let (revoked, sequence) = {
-            let record = self.record.lock();
-            (record.revoked.clone(), record.sequence)
-        };
-        let nonce = Nonce { value: Hash::of(&fastrand::u64(..).to_le_bytes()), drawn: Time::ZERO };
+        let nonce = Nonce { value: Hash::of(&fastrand::u64(..).to_le_bytes()), drawn: Time::now() };
         let request =
             RoundRequest { nonce: nonce.value, have: Tables::default().head(), urgent: true };
         let Ok(round) = link.call::<_, RoundReply>(&request).await? else { return Ok(link) };
-        let bulletin = *round.attestation.check(&operator().public(), &nonce)?.bulletin();
+        let confirmed = match link.purpose() {
+            Purpose::LocalRounds => round.attestation.check_local(&operator().public(), &nonce)?,
+            _ => round.attestation.check(&operator().public(), &nonce)?,
+        };
+        let (bulletin, drawn) = (*confirmed.bulletin(), confirmed.drawn());
         let tables = Tables::default().apply(round.changes, &bulletin.tables)?;
         let mut record = self.record.lock();
-        record.operations.add("round", 1);
-        record.sequence = record.sequence.max(bulletin.sequence);
-        if !revoked.iter().all(|&key| tables.is_revoked(key)) {
+        record.operations.add(if confirmed.is_local() { "local round" } else { "round" }, 1);
+        record.sequences.push((bulletin.sequence, Time::now()));
+        if record.revoked.iter().any(|&(key, at)| at < drawn && !tables.is_revoked(key)) {
             record.violation = Some("broke P4: a bulletin lacks an earlier revocation".into());
-        } else if bulletin.sequence < sequence {
+        } else if record.sequences.iter().any(|&(seen, at)| at < drawn && bulletin.sequence < seen)
+        {
             record.violation = Some("broke P6: a bulletin is older than an earlier one".into());
         }
         Ok(link)

@@ -10,7 +10,9 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use ridgeline_proof::{Bulletin, Member, Role};
+use ridgeline_control::Purpose;
+use ridgeline_proof::limits::LEASE;
+use ridgeline_proof::{Bulletin, Member, Role, Time};
 use ridgeline_registry::simulated::SimulatedReplica;
 use tokio::runtime::Runtime;
 
@@ -74,15 +76,21 @@ impl<'a> World<'a> {
 
         let wires = Wires::lay(if is_far { &[180..220, 0..400] } else { &[0..1, 0..20, 0..80] });
         let addresses = || members[..replicas].iter().map(|replica| &replica.addresses);
-        let clients =
-            Clients::new(addresses().filter_map(|at| at.publish).collect(), &members[replicas], is_far);
+        let clients = Clients::new(
+            addresses().filter_map(|at| at.publish).collect(),
+            &members[replicas],
+            is_far,
+        );
         let (users, core) = (hosts::runtime(), &members[replicas + 1]);
         (0..3).for_each(|writer| drop(users.spawn(clients.clone().write(writer))));
         if fastrand::u8(..3) == 0 {
             users.spawn(clients.clone().change_voters(members[..replicas].to_vec()));
         }
-        addresses()
-            .for_each(|at| drop(users.spawn(clients.clone().follow(core.clone(), at.control))));
+        for purpose in [Purpose::Rounds, Purpose::LocalRounds] {
+            for replica in addresses() {
+                users.spawn(clients.clone().follow(core.clone(), replica.control, purpose));
+            }
+        }
         let (now, steps, drawn, states, faults) = Default::default();
         Self { now, members, hosts, wires, clients, users, steps, drawn, states, faults, trace }
     }
@@ -137,15 +145,22 @@ impl<'a> World<'a> {
             self.take(step)?;
         }
         for at in 0..self.hosts.len() {
-            self.wires.borrow_mut().running = at;
+            self.switch_to(at);
             self.hosts[at].tick(TICK);
             self.inspect(at)?;
         }
-        self.wires.borrow_mut().running = self.hosts.len();
+        self.switch_to(self.hosts.len());
         hosts::run_for(&self.users, TICK);
         self.now += TICK;
         self.wires.borrow_mut().carry(self.now);
         self.clients.record.lock().violation.take().map_or(Ok(()), Err)
+    }
+
+    /// Each host has a clock of its own. The clients' is 1% fast, and the replicas' up to 1% slow.
+    fn switch_to(&self, host: usize) {
+        self.wires.borrow_mut().running = host;
+        let percent = if host == self.hosts.len() { 101 } else { 99 + host as u32 % 3 };
+        Time::simulate(Some(Time::ZERO + LEASE * (1 + host as u32) + self.now * percent / 100));
     }
 
     /// No replica may stop by itself, and no two may differ after the same entry.
@@ -181,7 +196,7 @@ impl<'a> World<'a> {
             Step::Mend(cut) => self.wires.borrow_mut().mend(cut),
             Step::Freeze(at) => _ = self.hosts[at].frozen.get_or_insert_default(),
             Step::Thaw(at) => {
-                self.wires.borrow_mut().running = at;
+                self.switch_to(at);
                 self.hosts[at].thaw();
             }
             Step::Snapshot(at) | Step::Crash(at, _) if self.hosts[at].process.is_none() => {}
@@ -210,7 +225,7 @@ impl<'a> World<'a> {
     }
 
     fn start(&mut self, host: usize) -> std::io::Result<()> {
-        self.wires.borrow_mut().running = host;
+        self.switch_to(host);
         let ports = self.hosts[host].start(self.members.clone())?.ports();
         self.wires.borrow_mut().listen(host, &self.members[host], ports);
         Ok(())

@@ -110,7 +110,8 @@ impl Wires {
                 };
                 lane.is_closed = frame.is_none();
                 let Range { start, end } = self.latency;
-                lane.flying.push_back((now + start + (end - start).mul_f64(fastrand::f64()), frame));
+                lane.flying
+                    .push_back((now + start + (end - start).mul_f64(fastrand::f64()), frame));
             }
             let passes = |(due, frame): &mut (Duration, Option<Bytes>)| {
                 let bytes = frame.as_ref().map_or(1, Bytes::len);

@@ -65,7 +65,11 @@ pub(super) fn is_leaderless(node: &Node, report: &Report) -> bool {
 }
 
 /// What a leaderless replica would say to this request for its vote.
-pub(super) fn pre_vote(node: &Node, own: Vote, request: &VoteRequest<Types>) -> VoteResponse<Types> {
+pub(super) fn pre_vote(
+    node: &Node,
+    own: Vote,
+    request: &VoteRequest<Types>,
+) -> VoteResponse<Types> {
     let last = last_entry(node);
     let would = request.last_log_id >= last && request.vote >= own;
     VoteResponse::new(own, last, would)
@@ -84,7 +88,8 @@ async fn canvass(node: &Node, joined: &Joined, report: &Report) -> bool {
     let vote = Vote::new(report.vote.leader_id.term + 1, me.clone());
     let request = VoteRequest::new(vote, last_entry(node));
     let ask = async |voter: &Member| {
-        let would = voter.id == *me || node.peers.would_vote(voter, joined.era, request.clone()).await;
+        let would =
+            voter.id == *me || node.peers.would_vote(voter, joined.era, request.clone()).await;
         would.then(|| voter.id.clone())
     };
     let mut answers: FuturesUnordered<_> =

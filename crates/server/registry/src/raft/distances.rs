@@ -117,7 +117,8 @@ mod tests {
     #[test]
     fn one_slow_probe_changes_nothing_and_a_silent_voter_is_no_part_of_a_majority() {
         let (distances, voters) = (Distances::default(), ["a", "b", "c", "d", "e"].map(label));
-        let note = |id, millis: Option<u64>| distances.note(label(id), millis.map(Duration::from_millis));
+        let note =
+            |id, millis: Option<u64>| distances.note(label(id), millis.map(Duration::from_millis));
         let majority = || distances.to_majority(&voters[0], &voters).map(|it| it.as_millis());
         for (id, millis) in [("b", 60), ("c", 140), ("d", 230), ("b", 900)] {
             note(id, Some(millis));

@@ -28,9 +28,7 @@ pub(crate) use self::log::Log;
 use self::machine::Machine;
 pub(crate) use self::memory::Memory;
 pub(crate) use self::network::Peers;
-use crate::limits::{
-    ENTRIES_KEPT, HEARTBEAT, INSTALL_TIMEOUT, RAFT_LEASE, UNSAVED_ENTRIES_MAX,
-};
+use crate::limits::{ENTRIES_KEPT, HEARTBEAT, INSTALL_TIMEOUT, RAFT_LEASE, UNSAVED_ENTRIES_MAX};
 use crate::node::Node;
 use crate::state::{Encoded, Ledger, Outcome};
 

@@ -86,7 +86,15 @@ impl Peers {
         state: Arc<State>,
         memory: Arc<Memory>,
     ) -> Self {
-        Self { identity, directory, state, memory, idle: Arc::default(), levels: Arc::default(), distances: Arc::default() }
+        Self {
+            identity,
+            directory,
+            state,
+            memory,
+            idle: Arc::default(),
+            levels: Arc::default(),
+            distances: Arc::default(),
+        }
     }
 
     /// Makes a call that takes at most `limit` if the peer is near.
@@ -125,7 +133,9 @@ impl Peers {
             match link.call(&self.enclose(request)).await {
                 Err(_) if was_idle => {}
                 reply => {
-                    return reply.map(|reply| (self.open(reply), began.elapsed())).inspect(|_| self.keep(peer, link));
+                    return reply
+                        .map(|reply| (self.open(reply), began.elapsed()))
+                        .inspect(|_| self.keep(peer, link));
                 }
             }
         }
@@ -146,14 +156,23 @@ impl Peers {
     }
 
     /// Whether the peer would vote as asked.
-    pub(super) async fn would_vote(&self, peer: &Member, era: u64, request: VoteRequest<Types>) -> bool {
+    pub(super) async fn would_vote(
+        &self,
+        peer: &Member,
+        era: u64,
+        request: VoteRequest<Types>,
+    ) -> bool {
         let reply = self.poll(peer, Request::Raft(era, Call::PreVote(request))).await;
         reply.is_some_and(|reply: VoteResponse<Types>| reply.vote_granted)
     }
 
     /// For a caller that may stop once a majority has answered. The call is finished all the same,
     /// or the link to a distant replica would be closed and opened again each time.
-    async fn poll<R: DeserializeOwned + Send + 'static>(&self, peer: &Member, request: Request) -> Option<R> {
+    async fn poll<R: DeserializeOwned + Send + 'static>(
+        &self,
+        peer: &Member,
+        request: Request,
+    ) -> Option<R> {
         let (peers, peer) = (self.clone(), peer.clone());
         let call = tokio::spawn(async move { peers.call(&peer, CALL_TIMEOUT, &request).await });
         Some(call.await.ok()?.ok()?.1)

@@ -40,7 +40,8 @@ pub(crate) async fn adjust(raft: &Raft, report: &Report, ledger: &Ledger, writes
 /// Passes the lead to the voter that is best placed, which spares an election's wait. False if
 /// there is none.
 pub(crate) async fn hand_over(raft: &Raft, report: &Report, ledger: &Ledger) -> bool {
-    let candidates = report.membership_config.voter_ids().filter(|id| is_fit_successor(report, ledger, id));
+    let candidates =
+        report.membership_config.voter_ids().filter(|id| is_fit_successor(report, ledger, id));
     let Some(successor) = candidates.max_by_key(|id| matched(report, id)) else { return false };
     hand_to(raft, successor).await;
     true

@@ -11,14 +11,19 @@ pub(super) async fn arrive(node: &Node, link: &mut Link) -> Result<(), DropReaso
     if !link.peer().member().is_some_and(|peer| node.directory.admits_replica(peer)) {
         return Err(DropReason::NotAdmitted);
     }
-    Ok(within(node.patience(CALL_TIMEOUT), link.accept_proxy(node.identity.anchor(), Purpose::Registry)).await?)
+    Ok(within(
+        node.patience(CALL_TIMEOUT),
+        link.accept_proxy(node.identity.anchor(), Purpose::Registry),
+    )
+    .await?)
 }
 
 /// Copies frames between the client and the leader until either closes its link.
 pub(super) async fn carry(node: &Node, mut client: Link) -> Result<(), DropReason> {
     let address = node.other_leader().unwrap_or_else(|| node.me.clone()).addresses.publish;
     let address = address.ok_or(DropReason::NotAdmitted)?;
-    let mut leader = within(node.patience(CALL_TIMEOUT), dial(&node.identity, address, Purpose::Proxy)).await?;
+    let mut leader =
+        within(node.patience(CALL_TIMEOUT), dial(&node.identity, address, Purpose::Proxy)).await?;
     if !leader.peer().member().is_some_and(|peer| node.directory.admits_replica(peer)) {
         return Err(DropReason::NotAdmitted);
     }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use ridgeline_control::{Link, LinkReader, LinkWriter, within};
+use ridgeline_control::{Link, LinkReader, LinkWriter, Purpose, within};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Budget, Label, Member, Role, TablesHead, codec};
 use ridgeline_wire::follow::{Elsewhere, PageReply, PageRequest, Round, RoundReply, RoundRequest};
@@ -12,8 +12,8 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::rounds::{self, Attested, Waiter};
 use crate::limits::{
-    BULK_THREADS, PAGES_PER_MEMBER_MAX, ROUND_NONCES_MAX, ROUNDS_PER_SECOND, ROUNDS_PIPELINED_MAX,
-    TRANSFER_TIMEOUT,
+    BULK_THREADS, LOCAL_ROUNDS_PER_SECOND, PAGES_PER_MEMBER_MAX, ROUND_NONCES_MAX,
+    ROUNDS_PER_SECOND, ROUNDS_PIPELINED_MAX, TRANSFER_TIMEOUT,
 };
 use crate::metrics::DropReason;
 use crate::node::Node;
@@ -21,6 +21,7 @@ use crate::node::Node;
 /// What one member may use, over all of its links.
 struct Allowance {
     rounds: Mutex<Budget>,
+    local_rounds: Mutex<Budget>,
     pages: Semaphore,
 }
 
@@ -30,6 +31,7 @@ type Pending = (oneshot::Receiver<Attested>, TablesHead);
 pub(super) struct Followers {
     node: Arc<Node>,
     waiting: mpsc::Sender<Waiter>,
+    waiting_locally: mpsc::Sender<Waiter>,
     /// One for each id that the operator has signed.
     allowances: Mutex<HashMap<Label, Arc<Allowance>>>,
     readers: Semaphore,
@@ -39,15 +41,23 @@ impl Followers {
     pub(super) fn start(node: Arc<Node>) -> Self {
         let (waiting, queue) = mpsc::channel(ROUND_NONCES_MAX);
         tokio::spawn(rounds::run(node.clone(), queue));
-        Self { node, waiting, allowances: Mutex::default(), readers: Semaphore::new(BULK_THREADS) }
+        let (waiting_locally, queue) = mpsc::channel(ROUND_NONCES_MAX);
+        tokio::spawn(rounds::run_local(node.clone(), queue, waiting.clone()));
+        Self {
+            node,
+            waiting,
+            waiting_locally,
+            allowances: Mutex::default(),
+            readers: Semaphore::new(BULK_THREADS),
+        }
     }
 
     pub(super) async fn serve_rounds(&self, peer: &Member, link: Link) -> Result<(), DropReason> {
-        let (reader, writer) = link.split();
+        let (purpose, (reader, writer)) = (link.purpose(), link.split());
         let (pending, in_order) = mpsc::channel(ROUNDS_PIPELINED_MAX);
         tokio::select! {
             biased;
-            ended = self.take_nonces(peer, reader, pending) => ended,
+            ended = self.take_nonces(peer, purpose, reader, pending) => ended,
             ended = self.answer_nonces(writer, in_order) => ended,
         }
     }
@@ -72,18 +82,26 @@ impl Followers {
     async fn take_nonces(
         &self,
         peer: &Member,
+        purpose: Purpose,
         mut reader: LinkReader,
         pending: mpsc::Sender<Pending>,
     ) -> Result<(), DropReason> {
         loop {
             let request: RoundRequest = reader.recv().await?;
-            let wait = self.admit(peer, "round")?.rounds.lock().reserve(self.node.now());
+            let now = self.node.now();
+            let (wait, queue) = match purpose {
+                Purpose::LocalRounds => {
+                    let allowance = self.admit(peer, "local_round")?;
+                    (allowance.local_rounds.lock().reserve(now), &self.waiting_locally)
+                }
+                _ => (self.admit(peer, "round")?.rounds.lock().reserve(now), &self.waiting),
+            };
             if !wait.is_zero() {
                 tokio::time::sleep(wait).await;
             }
             let (waiter, attested) = oneshot::channel();
             pending.send((attested, request.have)).await.or(Err(DropReason::Closed))?;
-            self.waiting.send((request.nonce, waiter)).await.or(Err(DropReason::Stopping))?;
+            queue.send((request.nonce, waiter)).await.or(Err(DropReason::Stopping))?;
         }
     }
 
@@ -122,8 +140,13 @@ impl Followers {
         }
         self.node.metrics.count_request(kind);
         let fresh = || {
-            let rounds = Mutex::new(Budget::new(ROUNDS_PER_SECOND, ROUNDS_PER_SECOND));
-            Arc::new(Allowance { rounds, pages: Semaphore::new(PAGES_PER_MEMBER_MAX) })
+            let [rounds, local_rounds] = [ROUNDS_PER_SECOND, LOCAL_ROUNDS_PER_SECOND]
+                .map(|rate| Mutex::new(Budget::new(rate, rate)));
+            Arc::new(Allowance {
+                rounds,
+                local_rounds,
+                pages: Semaphore::new(PAGES_PER_MEMBER_MAX),
+            })
         };
         Ok(self.allowances.lock().entry(peer.id.clone()).or_insert_with(fresh).clone())
     }

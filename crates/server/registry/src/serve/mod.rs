@@ -31,7 +31,7 @@ pub(crate) async fn control(node: Arc<Node>, listener: Listener) {
                 Purpose::Raft if node.directory.admits_replica(&peer) => {
                     raft::server::serve(&node, &peer, link).await
                 }
-                Purpose::Rounds => followers.serve_rounds(&peer, link).await,
+                Purpose::Rounds | Purpose::LocalRounds => followers.serve_rounds(&peer, link).await,
                 Purpose::Catalogue => followers.serve_pages(&peer, link).await,
                 _ => Err(DropReason::NotAdmitted),
             }

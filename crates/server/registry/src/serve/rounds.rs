@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ridgeline_control::Credential;
-use ridgeline_proof::{Attestation, Hash, NoncePath, NonceTree};
+use ridgeline_proof::{Attestation, Hash, LocalBulletin, NoncePath, NonceTree, Time};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
-use crate::limits::{READ_PAUSE, READS_MAX, ROUND_NONCES_MAX};
+use crate::limits::{LOCAL_READ_INTERVAL, NEARBY, READ_PAUSE, READS_MAX, ROUND_NONCES_MAX};
 use crate::node::Node;
 use crate::state::Ledger;
 
@@ -38,23 +38,63 @@ pub(super) async fn run(node: Arc<Node>, mut waiting: mpsc::Receiver<Waiter>) {
     }
 }
 
+/// Answers nonces at once where it can, and passes the rest on to `full`.
+pub(super) async fn run_local(
+    node: Arc<Node>,
+    mut waiting: mpsc::Receiver<Waiter>,
+    full: mpsc::Sender<Waiter>,
+) {
+    let mut read_at = Time::ZERO;
+    loop {
+        let mut batch = Vec::new();
+        if waiting.recv_many(&mut batch, ROUND_NONCES_MAX).await == 0 {
+            return;
+        }
+        // Both promises rest on this order: the age is taken after every nonce has arrived.
+        match node.read_local().filter(|_| node.peers.distances.longest() > NEARBY) {
+            Some((ledger, age)) => {
+                sign(&node, batch, &ledger, Some(age));
+                if age > LOCAL_READ_INTERVAL && node.now() >= read_at {
+                    read_at = node.now() + LOCAL_READ_INTERVAL;
+                    let node = node.clone();
+                    tokio::spawn(async move { node.read_current().await.is_ok() });
+                }
+            }
+            None => {
+                for waiter in batch {
+                    // The replica may be stopping.
+                    let _ = full.send(waiter).await;
+                }
+            }
+        }
+    }
+}
+
 /// Returns how long it took.
 async fn attest(node: Arc<Node>, batch: Vec<Waiter>) -> Duration {
     let began = node.now();
     // Promise P4 rests on this order: the read begins after every nonce has arrived.
-    if let (Ok(ledger), Credential::Node(replica)) =
-        (node.read_current().await, node.identity.credential())
-    {
-        let (nonces, waiters): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-        let tree = NonceTree::new(nonces);
-        let bulletin = node.identity.secret().sign(&ledger.bulletin(tree.root()));
-        node.metrics.bulletins.inc();
-        let of_root =
-            Attestation { bulletin, replica: replica.clone(), path: NoncePath::default() };
-        for (index, waiter) in waiters.into_iter().enumerate() {
-            // Its link may have closed meanwhile.
-            let _ = waiter.send((tree.attest(index, &of_root), ledger.clone()));
-        }
+    if let Ok(ledger) = node.read_current().await {
+        sign(&node, batch, &ledger, None);
     }
     node.now() - began
+}
+
+/// With an `age`, the bulletin is a local one.
+fn sign(node: &Node, batch: Vec<Waiter>, ledger: &Arc<Ledger>, age: Option<Duration>) {
+    let Credential::Node(replica) = node.identity.credential() else { return };
+    let (nonces, waiters): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+    let (tree, secret) = (NonceTree::new(nonces), node.identity.secret());
+    let bulletin = ledger.bulletin(tree.root());
+    let bulletin = match age {
+        Some(age) => LocalBulletin { bulletin, age }.sign(secret),
+        None => secret.sign(&bulletin),
+    };
+    node.metrics.bulletins.inc();
+    node.metrics.local_bulletins.inc_by(age.is_some().into());
+    let of_root = Attestation { bulletin, replica: replica.clone(), path: NoncePath::default() };
+    for (index, waiter) in waiters.into_iter().enumerate() {
+        // Its link may have closed meanwhile.
+        let _ = waiter.send((tree.attest(index, &of_root), ledger.clone()));
+    }
 }

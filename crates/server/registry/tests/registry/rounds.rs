@@ -18,8 +18,9 @@ async fn the_next_bulletin_holds_each_acknowledged_change() {
         let key = group.grant("studio", number).await;
         group.revoke(&key).await;
         assert!(is_revoked(&group.next_round().await.2, &key));
-        group.publish(&format!("/studio/{number}")).await;
-        assert_eq!(group.next_round().await.1.catalogue.size, u64::from(number));
+        let bound = group.publish(&format!("/studio/{number}")).await;
+        let size = group.next_round().await.1.catalogue.size;
+        assert_eq!(size, group.operator().known(&bound.name).await.unwrap().unwrap().first + 1);
     }
 }
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
-use ridgeline_follower::Follower;
+use ridgeline_follower::{Follower, Scope};
 use ridgeline_proof::{
     BoundFile, GrantedKey, Hash, KeyId, Name, NameId, Role, Row, Table, Tables, Time, codec, lab,
 };
@@ -141,13 +141,13 @@ impl Followed {
         Ok(codec::encode(&proof.ok_or(Refusal::NotFound)?).into())
     }
 
-    fn attest(&self, nonce: Hash, priority: Priority) -> Lookup<Bytes> {
+    fn attest(&self, scope: Scope, nonce: Hash, priority: Priority) -> Lookup<Bytes> {
         let (deliver, answer) = oneshot::channel();
         let waiter = |answer| match answer {
             Answer::Record(record) => _ = deliver.send(Ok(record)),
             Answer::Refused(why) => _ = deliver.send(Err(why)),
         };
-        self.follower.attest(nonce, priority, Box::new(waiter));
+        self.follower.attest(scope, nonce, priority, Box::new(waiter));
         Lookup::Later(answer)
     }
 }
@@ -201,7 +201,7 @@ impl Directory for Followed {
                     Ok((start <= end).then(|| proof.slice(start..end)).ok_or(Refusal::PastEnd)?)
                 })
             }
-            Ask::Bulletin { nonce } => self.attest(nonce, priority),
+            Ask::Bulletin { nonce } => self.attest(Scope::Full, nonce, priority),
             Ask::Key { key, table } => self.row(|tables| &tables.keys, table, &key).into(),
             Ask::Channel { channel, table } => {
                 self.row(|tables| &tables.channels, table, &channel).into()
