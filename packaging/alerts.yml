@@ -166,3 +166,11 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The HTTPS certificate of {{ $labels.node }} has less than a week left"
+
+      - alert: RidgelineQuotaNearlyFull
+        expr: >-
+          max by (publisher, quota) (ridgeline_registry_quota_used_percent) >= 80
+          or max by (publisher, quota) (ridgeline_origin_quota_used_percent) >= 80
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.publisher }} has used {{ $value }}% of what one of its keys may of the quota of {{ $labels.quota }}. See `ridgeline publisher list`"

@@ -78,7 +78,8 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
     let checked =
         args.checks.check(&publisher, &args.path, &args.name, args.channel.as_ref(), &args.release);
     let build = checked.await?;
-    let (published, summary) = send(args, config, build.as_ref(), publisher.clone()).await?;
+    let sending = send(args, config, build.as_ref(), publisher.clone());
+    let (published, summary) = beside(sending, warn_of_quotas(&publisher)).await?;
     match announcement {
         Some(it) if args.dry_run => it.foresee()?,
         Some(it) => it.make(publisher.registry(), args.checks.allow_kind_change).await?,
@@ -86,6 +87,24 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
     }
     let left_out = build.as_ref().map_or(&[][..], |it| &it.left_out);
     Ok(report(args, (&published, summary), left_out, began.elapsed()))
+}
+
+/// Does `extra` too, but only for as long as `work` takes.
+async fn beside<T>(work: impl Future<Output = T>, extra: impl Future<Output = ()>) -> T {
+    let extra = async {
+        extra.await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        done = work => done,
+        never = extra => never,
+    }
+}
+
+async fn warn_of_quotas(publisher: &Publisher) {
+    for (quota, percent) in publisher.quotas_nearly_full().await.unwrap_or_default() {
+        tracing::warn!("this key's quota of {quota} is {percent}% full; see `publisher list`");
+    }
 }
 
 async fn until(holds: impl Fn() -> bool) {

@@ -1,14 +1,16 @@
 //! `ridgeline retire`.
 
 use std::collections::HashSet;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, Result, anyhow};
 use indicatif::DecimalBytes;
 use ridgeline_config::Config;
+use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{Binding, Kind, Name, Tables};
 use ridgeline_publisher::Publisher;
 use ridgeline_registry_client::limits::PATIENCE;
-use ridgeline_registry_client::{Known, Life, Refusal, RegistryClient};
+use ridgeline_registry_client::{Known, Life, Log, Refusal, RegistryClient, Span, dates_log};
 use ridgeline_release::STATE_FOLDER;
 use serde_json::json;
 
@@ -26,6 +28,10 @@ pub struct Args {
     /// Everything under NAME/ too, such as old replays or the files of a release that was cut short
     #[arg(long)]
     recursive: bool,
+    /// Only what was published longer ago than this, such as 30d, and that nothing live needs
+    #[arg(long, value_name = "SPAN", requires = "recursive", conflicts_with = "undo")]
+    #[arg(value_parser = humantime::parse_duration)]
+    older_than: Option<Duration>,
     /// Bring back what was retired, while origins still hold it. Uploads nothing
     #[arg(long, conflicts_with = "now")]
     undo: bool,
@@ -59,6 +65,9 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     context.block_on(async {
         let (client, tables) = registry::connect_for(config, &args.name).await?;
         let (mut chosen, others) = choose(config, &client, &tables, &args).await?;
+        if let Some(age) = args.older_than {
+            keep_older(&client, &args.name, age, &mut chosen).await?;
+        }
         let mut spared = Vec::new();
         match args.undo {
             true => undo(config, &client, &tables, &args, &mut chosen).await?,
@@ -68,7 +77,34 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     })
 }
 
-/// Returns why some of the files stay.
+/// Drops the names that are younger than `age`, but for the later deltas of an older release.
+async fn keep_older(
+    client: &RegistryClient,
+    path: &Name,
+    age: Duration,
+    chosen: &mut Vec<Known>,
+) -> Result<()> {
+    let moment = SystemTime::UNIX_EPOCH.elapsed()?.saturating_sub(age).as_secs();
+    // Names that have no date come before the first, and are at least as old as it is.
+    let (mut has_older, mut first_younger) = (false, u64::MAX);
+    let note = |position, entry| match entry {
+        Entry::Channel(date) if date.by.unix_seconds < moment => {
+            has_older |= position < first_younger
+        }
+        _ => first_younger = first_younger.min(position),
+    };
+    let dates = Span::One(dates_log(&path.publisher()));
+    client.log(Log::Channels, dates, note).await.map_err(failed)?;
+    let is_older = |it: &Known| has_older && it.first < first_younger;
+    let releases = chosen.iter().filter(|it| it.binding.kind == Kind::Release && is_older(it));
+    let own_folders: HashSet<_> =
+        releases.filter_map(|it| it.binding.name.join(STATE_FOLDER).ok()).collect();
+    chosen
+        .retain(|it| is_older(it) || it.binding.name.folders().any(|it| own_folders.contains(&it)));
+    Ok(())
+}
+
+/// Returns why some of the names stay.
 async fn withdraw(
     config: &Config,
     client: &RegistryClient,
@@ -79,7 +115,8 @@ async fn withdraw(
     let spared = retiring::spare_needed(config, client, tables, chosen).await?;
     // A release can go without the files that it shares, unless the point is to delete them.
     let may_share = !args.now && chosen.iter().any(|it| it.binding.kind == Kind::Release);
-    if let Some(why) = spared.iter().find(|it| !may_share || matches!(it, Refusal::InUse { .. })) {
+    let is_fatal = |it: &&Refusal| !may_share || matches!(it, Refusal::InUse { .. });
+    if let Some(why) = spared.iter().find(is_fatal).filter(|_| args.older_than.is_none()) {
         return Err(failed(why.clone()));
     }
     let names = retiring::withdrawal_order(chosen);
@@ -234,6 +271,7 @@ fn report(args: &Args, chosen: &[Known], others: usize, spared: &[Refusal]) -> R
     };
     let mut text = match (count, args.dry_run) {
         (0, _) if args.undo => format!("{name} is not retired"),
+        (0, _) if args.older_than.is_some() => format!("nothing under {name} is due"),
         (0, _) => format!("{name} is already retired"),
         (_, true) => format!("{would} {name}: {count} names, {}", DecimalBytes(bytes)),
         (_, false) => format!("{done} {name}: {count} names, {}{note}", DecimalBytes(bytes)),
@@ -242,9 +280,8 @@ fn report(args: &Args, chosen: &[Known], others: usize, spared: &[Refusal]) -> R
         text +=
             &format!("\n{others} other names under {name}/ are left; --recursive takes them too");
     }
-    if let Some(Refusal::PartOfRelease { release, .. }) = spared.first() {
-        text +=
-            &format!("\n{} files stay, since the release {release} may need them", spared.len());
+    if let Some(why) = spared.first() {
+        text += &format!("\n{} names stay, since they are in use. For one: {why}", spared.len());
     }
     let json = json!({
         "name": name, "names": count, "bytes": bytes, "other_names": others,

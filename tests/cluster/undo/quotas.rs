@@ -3,7 +3,7 @@
 use std::fs;
 
 use super::start;
-use crate::common::noise;
+use crate::common::{eventually, noise};
 
 #[test]
 fn a_folder_key_leaves_room_for_the_next_release() {
@@ -32,4 +32,23 @@ fn a_folder_key_leaves_room_for_the_next_release() {
     fs::write(overlay.path("one/data/level"), noise(0, 1_500_000)).unwrap();
     overlay.line("publish one /studio/game/1 --channel /studio/stable").succeeds();
     assert_eq!(overlay.installed("/studio/stable"), "one");
+}
+
+#[test]
+fn a_quota_that_is_nearly_full_shows_before_anything_is_refused() {
+    let overlay = start();
+    overlay.line("publisher set studio --quota-bytes 1MB --quota-names 5").succeeds();
+    (0..4)
+        .for_each(|number| overlay.publish(&format!("/studio/{number}"), &noise(number, 210_000)));
+    let used = |node: &str, role: &str, quota| {
+        let metrics = overlay.metrics(node).unwrap();
+        metrics.sum_where(&format!("{role}_quota_used_percent"), "quota", quota)
+    };
+    eventually("the gauges show it", || {
+        used("registry-0", "registry", "names") == 80.0
+            && used("origin-0", "origin", "bytes") >= 84.0
+    });
+    overlay.build("one");
+    let last = overlay.line("publish one/game /studio/4");
+    assert!(last.code == 0 && last.stderr.contains("quota of names is 80% full"), "{last:?}");
 }

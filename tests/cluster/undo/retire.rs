@@ -142,3 +142,21 @@ fn a_release_that_has_lost_a_file_is_not_brought_back() {
     assert_eq!(overlay.names("/studio"), ["/studio/game/1"]);
     overlay.line("get /studio/game/1 -o got").succeeds();
 }
+
+#[test]
+fn what_is_old_and_not_in_use_expires() {
+    let overlay = start();
+    overlay.build("one");
+    overlay.line("publish one /studio/n/old").succeeds();
+    overlay.line("publish one /studio/n/stable --channel /studio/stable").succeeds();
+    overlay.publish("/studio/n/replay", b"replay");
+    let expire =
+        |age: &str| overlay.line(&format!("retire /studio/n --recursive --older-than {age}"));
+    assert_eq!(expire("1h").succeeds()["names"], 0);
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let began = std::time::Instant::now();
+    overlay.publish("/studio/n/young", b"young");
+    expire(&format!("{}s", began.elapsed().as_secs() + 2)).succeeds();
+    assert_eq!(overlay.names("/studio"), ["/studio/n/stable", "/studio/n/young"]);
+    assert_eq!(overlay.installed("/studio/stable"), "one");
+}

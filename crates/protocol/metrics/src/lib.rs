@@ -14,6 +14,15 @@ pub use prometheus_client::registry::Registry;
 /// Counters told apart by one label. Its values are fixed text, so no peer can add a series.
 pub type Labelled<C = Counter> = Family<[(&'static str, &'static str); 1], C>;
 
+/// How full each publisher's quotas are. Only the operator can add a publisher, and so a series.
+pub type QuotaGauges = Family<[(&'static str, String); 2], Gauge>;
+
+/// Says how full one quota is.
+pub fn set_quota(gauges: &QuotaGauges, publisher: &str, quota: &'static str, percent: u64) {
+    let labels = [("publisher", publisher.to_owned()), ("quota", quota.to_owned())];
+    gauges.get_or_create(&labels).set(percent as i64);
+}
+
 /// Counts one event under the label `reason`.
 pub fn count_reason(counters: &Labelled, reason: impl Into<&'static str>) {
     counters.get_or_create(&[("reason", reason.into())]).inc();

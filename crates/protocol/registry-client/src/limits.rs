@@ -36,6 +36,12 @@ pub const FOLDER_KEY_SHARE: u64 = 2;
 /// The same for history. Retiring is never refused, and can triple what the key's names took.
 pub(crate) const FOLDER_KEY_HISTORY_SHARE: u64 = 4;
 
+/// `publish` warns of a quota that is this full, as packaging/alerts.yml does.
+pub const QUOTA_WARNING_PERCENT: u64 = 80;
+
+/// How often nodes work out how full the quotas are.
+pub const QUOTA_GAUGE_PAUSE: Duration = Duration::from_secs(2);
+
 /// How long after its challenge a receipt is accepted.
 pub const RECEIPT_AGE_MAX: Duration = Duration::from_secs(30);
 

@@ -1,5 +1,6 @@
 //! What counts against a publisher's quota, and when there is no room for more.
 
+use std::collections::{HashMap, HashSet};
 use std::ops::{Add, Sub};
 
 use ridgeline_proof::{Binding, Label, Publisher, Tables};
@@ -74,6 +75,8 @@ pub struct Quota {
     pub history_bytes: u64,
     /// Its channels.
     pub channels: usize,
+    /// Whether it is a folder key's share.
+    pub is_share: bool,
 }
 
 impl Quota {
@@ -88,6 +91,7 @@ impl Quota {
             held_bytes: account.quota_bytes,
             history_bytes: history.min(account.quota_bytes).max(HISTORY_BYTES_MIN),
             channels: CHANNELS_PER_PUBLISHER_MAX,
+            is_share: false,
         }
     }
 
@@ -102,19 +106,56 @@ impl Quota {
             held_bytes: whole.held_bytes / FOLDER_KEY_SHARE,
             history_bytes: whole.history_bytes / FOLDER_KEY_HISTORY_SHARE,
             channels: whole.channels / FOLDER_KEY_SHARE as usize,
+            is_share: true,
             ..whole
         }
     }
 
-    /// The least that any valid key of the account has, which is the first to fill up.
-    pub fn tightest(account: &Publisher, tables: &Tables) -> Self {
+    /// For each account, the least that any of its valid keys has, which is the first to fill up.
+    pub fn tightest(tables: &Tables) -> impl Iterator<Item = Self> {
         let valid = tables.keys.rows().filter(|row| !row.is_revoked());
-        let mut grants = valid.filter_map(|row| row.grant.peek_unverified().ok());
-        match grants.any(|grant| grant.publisher == account.name && grant.folder.is_some()) {
+        let grants = valid.filter_map(|row| row.grant.peek_unverified().ok());
+        let with_folder_key: HashSet<_> =
+            grants.filter(|grant| grant.folder.is_some()).map(|grant| grant.publisher).collect();
+        tables.publishers.rows().map(move |account| match with_folder_key.contains(&account.name) {
             true => Self::of_folder_key(account),
             false => Self::of(account),
-        }
+        })
     }
+
+    /// The number of channels of each publisher that has any.
+    pub fn count_channels(tables: &Tables) -> HashMap<Label, usize> {
+        let mut counts = HashMap::new();
+        for row in tables.channels.rows() {
+            *counts.entry(row.channel.publisher()).or_default() += 1;
+        }
+        counts
+    }
+
+    /// The percentage that is used of each limit that the registry enforces.
+    pub fn used_in_registry(&self, balance: &Balance, channels: usize) -> [(&'static str, u64); 3] {
+        [
+            ("names", percent(balance.live.names, self.live.names)),
+            ("history", percent(balance.history_bytes, self.history_bytes)),
+            ("channels", percent(channels as u64, self.channels as u64)),
+        ]
+    }
+
+    /// The same for the limits that origins enforce. `stored` counts live and unfinished trees.
+    pub fn used_in_origins(&self, stored: u64, held: u64) -> [(&'static str, u64); 2] {
+        let bytes = percent(self.counted_bytes(stored, held), self.live.bytes);
+        [("bytes", bytes), ("held", percent(held, self.held_bytes))]
+    }
+
+    /// What counts against the quota of bytes. A folder key could bring back what is held, and so
+    /// pass its share.
+    pub fn counted_bytes(&self, stored: u64, held: u64) -> u64 {
+        if self.is_share { stored.saturating_add(held) } else { stored }
+    }
+}
+
+fn percent(used: u64, most: u64) -> u64 {
+    (u128::from(used) * 100).checked_div(most.into()).map_or(100, |it| it.min(1000) as u64)
 }
 
 impl Balance {

@@ -44,7 +44,12 @@ pub async fn run(replica: &Replica) -> Infallible {
             sleep(INDEX_PAUSE).await;
         }
     };
-    tokio::select! { biased; never = gauges => never, never = comparing => never }
+    tokio::select! {
+        biased;
+        never = gauges => never,
+        never = comparing => never,
+        never = replica.watch_quotas() => never,
+    }
 }
 
 async fn compare(replica: &Replica) -> io::Result<()> {

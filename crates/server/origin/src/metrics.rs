@@ -1,6 +1,6 @@
 //! What an origin counts.
 
-use ridgeline_metrics::{Counter, Gauge, Labelled, count_reason, metrics};
+use ridgeline_metrics::{Counter, Gauge, Labelled, QuotaGauges, count_reason, metrics};
 
 metrics! {
     /// The origin's counters and gauges.
@@ -11,6 +11,8 @@ metrics! {
         origin_bytes: Gauge,
         /// Those of them that only retired names use.
         origin_held_bytes: Gauge,
+        /// How full the quotas of bytes and of held bytes are.
+        origin_quota_used_percent: QuotaGauges,
         /// Trees of the first record format, whose bytes cannot be shared yet.
         origin_trees_to_upgrade: Gauge,
         /// Space left on the disk.

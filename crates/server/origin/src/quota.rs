@@ -1,12 +1,14 @@
 //! What a publisher may store. Only origins know which bytes trees share, so they enforce it.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::io;
 
 use parking_lot::Mutex;
+use ridgeline_metrics::set_quota;
 use ridgeline_proof::{GrantedKey, Label, Publisher};
 use ridgeline_registry_client::Quota;
-use ridgeline_registry_client::limits::FOLDER_KEY_SHARE;
+use ridgeline_registry_client::limits::{FOLDER_KEY_SHARE, QUOTA_GAUGE_PAUSE};
 use ridgeline_upload::{Refused, Stored};
 
 use crate::Replica;
@@ -47,23 +49,40 @@ impl Replica {
         let unsynced = self.unsynced.lock().get(&account.name).copied().unwrap_or(0);
         let usage = self.store.summary().usage_of(&account.name);
         let Stored { live_bytes, unfinished_bytes, held_bytes: held } = usage.stored();
-        let (mut used, mut share) = (live_bytes + unfinished_bytes + unsynced, 1);
-        if key.folder().is_some() {
-            // It could bring what is held back, past its share.
-            (used, share) = (used + held, FOLDER_KEY_SHARE);
-        }
-        let quota = account.quota_bytes / share;
+        let (limits, share) = match key.folder() {
+            Some(_) => (Quota::of_folder_key(account), FOLDER_KEY_SHARE),
+            None => (Quota::of(account), 1),
+        };
+        let quota = limits.live.bytes;
+        let used = limits.counted_bytes(live_bytes + unfinished_bytes + unsynced, held);
         if used.saturating_add(wanted) > quota {
             return Err(Refused::OverQuota { quota, used, wanted });
         }
-        let allowance = Quota::of(account).held_bytes;
-        if held > allowance {
-            return Err(Refused::HoldFull { allowance, held });
+        if held > limits.held_bytes {
+            return Err(Refused::HoldFull { allowance: limits.held_bytes, held });
         }
         let fits = trees.saturating_add_signed(usage.unfinished_trees)
             <= UNFINISHED_TREES_MAX / share
             && usage.bytes(Purpose::Dropped) <= quota.saturating_mul(DROPPED_QUOTAS_MAX);
         fits.then_some(()).ok_or(Refused::TooManyUnfinished)
+    }
+
+    /// Keeps the gauges of how full the quotas are current.
+    pub async fn watch_quotas(&self) -> Infallible {
+        loop {
+            let view = self.follower.view();
+            for quota in view.iter().flat_map(|view| Quota::tightest(&view.tables)) {
+                let Stored { live_bytes, unfinished_bytes, held_bytes } =
+                    self.store.summary().usage_of(&quota.publisher).stored();
+                let gauges = &self.metrics.origin_quota_used_percent;
+                for (what, percent) in
+                    quota.used_in_origins(live_bytes + unfinished_bytes, held_bytes)
+                {
+                    set_quota(gauges, quota.publisher.as_str(), what, percent);
+                }
+            }
+            tokio::time::sleep(QUOTA_GAUGE_PAUSE).await;
+        }
     }
 
     /// Gives a publisher's unfinished trees to the collector, which frees its quota at once. Blocks.

@@ -8,7 +8,7 @@ use std::thread::JoinHandle;
 
 use parking_lot::Mutex;
 use ridgeline_control::{Admission, Identity, Listener};
-use ridgeline_metrics::{Labelled, Registry, count_reason};
+use ridgeline_metrics::{Labelled, QuotaGauges, Registry, count_reason};
 use ridgeline_proof::{Member, Role, Signed};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -43,6 +43,7 @@ struct Shared {
     identity: Identity,
     data_dir: PathBuf,
     metrics: Metrics,
+    quotas: QuotaGauges,
     /// Of the control port, and of the publish port.
     drops: [Labelled; 2],
     /// The node, or why there is none.
@@ -85,6 +86,7 @@ impl Replica {
             identity,
             data_dir: data_dir.to_owned(),
             metrics: Metrics::register(metrics.sub_registry_with_prefix("registry")),
+            quotas: register_quotas(metrics),
             drops: [false, true].map(|strangers| Listener::register(strangers, metrics)),
             node: Mutex::new(Err(Absence::StartingOver)),
             is_copying: AtomicBool::new(false),
@@ -145,6 +147,13 @@ impl Replica {
     }
 }
 
+fn register_quotas(metrics: &mut Registry) -> QuotaGauges {
+    let (gauges, help) =
+        (QuotaGauges::default(), "How full the quotas of names, history and channels are");
+    metrics.register("registry_quota_used_percent", help, gauges.clone());
+    gauges
+}
+
 impl Drop for Replica {
     fn drop(&mut self) {
         self.end(Order::Crash);
@@ -160,6 +169,7 @@ impl Shared {
         node.directory.learn(&beginning.seeds);
         let threads = Threads::listen(&node, self.drops.clone())?;
         threads.control.spawn(node.clone().run(beginning));
+        threads.control.spawn(state::watch_quotas(node.state.clone(), self.quotas.clone()));
         *self.node.lock() = Ok(node.clone());
         Ok((node, threads))
     }

@@ -13,6 +13,7 @@ mod ledger;
 mod names;
 mod pages;
 mod proposal;
+mod quotas;
 mod recent;
 pub(crate) mod rules;
 #[cfg(test)]
@@ -40,6 +41,7 @@ pub(crate) use self::index::try_redb;
 pub(crate) use self::ledger::{Ledger, LedgerV1};
 pub(crate) use self::names::Names;
 pub(crate) use self::proposal::{Action, Encoded, Proposal, Step, Stored};
+pub(crate) use self::quotas::watch_quotas;
 use self::rules::{Draft, Failure};
 use crate::limits::DIGESTS_KEPT;
 use crate::raft::{LogEntry, StoredMembership};
