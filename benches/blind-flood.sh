@@ -1,0 +1,65 @@
+#!/usr/bin/env bash
+# Measures the brief's flood of forged packets against an edge or the registry, for
+# docs/performance/flood.md, and prints a line for each row.
+# Usage: benches/blind-flood.sh [ROW...] [-- OPTIONS...], as root, with jq and 32 cores.
+#
+# A row is TARGET[,TRAIT...]. With none given, it runs each target warm and cold.
+#   targets: two-queues, one-queue (an edge's worker and its receive cores), four-cores, core, registry
+#   traits:  cold, real (players on lines of their own), http (plain HTTP), no-xdp
+# The options go to every `lab bench`. $RIDGELINE names the program.
+set -euo pipefail
+ridgeline=${RIDGELINE:-target/release/ridgeline}
+export TMPDIR=${TMPDIR:-/dev/shm}
+
+rows=()
+while [ $# -gt 0 ] && [ "$1" != -- ]; do rows+=("$1") && shift; done
+[ $# = 0 ] || shift
+[ ${#rows[@]} -gt 0 ] || rows=({two-queues,one-queue,four-cores}{,\,cold} registry)
+
+has() { [[ ,$row, == *,$1,* ]]; }
+
+target() {
+  case ${row%%,*} in
+    two-queues) echo --receive-cores 2 ;;
+    one-queue) echo --receive-cores 1 ;;
+    four-cores) echo --workers 4 ;;
+    core) echo --target core --receive-cores 1 ;;
+    registry) echo --target registry --receive-cores 3 ;;
+    *) echo "no target is called ${row%%,*}" >&2 && exit 2 ;;
+  esac
+}
+
+# Enough players to fill the edge. Cold fast ones fetch each file once.
+players() {
+  if has four-cores && has real; then
+    echo --real-players --players 10000 --line-rate 0.5-1 --files 128 --skew 0
+  elif has real; then
+    echo --real-players --players 100 --files 128 --skew 0
+  elif has four-cores && has cold; then
+    echo --players 10000 --file-size 256KiB --files 16384
+  elif has four-cores; then
+    echo --players 10000 --file-size 1MiB --files 512
+  elif has cold; then
+    echo --players 16 --files 128
+  else
+    echo --players 256 --turnover --files 16
+  fi
+}
+
+for row in "${rows[@]}"; do
+  words="$(target) $(players)"
+  ! has cold || words+=" --cache cold"
+  ! has http || words+=" --via plain-http"
+  ! has no-xdp || words+=" --set filter.xdp=false"
+  printf '%s: ' "$row"
+  # Figures joined by ">" are without and with the flood.
+  # shellcheck disable=SC2086
+  "$ridgeline" lab bench --json --rig nic --seconds 4 $words "$@" 2>/dev/null | jq -r '
+    def each(f): [.quiet, .flooded | f | if . then round else "never" end] | join(">");
+    def millions(f): (.flooded | f) / 10000 | round / 100;
+    .error // "\(.percent_kept | round)% kept, \(each(.megabytes_per_second)) MB/s,"
+      + " p50 \(each(.p50_ms)), p99 \(each(.p99_ms)), first byte \(each(.first_byte_max_ms)),"
+      + " failed \(each(.failed)), cpu \(each(.server_cores * 100))+\(each(.receive_cores * 100)),"
+      + " sent \(millions(.attack_per_second))M, lost \(millions(.overflowed_per_second))M"
+  ' || true
+done
