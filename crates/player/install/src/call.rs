@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use ridgeline_client::{Client, File};
-use ridgeline_proof::{Kind, Name};
+use ridgeline_proof::{KeyId, Kind, Name};
 use ridgeline_release::{Header, Manifest, ManifestError, Secret};
 use tokio_util::sync::CancellationToken;
 
@@ -140,13 +140,20 @@ impl Call {
             _ => Vec::new(),
         };
         let (remote, staged) = (remote.planned(), findings.changes.staged(&work.manifest));
+        let signer = Some(remote.key());
         drop((kept, lenders));
         let sound = supply::complete(&remote, &work, (plan, gaps), staged).await?;
         (self.options.before_commit)();
         let commit = move |work: &Work| {
             let others = preload.others.iter().zip(spent);
             let spent = others.filter_map(|(log, is_spent)| is_spent.then_some(log));
-            self.commit(work, findings, sound, preload.of_release().into_iter().chain(spent))
+            self.commit(
+                work,
+                findings,
+                sound,
+                signer,
+                preload.of_release().into_iter().chain(spent),
+            )
         };
         Ok(outcome.after(blocking(&work, commit).await?))
     }
@@ -204,6 +211,13 @@ impl Call {
     /// A retired release can be checked, and repaired from what is on the disk.
     async fn verify_retired(self, watcher: Watcher) -> Result<Outcome, Error> {
         let site = self.open_site().await?;
+        let release = self.release.clone();
+        // A thief's release is retired too, once the studio has undone the theft.
+        if let Some(key) = blocking(&site, move |site| site.signer(&release)).await?
+            && self.options.client.is_revoked(key).await?
+        {
+            return Err(ridgeline_client::Error::Revoked(self.release).into());
+        }
         let kept = Arc::new(blocking(&site, |site| Site::read_kept(&site.root)).await?);
         let (work, mut findings) = self.look(site, None, &kept, watcher).await?;
         let outcome = work.outcome(&findings.changes);
@@ -212,7 +226,7 @@ impl Call {
         let commit = move |work: &Work| {
             let sound =
                 check_needs_no_download(work, &gaps, &findings.changes.staged(&work.manifest))?;
-            self.commit(work, findings, sound, [].into_iter())
+            self.commit(work, findings, sound, None, [].into_iter())
         };
         Ok(outcome.after(blocking(&work, commit).await?))
     }
@@ -361,6 +375,7 @@ impl Call {
         work: &Work,
         findings: Findings,
         sound: Sound,
+        signer: Option<KeyId>,
         spent: impl Iterator<Item = &'a Log>,
     ) -> Result<Committed, Error> {
         let Findings { changes, was_install, other_game, .. } = findings;
@@ -374,6 +389,9 @@ impl Call {
                 let _ = work.site.set_channels(&followed);
             }
         })?;
+        if let Some(key) = signer {
+            committed.warnings.extend(work.site.set_signer(&self.release, key).err());
+        }
         committed.warnings.extend(spent.filter_map(|log| log.remove().err()));
         if self.mode == Mode::Download && !was_install {
             committed.warnings.extend(work.site.leave().err());

@@ -1,5 +1,5 @@
 //! An install's own folder, `.ridgeline`: the lock, the record of which paths are ours, the
-//! channels followed, the last manifest, staged files, and files of the player's that were moved.
+//! channels followed, the last manifest and its signer, staged files, and files of the player's that were moved.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::{self, File, Metadata, TryLockError};
@@ -9,7 +9,7 @@ use std::sync::OnceLock;
 use std::time::UNIX_EPOCH;
 
 use ridgeline_durable::{folder_of, if_present, state_file};
-use ridgeline_proof::{Hash, Name};
+use ridgeline_proof::{Hash, KeyId, Name};
 use ridgeline_release::STATE_FOLDER;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,7 @@ const RECORD: &str = "install";
 const MANIFEST: &str = "manifest";
 const PREVIOUS_MANIFEST: &str = "manifest.previous";
 const CHANNELS: &str = "channels";
+const SIGNER: &str = "signer";
 
 /// A file with the stamp that it had when it was last checked is not read again by an update.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -135,6 +136,20 @@ impl Site {
         Ok(())
     }
 
+    /// The key that had signed `release` when it was last installed. Version 0.2.0 did not record it.
+    pub fn signer(&self, release: &Name) -> Result<Option<KeyId>, Error> {
+        let recorded: Option<(Name, KeyId)> = read_or_default(&self.own.join(SIGNER))?;
+        Ok(recorded.filter(|(name, _)| name == release).map(|(_, key)| key))
+    }
+
+    pub fn set_signer(&self, release: &Name, key: KeyId) -> Result<(), Error> {
+        let path = self.own.join(SIGNER);
+        if self.signer(release)? != Some(key) {
+            state_file::write(&path, FORMAT, &Some((release, key))).map_err(at(&path))?;
+        }
+        Ok(())
+    }
+
     /// Says which folders begin another volume. The install's top, `""`, is one if our own
     /// folder is on another. Only the first call counts.
     pub fn set_volumes(&self, tops: impl Iterator<Item = String>) {
@@ -230,7 +245,7 @@ impl Site {
 
     /// Removes our own files, apart from displaced ones.
     pub fn leave(&self) -> Result<(), Error> {
-        for name in [RECORD, CHANNELS, MANIFEST, PREVIOUS_MANIFEST, LOCK] {
+        for name in [RECORD, CHANNELS, SIGNER, MANIFEST, PREVIOUS_MANIFEST, LOCK] {
             if_present(fs::remove_file(self.own.join(name))).map_err(at(&self.own))?;
         }
         fs::remove_dir_all(self.first.stage()).map_err(at(&self.own))?;

@@ -7,7 +7,7 @@ use std::process::Stdio;
 use ridgeline_proof::Hash;
 
 use super::{program, prose};
-use crate::common::{Overlay, noise};
+use crate::common::{Overlay, eventually, noise};
 use crate::releases::{MIB, Thing, downloaded, file, listing, make, rot, small};
 
 impl Overlay {
@@ -61,12 +61,7 @@ fn store_by_name(overlay: &Overlay, names: &[&str]) {
 fn a_thiefs_preload_is_never_installed_once_its_name_is_the_studios_again() {
     let same_length = vec![("game.exe", file("good"))];
     let longer = vec![("game.exe", file("good")), ("readme", file("more"))];
-    for (good, is_by_name, preloads_again) in [
-        (&same_length, false, false),
-        (&same_length, true, false),
-        (&longer, true, false),
-        (&longer, true, true),
-    ] {
+    let case = |good: &[(&str, Thing)], is_by_name: bool, preloads_again: bool| {
         let overlay = small();
         make(&overlay.path("good"), good);
         make(&overlay.path("evil"), &[("game.exe", file("evil"))]);
@@ -82,6 +77,27 @@ fn a_thiefs_preload_is_never_installed_once_its_name_is_the_studios_again() {
         overlay.update();
         overlay.assert_installed("good");
         assert_eq!(overlay.preloads(), [] as [PathBuf; 0]);
+    };
+    // Each waits for a revocation to spread.
+    std::thread::scope(|scope| {
+        scope.spawn(|| case(&same_length, false, false));
+        scope.spawn(|| case(&same_length, true, false));
+        scope.spawn(|| case(&longer, true, false));
+        scope.spawn(|| case(&longer, true, true));
+    });
+}
+
+#[test]
+fn verify_does_not_pass_a_thiefs_release_once_it_is_retired() {
+    let overlay = small();
+    overlay.release("evil", &[("game.exe", file("evil"))]);
+    overlay.update();
+    overlay.revoke_key();
+    overlay.line("channel delete /studio/stable").succeeds();
+    overlay.line("retire /studio/evil --now --free").succeeds();
+    eventually("edges have heard", || overlay.get("/studio/evil/game.exe", &[]) == Err(3));
+    for command in ["verify game", "verify game --dry-run"] {
+        overlay.line(command).fails_with(4);
     }
 }
 
@@ -169,7 +185,7 @@ fn a_preload_goes_when_the_next_cannot_use_it_or_its_channel_is_gone() {
     overlay.update();
     assert_eq!(overlay.preloads().len(), 1);
     overlay.line("channel delete /studio/next").succeeds();
-    crate::common::eventually("the preload is gone", || {
+    eventually("the preload is gone", || {
         overlay.update();
         overlay.preloads().is_empty()
     });
