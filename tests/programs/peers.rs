@@ -19,6 +19,6 @@ fn the_benchmark_runs_nginx_and_varnish_and_refreshes_a_page() {
     assert!(rows.iter().all(|row| row["runs"][0]["failed"] == 0), "{results}");
     let text = fs::read_to_string(&page).unwrap();
     assert!(text.starts_with("Intro") && text.ends_with("Outro") && !text.contains("stale"));
-    assert!(text.contains("| Ridgeline / Varnish |"), "{text}");
+    assert!(text.contains("| Ridgeline / nginx |"), "{text}");
     assert!(fs::read_to_string(page.with_extension("svg")).unwrap().contains(">nginx HTTPS<"));
 }

@@ -5,7 +5,9 @@
 #![expect(unsafe_code, reason = "system calls that no library wraps")]
 
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsFd, FromRawFd, OwnedFd};
+
+use ridgeline_kernel::bpf::{address, bpf, number};
 
 /// Where on an interface a program runs.
 #[derive(Clone, Copy, Debug)]
@@ -100,25 +102,4 @@ pub fn test_run(
 #[cfg(all(test, feature = "root-tests"))]
 pub fn verified_instructions(program: impl AsFd) -> u32 {
     described(program, "verified_insns:").unwrap()
-}
-
-/// `arguments` is the start of the command's member of `union bpf_attr`. The rest is taken as zero.
-unsafe fn bpf(command: i32, arguments: &mut [u32]) -> io::Result<i32> {
-    // SAFETY: the caller vouches for the pointers among the arguments.
-    match unsafe {
-        libc::syscall(libc::SYS_bpf, command, arguments.as_mut_ptr(), size_of_val(arguments))
-    } {
-        ..0 => Err(io::Error::last_os_error()),
-        result => Ok(result as i32),
-    }
-}
-
-fn number(descriptor: &impl AsFd) -> u32 {
-    descriptor.as_fd().as_raw_fd() as u32
-}
-
-/// A pointer as a 64-bit argument. The programs are little-endian, and so is any host that loads them.
-fn address<T>(pointer: *const T) -> [u32; 2] {
-    let address = pointer.expose_provenance() as u64;
-    [address as u32, (address >> 32) as u32]
 }

@@ -22,7 +22,7 @@ use crate::rules::tables::Tables;
 /// Made by `ebpf/build`.
 const OBJECT: &[u8] = include_bytes!("programs.bpf.o");
 
-const TYPES: &str = "/sys/kernel/btf/vmlinux";
+const TYPES: &str = ridgeline_kernel::btf::PATH;
 
 /// `CAP_PERFMON` is what lets a program read the fields of a socket.
 const NEEDED: CapabilitySet =

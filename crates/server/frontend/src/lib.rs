@@ -10,6 +10,7 @@
 
 mod asker;
 mod asks;
+mod congestion;
 mod connection;
 mod door;
 mod frontend;
@@ -27,6 +28,7 @@ mod tls;
 mod turns;
 mod worker;
 
+pub use congestion::load_congestion_control;
 pub use frontend::{Frontend, Parts, Ports, StartError};
 #[doc(hidden)]
 pub use http::select_ranges;

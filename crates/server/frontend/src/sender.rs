@@ -11,7 +11,7 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 
-use ridgeline_proof::{KeyId, Time};
+use ridgeline_proof::{KeyId, Role, Time};
 use ridgeline_relay::Payload;
 use ridgeline_tcp::unacknowledged;
 use socket2::SockRef;
@@ -51,7 +51,7 @@ pub(crate) struct Sender {
 impl Sender {
     pub fn new(local: Rc<Local>, stream: TcpStream, protocol: &Protocol, now: Time) -> Self {
         Self {
-            fits_path: fit_to_path(&stream),
+            fits_path: fit_to_path(&stream, local.shared.relay.member().role == Role::Edge),
             stream: stream.into(),
             last_write: now.into(),
             written: Cell::new(0),
@@ -92,7 +92,7 @@ impl Sender {
     pub fn establish(&self, is_member: bool) -> io::Result<()> {
         self.limit_unsent(UNSENT_BYTES_MAX)?;
         if !self.fits_path {
-            fit_to_path(&*self.stream.borrow());
+            fit_to_path(&*self.stream.borrow(), !is_member);
         }
         if !is_member {
             widen_window(&*self.stream.borrow())?;

@@ -9,6 +9,7 @@ use std::time::Duration;
 use ridgeline_tcp::{RetransmitFloor, round_trip, set_retransmit_floor, set_window_clamp};
 use socket2::{Domain, SockRef, Socket, Type};
 
+use crate::congestion;
 use crate::limits::{
     BACKLOG, LONG_PATH, LONG_PATH_SEND_BYTES, RECEIVE_BYTES, RECEIVE_BYTES_NEW,
     UNSENT_BYTES_MAX_NEW,
@@ -27,9 +28,11 @@ pub(crate) fn listen(address: SocketAddr, is_edge: bool) -> io::Result<TcpListen
     // Closing resets unless `Connection` says otherwise. So even a killed process leaves no
     // bytes in the kernel for a slow reader to collect after a revocation.
     socket.set_linger(Some(Duration::ZERO))?;
-    // If this or BBR is not allowed, the system's default stays.
-    let _ = socket.set_tcp_congestion(b"cubic");
-    set_retransmit_floor(&socket, RetransmitFloor::Short);
+    congestion::choose_for_listener(&socket);
+    // A player may hold back an acknowledgement for longer than the short floor. A child does not.
+    if !is_edge {
+        set_retransmit_floor(&socket, RetransmitFloor::Short);
+    }
     socket.bind(&address.into())?;
     socket.listen(BACKLOG)?;
     Ok(socket.into())
@@ -42,14 +45,15 @@ pub(crate) fn widen_window(socket: &impl AsFd) -> io::Result<()> {
     set_window_clamp(socket, RECEIVE_BYTES)
 }
 
-/// On a long path CUBIC collapses under random loss, and BBR does not. On a short one CUBIC recovers
-/// at once, and BBR's pacing timers can cost half of the worker's time. False if the path's length
-/// is not known yet.
-pub(crate) fn fit_to_path(socket: &impl AsFd) -> bool {
+/// Suits a connection to the length of its path. False if that is not known yet.
+pub(crate) fn fit_to_path(socket: &impl AsFd, is_edge: bool) -> bool {
     let Some(round_trip) = round_trip(socket) else { return false };
+    let has_control = !is_edge && congestion::choose_for_child(socket);
     if round_trip >= LONG_PATH {
+        if !has_control {
+            congestion::choose_for_long_path(socket);
+        }
         set_retransmit_floor(socket, RetransmitFloor::Usual);
-        let _ = SockRef::from(socket).set_tcp_congestion(b"bbr");
         if *LARGER_BY_HAND {
             let _ = SockRef::from(socket).set_send_buffer_size(LONG_PATH_SEND_BYTES);
         }

@@ -165,6 +165,9 @@ fn start_filter(
     let filter = Filter::start(&file.filter, data, &others, metrics).with_context(|| {
         format!("cannot listen on {}", data.unwrap_or(member.addresses.control))
     })?;
+    if let Some(address) = data {
+        ridgeline_frontend::load_congestion_control(address.ip());
+    }
     ridgeline_filter::give_up_privileges()?;
     Ok(filter)
 }

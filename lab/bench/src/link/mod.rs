@@ -144,7 +144,7 @@ impl fmt::Display for Report {
     }
 }
 
-/// Runs `ridgeline lab link`. The process first replaces itself with a copy in user and network
+/// Runs `ridgeline lab link`. The process first replaces itself with a copy in
 /// namespaces of its own, so it needs no root and changes nothing on the host.
 pub fn run(args: &Args, step: Steps<'_>) -> Result<Report> {
     let shape = args.shape()?;
@@ -156,7 +156,11 @@ pub fn run(args: &Args, step: Steps<'_>) -> Result<Report> {
     );
     if !args.inside {
         let mut copy = Command::new("unshare");
-        copy.args(["--map-root-user", "--net"]).arg(std::env::current_exe()?);
+        // In a user namespace the edge cannot load its congestion control, and falls back on BBR.
+        if !rustix::process::geteuid().is_root() {
+            copy.arg("--map-root-user");
+        }
+        copy.arg("--net").arg(std::env::current_exe()?);
         let error = copy.args(std::env::args_os().skip(1)).arg("--inside").exec();
         return Err(error).context("cannot run unshare, from util-linux");
     }

@@ -1,0 +1,238 @@
+//! When to send, and how much. This module is compiled twice: into the kernel's programs, and into
+//! this crate's tests. It uses only `core`, and has no loop.
+//!
+//! As in BBR, the pace is the highest delivery rate seen lately, and loss alone does not lower it.
+//! But packets leave in bursts, and it is an acknowledgement that releases each burst, by opening
+//! the window just far enough. So a steady download needs no timer. The kernel's own pacing takes
+//! over whenever acknowledgements are too few or too uneven to keep time.
+
+mod gate;
+mod limits;
+mod path;
+mod rivals;
+
+use self::gate::Gate;
+use self::limits::*;
+pub use self::path::Rate;
+use self::path::{Path, Round, scale};
+use self::rivals::Rivals;
+
+/// Who is at the other end.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Peer {
+    /// Anyone.
+    Player,
+    /// A relay. A flood may overrun its receive queue, and so lose half of what it is sent.
+    Child,
+}
+
+/// An acknowledgement, and the connection once it has been applied. Times are microseconds, counts
+/// are packets, and totals wrap around.
+#[derive(Clone, Copy, Default)]
+pub struct Ack {
+    pub now: u32,
+    /// What it newly covers.
+    pub acked: u32,
+    /// Of the newest packet that it covers, or 0 if that tells none.
+    pub round_trip: u32,
+    /// Since that packet was sent, or 0 if that tells none.
+    pub rate: Rate,
+    /// Whether the sender had run out of data then.
+    pub is_app_limited: bool,
+    /// The total of `delivered` then.
+    pub delivered_at_send: u32,
+    pub in_flight: u32,
+    pub sent: u32,
+    pub delivered: u32,
+    pub lost: u32,
+}
+
+/// What the kernel is to do until the next acknowledgement.
+#[derive(Clone, Copy)]
+pub struct Order {
+    pub window: u32,
+    pub pace: Rate,
+    /// Whether the kernel has to keep to that pace with a timer.
+    pub needs_timer: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// Doubling the pace, until the delivery rate stops following.
+    Starting,
+    /// Emptying the queue that that built.
+    Settling,
+    /// Going round the cycle.
+    Cruising,
+    /// Half filling the path, to measure its round trip.
+    Dipping,
+}
+
+/// One connection's state.
+#[derive(Clone, Copy)]
+pub struct Control {
+    path: Path,
+    rivals: Rivals,
+    /// It grows by a packet for each that is delivered, up to what the path calls for.
+    window: u32,
+    gate: Gate,
+    /// While starting, the rate when it last grew by a quarter.
+    plateau: u32,
+    /// The longest burst that the path's queue seems to hold.
+    burst_max: u32,
+    /// The gain that makes up for loss.
+    boost: u32,
+    phase: Phase,
+    /// Rounds into the phase or the cycle. While starting, those since the rate last grew.
+    round: u8,
+}
+
+impl Control {
+    /// `ack.round_trip` is the handshake's.
+    #[inline(always)]
+    pub fn new(ack: &Ack) -> Self {
+        Self {
+            path: Path::new(ack.now, ack.round_trip, ack.delivered, ack.lost),
+            rivals: Rivals::NONE,
+            window: WINDOW_FIRST.max(ack.in_flight),
+            gate: Gate::new(ack),
+            plateau: 0,
+            burst_max: BURST_MAX,
+            boost: 100,
+            phase: Phase::Starting,
+            round: 0,
+        }
+    }
+
+    /// The packets to send at once.
+    #[inline(always)]
+    pub fn burst(&self) -> u32 {
+        self.path.rate().packets_in(BURST_TIME).max(BURST_SLOW).min(self.burst_max)
+    }
+
+    /// Nothing was acknowledged for a whole time-out.
+    #[inline(always)]
+    pub fn time_out(&mut self) {
+        self.window = WINDOW_MIN.max(self.window / 2);
+    }
+
+    #[inline(always)]
+    pub fn acknowledge(&mut self, ack: &Ack, peer: Peer) -> Order {
+        if self.path.expire(ack) && self.phase == Phase::Cruising {
+            (self.phase, self.round) = (Phase::Dipping, 0);
+        }
+        self.path.learn(ack);
+        if let Some(round) = self.path.end_round(ack) {
+            self.end_round(&round, ack, peer);
+        }
+        if self.phase == Phase::Settling && ack.in_flight <= self.path.pipe() {
+            self.cruise(ack);
+        }
+        self.window = (self.window + ack.acked).min(self.window_wanted()).max(WINDOW_MIN);
+        let mut order = self.paced(ack.in_flight, peer);
+        let released = self.gate.release(ack, &order, self.burst(), self.path.mean);
+        let more_will_come = ack.in_flight > self.path.pipe() / 2 + BURST_MIN;
+        if let Some(allowed) = released
+            && more_will_come
+        {
+            (order.window, order.needs_timer) = (ack.in_flight + allowed, false);
+        }
+        order
+    }
+
+    /// The order that leaves pacing to the kernel.
+    #[inline(always)]
+    pub fn paced(&self, in_flight: u32, peer: Peer) -> Order {
+        let (gain, least) = match (self.phase, self.round) {
+            (Phase::Starting, _) => (STARTING_GAIN, scale(WINDOW_FIRST, STARTING_GAIN)),
+            (Phase::Settling, _) => (100 * 100 / STARTING_GAIN, 1),
+            (Phase::Cruising, 0) => (PROBING_GAIN, 1),
+            (Phase::Cruising, _) if self.rivals.set_the_window() => (PROBING_GAIN, 1),
+            (Phase::Cruising, _) if self.should_drain(in_flight) => (DRAINING_GAIN, 1),
+            _ => (100, 1),
+        };
+        let floor = if peer == Peer::Child { CHILD_WINDOW_MIN } else { 0 };
+        let least = Rate::of(least.max(floor), self.path.round_trip);
+        let pace = Rate(scale(self.path.rate().0, scale(gain, self.boost)).max(least.0));
+        Order { window: self.window.min(self.rivals.window).max(floor), pace, needs_timer: true }
+    }
+
+    #[inline(always)]
+    fn end_round(&mut self, round: &Round, ack: &Ack, peer: Peer) {
+        let burst = self.burst();
+        let own_queue = self.path.rate().time_for(burst) / 2;
+        let empty = self.path.round_trip.max(ROUND_TRIP_MIN);
+        let has_queue = round.queue > empty / 8 + own_queue;
+        let noise = if self.rivals.are_there() { 0 } else { round.delivered / SHALLOW_LOSS };
+        if round.lost > noise.max(1) {
+            self.burst_max = BURST_MIN.max(burst * 3 / 4);
+        } else {
+            self.burst_max = BURST_MAX.min(self.burst_max + 1);
+        }
+        let lost = if has_queue { 0 } else { round.lost };
+        let boost = 100 + scale(lost, 10_000).div_ceil(round.delivered.max(1));
+        let boost_max = if peer == Peer::Child { CHILD_BOOST_MAX } else { BOOST_MAX };
+        self.boost = (self.boost + boost.min(boost_max)) / 2;
+        if self.phase == Phase::Starting {
+            return self.end_starting_round(round, ack);
+        }
+        // In a long queue the window gives way already.
+        let may_yield = !self.has_long_queue();
+        self.rivals.end_round(has_queue, round.lost > 0, may_yield, ack.in_flight + ack.acked);
+        self.round = (self.round + 1) % CYCLE_ROUNDS;
+        if self.phase != Phase::Cruising && self.round == 3 {
+            self.cruise(ack);
+        }
+    }
+
+    #[inline(always)]
+    fn end_starting_round(&mut self, round: &Round, ack: &Ack) {
+        let rate = self.path.rate().0;
+        if rate >= scale(self.plateau, PROBING_GAIN) {
+            (self.plateau, self.round) = (rate, 0);
+        } else if !ack.is_app_limited {
+            self.round += 1;
+            if self.round == FLAT_ROUNDS || round.queue > self.path.round_trip.max(ROUND_TRIP_MIN) {
+                (self.phase, self.round) = (Phase::Settling, 0);
+            }
+        }
+    }
+
+    /// Whether the queue is longer than flows of this kind could make it.
+    #[inline(always)]
+    fn has_long_queue(&self) -> bool {
+        let empty = self.path.round_trip.max(ROUND_TRIP_MIN);
+        self.rivals.are_there() && self.path.mean > scale(empty, STARTING_GAIN) + BURST_TIME
+    }
+
+    /// Whether there is a queue that may be our own: from the probe, or seen in the last round.
+    #[inline(always)]
+    fn should_drain(&self, in_flight: u32) -> bool {
+        (self.round <= 2 || self.rivals.saw_queue())
+            && !self.rivals.are_there()
+            && in_flight > self.path.pipe() + self.burst()
+    }
+
+    /// Flows that share a queue join the cycle at different points, so that they probe in turn.
+    #[inline(always)]
+    fn cruise(&mut self, ack: &Ack) {
+        let round = 3 + ack.now % u32::from(CYCLE_ROUNDS - 3);
+        (self.phase, self.round) = (Phase::Cruising, round as u8);
+    }
+
+    #[inline(always)]
+    fn window_wanted(&self) -> u32 {
+        let (rate, empty) = (self.path.rate(), self.path.round_trip.max(ROUND_TRIP_MIN));
+        let queued = scale(self.path.mean, FOLLOWING_GAIN);
+        let time = match self.phase {
+            Phase::Starting => scale(empty, STARTING_GAIN).max(queued),
+            Phase::Dipping => return rate.packets_in(empty / 2),
+            _ if self.rivals.fill_the_queue || self.has_long_queue() => {
+                scale(empty, RIVALLED_WINDOW_GAIN).max(queued)
+            }
+            _ => scale(empty, WINDOW_GAIN),
+        };
+        let least = if self.phase == Phase::Starting { 2 * WINDOW_FIRST } else { BURST_MIN };
+        scale(rate.packets_in(time), self.boost) + self.burst() + least
+    }
+}

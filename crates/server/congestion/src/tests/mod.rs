@@ -1,0 +1,88 @@
+//! The control on simulated lines, and its programs in the kernel.
+
+mod line;
+
+use self::line::{Line, Sender};
+use crate::control::Peer;
+
+const PLAYER: Sender = Sender::Own(Peer::Player);
+
+/// 50 Mbit/s, 40 ms away, with a queue of one round trip.
+const HOME: Line = Line { megabits: 50.0, round_trip_ms: 40, queue_ms: 40, loss_percent: 0.0 };
+
+#[test]
+fn a_download_fills_its_line_in_large_sends_with_few_timers_and_a_short_queue() {
+    for (megabits, round_trip_ms, burst) in [(5.0, 80, 5), (20.0, 20, 20), (100.0, 50, 40)] {
+        let outcome = Line { megabits, round_trip_ms, queue_ms: 400, ..HOME }.run(&[PLAYER]);
+        let flow = &outcome.flows[0];
+        assert!(flow.percent > 95.0 && outcome.mean_queue_ms < 20.0, "{outcome:?}");
+        assert!(flow.sent > burst * flow.sends && flow.timers < flow.sends / 3, "{outcome:?}");
+    }
+}
+
+#[test]
+fn random_loss_costs_little_more_than_what_is_lost() {
+    for (megabits, round_trip_ms, loss_percent) in [(300.0, 40, 1.0), (15.0, 220, 3.0)] {
+        let line = Line { megabits, round_trip_ms, queue_ms: round_trip_ms, loss_percent };
+        let outcome = line.run(&[PLAYER]);
+        assert!(outcome.flows[0].percent > 90.0, "{outcome:?}");
+    }
+}
+
+#[test]
+fn bursts_shrink_to_fit_a_shallow_queue() {
+    let outcome = Line { queue_ms: 3, ..HOME }.run(&[PLAYER]);
+    let flow = &outcome.flows[0];
+    assert!(flow.percent > 90.0 && flow.lost < flow.sent / 12, "{outcome:?}");
+}
+
+#[test]
+fn beside_a_flow_that_backs_off_on_loss_each_keeps_a_third() {
+    for queue_ms in [40, 80, 200] {
+        let outcome = Line { queue_ms, ..HOME }.run(&[PLAYER, Sender::Rival]);
+        assert!(outcome.flows.iter().all(|flow| flow.percent > 33.0), "{outcome:?}");
+    }
+}
+
+#[test]
+fn several_downloads_share_a_line_without_filling_its_queue() {
+    let outcome = Line { queue_ms: 1000, ..HOME }.run(&[PLAYER; 4]);
+    assert!(outcome.flows.iter().all(|flow| flow.percent > 10.0), "{outcome:?}");
+    assert!(outcome.mean_queue_ms < 1.5 * 40.0, "{outcome:?}");
+}
+
+#[test]
+fn a_child_that_loses_much_of_what_it_is_sent_gets_most_of_the_rest() {
+    for round_trip_ms in [1, 20, 200] {
+        let line = Line { megabits: 200.0, round_trip_ms, loss_percent: 40.0, ..HOME };
+        let outcome = line.run(&[Sender::Own(Peer::Child)]);
+        assert!(outcome.flows[0].percent > 0.8 * 60.0, "{outcome:?}");
+    }
+}
+
+#[cfg(feature = "root-tests")]
+#[test]
+fn both_controls_carry_bytes_and_go_when_dropped() {
+    use std::io::{Read, Write};
+    use std::net::{TcpListener, TcpStream};
+
+    use socket2::SockRef;
+
+    let controls = crate::Controls::register().unwrap();
+    let names = [&controls.player, &controls.child].map(|control| control.name().to_owned());
+    let (listener, bytes) = (TcpListener::bind("127.0.0.1:0").unwrap(), vec![7; 8 << 20]);
+    for name in &names {
+        let mut sender = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        SockRef::from(&sender).set_tcp_congestion(name.as_bytes()).unwrap();
+        let (bytes, mut received) = (&bytes, Vec::new());
+        std::thread::scope(|scope| {
+            scope.spawn(move || sender.write_all(bytes).unwrap());
+            listener.accept().unwrap().0.read_to_end(&mut received).unwrap();
+        });
+        assert!(received == *bytes);
+    }
+    drop(controls);
+    for name in &names {
+        assert!(SockRef::from(&listener).set_tcp_congestion(name.as_bytes()).is_err());
+    }
+}

@@ -1,0 +1,62 @@
+//! Which congestion control each connection gets, from those that the host has.
+
+use std::net::IpAddr;
+use std::os::fd::AsFd;
+use std::sync::OnceLock;
+
+use ridgeline_congestion::Controls;
+use ridgeline_metrics::host;
+use socket2::SockRef;
+
+/// Their registration is host-wide and lasts as long as the process. It is unset on loopback, where
+/// every path is short, and `None` if the host refused them.
+static OWN: OnceLock<Option<Controls>> = OnceLock::new();
+
+/// Loads Ridgeline's own congestion control, for a node that listens on `address`. It must come
+/// before the node gives up its privileges.
+pub fn load_congestion_control(address: IpAddr) {
+    if address.is_loopback() {
+        return;
+    }
+    OWN.get_or_init(|| {
+        let loaded = Controls::register().inspect_err(|error| {
+            let remedy = "It needs Linux 6.10, CAP_BPF and CAP_PERFMON. Without it, distant players \
+                cost several times the processor time";
+            host::lacks("Ridgeline's congestion control", format_args!("{error:#}. {remedy}"));
+        });
+        loaded.ok()
+    });
+}
+
+/// Chooses what a listener's connections begin with, and reports what they may miss later. On a
+/// short path CUBIC recovers from loss at once, and is the cheapest.
+pub(crate) fn choose_for_listener(listener: &impl AsFd) {
+    if !choose_for_long_path(listener) && OWN.get().is_some() {
+        let remedy = "load the module tcp_bbr, and add bbr to net.ipv4.tcp_allowed_congestion_control. \
+            Without it, a distant player who loses 1% of packets gets a small part of their line's rate";
+        host::lacks("BBR", remedy);
+    }
+    if !choose(listener, "cubic") && OWN.get().is_some_and(Option::is_none) {
+        let remedy = "add cubic to net.ipv4.tcp_allowed_congestion_control. Without it, near players \
+            can cost twice the processor time";
+        host::lacks("CUBIC", remedy);
+    }
+}
+
+/// On a long path CUBIC collapses under random loss. False if the host has nothing better.
+pub(crate) fn choose_for_long_path(socket: &impl AsFd) -> bool {
+    choose(socket, own().map_or("bbr", |own| own.player.name()))
+}
+
+/// A flood on a child looks like congestion to the kernel's own controls, on a path of any length.
+pub(crate) fn choose_for_child(socket: &impl AsFd) -> bool {
+    own().is_some_and(|own| choose(socket, own.child.name()))
+}
+
+fn own() -> Option<&'static Controls> {
+    OWN.get()?.as_ref()
+}
+
+fn choose(socket: &impl AsFd, name: &str) -> bool {
+    SockRef::from(socket).set_tcp_congestion(name.as_bytes()).is_ok()
+}
