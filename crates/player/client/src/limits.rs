@@ -199,6 +199,9 @@ pub const WIDEN_PAUSE_MAX: Duration = Duration::from_secs(60);
 /// How many times faster the download must get for an added edge to be kept.
 pub const WIDEN_GAIN: f64 = 1.2;
 
+/// The most times that one step doubles the edges over which a crowd spreads.
+pub const DEPTH_STEP_MAX: usize = 4;
+
 /// How long it is then kept. If the line is not full without it, it is added again.
 pub const NARROW_AFTER: Duration = Duration::from_secs(5);
 

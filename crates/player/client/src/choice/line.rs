@@ -8,9 +8,9 @@ use std::time::Duration;
 use ridgeline_proof::Time;
 
 use crate::limits::{
-    EDGES_AT_ONCE_MAX, LINE_FULL, LINE_GUESS, NARROW_AFTER, RATE_PERIOD, RATE_ROUND_TRIPS,
-    READ_AHEAD_FIRST, READ_AHEAD_MAX, READ_AHEAD_MIN, READ_AHEAD_ROUND_TRIPS, READ_AHEAD_TIME,
-    WIDEN_FIRST_AFTER, WIDEN_GAIN, WIDEN_PAUSE_MAX,
+    DEPTH_STEP_MAX, EDGES_AT_ONCE_MAX, LINE_FULL, LINE_GUESS, NARROW_AFTER, RATE_PERIOD,
+    RATE_ROUND_TRIPS, READ_AHEAD_FIRST, READ_AHEAD_MAX, READ_AHEAD_MIN, READ_AHEAD_ROUND_TRIPS,
+    READ_AHEAD_TIME, WIDEN_FIRST_AFTER, WIDEN_GAIN, WIDEN_PAUSE_MAX,
 };
 
 /// The most bytes a second that the line carries.
@@ -42,22 +42,34 @@ impl Sample {
     }
 }
 
+/// How things were before more edges were tried.
+#[derive(Clone, Copy, Debug)]
+struct Trial {
+    rate: f64,
+    width: usize,
+    depth: usize,
+    /// The new edges get one sample to start in.
+    has_started: bool,
+}
+
 #[derive(Debug)]
 pub(super) struct Line {
     pub capacity: Capacity,
     /// How many edges may share one stripe.
     pub width: usize,
+    /// How many of a stripe's first edges are passed over, as too crowded. Each halves the crowd.
+    pub depth: usize,
     /// What has come while some edge was sending throughout, and the rate of the sample before.
     sample: Sample,
     rate: f64,
-    /// The rate before the last edge was added, and whether that edge has had a sample to start in.
-    trial: Option<(f64, bool)>,
+    trial: Option<Trial>,
     /// No edge is added before then, and the pause that follows the next one that does not help.
     calm_until: Time,
     pause: Duration,
     /// How much longer it must flow before an edge is added even though the line seems full.
     doubt_in: Duration,
     narrow_at: Time,
+    flowed: Time,
     /// What has come in this period of the read-ahead, and the most in an earlier one, fading.
     period: Sample,
     peak: f64,
@@ -69,6 +81,7 @@ impl Line {
         Self {
             capacity,
             width: 1,
+            depth: 0,
             sample: Sample::default(),
             rate: 0.0,
             trial: None,
@@ -76,6 +89,7 @@ impl Line {
             pause: WIDEN_FIRST_AFTER,
             doubt_in: if is_unknown { WIDEN_FIRST_AFTER } else { WIDEN_PAUSE_MAX },
             narrow_at: Time::ZERO,
+            flowed: Time::ZERO,
             period: Sample::default(),
             peak: READ_AHEAD_FIRST as f64,
         }
@@ -108,55 +122,74 @@ impl Line {
 
     /// Takes what came while an edge was sending throughout, or `None` after a break.
     pub fn flow(&mut self, now: Time, arrived: Option<Sample>, round_trip: Duration) {
-        if self.width > 1 && now >= self.narrow_at {
-            (self.width, self.trial, self.narrow_at) = (self.width - 1, None, now + NARROW_AFTER);
+        if now - self.flowed > NARROW_AFTER {
+            (self.width, self.depth, self.trial) = (1, 0, None);
         }
         let Some(arrived) = arrived else {
             self.sample = Sample::default();
             return;
         };
+        self.flowed = now;
         self.sample.add(arrived);
         if self.sample.time >= RATE_PERIOD.max(RATE_ROUND_TRIPS * round_trip) {
             let sample = std::mem::take(&mut self.sample);
             self.doubt_in = self.doubt_in.saturating_sub(sample.time);
             self.rate = sample.rate();
             self.judge_trial(now);
-            self.consider_trial(now, sample.time);
+            self.adjust(now);
         }
     }
 
     fn judge_trial(&mut self, now: Time) {
-        match self.trial.take() {
-            Some((before, false)) => self.trial = Some((before, true)),
-            Some((before, true)) if self.rate < WIDEN_GAIN * before => {
-                (self.width, self.calm_until) = (self.width - 1, now + self.pause);
-                self.pause = (2 * self.pause).min(WIDEN_PAUSE_MAX);
-                if let Capacity::Seen(capacity) = &mut self.capacity {
-                    *capacity = self.rate.max(before);
-                }
+        let Some(trial) = self.trial.take() else { return };
+        if !trial.has_started {
+            self.trial = Some(Trial { has_started: true, ..trial });
+        } else if self.rate >= WIDEN_GAIN * trial.rate {
+            (self.pause, self.doubt_in) = (WIDEN_FIRST_AFTER, Duration::ZERO);
+        } else {
+            (self.width, self.calm_until) = (trial.width, now + self.pause);
+            self.pause = (2 * self.pause).min(WIDEN_PAUSE_MAX);
+            if self.rate < WIDEN_GAIN.sqrt() * trial.rate {
+                self.depth = trial.depth;
             }
-            Some(_) => (self.pause, self.doubt_in) = (WIDEN_FIRST_AFTER, Duration::ZERO),
-            None => {}
+            if let Capacity::Seen(capacity) = &mut self.capacity {
+                *capacity = (*capacity * self.rate.max(trial.rate)).sqrt();
+            }
         }
     }
 
-    fn consider_trial(&mut self, now: Time, period: Duration) {
-        let has_room = match &mut self.capacity {
-            Capacity::Given(capacity) => self.rate < LINE_FULL * *capacity,
+    fn adjust(&mut self, now: Time) {
+        let (capacity, is_doubted) = match &mut self.capacity {
+            Capacity::Given(capacity) => (*capacity, false),
             Capacity::Seen(capacity) => {
                 // Halfway, since bytes that waited behind a lost packet come in a burst.
                 *capacity = capacity.max(capacity.midpoint(self.rate));
-                self.rate < LINE_FULL * *capacity || self.doubt_in.is_zero()
+                (*capacity, self.doubt_in.is_zero())
             }
             Capacity::Unknown => {
                 self.capacity = Capacity::Seen(self.rate);
-                false
+                return;
             }
         };
-        let may_widen = self.trial.is_none() && now >= self.calm_until;
-        if has_room && may_widen && self.width < EDGES_AT_ONCE_MAX {
-            (self.width, self.trial) = (self.width + 1, Some((self.rate, false)));
-            (self.doubt_in, self.narrow_at) = (WIDEN_PAUSE_MAX, now + NARROW_AFTER + 2 * period);
+        let (is_full, can_widen) =
+            (self.rate >= LINE_FULL * capacity, self.width < EDGES_AT_ONCE_MAX);
+        if self.trial.is_some() {
+            return;
+        }
+        if now >= self.calm_until && (!is_full || (is_doubted && can_widen)) {
+            let Self { rate, width, depth, .. } = *self;
+            self.trial = Some(Trial { rate, width, depth, has_started: false });
+            // Edges that give an nth of the line need n times as many others to share their crowd.
+            let doublings = ((capacity / rate).log2() as usize).min(DEPTH_STEP_MAX);
+            self.width += usize::from(can_widen);
+            self.depth += doublings.max(1) - usize::from(can_widen);
+            (self.doubt_in, self.narrow_at) = (WIDEN_PAUSE_MAX, now + NARROW_AFTER);
+        } else if is_full && now >= self.narrow_at {
+            match self.width {
+                1 => self.depth = self.depth.saturating_sub(1),
+                _ => self.width -= 1,
+            }
+            self.narrow_at = now + NARROW_AFTER;
         }
     }
 }

@@ -165,6 +165,9 @@ impl Choice {
             Condition::Stalled if !faltered => self.blame(now, edge, Setback::Unhelpful),
             Condition::Fine if faltered && has_answered => self.edges[edge].rests_until = now,
             Condition::Fine | Condition::Late if faltered => return,
+            Condition::Late if self.is_prompt(edge) => {
+                self.regions.note_late(now, self.region(edge))
+            }
             _ => {}
         }
         self.link_mut(edge).into_iter().for_each(|link| link.condition = condition);

@@ -17,6 +17,8 @@ mod links;
 mod order;
 mod regions;
 
+use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use ridgeline_proof::Time;
@@ -102,11 +104,15 @@ struct Edge {
     rests_until: Time,
 }
 
+type Walk = ((usize, Stripe), Vec<usize>);
+
 /// One player's choice of edges. An edge's number is its place in [`Choice::set_edges`].
 #[derive(Debug)]
 pub struct Choice {
     edges: Vec<Edge>,
     regions: Regions,
+    /// The last few orders that were worked out, by region and stripe.
+    walks: RefCell<VecDeque<Walk>>,
     links: Vec<Watched>,
     line: Line,
     observed: Time,
@@ -129,6 +135,7 @@ impl Choice {
         Self {
             edges: Vec::new(),
             regions: Regions::default(),
+            walks: RefCell::default(),
             links: Vec::new(),
             line: Line::new(capacity),
             observed: Time::ZERO,
@@ -151,6 +158,7 @@ impl Choice {
                 None => self.edges.push(Edge { candidate, strikes: 0, struck, rests_until }),
             }
         }
+        self.walks.take();
         self.regions.set_edges(candidates.iter().map(|candidate| candidate.region));
     }
 
@@ -255,7 +263,7 @@ impl Choice {
     pub fn outrun(&mut self, now: Time, want: Want, piece: Piece) -> Option<usize> {
         let Want::Content(stripe, _) = want else { return None };
         let budget = TWICE_FREE_BYTES + (TWICE_SHARE_MAX * self.received as f64) as u64;
-        if self.line.width == 1 || self.received_twice > budget {
+        if !self.has_room() || (piece.behind == 0 && self.received_twice > budget) {
             return None;
         }
         let link = self.link(piece.edge)?;
@@ -272,9 +280,14 @@ impl Choice {
                 && OUTRUN_GAIN * (delay + (queued + piece.left as f64) / rate) < due
         };
         let near = 2 * (self.round_trip_or_guess(piece.edge) + NEAR);
-        let sharing = self.candidates(now, stripe, &[piece.edge]).into_iter();
-        let mut sharing = sharing.take(self.line.width - 1).filter(|&edge| {
-            self.round_trip(edge).is_none_or(|it| it <= near) && self.may_use(edge, LINKS_MAX)
+        let mut sharing = self.candidates(now, stripe, &[]);
+        if sharing.len() < self.line.width {
+            sharing.extend(self.candidates(now, stripe, &sharing));
+        }
+        let mut sharing = sharing.into_iter().take(self.line.width).filter(|&edge| {
+            edge != piece.edge
+                && self.round_trip(edge).is_none_or(|it| it <= near)
+                && self.may_use(edge, LINKS_MAX)
         });
         let edge = sharing.find(helps)?;
         self.engage(now, want, edge);
@@ -284,7 +297,7 @@ impl Choice {
 
     /// Whether [`Choice::outrun`] can give anything.
     pub fn has_room(&self) -> bool {
-        self.line.width > 1
+        self.line.width > 1 || self.line.depth > 0
     }
 
     /// Counts the segments that both edges of a race sent.
@@ -385,6 +398,8 @@ impl Choice {
     fn candidates(&self, now: Time, stripe: Stripe, skipped: &[usize]) -> Vec<usize> {
         for region in self.regions.ranked(now) {
             let mut order = self.walk(region, stripe);
+            let passed = self.line.depth % order.len().max(1);
+            order.rotate_left(passed);
             order.retain(|edge| self.is_available(now, *edge) && !skipped.contains(edge));
             order.sort_by_key(|&edge| self.link(edge).is_some() && !self.is_prompt(edge));
             if !order.is_empty() {
@@ -395,8 +410,16 @@ impl Choice {
     }
 
     fn walk(&self, region: usize, stripe: Stripe) -> Vec<usize> {
+        let mut walks = self.walks.borrow_mut();
+        if let Some((_, walk)) = walks.iter().find(|(key, _)| *key == (region, stripe)) {
+            return walk.clone();
+        }
         let edges = self.regions.edges(region).iter();
-        order::walk(edges.map(|&edge| (edge, self.edges[edge].candidate)), stripe, self.salt)
+        let walk =
+            order::walk(edges.map(|&edge| (edge, self.edges[edge].candidate)), stripe, self.salt);
+        walks.truncate(EDGES_AT_ONCE_MAX - 1);
+        walks.push_front(((region, stripe), walk.clone()));
+        walk
     }
 
     fn least_rested(&self, skipped: &[usize]) -> Option<usize> {

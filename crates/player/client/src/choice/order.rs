@@ -41,6 +41,7 @@ impl Candidate {
 
 /// All players try the same two edges first. Then each tries one of the next two, one of the next
 /// four and so on, drawn by its own `salt`, so content that needs n edges finds them in log n tries.
+/// The others follow in an order of its own.
 pub(super) fn walk(
     edges: impl Iterator<Item = (usize, Candidate)>,
     stripe: Stripe,
@@ -54,6 +55,8 @@ pub(super) fn walk(
         ranked[place..=drawn].rotate_right(1);
         (place, tier) = (place + 1, 2 * tier);
     }
+    let rest = place.min(ranked.len());
+    ranked[rest..].sort_unstable_by_key(|&(_, edge)| mix(salt ^ mix(edge as u64)));
     ranked.into_iter().map(|(_, edge)| edge).collect()
 }
 

@@ -157,6 +157,13 @@ impl Regions {
         self.all[region].silent = 0;
     }
 
+    /// Once one edge has failed, the next are not waited for as long.
+    pub fn note_late(&mut self, now: Time, region: usize) {
+        if self.all[region].silent > 0 {
+            self.note_silence(now, region);
+        }
+    }
+
     pub fn note_silence(&mut self, now: Time, region: usize) {
         let region = &mut self.all[region];
         (region.silent, region.silent_at) = (region.silent + 1, now);
