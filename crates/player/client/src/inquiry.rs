@@ -98,7 +98,8 @@ impl Question<'_> {
 }
 
 impl Effort<'_> {
-    /// A bulletin whose nonce was drawn at or after `since`.
+    /// A bulletin that has all that was acknowledged before `since`. With [`Time::ZERO`] it may be
+    /// a local one, which comes from the nearest replica and says how old it is.
     pub async fn bulletin(&mut self, since: Time) -> Result<Arc<Confirmed>, Error> {
         let (bulletins, anchor) = (&self.shared.bulletins, &self.shared.config.anchor);
         loop {
@@ -110,11 +111,16 @@ impl Effort<'_> {
                 return Ok(latest);
             }
             let nonce = Nonce { drawn: lease_clock(), value: Hash(random_bytes()) };
-            let ask = Ask::Bulletin { nonce: nonce.value };
+            let ask = match since {
+                Time::ZERO => Ask::LocalBulletin { nonce: nonce.value },
+                _ => Ask::Bulletin { nonce: nonce.value },
+            };
+            let check =
+                if since == Time::ZERO { Attestation::check_local } else { Attestation::check };
             let (link, answer) =
                 self.race(|link| async move { link.ask(ask).part().await }).await?;
-            let confirmed = answer
-                .and_then(|bytes| Ok(codec::decode::<Attestation>(&bytes)?.check(anchor, &nonce)?));
+            let confirmed =
+                answer.and_then(|bytes| Ok(check(&codec::decode(&bytes)?, anchor, &nonce)?));
             match confirmed {
                 Ok(confirmed) => *bulletins.latest.lock() = Some(Arc::new(confirmed)),
                 Err(fault) => {

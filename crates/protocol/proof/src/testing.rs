@@ -81,6 +81,15 @@ pub fn attest(bulletin: Bulletin) -> Attestation {
     }
 }
 
+/// Turns a full bulletin into a local one of this age, by the same replica.
+pub fn made_local(mut attestation: Attestation, age: std::time::Duration) -> Attestation {
+    let bulletin = attestation.bulletin.peek_unverified().expect("it is a full one");
+    let replica = attestation.replica.peek_unverified().expect("it is a record");
+    attestation.bulletin =
+        crate::LocalBulletin { bulletin, age }.sign(&secret(replica.id.as_str()));
+    attestation
+}
+
 /// A key that [`operator`] has granted to a publisher.
 #[derive(Clone, Debug)]
 pub struct TestKey {

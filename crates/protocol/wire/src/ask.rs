@@ -99,6 +99,11 @@ pub enum Ask {
         /// Freshly drawn.
         nonce: Hash,
     },
+    /// The marked form of [`Ask::Bulletin`], whose answer may hold a `LocalBulletin`.
+    LocalBulletin {
+        /// Freshly drawn.
+        nonce: Hash,
+    },
     /// A `RowProof<KeyRow>`, for a revoked key too.
     Key {
         /// The key.
@@ -130,7 +135,7 @@ impl Ask {
     /// Whether it is the newer form of another ask. It has that one's encoding, after a mark that
     /// relays of level 0 skip, so it can be sent before the relay's level is known.
     pub(crate) fn is_marked(&self) -> bool {
-        matches!(self, Self::Entry { .. })
+        matches!(self, Self::Entry { .. } | Self::LocalBulletin { .. })
     }
 
     /// What the ask means after a mark.
@@ -139,6 +144,7 @@ impl Ask {
             Self::Binding { name, catalogue_size, page } => {
                 Self::Entry { name, catalogue_size, page }
             }
+            Self::Bulletin { nonce } => Self::LocalBulletin { nonce },
             other => other,
         }
     }
@@ -157,7 +163,7 @@ impl Ask {
             | Self::Entry { name, catalogue_size, page } => {
                 put(1, &[&name.0, &catalogue_size.to_be_bytes(), &page.to_be_bytes()]);
             }
-            Self::Bulletin { nonce } => put(2, &[&nonce.0]),
+            Self::Bulletin { nonce } | Self::LocalBulletin { nonce } => put(2, &[&nonce.0]),
             Self::Key { key, table } => put(3, &[&key.0, &table.0]),
             Self::Channel { channel, table } => put(4, &[&channel.0, &table.0]),
             Self::Members { table, page } => put(5, &[&table.0, &page.to_be_bytes()]),

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ridgeline_follower::{Action, Attempt, Failure, Lease, Pace, Rounds, Scope, parents_of, rank};
-use ridgeline_proof::testing::{TestKey, attest, bulletin, member, operator, secret};
-use ridgeline_proof::{Bulletin, Hash, LocalBulletin, Nonce, Role, Standing, Tables, Time, era};
+use ridgeline_proof::testing::{TestKey, attest, bulletin, made_local, member, operator};
+use ridgeline_proof::{Bulletin, Hash, Nonce, Role, Standing, Tables, Time, era};
 use ridgeline_wire::Refusal;
 use ridgeline_wire::follow::{Round, RoundRequest};
 
@@ -155,11 +155,8 @@ fn neither_a_second_founding_nor_a_registry_that_lost_state_extends_the_lease() 
 #[test]
 fn a_local_bulletin_brings_news_but_no_time_and_passes_for_no_full_one() {
     let local = |request: &RoundRequest, sequence| {
-        let mut round = answer(request, 0, sequence);
-        let bulletin = round.attestation.bulletin.peek_unverified().unwrap();
-        let replica = secret(round.attestation.replica.peek_unverified().unwrap().id.as_str());
-        round.attestation.bulletin = LocalBulletin { bulletin, age: Duration::ZERO }.sign(&replica);
-        round
+        let round = answer(request, 0, sequence);
+        Round { attestation: made_local(round.attestation, Duration::ZERO), ..round }
     };
     let mut core = Core::leased();
     let (full, request) = core.next();

@@ -146,7 +146,10 @@ impl Impostor {
             | (Some(Lie::AlterPayloads | Lie::InventRoots), Ask::Run { .. }) => {
                 self.truth(ask).await.map(|answer| forge(lie, answer))
             }
-            (Some(Lie::ReplayUnderFreshBulletins), Ask::Bulletin { .. }) => self.truth(ask).await,
+            (
+                Some(Lie::ReplayUnderFreshBulletins),
+                Ask::Bulletin { .. } | Ask::LocalBulletin { .. },
+            ) => self.truth(ask).await,
             (Some(Lie::Replay | Lie::ReplayUnderFreshBulletins), _) => {
                 let kept = self.hoard.lock().get(&timeless(ask)).cloned();
                 match kept {
@@ -173,7 +176,7 @@ fn timeless(ask: Ask) -> Ask {
         Ask::Binding { name, page, .. } | Ask::Entry { name, page, .. } => {
             Ask::Binding { name, page, catalogue_size: 0 }
         }
-        Ask::Bulletin { .. } => Ask::Bulletin { nonce: Hash::ZERO },
+        Ask::Bulletin { .. } | Ask::LocalBulletin { .. } => Ask::Bulletin { nonce: Hash::ZERO },
         Ask::Key { key, .. } => Ask::Key { key, table: Hash::ZERO },
         Ask::Channel { channel, .. } => Ask::Channel { channel, table: Hash::ZERO },
     }

@@ -1,11 +1,12 @@
 //! What a dishonest relay can send in place of a true answer, each with the check that it meets.
 
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use bytes::Bytes;
 use ridgeline_proof::catalogue::{self, Act, ChannelMove, Entry, EntryProof, Head, Page};
 use ridgeline_proof::merkle::{Frontier, Tree};
-use ridgeline_proof::testing::name;
+use ridgeline_proof::testing::{made_local, name};
 use ridgeline_proof::{
     Attestation, BoundFile, ChannelRow, Hash, Nonce, NonceTree, Row, RowProof, Table, Tables, Time,
     UploadId, VerifiedRoot, codec,
@@ -22,6 +23,11 @@ pub const ALL: &[Decoder] = &[
         name: "attestation",
         samples: || encode_each([&ROUND.attestation]),
         feed: attestation,
+    },
+    Decoder {
+        name: "local-attestation",
+        samples: || encode_each([&*LOCAL]),
+        feed: local_attestation,
     },
     Decoder { name: "round-reply", samples: rounds, feed: round },
     Decoder {
@@ -46,6 +52,9 @@ static ROUND: LazyLock<Round> = LazyLock::new(|| {
     let round = Registry::new().round(REPLICAS.start, &request).expect("it leads");
     Round { attestation: tree.attest(1, &round.attestation), ..round }
 });
+
+static LOCAL: LazyLock<Attestation> =
+    LazyLock::new(|| made_local(ROUND.attestation.clone(), Duration::from_millis(300)));
 
 static CHANNELS: LazyLock<Table<ChannelRow>> = LazyLock::new(|| {
     let row = |number| ChannelRow { channel: name(&format!("/a/{number}")), release: name("/a/b") };
@@ -77,6 +86,16 @@ fn run_proof(bytes: &[u8]) -> bool {
 
 fn attestation(bytes: &[u8]) -> bool {
     message::<Attestation>(bytes).is_some_and(|attestation| is_confirmed(&attestation))
+}
+
+fn local_attestation(bytes: &[u8]) -> bool {
+    let Some(attestation) = message::<Attestation>(bytes) else { return false };
+    let nonce = Nonce { drawn: Time::ZERO + Duration::from_secs(9), ..NONCE };
+    let accepted = attestation.check_local(&CAST.anchor, &nonce).is_ok();
+    let is_true =
+        is_confirmed(&attestation) || codec::encode(&attestation) == codec::encode(&*LOCAL);
+    assert_eq!(accepted, is_true);
+    accepted
 }
 
 fn is_confirmed(attestation: &Attestation) -> bool {

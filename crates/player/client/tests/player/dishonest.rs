@@ -153,7 +153,7 @@ async fn a_replayed_channel_row_does_not_undo_a_move() {
 async fn no_invented_refusal_fails_a_download_that_another_edge_can_serve() {
     use Refusal::{Busy, NotFound, PastEnd, Revoked, Stale, Unavailable};
     let kinds: [fn(&Ask) -> bool; 4] = [
-        |ask| matches!(ask, Ask::Bulletin { .. }),
+        |ask| matches!(ask, Ask::Bulletin { .. } | Ask::LocalBulletin { .. }),
         |ask| matches!(ask, Ask::Entry { .. }),
         |ask| matches!(ask, Ask::Key { .. }),
         |ask| matches!(ask, Ask::Run { span, .. } if span.run() > 0),

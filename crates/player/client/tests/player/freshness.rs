@@ -38,6 +38,21 @@ async fn a_channel_is_read_as_of_the_call() {
 }
 
 #[tokio::test]
+async fn a_local_bulletin_opens_a_file_but_settles_no_channel_and_no_denial() {
+    let overlay = Overlay::default();
+    let (edge, (file, bytes)) = (TestEdge::start(&overlay, "a"), overlay.publish("/studio/f", 100));
+    overlay.point("/studio/stable", "/studio/f");
+    edge.behave(|overlay, ask| match *ask {
+        Ask::Bulletin { nonce } => honestly(overlay, &Ask::LocalBulletin { nonce }),
+        _ => honestly(overlay, ask),
+    });
+    assert_eq!(fetch(&client(&[&edge]), &file).await.unwrap(), bytes);
+    assert!(impatient(&[&edge]).channel(&name("/studio/stable")).await.is_err());
+    let missing = fetch(&impatient(&[&edge]), &name("/studio/missing")).await;
+    assert!(!matches!(missing, Ok(_) | Err(Error::NotFound(_))));
+}
+
+#[tokio::test]
 async fn a_revocation_ends_a_download_under_way() {
     let overlay = Overlay::default();
     let (edge, (name, _)) =
@@ -86,7 +101,7 @@ async fn nothing_is_released_once_the_lease_has_lapsed() {
     let mut reader = file.read_ranges([0..1, 1..100]).unwrap();
     reader.next().await.unwrap();
     edge.behave(|overlay, ask| match ask {
-        Ask::Bulletin { .. } => Some(Err(Refusal::Unavailable)),
+        Ask::Bulletin { .. } | Ask::LocalBulletin { .. } => Some(Err(Refusal::Unavailable)),
         _ => honestly(overlay, ask),
     });
     tokio::time::sleep(LEASE + Duration::from_millis(10)).await;

@@ -2,12 +2,13 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use ridgeline_proof::catalogue::{self, Entry, EntryProof, Head};
 use ridgeline_proof::merkle::Tree;
-use ridgeline_proof::testing::{TestFile, TestKey, attest, content, name, operator};
+use ridgeline_proof::testing::{TestFile, TestKey, attest, content, made_local, name, operator};
 use ridgeline_proof::{
     Attestation, Bulletin, ChannelRow, Hash, KeyRow, Member, Name, NameId, Revocation, Tables,
     codec,
@@ -124,6 +125,9 @@ impl Overlay {
                 proof.chunks(BINDING_PAGE_BYTES).nth((*page).into()).unwrap_or_default().to_vec()
             }
             Ask::Bulletin { nonce } => codec::encode(&state.attest(*nonce)),
+            Ask::LocalBulletin { nonce } => {
+                codec::encode(&made_local(state.attest(*nonce), Duration::from_millis(300)))
+            }
             Ask::Key { key, table } if *table == keys.head().root => {
                 codec::encode(&keys.prove(key).ok_or(Refusal::NotFound)?)
             }

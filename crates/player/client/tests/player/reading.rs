@@ -100,7 +100,9 @@ async fn many_files_at_once_share_a_bulletin_and_a_key_proof() {
     let got = try_join_all(files.iter().map(|(name, _)| fetch(&client, name))).await.unwrap();
     assert!(got.iter().eq(files.iter().map(|(_, bytes)| bytes)));
     let mut shared = edge.take_asks();
-    shared.retain(|ask| matches!(ask, Ask::Bulletin { .. } | Ask::Key { .. }));
+    shared.retain(|ask| {
+        matches!(ask, Ask::Bulletin { .. } | Ask::LocalBulletin { .. } | Ask::Key { .. })
+    });
     shared.dedup();
     assert!(shared.len() < 10, "{shared:?}");
 }

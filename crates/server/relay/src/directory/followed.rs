@@ -202,6 +202,7 @@ impl Directory for Followed {
                 })
             }
             Ask::Bulletin { nonce } => self.attest(Scope::Full, nonce, priority),
+            Ask::LocalBulletin { nonce } => self.attest(Scope::Local, nonce, priority),
             Ask::Key { key, table } => self.row(|tables| &tables.keys, table, &key).into(),
             Ask::Channel { channel, table } => {
                 self.row(|tables| &tables.channels, table, &channel).into()
