@@ -41,6 +41,7 @@ pub(crate) async fn respond<B>(
     if ranges.as_ref().is_some_and(Vec::is_empty) {
         let mut response = failure(StatusCode::RANGE_NOT_SATISFIABLE);
         put(&mut response, header::CONTENT_RANGE, format!("bytes */{}", file.length));
+        set(&mut response, header::ACCESS_CONTROL_EXPOSE_HEADERS, "*");
         return Ok(response);
     }
 

@@ -7,7 +7,8 @@ use crate::limits::RANGES_MAX;
 /// The parts of a file of `length` bytes that `header` selects, in the order asked, leaving out
 /// those past the end. `None` means that the header is to be ignored.
 pub fn select(header: &str, length: u64) -> Option<Vec<Range<u64>>> {
-    let (unit, list) = header.split_once('=')?;
+    // No range can select all of an empty file, and a proxy that fetches in slices needs it whole.
+    let (unit, list) = header.split_once('=').filter(|_| length > 0)?;
     let specs = list.split(',').map(str::trim).filter(|spec| !spec.is_empty());
     if !unit.eq_ignore_ascii_case("bytes") || !(1..=RANGES_MAX).contains(&specs.clone().count()) {
         return None;
@@ -62,12 +63,12 @@ mod tests {
         for header in ["bytes=100-", "bytes=-0", "bytes=9-5", "bytes=+1-2", "bytes=-", "bytes=x"] {
             assert_eq!(pairs(header, 100), Some(vec![]), "{header}");
         }
-        assert_eq!(pairs("bytes=0-", 0), Some(vec![]));
     }
 
     #[test]
     fn other_units_and_greedy_lists_are_ignored() {
         assert_eq!(pairs("frames=1-2", 100), None);
+        assert_eq!(pairs("bytes=0-1048575", 0), None);
         assert_eq!(pairs("bytes=0-,0-", 100), None);
         assert_eq!(pairs(&format!("bytes={}", "1-1,".repeat(RANGES_MAX + 1)), 100), None);
     }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use hyper::body::Incoming;
 use hyper::header::{self, HeaderName, HeaderValue};
-use hyper::{Method, Request, StatusCode};
+use hyper::{Method, Request, StatusCode, Version};
 use percent_encoding::percent_decode_str;
 use ridgeline_proof::{Name, Time};
 use ridgeline_wire::Refusal;
@@ -29,6 +29,7 @@ pub(crate) async fn respond(connection: &Rc<Connection>, request: Request<Incomi
     poll_fn(|cx| connection.poll_credit(cx, Time::now())).await;
     connection.asker.note_request();
     let outcome = match (request.method(), request.uri().path()) {
+        _ if !names_one_host(&request) => Err(StatusCode::BAD_REQUEST),
         (&Method::GET, ASKS_PATH) => Ok(upgrade(&request)),
         (&Method::GET | &Method::HEAD, path) => match path.strip_prefix(CHANNELS_PATH) {
             Some(path) => channel(connection, path).await,
@@ -46,6 +47,12 @@ pub(crate) async fn respond(connection: &Rc<Connection>, request: Request<Incomi
     let mut response = outcome.unwrap_or_else(failure);
     set(&mut response, header::ACCESS_CONTROL_ALLOW_ORIGIN, "*");
     response
+}
+
+/// RFC 9112, section 3.2. Which host it is does not matter.
+fn names_one_host(request: &Request<Incoming>) -> bool {
+    let hosts = request.headers().get_all(header::HOST).iter().count();
+    hosts == 1 || (hosts == 0 && request.version() == Version::HTTP_10)
 }
 
 async fn named_file(
@@ -101,6 +108,7 @@ pub(crate) fn status_of(refusal: Refusal) -> StatusCode {
 /// Says why in a fixed line. Nothing of the request is echoed.
 pub(crate) fn failure(status: StatusCode) -> Response {
     let why = match status {
+        StatusCode::BAD_REQUEST => "a request needs exactly one Host header\n",
         StatusCode::NOT_FOUND => "nothing is published under this name\n",
         StatusCode::GONE => "the key that signed this name is revoked\n",
         StatusCode::RANGE_NOT_SATISFIABLE => "the range is malformed or past the end\n",

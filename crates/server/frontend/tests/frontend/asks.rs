@@ -15,7 +15,7 @@ use ridgeline_wire::{Ask, Refusal, Span};
 use crate::harness::{Client, Edge, dial, dial_with_buffer, eventually, identity};
 
 const UPGRADE: &[u8] =
-    b"GET /.ridgeline/asks HTTP/1.1\r\nConnection: upgrade\r\nUpgrade: ridgeline/2\r\n\r\n";
+    b"GET /.ridgeline/asks HTTP/1.1\r\nHost: edge\r\nConnection: upgrade\r\nUpgrade: ridgeline/2\r\n\r\n";
 
 /// A proof or a record, and payloads.
 type Answer = Result<(Bytes, Vec<u8>), Refusal>;

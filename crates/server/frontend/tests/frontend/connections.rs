@@ -3,12 +3,14 @@
 use std::io::Read;
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ridgeline_frontend::HttpSettings;
 use ridgeline_frontend::limits::HEAD_BYTES_MAX;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 
-use crate::harness::{Client, Edge, PATIENCE, dial, eventually};
+use crate::asks::{Asker, run};
+use crate::harness::{Client, Edge, PATIENCE, dial, dial_with_buffer, eventually};
 
 #[test]
 fn https_serves_the_same_bytes() {
@@ -29,11 +31,12 @@ fn https_serves_the_same_bytes() {
     roots.add(issued.cert.der().clone()).unwrap();
     let provider = rustls::crypto::aws_lc_rs::default_provider();
     let config = ClientConfig::builder_with_provider(provider.into());
-    let config = config
+    let mut config = config
         .with_safe_default_protocol_versions()
         .unwrap()
         .with_root_certificates(roots)
         .with_no_client_auth();
+    config.alpn_protocols = vec![b"http/1.0".to_vec()];
     let tls = ClientConnection::new(Arc::new(config), "edge".try_into().unwrap()).unwrap();
     let mut client =
         Client::over(StreamOwned::new(tls, dial(edge.frontend.ports().https.unwrap())));
@@ -58,7 +61,7 @@ fn pipelined_requests_are_answered_in_order() {
     let edge = Edge::start();
     let (large, small) = (edge.publish("/studio/a", 500_000), edge.publish("/studio/b", 5));
     let mut client = edge.connect();
-    client.write(b"GET /studio/a HTTP/1.1\r\n\r\nGET /studio/b HTTP/1.1\r\n\r\n");
+    client.write(b"GET /studio/a HTTP/1.1\r\nHost: a\r\n\r\nGET /studio/b HTTP/1.0\r\n\r\n");
     assert!(client.reply().body == large && client.reply().body == small);
 }
 
@@ -71,6 +74,10 @@ fn bad_requests_are_refused_with_a_status() {
     assert_eq!(edge.get("/studio/a", &[&padding]).status, 431);
     let mut client = edge.connect();
     client.write(b"\x01\x02\r\n\r\n");
+    assert_eq!(client.head().status, 400);
+    assert_eq!(edge.get("/studio/a", &["Host: another"]).status, 400);
+    let mut client = edge.connect();
+    client.write(b"GET /studio/a HTTP/1.1\r\n\r\n");
     assert_eq!(client.head().status, 400);
 }
 
@@ -105,6 +112,24 @@ fn draining_finishes_the_responses_under_way() {
     client.head();
     let draining = std::thread::spawn(move || edge.frontend.drain(PATIENCE));
     eventually(|| std::net::TcpStream::connect(address).is_err());
+    let mut body = Vec::new();
+    client.0.read_to_end(&mut body).unwrap();
+    assert!(body == bytes);
+    draining.join().unwrap();
+}
+
+#[test]
+fn a_drain_waits_for_a_slow_download_and_serves_our_own_client_meanwhile() {
+    let edge = Edge::start();
+    let bytes = edge.publish("/studio/patch", 4 << 20);
+    let (mut client, ports) =
+        (Client::over(dial_with_buffer(edge.http(), 16 << 10)), edge.frontend.ports());
+    client.send("GET", "/studio/patch", &[]);
+    client.head();
+    let draining = std::thread::spawn(move || edge.frontend.drain(PATIENCE));
+    std::thread::sleep(Duration::from_secs(2));
+    let mut asker = Asker::over(dial(ports.data), &[], &[run("/studio/patch", 0..1)]);
+    assert!(asker.answers(1)[0].is_ok());
     let mut body = Vec::new();
     client.0.read_to_end(&mut body).unwrap();
     assert!(body == bytes);

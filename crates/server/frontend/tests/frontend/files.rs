@@ -64,6 +64,7 @@ fn suffixes_and_lists_of_ranges_select_their_bytes() {
 
     let reply = edge.get("/studio/match.mp4", &["Range: bytes=50000-"]);
     assert_eq!((reply.status, reply.header("content-range")), (416, "bytes */50000"));
+    assert_eq!(reply.header("access-control-expose-headers"), "*");
 }
 
 #[test]
