@@ -50,11 +50,11 @@ fn fakes_and_false_names_cause_no_signature_check_and_no_fetch() {
     let before = work();
     let kinds = [Kind::FakeRoots, Kind::Replays, Kind::MissingNames, Kind::Hellos, Kind::Bots];
     let _flood = flood(&overlay, "edge-0", &kinds);
-    eventually("false names are refused, forgers are blocked, and junk dies in the kernel", || {
+    eventually("false names are refused, forgers are in debt, and junk dies in the kernel", || {
         let metrics = overlay.metrics("edge-0").unwrap();
         metrics.sum_where("relay_refusals", "reason", "not_found") > 1000.0
             && metrics.sum_where("data_cuts", "reason", "malformed") > 0.0
-            && metrics.sum_where("filter_drops", "reason", "blocked") > 0.0
+            && metrics.sum("serve_debtors") > 0.0
             && metrics.sum_where("filter_drops", "reason", "datagram") > 1000.0
     });
     assert_eq!(overlay.get(PATCH, &EDGE).unwrap(), patch);
@@ -75,28 +75,24 @@ fn fakes_and_false_names_cause_no_signature_check_and_no_fetch() {
 #[test]
 fn a_player_who_arrives_among_bots_with_real_connections_gets_the_file() {
     let (overlay, patch) = start();
-    for kind in [Kind::Turncoats, Kind::Nonces, Kind::Unread, Kind::Sweep, Kind::Mimics] {
-        let _flood = flood(&overlay, "edge-0", &[kind, Kind::Hellos]);
-        assert_eq!(overlay.get(PATCH, &EDGE).unwrap(), patch, "{kind:?}");
+    let readers = [Kind::Refetch, Kind::Drops, Kind::TinyRanges, Kind::SmallFiles];
+    let kinds = [Kind::Turncoats, Kind::Nonces, Kind::Unread, Kind::Sweep, Kind::Mimics];
+    for kinds in kinds.chunks(1).chain([&readers[..]]) {
+        let _flood = flood(&overlay, "edge-0", &[kinds, &[Kind::Hellos]].concat());
+        assert_eq!(overlay.get(PATCH, &EDGE).unwrap(), patch, "{kinds:?}");
     }
 }
 
 #[test]
-fn an_address_that_sends_junk_is_blocked_only_once_nobody_there_is_downloading() {
-    let (overlay, _) = start();
-    let (edge, metrics) = (overlay.node("edge-0").unwrap(), || overlay.metrics("edge-0").unwrap());
-    let offend = || {
-        let mut bot = TcpStream::connect(edge.udp.unwrap()).unwrap();
+fn an_address_that_sends_junk_is_never_shut_out() {
+    let (overlay, patch) = start();
+    for _ in 0..100 {
+        let mut bot = TcpStream::connect(overlay.node("edge-0").unwrap().udp.unwrap()).unwrap();
         // It ends in a reset, before or after this is written.
-        let _ = bot.write_all(b"not a hello").and_then(|()| bot.read(&mut [0]));
-        metrics().sum_where("filter_drops", "reason", "blocked")
-    };
-    let mut player = TcpStream::connect(edge.http.unwrap()).unwrap();
-    write!(player, "GET {PATCH} HTTP/1.1\r\nhost: edge\r\n\r\n").unwrap();
-    player.read_exact(&mut vec![0; 1 << 20]).unwrap();
-    assert!((0..20).all(|_| offend() == 0.0));
-    drop(player);
-    eventually("the address is blocked", || offend() > 0.0);
+        let _ = bot.write_all(b"GET / HTTP/1.1\r\n\r\n").and_then(|()| bot.read(&mut [0]));
+    }
+    assert_eq!(overlay.curl("edge-0", PATCH, &[]), (200, patch.clone()));
+    assert_eq!(overlay.get(PATCH, &EDGE).unwrap(), patch);
 }
 
 #[test]

@@ -4,7 +4,6 @@
 //! Otherwise a socket filter drops datagrams, and TCP is left to the kernel. Either way it only saves
 //! work: whatever it passes, the node checks again.
 
-mod blocks;
 mod bpf;
 mod btf;
 pub mod census;
@@ -31,8 +30,7 @@ use anyhow::{Context, Result};
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
 
-use crate::blocks::Blocks;
-use crate::limits::{BLOCK_TIME_MAX, CENSUS_EVERY, UPKEEP_EVERY};
+use crate::limits::{CENSUS_EVERY, UPKEEP_EVERY};
 use crate::placement::{Interface, Place};
 pub use crate::programs::give_up_privileges;
 pub use crate::rules::limits::{PREFIXES_V4, PREFIXES_V6};
@@ -53,7 +51,6 @@ struct Shared {
     settings: Settings,
     listeners: Vec<(SocketAddr, Role)>,
     sink: Option<Sink>,
-    blocks: Mutex<Blocks>,
     tenants: RwLock<Vec<Arc<Tenant>>>,
     /// Why XDP is not in use everywhere that it is wanted.
     obstacle: Mutex<Option<String>>,
@@ -93,11 +90,6 @@ impl Filter {
         Ok(Self(shared))
     }
 
-    /// Whether to serve a connection just accepted from `peer`.
-    pub fn admits(&self, peer: IpAddr) -> bool {
-        self.0.blocks.lock().admits(peer, Instant::now())
-    }
-
     /// Guards an outgoing connection, given its local address. Connections that the node accepts
     /// are guarded without this.
     pub fn guard(&self, local: SocketAddr) -> Guard {
@@ -113,13 +105,6 @@ impl Filter {
         for tenant in self.0.tenants.read().iter() {
             tenant.ration(address, bits, per_second, time);
         }
-    }
-
-    /// Refuses new connections from `peer`, or from its /64 in IPv6, for `time`. Those that are
-    /// open stay open.
-    pub fn block(&self, peer: IpAddr, time: Duration) {
-        let time = time.min(BLOCK_TIME_MAX);
-        self.0.blocks.lock().block(peer, Instant::now(), time);
     }
 }
 

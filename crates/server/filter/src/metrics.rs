@@ -57,7 +57,6 @@ impl Collector for Reader {
             ("out_of_window", counted(Verdict::OutOfWindow)),
             ("forged_icmp", counted(Verdict::ForgedIcmp)),
             ("closed", counted(Verdict::Closed)),
-            ("blocked", shared.blocks.lock().refused),
             ("no_request", counted(Verdict::Deferred)),
             ("too_many_connections", counted(Verdict::Rationed)),
         ];

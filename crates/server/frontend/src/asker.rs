@@ -10,7 +10,7 @@ use std::time::Duration;
 use ridgeline_proof::{Role, Time};
 use ridgeline_wire::Priority;
 
-use crate::limits::{CONNECTION_COST, REQUEST_BYTES};
+use crate::limits::{CONNECTION_COST, REQUEST_BYTES, WASTE_ALLOWED};
 use crate::scheduler::{Conduct, Cost, FlowId, Payer, Progress, Standing, Terms};
 use crate::turns::Credit;
 use crate::worker::Local;
@@ -113,7 +113,12 @@ impl Asker {
         self.conduct.borrow_mut().note_content(bytes as u64);
     }
 
-    pub fn charge(&self, now: Time, cost: Cost) {
+    pub fn charge(&self, now: Time, mut cost: Cost) {
+        if !self.is_debtor() {
+            // Time is read off the wall, so the little that is far too long was another thread's.
+            let sending = Duration::from_nanos(cost.sent_bytes / 2);
+            cost.time = cost.time.min(WASTE_ALLOWED / 2 + sending);
+        }
         self.has_run.set(true);
         self.conduct.borrow_mut().note_cost(cost.time, cost.fetched_bytes);
         self.local.turns.scheduler_mut().charge(now, self.flow, cost);

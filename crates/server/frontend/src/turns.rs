@@ -149,7 +149,7 @@ impl Turns {
             self.give_turns(now);
             // Those who were given a turn take it, and sockets are polled, before the next cycle.
             yield_now().await;
-            let wake_at = self.scheduler().wake_at();
+            let wake_at = self.scheduler_mut().wake_at();
             match wake_at {
                 _ if self.room.get() <= 0 => {}
                 Some(at) => _ = timeout(at - Time::now(), self.stirred.notified()).await,

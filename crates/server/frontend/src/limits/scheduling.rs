@@ -48,18 +48,14 @@ pub const DEBT_FORGIVEN_IN: Duration = Duration::from_secs(10);
 /// Useful cost pays for this many times as much waste. Our client greets three edges to use one.
 pub const WASTE_EARNED: f64 = 4.0;
 
-/// While the edge is short of something, debtors get one part in this many between them. Where they
-/// are few, each gets at most that part of a player's share.
-pub const DEBTORS_ONE_IN: u32 = 16;
+/// While the edge is short of something, debtors get one part in this many between them. Connections
+/// that are overdue get as much out of turn, which is the most that a payer can gain by opening more.
+pub const SMALL_PART: u32 = 16;
 
 /// The new connections that any debtor may open in a second. They cost twice what is forgiven, so a
 /// flood stays in debt.
 pub const RATION_MIN: u32 = (2 * WASTE_ALLOWED.as_micros() / CONNECTION_COST.as_micros()) as u32
     / DEBT_FORGIVEN_IN.as_secs() as u32;
-
-/// Connections that have waited [`TURN_WAIT_MAX`] are served out of turn, with up to one byte in this
-/// many. That is also the most that a payer can gain by opening more.
-pub const OVERDUE_ONE_IN: usize = 8;
 
 /// A ticket's share, against a network's.
 pub const TICKET_WEIGHT: u32 = 8;

@@ -21,6 +21,8 @@ pub enum Progress {
     Paused,
     /// The peer takes none, or has gone.
     Stalled,
+    /// The peer sent what no client would, so nothing that it took was of use.
+    Forfeited,
 }
 
 /// One connection's record. Amounts are seconds of the edge's time.
@@ -37,13 +39,15 @@ pub struct Conduct {
     ahead: u64,
     /// What was counted as waste while it stalled, and is given back if it goes on.
     doubted: f64,
+    /// All that it has earned.
+    earned: f64,
 }
 
 impl Default for Conduct {
     fn default() -> Self {
-        let (account, requests, refusals, unproven, ahead, doubted) = Default::default();
+        let (account, requests, refusals, unproven, ahead, doubted, earned) = Default::default();
         let fresh = CONNECTION_COST.as_secs_f64();
-        Self { account, fresh, requests, refusals, unproven, ahead, doubted }
+        Self { account, fresh, requests, refusals, unproven, ahead, doubted, earned }
     }
 }
 
@@ -75,19 +79,20 @@ impl Conduct {
         let refused = fresh * (f64::from(self.refusals) / f64::from(requests)).min(1.0);
         (self.requests, self.refusals) = (0, 0);
         self.unproven += fresh - refused;
+        let unused = self.unproven + self.ahead as f64 * FETCHED_BYTE_COST.as_secs_f64();
         let (earned, doubted) = match progress {
             Progress::Taken => (std::mem::take(&mut self.unproven), 0.0),
             Progress::UnderWay => (0.0, 0.0),
             Progress::Paused => (0.0, self.unproven),
-            Progress::Stalled => {
-                (0.0, self.unproven + self.ahead as f64 * FETCHED_BYTE_COST.as_secs_f64())
-            }
+            Progress::Stalled => (0.0, unused),
+            Progress::Forfeited => (0.0, unused + self.earned + self.earned / WASTE_EARNED),
         };
         // Useful cost earns the more, the less of it goes with refusals.
         let earned =
             earned * WASTE_EARNED * if refused > 0.0 { 1.0 - refused / fresh } else { 1.0 };
         let amount = earned - refused - (doubted - self.doubted);
         self.doubted = doubted;
+        self.earned += earned;
         if amount != 0.0 {
             self.account.post(now, amount);
         }

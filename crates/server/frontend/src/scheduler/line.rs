@@ -101,15 +101,9 @@ impl Line {
     /// Takes the least served connection out of the queue, and gives its owner's number.
     pub fn take_least_served(&mut self) -> Option<usize> {
         let mut node = ROOT;
-        while let Some(&first) = self.nodes[node].waiting.first() {
-            if self.nodes[first.node].served > first.served {
-                // It was charged while it waited.
-                self.nodes[node].waiting.remove(&first);
-                self.enqueue(first.node);
-            } else {
-                self.nodes[node].clock = first.served;
-                node = first.node;
-            }
+        while let Some(first) = self.first_of(node) {
+            self.nodes[node].clock = self.nodes[node].clock.max(first.served);
+            node = first.node;
         }
         (node != ROOT).then(|| self.take(Seat(node)))
     }
@@ -125,6 +119,25 @@ impl Line {
         for node in self.path(seat) {
             self.nodes[node].served += cost.as_nanos();
         }
+    }
+
+    /// Lets every network have `cost` more before it is [ahead](Self::lead).
+    pub fn advance(&mut self, cost: Duration) {
+        self.nodes[ROOT].clock += cost.as_nanos();
+    }
+
+    /// How far the least served network that waits is ahead of the line's clock.
+    pub fn lead(&mut self) -> Option<Duration> {
+        let first = self.first_of(ROOT)?;
+        Some(Duration::from_nanos(first.served.saturating_sub(self.nodes[ROOT].clock) as u64))
+    }
+
+    /// How far `seat`'s network is.
+    pub fn lead_of(&self, seat: Seat) -> Duration {
+        let [.., network] = self.path(seat);
+        Duration::from_nanos(
+            self.nodes[network].served.saturating_sub(self.nodes[ROOT].clock) as u64
+        )
     }
 
     /// The connections that wait.
@@ -152,12 +165,22 @@ impl Line {
         self.path(seat).into_iter().map(rivals).fold(1, usize::saturating_mul)
     }
 
+    /// Lets go of what networks have been served, if none of them waits.
+    pub fn forgive_if_idle(&mut self) {
+        if self.waiting() == 0 {
+            let networks = self.nodes.iter().filter(|(_, node)| node.parent == ROOT);
+            let most = networks.map(|(_, node)| node.served).max();
+            self.nodes[ROOT].clock = self.nodes[ROOT].clock.max(most.unwrap_or(0));
+        }
+    }
+
     /// Forgets addresses and networks with no connection, once coming back would gain them nothing.
     pub fn tidy(&mut self) {
         let nodes = &mut self.nodes;
         let is_even = |nodes: &Slab<Node>, node: usize| {
             let (own, parent) = (&nodes[node], &nodes[nodes[node].parent]);
-            own.seats == 0 && (own.served <= parent.clock || parent.waiting.is_empty())
+            let is_alone = own.parent != ROOT && parent.waiting.is_empty();
+            own.seats == 0 && (own.served <= parent.clock || is_alone)
         };
         // The addresses of a network with no connection are all even, so none outlives its network.
         let even: Vec<_> = self.children.extract_if(|_, node| is_even(nodes, *node)).collect();
@@ -169,6 +192,18 @@ impl Line {
     fn path(&self, seat: Seat) -> [usize; 3] {
         let address = self.nodes[seat.0].parent;
         [seat.0, address, self.nodes[address].parent]
+    }
+
+    fn first_of(&mut self, node: usize) -> Option<Place> {
+        loop {
+            let first = *self.nodes[node].waiting.first()?;
+            if self.nodes[first.node].served == first.served {
+                return Some(first);
+            }
+            // It was charged while it waited.
+            self.nodes[node].waiting.remove(&first);
+            self.enqueue(first.node);
+        }
     }
 
     fn take(&mut self, seat: Seat) -> usize {
@@ -213,6 +248,7 @@ mod tests {
         }
         assert_eq!((line.networks(), line.waiting()), (7, 100));
         assert!(seats.into_iter().all(|seat| line.leave(seat).is_some()));
+        line.forgive_if_idle();
         line.tidy();
         assert_eq!((line.networks(), line.waiting(), line.nodes.len()), (0, 0, 1));
     }

@@ -32,8 +32,8 @@ pub use self::ledger::{Admission, Ledger, Ration};
 use self::line::{Line, Seat};
 pub use self::payer::Payer;
 use crate::limits::{
-    BURST, BYTES_PER_NANOSECOND, DEBT_FORGIVEN_IN, DEBTORS_ONE_IN, FETCHED_BYTE_COST,
-    OVERDUE_ONE_IN, ROUND_TIME, TICKET_WEIGHT, TURN_BYTES_MIN, TURN_WAIT_MAX,
+    BURST, BYTES_PER_NANOSECOND, DEBT_FORGIVEN_IN, FETCHED_BYTE_COST, ROUND_TIME, SMALL_PART,
+    TICKET_WEIGHT, TURN_BYTES_MIN, TURN_WAIT_MAX,
 };
 
 /// How a connection is served.
@@ -70,6 +70,8 @@ struct Flow<T> {
     wanted: usize,
     /// What its turns were expected to cost, and have yet to.
     prepaid: Duration,
+    /// Its latest turn was given because it was overdue.
+    is_out_of_turn: bool,
 }
 
 /// One worker's turns. Each connection has a `T`, by which the driver knows it.
@@ -81,8 +83,10 @@ pub struct Scheduler<T> {
     sent_byte_cost: f64,
     /// When debtors will have had no more than their part.
     debtors_due: Time,
-    /// The bytes that overdue connections may be given out of turn.
-    overdue_room: usize,
+    /// When their line's clock was last moved on.
+    debtors_paced: Time,
+    /// What overdue connections have cost beyond their part.
+    overdue_excess: Duration,
     short_until: Time,
     /// Bytes a second, while a queue stands.
     rate: Option<f64>,
@@ -107,7 +111,8 @@ impl<T> Scheduler<T> {
             debtors: Line::default(),
             sent_byte_cost: uplink.map_or(0.0, f64::recip),
             debtors_due: now,
-            overdue_room: 0,
+            debtors_paced: now,
+            overdue_excess: Duration::ZERO,
             short_until: now,
             rate: None,
             period: Period { since: now, ..Period::default() },
@@ -118,7 +123,8 @@ impl<T> Scheduler<T> {
     pub fn open(&mut self, terms: Terms, owner: T) -> FlowId {
         let id = self.flows.vacant_key();
         let seat = self.line_mut(terms).join(terms.payer, id);
-        FlowId(self.flows.insert(Flow { owner, terms, seat, wanted: 0, prepaid: Duration::ZERO }))
+        let (wanted, prepaid, is_out_of_turn) = Default::default();
+        FlowId(self.flows.insert(Flow { owner, terms, seat, wanted, prepaid, is_out_of_turn }))
     }
 
     /// Removes one.
@@ -161,8 +167,8 @@ impl<T> Scheduler<T> {
     }
 
     /// When a debtor that waits will be due a turn.
-    pub fn wake_at(&self) -> Option<Time> {
-        (self.debtors.waiting() > 0).then_some(self.debtors_due.min(self.short_until))
+    pub fn wake_at(&mut self) -> Option<Time> {
+        Some(self.next_debtor_at()?.min(self.short_until))
     }
 
     /// Charges a connection's payer.
@@ -194,6 +200,8 @@ impl<T> Scheduler<T> {
             // Holding debtors back ends the shortage, so it counts for as long as a debt does.
             self.short_until = now + DEBT_FORGIVEN_IN;
         }
+        self.pace_debtors(now);
+        self.players.forgive_if_idle();
         self.players.tidy();
         self.debtors.tidy();
     }
@@ -208,7 +216,7 @@ impl<T> Scheduler<T> {
         let Flow { terms, seat, .. } = self.flows[id.0];
         let Some(rate) = self.rate.filter(|_| !terms.is_debtor) else { return Duration::ZERO };
         let in_turn = self.players.round(seat).saturating_mul(TURN_BYTES_MIN);
-        let overdue = self.players.waiting() * OVERDUE_ONE_IN * SEGMENT_BYTES;
+        let overdue = self.players.waiting() * SMALL_PART as usize * SEGMENT_BYTES;
         Duration::from_secs_f64(in_turn.min(overdue) as f64 / rate)
     }
 
@@ -227,25 +235,42 @@ impl<T> Scheduler<T> {
 
     fn choose(&mut self, now: Time) -> Option<(usize, usize)> {
         let shortest = |id| (id, TURN_BYTES_MIN);
-        if self.debtors_due <= now
+        self.pace_debtors(now);
+        if self.next_debtor_at().is_some_and(|at| at <= now)
             && let Some(id) = self.debtors.take_least_served()
         {
             return Some(shortest(id));
         }
         // However many share its address, a download that has begun keeps moving.
-        if self.overdue_room >= SEGMENT_BYTES
+        if self.overdue_excess.is_zero()
             && let Some(id) = self.players.take_oldest(now, TURN_WAIT_MAX)
         {
-            self.overdue_room -= SEGMENT_BYTES;
+            self.flows[id].is_out_of_turn = true;
             return Some((id, SEGMENT_BYTES));
         }
         if let Some(id) = self.players.take_least_served() {
-            let bytes = self.turn_bytes(&self.flows[id]);
-            self.overdue_room = self.overdue_room.min(SEGMENT_BYTES) + bytes / (OVERDUE_ONE_IN - 1);
-            return Some((id, bytes));
+            self.flows[id].is_out_of_turn = false;
+            return Some((id, self.turn_bytes(&self.flows[id])));
         }
         self.period.has_emptied = true;
         if self.is_short(now) { None } else { self.debtors.take_least_served().map(shortest) }
+    }
+
+    /// The time in which a debtor may cost one second. It gets a small part of a player's share, so
+    /// that debt is never the better place, however few are in it.
+    fn debtor_stretch(&self) -> u32 {
+        SMALL_PART.saturating_mul(self.players.networks().max(1) as u32)
+    }
+
+    fn pace_debtors(&mut self, now: Time) {
+        let earned = (now - self.debtors_paced) / self.debtor_stretch();
+        self.debtors.advance(earned);
+        self.debtors_paced += earned * self.debtor_stretch();
+    }
+
+    fn next_debtor_at(&mut self) -> Option<Time> {
+        let pause = self.debtors.lead()?.saturating_mul(self.debtor_stretch());
+        Some(self.debtors_due.max(self.debtors_paced + pause))
     }
 
     /// Long turns are cheaper, and short ones keep a long line moving.
@@ -266,16 +291,23 @@ impl<T> Scheduler<T> {
     }
 
     fn bill(&mut self, now: Time, id: usize, cost: Duration) {
-        let Flow { terms, seat, .. } = self.flows[id];
-        let weight = if matches!(terms.payer, Payer::Ticket(_)) { TICKET_WEIGHT } else { 1 };
-        self.line_mut(terms).charge(seat, cost * terms.workers / weight);
+        let Flow { terms, seat, is_out_of_turn, .. } = self.flows[id];
         if terms.is_debtor {
-            // A few debtors among many players share less, so that debt is never the better place.
-            let outnumbered = (self.players.networks() / self.debtors.networks()).max(1) as u32;
-            let pause = cost.saturating_mul(outnumbered.saturating_mul(DEBTORS_ONE_IN));
+            // No debt stops anyone for long.
+            let room = TURN_WAIT_MAX / self.debtor_stretch();
+            let room = room.saturating_sub(self.debtors.lead_of(seat));
+            self.debtors.charge(seat, room.min(cost * terms.workers));
             let idle_since = Time::ZERO + (now - Time::ZERO).saturating_sub(BURST);
-            self.debtors_due = (self.debtors_due.max(idle_since) + pause).min(now + TURN_WAIT_MAX);
+            let due = self.debtors_due.max(idle_since) + cost * SMALL_PART;
+            self.debtors_due = due.min(now + TURN_WAIT_MAX);
+            return;
         }
+        let weight = if matches!(terms.payer, Payer::Ticket(_)) { TICKET_WEIGHT } else { 1 };
+        self.players.charge(seat, cost * terms.workers / weight);
+        self.overdue_excess = match is_out_of_turn {
+            true => self.overdue_excess + cost,
+            false => self.overdue_excess.saturating_sub(cost / (SMALL_PART - 1)),
+        };
     }
 
     fn line_mut(&mut self, terms: Terms) -> &mut Line {

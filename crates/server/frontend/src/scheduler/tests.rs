@@ -85,7 +85,7 @@ proptest! {
         };
         let in_debt = share(true);
         prop_assert!(in_debt > 0.0 && in_debt < share(false) / 2.0, "{in_debt}");
-        prop_assert!(in_debt < 1.2 / f64::from(DEBTORS_ONE_IN), "{in_debt}");
+        prop_assert!(in_debt < 1.2 / f64::from(SMALL_PART), "{in_debt}");
     }
 
     #[test]
@@ -97,7 +97,7 @@ proptest! {
         let own = (0..connections).map(|number| at(0, (number % addresses) as u8));
         let share = Outcome::of(own.chain(players(others))).share(connections as usize);
         let alive = f64::from(connections) * SEGMENT_BYTES as f64 / TURN_WAIT_MAX.as_secs_f64();
-        let alive = (alive / UPLINK).min(1.0 / OVERDUE_ONE_IN as f64);
+        let alive = (alive / UPLINK).min(1.0 / f64::from(SMALL_PART));
         prop_assert!(share < 1.1 * alive.max(1.0 / f64::from(others + 1)), "{share}");
     }
 
@@ -164,7 +164,8 @@ fn a_debtor_is_not_held_back_while_nothing_is_short() {
     assert!(is_served(&mut scheduler));
     scheduler.tick(Time::ZERO, true);
     assert!(!is_served(&mut scheduler));
-    assert!(scheduler.next_turn(scheduler.wake_at().unwrap()).is_some());
+    let due = scheduler.wake_at().unwrap();
+    assert!(scheduler.next_turn(due).is_some());
 }
 
 /// Posts `count` connections that did nothing.
