@@ -34,6 +34,8 @@ pub struct Stage {
     pub certificate: Certificate,
     layout: Layout,
     target: ClusterNode,
+    /// The id of the node that attacks are aimed at.
+    attacked: String,
     scratch: Scratch,
     rig: Option<Arc<Rig>>,
 }
@@ -80,7 +82,8 @@ pub fn scratch() -> std::io::Result<TempDir> {
 
 impl Stage {
     /// Starts the nodes. The first `target` relay is the measured one. It gets the layout's server
-    /// cores, a worker on each, and `settings`, which are lines of TOML.
+    /// cores, a worker on each, and `settings`, which are lines of TOML. If `target` is the registry,
+    /// all its replicas get those and are attacked, and an edge with one core is measured.
     pub fn start(venue: impl Into<Venue>, target: Role, settings: &[String]) -> Result<Self> {
         Self::start_shaped(venue, target, settings, |_| {})
     }
@@ -92,33 +95,47 @@ impl Stage {
         settings: &[String],
         shape: impl FnOnce(&mut Plan),
     ) -> Result<Self> {
-        let Venue { layout, rig, folder, relay_program } = venue.into();
+        let Venue { mut layout, rig, folder, relay_program } = venue.into();
         let scratch = Scratch::new_in(&folder)
             .with_context(|| format!("cannot make a folder in {}", folder.display()))?;
         let certificate = Certificate::issue(scratch.path())?;
         let mut plan = Plan::new(std::env::current_exe()?, scratch.path().join("cluster"));
         (plan.cores, plan.edges, plan.https) = (1, 1, true);
-        let (Certificate { chain, key, .. }, id) = (&certificate, format!("{target}-0"));
+        let (Certificate { chain, key, .. }, attacked) = (&certificate, format!("{target}-0"));
+        // The nodes that are behind the rig, and the one that is measured.
+        let (id, measured) = match target {
+            Role::Registry => ("registry", "edge-0"),
+            _ => (&attacked[..], &attacked[..]),
+        };
+        let spare = (target == Role::Registry && layout.players.len() > 1)
+            .then(|| layout.players.remove(0));
         let pin = |target: &str, cores: &[usize]| Tweak::cpus(target, cores.iter().copied());
         let (workers, origin_workers) = (layout.server.len(), layout.backend.len().min(4));
         plan.tweaks = vec![
             pin("", &layout.backend),
             pin("core", &layout.parent),
             pin("edge", &layout.players),
-            pin(&id, &layout.server),
+            pin(id, &layout.server),
             Tweak::settings("origin", &format!("udp.threads = {origin_workers}")),
             Tweak::settings("core", &format!("udp.threads = {}", workers.min(layout.parent.len()))),
-            Tweak::settings(&id, &format!("udp.threads = {workers}")),
+            Tweak::settings(id, &format!("udp.threads = {workers}")),
             Tweak::settings("edge", &format!("http.certificate = {chain:?}")),
             Tweak::settings("edge", &format!("http.private_key = {key:?}")),
         ];
-        if target == Role::Edge {
-            plan.tweaks.push(Tweak::settings(&id, &format!("http.workers = {workers}")));
-        } else {
-            plan.edges = layout.players.len().div_ceil(2);
-            plan.tweaks.push(Tweak::settings("edge", FORGETFUL));
+        match target {
+            Role::Edge => {
+                plan.tweaks.push(Tweak::settings(id, &format!("http.workers = {workers}")))
+            }
+            Role::Registry => {
+                plan.tweaks.extend(spare.map(|core| pin(measured, &[core])));
+                plan.tweaks.push(Tweak::settings(measured, "udp.threads = 1"));
+            }
+            _ => {
+                plan.edges = layout.players.len().div_ceil(2);
+                plan.tweaks.push(Tweak::settings("edge", FORGETFUL));
+            }
         }
-        plan.tweaks.extend(settings.iter().map(|line| Tweak::settings(&id, line)));
+        plan.tweaks.extend(settings.iter().map(|line| Tweak::settings(id, line)));
         if let Some(program) = relay_program {
             let binary = program.canonicalize();
             let binary =
@@ -133,13 +150,13 @@ impl Stage {
         if let Some(rig) = &rig {
             plan.host = rig::WORLD.into();
             let (host, wrapper) = (Some(rig::SERVER.into()), rig.wrapper());
-            plan.tweaks.push(Tweak { target: id.clone(), host, wrapper, ..Tweak::default() });
+            plan.tweaks.push(Tweak { target: id.into(), host, wrapper, ..Tweak::default() });
         }
         shape(&mut plan);
         let cluster = Cluster::start(plan).context("cannot start the cluster")?;
         rig.as_deref().map(Rig::pin).transpose()?;
-        let (key, target) = (cluster.add_publisher(PUBLISHER)?, cluster.node(&id)?.clone());
-        Ok(Self { cluster, key, certificate, layout, target, scratch, rig })
+        let (key, target) = (cluster.add_publisher(PUBLISHER)?, cluster.node(measured)?.clone());
+        Ok(Self { cluster, key, certificate, layout, target, attacked, scratch, rig })
     }
 
     /// A folder that goes when the stage does.
@@ -210,7 +227,7 @@ impl Stage {
     pub fn attack(&self, streams: &[Stream], library: &Library) -> attack::Plan {
         attack::Plan {
             config: self.cluster.config_path().to_owned(),
-            target: self.target.id.to_string(),
+            target: self.attacked.clone(),
             streams: streams.to_vec(),
             names: library.names().to_vec(),
             unserved: vec![format!("/{PUBLISHER}/next").parse().expect("a plain name")],

@@ -27,8 +27,8 @@ const BURST_MIN: usize = 8;
 pub(super) struct Blind {
     streams: Vec<Stream>,
     pid: u32,
-    /// The data ports of all nodes, which is how connections to parents are known.
-    data_ports: Vec<SocketAddr>,
+    /// The ports by which its connections to parents, or to other replicas, are known.
+    parent_ports: Vec<SocketAddr>,
     targets: RwLock<Targets>,
     /// Frames can be forged only for a rig's server.
     spoofs: bool,
@@ -39,14 +39,16 @@ impl Blind {
         streams: Vec<Stream>,
         cluster: &ClusterFile,
         pid: u32,
-        data_port: SocketAddrV4,
+        ports: Vec<SocketAddrV4>,
     ) -> Self {
         let aimed = Self {
             streams,
             pid,
-            data_ports: cluster.nodes.iter().filter_map(|node| node.udp).collect(),
-            targets: RwLock::new(Targets { data_port, parents: Vec::new(), askers: Vec::new() }),
-            spoofs: *data_port.ip() == rig::SERVER,
+            parent_ports: (cluster.nodes.iter().filter_map(|node| node.udp))
+                .chain(ports.iter().map(|&port| port.into()))
+                .collect(),
+            spoofs: ports.iter().all(|port| *port.ip() == rig::SERVER),
+            targets: RwLock::new(Targets { ports, parents: Vec::new(), askers: Vec::new() }),
         };
         aimed.find_connections();
         aimed
@@ -100,7 +102,7 @@ impl Blind {
             let count = match &mut spoofer {
                 _ if due == 0 => 0,
                 Some(spoofer) => spoofer.send(kind, &self.targets.read(), payloads)?,
-                None => plain.send(kind, self.targets.read().data_port, payloads)?,
+                None => plain.send(kind, self.targets.read().ports[0], payloads)?,
             };
             sent[at] += count as u64;
             progress.sent.fetch_add(count as u64, Ordering::Relaxed);
@@ -112,11 +114,10 @@ impl Blind {
         if !self.spoofs {
             return;
         }
-        let (mut open, data_port) = (scout::connections(self.pid), self.targets.read().data_port);
+        let (mut open, ports) = (scout::connections(self.pid), self.targets.read().ports.clone());
         open.retain(|ends| *ends.target.ip() == rig::SERVER);
-        let parents =
-            open.extract_if(.., |ends| self.data_ports.contains(&ends.peer.into())).collect();
-        open.retain(|ends| ends.target == data_port);
-        *self.targets.write() = Targets { data_port, parents, askers: open };
+        let askers = open.extract_if(.., |ends| ports.contains(&ends.target)).collect();
+        open.retain(|ends| self.parent_ports.contains(&ends.peer.into()));
+        *self.targets.write() = Targets { ports, parents: open, askers };
     }
 }

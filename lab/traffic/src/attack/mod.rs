@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow, bail, ensure};
 use clap::ValueEnum;
 use ridgeline_config::ClusterFile;
-use ridgeline_proof::Name;
+use ridgeline_proof::{Name, Role};
 use serde::Serialize;
 
 use self::blind::Blind;
@@ -278,7 +278,17 @@ impl Flood {
             let blind = if blind.is_empty() {
                 None
             } else {
-                Some(Blind::aim(blind, &cluster, node.pid, data_port()?))
+                // Replicas that share a host share its flood.
+                let replicas = cluster.nodes.iter().filter(|other| {
+                    other.role == Role::Registry && other.control.ip() == node.control.ip()
+                });
+                let ports = match node.role {
+                    Role::Registry => {
+                        replicas.map(|it| own(it.control)).collect::<Result<_, _>>()?
+                    }
+                    _ => vec![data_port()?],
+                };
+                Some(Blind::aim(blind, &cluster, node.pid, ports))
             };
             anyhow::Ok(Aimed { plan: plan.clone(), intel, connections, blind, squads })
         };

@@ -28,10 +28,10 @@ const SYN_OPTIONS: [TcpOptionElement; 5] = [
     TcpOptionElement::WindowScale(7),
 ];
 
-/// The target's data port, and its connections when they were last looked up.
+/// The ports that are flooded, and the target's connections when they were last looked up.
 #[derive(Debug)]
 pub(super) struct Targets {
-    pub data_port: SocketAddrV4,
+    pub ports: Vec<SocketAddrV4>,
     pub parents: Vec<Ends>,
     pub askers: Vec<Ends>,
 }
@@ -103,7 +103,8 @@ fn wrap(
     };
     let Ends { peer, target } = known.copied().unwrap_or_else(|| {
         let nobody = rig::source(rig::SERVER.into(), NOBODY_BLOCK, rng.u16(..).into());
-        Ends { peer: SocketAddrV4::new(nobody, rng.u16(1024..)), target: to.data_port }
+        let target = to.ports[rng.usize(..to.ports.len())];
+        Ends { peer: SocketAddrV4::new(nobody, rng.u16(1024..)), target }
     });
     let ip = PacketBuilder::ethernet2(rig::WORLD_MAC, rig::SERVER_MAC).ipv4(
         peer.ip().octets(),

@@ -96,7 +96,9 @@ impl Case<'_> {
         }
         let is_own_cookie = listener != State::GaveCookie;
         if is_own_cookie && cookie::check(slot, packet, now).is_none() {
+            // The first two tests spare most of a flood a look at a table that is seldom in cache.
             let follows_one = now < tables.admitting_until.get()
+                && self.trace.was_sighted()
                 && tables.bytes_after_handshake(packet, now).is_some();
             return if follows_one { Verdict::Fits } else { self.stray() };
         }
