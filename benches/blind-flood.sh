@@ -5,7 +5,8 @@
 #
 # A row is TARGET[,TRAIT...]. With none given, it runs each target warm and cold.
 #   targets: two-queues, one-queue (an edge's worker and its receive cores), four-cores, core, registry
-#   traits:  cold, real (players on lines of their own), http (plain HTTP), no-xdp
+#   traits:  cold, real (players on lines of their own), http (plain HTTP), no-xdp,
+#            private (parents on a link of their own)
 # The options go to every `lab bench`. $RIDGELINE names the program.
 set -euo pipefail
 ridgeline=${RIDGELINE:-target/release/ridgeline}
@@ -50,6 +51,7 @@ for row in "${rows[@]}"; do
   words="$(target) $(players)"
   ! has cold || words+=" --cache cold"
   ! has http || words+=" --via plain-http"
+  ! has private || words+=" --private-link"
   ! has no-xdp || words+=" --set filter.xdp=false"
   printf '%s: ' "$row"
   # Figures joined by ">" are without and with the flood.

@@ -107,6 +107,8 @@ enum Target {
     Edge,
     /// A core, behind edges that cache next to nothing
     Core,
+    /// Every registry replica, beside an edge in peace that is measured
+    Registry,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -151,7 +153,7 @@ impl fmt::Display for Report {
 pub fn run(args: &Args, step: Steps<'_>) -> Result<Report> {
     ensure!((0.0..=10.0).contains(&args.skew), "--skew must be from 0 to 10");
     let plain = matches!(args.via, Via::PlainHttp | Via::PlainHttps);
-    ensure!(!plain || args.target == Target::Edge, "a core serves no ordinary HTTP");
+    ensure!(!plain || args.target != Target::Core, "a core serves no ordinary HTTP");
     ensure!(plain || !args.nginx, "--nginx needs --via plain-http or plain-https");
     let needed = if args.no_flood { 0 } else { attack::cores_for(&args.streams) };
     let attackers = args.attack_cores.unwrap_or(needed);
@@ -164,7 +166,11 @@ pub fn run(args: &Args, step: Steps<'_>) -> Result<Report> {
     let venue = Venue { relay_program, ..Venue::open(&args.network, needs)? };
     let cores = venue.layout.clone();
     step("starting a cluster")?;
-    let role = if args.target == Target::Edge { Role::Edge } else { Role::Core };
+    let role = match args.target {
+        Target::Edge => Role::Edge,
+        Target::Core => Role::Core,
+        Target::Registry => Role::Registry,
+    };
     let ticket_keys = format!("udp.ticket_keys = [\"{}\"]", native::login_key().public());
     let settings = [&[ticket_keys], &args.settings[..]].concat();
     let mut stage = Stage::start_shaped(venue, role, &settings, |plan| {

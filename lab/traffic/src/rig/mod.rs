@@ -15,6 +15,7 @@ mod lines;
 mod namespace;
 mod outlet;
 mod polling;
+mod private;
 mod segments;
 mod shaping;
 
@@ -75,6 +76,9 @@ pub struct Options {
     /// Make the server's kernel cut up UDP sends itself, as it must for many cards
     #[arg(long)]
     pub no_udp_offload: bool,
+    /// Give the other nodes a link to the server that no player or attacker can reach
+    #[arg(long)]
+    pub private_link: bool,
     /// Limit what the server sends
     #[arg(long, value_name = "MBIT/S", value_parser = within(1, 1_000_000))]
     pub uplink: Option<usize>,
@@ -88,10 +92,13 @@ impl Options {
 
     /// Shares out the cores that this thread may use.
     pub fn layout(&self, needs: Needs) -> Result<Layout> {
-        let plain = self.receive_cores == 0 && !self.no_udp_offload && self.uplink.is_none();
+        let plain = self.receive_cores == 0
+            && !self.no_udp_offload
+            && !self.private_link
+            && self.uplink.is_none();
         ensure!(
             self.rig == Kind::Nic || plain,
-            "--receive-cores, --no-udp-offload and --uplink need --rig nic"
+            "--receive-cores, --no-udp-offload, --private-link and --uplink need --rig nic"
         );
         Layout::of(needs, (self.rig == Kind::Nic).then_some(self.receive_cores))
     }
@@ -186,6 +193,9 @@ impl Rig {
         let nic = &rig.nic.name;
         if options.no_udp_offload {
             rig.server.run(&format!("ethtool -K {nic} tx-udp-segmentation off"))?;
+        }
+        if options.private_link {
+            rig.add_private_link(&End { name: format!("own{unique}"), cores: receivers.clone() })?;
         }
         if let Some(megabits) = options.uplink {
             shaping::limit_all(&rig.server, nic, megabits)?;
