@@ -56,7 +56,7 @@ for row in "${rows[@]}"; do
   printf '%s: ' "$row"
   # Figures joined by ">" are without and with the flood.
   # shellcheck disable=SC2086
-  "$ridgeline" lab bench --json --rig nic --seconds 4 $words "$@" 2>/dev/null | jq -r '
+  "$ridgeline" lab bench --json --rig nic $words "$@" 2>/dev/null | jq -r '
     def each(f): [.quiet, .flooded | f | if . then round else "never" end] | join(">");
     def millions(f): (.flooded | f) / 10000 | round / 100;
     .error // "\(.percent_kept | round)% kept, \(each(.megabytes_per_second)) MB/s,"
