@@ -28,6 +28,7 @@ static TABLES: Array<Tables> = Array::with_max_entries(1, BPF_F_MMAPABLE);
 
 /// Runs in the driver, on every frame.
 #[xdp(frags)]
+#[inline(always)]
 fn ridgeline_judge(mut context: XdpContext) -> u32 {
     let Some(tables) = TABLES.get(0) else { return XDP_PASS };
     let kernel = Kernel(context.ctx.cast());
