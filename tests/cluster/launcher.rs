@@ -64,6 +64,12 @@ fn a_c_program_reads_stores_cancels_and_is_told_why_it_failed() {
     assert!(progress.ends_with(b"downloading 3000000 of 3000000\n"));
     assert!(fs::read(overlay.path("copy")).unwrap() == bytes);
 
+    let home = overlay.config().known_edges().unwrap().current[0].region.to_string();
+    for (region, status) in [(home.as_str(), 0), ("atlantis", 2)] {
+        let output = launcher.command(&["stat", name]).env("REGION", region).output().unwrap();
+        assert_eq!(output.status.code(), Some(status));
+    }
+
     let error = launcher.run(&["stat", "/studio/never"], 3).stderr;
     assert_eq!(error, b"nothing is published under /studio/never\n");
     overlay.revoke_key();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
-use ridgeline_proof::{ChannelRow, KeyId, Member, Name, RowProof, Table, Time, codec};
+use ridgeline_proof::{ChannelRow, KeyId, Label, Member, Name, RowProof, Table, Time, codec};
 use ridgeline_wire::frame::CREDENTIAL_BYTES_MAX;
 use ridgeline_wire::{Ask, Span};
 
@@ -77,7 +77,7 @@ impl Client {
         if config.edges.is_empty() && config.spares() == (&[], &[]) {
             return Err(Error::NoEdges);
         }
-        config.check_region()?;
+        config.region.iter().try_for_each(|region| config.check_region(region))?;
         // No edge would read it, and a bad ticket counts as none.
         if config.ticket.len() > CREDENTIAL_BYTES_MAX {
             tracing::warn!("{}; going on without it", Error::TicketTooLong(config.ticket.len()));
@@ -142,6 +142,13 @@ impl Client {
         let found = found.await;
         self.0.learn_edges().finish().await;
         found
+    }
+
+    /// Changes [`Config::region`] for what is asked from now on.
+    pub fn set_region(&self, region: &Label) -> Result<(), Error> {
+        self.0.config.check_region(region)?;
+        self.0.edges.hint(region);
+        Ok(())
     }
 
     /// Whether a key of this overlay is revoked, as of some moment after the call began.

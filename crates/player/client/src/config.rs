@@ -6,7 +6,6 @@ use std::num::{NonZeroU32, NonZeroU64};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use hyper_util::client::proxy::matcher::Matcher;
 use ridgeline_config::{ConfigError, Edge, Host, KnownEdges};
 use ridgeline_proof::{Hash, Label, PublicKey};
 
@@ -18,7 +17,7 @@ use crate::{Error, Memory};
 pub enum Via {
     /// A TCP connection to the edge's data port.
     Direct,
-    /// An upgraded connection to the HTTP port, or to the HTTPS port if that alone answers.
+    /// An upgraded connection to the HTTP or HTTPS port, or failing that ordinary requests.
     Http,
 }
 
@@ -117,16 +116,14 @@ impl Config {
 
     /// Refuses a misspelt region. One whose edges a program has left out, or that has only lost its
     /// edges since the launcher was made, is no mistake.
-    pub(crate) fn check_region(&self) -> Result<(), Error> {
+    pub(crate) fn check_region(&self, region: &Label) -> Result<(), Error> {
         let loaded = self.loaded.iter().flat_map(|known| known.current.iter().chain(&known.older));
         let known: BTreeSet<_> = loaded.chain(&self.edges).map(|edge| &edge.region).collect();
-        match &self.region {
-            Some(region) if !known.is_empty() && !known.contains(region) => {
-                let known = known.into_iter().map(Label::to_string).collect();
-                Err(Error::NoSuchRegion { region: region.to_string(), known })
-            }
-            _ => Ok(()),
+        if known.is_empty() || known.contains(region) {
+            return Ok(());
         }
+        let known = known.into_iter().map(Label::to_string).collect();
+        Err(Error::NoSuchRegion { region: region.to_string(), known })
     }
 
     pub(crate) fn learns(&self) -> bool {
@@ -147,12 +144,5 @@ impl Config {
     /// The root of the table of members that the edges were learned from.
     pub(crate) fn members_known(&self) -> Option<Hash> {
         self.loaded.as_ref()?.members
-    }
-
-    pub(crate) fn proxies(&self) -> Result<Matcher, Error> {
-        match &self.proxy {
-            Some(url) => Matcher::builder().all(url).build_strict().or(Err(Error::BadProxy)),
-            None => Ok(Matcher::from_env()),
-        }
     }
 }

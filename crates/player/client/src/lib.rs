@@ -46,5 +46,5 @@ pub use error::Error;
 pub use file::File;
 pub use reader::{Chunk, Reader};
 pub use ridgeline_config::{Edge, Host};
-pub use ridgeline_proof::{Binding, Kind, Member, Name, PublicKey};
+pub use ridgeline_proof::{Binding, Kind, Label, Member, Name, PublicKey};
 pub use status::Status;

@@ -239,6 +239,15 @@ pub const TLS_AFTER: Duration = Duration::from_millis(250);
 /// How long a proxy may go unanswered before the data port is tried without it.
 pub const AROUND_PROXY_AFTER: Duration = Duration::from_secs(2);
 
+/// How long other requests wait to hear whether a proxy takes the password.
+pub const PASSWORD_TRIAL_MAX: Duration = Duration::from_secs(1);
+
+/// Runs that one link has under way as ordinary requests, each on a connection. Others wait.
+pub const PLAIN_RUNS_MAX: usize = 3;
+
+/// The same for records.
+pub const PLAIN_RECORDS_MAX: usize = 3;
+
 /// How long a way that got through in place of the usual one is tried first for other edges.
 pub const DETOUR_FOR: Duration = Duration::from_secs(60);
 

@@ -4,7 +4,8 @@
  *   cc crates/player/ffi/examples/launcher.c -Icrates/player/ffi/include -Ltarget/release -lridgeline_ffi
  *
  * It reads these environment variables: SECRET opens secret releases, RATE_LIMIT is in bytes a
- * second, REPLACE allows another game, and STOP_AFTER_BYTES makes it cancel itself. */
+ * second, REGION is tried first, REPLACE allows another game, and STOP_AFTER_BYTES makes it cancel
+ * itself. */
 
 #include <inttypes.h>
 #include <stdio.h>
@@ -58,7 +59,8 @@ static ridgeline_status print_size(ridgeline_client *client, char **words) {
 }
 
 static ridgeline_status configure(ridgeline_client *client) {
-    const char *rate = getenv("RATE_LIMIT");
+    const char *rate = getenv("RATE_LIMIT"), *region = getenv("REGION");
+    if (region && ridgeline_set_region(client, region) != RIDGELINE_OK) return RIDGELINE_BAD_ARGUMENT;
     ridgeline_set_rate_limit(client, rate ? strtoull(rate, NULL, 10) : 0);
     ridgeline_set_replacing(client, getenv("REPLACE") != NULL);
     return ridgeline_set_secret(client, getenv("SECRET"));

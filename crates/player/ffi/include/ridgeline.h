@@ -73,6 +73,10 @@ void ridgeline_close(ridgeline_client *client);
  * content of a file made by `ridgeline secret new`, or its 64 hex digits. NULL forgets it. */
 ridgeline_status ridgeline_set_secret(const ridgeline_client *client, const char *secret);
 
+/* Says which region's edges to try first, until another is measured to be clearly nearer. No program
+ * needs to. A region that has no edge is a bad argument. */
+ridgeline_status ridgeline_set_region(const ridgeline_client *client, const char *region);
+
 /* Limits each later update, preload, repair or get of a release. 0 lifts the limit. */
 ridgeline_status ridgeline_set_rate_limit(const ridgeline_client *client,
                                           uint64_t bytes_per_second);

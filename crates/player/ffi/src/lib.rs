@@ -97,6 +97,20 @@ pub unsafe extern "C" fn ridgeline_set_secret(
     })
 }
 
+/// Says which region's edges to try first.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ridgeline_set_region(
+    client: Option<&Session>,
+    region: *const c_char,
+) -> Status {
+    guard(|| {
+        let bad = |why: String| Failure::new(Status::BadArgument, why);
+        // SAFETY: the caller passes a string.
+        let region = unsafe { text(region)? }.parse().map_err(|why| bad(format!("{why}")))?;
+        client.ok_or_else(null)?.client.set_region(&region).map_err(|why| bad(why.to_string()))
+    })
+}
+
 /// Sets or lifts the rate limit.
 #[unsafe(no_mangle)]
 pub extern "C" fn ridgeline_set_rate_limit(

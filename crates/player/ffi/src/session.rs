@@ -35,7 +35,7 @@ pub(crate) enum Action {
 
 /// `ridgeline_client`.
 pub struct Session {
-    client: Client,
+    pub(crate) client: Client,
     runtime: Runtime,
     /// For the calls that begin from now on.
     pub(crate) settings: Mutex<Settings>,

@@ -7,8 +7,10 @@ mod ask;
 mod asker;
 pub mod follow;
 pub mod frame;
+mod path;
 
 pub use ask::{
     Ask, BINDING_PAGE_BYTES, MEMBERS_PER_PAGE, RECORD_BYTES_MAX, Refusal, Reply, STRIPE_RUNS, Span,
 };
 pub use asker::{Answer, Priority, Waiter};
+pub use path::ASK_PATH;

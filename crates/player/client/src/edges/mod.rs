@@ -9,7 +9,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
-use ridgeline_proof::{Hash, Time};
+use ridgeline_proof::{Hash, Label, Time};
 use ridgeline_wire::Refusal;
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -88,6 +88,13 @@ impl Edges {
             state.observe(now);
         }
         state
+    }
+
+    /// Takes a region as home, unless another is known to be clearly nearer.
+    pub fn hint(&self, region: &Label) {
+        let state = &mut *self.state.lock();
+        let (_, expiry, _) = state.choice.measurements();
+        state.choice.recall(state.roster.region(region), &[], expiry);
     }
 
     /// How many edges are current.
@@ -188,8 +195,13 @@ impl Edges {
     }
 
     pub fn trouble_since(&self, since: Time) -> String {
-        let trouble = self.state.lock().trouble.clone().filter(|&(at, _)| at >= since);
-        trouble.map_or_else(|| "no edge answered".to_owned(), |(_, text)| text)
+        let state = self.state.lock();
+        let trouble = state.trouble.as_ref().filter(|&&(at, _)| at >= since);
+        let trouble = trouble.map_or("no edge answered", |(_, text)| text);
+        match state.roster.proxies.ignored {
+            Some(variable) => format!("{variable} is ignored, as it is no proxy's URL; {trouble}"),
+            None => trouble.to_owned(),
+        }
     }
 }
 

@@ -5,13 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use hyper_util::client::proxy::matcher::Matcher;
 use ridgeline_config::{Edge, Host};
 use ridgeline_proof::{Label, Time};
 
 use crate::choice::{Candidate, FIRST_REGION, FORMER, HOSTS};
 use crate::limits::{AROUND_PROXY_AFTER, DETOUR_FOR, FALL_BACK_AFTER, TLS_AFTER};
-use crate::link::{Transport, Way};
+use crate::link::{Proxies, Transport, Way};
 use crate::{Config, Error, Via};
 
 /// An entry keeps its place for the life of the client, and is named by that. So does a region.
@@ -20,7 +19,7 @@ pub(super) struct Roster {
     entries: Vec<Entry>,
     regions: Vec<Label>,
     via: Option<Via>,
-    proxies: Matcher,
+    pub proxies: Proxies,
     /// The transport that last got through where the usual one did not, and until when it goes first.
     detour: Option<(Transport, Time)>,
 }
@@ -54,7 +53,7 @@ impl Roster {
         let spares = former.iter().cloned().map(Place::Edge);
         let spares = spares.chain(hosts.iter().cloned().map(Place::Host));
         let entries = edges.chain(spares.map(|place| Entry::new(place, false))).collect();
-        let (via, proxies) = (config.via, config.proxies()?);
+        let (via, proxies) = (config.via, Proxies::new(config.proxy.as_deref())?);
         Ok(Self { entries, regions: Vec::new(), via, proxies, detour: None })
     }
 
@@ -145,8 +144,9 @@ impl Roster {
         };
         let mut ways = Vec::new();
         if self.via != Some(Via::Direct) || direct.is_none() {
-            ways.push(self.web_way(Transport::Http, http, FALL_BACK_AFTER));
+            ways.push(self.web_way(Transport::Http, http.clone(), FALL_BACK_AFTER));
             ways.extend(https.map(|https| self.web_way(Transport::Https, https, TLS_AFTER)));
+            ways.push(self.web_way(Transport::Plain, http, FALL_BACK_AFTER));
         }
         if let Some(target) = direct.filter(|_| self.via != Some(Via::Http)) {
             let is_proxied = ways.first().is_some_and(|way| way.proxy.is_some());
@@ -162,11 +162,7 @@ impl Roster {
     }
 
     fn web_way(&self, transport: Transport, target: String, after: Duration) -> Way {
-        // A tunnel carries either, so where only one proxy is set it serves for both.
-        let schemes =
-            if transport == Transport::Https { ["https", "http"] } else { ["http", "https"] };
-        let find = |scheme| self.proxies.intercept(&format!("{scheme}://{target}").parse().ok()?);
-        let proxy = schemes.into_iter().find_map(find);
+        let proxy = self.proxies.find(&target, transport == Transport::Https);
         Way { transport, target, proxy, after }
     }
 }

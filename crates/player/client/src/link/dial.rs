@@ -10,15 +10,15 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use http_body_util::Empty;
 use hyper::client::conn::http1;
-use hyper::header::{CONNECTION, HOST, PROXY_AUTHORIZATION, UPGRADE};
+use hyper::header::{CONNECTION, HOST, UPGRADE};
 use hyper::{Request, StatusCode};
-use hyper_util::client::proxy::matcher::Intercept;
 use hyper_util::rt::TokioIo;
 use ridgeline_wire::frame::{ASKS_PATH, ASKS_PROTOCOL};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::{Instant, timeout};
 
+use super::proxy::Proxy;
 use crate::limits::{DIALS_MAX, HOST_ADDRESSES_MAX, REDIAL_FIRST, REDIAL_MIN, RESPONSE_BYTES_MAX};
 
 pub(super) trait Stream: AsyncRead + AsyncWrite + Unpin + Send + 'static {}
@@ -47,28 +47,15 @@ impl Dialler {
     pub(super) async fn connect(
         self,
         target: &str,
-        proxy: Option<&Intercept>,
+        proxy: Option<&Proxy>,
     ) -> io::Result<Dialled<TcpStream>> {
         let Some(proxy) = proxy else { return self.handshake(target).await };
-        let tunnel = async {
-            let mut request = Request::connect(target).header(HOST, target);
-            if let Some(credentials) = proxy.basic_auth() {
-                request = request.header(PROXY_AUTHORIZATION, credentials);
-            }
-            take_over(self.reach(proxy).await?, request, |status| status.is_success()).await
-        };
-        Box::pin(tunnel).await.map_err(|error| blame_proxy(proxy, error))
+        let stream = proxy.reach(self).await.map_err(|error| proxy.blame(error))?;
+        let tunnel = |request| take_over(stream, request, |status| status.is_success());
+        Box::pin(proxy.authorised(Request::connect(target).header(HOST, target), tunnel)).await
     }
 
-    /// Connects to the proxy itself.
-    pub(super) async fn reach(self, proxy: &Intercept) -> io::Result<TcpStream> {
-        if proxy.uri().scheme_str() != Some("http") {
-            return Err(io::Error::other("only http:// proxies are supported"));
-        }
-        Ok(self.handshake(&address_of(proxy)).await?.stream)
-    }
-
-    async fn handshake(self, target: &str) -> io::Result<Dialled<TcpStream>> {
+    pub(super) async fn handshake(self, target: &str) -> io::Result<Dialled<TcpStream>> {
         let attempt = |address: SocketAddr| async move {
             let socket =
                 if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
@@ -130,12 +117,20 @@ fn in_turn(mut addresses: Vec<SocketAddr>) -> VecDeque<SocketAddr> {
     turns.into_iter().take(HOST_ADDRESSES_MAX).map(|(.., address)| address).collect()
 }
 
-fn address_of(proxy: &Intercept) -> String {
-    format!("{}:{}", proxy.uri().host().unwrap_or_default(), proxy.uri().port_u16().unwrap_or(80))
+pub(super) fn http() -> http1::Builder {
+    let mut settings = http1::Builder::new();
+    // `writev` raises SIGPIPE on a closed socket, which kills a launcher that is not in Rust.
+    settings.writev(false);
+    settings
 }
 
-pub(super) fn blame_proxy(proxy: &Intercept, error: io::Error) -> io::Error {
-    io::Error::new(error.kind(), format!("the proxy {}: {error}", address_of(proxy)))
+/// The error for an unwelcome status. Its kind tells a refused password from the rest.
+pub(super) fn refused(status: StatusCode) -> io::Error {
+    let kind = match status {
+        StatusCode::PROXY_AUTHENTICATION_REQUIRED => io::ErrorKind::PermissionDenied,
+        _ => io::ErrorKind::Other,
+    };
+    io::Error::new(kind, format!("it answers with HTTP status {status}"))
 }
 
 /// Turns an HTTP connection into one of asks and frames.
@@ -151,9 +146,8 @@ async fn take_over<S: Stream>(
     request: hyper::http::request::Builder,
     agrees: fn(StatusCode) -> bool,
 ) -> io::Result<Dialled<S>> {
-    let (began, mut settings) = (Instant::now(), http1::Builder::new());
-    // `writev` raises SIGPIPE on a closed socket, which kills a launcher that is not in Rust.
-    settings.writev(false).max_buf_size(RESPONSE_BYTES_MAX);
+    let (began, mut settings) = (Instant::now(), http());
+    settings.max_buf_size(RESPONSE_BYTES_MAX);
     let request = request.body(Empty::<Bytes>::new()).map_err(io::Error::other)?;
     let (mut sender, connection) =
         settings.handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
@@ -163,7 +157,7 @@ async fn take_over<S: Stream>(
             status if agrees(status) => {
                 hyper::upgrade::on(response).await.map_err(io::Error::other)
             }
-            status => Err(io::Error::other(format!("it answers with HTTP status {status}"))),
+            status => Err(refused(status)),
         }
     };
     let carry = async { connection.with_upgrades().await.map_err(io::Error::other) };

@@ -5,6 +5,8 @@ mod carry;
 mod dial;
 mod exchange;
 mod opening;
+mod plain;
+mod proxy;
 mod throttle;
 mod tls;
 
@@ -25,6 +27,7 @@ pub(crate) use self::dial::Dialler;
 use self::exchange::Exchange;
 use self::opening::Opening;
 pub(crate) use self::opening::{Transport, Way};
+pub(crate) use self::proxy::Proxies;
 pub(crate) use self::throttle::Throttle;
 use crate::Config;
 use crate::choice::Traffic;

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use futures_util::FutureExt;
-use hyper_util::client::proxy::matcher::Intercept;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::sync::Notify;
@@ -16,7 +15,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::dial::{self, Dialled, Dialler, Stream};
 use super::exchange::Exchange;
-use super::tls;
+use super::proxy::Proxy;
+use super::{plain, tls};
 use crate::error::Fault;
 use crate::limits::{CONNECT_WITHIN, RECONNECT_AFTER};
 
@@ -25,6 +25,8 @@ pub(crate) enum Transport {
     Direct,
     Http,
     Https,
+    /// One ordinary request to the HTTP port for each ask.
+    Plain,
 }
 
 /// A way to an edge.
@@ -33,7 +35,7 @@ pub(crate) struct Way {
     pub transport: Transport,
     /// Its `host:port`, and the proxy that leads there.
     pub target: String,
-    pub proxy: Option<Intercept>,
+    pub proxy: Option<Proxy>,
     /// How long the way before it may go unanswered before this one is tried too.
     pub after: Duration,
 }
@@ -116,16 +118,26 @@ impl Opening<'_> {
         fn boxed(dialled: Dialled<impl Stream>) -> (Box<dyn Stream>, BytesMut) {
             (Box::new(dialled.stream), dialled.input)
         }
-        let dialled = self.dialler.connect(&way.target, way.proxy.as_ref()).await?;
-        self.exchange.lock().traffic.handshake.get_or_insert(dialled.round_trip);
-        self.news.notify_waiters();
+        let (target, proxy) = (&way.target, way.proxy.as_ref());
+        let connect =
+            async || Ok::<_, io::Error>(self.timed(self.dialler.connect(target, proxy).await?));
         Ok(match way.transport {
-            Transport::Direct => boxed(dialled),
-            Transport::Http => boxed(dial::upgrade(dialled.stream, &way.target).await?),
+            Transport::Direct => boxed(connect().await?),
+            Transport::Http => boxed(dial::upgrade(connect().await?.stream, target).await?),
             Transport::Https => {
-                let stream = Box::new(Box::pin(tls::secure(dialled.stream, &way.target)).await?);
-                boxed(dial::upgrade(stream, &way.target).await?)
+                let stream =
+                    Box::new(Box::pin(tls::secure(connect().await?.stream, target)).await?);
+                boxed(dial::upgrade(stream, target).await?)
+            }
+            Transport::Plain => {
+                boxed(self.timed(Box::pin(plain::open(self.dialler, target, proxy)).await?))
             }
         })
+    }
+
+    fn timed<S>(&self, dialled: Dialled<S>) -> Dialled<S> {
+        self.exchange.lock().traffic.handshake.get_or_insert(dialled.round_trip);
+        self.news.notify_waiters();
+        dialled
     }
 }

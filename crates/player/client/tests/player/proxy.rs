@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use ridgeline_client::{Client, Config, Error, Via};
@@ -10,6 +12,9 @@ use tokio::net::{TcpListener, TcpStream};
 
 use crate::edge::{TestEdge, block, config, fetch};
 use crate::overlay::Overlay;
+
+/// How often any proxy was sent the password `secret`.
+static WRONG_PASSWORDS: AtomicUsize = AtomicUsize::new(0);
 
 /// Tunnels to the given targets only, for the user `a` with the password `b`.
 async fn start_proxy(allowed: HashMap<String, SocketAddr>) -> SocketAddr {
@@ -21,6 +26,7 @@ async fn start_proxy(allowed: HashMap<String, SocketAddr>) -> SocketAddr {
             tokio::spawn(async move {
                 let mut head = String::new();
                 while stream.read_line(&mut head).await? > 2 {}
+                WRONG_PASSWORDS.fetch_add(head.contains("Basic YTpzZWNyZXQ=").into(), Relaxed);
                 let target = head.strip_prefix("CONNECT ").and_then(|rest| rest.split(' ').next());
                 let refusal = match target.and_then(|target| allowed.get(target)) {
                     _ if !head.contains("Basic YTpi\r\n") => "407 Proxy Authentication Required",
@@ -87,5 +93,6 @@ async fn a_proxy_that_refuses_is_named_or_passed_by() {
         "{error}"
     );
     assert!(!error.contains("secret"));
+    assert_eq!(WRONG_PASSWORDS.load(Relaxed), 2, "one for each client");
     assert!(matches!(Client::new(through("ftp://a".into(), &edge)), Err(Error::BadProxy)));
 }

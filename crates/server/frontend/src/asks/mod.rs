@@ -92,12 +92,16 @@ fn admit(connection: &Connection, credential: Bytes) -> Result<(), Refusal> {
 }
 
 fn refuse(to: &Connection, output: &mut Output, id: u32, why: Refusal) {
+    note_refusal(to, why);
+    output.signal(Header::refused(id, why));
+}
+
+pub(crate) fn note_refusal(to: &Connection, why: Refusal) {
     match why {
         Refusal::Busy | Refusal::Unavailable => to.asker.note_failure(),
         _ => to.asker.note_refusal(),
     }
     to.shared().metrics.count_refusal(why.into());
-    output.signal(Header::refused(id, why));
 }
 
 type Finding<'a> = LocalBoxFuture<'a, Result<Listed, Refusal>>;

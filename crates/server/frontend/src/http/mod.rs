@@ -1,6 +1,7 @@
 //! HTTP/1.1 on one connection. A request goes from `routes` through `resolve` (names and channels)
 //! and `file` (status and headers) to `body`.
 
+mod ask;
 mod body;
 mod file;
 mod range;

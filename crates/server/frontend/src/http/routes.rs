@@ -9,11 +9,11 @@ use hyper::header::{self, HeaderName, HeaderValue};
 use hyper::{Method, Request, StatusCode, Version};
 use percent_encoding::percent_decode_str;
 use ridgeline_proof::{Name, Time};
-use ridgeline_wire::Refusal;
 use ridgeline_wire::frame::{ASKS_PATH, ASKS_PROTOCOL};
+use ridgeline_wire::{ASK_PATH, Refusal};
 
 use super::body::Body;
-use super::{file, resolve};
+use super::{ask, file, resolve};
 use crate::connection::Connection;
 
 /// No publisher's name starts with a dot, so this path hides no file.
@@ -31,6 +31,7 @@ pub(crate) async fn respond(connection: &Rc<Connection>, request: Request<Incomi
     let outcome = match (request.method(), request.uri().path()) {
         _ if !names_one_host(&request) => Err(StatusCode::BAD_REQUEST),
         (&Method::GET, ASKS_PATH) => Ok(upgrade(&request)),
+        (&Method::GET, path) if path.starts_with(ASK_PATH) => ask::respond(connection, path).await,
         (&Method::GET | &Method::HEAD, path) => match path.strip_prefix(CHANNELS_PATH) {
             Some(path) => channel(connection, path).await,
             None => named_file(connection, &request).await,

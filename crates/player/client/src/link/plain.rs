@@ -1,0 +1,182 @@
+//! Asks as ordinary HTTP requests, for networks that pass no upgrade and no tunnel. To the rest of a
+//! link it is a connection like any other: requests are written to it, and frames are read.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes, BytesMut};
+use futures_util::future::{AbortHandle, abortable};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use http_body_util::{BodyExt, Empty};
+use hyper::StatusCode;
+use hyper::body::Incoming;
+use hyper::client::conn::http1::SendRequest;
+use hyper::header::HOST;
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use ridgeline_proof::limits::SEGMENT_BYTES;
+use ridgeline_wire::Ask;
+use ridgeline_wire::frame::{
+    ALIVE_EVERY, HEADER_BYTES, Header, Kind, LEVEL, Request, decode_hello,
+};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, interval};
+
+use super::dial::{self, Dialled, Dialler};
+use super::proxy::Proxy;
+use crate::limits::{BLOCK_BYTES, PLAIN_RECORDS_MAX, PLAIN_RUNS_MAX};
+
+struct Plain {
+    dialler: Dialler,
+    target: String,
+    proxy: Option<Proxy>,
+    idle: Mutex<Vec<SendRequest<Empty<Bytes>>>>,
+}
+
+/// Greets the edge, which shows that such requests reach it and how far away it is.
+pub(super) async fn open(
+    dialler: Dialler,
+    target: &str,
+    proxy: Option<&Proxy>,
+) -> io::Result<Dialled<DuplexStream>> {
+    let (target, proxy) = (target.to_owned(), proxy.cloned());
+    let plain = Arc::new(Plain { dialler, target, proxy, idle: Mutex::default() });
+    let mut sender = plain.connect().await?;
+    let began = Instant::now();
+    let body = plain.get(&mut sender, Request::Level(LEVEL)).await?;
+    let body = http_body_util::Limited::new(body, HEADER_BYTES).collect().await;
+    let input = body.map_err(io::Error::other)?.to_bytes().into();
+    plain.idle.lock().push(sender);
+    let (stream, ours) = duplex(BLOCK_BYTES);
+    // It ends when the link drops its end.
+    tokio::spawn(
+        async move { plain.serve(ours).await.inspect_err(|why| tracing::debug!("{why}")) },
+    );
+    Ok(Dialled { stream, round_trip: began.elapsed(), input })
+}
+
+impl Plain {
+    async fn serve(self: Arc<Self>, mut link: DuplexStream) -> io::Result<()> {
+        let (mut input, mut has_hello) = (BytesMut::new(), false);
+        let (frames, mut unwritten) = mpsc::channel::<Bytes>(1);
+        // The asks that wait for a connection, and those that have one.
+        let (mut waiting, mut open) = (VecDeque::new(), Vec::<(u32, Ask, AbortHandle)>::new());
+        let (mut answers, mut alive) = (FuturesUnordered::new(), interval(ALIVE_EVERY));
+        loop {
+            tokio::select! {
+                read = link.read_buf(&mut input) => if read? == 0 { return Ok(()) },
+                Some(frame) = unwritten.recv() => link.write_all(&frame).await?,
+                _ = alive.tick(), if !open.is_empty() => link.write_all(&Header::ALIVE.encode()).await?,
+                Some((id, outcome)) = answers.next() => {
+                    open.retain(|(other, ..)| *other != id);
+                    Result::unwrap_or(outcome, Ok(()))?;
+                }
+            }
+            has_hello = has_hello || decode_hello(&mut input).map_err(io::Error::other)?.is_some();
+            while has_hello
+                && let Some(request) = Request::decode(&mut input).map_err(io::Error::other)?
+            {
+                match request {
+                    Request::Ask(id, ask) => waiting.push_back((id, ask)),
+                    Request::Cancel(id) => {
+                        waiting.retain(|(other, _)| *other != id);
+                        open.iter().filter(|it| it.0 == id).for_each(|(.., answer)| answer.abort());
+                    }
+                    Request::Level(_) | Request::Unknown(_) => {}
+                }
+            }
+            waiting.retain(|&(id, ask)| {
+                let is_run = |ask: &Ask| matches!(ask, Ask::Run { .. });
+                let alike = open.iter().filter(|(_, other, _)| is_run(other) == is_run(&ask));
+                let must_wait =
+                    alike.count() >= if is_run(&ask) { PLAIN_RUNS_MAX } else { PLAIN_RECORDS_MAX };
+                if !must_wait {
+                    let (answer, handle) = abortable(self.answer(Request::Ask(id, ask), &frames));
+                    answers.push(answer.map(move |outcome| (id, outcome)));
+                    open.push((id, ask, handle));
+                }
+                must_wait
+            });
+        }
+    }
+
+    /// Passes on the answer's frames. Data goes by whole segments, so that others can pass between.
+    async fn answer(&self, request: Request, frames: &mpsc::Sender<Bytes>) -> io::Result<()> {
+        let idle = std::iter::from_fn(|| self.idle.lock().pop()).find(|it| !it.is_closed());
+        let mut sender = match idle {
+            Some(sender) => sender,
+            None => self.connect().await?,
+        };
+        let (mut body, mut input) = (self.get(&mut sender, request).await?, BytesMut::new());
+        let mut header = None::<Header>;
+        while let Some(part) = body.frame().await {
+            input.extend_from_slice(
+                &part.map_err(io::Error::other)?.into_data().unwrap_or_default(),
+            );
+            while let Some(frame) = next_frame(&mut header, &mut input)? {
+                frames.send(frame).await.map_err(io::Error::other)?;
+            }
+        }
+        self.idle.lock().push(sender);
+        Ok(())
+    }
+
+    async fn connect(&self) -> io::Result<SendRequest<Empty<Bytes>>> {
+        let stream = match &self.proxy {
+            Some(proxy) => proxy.reach(self.dialler).await.map_err(|why| proxy.blame(why))?,
+            None => self.dialler.handshake(&self.target).await?.stream,
+        };
+        let handshake = dial::http().handshake(TokioIo::new(stream));
+        let (sender, connection) = handshake.await.map_err(io::Error::other)?;
+        // It ends when the sender and any response are dropped.
+        tokio::spawn(connection);
+        Ok(sender)
+    }
+
+    async fn get(
+        &self,
+        sender: &mut SendRequest<Empty<Bytes>>,
+        request: Request,
+    ) -> io::Result<Incoming> {
+        let origin = self.proxy.as_ref().map(|_| format!("http://{}", self.target));
+        let get = hyper::Request::get(origin.unwrap_or_default() + &request.to_path());
+        let get = get.header(HOST, &self.target);
+        let mut send = async |get: hyper::http::request::Builder| {
+            sender.ready().await.map_err(io::Error::other)?;
+            let get = get.body(Empty::new()).map_err(io::Error::other)?;
+            let response = sender.send_request(get).await.map_err(io::Error::other)?;
+            match response.status() {
+                StatusCode::OK => Ok(response.into_body()),
+                status => Err(dial::refused(status)),
+            }
+        };
+        match &self.proxy {
+            Some(proxy) => proxy.authorised(get, |get| send(get)).await,
+            None => send(get).await,
+        }
+    }
+}
+
+/// Takes a frame off `input`, or a data frame's whole segments. `header` is of what remains of it.
+fn next_frame(header: &mut Option<Header>, input: &mut BytesMut) -> io::Result<Option<Bytes>> {
+    if header.is_none()
+        && let Some(&bytes) = input.first_chunk()
+    {
+        *header = Some(Header::decode(bytes).map_err(io::Error::other)?);
+        input.advance(HEADER_BYTES);
+    }
+    let Some(rest) = header else { return Ok(None) };
+    let mut part = *rest;
+    if input.len() >= rest.length {
+        *header = None;
+    } else if rest.kind == Kind::Data && input.len() >= SEGMENT_BYTES {
+        (part.length, part.last) = (input.len() - input.len() % SEGMENT_BYTES, false);
+        rest.length -= part.length;
+    } else {
+        return Ok(None);
+    }
+    Ok(Some([&part.encode()[..], &input.split_to(part.length)].concat().into()))
+}
