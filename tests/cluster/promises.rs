@@ -92,6 +92,16 @@ fn the_simulated_registry_forks_when_it_counts_forgotten_replies() {
 
 #[cfg(feature = "planted-bugs")]
 #[test]
+fn the_simulated_registry_catches_a_local_bulletin_that_understates_its_age() {
+    for bug in ["never-ages", "age-from-reply"] {
+        let mut simulation = lab("sim --registry --seed 1000000 --runs 12");
+        let outcome = Outcome::of(simulation.env("RIDGELINE_LAB", bug));
+        assert!(outcome.json["failed"].to_string().contains("broke P"), "{bug}: {}", outcome.json);
+    }
+}
+
+#[cfg(feature = "planted-bugs")]
+#[test]
 fn the_simulated_origins_lose_a_name_when_they_free_shared_bytes() {
     let mut simulation = lab("sim --origins --seed 0 --runs 4");
     let outcome = Outcome::of(simulation.env("RIDGELINE_LAB", "free-shared-bytes"));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
-use ridgeline_proof::{ChannelRow, KeyId, Label, Member, Name, RowProof, Table, Time, codec};
+use ridgeline_proof::{ChannelRow, KeyId, Kind, Label, Member, Name, RowProof, Table, Time, codec};
 use ridgeline_wire::frame::CREDENTIAL_BYTES_MAX;
 use ridgeline_wire::{Ask, Span};
 
@@ -103,7 +103,7 @@ impl Client {
     pub async fn open(&self, name: &Name) -> Result<File, Error> {
         let effort = &mut Effort::new(&self.0);
         effort.want = Want::Record(Some(Stripe::of(&name.id(), 0)));
-        let mut file = File::find(effort, name, Time::ZERO).await?;
+        let mut file = self.find(effort, name).await?;
         file.permit(effort).await?;
         self.0.learn_edges().finish().await;
         Ok(file)
@@ -128,8 +128,20 @@ impl Client {
             let link = effort.link().await?;
             effort.early = ask.map(|ask| (ask, link.ask(ask)));
         }
-        let file = File::find(effort, name, Time::ZERO).await?;
+        let file = self.find(effort, name).await?;
         Reader::whole(file, early, effort).await
+    }
+
+    /// A release is never opened on a local bulletin, which may be from before its retire.
+    async fn find(&self, effort: &mut Effort<'_>, name: &Name) -> Result<File, Error> {
+        let held = self.0.bulletins.latest(Time::ZERO).filter(|bulletin| !bulletin.is_local());
+        let file = File::find(effort, name, Time::ZERO).await?;
+        let latest = self.0.bulletins.latest(Time::ZERO);
+        let was_full = held.zip(latest).is_some_and(|(held, latest)| Arc::ptr_eq(&held, &latest));
+        if file.binding().kind == Kind::File || was_full {
+            return Ok(file);
+        }
+        File::find(effort, name, effort.called).await
     }
 
     /// The release that a channel points to, as of some moment after the call began.

@@ -32,8 +32,17 @@ pub struct Record {
     revoked: Vec<(KeyId, Time)>,
     /// Whether each name is live. One with a change that was never answered is left out.
     names: BTreeMap<Name, bool>,
-    /// The state in each bulletin, and when that arrived.
+    /// When each state was first applied. From then on it may have been acknowledged.
     sequences: Vec<(u64, Time)>,
+}
+
+impl Record {
+    /// Takes note of the latest state that any replica has applied.
+    pub fn reach(&mut self, sequence: u64) {
+        if self.sequences.last().is_none_or(|&(last, _)| last < sequence) {
+            self.sequences.push((sequence, Time::now()));
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -171,12 +180,11 @@ impl Clients {
         let tables = Tables::default().apply(round.changes, &bulletin.tables)?;
         let mut record = self.record.lock();
         record.operations.add(if confirmed.is_local() { "local round" } else { "round" }, 1);
-        record.sequences.push((bulletin.sequence, Time::now()));
         if record.revoked.iter().any(|&(key, at)| at < drawn && !tables.is_revoked(key)) {
             record.violation = Some("broke P4: a bulletin lacks an earlier revocation".into());
         } else if record.sequences.iter().any(|&(seen, at)| at < drawn && bulletin.sequence < seen)
         {
-            record.violation = Some("broke P6: a bulletin is older than an earlier one".into());
+            record.violation = Some("broke P6: a bulletin is older than it claims".into());
         }
         Ok(link)
     }

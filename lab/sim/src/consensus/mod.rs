@@ -150,6 +150,11 @@ impl<'a> World<'a> {
             self.inspect(at)?;
         }
         self.switch_to(self.hosts.len());
+        self.states
+            .keys()
+            .last()
+            .into_iter()
+            .for_each(|&last| self.clients.record.lock().reach(last));
         hosts::run_for(&self.users, TICK);
         self.now += TICK;
         self.wires.borrow_mut().carry(self.now);

@@ -38,16 +38,19 @@ async fn a_channel_is_read_as_of_the_call() {
 }
 
 #[tokio::test]
-async fn a_local_bulletin_opens_a_file_but_settles_no_channel_and_no_denial() {
+async fn a_local_bulletin_opens_a_file_but_settles_no_channel_release_or_denial() {
     let overlay = Overlay::default();
     let (edge, (file, bytes)) = (TestEdge::start(&overlay, "a"), overlay.publish("/studio/f", 100));
     overlay.point("/studio/stable", "/studio/f");
+    let release = overlay.publish_release("/studio/1");
+    client(&[&edge]).open(&release).await.unwrap();
     edge.behave(|overlay, ask| match *ask {
         Ask::Bulletin { nonce } => honestly(overlay, &Ask::LocalBulletin { nonce }),
         _ => honestly(overlay, ask),
     });
     assert_eq!(fetch(&client(&[&edge]), &file).await.unwrap(), bytes);
     assert!(impatient(&[&edge]).channel(&name("/studio/stable")).await.is_err());
+    assert!(impatient(&[&edge]).open(&release).await.is_err());
     let missing = fetch(&impatient(&[&edge]), &name("/studio/missing")).await;
     assert!(!matches!(missing, Ok(_) | Err(Error::NotFound(_))));
 }

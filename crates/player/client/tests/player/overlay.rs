@@ -10,8 +10,8 @@ use ridgeline_proof::catalogue::{self, Entry, EntryProof, Head};
 use ridgeline_proof::merkle::Tree;
 use ridgeline_proof::testing::{TestFile, TestKey, attest, content, made_local, name, operator};
 use ridgeline_proof::{
-    Attestation, Bulletin, ChannelRow, Hash, KeyRow, Member, Name, NameId, Revocation, Tables,
-    codec,
+    Attestation, Binding, Bulletin, ChannelRow, Hash, KeyRow, Kind, Member, Name, NameId,
+    Revocation, Tables, codec,
 };
 use ridgeline_wire::{Ask, BINDING_PAGE_BYTES, MEMBERS_PER_PAGE, Refusal};
 
@@ -62,6 +62,16 @@ impl Overlay {
         let signed = key.sign_file(text, bytes);
         state.log.push(codec::encode(&Entry::Bind((*signed.file).clone())).into());
         state.files.insert(signed.file.name_id(), (state.log.len() - 1, signed));
+    }
+
+    /// Binds a name as a release, which can be opened but not read.
+    pub fn publish_release(&self, text: &str) -> Name {
+        let (name, _) = self.publish(text, 1);
+        let state = &mut *self.0.lock();
+        let (position, signed) = &state.files[&name.id()];
+        let binding = Binding { kind: Kind::Release, ..(*signed.file).clone() };
+        state.log[*position] = codec::encode(&Entry::Bind(binding)).into();
+        name
     }
 
     pub fn retire(&self, name: &Name) {
