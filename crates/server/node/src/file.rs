@@ -1,5 +1,6 @@
 //! A node's TOML file.
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -7,6 +8,9 @@ use ridgeline_config::{ConfigError, NodeSection, file, read_secret};
 use ridgeline_control::{Credential, Identity};
 use ridgeline_proof::{Member, Role, Signed};
 use serde::Deserialize;
+use serde::de::IgnoredAny;
+
+use crate::host::Host;
 
 /// Only `[node]` is required. A role ignores the sections that it has no use for, so that one
 /// template can serve every host.
@@ -24,12 +28,25 @@ pub struct NodeFile {
     pub(crate) filter: ridgeline_filter::Settings,
     #[serde(default)]
     pub(crate) origin: ridgeline_origin::Settings,
+    #[serde(skip)]
+    chosen: Chosen,
 }
+
+/// The settings whose defaults come from the host, where the file has them.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default)]
+struct Chosen {
+    relay: Keys,
+    udp: Keys,
+}
+
+type Keys = HashMap<String, IgnoredAny>;
 
 impl NodeFile {
     /// Reads a file. Relative paths in it are taken from its folder.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let mut loaded: Self = file::read_toml(path)?;
+        loaded.chosen = file::read_toml(path)?;
         let Self { node, http, udp, .. } = &mut loaded;
         let own = [&mut node.key, &mut node.credential, &mut node.seeds, &mut node.data_dir];
         let https = http.certificate.iter_mut().chain(&mut http.private_key);
@@ -37,6 +54,34 @@ impl NodeFile {
             *named = file::beside(path, named);
         }
         Ok(loaded)
+    }
+
+    /// Fits what the file leaves out to `host`, and logs the result.
+    pub(crate) fn fitted_to(&self, host: &Host, member: &Member) -> Self {
+        let (role, is_local) = (member.role, member.addresses.control.ip().is_loopback());
+        let mut fitted = self.clone();
+        let Self { relay, udp, chosen, .. } = &mut fitted;
+        if !chosen.relay.contains_key("memory_mib") {
+            relay.memory_mib = host.memory_mib(role);
+        }
+        if !chosen.relay.contains_key("disk_mib") {
+            relay.disk_mib = host.disk_mib();
+        }
+        if !chosen.udp.contains_key("threads") {
+            udp.threads = host.workers();
+        }
+        udp.uplink_mbit = udp.uplink_mbit.or(host.uplink_mbit.filter(|_| !is_local));
+        tracing::info!(
+            udp.threads,
+            relay.memory_mib,
+            relay.disk_mib = (role != Role::Origin).then_some(relay.disk_mib),
+            udp.uplink_mbit = udp.uplink_mbit.map(u32::from),
+            "on {} cores, {} MiB of memory and {} MiB of disk:",
+            host.cores,
+            host.memory_bytes >> 20,
+            host.disk_bytes >> 20,
+        );
+        fitted
     }
 
     /// Reads all that the file names as a start would, and returns the node's record.

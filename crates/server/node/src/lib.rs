@@ -12,6 +12,7 @@
 
 mod data_dir;
 mod file;
+mod host;
 mod limits;
 mod links;
 mod server;
@@ -33,6 +34,7 @@ use ridgeline_registry::Replica;
 
 use crate::data_dir::DataDir;
 pub use crate::file::NodeFile;
+use crate::host::Host;
 use crate::limits::{FAILURE_POLL, RELOAD_EVERY};
 use crate::server::Server;
 
@@ -96,7 +98,10 @@ pub fn run(
             let settings = ridgeline_registry::Settings { members, permit };
             Arc::new(Replica::start(identity, &file.node.data_dir, settings, &mut metrics)?)
         }
-        _ => Arc::new(Server::start(identity, &member, file, filter.clone(), &mut metrics)?),
+        _ => {
+            let file = file.fitted_to(&Host::probe(&file.node.data_dir), &member);
+            Arc::new(Server::start(identity, &member, &file, filter.clone(), &mut metrics)?)
+        }
     };
     tracing::info!(
         "{} has started, with its admin endpoint on {}",

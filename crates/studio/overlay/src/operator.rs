@@ -179,12 +179,14 @@ impl Operator {
         }
     }
 
-    /// Lays TOML over a node's file: tables are merged, and other values replaced.
-    pub fn configure(&self, id: &Label, settings: &str) -> Result<()> {
+    /// Lays a node's file over the TOML of `defaults`, and that of `settings` over both: tables are
+    /// merged, and other values replaced.
+    pub fn configure(&self, id: &Label, defaults: &str, settings: &str) -> Result<()> {
+        let parse = |text: &str| text.parse().with_context(|| format!("bad settings for {id}"));
         let path = self.node_file(id);
-        let before: Table = file::read_toml(&path)?;
-        let mut after = before.clone();
-        merge(&mut after, settings.parse().with_context(|| format!("bad settings for {id}"))?);
+        let (before, mut after): (Table, Table) = (file::read_toml(&path)?, parse(defaults)?);
+        merge(&mut after, before.clone());
+        merge(&mut after, parse(settings)?);
         if after != before {
             file::write_toml(&path, &format!("The settings of {id}."), &after, Access::Shared)?;
         }

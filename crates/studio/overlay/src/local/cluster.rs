@@ -22,6 +22,9 @@ use crate::Operator;
 
 const POLL: Duration = Duration::from_millis(20);
 
+/// The nodes share one machine, so none may size its caches as if it were alone there.
+const SMALL_CACHES: &str = "relay = { memory_mib = 1024, disk_mib = 4096 }";
+
 /// How long nodes get to end by themselves before they are killed.
 const STOP_TIME_MAX: Duration = Duration::from_secs(5);
 
@@ -199,7 +202,7 @@ impl Cluster {
         let binary = tweaks.rev().find_map(|tweak| tweak.binary.as_ref());
         let binary = text(binary.unwrap_or(&self.plan.binary))?;
         let command = vec![binary, "node".to_owned(), text(&file)?];
-        self.operator.configure(&id, &self.plan.settings_for(role))?;
+        self.operator.configure(&id, SMALL_CACHES, &self.plan.settings_for(role))?;
         let index = self.processes.len();
         self.processes.push(Process {
             command: command.clone(),
@@ -236,7 +239,7 @@ impl Cluster {
         if !tweak.cpus.is_empty() {
             process.cpus.clone_from(&tweak.cpus);
         }
-        self.operator.configure(&self.listed.nodes[index].id, &tweak.settings)
+        self.operator.configure(&self.listed.nodes[index].id, "", &tweak.settings)
     }
 
     fn index(&self, id: &str) -> Result<usize> {
