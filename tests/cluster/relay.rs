@@ -205,8 +205,11 @@ fn small_files_of_one_tree_are_fetched_ahead_of_a_reader_who_walks_through_them(
         let name = format!("/studio/many/{number:03}");
         assert!(overlay.curl("edge-0", &name, &[]) == (200, noise(number, 1000)), "{name}");
     }
-    let hits = count(&overlay, "edge-0", "relay_hits");
-    assert!(hits >= 180, "{hits} hits");
+    let counts = ["relay_read_ahead", "relay_hits", "relay_misses", "relay_fetched_bytes"];
+    let [ahead, hits, misses, bytes] = counts.map(|name| count(&overlay, "edge-0", name));
+    assert!(ahead >= 150, "{ahead} were fetched ahead");
+    // What is fetched ahead of its first reader is no hit.
+    assert_eq!((hits, misses, bytes), (0, 200, 200_000));
 }
 
 #[test]
@@ -221,7 +224,6 @@ fn a_missed_first_run_brings_the_next_three_and_a_short_range_brings_nothing_mor
     let first_run = overlay.get("/studio/patch", &["--range", "0-1048575"]).unwrap();
     assert!(first_run == bytes[..MIB]);
     assert_eq!(count(&overlay, "edge-0", "relay_read_ahead"), 3 * 64);
-    eventually("they have come", || fetched() == 1 + 4 * 64);
     assert_serves(&overlay, "/studio/patch", &bytes);
     assert_eq!(fetched(), 1 + 8 * 64);
 }

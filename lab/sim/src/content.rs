@@ -196,7 +196,7 @@ impl Content {
             None if indexes.is_empty() => {
                 wish._own.insert(Run::for_proof(wish.file.clone(), number)).clone()
             }
-            None => self.cache.get_or_add(now, &wish.file, number)?,
+            None => self.cache.get_or_add(now, &wish.file, wish.file.run_indexes(number))?,
         };
         wish.run = Arc::downgrade(&run);
         if let Some(given) = Given::of(&run, indexes.clone()) {

@@ -25,6 +25,11 @@ impl CachedFile {
         &self.file
     }
 
+    /// Whether it has no disk to wait for.
+    pub fn is_in_memory(&self) -> bool {
+        self.in_memory
+    }
+
     /// Fills `into` from `offset`, normally with one system call.
     ///
     /// Without `wait`, it fails with [`ErrorKind::WouldBlock`] if a byte is not in the page cache,

@@ -8,8 +8,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use ridgeline_proof::Time;
-use ridgeline_proof::limits::RUN_BYTES;
-use ridgeline_relay::{Directory, Filling, Listed, Payload, Reading};
+use ridgeline_relay::{Directory, Listed, Payload};
 use ridgeline_wire::frame::{ALIVE_EVERY, IN_LINE_FOR};
 use ridgeline_wire::{Refusal, Span};
 use tokio::net::TcpStream;
@@ -18,6 +17,7 @@ use crate::asker::Asker;
 use crate::frontend::{Protocol, Shared};
 use crate::limits::{ESTABLISHED_AFTER_BYTES, FIRST_ANSWER_WITHIN, QUIET_MAX, REQUEST_BYTES};
 use crate::metrics::{Cut, PortMetrics};
+use crate::readings::Intake;
 use crate::scheduler::{Cost, Progress};
 use crate::sender::Sender;
 use crate::worker::Local;
@@ -27,6 +27,7 @@ pub(crate) struct Connection {
     pub peer: IpAddr,
     pub asker: Asker,
     pub sender: Sender,
+    pub intake: Intake,
     /// It has asked for content, and waits for a turn or for the relay to get it.
     pub kept_waiting: Cell<bool>,
     /// It speaks plain HTTP, whose clients cannot resume elsewhere.
@@ -59,6 +60,7 @@ impl Connection {
             peer,
             asker: Asker::new(local.clone(), now, peer),
             sender: Sender::new(local.clone(), stream, protocol, now),
+            intake: Intake::new(local.reader.clone()),
             kept_waiting: false.into(),
             is_http: (!matches!(protocol, Protocol::Asks)).into(),
             has_asked: false.into(),
@@ -106,7 +108,8 @@ impl Connection {
             self.asker.spend(REQUEST_BYTES);
         }
         let (now, sent_bytes) = (Time::now(), self.written() - written);
-        self.asker.charge(now, Cost { time: now - started, sent_bytes, fetched_bytes: 0 });
+        let fetched_bytes = self.intake.take_missed_bytes();
+        self.asker.charge(now, Cost { time: now - started, sent_bytes, fetched_bytes });
         polled
     }
 
@@ -132,22 +135,6 @@ impl Connection {
             return Err(Refusal::Busy);
         }
         Ok(())
-    }
-
-    /// The bytes that it may have open ahead of what it has been sent.
-    pub fn read_ahead_max(&self) -> usize {
-        if self.asker.is_debtor() { RUN_BYTES } else { usize::MAX }
-    }
-
-    /// Starts reading part of a file for the peer.
-    pub fn read(&self, now: Time, listed: &Listed, span: Span) -> Result<Reading, Refusal> {
-        let filling = if self.asker.is_debtor() { Filling::ByThePiece } else { Filling::Whole };
-        let reading = self.local.reader.read(now, listed, span, filling)?;
-        if !reading.was_hit() {
-            let fetched_bytes = reading.bytes_left() as u64;
-            self.asker.charge(now, Cost { fetched_bytes, ..Cost::default() });
-        }
-        Ok(reading)
     }
 
     /// Records that `bytes` of `payload` are about to be handed to this connection.

@@ -169,7 +169,7 @@ impl Frontend {
         for (number, handed) in handed.into_iter().enumerate() {
             let runtime = tokio::runtime::Builder::new_current_thread()
                 .thread_name("read")
-                .max_blocking_threads(crate::limits::READERS_PER_WORKER)
+                .max_blocking_threads(ridgeline_relay::limits::READERS_PER_WORKER)
                 .enable_all()
                 .build()?;
             let own = listeners.iter().map(|(listener, protocol)| {

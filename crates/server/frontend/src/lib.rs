@@ -17,7 +17,7 @@ mod frontend;
 mod http;
 pub mod limits;
 mod metrics;
-mod read_ahead;
+mod readings;
 pub mod scheduler;
 mod sender;
 mod session;

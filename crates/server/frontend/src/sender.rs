@@ -14,16 +14,19 @@ use std::task::{Context, Poll, ready};
 use ridgeline_proof::{KeyId, Role, Time};
 use ridgeline_relay::Payload;
 use ridgeline_tcp::unacknowledged;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::connection::Connection;
 use crate::frontend::Protocol;
-use crate::limits::{OFFERED_MAX, SPLICE_BYTES_MIN, UNSENT_BYTES_MAX};
+use crate::limits::{OFFERED_MAX, SPLICE_BYTES_MIN, UNSENT_BYTES_MAX, UNSENT_BYTES_MAX_NEW};
 use crate::metrics::Cut;
 use crate::socket::{fit_to_path, widen_window};
 use crate::worker::Local;
+
+const AT_ONCE: Timespec = Timespec { tv_sec: 0, tv_nsec: 0 };
 
 /// Bytes under one key that may not have reached the peer.
 struct Hold {
@@ -37,6 +40,7 @@ pub(crate) struct Sender {
     /// Whether its round trip was known when it opened. After a SYN cookie it is not.
     fits_path: bool,
     stream: RefCell<TcpStream>,
+    unsent_max: Cell<u32>,
     last_write: Cell<Time>,
     written: Cell<u64>,
     holds: RefCell<Vec<Hold>>,
@@ -53,6 +57,7 @@ impl Sender {
         Self {
             fits_path: fit_to_path(&stream, local.shared.relay.member().role == Role::Edge),
             stream: stream.into(),
+            unsent_max: UNSENT_BYTES_MAX_NEW.into(),
             last_write: now.into(),
             written: Cell::new(0),
             holds: RefCell::default(),
@@ -102,7 +107,22 @@ impl Sender {
 
     /// Sets the bytes that the kernel holds unsent before writes wait.
     pub fn limit_unsent(&self, bytes: u32) -> io::Result<()> {
+        self.unsent_max.set(bytes);
         SockRef::from(&*self.stream.borrow()).set_tcp_notsent_lowat(bytes)
+    }
+
+    /// Ready once the kernel has less than half of that left, with the bytes that it then takes.
+    pub fn poll_room(&self, cx: &mut Context) -> Poll<usize> {
+        let stream = self.stream.borrow();
+        // Asking the kernel also has it report the next room. A socket that has failed is ready.
+        let has_room = || match poll(&mut [PollFd::new(&*stream, PollFlags::OUT)], Some(&AT_ONCE)) {
+            Ok(0) => Err(io::ErrorKind::WouldBlock.into()),
+            _ => Ok(()),
+        };
+        while ready!(stream.poll_write_ready(cx)).is_ok()
+            && stream.try_io(Interest::WRITABLE, has_room).is_err()
+        {}
+        Poll::Ready(self.unsent_max.get() as usize / 2)
     }
 
     /// The bytes that the peer has acknowledged.

@@ -12,12 +12,13 @@
 //! | `directory` | the name's binding, or a refusal for a false name or a revoked key |
 //! | `memory` | the run, whole or still being filled for someone else |
 //! | `roots` | the tree's verified root, for one rationed signature check |
-//! | `store`, `disk` | the run from the disk cache or the origin's store |
+//! | `disk_reads`, `store`, `disk` | the run from the disk cache or the origin's store |
 //! | [`fetch`], `link` | the run from a parent |
 
 mod credential;
 mod directory;
 mod disk;
+mod disk_reads;
 pub mod fetch;
 mod id;
 pub mod limits;
@@ -26,7 +27,9 @@ mod memory;
 mod metrics;
 mod neighbours;
 mod prewarm;
+mod reader;
 mod reading;
+mod recent;
 mod relay;
 mod roots;
 mod settings;
@@ -41,7 +44,8 @@ pub use directory::{Directory, Lag, Listed, Lookup};
 pub use disk::Header as DiskRecord;
 pub use memory::{Cache, Claim, Payload, Run, Wait};
 pub use metrics::{HotCounter, Metrics};
-pub use reading::{Filling, Reading};
+pub use reader::{Allowance, Reader};
+pub use reading::Reading;
 pub use relay::{Parts, Relay};
 pub use roots::{Roots, RunRoots, Unverified};
 pub use settings::Settings;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ridgeline_proof::Role;
-use ridgeline_proof::limits::LEASE;
+use ridgeline_proof::limits::{LEASE, RUN_BYTES};
 use ridgeline_wire::frame::ALIVE_EVERY;
 
 /// The unit in which memory is taken and evicted: one huge page, or two whole runs.
@@ -28,8 +28,11 @@ pub const LARGE_BYTES_MIN: usize = 64 << 10;
 /// New runs may take one part in this many of a cache that is full of popular ones.
 pub const PROBATION_PARTS: usize = 10;
 
-/// The reads that a run is credited with. Each buys it one more pass through the main queue.
-pub const HITS_MAX: u8 = 3;
+/// The reads that are counted for one run. Past it, readers no longer write to its counter.
+pub const READS_MAX: u8 = 15;
+
+/// All counts are halved each time that this many times the cache's size has come in.
+pub const AGE_TURNOVERS: usize = 8;
 
 /// Blocks that are touched ahead of need, and never more than a quarter of those in use.
 pub const RESERVE_BLOCKS_MAX: usize = 32;
@@ -47,17 +50,41 @@ pub const DEAR_TOUCH: Duration = Duration::from_micros(500);
 /// The oldest blocks that are then looked at, for one whose content is on disk.
 pub const EARLY_EVICTION_TRIES: usize = 32;
 
-/// If there is none, such content takes new memory for one part in this many of the time.
-pub const GROWTH_TIME_PARTS: u32 = 12;
+/// What is read ahead of all readers together takes one part in this many of the cache.
+pub const READ_AHEAD_PARTS: usize = 8;
 
-/// How long a run that has just arrived is kept for a reader who has yet to take it.
-pub const KEEP_FOR_READER: Duration = Duration::from_secs(2);
+/// The time by which a reader is read ahead of while memory is plentiful: several trips to an origin.
+pub const READ_AHEAD_TIME_MAX: Duration = Duration::from_secs(1);
 
-/// The same for a reader whose run is filled by the piece.
-pub const KEEP_BRIEFLY: Duration = Duration::from_millis(20);
+/// The most that is read ahead of a player: 2.5 Gbit/s at 100 ms from the origin.
+pub const READ_AHEAD_BYTES_MAX: usize = 32 << 20;
 
-/// Its first piece.
-pub const FIRST_PIECE_SEGMENTS: u32 = 2;
+/// Less than this is not read ahead, since the reader's socket holds as much.
+pub const READ_AHEAD_BYTES_MIN: usize = 256 << 10;
+
+/// No more is read ahead than this many times what the reader has lately taken.
+pub const READ_AHEAD_GROWTH: f64 = 4.0;
+
+/// What may be read ahead of a new reader on trust.
+pub const TRUSTED_BYTES: usize = OPENING_RUNS as usize * RUN_BYTES;
+
+/// A reader that has taken nothing for this long, as between two parts of a video, is new again.
+pub const NEW_AGAIN_AFTER: Duration = Duration::from_secs(5);
+
+/// A miss may be what its reader takes in this time, however short memory is.
+pub const PIECE_TIME: Duration = Duration::from_millis(100);
+
+/// The least that is read of a longer range at once.
+pub const PIECE_SEGMENTS_MIN: usize = 2;
+
+/// What is read at once for a reader whose piece was evicted before it had taken all of it.
+pub const REFILL_SEGMENTS: u32 = 8;
+
+/// A piece that has arrived is kept for its reader for this many times the time of the read-ahead.
+pub const KEEP_TIMES: u32 = 3;
+
+/// A worker whose readers have waited for memory without a break for this long is overloaded.
+pub const MEMORY_WAIT_MAX: Duration = Duration::from_millis(250);
 
 /// How long to wait before looking again for memory, when all of it is in use.
 pub const FULL_PAUSE: Duration = Duration::from_millis(1);
@@ -177,7 +204,13 @@ pub const READ_SEGMENTS: u32 = 16;
 /// How long the disk cache may deliver nothing to anyone before parents are asked instead.
 pub const DISK_PATIENCE: Duration = Duration::from_millis(200);
 
-/// How long it is then passed over.
+/// How long a read of the disk cache may wait for a thread. Past it, a parent is asked instead.
+pub const DISK_QUEUE_PATIENCE: Duration = Duration::from_millis(400);
+
+/// Threads that wait for the disk on one worker's behalf. They exist only while it has such reads.
+pub const READERS_PER_WORKER: usize = 16;
+
+/// How long a disk cache that hung is still passed over once it has answered.
 pub const DISK_PASSED_OVER: Duration = Duration::from_secs(2);
 
 /// Payloads that wait for the disk cache's writer, and never more than a quarter of the memory cache.

@@ -13,10 +13,14 @@ pub type HotCounter = Counter<u64, Spread>;
 metrics! {
     /// The relay's counters and gauges.
     pub struct Metrics {
-        /// Segments asked for that were in memory.
+        /// Segments delivered that were not fetched for their reader.
         hits: HotCounter,
-        /// Real segments asked for that were not.
+        /// Segments delivered to the first reader after a fetch, ahead of it or not.
         misses: HotCounter,
+        /// Bytes of verified content from parents, delivered or not.
+        fetched_bytes: HotCounter,
+        /// Misses that found all of the memory cache in use.
+        memory_waits: Counter,
         /// Reads of the catalogue on disk.
         lookups: Counter,
         /// Stretches of runs that had to be read from the disk or fetched.

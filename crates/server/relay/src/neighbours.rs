@@ -1,7 +1,8 @@
 //! Fetching what a reader has yet to ask for: the small files that follow in a tree that it walks
 //! through, and the runs that follow a large file's first.
 
-use std::rc::Rc;
+use std::ops::Range;
+use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,7 +13,7 @@ use ridgeline_proof::{BoundFile, Role, Time, lab};
 use ridgeline_wire::Span;
 
 use crate::limits::{NEIGHBOURS, OPENING_RUNS, WALKS_TRACKED};
-use crate::{Listed, Reading, Worker};
+use crate::{Listed, Reader, Reading, Worker};
 
 /// Catalogue positions that were read lately, and groups of them that were fetched ahead. A new one
 /// overwrites whichever has its slot.
@@ -47,37 +48,21 @@ impl Worker {
         self.relay.me.role == Role::Edge && !self.is_overloaded() && !lab::switch("no-read-ahead")
     }
 
-    /// Starts on `span` before anyone has asked for it, unless it is here.
-    fn guess(self: &Rc<Self>, now: Time, file: &Arc<BoundFile>, span: Span) -> Option<Reading> {
-        let reading = self.prefetch(now, file, span).ok().filter(|reading| !reading.was_hit())?;
+    /// Starts on `span` before `reader` has asked for it, unless it is here.
+    fn guess(
+        self: &Rc<Self>,
+        now: Time,
+        reader: &Weak<Reader>,
+        file: &Arc<BoundFile>,
+        span: Span,
+    ) -> Option<Reading> {
+        let reading =
+            self.begin(now, reader.clone(), file, span).ok().filter(|it| !it.was_hit())?;
         self.relay.metrics.read_ahead.inc_by(reading.bytes_left().div_ceil(SEGMENT_BYTES) as u64);
         Some(reading)
     }
 
-    /// Follows a miss of `span`. A new client asks for one run until it has proved the file's length,
-    /// so without this the next runs would cost a second trip to the origin.
-    pub(crate) fn fetch_opening(self: &Rc<Self>, now: Time, file: &Arc<BoundFile>, span: Span) {
-        if span.indexes() == (0..RUN_SEGMENTS) && file.runs() > 1 && self.may_guess() {
-            let next = Span::cover(RUN_SEGMENTS..file.segments().min(OPENING_RUNS * RUN_SEGMENTS));
-            let readings = next.filter_map(|span| self.guess(now, file, span));
-            tokio::task::spawn_local(join_all(readings.map(Reading::arrived)));
-        }
-    }
-
-    pub(crate) fn fetch_neighbours(self: &Rc<Self>, listed: &Listed) {
-        let walks = &self.relay.walks;
-        if listed.file.runs() > 1 || !walks.continues(listed.position) || !self.may_guess() {
-            return;
-        }
-        // The next group too, so that it is here before the reader reaches it.
-        for group in [0, 1].map(|ahead| listed.position / NEIGHBOURS + ahead) {
-            if slot(&walks.fetched, group).swap(group, Relaxed) != group {
-                tokio::task::spawn_local(self.clone().fetch_group(listed.clone(), group));
-            }
-        }
-    }
-
-    async fn fetch_group(self: Rc<Self>, after: Listed, group: u64) {
+    async fn fetch_group(self: Rc<Self>, reader: Weak<Reader>, after: Listed, group: u64) {
         let positions = (group * NEIGHBOURS).max(after.position + 1)..(group + 1) * NEIGHBOURS;
         let files = self.relay.directory.files_at(positions).await.unwrap_or_default();
         let (tree, mut bytes) = (after.file.trees.last().map(|tree| tree.root), 0);
@@ -86,7 +71,46 @@ impl Worker {
             Some(file.trees[0].root) == tree && bytes <= RUN_BYTES as u64
         });
         let (now, whole) = (Time::now(), Span::starting(0..RUN_SEGMENTS));
-        let readings = together.filter_map(|file| self.guess(now, file, whole));
+        let readings = together.filter_map(|file| self.guess(now, &reader, file, whole));
         join_all(readings.map(Reading::arrived)).await;
+    }
+}
+
+impl Reader {
+    /// Follows a miss of `indexes`. A new client asks for one run until it has proved the file's
+    /// length, so without this the next runs would cost a second trip to the origin.
+    pub(crate) fn fetch_opening(
+        self: &Rc<Self>,
+        now: Time,
+        file: &Arc<BoundFile>,
+        indexes: &Range<u32>,
+    ) {
+        let (worker, reader) = (&self.worker, Rc::downgrade(self));
+        if *indexes == (0..RUN_SEGMENTS)
+            && file.runs() > 1
+            && worker.may_guess()
+            && self.allowance(now).ahead >= OPENING_RUNS as usize * RUN_BYTES
+        {
+            let next = Span::cover(RUN_SEGMENTS..file.segments().min(OPENING_RUNS * RUN_SEGMENTS));
+            let readings: Vec<_> =
+                next.filter_map(|span| worker.guess(now, &reader, file, span)).collect();
+            if self.allowance(now).is_on_trust {
+                self.note_trusted(now, readings.iter().map(Reading::bytes_left).sum());
+            }
+            self.guess(join_all(readings.into_iter().map(Reading::arrived)));
+        }
+    }
+
+    pub(crate) fn fetch_neighbours(self: &Rc<Self>, listed: &Listed) {
+        let (worker, walks) = (&self.worker, &self.worker.relay.walks);
+        if listed.file.runs() > 1 || !walks.continues(listed.position) || !worker.may_guess() {
+            return;
+        }
+        // The next group too, so that it is here before the reader reaches it.
+        for group in [0, 1].map(|ahead| listed.position / NEIGHBOURS + ahead) {
+            if slot(&walks.fetched, group).swap(group, Relaxed) != group {
+                self.guess(worker.clone().fetch_group(Rc::downgrade(self), listed.clone(), group));
+            }
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! Fetching what has just been published under chosen names, before players ask for it.
 
 use std::collections::VecDeque;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::sync::OnceLock;
 
 use futures_util::StreamExt;
@@ -98,7 +98,7 @@ impl Worker {
         let warm = |(file, span): (_, Span)| async move {
             let waits = span.indexes().map(|_| prewarm.rate.lock().reserve(Time::now()));
             sleep(waits.max().unwrap_or_default()).await;
-            let Ok(reading) = this.prefetch(Time::now(), &file, span) else { return };
+            let Ok(reading) = this.begin(Time::now(), Weak::new(), &file, span) else { return };
             if reading.arrived().await.is_ok() {
                 this.relay.metrics.prewarmed.inc_by(span.indexes().len() as u64);
             }

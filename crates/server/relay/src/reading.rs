@@ -6,18 +6,20 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use ridgeline_proof::limits::RUN_SEGMENTS;
+use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
 use ridgeline_proof::{BoundFile, Time, payload_bytes};
 use ridgeline_wire::{Refusal, Span};
 
-use crate::limits::FIRST_PIECE_SEGMENTS;
+use crate::limits::{PIECE_SEGMENTS_MIN, REFILL_SEGMENTS};
 use crate::worker::Queued;
-use crate::{Listed, Payload, Run, Wait, Worker};
+use crate::{Listed, Payload, Reader, Run, Wait, Worker};
 
 /// One asker's place in a run. Dropping it withdraws the wish, and ends a fetch that nobody else
 /// waits for. It must always be polled by the same task.
 pub struct Reading {
     worker: Rc<Worker>,
+    /// Who pays for it. A guess must not keep its reader alive.
+    reader: std::rc::Weak<Reader>,
     file: Arc<BoundFile>,
     number: u32,
     rest: Range<u32>,
@@ -29,62 +31,92 @@ pub struct Reading {
     listed: Option<u64>,
     queued: Option<Rc<Queued>>,
     was_hit: bool,
-    /// Where it began, if it is filled [by the piece](Filling::ByThePiece).
-    pieces_from: Option<u32>,
+    /// The most that it makes room for at once.
+    piece_segments: u32,
 }
 
-/// How much a miss fetches before its reader has taken any of it.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Filling {
-    /// All that was asked for.
-    Whole,
-    /// For a reader who may never take it: a little, and then as much again as it has taken.
-    ByThePiece,
-}
+impl Reader {
+    /// Starts reading the front of `span`, if that is in memory or on its way there. The reading
+    /// ends where that piece does.
+    pub fn read_here(self: &Rc<Self>, now: Time, listed: &Listed, span: Span) -> Option<Reading> {
+        let Range { start, end } = span.indexes();
+        let run = self.worker.relay.cache.get(&listed.file, start).filter(|_| start < end)?;
+        let span = Span::starting(start..end.min(run.room().end));
+        let mut reading = Reading::new(&self.worker, Rc::downgrade(self), &listed.file, span);
+        reading.enter(now, &run);
+        Some(self.note_begun(now, listed, reading))
+    }
 
-impl Worker {
-    /// Starts reading `span` of a file, and fetching what of it is not here.
+    /// Starts reading about `bytes` at the front of `span`, from the disk or a parent. Pieces end at
+    /// multiples of their size, so that different readers' pieces line up.
     pub fn read(
         self: &Rc<Self>,
         now: Time,
         listed: &Listed,
         span: Span,
-        filling: Filling,
+        bytes: usize,
     ) -> Result<Reading, Refusal> {
-        let reading = self.begin(now, &listed.file, span, filling)?;
-        let (metrics, segments) = (&self.relay.metrics, reading.rest.len() as u64);
-        let run = reading.run.upgrade();
-        let again = run.as_ref().is_some_and(|run| run.note_read(&reading.rest));
-        if reading.was_hit { &metrics.hits } else { &metrics.misses }.inc_by(segments);
-        if !reading.was_hit && filling == Filling::Whole {
-            self.fetch_opening(now, &listed.file, span);
+        let Range { start, end } = span.indexes();
+        let most = (bytes / SEGMENT_BYTES).clamp(PIECE_SEGMENTS_MIN, RUN_SEGMENTS as usize);
+        let piece = 1 << most.ilog2();
+        let end = if end - start > piece { (start + 1).next_multiple_of(piece) } else { end };
+        let span = Span::starting(start..end);
+        let mut reading = self.worker.begin(now, Rc::downgrade(self), &listed.file, span)?;
+        if let Some(run) = reading.run.upgrade().filter(|_| !reading.is_done()) {
+            reading.rest.end = reading.rest.end.min(run.room().end);
         }
-        if !again && segments > 0 {
+        Ok(self.note_begun(now, listed, reading))
+    }
+
+    fn note_begun(self: &Rc<Self>, now: Time, listed: &Listed, reading: Reading) -> Reading {
+        let again = reading.run.upgrade().is_some_and(|run| run.note_read(&reading.rest));
+        if !reading.was_hit {
+            self.fetch_opening(now, &listed.file, &reading.rest);
+        }
+        if !again && !reading.is_done() {
             self.fetch_neighbours(listed);
         }
-        Ok(reading)
+        reading
     }
+}
 
-    /// The same, for nobody in particular: it does not count as a use of the content.
-    pub(crate) fn prefetch(
+impl Worker {
+    /// Starts reading the front of `span`, at the cost of `reader` if there is one. It does not count
+    /// as a use of the content.
+    pub(crate) fn begin(
         self: &Rc<Self>,
         now: Time,
+        reader: std::rc::Weak<Reader>,
         file: &Arc<BoundFile>,
         span: Span,
-    ) -> Result<Reading, Refusal> {
-        self.begin(now, file, span, Filling::Whole)
-    }
-
-    fn begin(
-        self: &Rc<Self>,
-        now: Time,
-        file: &Arc<BoundFile>,
-        span: Span,
-        filling: Filling,
     ) -> Result<Reading, Refusal> {
         let span = span.within(file.segments()).ok_or(Refusal::PastEnd)?;
-        let mut reading = Reading {
-            worker: self.clone(),
+        let mut reading = Reading::new(self, reader, file, span);
+        match reading.open(now) {
+            // It waits for memory once it is polled.
+            Ok(_) | Err(Refusal::Busy) => Ok(reading),
+            Err(refusal) => Err(refusal),
+        }
+    }
+
+    /// Whether the start of `span` can be read without adding to an overload.
+    pub fn has(&self, file: &BoundFile, span: Span) -> bool {
+        let in_memory = self.relay.cache.get(file, span.indexes().start).is_some();
+        let on_disk = || self.relay.disk.as_ref().is_some_and(|disk| disk.has(file, span));
+        in_memory || (!self.is_short_of_memory() && on_disk())
+    }
+}
+
+impl Reading {
+    fn new(
+        worker: &Rc<Worker>,
+        reader: std::rc::Weak<Reader>,
+        file: &Arc<BoundFile>,
+        span: Span,
+    ) -> Self {
+        Self {
+            worker: worker.clone(),
+            reader,
             file: file.clone(),
             number: span.run(),
             rest: span.indexes(),
@@ -93,31 +125,18 @@ impl Worker {
             listed: None,
             queued: None,
             was_hit: true,
-            pieces_from: (filling == Filling::ByThePiece).then_some(span.indexes().start),
-        };
-        match reading.open(now) {
-            // It waits for memory once it is polled.
-            Ok(_) | Err(Refusal::Busy) => Ok(reading),
-            Err(refusal) => Err(refusal),
+            piece_segments: RUN_SEGMENTS,
         }
     }
 
-    /// Whether the start of `span` is in memory or on its way, so that reading it adds no work.
-    pub fn has(&self, file: &BoundFile, span: Span) -> bool {
-        let on_disk = || self.relay.disk.as_ref().is_some_and(|disk| disk.has(file, span));
-        self.relay.cache.get(file, span.run()).is_some() || on_disk()
+    /// The segment after its last.
+    pub fn end(&self) -> u32 {
+        self.rest.end
     }
-}
 
-impl Reading {
     /// Whether all of it was in memory when it began.
     pub fn was_hit(&self) -> bool {
         self.was_hit
-    }
-
-    /// Whether it is a miss that is filled [by the piece](Filling::ByThePiece).
-    pub fn is_by_the_piece(&self) -> bool {
-        self.pieces_from.is_some() && !self.was_hit
     }
 
     /// Whether every payload has been taken.
@@ -128,11 +147,6 @@ impl Reading {
     /// The length of the payloads that have yet to be taken.
     pub fn bytes_left(&self) -> usize {
         payload_bytes(self.file.length, self.rest.start, self.rest.len() as u32)
-    }
-
-    /// The memory that its whole run takes, however little of that it reads.
-    pub fn run_bytes(&self) -> usize {
-        payload_bytes(self.file.length, self.number * RUN_SEGMENTS, RUN_SEGMENTS)
     }
 
     /// Whether all that is left is in memory.
@@ -155,7 +169,20 @@ impl Reading {
         bytes_max: usize,
     ) -> Poll<Result<Payload, Refusal>> {
         assert!(!self.is_done());
-        self.poll(cx, now, self.rest.clone(), |run, rest| run.take(rest, bytes_max))
+        let take = |run: &Run, rest: &mut Range<u32>| {
+            let first = rest.start;
+            let payload = run.take(rest, bytes_max)?;
+            Some((payload, rest.start - first, run.note_taken(&(first..rest.start))))
+        };
+        let taken = self.poll(cx, now, self.rest.clone(), take);
+        taken.map_ok(|(payload, segments, fetched)| {
+            let metrics = &self.worker.relay.metrics;
+            metrics.hits.inc_by((segments - fetched).into());
+            if fetched > 0 {
+                metrics.misses.inc_by(fetched.into());
+            }
+            payload
+        })
     }
 
     fn poll<T>(
@@ -166,8 +193,7 @@ impl Reading {
         take: impl Fn(&Run, &mut Range<u32>) -> Option<T>,
     ) -> Poll<Result<T, Refusal>> {
         loop {
-            let run = self.run.upgrade().filter(|run| !run.is_discarded());
-            let run = match run.map_or_else(|| self.open(now), Ok) {
+            let run = match self.current().map_or_else(|| self.open(now), Ok) {
                 Err(Refusal::Busy) => {
                     self.worker.wait_for_memory(self.queued.get_or_insert_default(), cx.waker());
                     return Poll::Pending;
@@ -192,38 +218,55 @@ impl Reading {
         }
     }
 
-    /// Finds the run, or makes room for it, and starts filling it.
+    /// The piece that it was reading, if that is still here and has its next segment.
+    fn current(&mut self) -> Option<Arc<Run>> {
+        let run = self.run.upgrade();
+        if run.is_none() && !self.run.ptr_eq(&Weak::new()) {
+            // It was too slow to take this before it was evicted, and would be again.
+            self.piece_segments = REFILL_SEGMENTS;
+        }
+        let has_next = |run: &Run| self.is_done() || run.room().contains(&self.rest.start);
+        run.filter(|run| !run.is_discarded() && has_next(run))
+    }
+
+    /// Finds the piece with its next segment, or makes room for one, and starts filling it.
     fn open(&mut self, now: Time) -> Result<Arc<Run>, Refusal> {
-        let cache = &self.worker.relay.cache;
+        let (cache, Range { start, end }) = (&self.worker.relay.cache, self.rest.clone());
         let run = if self.rest.is_empty() {
-            let proven = cache.get(&self.file, self.number).filter(|run| run.proof().is_some());
             let own = || self.own.insert(Run::for_proof(self.file.clone(), self.number)).clone();
-            proven.unwrap_or_else(own)
+            cache.proven(&self.file, self.number).unwrap_or_else(own)
         } else {
-            cache.get_or_add(now, &self.file, self.number).inspect_err(|_| self.was_hit = false)?
+            let piece = start..end.min((start + 1).next_multiple_of(self.piece_segments));
+            cache.get_or_add(now, &self.file, piece).inspect_err(|_| {
+                self.was_hit = false;
+                self.worker.relay.metrics.memory_waits.inc_by(self.queued.is_none().into());
+            })?
         };
         if self.queued.take().is_some() {
             self.worker.offer_memory(1);
         }
-        (self.run, self.listed) = (Arc::downgrade(&run), None);
-        if run.proof().is_none() || run.verified(&self.rest) != self.rest {
-            self.was_hit = false;
-            if self.pieces_from.is_none() || Arc::weak_count(&run) == 1 {
-                run.keep_briefly(self.pieces_from.is_some());
-            }
-            self.claim(now, &run);
-        }
+        self.enter(now, &run);
         Ok(run)
     }
 
+    fn enter(&mut self, now: Time, run: &Arc<Run>) {
+        (self.run, self.listed) = (Arc::downgrade(run), None);
+        if run.proof().is_none() || run.verified(&self.rest) != self.rest {
+            self.was_hit = false;
+            self.claim(now, run);
+        }
+    }
+
     fn claim(&self, now: Time, run: &Arc<Run>) {
-        let Range { start, end } = self.rest;
-        let piece = |from: u32| start + (start - from).max(FIRST_PIECE_SEGMENTS);
-        let wanted = start..self.pieces_from.map_or(end, piece).min(end);
         // All are taken first, so that one that fails at once is not taken again.
         let claims: smallvec::SmallVec<[_; 1]> =
-            std::iter::from_fn(|| run.claim(&wanted)).collect();
-        claims.into_iter().for_each(|claim| self.worker.fill(now, claim));
+            std::iter::from_fn(|| run.claim(&self.rest)).collect();
+        for claim in claims {
+            if let Some(reader) = self.reader.upgrade().filter(|_| !claim.is_shared()) {
+                reader.missed_bytes.update(|bytes| bytes + claim.bytes_left() as u64);
+            }
+            self.worker.fill(now, claim);
+        }
     }
 
     /// Waits until all of it is in memory.

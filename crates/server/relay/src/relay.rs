@@ -142,6 +142,9 @@ impl Relay {
         let cache = Cache::new(memory, metrics.memory_cache_bytes.clone()).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot reserve `relay.memory_mib`: {error}"))
         })?;
+        if settings.touch_memory {
+            cache.touch_all();
+        }
         let quota = if store.is_some() { 0 } else { quota };
         let disk = Disk::open(&data_dir.join("cache"), quota, memory, metrics.clone())?;
         if store.is_some() || disk.is_some() {
@@ -238,5 +241,6 @@ impl Observer for Relay {
 
     fn rewound(&self) {
         self.followed.iter().for_each(|followed| followed.names.clear());
+        self.disk.iter().for_each(|disk| disk.review_names());
     }
 }

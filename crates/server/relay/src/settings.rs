@@ -4,12 +4,15 @@ use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
 
-/// The relay's section of a node file.
+/// The relay's section of a node file. A node fits the sizes that the file leaves out to its host.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// The size of the memory cache with its tables, in MiB: at least 16. Memory is taken only as the cache fills.
     pub memory_mib: u64,
+    /// Take all of that memory at the start. In a virtual machine the first use of a page can cost more
+    /// than the fetch that fills it.
+    pub touch_memory: bool,
     /// The size of the disk cache, in MiB. Zero turns it off. Origins have none.
     pub disk_mib: u64,
     /// How many verified roots to keep: one for each live tree is enough.
@@ -28,6 +31,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             memory_mib: 1024,
+            touch_memory: false,
             disk_mib: 4096,
             verified_roots: 2_200_000,
             signature_checks_per_second: const { NonZeroU32::new(16_000).unwrap() },

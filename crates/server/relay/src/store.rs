@@ -28,6 +28,11 @@ pub trait Store: Send + Sync + 'static {
         wait: bool,
     ) -> io::Result<bool>;
 
+    /// How many of the first of `indexes` it may have. Must not block.
+    fn held(&self, _: &BoundFile, indexes: Range<u32>) -> usize {
+        indexes.len()
+    }
+
     /// Reports that what it gave for this run did not verify. Must not block.
     fn damaged(&self, file: &BoundFile, number: u32);
 }
@@ -72,11 +77,15 @@ fn read(
     {
         claim.prove(roots, proof).or(Err(Stop::Damaged))?;
     }
-    while !claim.rest().is_empty() && !claim.is_in_place() {
+    let held_end = claim.rest().start + store.held(&file, claim.rest()) as u32;
+    while claim.rest().start < held_end && !claim.is_in_place() {
         let (rest, proven) = (claim.rest(), claim.run().proof().is_some());
+        if !proven && held_end < rest.end {
+            break;
+        }
         // Pieces are hashed while they are still in the processor's cache.
         let most = if proven && !wait { READ_SEGMENTS } else { RUN_SEGMENTS };
-        let piece = rest.start..rest.end.min(rest.start + most);
+        let piece = rest.start..held_end.min(rest.start + most);
         let bytes = claim.bytes_left().min(piece.len() * SEGMENT_BYTES);
         if !store.payloads(&file, piece, &mut claim.room()[..bytes], wait).map_err(Stop::Io)? {
             break;

@@ -31,7 +31,7 @@ impl Sample {
     /// Puts segments of one run into `cache`, as a fetch does.
     pub fn fill(&self, cache: &Cache, indexes: Range<u32>) -> Arc<Run> {
         let number = indexes.start / 64;
-        let run = cache.get_or_add(Time::ZERO, &self.file, number).unwrap();
+        let run = cache.get_or_add(Time::ZERO, &self.file, indexes.clone()).unwrap();
         while let Some(mut claim) = run.claim(&indexes) {
             claim
                 .prove(&self.signed.roots(number), self.signed.proofs[number as usize].clone())

@@ -9,16 +9,16 @@ use std::task::Waker;
 use ridgeline_proof::Time;
 use ridgeline_wire::Refusal;
 use tokio::sync::{Mutex, Notify};
-use tokio::task::{spawn_blocking, spawn_local};
+use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 
+use crate::disk_reads::DiskReads;
 use crate::fetch::{Event, Fetcher, ParentId};
 use crate::limits::{
-    DISK_PASSED_OVER, DISK_PATIENCE, EAGER_PARENTS_MAX, FULL_PAUSE, IDLE_TICK, TICK,
-    WAKES_WHEN_FULL,
+    EAGER_PARENTS_MAX, FULL_PAUSE, IDLE_TICK, MEMORY_WAIT_MAX, TICK, WAKES_WHEN_FULL,
 };
 use crate::link::Link;
-use crate::{Claim, Relay, RunRoots, Store, Unverified, read_stored};
+use crate::{Claim, Relay, RunRoots, Unverified};
 
 /// A reader that waits for memory.
 pub(crate) type Queued = Cell<Option<Waker>>;
@@ -31,8 +31,9 @@ pub struct Worker {
     waiting_for_memory: RefCell<VecDeque<Weak<Queued>>>,
     /// Held by the first in line for the ration of signature checks.
     signature_line: Mutex<()>,
-    /// The disk cache is passed over until then, because a read hung.
-    disk_slow_until: Cell<Time>,
+    /// Since when some reader has always been waiting for memory.
+    short_of_memory_since: Cell<Option<Time>>,
+    pub(crate) disk_reads: DiskReads,
     /// Tells [`Worker::tend`] that it has something to watch.
     stirred: Notify,
     /// Its parts of the gauges of shunned parents, lost parents and lost groups.
@@ -48,7 +49,8 @@ impl Worker {
             links: RefCell::default(),
             waiting_for_memory: RefCell::default(),
             signature_line: Mutex::default(),
-            disk_slow_until: Cell::default(),
+            short_of_memory_since: Cell::default(),
+            disk_reads: DiskReads::default(),
             stirred: Notify::new(),
             counted: Cell::default(),
         });
@@ -64,7 +66,11 @@ impl Worker {
 
     /// Whether a miss would wait so long that a download had better not begin with one.
     pub fn is_overloaded(&self) -> bool {
-        self.fetcher.borrow().is_overloaded()
+        self.fetcher.borrow().is_overloaded() || self.is_short_of_memory()
+    }
+
+    pub(crate) fn is_short_of_memory(&self) -> bool {
+        self.short_of_memory_since.get().is_some_and(|since| Time::now() - since > MEMORY_WAIT_MAX)
     }
 
     /// Has `claim` filled from the disk or a parent, or fails it.
@@ -123,55 +129,8 @@ impl Worker {
         }
     }
 
-    fn read_stored(self: &Rc<Self>, now: Time, mut claim: Claim, roots: RunRoots) {
-        match self.relay.store.as_ref().filter(|_| now >= self.disk_slow_until.get()) {
-            Some(store)
-                if !read_stored(
-                    &**store,
-                    &mut claim,
-                    &roots,
-                    (now, false),
-                    &self.relay.metrics,
-                ) =>
-            {
-                spawn_local(self.clone().wait_for_disk(store.clone(), claim, roots));
-            }
-            _ => self.go_on(now, claim, roots),
-        }
-    }
-
-    async fn wait_for_disk(
-        self: Rc<Self>,
-        store: Arc<dyn Store>,
-        mut claim: Claim,
-        roots: RunRoots,
-    ) {
-        let (run, relay) = (claim.run().clone(), self.relay.clone());
-        let mut reading = spawn_blocking(move || {
-            if claim.is_wanted() {
-                read_stored(&*store, &mut claim, &roots, (Time::now(), true), &relay.metrics);
-            }
-            (claim, roots)
-        });
-        let mut read_so_far = self.relay.metrics.disk_segments.get();
-        let read = loop {
-            if let Ok(read) = timeout(DISK_PATIENCE, &mut reading).await {
-                break read;
-            }
-            // A disk that delivers to others has a queue. One that does not may never answer.
-            let before =
-                std::mem::replace(&mut read_so_far, self.relay.metrics.disk_segments.get());
-            if read_so_far == before && self.relay.disk.is_some() {
-                self.relay.metrics.count_drop("disk_stalled");
-                self.disk_slow_until.set(Time::now() + DISK_PASSED_OVER);
-                return self.relay.cache.discard(&run);
-            }
-        };
-        read.into_iter().for_each(|(claim, roots)| self.go_on(Time::now(), claim, roots));
-    }
-
     /// Finishes a claim, or asks a parent for what it still lacks.
-    fn go_on(self: &Rc<Self>, now: Time, mut claim: Claim, roots: RunRoots) {
+    pub(crate) fn go_on(self: &Rc<Self>, now: Time, mut claim: Claim, roots: RunRoots) {
         let relay = &self.relay;
         if claim.is_in_place() && claim.run().proof().is_some() {
             let segments = claim.rest().len() as u64;
@@ -197,6 +156,7 @@ impl Worker {
         } else if relay.is_origin() {
             claim.fail(Refusal::Unavailable);
         } else {
+            claim.note_fetched();
             self.follow_tables(now);
             self.drive(|fetcher| fetcher.fetch(now, claim, roots));
         }
@@ -234,6 +194,8 @@ impl Worker {
         let mut next_tick = Time::ZERO;
         loop {
             let now = Time::now();
+            let is_short = !self.waiting_for_memory.borrow().is_empty();
+            self.short_of_memory_since.update(|since| since.or(Some(now)).filter(|_| is_short));
             self.offer_memory(WAKES_WHEN_FULL);
             if now >= next_tick {
                 next_tick = now + TICK;
@@ -244,7 +206,7 @@ impl Worker {
                 self.count_parents(now);
             }
             let is_busy = self.fetcher.borrow().is_busy();
-            if !self.waiting_for_memory.borrow().is_empty() {
+            if is_short {
                 sleep(FULL_PAUSE).await;
             } else if is_busy || timeout(IDLE_TICK, self.stirred.notified()).await.is_ok() {
                 sleep(if self.waiting_for_memory.borrow().is_empty() {

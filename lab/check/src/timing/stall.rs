@@ -107,7 +107,7 @@ fn find(cluster: &Cluster, victim: Victim) -> Result<Option<String>> {
     let (role, metric) = match victim {
         Victim::Nobody => return Ok(None),
         Victim::Leader => (Role::Registry, "registry_leader"),
-        Victim::Origin => (Role::Origin, "relay_misses_total"),
+        Victim::Origin => (Role::Origin, "relay_disk_segments_total"),
         Victim::Core => (Role::Core, "relay_misses_total"),
         Victim::Edge => (Role::Edge, "relay_misses_total"),
     };

@@ -67,7 +67,7 @@ fn parent_stream(mut bytes: &[u8]) -> bool {
         LazyLock::new(|| Cache::new(0, Default::default()).expect("addresses"));
     static ALONE: std::sync::Mutex<()> = std::sync::Mutex::new(());
     let (_alone, edition, now) = (ALONE.lock(), &CAST.editions[SMALL][0], Time::ZERO);
-    let run = CACHE.get_or_add(now, &edition.file, 0).expect("nothing else is in use");
+    let run = CACHE.get_or_add(now, &edition.file, 0..1).expect("nothing else is in use");
     let mut fetcher =
         Fetcher::new(CAST.members[crate::limits::EDGES.start].clone(), Metrics::default());
     fetcher.set_tables(now, &CAST.tables);

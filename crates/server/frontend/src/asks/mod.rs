@@ -28,10 +28,10 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep, interval_at, sle
 use self::loss::Loss;
 use self::output::Output;
 use self::pace::Pace;
-use self::runs::Runs;
 use crate::connection::Connection;
 use crate::limits::{CHILD_ALIVE_EVERY, INPUT_BYTES, LOOKUPS_OPEN_MAX, SHORT_ASK_SEGMENTS};
 use crate::metrics::Cut;
+use crate::readings::Readings;
 
 /// Serves until the asker closes. `input` is what has been read already.
 pub(crate) async fn serve(
@@ -59,8 +59,8 @@ pub(crate) async fn serve(
         output,
         records: Vec::new(),
         files: Vec::new(),
-        short: Runs::default(),
-        long: Runs::default(),
+        short: Readings::default(),
+        long: Readings::default(),
         pace: Pace::default(),
         gathered: None,
         quiet_max: ALIVE_EVERY,
@@ -115,8 +115,8 @@ struct Session<'a> {
     /// Asks for runs whose binding was not.
     files: Vec<(u32, Span, Finding<'a>)>,
     /// A player's asks for a few segments, which go ahead of its others.
-    short: Runs,
-    long: Runs,
+    short: Readings,
+    long: Readings,
     pace: Pace,
     /// When the output that is being written was gathered, and its length.
     gathered: Option<(Time, usize)>,
@@ -146,7 +146,6 @@ impl<'a> Session<'a> {
                 ready!(self.output.poll_flush(cx, stream)).or(Err(Cut::Broken))?;
             }
             let now = Time::now();
-            self.note_flushed(now)?;
             if self.connection.local.is_closing.get() {
                 return Poll::Ready(Ok(()));
             }
@@ -162,16 +161,24 @@ impl<'a> Session<'a> {
             self.poll_lookups(cx, now);
             self.take_requests(cx, now)?;
             self.gather(cx, now);
-            let has_runs = self.short.len() + self.long.len() > 0;
+            // Until the asker has made room, the last write is not over, and it needs no sign of life.
+            let awaits_peer = self.short.awaits_peer() || self.long.awaits_peer();
+            if !awaits_peer {
+                self.note_flushed(now)?;
+            }
+            let has_runs = self.short.len() + self.long.len() > 0 && !awaits_peer;
             self.connection.kept_waiting.set(has_runs && self.output.bytes() == 0);
             if self.output.bytes() == 0 && !has_read {
+                if awaits_peer {
+                    return Poll::Pending;
+                }
                 ready!(self.poll_alive(cx, now, alive.as_mut()));
             }
             may_write = self.output.bytes() > 0;
             if may_write {
                 self.announce_wait();
             }
-            self.gathered = may_write.then_some((now, self.output.bytes()));
+            self.gathered = self.gathered.or(may_write.then_some((now, self.output.bytes())));
             self.loss.draw(self.output.bytes());
         }
     }
@@ -289,17 +296,22 @@ impl<'a> Session<'a> {
         self.has_begun = true;
         // A child's asks keep their order, since it races them to find a stalled parent.
         let is_short = span.indexes().len() <= SHORT_ASK_SEGMENTS && !connection.asker.is_member();
-        if is_short { &mut self.short } else { &mut self.long }.push(id, listed, span);
+        if is_short { &mut self.short } else { &mut self.long }.push(
+            id,
+            listed,
+            span.indexes(),
+            true,
+        );
     }
 
-    fn gather(&mut self, cx: &Context, now: Time) {
+    fn gather(&mut self, cx: &mut Context, now: Time) {
         if self.short.len() + self.long.len() > 0
             && let Poll::Ready(credit) = self.connection.poll_credit(cx, now)
         {
             // Frames' headers and proofs must not cut the last segment off a run that would fit.
             let bytes_max = credit.min(self.pace.write_bytes) + SEGMENT_BYTES / 2;
             for runs in [&mut self.short, &mut self.long] {
-                runs.gather(cx, now, self.connection, &mut self.output, bytes_max);
+                runs::gather(runs, cx, (now, self.connection), &mut self.output, bytes_max);
             }
         }
     }

@@ -1,7 +1,6 @@
 //! One ask as an ordinary request, for players behind a proxy that passes no tunnel. The body is the
 //! frames that answer it, so the player verifies it as on any other transport.
 
-use std::future::poll_fn;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -65,23 +64,16 @@ async fn run(
 ) -> Result<Body, Refusal> {
     let listed = connection.directory().file(Time::now(), name).await?;
     let span = span.within(listed.file.segments()).ok_or(Refusal::PastEnd)?;
-    connection.may_begin(Time::now(), &listed, span)?;
-    // It is kept until the body has opened its own, so that a miss is fetched once.
-    let mut reading = connection.read(Time::now(), &listed, span)?;
-    let proof = poll_fn(|cx| reading.poll_proof(cx, Time::now())).await?;
     let offset = |index| (u64::from(index) * SEGMENT_BYTES as u64).min(listed.file.length);
     let range = offset(span.indexes().start)..offset(span.indexes().end);
     let data =
         Header { id, kind: Kind::Data, length: (range.end - range.start) as usize, last: true };
-    let pieces = vec![
-        Piece::Text(frame(
-            Header { id, kind: Kind::Proof, length: proof.len(), last: false },
-            &proof,
-        )),
-        Piece::Text(frame(data, &[])),
-        Piece::File(range),
-    ];
-    Body::open(connection.clone(), listed, pieces).await
+    let pieces = |proof: Bytes| {
+        let proof =
+            frame(Header { id, kind: Kind::Proof, length: proof.len(), last: false }, &proof);
+        vec![Piece::Text(proof), Piece::Text(frame(data, &[])), Piece::File(range)]
+    };
+    Body::proving(connection.clone(), listed, span, pieces).await
 }
 
 fn frame(header: Header, body: &[u8]) -> Bytes {

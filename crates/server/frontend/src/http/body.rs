@@ -12,14 +12,14 @@ use futures_util::FutureExt;
 use hyper::body::{Frame, SizeHint};
 use ridgeline_proof::Time;
 use ridgeline_proof::limits::SEGMENT_BYTES;
-use ridgeline_relay::{Listed, Payload, Reading};
+use ridgeline_relay::{Listed, Payload};
 use ridgeline_wire::{Refusal, Span};
 use tokio::time::{Sleep, sleep, timeout};
 
 use crate::connection::Connection;
 use crate::limits::{CONTENT_WAIT_MAX, RETRY_PAUSE};
 use crate::metrics::Cut;
-use crate::read_ahead::ReadAhead;
+use crate::readings::{Part, Pass, Readings};
 
 /// A stretch of a body.
 pub(crate) enum Piece {
@@ -53,33 +53,43 @@ impl Body {
     pub async fn open(
         connection: Rc<Connection>,
         listed: Listed,
-        mut pieces: Vec<Piece>,
+        pieces: Vec<Piece>,
     ) -> Result<Self, Refusal> {
-        pieces.retain(|piece| piece.len() > 0);
-        let mut runs = Runs {
-            connection,
-            listed,
-            open: VecDeque::new(),
-            next_index: 0,
-            read_ahead: ReadAhead::default(),
-            first: None,
-            failing: None,
-        };
+        let mut runs = Runs::new(connection, listed);
         let first = pieces.iter().find_map(|piece| match piece {
-            Piece::File(range) => Some(indexes(range)),
-            Piece::Text(_) => None,
+            Piece::File(range) if !range.is_empty() => Some(indexes(range)),
+            _ => None,
         });
         if let Some(indexes) = first {
-            runs.connection.may_begin(
-                Time::now(),
-                &runs.listed,
-                Span::starting(indexes.clone()),
-            )?;
+            let span = Span::starting(indexes.clone());
+            runs.connection.may_begin(Time::now(), &runs.listed, span)?;
             let first = poll_fn(|cx| runs.poll_take(cx, Time::now(), indexes.clone()));
             runs.first =
                 Some(timeout(CONTENT_WAIT_MAX, first).await.or(Err(Refusal::Unavailable))??);
         }
-        Ok(Self { pieces: pieces.into(), runs: Some(runs) })
+        Ok(Self::of(pieces, runs))
+    }
+
+    /// A body of the pieces that `around` makes of the proof of `span`. Their part of the file must
+    /// be that span.
+    pub async fn proving(
+        connection: Rc<Connection>,
+        listed: Listed,
+        span: Span,
+        around: impl FnOnce(Bytes) -> Vec<Piece>,
+    ) -> Result<Self, Refusal> {
+        connection.may_begin(Time::now(), &listed, span)?;
+        let mut runs = Runs::new(connection, listed.clone());
+        runs.readings.push(0, listed, span.indexes(), true);
+        match poll_fn(|cx| runs.poll_part(cx, Time::now())).await? {
+            Part::Proof(proof) => Ok(Self::of(around(proof), runs)),
+            Part::Payload(_) => unreachable!("the proof comes first"),
+        }
+    }
+
+    fn of(mut pieces: Vec<Piece>, runs: Runs) -> Self {
+        pieces.retain(|piece| piece.len() > 0);
+        Self { pieces: pieces.into(), runs: Some(runs) }
     }
 }
 
@@ -122,11 +132,8 @@ fn indexes(range: &Range<u64>) -> Range<u32> {
 struct Runs {
     connection: Rc<Connection>,
     listed: Listed,
-    /// The next runs of the current range, as far as they have been opened.
-    open: VecDeque<Reading>,
-    /// The segment after those.
-    next_index: u32,
-    read_ahead: ReadAhead,
+    /// The rest of the current range.
+    readings: Readings,
     /// What the status waited for.
     first: Option<Payload>,
     /// Since when no parent has delivered, and the pause before the next try.
@@ -134,6 +141,10 @@ struct Runs {
 }
 
 impl Runs {
+    fn new(connection: Rc<Connection>, listed: Listed) -> Self {
+        Self { connection, listed, readings: Readings::default(), first: None, failing: None }
+    }
+
     /// Takes the front of `range`. A response that has begun outlasts the loss of every parent.
     fn poll_slice(
         &mut self,
@@ -159,7 +170,6 @@ impl Runs {
                 self.connection.cut(allowed.map_or_else(Cut::barred, |()| Cut::NoContent));
                 return Poll::Ready(Err(why));
             }
-            self.open.clear();
             self.failing = Some((since, Box::pin(sleep(RETRY_PAUSE))));
         };
         self.failing = None;
@@ -177,27 +187,22 @@ impl Runs {
         now: Time,
         wanted: Range<u32>,
     ) -> Poll<Result<Payload, Refusal>> {
+        if self.readings.len() == 0 {
+            self.readings.push(0, self.listed.clone(), wanted, false);
+        }
+        self.poll_part(cx, now).map_ok(|part| match part {
+            Part::Payload(payload) => payload,
+            Part::Proof(_) => unreachable!("none is left to come"),
+        })
+    }
+
+    fn poll_part(&mut self, cx: &mut Context, now: Time) -> Poll<Result<Part, Refusal>> {
         let connection = &*self.connection;
         connection.kept_waiting.set(true);
         let credit = ready!(connection.poll_credit(cx, now));
-        if self.open.is_empty() {
-            self.next_index = wanted.start;
-        }
-        self.read_ahead.measure(connection, self.open.iter());
-        for span in Span::cover(self.next_index..wanted.end) {
-            if !self.read_ahead.wants_more() {
-                break;
-            }
-            let reading = connection.read(now, &self.listed, span)?;
-            self.read_ahead.note_opened(&reading);
-            self.open.push_back(reading);
-            self.next_index = span.indexes().end;
-        }
-        let reading = self.open.front_mut().expect("one is always opened");
-        let payload = ready!(reading.poll_payload(cx, now, credit));
-        self.open.pop_front_if(|reading| reading.is_done());
-        connection.kept_waiting.set(false);
-        Poll::Ready(payload)
+        let next = self.readings.poll_next(cx, (now, connection), &mut Pass::default(), credit);
+        connection.kept_waiting.set(next.is_pending() && !self.readings.awaits_peer());
+        next.map(|(_, next)| next.map(|(part, _)| part))
     }
 }
 

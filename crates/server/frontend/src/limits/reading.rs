@@ -2,20 +2,18 @@
 
 use std::time::Duration;
 
-/// Threads that wait for the disk on one worker's behalf. They exist only while it has such reads.
-pub const READERS_PER_WORKER: usize = 16;
-
-/// What a player's connection opens ahead once it has met a miss. It grows with what the player takes.
-pub const READ_AHEAD_BYTES_FIRST: usize = 4 << 20;
-
-/// The most that it grows to: 2.5 Gbit/s at 100 ms from the origin.
-pub const READ_AHEAD_BYTES_MAX: usize = 32 << 20;
-
-/// The same for a child relay: 20 Gbit/s at 100 ms.
+/// What is read ahead of a child relay: 20 Gbit/s at 100 ms.
 pub const READ_AHEAD_BYTES_MEMBER: usize = 256 << 20;
 
-/// Short ranges that count as much as one whole run against those bounds.
-pub const SHORT_RANGES_PER_RUN: usize = 4;
+/// The most that is read ahead of a player while misses queue.
+pub const READ_AHEAD_BYTES_OVERLOADED: usize = 2 << 20;
+
+/// Short asks are opened this far ahead whatever the player's rate: 64 small files.
+pub const READ_AHEAD_BYTES_SHORT: usize = 1 << 20;
+
+/// The least that is read at once for a slow player who has shown that it reads. Each piece costs a
+/// proof and a trip to the disk.
+pub const PIECE_BYTES_MIN: usize = 64 << 10;
 
 /// With this much arrived and unsent, the reader is what is slow, and nothing more is opened.
 pub const READY_BYTES_MAX: usize = 4 << 20;

@@ -4,12 +4,13 @@
 //! behind only loses what it was to write, so a slow or full disk holds up nothing else.
 
 mod index;
+mod log_file;
 mod purge;
 mod record;
 mod upkeep;
 mod writer;
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -20,12 +21,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex, RwLock};
 use quick_cache::sync::Cache;
-use ridgeline_durable::{CachedFile, if_present};
+use ridgeline_durable::if_present;
 use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
 use ridgeline_proof::{BoundFile, KeyId};
 use ridgeline_wire::Span;
 
 use self::index::{Index, Place};
+use self::log_file::LogFile;
 pub use self::purge::Names;
 use self::purge::Retired;
 pub use self::record::Header;
@@ -67,7 +69,7 @@ pub struct Disk {
     /// The quota, or less if the file system has no room for it.
     limit: AtomicU64,
     index: RwLock<Index>,
-    open: Cache<u32, Arc<CachedFile>>,
+    open: Cache<u32, Arc<LogFile>>,
     queue: Mutex<Queue>,
     queue_bytes_max: usize,
     queue_grew: Condvar,
@@ -197,8 +199,8 @@ impl Disk {
             None if !wait => return Err(io::ErrorKind::WouldBlock.into()),
             None => {
                 let Some(log) = self.index.read().log(place.log) else { return Ok(false) };
-                let Some(file) = if_present(File::open(self.path(log)))? else { return Ok(false) };
-                let file = Arc::new(CachedFile::from(file));
+                let opened = if_present(LogFile::open(&self.path(log)))?;
+                let Some(file) = opened.map(Arc::new) else { return Ok(false) };
                 // Under the lock, so that a file that is being deleted does not stay open.
                 let index = self.index.read();
                 index.log(place.log).inspect(|_| self.open.insert(place.log, file.clone()));
@@ -235,6 +237,10 @@ impl Store for Disk {
             indexes.start += count;
         }
         Ok(true)
+    }
+
+    fn held(&self, file: &BoundFile, indexes: Range<u32>) -> usize {
+        self.index.read().held(content_tag(file, indexes.start / RUN_SEGMENTS), &indexes)
     }
 
     fn damaged(&self, file: &BoundFile, number: u32) {

@@ -19,6 +19,14 @@ pub(super) struct Condition {
     busy_since: Vec<Time>,
 }
 
+pub(crate) struct Work<'a>(&'a Disk, Time);
+
+impl Drop for Work<'_> {
+    fn drop(&mut self) {
+        self.0.condition.lock().busy_since.retain(|since| *since != self.1);
+    }
+}
+
 impl Disk {
     /// What is wrong, in words for an operator.
     pub fn fault(&self, now: Time) -> Option<String> {
@@ -31,7 +39,7 @@ impl Disk {
     }
 
     /// Logs a failure to do `what`, unless something else has just failed.
-    pub(crate) fn note_fault(&self, what: &str, cause: &dyn Display) {
+    pub(super) fn note_fault(&self, what: &str, cause: &dyn Display) {
         let (now, fault) = (Time::now(), format!("cannot {what}: {cause}"));
         let before = self.condition.lock().fault.replace((now, fault.clone()));
         if before.is_none_or(|(at, _)| now - at >= DISK_FAULT_KEPT) {
@@ -39,13 +47,16 @@ impl Disk {
         }
     }
 
-    /// Does work that only a hung disk makes long.
-    pub(super) fn timed<T>(&self, work: impl FnOnce() -> T) -> T {
+    /// Notes work that only a hung disk makes long, until the result is dropped.
+    pub(crate) fn begin_work(&self) -> Work<'_> {
         let began = Time::now();
         self.condition.lock().busy_since.push(began);
-        let result = work();
-        self.condition.lock().busy_since.retain(|since| *since != began);
-        result
+        Work(self, began)
+    }
+
+    pub(super) fn timed<T>(&self, work: impl FnOnce() -> T) -> T {
+        let _work = self.begin_work();
+        work()
     }
 
     /// Repeats `work` until it succeeds, or the cache is closed.

@@ -8,13 +8,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use ridgeline_proof::{KeyId, Time};
 
+use super::log_file::DIRECT;
 use super::record::{self, Batch, Header, LogId, MAGIC, Scratch};
 use super::{Disk, Names, Queue, Unwritten};
 use crate::limits::{GATHER_MAX, LOG_BYTES_MAX, LOGS_PER_QUOTA, UPKEEP_EVERY, WRITE_BYTES_MIN};
-
-/// What was just fetched is in the memory cache, so a copy in the page cache would only cost time
-/// and memory. A file system that refuses direct I/O gets ordinary writes.
-const DIRECT: i32 = rustix::fs::OFlags::DIRECT.bits() as i32;
 
 pub struct Writer<'a> {
     pub(super) disk: &'a Disk,

@@ -201,7 +201,8 @@ impl Fetcher {
         if let Some(Asked::Fetch(fetch)) = parent.asked.get_mut(&data.header.id) {
             let before = fetch.claim.rest().len();
             data.unchecked += bytes;
-            data.unchecked -= fetch.claim.commit(now, data.unchecked)?;
+            let verified = fetch.claim.commit(now, data.unchecked)?;
+            data.unchecked -= verified;
             if data.left == 0 && data.unchecked > 0 {
                 return Err(Invalid::Malformed.into());
             }
@@ -209,6 +210,7 @@ impl Fetcher {
             if segments > 0 {
                 parent.progress_at = now;
                 self.metrics.upstream_segments.inc_by(segments as u64);
+                self.metrics.fetched_bytes.inc_by(verified as u64);
             }
             self.backlog.note_received(bytes);
         }

@@ -42,7 +42,10 @@ impl Edge {
 
     /// Starts a fetch, and gives the run and who is asked.
     fn want(&mut self, number: u32) -> (Arc<Run>, ParentId, u32, Span) {
-        let run = self.cache.get_or_add(self.now, &self.sample.file, number).unwrap();
+        let run = self
+            .cache
+            .get_or_add(self.now, &self.sample.file, self.sample.file.run_indexes(number))
+            .unwrap();
         self.readers.push(Arc::downgrade(&run));
         let claim = run.claim(&self.sample.file.run_indexes(number)).unwrap();
         self.fetcher.fetch(self.now, claim, self.sample.signed.roots(number).into());
@@ -260,7 +263,7 @@ fn a_data_frame_for_an_ask_that_is_yet_to_be_made_fills_nothing() {
     let mut edge = Edge::new();
     let early = Header { id: 1, kind: Kind::Data, length: MIB, last: true }.encode();
     let open = [ParentId(0), ParentId(1)].map(|parent| edge.hear(parent, &early));
-    let run = edge.cache.get_or_add(edge.now, &edge.sample.file, 0).unwrap();
+    let run = edge.cache.get_or_add(edge.now, &edge.sample.file, 0..64).unwrap();
     let claim = run.claim(&(0..1)).unwrap();
     edge.fetcher.fetch(edge.now, claim, edge.sample.signed.roots(0).into());
     let (parent, id, _) = edge.asks()[0];
@@ -295,7 +298,7 @@ fn parents_that_timed_out_are_not_waited_for_again_until_one_answers() {
         edge.fetcher.handle_closed(edge.now, parent);
         parent = edge.asks().pop().map_or(FAR, |ask| ask.0);
     }
-    let run = edge.cache.get_or_add(edge.now, &edge.sample.file, 1).unwrap();
+    let run = edge.cache.get_or_add(edge.now, &edge.sample.file, 64..128).unwrap();
     edge.fetcher.fetch(
         edge.now,
         run.claim(&(64..128)).unwrap(),

@@ -1,29 +1,30 @@
 //! Where a new run goes, and what leaves to make room for it.
 //!
-//! Runs of any size are laid end to end in blocks, and leave a block at a time, so memory never
-//! fragments. The policy is S3-FIFO: a new run is on probation, and joins the main queue only if it
-//! is read again. A sweep of cold names therefore displaces only other newcomers. When a block goes,
-//! the few runs in it that were read again are copied out.
+//! Runs and pieces of any size are laid end to end in blocks, and leave a block at a time, so memory
+//! never fragments. A new one is on probation. It joins the main queue only if it has been read more
+//! often than the *bar*, which rises until what is above it fits. So a sweep of cold names displaces
+//! only other newcomers. All counts are halved now and then, so that old favourites make way.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::hash::BuildHasher;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use foldhash::fast::RandomState;
 use ridgeline_proof::limits::RUN_SEGMENTS;
 use ridgeline_proof::{BoundFile, KeyId, Time, lab, payload_bytes};
 use ridgeline_wire::Refusal;
 
-use super::Index;
-use super::ghosts::Ghosts;
+use super::history::History;
+use super::index::Index;
 use super::pool::{Block, Pool};
 use super::run::{Extent, Run};
-use crate::id::{RunId, content_tag};
+use crate::id::RunId;
 use crate::limits::{
-    BLOCK_BYTES, BLOCK_RUNS_MAX, DEAR_TOUCH, EARLY_EVICTION_BLOCKS_MIN, EARLY_EVICTION_TRIES,
-    FULL_PAUSE, GROWTH_TIME_PARTS, HITS_MAX, LARGE_BYTES_MIN, PAGE_BYTES, PROBATION_PARTS,
-    RUN_OVERHEAD_BYTES,
+    AGE_TURNOVERS, BLOCK_BYTES, BLOCK_RUNS_MAX, DEAR_TOUCH, EARLY_EVICTION_BLOCKS_MIN,
+    EARLY_EVICTION_TRIES, FULL_PAUSE, PAGE_BYTES, PROBATION_PARTS, READS_MAX, RUN_OVERHEAD_BYTES,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -39,18 +40,46 @@ struct Queued {
     runs: Vec<Arc<Run>>,
 }
 
-impl Queued {
-    /// Whether evicting it would free nothing, or waste a fetch.
-    fn is_in_use(&self, now: Time) -> bool {
-        // The index and this list hold a reference each. A claim or the disk's writer holds more.
-        let in_use = |run: &Arc<Run>| Arc::strong_count(run) > 2 || run.is_awaited(now);
-        self.block.is_on_loan() || self.runs.iter().any(in_use)
+/// What a run needs of a block.
+#[derive(Clone, Copy)]
+struct Shape {
+    room: usize,
+    is_large: bool,
+}
+
+impl Shape {
+    /// Large runs go to and from the disk where they lie, which needs whole pages.
+    fn new(length: usize, is_large: bool) -> Self {
+        let room = length.max(1).next_multiple_of(if is_large { PAGE_BYTES } else { 64 });
+        Self { room, is_large }
     }
+
+    fn of(run: &Run) -> Self {
+        Self::new(run.length(), run.content.is_some())
+    }
+}
+
+/// The segments that are to be given room.
+pub(super) struct Newcomer<'a> {
+    pub id: RunId,
+    pub file: &'a Arc<BoundFile>,
+    pub indexes: Range<u32>,
+    /// Names the run's bytes, if it is large.
+    pub content: Option<u64>,
+}
+
+/// One search for room.
+#[derive(Clone, Copy)]
+pub(super) struct Search<'a> {
+    pub now: Time,
+    pub index: &'a Index,
+    /// How long a run that has arrived is kept for a reader who has yet to take it.
+    pub keep: Duration,
 }
 
 pub(super) struct Blocks {
     pool: Arc<Pool>,
-    pub bytes_max: usize,
+    bytes_max: usize,
     /// What the runs' proofs and table entries take.
     overhead: usize,
     queued: HashMap<usize, Queued, RandomState>,
@@ -59,17 +88,19 @@ pub(super) struct Blocks {
     open: [[Option<usize>; 2]; 2],
     /// By content, a large run whose bytes another name can use.
     twins: HashMap<u64, RunId, RandomState>,
-    ghosts: Ghosts,
+    history: History,
+    /// The bytes that have come in since the counts were last halved.
+    added: usize,
     revoked: HashSet<KeyId>,
     full_until: Time,
     /// Whether runs are also kept on a disk.
     pub is_backed: bool,
-    next_growth: Time,
     hasher: RandomState,
 }
 
 fn overhead(run: &Run) -> usize {
-    RUN_OVERHEAD_BYTES + run.file().name.as_str().len() + run.length() / 512
+    let hashes = 32 * run.file().run_indexes(run.number()).len();
+    RUN_OVERHEAD_BYTES + run.file().name.as_str().len() + hashes
 }
 
 impl Blocks {
@@ -82,44 +113,49 @@ impl Blocks {
             queues: Default::default(),
             open: Default::default(),
             twins: HashMap::default(),
-            ghosts: Ghosts::new(bytes_max),
+            history: History::new(bytes_max),
+            added: 0,
             revoked: HashSet::new(),
             full_until: Time::ZERO,
             is_backed: false,
-            next_growth: Time::ZERO,
             hasher: RandomState::default(),
         }
     }
 
-    pub fn add(
-        &mut self,
-        now: Time,
-        index: &Index,
-        id: RunId,
-        file: &Arc<BoundFile>,
-        number: u32,
-    ) -> Result<Arc<Run>, Refusal> {
+    /// Gives room to the front of the newcomer's segments: as far as the next piece that is here.
+    pub fn add(&mut self, search: Search, newcomer: Newcomer) -> Result<Arc<Run>, Refusal> {
+        let (Newcomer { id, file, mut indexes, content }, index) = (newcomer, search.index);
         if self.revoked.contains(&file.key) {
             return Err(Refusal::Revoked);
         }
-        let length = payload_bytes(file.length, number * RUN_SEGMENTS, RUN_SEGMENTS);
-        let content = (length >= LARGE_BYTES_MIN).then(|| content_tag(file, number));
-        let extent = match content.and_then(|content| self.share(index, content, length)) {
+        let whole = file.run_indexes(indexes.start / RUN_SEGMENTS);
+        let twin = content.and_then(|content| self.share(index, content, file, &whole));
+        indexes.end = indexes.end.min(index.next_start(&id, indexes.start).unwrap_or(whole.end));
+        let indexes = if twin.is_some() { whole.clone() } else { indexes };
+        let proven = index.find(&id, |piece| piece.proof().is_some());
+        let proof = proven.and_then(|piece| piece.proof().cloned());
+        let reads = self.history.reads(self.hasher.hash_one((id, indexes.start)));
+        let length = payload_bytes(file.length, indexes.start, indexes.len() as u32);
+        let extent = match twin {
             Some(extent) => extent,
             None => {
-                let is_back = self.ghosts.take(self.hasher.hash_one(id));
-                let trusted = is_back || lab::switch("no-scan-resistance");
-                let queue = if trusted { Queue::Main } else { Queue::Probation };
-                let extent = self.extent(queue, length, 0).or_else(|| {
-                    self.make_room(now, index, queue)
-                        .then(|| self.extent(queue, length, self.limit()))?
+                let is_known = reads >= self.bar() || lab::switch("no-scan-resistance");
+                let queue = if is_known { Queue::Main } else { Queue::Probation };
+                let shape = Shape::new(length, content.is_some());
+                let extent = self.extent(queue, shape, 0).or_else(|| {
+                    self.make_room(search, queue);
+                    self.extent(queue, shape, self.limit())
                 });
                 let extent = extent.ok_or(Refusal::Busy)?;
-                self.twins.extend(content.map(|content| (content, id)));
+                self.twins
+                    .extend(content.filter(|_| indexes == whole).map(|content| (content, id)));
                 extent
             }
         };
-        Ok(self.list(index, id, Run::new(file.clone(), number, Some(extent))))
+        let run = Run::new(file.clone(), indexes, content, Some(extent)).knowing(proof, reads);
+        let run = self.list(index, id, run);
+        self.age(length + overhead(&run));
+        Ok(run)
     }
 
     pub fn discard(&mut self, index: &Index, run: &Arc<Run>) {
@@ -128,7 +164,7 @@ impl Blocks {
         if let Some(at) = runs.iter().position(|listed| Arc::ptr_eq(listed, run)) {
             runs.swap_remove(at);
             self.unlist(index, run);
-            self.twins.remove(&content_tag(run.file(), run.number()));
+            run.content.inspect(|content| _ = self.twins.remove(content));
         }
     }
 
@@ -152,23 +188,44 @@ impl Blocks {
 
     /// The most blocks that new runs may use. One more is for copying out of a block that goes.
     fn limit(&self) -> usize {
-        let tables = self.overhead + self.ghosts.footprint();
+        let tables = self.overhead + self.history.footprint();
         (self.bytes_max.saturating_sub(tables) / BLOCK_BYTES).max(2) - 1
     }
 
-    /// The memory of a whole run with the same bytes.
-    fn share(&self, index: &Index, content: u64, length: usize) -> Option<Extent> {
-        let twin = index.get(self.twins.get(&content)?)?;
-        let extent = twin.extent.clone().filter(|_| twin.is_whole() && twin.length() == length)?;
+    fn bar(&self) -> u8 {
+        self.pool.bar.load(Relaxed)
+    }
+
+    fn age(&mut self, added: usize) {
+        self.added += added;
+        if self.added >= self.bytes_max.saturating_mul(AGE_TURNOVERS) {
+            self.added = 0;
+            self.history.age();
+            self.pool.bar.store((self.bar() / 2).max(1), Relaxed);
+            for run in self.queued.values().flat_map(|queued| &queued.runs) {
+                run.reads.store(run.reads.load(Relaxed) / 2, Relaxed);
+            }
+        }
+    }
+
+    /// The memory of a whole run with the same bytes as `whole`.
+    fn share(
+        &self,
+        index: &Index,
+        content: u64,
+        file: &BoundFile,
+        whole: &Range<u32>,
+    ) -> Option<Extent> {
+        let length = payload_bytes(file.length, whole.start, RUN_SEGMENTS);
+        let is_twin = |run: &Run| run.is_whole() && run.length() == length;
+        let extent = index.find(self.twins.get(&content)?, is_twin)?.extent.clone()?;
         let has_room = self.queued.get(&extent.block.number)?.runs.len() < BLOCK_RUNS_MAX;
         has_room.then_some(Extent { shared: true, ..extent })
     }
 
     /// Room in an open block, or else in a new one if that leaves at most `limit` in use.
-    fn extent(&mut self, queue: Queue, length: usize, limit: usize) -> Option<Extent> {
-        let is_large = length >= LARGE_BYTES_MIN;
-        // Large runs are written to disk from where they lie, which needs whole pages.
-        let room = length.next_multiple_of(if is_large { PAGE_BYTES } else { 64 });
+    fn extent(&mut self, queue: Queue, shape: Shape, limit: usize) -> Option<Extent> {
+        let Shape { room, is_large } = shape;
         let open = &mut self.open[queue as usize][usize::from(is_large)];
         let fits = |at: &Queued| at.used + room <= BLOCK_BYTES && at.runs.len() < BLOCK_RUNS_MAX;
         if !open.is_some_and(|number| fits(&self.queued[&number])) {
@@ -191,78 +248,82 @@ impl Blocks {
         run
     }
 
-    fn unlist(&mut self, index: &Index, run: &Run) {
+    fn unlist(&mut self, index: &Index, run: &Arc<Run>) -> RunId {
         let id = RunId::of(run.file(), run.number());
-        index.remove(&id);
+        index.remove(&id, run);
         self.overhead -= overhead(run);
-        if run.length() >= LARGE_BYTES_MIN {
-            let content = content_tag(run.file(), run.number());
-            if self.twins.get(&content) == Some(&id) {
-                self.twins.remove(&content);
+        if let Some(content) = run.content.filter(|content| self.twins.get(content) == Some(&id)) {
+            self.twins.remove(&content);
+        }
+        id
+    }
+
+    fn len(&self, queue: Queue) -> usize {
+        self.queues[queue as usize].len()
+    }
+
+    /// Evicts until a block can be taken, or nothing more can go.
+    fn make_room(&mut self, search: Search, queue: Queue) {
+        if queue == Queue::Probation {
+            self.spare_a_touch(search);
+        }
+        while self.pool.usage().0 >= self.limit() && search.now >= self.full_until {
+            let is_long = self.len(Queue::Probation) * PROBATION_PARTS > self.queued.len();
+            let evicted = (is_long && self.evict(search, Queue::Probation))
+                || (!self.newcomers_take_half() && self.evict_least_read(search))
+                || self.evict(search, Queue::Probation);
+            if !evicted {
+                self.full_until = search.now + FULL_PAUSE;
             }
         }
     }
 
     /// Where the first touch of memory is dear and the reserve has run out, content that was read
-    /// once and is on disk gives up its memory instead. False if it is worth waiting for that.
-    fn may_grow(&mut self, now: Time, index: &Index) -> bool {
-        let (touch_time, new) =
-            (self.pool.touch_time(), self.queues[Queue::Probation as usize].len());
-        if !self.is_backed
-            || touch_time < DEAR_TOUCH
-            || new < EARLY_EVICTION_BLOCKS_MIN
-            || self.pool.usage().1
+    /// once and is on disk gives up its memory instead.
+    fn spare_a_touch(&mut self, search: Search) {
+        let new = self.len(Queue::Probation);
+        if self.is_backed
+            && new >= EARLY_EVICTION_BLOCKS_MIN
+            && self.pool.touch_time() >= DEAR_TOUCH
+            && !self.pool.usage().1
         {
-            return true;
+            let is_stored = |queued: &Queued| queued.runs.iter().all(|run| run.is_on_disk());
+            self.evict_if(search, Queue::Probation, new.min(EARLY_EVICTION_TRIES), is_stored);
         }
-        let is_stored = |queued: &Queued| queued.runs.iter().all(|run| run.is_on_disk());
-        if self.evict_if(now, index, Queue::Probation, new.min(EARLY_EVICTION_TRIES), is_stored) {
-            return true;
-        }
-        let is_due = now >= self.next_growth;
-        if is_due {
-            self.next_growth = now + touch_time * GROWTH_TIME_PARTS;
-        }
-        is_due
     }
 
-    /// Evicts until a block can be taken, or nothing more can go. False if none should be yet.
-    fn make_room(&mut self, now: Time, index: &Index, queue: Queue) -> bool {
-        let on_probation = |this: &Self| this.queues[Queue::Probation as usize].len();
-        if queue == Queue::Probation && !self.may_grow(now, index) {
-            return false;
-        }
-        while self.pool.usage().0 >= self.limit() && now >= self.full_until {
-            let (new, all) = (on_probation(self), self.queued.len());
-            // Fetches that wait for a slow parent may take half of what slow readers leave, no more.
-            let takes_half = |this: &Self| {
-                let free = |queue: &VecDeque<usize>| {
-                    queue.iter().filter(|at| !this.queued[at].block.is_on_loan()).count()
-                };
-                free(&this.queues[Queue::Probation as usize])
-                    > free(&this.queues[Queue::Main as usize])
-            };
-            let evicted = (new * PROBATION_PARTS > all
-                && self.evict(now, index, Queue::Probation, new))
-                || (!takes_half(self)
-                    && self.evict(now, index, Queue::Main, all * (usize::from(HITS_MAX) + 2)))
-                || self.evict(now, index, Queue::Probation, on_probation(self));
-            if !evicted {
-                self.full_until = now + FULL_PAUSE;
+    /// Fetches that wait for a slow parent may take half of what slow readers leave, no more.
+    fn newcomers_take_half(&self) -> bool {
+        let free = |queue: Queue| {
+            let blocks = self.queues[queue as usize].iter();
+            blocks.filter(|at| !self.queued[at].block.is_on_loan()).count()
+        };
+        free(Queue::Probation) > free(Queue::Main)
+    }
+
+    /// Raises the bar until a block of the main queue falls under it. If none does even then, the
+    /// oldest goes.
+    fn evict_least_read(&mut self, search: Search) -> bool {
+        while !self.evict(search, Queue::Main) {
+            let mut main = self.queues[Queue::Main as usize].iter().map(|at| &self.queued[at]);
+            let Some(idle) = main.find(|queued| !queued.is_in_use(search)) else { return false };
+            if self.bar() + 1 < READS_MAX {
+                self.pool.bar.fetch_add(1, Relaxed);
+            } else {
+                idle.runs.iter().for_each(|run| run.reads.store(self.bar(), Relaxed));
             }
         }
         true
     }
 
-    /// Looks at up to `tries` of the oldest blocks of a queue, and says whether one went.
-    fn evict(&mut self, now: Time, index: &Index, queue: Queue, tries: usize) -> bool {
-        self.evict_if(now, index, queue, tries, |_| true)
+    fn evict(&mut self, search: Search, queue: Queue) -> bool {
+        self.evict_if(search, queue, self.len(queue), |_| true)
     }
 
+    /// Looks at up to `tries` of the oldest blocks of a queue, and says whether one went.
     fn evict_if(
         &mut self,
-        now: Time,
-        index: &Index,
+        search: Search,
         queue: Queue,
         tries: usize,
         may_go: impl Fn(&Queued) -> bool,
@@ -270,53 +331,55 @@ impl Blocks {
         for _ in 0..tries {
             let Some(number) = self.queues[queue as usize].pop_front() else { break };
             let oldest = &self.queued[&number];
-            let wanted = oldest.runs.iter().filter(|run| run.hits.load(Relaxed) > 0);
-            let keep_whole = wanted.map(|run| run.length()).sum::<usize>() > BLOCK_BYTES * 3 / 4;
-            if keep_whole {
-                oldest.runs.iter().for_each(|run| run.hits.store(aged(run, queue), Relaxed));
+            let popular = oldest.runs.iter().filter(|run| run.is_popular());
+            // Each copy thus frees a quarter of what the block used, so copying comes to an end.
+            if popular.map(|run| Shape::of(run).room).sum::<usize>() > oldest.used * 3 / 4 {
                 self.queues[Queue::Main as usize].push_back(number);
-            } else if oldest.is_in_use(now) || !may_go(oldest) {
+            } else if oldest.is_in_use(search) || !may_go(oldest) {
                 self.queues[queue as usize].push_back(number);
             } else {
-                self.empty(index, queue, number);
+                self.empty(search.index, number);
                 return true;
             }
         }
         false
     }
 
-    fn empty(&mut self, index: &Index, queue: Queue, number: usize) {
+    /// Frees a block. The few popular runs in it are copied out.
+    fn empty(&mut self, index: &Index, number: usize) {
         let Queued { runs, .. } = self.queued.remove(&number).expect("it was in a queue");
-        self.open
-            .as_flattened_mut()
-            .iter_mut()
-            .for_each(|open| _ = open.take_if(|at| *at == number));
+        for open in self.open.as_flattened_mut() {
+            open.take_if(|at| *at == number);
+        }
         // By old offset, where a whole large run went, so that its twins follow it.
         let mut moved = HashMap::<usize, Extent>::new();
         for run in runs {
-            self.unlist(index, &run);
-            let (id, length) = (RunId::of(run.file(), run.number()), run.length());
+            let id = self.unlist(index, &run);
             let old = run.extent.as_ref().expect("it was in a block");
             // A run that shares memory is either whole, or of no use without its twin.
-            let keep = run.hits.load(Relaxed) > 0 && (run.is_whole() || !old.shared);
+            let keep = run.is_popular() && (run.is_whole() || !old.shared);
             let twin = moved.get(&old.offset).map(|at| Extent { shared: true, ..at.clone() });
-            let place = || twin.or_else(|| self.extent(Queue::Main, length, self.limit() + 1));
+            let shape = Shape::of(&run);
+            let place = || twin.or_else(|| self.extent(Queue::Main, shape, self.limit() + 1));
             let Some(extent) = keep.then(place).flatten() else {
-                if queue == Queue::Probation {
-                    self.ghosts.add(self.hasher.hash_one(id), length + overhead(&run));
-                }
+                let key = self.hasher.hash_one((id, run.room().start));
+                self.history.remember(key, run.reads.load(Relaxed));
                 continue;
             };
-            if length >= LARGE_BYTES_MIN && run.is_whole() {
+            if let Some(content) = run.content.filter(|_| run.is_whole()) {
                 moved.insert(old.offset, extent.clone());
-                self.twins.insert(content_tag(run.file(), run.number()), id);
+                self.twins.insert(content, id);
             }
-            self.list(index, id, run.move_to(extent)).hits.store(aged(&run, queue), Relaxed);
+            self.list(index, id, run.move_to(extent));
         }
     }
 }
 
-/// A run's hits after it has reached the end of `queue` and stayed.
-fn aged(run: &Run, queue: Queue) -> u8 {
-    if queue == Queue::Main { run.hits.load(Relaxed).saturating_sub(1) } else { 0 }
+impl Queued {
+    /// Whether evicting it would free nothing, or waste a fetch.
+    fn is_in_use(&self, Search { now, keep, .. }: Search) -> bool {
+        // The index and this list hold a reference each. A claim or the disk's writer holds more.
+        let in_use = |run: &Arc<Run>| Arc::strong_count(run) > 2 || run.is_awaited(now, keep);
+        self.block.is_on_loan() || self.runs.iter().any(in_use)
+    }
 }

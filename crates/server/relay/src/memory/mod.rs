@@ -3,89 +3,114 @@
 #![expect(unsafe_code, reason = "runs are filled in place while other threads read them")]
 
 mod eviction;
-mod ghosts;
+mod history;
+mod index;
 mod pool;
 mod run;
 
-use std::collections::{HashMap, HashSet};
-use std::hash::BuildHasher;
+use std::collections::HashSet;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
-use crossbeam_utils::CachePadded;
-use foldhash::fast::RandomState;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use ridgeline_metrics::Gauge;
-use ridgeline_proof::{BoundFile, KeyId, NameId, Time};
+use ridgeline_proof::limits::RUN_SEGMENTS;
+use ridgeline_proof::{BoundFile, KeyId, NameId, Time, payload_bytes};
 use ridgeline_wire::Refusal;
 
-use self::eviction::Blocks;
+use self::eviction::{Blocks, Newcomer, Search};
+use self::index::Index;
 use self::pool::Pool;
 pub use self::run::{Claim, Payload, Run, Wait};
-use crate::id::RunId;
-use crate::limits::{BLOCK_BYTES, MEMORY_BYTES_MIN};
+use crate::id::{RunId, content_tag};
+use crate::limits::{
+    BLOCK_BYTES, KEEP_TIMES, LARGE_BYTES_MIN, MEMORY_BYTES_MIN, READ_AHEAD_PARTS,
+    READ_AHEAD_TIME_MAX, TRUSTED_BYTES,
+};
+use crate::recent::Recent;
 
-type Shard = CachePadded<RwLock<HashMap<RunId, Arc<Run>, RandomState>>>;
-
-/// Finds runs. Readers share only one of its locks, and only for the look-up.
-struct Index {
-    shards: [Shard; 16],
-    hasher: RandomState,
-}
-
-impl Index {
-    fn shard(&self, id: &RunId) -> &Shard {
-        &self.shards[self.hasher.hash_one(id) as usize % self.shards.len()]
-    }
-
-    fn get(&self, id: &RunId) -> Option<Arc<Run>> {
-        self.shard(id).read().get(id).cloned()
-    }
-
-    fn insert(&self, id: RunId, run: Arc<Run>) {
-        self.shard(&id).write().insert(id, run);
-    }
-
-    fn remove(&self, id: &RunId) {
-        self.shard(id).write().remove(id);
-    }
-}
-
-/// Runs in memory, whole or being filled. So it is also the table of pending fetches.
+/// Runs in memory, whole or in pieces, filled or being filled. So it is also the table of pending
+/// fetches.
 pub struct Cache {
     index: Index,
     blocks: Mutex<Blocks>,
     pool: Arc<Pool>,
+    bytes_max: usize,
+    /// The room that was lately given out.
+    turnover: Mutex<Recent>,
+    /// What was lately missed for readers who have not shown that they are fast.
+    trusted: Mutex<Recent>,
 }
 
 impl Cache {
     /// A cache that takes at most `bytes`, its own tables included. `cached` follows the verified
     /// bytes in it.
     pub fn new(bytes: u64, cached: Gauge) -> io::Result<Self> {
-        let bytes = usize::try_from(bytes).unwrap_or(usize::MAX).max(MEMORY_BYTES_MIN);
-        let pool = Pool::new(bytes / BLOCK_BYTES, cached)?;
-        let index = Index { shards: Default::default(), hasher: RandomState::default() };
-        Ok(Self { index, blocks: Blocks::new(pool.clone(), bytes).into(), pool })
+        let bytes_max = usize::try_from(bytes).unwrap_or(usize::MAX).max(MEMORY_BYTES_MIN);
+        let pool = Pool::new(bytes_max / BLOCK_BYTES, cached)?;
+        let (index, turnover, trusted) = Default::default();
+        let blocks = Blocks::new(pool.clone(), bytes_max).into();
+        Ok(Self { index, blocks, pool, bytes_max, turnover, trusted })
     }
 
-    /// Run `number` of `file`, if it is here.
-    pub fn get(&self, file: &BoundFile, number: u32) -> Option<Arc<Run>> {
-        self.index.get(&RunId::of(file, number))
+    /// The run or piece that has room for segment `index` of `file`, if it is here.
+    pub fn get(&self, file: &BoundFile, index: u32) -> Option<Arc<Run>> {
+        self.index.get(&RunId::of(file, index / RUN_SEGMENTS), index)
     }
 
-    /// The same, or else a new and empty one. `Busy` means that all memory is in use for now.
+    /// Any piece of run `number` that has its proof.
+    pub fn proven(&self, file: &BoundFile, number: u32) -> Option<Arc<Run>> {
+        self.index.find(&RunId::of(file, number), |run| run.proof().is_some())
+    }
+
+    /// What has room for the first of `indexes`, which are within one run. If nothing has, a new and
+    /// empty piece for as many of them as have no room yet. `Busy` means that all memory is in use.
     pub fn get_or_add(
         &self,
         now: Time,
         file: &Arc<BoundFile>,
-        number: u32,
+        indexes: Range<u32>,
     ) -> Result<Arc<Run>, Refusal> {
+        let (first, number) = (indexes.start, indexes.start / RUN_SEGMENTS);
         let id = RunId::of(file, number);
-        if let Some(run) = self.index.get(&id) {
+        if let Some(run) = self.index.get(&id, first) {
             return Ok(run);
         }
+        let length = payload_bytes(file.length, number * RUN_SEGMENTS, RUN_SEGMENTS);
+        let content = (length >= LARGE_BYTES_MIN).then(|| content_tag(file, number));
+        let keep = self.read_ahead_time(now) * KEEP_TIMES;
         let mut blocks = self.blocks.lock();
-        self.index.get(&id).map_or_else(|| blocks.add(now, &self.index, id, file, number), Ok)
+        if let Some(run) = self.index.get(&id, first) {
+            return Ok(run);
+        }
+        let search = Search { now, index: &self.index, keep };
+        let run = blocks.add(search, Newcomer { id, file, indexes, content })?;
+        drop(blocks);
+        let mut turnover = self.turnover.lock();
+        *turnover = turnover.plus(now, run.own_bytes() as f64);
+        Ok(run)
+    }
+
+    /// How far every reader may be read ahead of, for all of that to fit its part of the cache.
+    pub(crate) fn read_ahead_time(&self, now: Time) -> Duration {
+        let seconds = self.read_ahead_bytes() / self.turnover.lock().get(now);
+        Duration::from_secs_f64(seconds.min(READ_AHEAD_TIME_MAX.as_secs_f64()))
+    }
+
+    /// Whether another new reader can be given a flying start.
+    pub(crate) fn may_trust(&self, now: Time) -> bool {
+        self.trusted.lock().get(now) < (self.read_ahead_bytes() / 2.0).max(TRUSTED_BYTES as f64)
+    }
+
+    pub(crate) fn note_trusted(&self, now: Time, bytes: f64) {
+        let mut trusted = self.trusted.lock();
+        *trusted = trusted.plus(now, bytes);
+    }
+
+    fn read_ahead_bytes(&self) -> f64 {
+        (self.bytes_max / READ_AHEAD_PARTS) as f64
     }
 
     /// Removes a run that cannot be filled. Its readers start again with a new one.
@@ -106,18 +131,22 @@ impl Cache {
 
     /// The most that it takes.
     pub fn bytes_max(&self) -> usize {
-        self.blocks.lock().bytes_max
+        self.bytes_max
     }
 
     /// Every run, for checks.
     pub fn runs(&self) -> Vec<Arc<Run>> {
-        let all = |shard: &Shard| shard.read().values().cloned().collect::<Vec<_>>();
-        self.index.shards.iter().flat_map(all).collect()
+        self.index.all()
     }
 
     /// Says that its runs are also kept on a disk, so that they are cheap to get back.
     pub(crate) fn note_backed(&self) {
         self.blocks.lock().is_backed = true;
+    }
+
+    /// Takes all of its memory now, so that no reader waits for a first touch.
+    pub(crate) fn touch_all(&self) {
+        self.pool.touch_all();
     }
 
     pub(crate) fn keep_reserve(&self) {

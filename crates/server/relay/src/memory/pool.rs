@@ -8,7 +8,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize};
 use std::time::Duration;
 
 use memmap2::{Advice, MmapOptions, MmapRaw, UncheckedAdvice};
@@ -29,6 +29,8 @@ pub(super) struct Pool {
     on_loan: AtomicUsize,
     /// Half of the latest limit.
     loans_max: AtomicUsize,
+    /// Runs that have been read more often than this are popular.
+    pub bar: AtomicU8,
     /// Verified bytes in the pool.
     pub cached: Gauge,
 }
@@ -83,6 +85,7 @@ impl Pool {
             taken: Condvar::new(),
             on_loan: AtomicUsize::new(0),
             loans_max: AtomicUsize::new(0),
+            bar: AtomicU8::new(1),
             cached,
         }))
     }
@@ -139,18 +142,38 @@ impl Pool {
             let (number, began) = (state.take_absent(), processor_time());
             state.in_use += 1;
             drop(state);
-            for offset in (0..BLOCK_BYTES).step_by(PAGE_BYTES) {
-                // SAFETY: the block is within the map, and in no list, so nobody else has it.
-                unsafe { self.address(number).add(offset).write_volatile(0) };
-            }
+            self.touch(number);
             let took = processor_time() - began;
-            self.give_back(Free { number, exposed: false });
             // One block that the host happened to have ready says little of the next.
             let mut state = self.state.lock();
             state.touch_time = took.max(state.touch_time * 3 / 4);
             drop(state);
             std::thread::sleep(took * (TOUCH_TIME_PARTS - 1));
         }
+    }
+
+    /// Touches every block, with a thread for each core.
+    pub fn touch_all(&self) {
+        let next = || {
+            let mut state = self.state.lock();
+            let is_left = state.next < self.blocks;
+            state.in_use += usize::from(is_left);
+            is_left.then(|| state.take_absent())
+        };
+        std::thread::scope(|scope| {
+            for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
+                scope.spawn(|| std::iter::from_fn(next).for_each(|number| self.touch(number)));
+            }
+        });
+    }
+
+    /// Gives memory to a block that was taken from the absent ones, and makes it free.
+    fn touch(&self, number: usize) {
+        for offset in (0..BLOCK_BYTES).step_by(PAGE_BYTES) {
+            // SAFETY: the block is within the map, and in no list, so nobody else has it.
+            unsafe { self.address(number).add(offset).write_volatile(0) };
+        }
+        self.give_back(Free { number, exposed: false });
     }
 
     pub fn close(&self) {

@@ -1,4 +1,4 @@
-//! One run in memory, which readers share while it is being filled.
+//! One run in memory, or a piece of one, which readers share while it is being filled.
 //!
 //! Each segment is missing, claimed or verified. Only the holder of a [`Claim`] writes, and only to
 //! its own segments. Readers see only verified ones, which never change again.
@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::task::Waker;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -16,7 +17,7 @@ use ridgeline_proof::{BoundFile, Invalid, KeyId, ProvenRun, Time, VerifiedRoot, 
 use ridgeline_wire::Refusal;
 
 use super::pool::{Block, Loan};
-use crate::limits::{COPY_BYTES_MAX, HITS_MAX, KEEP_BRIEFLY, KEEP_FOR_READER};
+use crate::limits::{COPY_BYTES_MAX, READS_MAX};
 
 /// Where a run's payloads are.
 #[derive(Clone)]
@@ -27,22 +28,26 @@ pub(super) struct Extent {
     pub shared: bool,
 }
 
-/// A run of a catalogued file, as far as it has been verified.
+/// A run of a catalogued file, or a piece of one, as far as it has been verified.
 pub struct Run {
     file: Arc<BoundFile>,
-    number: u32,
+    /// The segments that it has room for.
+    room: Range<u32>,
+    /// Names the whole run's bytes, if it is large.
+    pub(super) content: Option<u64>,
     /// `None` if only the proof is wanted.
     pub(super) extent: Option<Extent>,
     proof: OnceLock<ProvenRun>,
-    /// A bit for each segment, as are `read` and `Claims::claimed`.
+    /// A bit for each segment, as are `read`, `fetched` and `Claims::claimed`.
     verified: AtomicU64,
     read: AtomicU64,
-    /// How often a segment was read again, up to [`HITS_MAX`].
-    pub(super) hits: AtomicU8,
+    /// What came from a parent, and nobody has taken yet.
+    fetched: AtomicU64,
+    /// How often it has lately been read, up to [`READS_MAX`].
+    pub(super) reads: AtomicU8,
     /// Counts the wake-ups, so that a reader knows whether its waker is still listed.
     changes: AtomicU64,
     filled_at: AtomicU64,
-    is_kept_briefly: AtomicBool,
     on_disk: AtomicBool,
     discarded: AtomicBool,
     claims: Mutex<Claims>,
@@ -74,27 +79,40 @@ fn bits(indexes: &Range<u32>) -> u64 {
 }
 
 impl Run {
-    pub(super) fn new(file: Arc<BoundFile>, number: u32, extent: Option<Extent>) -> Self {
+    pub(super) fn new(
+        file: Arc<BoundFile>,
+        room: Range<u32>,
+        content: Option<u64>,
+        extent: Option<Extent>,
+    ) -> Self {
         Self {
             file,
-            number,
+            room,
+            content,
             extent,
             proof: OnceLock::new(),
             verified: 0.into(),
             read: 0.into(),
-            hits: 0.into(),
+            fetched: 0.into(),
+            reads: 0.into(),
             changes: 0.into(),
             filled_at: 0.into(),
-            is_kept_briefly: false.into(),
             on_disk: false.into(),
             discarded: false.into(),
             claims: Mutex::default(),
         }
     }
 
+    /// With the proof of another piece of the same run, and the reads of an earlier stay.
+    pub(super) fn knowing(mut self, proof: Option<ProvenRun>, reads: u8) -> Self {
+        (self.proof, self.reads) = (proof.map(OnceLock::from).unwrap_or_default(), reads.into());
+        self
+    }
+
     /// A run that is in no cache and has no room for payloads, for someone who wants only its proof.
     pub fn for_proof(file: Arc<BoundFile>, number: u32) -> Arc<Self> {
-        Arc::new(Self::new(file, number, None))
+        let first = number * RUN_SEGMENTS;
+        Arc::new(Self::new(file, first..first, None, None))
     }
 
     /// The file.
@@ -104,7 +122,12 @@ impl Run {
 
     /// Its number in the file.
     pub fn number(&self) -> u32 {
-        self.number
+        self.room.start / RUN_SEGMENTS
+    }
+
+    /// The segments that it has room for.
+    pub fn room(&self) -> Range<u32> {
+        self.room.clone()
     }
 
     /// Its proof, once that has verified.
@@ -138,28 +161,40 @@ impl Run {
             Some(loan) => Backing::Pool(loan, self.locate(&taken)?.1),
             None => Backing::Copy(Bytes::copy_from_slice(self.bytes(&taken))),
         };
-        Some(Payload { bytes, key: self.file.key, is_popular: self.hits.load(Relaxed) > 0 })
+        Some(Payload { bytes, key: self.file.key, is_popular: self.is_popular() })
     }
 
-    /// Notes that someone asked for these segments, and says whether anyone had before. Only a
-    /// segment that is read again makes the run worth keeping.
+    /// Notes that someone asked for these segments, and says whether anyone had before. Asks for
+    /// different segments count as one reading.
     pub fn note_read(&self, indexes: &Range<u32>) -> bool {
-        let again = self.read.load(Relaxed) & bits(indexes) != 0;
+        let before = self.read.load(Relaxed);
+        let again = before & bits(indexes) != 0;
         if !again {
             self.read.fetch_or(bits(indexes), Relaxed);
-        } else if self.hits.load(Relaxed) < HITS_MAX {
-            self.hits.fetch_add(1, Relaxed);
+        }
+        if (again || before == 0) && self.reads.load(Relaxed) < READS_MAX {
+            self.reads.fetch_add(1, Relaxed);
         }
         again
+    }
+
+    /// Notes that these segments have been taken, and says how many were fetched for that: those
+    /// that came from a parent, and that nobody had taken before.
+    pub(crate) fn note_taken(&self, indexes: &Range<u32>) -> u32 {
+        if self.fetched.load(Relaxed) & bits(indexes) == 0 {
+            return 0;
+        }
+        (self.fetched.fetch_and(!bits(indexes), Relaxed) & bits(indexes)).count_ones()
     }
 
     /// Claims the first stretch of `indexes` that nobody has or is getting. With no indexes, claims
     /// the proof if that is so of it.
     pub fn claim(self: &Arc<Self>, indexes: &Range<u32>) -> Option<Claim> {
         let mut claims = self.claims.lock();
-        let open = bits(indexes) & !claims.claimed & !self.verified.load(Acquire);
-        let rest = if open != 0 && self.extent.is_some() {
-            let first = self.number * RUN_SEGMENTS + open.trailing_zeros();
+        let open =
+            bits(indexes) & bits(&self.room) & !claims.claimed & !self.verified.load(Acquire);
+        let rest = if open != 0 {
+            let first = self.number() * RUN_SEGMENTS + open.trailing_zeros();
             first..first + (open >> open.trailing_zeros()).trailing_ones()
         } else if self.proof().is_none() && claims.count == 0 {
             indexes.start..indexes.start
@@ -218,31 +253,35 @@ impl Run {
     }
 
     pub(super) fn is_whole(&self) -> bool {
-        self.verified.load(Acquire) == bits(&self.file.run_indexes(self.number))
+        self.verified.load(Acquire) == bits(&self.file.run_indexes(self.number()))
+    }
+
+    pub(super) fn is_popular(&self) -> bool {
+        let bar = self.extent.as_ref().map(|extent| extent.block.pool.bar.load(Relaxed));
+        bar.is_some_and(|bar| self.reads.load(Relaxed) > bar)
     }
 
     pub(super) fn length(&self) -> usize {
-        payload_bytes(self.file.length, self.number * RUN_SEGMENTS, RUN_SEGMENTS)
+        payload_bytes(self.file.length, self.room.start, self.room.len() as u32)
+    }
+
+    /// The memory that it has for itself.
+    pub(crate) fn own_bytes(&self) -> usize {
+        self.extent.as_ref().filter(|extent| !extent.shared).map_or(0, |_| self.length())
     }
 
     /// Readers hold weak references. They keep a run only for a while, so that those who stall
     /// cannot hold the cache.
-    pub(super) fn is_awaited(self: &Arc<Self>, now: Time) -> bool {
-        let age = || now - Time::from_nanos(self.filled_at.load(Relaxed));
-        let keep = if self.is_kept_briefly.load(Relaxed) { KEEP_BRIEFLY } else { KEEP_FOR_READER };
-        Arc::weak_count(self) > 0 && age() < keep
-    }
-
-    /// Says whether that while is a short one.
-    pub(crate) fn keep_briefly(&self, briefly: bool) {
-        self.is_kept_briefly.store(briefly, Relaxed);
+    pub(super) fn is_awaited(self: &Arc<Self>, now: Time, keep: Duration) -> bool {
+        Arc::weak_count(self) > 0 && now - Time::from_nanos(self.filled_at.load(Relaxed)) < keep
     }
 
     /// The same run in `extent`. The caller has made that for it alone, or has copied its twin there.
     pub(super) fn move_to(&self, extent: Extent) -> Self {
-        let mut moved = Self::new(self.file.clone(), self.number, Some(extent));
+        let moved = Self::new(self.file.clone(), self.room(), self.content, Some(extent));
+        let mut moved = moved.knowing(self.proof().cloned(), self.reads.load(Relaxed));
         let verified = self.verified.load(Acquire);
-        let indexes = self.file.run_indexes(self.number).map(|index| index..index + 1);
+        let indexes = self.room().map(|index| index..index + 1);
         for segment in indexes.filter(|segment| verified & bits(segment) != 0) {
             let (extent, at) = moved.locate(&segment).expect("it was given one");
             if !extent.shared {
@@ -252,7 +291,7 @@ impl Run {
                 block.pool.cached.inc_by(from.len() as i64);
             }
         }
-        (moved.proof, moved.verified) = (self.proof.clone(), verified.into());
+        (moved.verified, moved.fetched) = (verified.into(), self.fetched.load(Relaxed).into());
         (moved.read, moved.on_disk) = (self.read.load(Relaxed).into(), self.is_on_disk().into());
         moved
     }
@@ -260,7 +299,7 @@ impl Run {
     /// Where in their block these segments of the run are.
     fn locate(&self, indexes: &Range<u32>) -> Option<(&Extent, Range<usize>)> {
         let extent = self.extent.as_ref().filter(|_| !indexes.is_empty())?;
-        let own = self.file.run_indexes(self.number);
+        let own = &self.room;
         assert!(own.start <= indexes.start && indexes.end <= own.end);
         let start = extent.offset + (indexes.start - own.start) as usize * SEGMENT_BYTES;
         let length = payload_bytes(self.file.length, indexes.start, indexes.len() as u32);
@@ -280,7 +319,7 @@ impl Run {
 impl Drop for Run {
     fn drop(&mut self) {
         let Some(extent) = self.extent.as_ref().filter(|extent| !extent.shared) else { return };
-        let (verified, indexes) = (*self.verified.get_mut(), self.file.run_indexes(self.number));
+        let (verified, indexes) = (*self.verified.get_mut(), self.room());
         let held = indexes.filter(|index| verified >> (index % RUN_SEGMENTS) & 1 == 1);
         let bytes: usize = held.map(|index| self.file.payload_len(index)).sum();
         extent.block.pool.cached.dec_by(bytes as i64);
@@ -332,6 +371,13 @@ impl Claim {
         self.in_place
     }
 
+    /// Notes that the rest is to come from a parent.
+    pub(crate) fn note_fetched(&self) {
+        if !self.in_place {
+            self.run.fetched.fetch_or(bits(&self.rest), Relaxed);
+        }
+    }
+
     /// Says whether [`Claim::room`] has been filled ahead of the proof.
     pub fn set_in_place(&mut self, in_place: bool) {
         self.in_place = in_place || self.is_shared();
@@ -346,7 +392,7 @@ impl Claim {
     pub fn prove(&self, roots: &[VerifiedRoot], encoded: Bytes) -> Result<(), Invalid> {
         let run = &*self.run;
         if run.proof().is_none_or(|known| *known.encoded() != encoded) {
-            let proof = ProvenRun::check(&run.file, run.number, roots, encoded)?;
+            let proof = ProvenRun::check(&run.file, run.number(), roots, encoded)?;
             run.change(|_| _ = run.proof.set(proof));
         }
         Ok(())
@@ -420,8 +466,8 @@ impl Payload {
         self.key
     }
 
-    /// Whether passing its pages to the kernel would pay. Content that is read for the first time is
-    /// better copied: it is still in the processor's cache, and its pages can be used again at once.
+    /// Whether passing its pages to the kernel would pay. Content that will soon leave the cache is
+    /// better copied, since its pages can then be used again as they are.
     pub fn is_worth_exposing(&self) -> bool {
         self.is_popular && !self.is_copy()
     }

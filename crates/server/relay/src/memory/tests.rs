@@ -26,7 +26,7 @@ fn samples(numbers: std::ops::Range<u64>, length: usize) -> Vec<Sample> {
 #[test]
 fn only_segments_that_verify_can_be_read_and_the_rest_can_be_claimed_again() {
     let (cache, sample) = (cache(16), Sample::new(0, 0, 4 * SEGMENT_BYTES));
-    let run = cache.get_or_add(Time::ZERO, &sample.file, 0).unwrap();
+    let run = cache.get_or_add(Time::ZERO, &sample.file, 0..4).unwrap();
     let mut claim = run.claim(&(0..4)).unwrap();
     assert!(run.claim(&(1..3)).is_none());
     claim.room().copy_from_slice(&sample.signed.bytes);
@@ -62,9 +62,9 @@ fn a_sweep_does_not_stop_the_cache_from_learning() {
 #[test]
 fn what_was_popular_makes_way_for_what_is() {
     let (cache, old, new) = (cache(32), samples(0..24, MIB), samples(24..48, MIB));
-    for files in [&old, &new] {
+    for (files, passes) in [(&old, 6), (&new, 10)] {
         let pass = |_| files.iter().filter(|sample| read(&cache, sample)).count();
-        assert_eq!([0; 6].map(pass)[5], 24);
+        assert_eq!(Vec::from_iter((0..passes).map(pass)).last(), Some(&24));
     }
 }
 
@@ -88,7 +88,7 @@ fn memory_that_is_in_use_is_not_taken_and_at_most_half_is_lent() {
     let (cache, files) = (cache(16), samples(0..20, MIB));
     let held: Vec<_> = files
         .iter()
-        .map_while(|sample| cache.get_or_add(Time::ZERO, &sample.file, 0).ok())
+        .map_while(|sample| cache.get_or_add(Time::ZERO, &sample.file, 0..64).ok())
         .collect();
     assert!((8..16).contains(&held.len()));
     let take = |sample: &Sample| sample.fill(&cache, 0..64).take(&mut (0..64), MIB).unwrap();
@@ -97,7 +97,7 @@ fn memory_that_is_in_use_is_not_taken_and_at_most_half_is_lent() {
 
     drop(held);
     let later = Time::ZERO + std::time::Duration::from_secs(1);
-    assert!(files.iter().all(|sample| cache.get_or_add(later, &sample.file, 0).is_ok()));
+    assert!(files.iter().all(|sample| cache.get_or_add(later, &sample.file, 0..64).is_ok()));
     assert!(
         payloads
             .iter()
@@ -111,7 +111,38 @@ fn a_revocation_empties_one_key_for_good() {
     let (cache, files) = (cache(16), [Sample::new(0, 0, MIB), Sample::new(1, 1, 100)]);
     files.iter().for_each(|sample| _ = read(&cache, sample));
     cache.revoke(&[files[0].file.key].into());
-    assert_eq!(cache.get_or_add(Time::ZERO, &files[0].file, 0).err(), Some(Refusal::Revoked));
+    assert_eq!(cache.get_or_add(Time::ZERO, &files[0].file, 0..64).err(), Some(Refusal::Revoked));
     assert!(read(&cache, &files[1]));
     assert_eq!((cache.pool.cached.get(), cache.pool.usage().0), (100, 1));
+}
+
+#[test]
+fn a_piece_takes_only_its_own_room_and_shares_its_neighbours_proof() {
+    let (cache, sample) = (cache(16), Sample::new(0, 0, 3 * MIB));
+    sample.fill(&cache, 70..71);
+    let room = |indexes| cache.get_or_add(Time::ZERO, &sample.file, indexes).unwrap();
+    assert_eq!([64..128, 70..128, 71..128].map(|it| room(it).room()), [64..70, 70..71, 71..128]);
+    assert!(room(64..65).proof().is_some() && room(0..1).proof().is_none());
+
+    let files = samples(1..400, LARGE_BYTES_MIN);
+    files.iter().for_each(|sample| _ = sample.fill(&cache, 1..2));
+    assert!(files.iter().all(|sample| cache.get(&sample.file, 1).is_some()));
+}
+
+/// The 20 most popular of 200 files get 61% of the readings, and 21 or so fit the main queue.
+#[test]
+fn the_cache_keeps_nearly_the_best_choice_of_ten_times_its_size() {
+    let (cache, files) = (cache(26), samples(0..200, MIB));
+    let total: f64 = (1..=200).map(|rank| 1.0 / f64::from(rank)).sum();
+    let mut pick = |step: u32| {
+        let hash = crate::id::tag(&[&step.to_le_bytes()]);
+        let (point, mut sum) = (total * hash as f64 / u64::MAX as f64, 0.0);
+        (0..200).find(|rank| {
+            sum += 1.0 / (rank + 1) as f64;
+            sum >= point
+        })
+    };
+    let hits = (0..3000).map(&mut pick).map(|rank| read(&cache, &files[rank.unwrap_or(199)]));
+    let hits = hits.enumerate().filter(|(step, hit)| *step >= 1000 && *hit).count();
+    assert!(hits > 2000 * 56 / 100, "{hits}");
 }

@@ -1,0 +1,302 @@
+//! What a connection has asked for, read in order and piece by piece, for asks and HTTP alike.
+//!
+//! Hits are opened one at a time. After a miss the pieces behind it are opened too, so that their
+//! round trips overlap, as far as the relay's [`Allowance`] goes. With none, a piece is read only
+//! when the socket has room for it, so it leaves memory as soon as it has come.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::rc::Rc;
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use ridgeline_proof::limits::{RUN_BYTES, SEGMENT_BYTES};
+use ridgeline_proof::{Time, lab};
+use ridgeline_relay::{Allowance, Listed, Payload, Reader, Reading, Worker};
+use ridgeline_wire::{Refusal, Span};
+
+use crate::connection::Connection;
+use crate::limits::{
+    HITS_TO_END_READ_AHEAD, PIECE_BYTES_MIN, READ_AHEAD_BYTES_MEMBER, READ_AHEAD_BYTES_OVERLOADED,
+    READ_AHEAD_BYTES_SHORT, READY_BYTES_MAX, SHORT_ASK_SEGMENTS,
+};
+
+/// A connection as the relay's reader.
+pub(crate) struct Intake {
+    reader: Rc<Reader>,
+    /// The connection's count of written bytes when it was last handed content, and how much.
+    handed: Cell<(u64, usize)>,
+}
+
+impl Intake {
+    pub fn new(worker: Rc<Worker>) -> Self {
+        Self { reader: Reader::new(worker), handed: (u64::MAX, 0).into() }
+    }
+
+    /// The bytes that were asked of a parent or the disk for it since the last call.
+    pub fn take_missed_bytes(&self) -> u64 {
+        self.reader.take_missed_bytes()
+    }
+
+    /// Content counts as taken only when more is, since a socket takes its first bytes at any rate.
+    fn note_handed(&self, now: Time, written: u64, bytes: usize) {
+        let (_, before) = self.handed.replace((written, self.unwritten(written) + bytes));
+        if self.handed.get().1 == bytes {
+            self.reader.note_taken(now, before);
+        }
+    }
+
+    fn unwritten(&self, written: u64) -> usize {
+        let (at, bytes) = self.handed.get();
+        if at == written { bytes } else { 0 }
+    }
+}
+
+/// The next part of an answer.
+pub(crate) enum Part {
+    Proof(Bytes),
+    Payload(Payload),
+}
+
+/// The id of an ask, and its next part with whether that is its last. A refusal ends it too.
+pub(crate) type Next = (u32, Result<(Part, bool), Refusal>);
+
+/// What has yet to be opened of an ask.
+struct Queued {
+    id: u32,
+    listed: Listed,
+    indexes: Range<u32>,
+    needs_proof: bool,
+    is_short: bool,
+}
+
+struct Piece {
+    id: u32,
+    reading: Reading,
+    needs_proof: bool,
+    is_last: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Readings {
+    queued: VecDeque<Queued>,
+    open: VecDeque<Piece>,
+    /// Asks that have yet to end.
+    asks: usize,
+    /// The hits in a row after which pieces are opened one at a time again.
+    hits_to_go: u32,
+    /// The next miss waits for the peer to take what it has been sent.
+    awaits_room: bool,
+}
+
+/// How far one look at the open pieces has got. Those before it are waiting.
+#[derive(Default)]
+pub(crate) struct Pass(Option<usize>);
+
+/// A small file has a cost beside its bytes.
+fn weight(bytes: usize) -> usize {
+    bytes.max(SEGMENT_BYTES)
+}
+
+impl Readings {
+    pub fn len(&self) -> usize {
+        self.asks
+    }
+
+    /// Whether nothing is being waited for but the peer itself.
+    pub fn awaits_peer(&self) -> bool {
+        self.awaits_room && self.open.is_empty() && self.asks > 0
+    }
+
+    /// Adds an ask for segments that the file has. If it `needs_proof` they are within one run.
+    pub fn push(&mut self, id: u32, listed: Listed, indexes: Range<u32>, needs_proof: bool) {
+        let is_short = indexes.len() <= SHORT_ASK_SEGMENTS;
+        self.queued.push_back(Queued { id, listed, indexes, needs_proof, is_short });
+        self.asks += 1;
+    }
+
+    pub fn cancel(&mut self, id: u32) {
+        self.queued.retain(|queued| queued.id != id);
+        self.open.retain(|piece| piece.id != id);
+        self.asks = self.queued.len() + self.open.iter().filter(|piece| piece.is_last).count();
+    }
+
+    /// The next part that has arrived of the oldest ask that has one. A payload is about `bytes_max`
+    /// at most.
+    pub fn poll_next(
+        &mut self,
+        cx: &mut Context,
+        (now, to): (Time, &Connection),
+        Pass(waiting): &mut Pass,
+        bytes_max: usize,
+    ) -> Poll<Next> {
+        loop {
+            let at = waiting.unwrap_or(0);
+            if waiting.is_none() || at >= self.open.len() {
+                if let Err((id, why)) = self.open_more(cx, now, to) {
+                    return Poll::Ready(self.refuse(id, why));
+                }
+                if at >= self.open.len() {
+                    return Poll::Pending;
+                }
+            }
+            let is_behind = at > 0 && self.open[at - 1].id == self.open[at].id;
+            let piece = &mut self.open[at];
+            let polled = if is_behind { Poll::Pending } else { piece.poll(cx, now, to, bytes_max) };
+            *waiting = Some(at + usize::from(polled.is_pending()));
+            let (id, is_done) = (piece.id, piece.reading.is_done());
+            match polled {
+                Poll::Pending => {}
+                Poll::Ready(Ok(part)) => {
+                    let is_last = is_done && self.open.remove(at).is_some_and(|it| it.is_last);
+                    self.asks -= usize::from(is_last);
+                    return Poll::Ready((id, Ok((part, is_last))));
+                }
+                Poll::Ready(Err(why)) => return Poll::Ready(self.refuse(id, why)),
+            }
+        }
+    }
+
+    fn refuse(&mut self, id: u32, why: Refusal) -> Next {
+        self.cancel(id);
+        (id, Err(why))
+    }
+
+    fn open_more(
+        &mut self,
+        cx: &mut Context,
+        now: Time,
+        to: &Connection,
+    ) -> Result<(), (u32, Refusal)> {
+        self.awaits_room = false;
+        if self.queued.is_empty() || !self.may_open() || self.has_enough_ready() {
+            return Ok(());
+        }
+        let mut open: usize = self.open.iter().map(|it| weight(it.reading.bytes_left())).sum();
+        while let Some(queued) = self.queued.front().filter(|_| self.may_open()) {
+            let reading = match queued.poll_open(cx, now, to, open) {
+                Poll::Ready(reading) => reading.map_err(|why| (queued.id, why))?,
+                Poll::Pending => {
+                    self.awaits_room = true;
+                    break;
+                }
+            };
+            open += weight(reading.bytes_left());
+            self.add(reading);
+        }
+        Ok(())
+    }
+
+    fn may_open(&self) -> bool {
+        self.open.is_empty() || self.hits_to_go > 0
+    }
+
+    /// Whether so much has arrived unsent that the peer is what is slow.
+    fn has_enough_ready(&self) -> bool {
+        let ready = self.open.iter().take_while(|piece| piece.reading.has_arrived());
+        ready.map(|piece| weight(piece.reading.bytes_left())).sum::<usize>() >= READY_BYTES_MAX
+    }
+
+    /// Takes `reading` off the front of the oldest queued ask.
+    fn add(&mut self, reading: Reading) {
+        let is_here = reading.was_hit() || (!reading.is_done() && reading.has_arrived());
+        self.hits_to_go =
+            if is_here { self.hits_to_go.saturating_sub(1) } else { HITS_TO_END_READ_AHEAD };
+        let queued = &mut self.queued[0];
+        queued.indexes.start = reading.end();
+        let (id, is_last) = (queued.id, queued.indexes.is_empty());
+        let needs_proof = std::mem::take(&mut queued.needs_proof);
+        self.open.push_back(Piece { id, reading, needs_proof, is_last });
+        self.queued.pop_front_if(|_| is_last);
+    }
+}
+
+impl Queued {
+    /// Opens its next piece, unless the `open` bytes before it are all that the peer may have.
+    fn poll_open(
+        &self,
+        cx: &mut Context,
+        now: Time,
+        to: &Connection,
+        open: usize,
+    ) -> Poll<Result<Reading, Refusal>> {
+        let (reader, span) = (&to.intake.reader, Span::starting(self.indexes.clone()));
+        // The ask may have waited here for some time.
+        to.directory().may_use(now, self.listed.file.key)?;
+        if let Some(reading) =
+            (open == 0).then(|| reader.read_here(now, &self.listed, span)).flatten()
+        {
+            return Poll::Ready(Ok(reading));
+        }
+        let (allowance, owed) = (allowance(now, to), open + to.intake.unwritten(to.written()));
+        let short_max = if to.asker.is_debtor() { SEGMENT_BYTES } else { READ_AHEAD_BYTES_SHORT };
+        let is_due = self.is_short && open < short_max;
+        let bytes = if is_due {
+            RUN_BYTES
+        } else if owed < allowance.ahead {
+            allowance.piece
+        } else if open > 0 && allowance.ahead > 0 {
+            return Poll::Pending;
+        } else {
+            let room = ready!(to.sender.poll_room(cx));
+            if owed >= room {
+                if open == 0 {
+                    // What it was handed is written next, and then there may be room again.
+                    cx.waker().wake_by_ref();
+                }
+                return Poll::Pending;
+            }
+            let least = if to.is_established() { PIECE_BYTES_MIN } else { 0 };
+            allowance.piece.max(room).max(least)
+        };
+        let here = (open > 0).then(|| reader.read_here(now, &self.listed, span)).flatten();
+        if let Some(reading) = here {
+            return Poll::Ready(Ok(reading));
+        }
+        let reading = reader.read(now, &self.listed, span, bytes)?;
+        if allowance.is_on_trust && !is_due {
+            reader.note_trusted(now, reading.bytes_left());
+        }
+        Poll::Ready(Ok(reading))
+    }
+}
+
+fn allowance(now: Time, to: &Connection) -> Allowance {
+    let up_to = |most: usize| {
+        let own = to.intake.reader.allowance(now);
+        Allowance { ahead: own.ahead.min(most), ..own }
+    };
+    match () {
+        _ if lab::switch("no-read-ahead") => up_to(1),
+        // A child relay's asks are paced by its own readers, so they are read as they come.
+        _ if to.asker.is_member() => {
+            Allowance { ahead: READ_AHEAD_BYTES_MEMBER, piece: RUN_BYTES, is_on_trust: false }
+        }
+        _ if to.asker.is_debtor() => Allowance::default(),
+        _ if to.local.reader.is_overloaded() => up_to(READ_AHEAD_BYTES_OVERLOADED),
+        _ => up_to(usize::MAX),
+    }
+}
+
+impl Piece {
+    fn poll(
+        &mut self,
+        cx: &Context,
+        now: Time,
+        to: &Connection,
+        mut bytes_max: usize,
+    ) -> Poll<Result<Part, Refusal>> {
+        if self.needs_proof {
+            let proof = ready!(self.reading.poll_proof(cx, now))?;
+            self.needs_proof = false;
+            return Poll::Ready(Ok(Part::Proof(proof)));
+        }
+        if self.reading.bytes_left() > SEGMENT_BYTES && !to.asker.is_member() {
+            bytes_max = bytes_max.min(to.intake.reader.payload_bytes_max(now));
+        }
+        let payload = ready!(self.reading.poll_payload(cx, now, bytes_max))?;
+        to.intake.note_handed(now, to.written(), weight(payload.len()));
+        Poll::Ready(Ok(Part::Payload(payload)))
+    }
+}

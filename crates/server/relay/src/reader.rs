@@ -1,0 +1,166 @@
+//! One asker's reading as a whole: how fast it takes content, how far to read ahead of it, and what
+//! it has cost.
+//!
+//! Every reader is read ahead of by the same *time*, at its own rate. That time is shorter the
+//! faster the cache turns over, so all that is open ahead fits a fixed part of the memory, however
+//! many read. A slow reader gets nothing ahead: what its socket holds lasts longer than a miss.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use ridgeline_proof::Time;
+use ridgeline_proof::limits::{RUN_BYTES, SEGMENT_BYTES};
+use tokio::task::{AbortHandle, spawn_local};
+
+use crate::Worker;
+use crate::limits::{
+    NEW_AGAIN_AFTER, PIECE_TIME, READ_AHEAD_BYTES_MAX, READ_AHEAD_BYTES_MIN, READ_AHEAD_GROWTH,
+    READ_AHEAD_TIME_MAX, REFILL_SEGMENTS, TRUSTED_BYTES,
+};
+use crate::recent::Recent;
+
+/// How much may be missed for a reader at the moment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Allowance {
+    /// The bytes that may be open ahead of it. With none, read only what its socket takes now.
+    pub ahead: usize,
+    /// The most that one miss should be.
+    pub piece: usize,
+    /// Whether it has yet to show that it takes so much.
+    pub is_on_trust: bool,
+}
+
+/// One asker. Dropping it ends the fetches that were begun for it on a guess.
+pub struct Reader {
+    pub(crate) worker: Rc<Worker>,
+    /// The work that was started for it, whether or not it was delivered.
+    pub(crate) missed_bytes: Cell<u64>,
+    guesses: RefCell<Vec<AbortHandle>>,
+    pace: Cell<Pace>,
+    /// What was missed for it on trust, until it has shown that it is fast.
+    trusted: Cell<usize>,
+}
+
+impl Reader {
+    /// One that has read nothing.
+    pub fn new(worker: Rc<Worker>) -> Rc<Self> {
+        let (missed_bytes, guesses, pace, trusted) = Default::default();
+        Rc::new(Self { worker, missed_bytes, guesses, pace, trusted })
+    }
+
+    /// The bytes that were asked of a parent or the disk for it since the last call. They have taken
+    /// as much memory.
+    pub fn take_missed_bytes(&self) -> u64 {
+        self.missed_bytes.take()
+    }
+
+    /// Notes that `bytes` have left for it.
+    pub fn note_taken(&self, now: Time, bytes: usize) {
+        self.pace.update(|pace| pace.after(now, bytes));
+        if self.trusted.get() > 0 && self.pace.get().taken.get(now) >= RUN_BYTES as f64 {
+            self.worker.relay.cache.note_trusted(now, -(self.trusted.take() as f64));
+        }
+    }
+
+    /// What may be missed for it. A new reader's rate is not known, so it gets a flying start, for as
+    /// long as few others have lately had one and not used it.
+    pub fn allowance(&self, now: Time) -> Allowance {
+        let (cache, pace) = (&self.worker.relay.cache, self.pace.get());
+        let earned = pace.allowance(now, cache.read_ahead_time(now).as_secs_f64());
+        if earned.ahead < TRUSTED_BYTES && pace.is_new(now) && cache.may_trust(now) {
+            return Allowance { ahead: TRUSTED_BYTES, piece: RUN_BYTES, is_on_trust: true };
+        }
+        earned
+    }
+
+    /// The most that it should be handed at once, since that is pinned until it has left.
+    pub fn payload_bytes_max(&self, now: Time) -> usize {
+        self.pace.get().allowance(now, 0.0).piece.max(REFILL_SEGMENTS as usize * SEGMENT_BYTES)
+    }
+
+    /// Notes a miss that an allowance on trust has paid for.
+    pub fn note_trusted(&self, now: Time, bytes: usize) {
+        self.trusted.update(|trusted| trusted + bytes);
+        self.worker.relay.cache.note_trusted(now, bytes as f64);
+    }
+
+    /// Runs `guess` for as long as the reader is there.
+    pub(crate) fn guess(&self, guess: impl Future<Output: 'static> + 'static) {
+        let mut guesses = self.guesses.borrow_mut();
+        guesses.retain(|guess| !guess.is_finished());
+        guesses.push(spawn_local(guess).abort_handle());
+    }
+}
+
+impl Drop for Reader {
+    fn drop(&mut self) {
+        self.guesses.get_mut().iter().for_each(AbortHandle::abort);
+    }
+}
+
+/// What a reader has taken since it began, or went on after a pause.
+#[derive(Clone, Copy, Default)]
+struct Pace {
+    taken: Recent,
+    /// When it first took some, and when it last did.
+    times: Option<(Time, Time)>,
+}
+
+impl Pace {
+    fn began(self, now: Time) -> Option<Time> {
+        self.times.filter(|(_, last)| now - *last < NEW_AGAIN_AFTER).map(|(first, _)| first)
+    }
+
+    fn is_new(self, now: Time) -> bool {
+        self.began(now).is_none_or(|began| now - began < READ_AHEAD_TIME_MAX)
+    }
+
+    fn after(self, now: Time, bytes: usize) -> Self {
+        let times = Some((self.began(now).unwrap_or(now), now));
+        Self { taken: self.taken.plus(now, bytes as f64), times }
+    }
+
+    fn allowance(self, now: Time, seconds: f64) -> Allowance {
+        let (taken, age) = (self.taken.get(now), now - self.began(now).unwrap_or(now));
+        // In its first second a reader has not had the time to take a second's worth.
+        let rate = taken / (1.0 - (-age.as_secs_f64()).exp()).max(f64::EPSILON);
+        let bytes_in = |seconds: f64| (rate * seconds).min(taken * READ_AHEAD_GROWTH) as usize;
+        let ahead = bytes_in(seconds).min(READ_AHEAD_BYTES_MAX);
+        Allowance {
+            ahead: if ahead < READ_AHEAD_BYTES_MIN { 0 } else { ahead },
+            piece: bytes_in(PIECE_TIME.as_secs_f64()).max(ahead / 2).min(RUN_BYTES),
+            is_on_trust: false,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    /// The allowance for a quarter of a second, after `tenths` of a second at `rate`.
+    fn after(tenths: u64, rate: usize) -> Allowance {
+        let at = |step| Time::ZERO + Duration::from_millis(10 * step);
+        let steps = 1..=10 * tenths;
+        let pace = steps.fold(Pace::default(), |pace, step| pace.after(at(step), rate / 100));
+        pace.allowance(at(10 * tenths), 0.25)
+    }
+
+    #[test]
+    fn a_reader_is_read_ahead_of_by_time_at_its_own_rate() {
+        for (tenths, rate) in [(2, 8_000_000), (50, 8_000_000), (50, 80_000_000)] {
+            let ahead = after(tenths, rate).ahead;
+            assert!((rate / 4..rate / 4 * 11 / 10).contains(&ahead), "{ahead} at {rate}");
+        }
+        assert_eq!(after(50, 8_000_000_000).ahead, READ_AHEAD_BYTES_MAX);
+    }
+
+    #[test]
+    fn a_slow_reader_gets_nothing_ahead_and_a_first_burst_earns_little() {
+        assert_eq!(after(50, 125_000).ahead, 0);
+        let burst = Pace::default().after(Time::ZERO, 100_000).allowance(Time::ZERO, 1.0);
+        assert_eq!(burst.ahead, 400_000);
+    }
+}
