@@ -66,8 +66,14 @@ pub(crate) fn tls_config(roots: RootCertStore) -> Result<Arc<ClientConfig>> {
 }
 
 pub(crate) fn request(name: &str) -> Vec<u8> {
+    request_from(name, 0)
+}
+
+fn request_from(name: &str, offset: u64) -> Vec<u8> {
     const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'.');
-    format!("GET {} HTTP/1.1\r\nHost: {HOST}\r\n\r\n", utf8_percent_encode(name, ESCAPED)).into()
+    let path = utf8_percent_encode(name, ESCAPED);
+    let range = if offset > 0 { format!("Range: bytes={offset}-\r\n") } else { String::new() };
+    format!("GET {path} HTTP/1.1\r\nHost: {HOST}\r\n{range}\r\n").into()
 }
 
 trait Stream: AsyncRead + AsyncWrite + Unpin {}
@@ -121,7 +127,7 @@ impl Player for HttpPlayer {
             Some(stream) => stream,
             None => timeout(self.patience, self.connect()).await.context("cannot connect")??,
         };
-        stream.write_all(&request(check.name().as_str())).await?;
+        stream.write_all(&request_from(check.name().as_str(), check.offset())).await?;
         stream.flush().await?;
         let mut response = Response::default();
         while response.left != Some(0) {
@@ -175,7 +181,7 @@ fn parse_head(bytes: &[u8]) -> Result<Option<(usize, u64)>> {
     let httparse::Status::Complete(head_bytes) = head.parse(bytes)? else { return Ok(None) };
     let header = |name| head.headers.iter().find(|header| header.name.eq_ignore_ascii_case(name));
     ensure!(head.code != Some(503) || header("retry-after").is_none(), Refused);
-    ensure!(head.code == Some(200), "status {}", head.code.unwrap_or_default());
+    ensure!(matches!(head.code, Some(200 | 206)), "status {}", head.code.unwrap_or_default());
     let length = header("content-length").context("the response has no length")?;
     Ok(Some((head_bytes, str::from_utf8(length.value)?.parse()?)))
 }

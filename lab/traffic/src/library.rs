@@ -22,6 +22,7 @@ pub struct Library {
     lengths: Vec<u64>,
     /// Running totals of the files' popularity.
     popularity: Vec<f64>,
+    is_entered_anywhere: bool,
 }
 
 impl Library {
@@ -40,7 +41,23 @@ impl Library {
         let lengths = sizes.iter().copied().cycle().take(files).collect();
         let name = |file| format!("/{PUBLISHER}/{label}/{file}").parse().expect("a plain label");
         let names = (0..files).map(name).collect();
-        Self { pattern, names, lengths, popularity: popularity.collect() }
+        Self {
+            pattern,
+            names,
+            lengths,
+            popularity: popularity.collect(),
+            is_entered_anywhere: false,
+        }
+    }
+
+    /// Has players who pick a file start at a random offset of it, as if each had begun at its own time.
+    pub fn entered_anywhere(self) -> Self {
+        Self { is_entered_anywhere: true, ..self }
+    }
+
+    /// Draws where a player who has picked `file` starts.
+    pub fn pick_offset(&self, file: usize, rng: &mut fastrand::Rng) -> u64 {
+        if self.is_entered_anywhere { rng.u64(..self.length(file)) } else { 0 }
     }
 
     /// Deals the files out over `publishers`, in turn.

@@ -73,7 +73,10 @@ pub fn players(stage: &Stage, habits: Habits) -> Result<Players<Client>> {
 
 impl Player for Client {
     async fn download(&mut self, check: &mut Check<'_>) -> Result<()> {
-        let mut reader = self.get(check.name()).await?;
+        let mut reader = match check.offset() {
+            0 => self.get(check.name()).await?,
+            offset => self.open(check.name()).await?.read(offset..)?,
+        };
         while let Some(chunk) = reader.next().await? {
             check.take(&chunk.bytes)?;
         }

@@ -1,6 +1,8 @@
-//! Relays under stress: failing parents, millions of trees and launches.
+//! Relays under stress: crowds, failing parents and disks, millions of trees and launches.
 
+mod crowd;
 mod faults;
+mod hung_disk;
 mod launch;
 mod trees;
 
@@ -26,6 +28,10 @@ pub struct Args {
 
 #[derive(Debug, clap::Subcommand)]
 enum Scenario {
+    /// Thousands of slow players share a patch six times the memory cache. Needs root
+    Crowd(crowd::Args),
+    /// The cache's disk hangs while players fetch files that are in memory. Needs root
+    HungDisk(hung_disk::Args),
     /// A parent dies, freezes or lies while an edge is saturated with misses
     Faults(faults::Args),
     /// Players ask for very many trees, before and after every relay restarts
@@ -37,6 +43,8 @@ enum Scenario {
 /// Runs `ridgeline lab relay`.
 pub fn run(args: &Args, step: Steps<'_>) -> Result<Table> {
     match &args.scenario {
+        Scenario::Crowd(own) => crowd::run(own, &args.settings, step),
+        Scenario::HungDisk(own) => hung_disk::run(own, &args.settings, step),
         Scenario::Faults(own) => faults::run(own, &args.settings, step),
         Scenario::Trees(own) => trees::run(own, &args.settings, step),
         Scenario::Launch(own) => launch::run(own, &args.settings, step),

@@ -80,6 +80,11 @@ impl Check<'_> {
         &self.library.names()[self.file]
     }
 
+    /// Where in the file the next bytes belong. A download may start past the file's beginning.
+    pub fn offset(&self) -> u64 {
+        self.offset
+    }
+
     /// Whether the whole file has come.
     pub fn is_complete(&self) -> bool {
         self.offset == self.library.length(self.file)
@@ -255,7 +260,9 @@ async fn play<P: Player>(
             player = players(number + tally.visits.len() * shared.counters.len());
             arrived = Some(started);
         }
-        let mut check = shared.check(counters, file);
+        let is_picked = shared.order != Order::EachOnce;
+        let from = if is_picked { shared.library.pick_offset(file, &mut rng) } else { 0 };
+        let mut check = Check { offset: from, ..shared.check(counters, file) };
         let outcome = match &mut player {
             Err(error) => Some(Err(anyhow!("{error:#}"))),
             Ok(player) => tokio::select! {
@@ -264,7 +271,7 @@ async fn play<P: Player>(
                 () = &mut overdue => None,
             },
         };
-        tally.shares[0] += check.offset;
+        tally.shares[0] += check.offset - from;
         let (ending, cause) = judge(outcome, &check);
         tally.visits.extend(arrived.take().map(|arrived| check.into_visit(arrived, ending)));
         if let Some(cause) = cause {
