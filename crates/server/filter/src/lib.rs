@@ -5,7 +5,6 @@
 //! work: whatever it passes, the node checks again.
 
 mod bpf;
-mod btf;
 pub mod census;
 mod host;
 mod limits;

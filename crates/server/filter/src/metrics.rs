@@ -81,6 +81,10 @@ impl Collector for Reader {
             passed,
         )?;
 
+        let help = "Honest acknowledgements that were dropped because a later one repeats them.";
+        let thinned = encoder.encode_descriptor("thinned_acks", help, None, MetricType::Counter);
+        thinned?.encode_counter::<NoLabelSet, _, u64>(&counted(Verdict::Thinned), None)?;
+
         let host = host_counters();
         let total = |names: &[&str]| names.iter().filter_map(|&name| host.get(name)).sum();
         let events = HOST_EVENTS.map(|(event, names)| (event, total(names)));

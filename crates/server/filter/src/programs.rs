@@ -10,11 +10,11 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use aya::maps::Map;
 use aya::programs::{ProgramError, SchedClassifier, Xdp};
 use aya::{EbpfLoader, Pod, VerifierLogLevel};
+use ridgeline_kernel::btf::Btf;
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 use siphasher::sip::SipHasher13;
 
-use crate::btf::Btf;
 use crate::host;
 use crate::rules::kernel::{Constants, OPEN_CONNECTION};
 use crate::rules::tables::Tables;
@@ -90,6 +90,7 @@ impl Programs {
         let constants = Constants {
             expected: offset("tcp_sock", "rcv_nxt")?,
             unacknowledged: offset("tcp_sock", "snd_una")?,
+            sent: offset("tcp_sock", "snd_nxt")?,
             written: offset("tcp_sock", "write_seq")?,
             first_sent: offset("tcp_request_sock", "snt_isn")?,
             written_when_closed: offset("sock_common", "skc_tw_snd_nxt")?,

@@ -29,6 +29,7 @@ static NODES: SockMap = SockMap::with_max_entries(SLOTS as u32, 0);
 static CONSTANTS: Constants = Constants {
     expected: 0,
     unacknowledged: 0,
+    sent: 0,
     written: 0,
     first_sent: 0,
     written_when_closed: 0,
@@ -202,6 +203,7 @@ unsafe fn describe(socket: *mut c_void, state: u32, packet: &Packet) -> Option<S
                 Socket {
                     state: if state == BPF_TCP_SYN_SENT { State::OneSided } else { State::Open },
                     unacknowledged: field(open, &CONSTANTS.unacknowledged)?,
+                    sent: field(open, &CONSTANTS.sent)?,
                     written: field(open, &CONSTANTS.written)?,
                     expected: field(open, &CONSTANTS.expected)?,
                 }

@@ -12,6 +12,8 @@ pub struct Constants {
     pub expected: u32,
     /// The offset of `tcp_sock.snd_una`.
     pub unacknowledged: u32,
+    /// The offset of `tcp_sock.snd_nxt`.
+    pub sent: u32,
     /// The offset of `tcp_sock.write_seq`. The kernel moves `snd_nxt` only after a segment has left,
     /// so on a short path its acknowledgement can come first.
     pub written: u32,

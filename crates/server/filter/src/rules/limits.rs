@@ -108,3 +108,12 @@ pub const EXTENSION_HEADERS_MAX: usize = 4;
 
 /// TCP options, padding included, that are read from a SYN. Common systems send up to nine.
 pub const SYN_OPTIONS_MAX: usize = 12;
+
+/// The acknowledgements that pass for each window, at least. Fewer would slow a download's start.
+pub const STEPS_IN_FLIGHT_MIN: u32 = 6;
+
+/// The shortest step between them. A shorter one would save nothing.
+pub const STEP_BYTES_MIN: u32 = 4 << 10;
+
+/// The longest: half of the largest send, so that they can still time the sends.
+pub const STEP_BYTES_MAX: u32 = 32 << 10;

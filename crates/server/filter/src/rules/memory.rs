@@ -15,8 +15,8 @@ use super::{Socket, State};
 pub struct Memory {
     /// A byte for each place: the low bits of the period in which a connection was last seen there.
     sightings: [Word<AtomicU8>; SIGHTINGS],
-    /// A tag and the numbers of an open [`Socket`].
-    positions: [[Word; 2]; POSITIONS],
+    /// A tag and the numbers of an open [`Socket`], and how far its last acknowledgement reached.
+    positions: [[Word; 3]; POSITIONS],
 }
 
 /// One connection's places in the tables, at one moment.
@@ -53,30 +53,40 @@ impl<'a> Trace<'a> {
 
     #[inline(always)]
     pub(super) fn note_position(&self, position: Socket) {
-        let ([first, second], tag) = self.position_and_tag();
-        first.set(tag << 32 | u64::from(position.written));
+        let ([first, second, _], tag) = self.position_and_tag();
+        first.set(tag << 32 | u64::from(position.sent));
         second.set(u64::from(position.unacknowledged) << 32 | u64::from(position.expected));
     }
 
     /// What was noted, unless that was in an earlier period.
     #[inline(always)]
     pub(super) fn position(&self) -> Option<Socket> {
-        let ([first, second], tag) = self.position_and_tag();
+        let ([first, second, _], tag) = self.position_and_tag();
         let (first, second) = (first.get(), second.get());
         let (unacknowledged, expected) = ((second >> 32) as u32, second as u32);
         (first >> 32 == tag).then_some(Socket {
             state: State::Open,
             unacknowledged,
+            sent: first as u32,
             written: first as u32,
             expected,
         })
+    }
+
+    /// Notes how far an acknowledgement reaches, and gives the same for the one before.
+    #[inline(always)]
+    pub(super) fn replace_reach(&self, reach: u32) -> u32 {
+        let ([.., place], _) = self.position_and_tag();
+        let before = place.get() as u32;
+        place.set(reach.into());
+        before
     }
 
     /// Whether a position was noted in this period or the one before.
     #[inline(always)]
     pub(super) fn was_open_just_now(&self) -> bool {
         let is_noted = |now| {
-            let ([first, _], tag) = Self { now, ..*self }.position_and_tag();
+            let ([first, ..], tag) = Self { now, ..*self }.position_and_tag();
             first.get() >> 32 == tag
         };
         self.was_sighted() && (is_noted(self.now) || is_noted(self.now - POSITION_PERIOD))
@@ -94,7 +104,7 @@ impl<'a> Trace<'a> {
     }
 
     #[inline(always)]
-    fn position_and_tag(&self) -> (&'a [Word; 2], u64) {
+    fn position_and_tag(&self) -> (&'a [Word; 3], u64) {
         let place = &self.memory.positions[(self.hash >> 48) as usize % POSITIONS];
         (place, mix(self.hash, self.now / POSITION_PERIOD) >> 32)
     }

@@ -13,6 +13,7 @@ pub mod packet;
 pub mod rations;
 mod reply;
 pub mod tables;
+mod thinning;
 pub mod trial;
 pub mod word;
 
@@ -43,6 +44,8 @@ pub struct Socket {
     pub state: State,
     /// The oldest byte that the peer has not acknowledged.
     pub unacknowledged: u32,
+    /// The byte after the last that was sent. It may lag a little.
+    pub sent: u32,
     /// The byte after the last that was written.
     pub written: u32,
     /// The next byte expected from the peer.
@@ -72,7 +75,7 @@ impl Socket {
     /// One with nothing unacknowledged.
     #[inline(always)]
     pub const fn new(state: State, written: u32) -> Self {
-        Self { state, unacknowledged: written, written, expected: 0 }
+        Self { state, unacknowledged: written, sent: written, written, expected: 0 }
     }
 }
 
@@ -110,6 +113,8 @@ pub enum Verdict {
     Deferred,
     /// Dropped: it would open a connection past a debtor's ration.
     Rationed,
+    /// Dropped: an honest acknowledgement that a later one will repeat.
+    Thinned,
 }
 
 impl Verdict {
@@ -164,7 +169,7 @@ impl Case<'_> {
         let is_syn = packet.flags & (SYN | RST | ACK) == SYN;
         let socket = if self.is_sure_to_be_new(is_syn) {
             Socket::new(State::Listening, 0)
-        } else if let Some(verdict) = self.by_position() {
+        } else if let Some(verdict) = self.by_position(frame) {
             return Some(verdict);
         } else {
             host.socket(packet)
@@ -219,22 +224,29 @@ impl Case<'_> {
 
     /// The verdict, if the numbers that the connection had a moment ago are enough to give it.
     #[inline(always)]
-    fn by_position(&self) -> Option<Verdict> {
+    fn by_position(&self, frame: &impl Frame) -> Option<Verdict> {
         let Packet { seq, ack, flags, .. } = *self.packet;
-        let Socket { unacknowledged, written, expected, .. } =
+        let Socket { unacknowledged, sent, expected, .. } =
             self.trace.position().filter(|_| flags & (SYN | ACK) == ACK)?;
-        if within(ack, unacknowledged, written) && near(seq, expected, WINDOW_BYTES_MAX) {
-            return Some(Verdict::Fits);
+        if within(ack, unacknowledged, sent) && near(seq, expected, WINDOW_BYTES_MAX) {
+            let step = thinning::step(sent.wrapping_sub(unacknowledged));
+            let Some(reach) = thinning::reach(frame, self.packet) else {
+                return Some(Verdict::Fits);
+            };
+            let is_little = thinning::adds_little(self.trace.replace_reach(reach), reach, step);
+            // Near the end of what was sent, only the socket knows whether more will be acknowledged.
+            return within(reach, unacknowledged, sent.wrapping_sub(step))
+                .then_some(if is_little { Verdict::Thinned } else { Verdict::Fits });
         }
         let is_flooded = !self.slot.doubtful.has_one(DOUBTFUL, self.now);
-        (is_flooded && !near(ack, written, POSITION_BYTES)).then_some(Verdict::OutOfWindow)
+        (is_flooded && !near(ack, sent, POSITION_BYTES)).then_some(Verdict::OutOfWindow)
     }
 
     /// Every segment that a peer sends afresh, retransmissions included, acknowledges something
     /// between `unacknowledged` and `written`. So this can delay a connection but never stop it.
     #[inline(always)]
     fn on_connection(&self, socket: Socket) -> Verdict {
-        let Socket { state, unacknowledged, written, expected } = socket;
+        let Socket { state, unacknowledged, written, expected, .. } = socket;
         let Packet { seq, ack, flags, has_data, .. } = *self.packet;
         if state == State::Open && !near(seq, expected, WINDOW_BYTES_MAX) {
             return self.doubtful(false);

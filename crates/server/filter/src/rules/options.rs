@@ -10,6 +10,7 @@ pub(super) const PADDING: u8 = 1;
 pub(super) const SEGMENT_SIZE: u8 = 2;
 pub(super) const WINDOW_SCALE: u8 = 3;
 pub(super) const SACK_PERMITTED: u8 = 4;
+pub(super) const SACK: u8 = 5;
 pub(super) const TIMESTAMPS: u8 = 8;
 
 /// Stands for the window scale of a peer that has none. Real ones go up to 14.

@@ -38,7 +38,7 @@ pub struct Tables {
     counts: [[[Word; 16]; SLOTS]; PROCESSORS],
 }
 
-const _: () = assert!((Verdict::Rationed as usize) < 16 && CLAIMS_PER_PORT == 8);
+const _: () = assert!((Verdict::Thinned as usize) < 16 && CLAIMS_PER_PORT == 8);
 
 /// One address of one node.
 #[repr(C, align(64))]

@@ -14,6 +14,7 @@ mod network;
 mod newcomers;
 #[cfg(feature = "root-tests")]
 mod paths;
+mod thinning;
 #[cfg(feature = "root-tests")]
 mod twin;
 mod verdicts;

@@ -49,7 +49,13 @@ fn the_kernel_and_the_rules_agree_on_random_frames() {
         let settings = Settings { whole_address: seed % 2 == 1, ..Settings::default() };
         let mut model = Model::new(&settings);
         let written = FIRST.wrapping_add(WRITTEN as u32);
-        let open = Socket { state: State::Open, unacknowledged: FIRST, written, expected: FIRST };
+        let open = Socket {
+            state: State::Open,
+            unacknowledged: FIRST,
+            sent: written,
+            written,
+            expected: FIRST,
+        };
         model
             .connections
             .extend(ends.as_flattened().iter().map(|&(peer, port)| (peer, port, open)));

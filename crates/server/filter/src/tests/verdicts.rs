@@ -13,8 +13,13 @@ use crate::rules::packet::{ACK, RST};
 use crate::rules::{Socket, State};
 
 /// A connection whose numbers wrap around in the middle of what is unacknowledged.
-const OPEN: Socket =
-    Socket { state: State::Open, unacknowledged: u32::MAX - 999, written: 1000, expected: 5 };
+const OPEN: Socket = Socket {
+    state: State::Open,
+    unacknowledged: u32::MAX - 999,
+    sent: 1000,
+    written: 1000,
+    expected: 5,
+};
 
 #[test]
 fn datagrams_are_dropped_only_at_the_data_port_of_a_running_node() {

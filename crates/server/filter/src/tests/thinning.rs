@@ -1,0 +1,60 @@
+//! Which acknowledgements of a download reach the kernel.
+
+use etherparse::TcpOptionElement::{Noop, SelectiveAcknowledgement};
+
+use super::frames::Segment;
+use super::model::{DATA_PORT, Model, in_both_families, node};
+use crate::Settings;
+use crate::rules::Verdict::{Fits, Thinned};
+use crate::rules::packet::{ACK, FIN};
+use crate::rules::{Socket, State};
+
+const TWO_PACKETS: usize = 2896;
+
+/// Runs `test` with the first acknowledgement on a connection that has `sent` bytes in flight.
+fn downloading(sent: u32, test: impl Fn(&Model, Segment)) {
+    in_both_families(&Settings::default(), |model, from| {
+        let written = sent + 100_000;
+        let socket = Socket { state: State::Open, unacknowledged: 0, sent, written, expected: 5 };
+        model.connections.push((from, DATA_PORT, socket));
+        let to = node(from, DATA_PORT);
+        test(model, Segment { from, to, flags: ACK, seq: 5, ack: 0, payload: 0 });
+    });
+}
+
+#[test]
+fn most_are_dropped_but_no_long_run_and_not_the_last() {
+    downloading(1_000_000, |model, first| {
+        let all = Vec::from_iter((0..=1_000_000).step_by(TWO_PACKETS).chain([1_000_000]));
+        let passes = |&ack: &u32| model.verdict(Segment { ack, ..first }) == Fits;
+        let passed = Vec::from_iter(all.iter().copied().filter(passes));
+        assert!(passed.len() < all.len() / 5 && passed.last() == all.last(), "{passed:?}");
+        assert!(passed.windows(2).all(|pair| pair[1] - pair[0] < 36_000), "{passed:?}");
+    });
+}
+
+#[test]
+fn a_small_window_keeps_them_all() {
+    downloading(20_000, |model, first| {
+        for ack in (0..20_000).step_by(TWO_PACKETS) {
+            assert_eq!(model.verdict(Segment { ack, ..first }), Fits);
+        }
+    });
+}
+
+#[test]
+fn one_that_says_more_than_the_next_will_is_kept() {
+    downloading(1_000_000, |model, first| {
+        let verdict = |ack, flags, payload| model.verdict(Segment { ack, flags, payload, ..first });
+        let selective = |ack, block, earlier| {
+            let options = [Noop, Noop, SelectiveAcknowledgement(block, [earlier, None, None])];
+            model.judge(Segment { ack, ..first }.frame_with(&options)).0.unwrap()
+        };
+        assert_eq!([0, 0, 10].map(|ack| verdict(ack, ACK, 0)), [Fits, Fits, Thinned]);
+        assert_eq!(verdict(10, ACK, 0), Fits, "a repeat opens a window or reports a loss");
+        assert_eq!([verdict(20, ACK, 9), verdict(30, ACK | FIN, 0)], [Fits; 2]);
+        assert_eq!(selective(30, (40, 50), None), Thinned);
+        assert_eq!(selective(30, (60, 70), Some((40, 50))), Fits, "a second hole");
+        assert_eq!(selective(70, (30, 40), None), Fits, "bytes that came twice");
+    });
+}
