@@ -39,7 +39,7 @@ impl Keys {
         Self(keys.iter().map(key).collect())
     }
 
-    /// Those keys, and the ones in `files`. Each file is a public key in PEM or a JSON Web Key Set.
+    /// Those keys, and the ones in `files`. Each file is public keys in PEM or a JSON Web Key Set.
     pub fn load(ed25519: &[PublicKey], files: &[PathBuf]) -> Result<Self, KeyError> {
         let mut keys = Self::ed25519(ed25519);
         for path in files {
@@ -72,7 +72,10 @@ fn read(path: &Path) -> Result<Vec<Key>, KeyError> {
     }
     let mut keys = match serde_json::from_value::<JwkSet>(json) {
         Ok(set) => from_set(set),
-        Err(_) => from_pem(text.as_bytes()).into_iter().collect(),
+        Err(_) => {
+            let blocks = text.match_indices("-----BEGIN ").map(|(start, _)| &text[start..]);
+            blocks.filter_map(from_pem).collect()
+        }
     };
     keys.retain(|it| it.key.family() != AlgorithmFamily::Hmac);
     if keys.is_empty() { Err(KeyError::NoKey(path.into())) } else { Ok(keys) }
@@ -86,7 +89,32 @@ fn from_set(set: JwkSet) -> Vec<Key> {
     signing.filter_map(key).map(|(jwk, key)| Key { id: jwk.common.key_id.clone(), key }).collect()
 }
 
-fn from_pem(pem: &[u8]) -> Option<Key> {
+/// The key in the first block, if that holds one.
+fn from_pem(pem: &str) -> Option<Key> {
     let readers = [DecodingKey::from_rsa_pem, DecodingKey::from_ec_pem, DecodingKey::from_ed_pem];
-    readers.iter().find_map(|read| read(pem).ok()).map(|key| Key { id: None, key })
+    readers.iter().find_map(|read| read(pem.as_bytes()).ok()).map(|key| Key { id: None, key })
+}
+
+#[cfg(test)]
+mod tests {
+    use base64::prelude::{BASE64_STANDARD, Engine};
+    use ridgeline_proof::SecretKey;
+
+    use super::*;
+
+    #[test]
+    fn every_key_in_a_pem_file_is_read() {
+        /// What comes before an Ed25519 key in its `SubjectPublicKeyInfo` (RFC 8410).
+        const PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+        let keys = [SecretKey::generate().public(), SecretKey::generate().public()];
+        let blocks = keys.map(|key| {
+            let body = BASE64_STANDARD.encode([PREFIX, &key.0].concat());
+            format!("-----BEGIN PUBLIC KEY-----\n{body}\n-----END PUBLIC KEY-----\n")
+        });
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, blocks.join("# The next key\n")).unwrap();
+        let read = read(file.path()).unwrap();
+        let bytes = read.iter().map(|it| it.key.try_get_as_bytes().unwrap());
+        assert!(bytes.eq(keys.iter().map(|key| &key.0[..])));
+    }
 }

@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use ridgeline_frontend::HttpSettings;
 use ridgeline_frontend::limits::HEAD_BYTES_MAX;
+use rustls::version::{TLS12, TLS13};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 
 use crate::asks::{Asker, run};
 use crate::harness::{Client, Edge, PATIENCE, dial, dial_with_buffer, eventually};
 
 #[test]
-fn https_serves_the_same_bytes() {
+fn https_serves_the_same_bytes_in_both_versions_of_tls() {
     let folder = tempfile::tempdir().unwrap();
     let issued = rcgen::generate_simple_self_signed(["edge".to_owned()]).unwrap();
     let write = |name: &str, pem: String| {
@@ -29,19 +30,21 @@ fn https_serves_the_same_bytes() {
     let bytes = edge.publish("/studio/patch", 1_000_000);
     let mut roots = RootCertStore::empty();
     roots.add(issued.cert.der().clone()).unwrap();
-    let provider = rustls::crypto::aws_lc_rs::default_provider();
-    let config = ClientConfig::builder_with_provider(provider.into());
-    let mut config = config
-        .with_safe_default_protocol_versions()
-        .unwrap()
-        .with_root_certificates(roots)
-        .with_no_client_auth();
-    config.alpn_protocols = vec![b"http/1.0".to_vec()];
-    let tls = ClientConnection::new(Arc::new(config), "edge".try_into().unwrap()).unwrap();
-    let mut client =
-        Client::over(StreamOwned::new(tls, dial(edge.frontend.ports().https.unwrap())));
-    assert_eq!(client.fetch("GET", "/studio/patch", &[]).body, bytes);
-    assert_eq!(client.fetch("GET", "/studio/patch", &["Range: bytes=-9"]).body, bytes[999_991..]);
+    for version in [&TLS12, &TLS13] {
+        let provider = rustls::crypto::aws_lc_rs::default_provider();
+        let mut config = ClientConfig::builder_with_provider(provider.into())
+            .with_protocol_versions(&[version])
+            .unwrap()
+            .with_root_certificates(roots.clone())
+            .with_no_client_auth();
+        config.alpn_protocols = vec![b"http/1.0".to_vec()];
+        let tls = ClientConnection::new(Arc::new(config), "edge".try_into().unwrap()).unwrap();
+        let mut client =
+            Client::over(StreamOwned::new(tls, dial(edge.frontend.ports().https.unwrap())));
+        assert_eq!(client.fetch("GET", "/studio/patch", &[]).body, bytes);
+        let end = client.fetch("GET", "/studio/patch", &["Range: bytes=-9"]).body;
+        assert_eq!(end, bytes[999_991..]);
+    }
 
     let mut plain = Client::over(dial(edge.frontend.ports().https.unwrap()));
     plain.send("GET", "/studio/patch", &[]);
