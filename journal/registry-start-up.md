@@ -1,5 +1,8 @@
 # The registry's start-up rule and elections
 
+Overtaken in two places: [founding.md](founding.md) replaces "Seeds", and [distance.md](distance.md) the
+timers under "Slow disks".
+
 ## The problem
 
 Raft assumes that a replica remembers its vote and its log. Ours may come back with an empty disk or
