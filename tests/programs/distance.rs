@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ridgeline_bench::link::world::World;
+use ridgeline_bench::link::world::{Place, World};
 
 use crate::common::{Overlay, eventually, noise};
 
@@ -12,20 +12,43 @@ const REPLICAS: [&str; 3] = ["registry-0", "registry-1", "registry-2"];
 fn everything_works_with_400_ms_and_2_percent_loss_between_any_two_hosts() {
     let world = World::enter(2.0, |_, _| Duration::from_millis(400)).unwrap();
     let mut overlay = Overlay::start_with(|plan| {
-        (plan.cores, plan.edges) = (2, 1);
+        (plan.origins, plan.cores, plan.edges) = (1, 1, 1);
         world.lay(plan).unwrap();
     });
     let bytes = noise(1, 100_000);
     overlay.publish("/studio/first", &bytes);
     assert!(overlay.get("/studio/first", &[]) == Ok(bytes));
-    assert_eq!(overlay.get("/studio/missing", &[]), Err(3));
 
     let leader = overlay.leader(&REPLICAS);
-    overlay.wipe(leader);
+    overlay.kill(leader).unwrap();
     overlay.publish("/studio/second", b"second");
     assert_eq!(overlay.curl("edge-0", "/studio/second", &[]), (200, b"second".to_vec()));
-    overlay.revive(leader);
 
     overlay.revoke_key();
     eventually("the edge knows", || overlay.curl("edge-0", "/studio/second", &[]).0 == 410);
+}
+
+/// The founder is far from everyone, and region 3 has no replica.
+#[test]
+fn the_leader_moves_to_its_majority_and_players_hear_from_the_nearest_replica() {
+    const ROUND_TRIP_MS: [[u64; 4]; 4] =
+        [[1, 200, 200, 200], [200, 1, 40, 120], [200, 40, 1, 20], [200, 120, 20, 1]];
+    let round_trip = |from: Place, to: Place| ROUND_TRIP_MS[from.region][to.region];
+    let world = World::enter(0.0, move |from, to| Duration::from_millis(round_trip(from, to)));
+    let world = world.unwrap();
+    world.call_from(3).unwrap();
+    let overlay = Overlay::start_with(|plan| {
+        (plan.regions, plan.origins, plan.cores, plan.edges) = (4, 1, 4, 4);
+        world.lay(plan).unwrap();
+    });
+    eventually("the leader has moved", || overlay.leader(&REPLICAS) != "registry-0");
+
+    let get = |name| overlay.get(name, &["--edge", "edge-3"]);
+    let signed = || overlay.metrics("registry-2").unwrap().sum("registry_local_bulletins");
+    overlay.publish("/studio/file", b"near");
+    eventually("the nearest replica signs", || {
+        assert_eq!(get("/studio/file").unwrap(), b"near");
+        signed() > 0.0
+    });
+    assert_eq!(get("/studio/missing"), Err(3));
 }

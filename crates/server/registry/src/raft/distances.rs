@@ -11,7 +11,7 @@ use ridgeline_control::{OUTGOING, patience};
 use ridgeline_proof::{Label, Member};
 use tokio::time::sleep;
 
-use crate::limits::{PROBE_PAUSE, PROBES_KEPT};
+use crate::limits::{NEARBY, PROBE_PAUSE, PROBES_KEPT};
 use crate::node::Node;
 
 /// The latest round trips to each replica.
@@ -76,7 +76,10 @@ pub(crate) async fn measure(node: &Node) -> Infallible {
         let time = node.peers.probe(&peer).await.inspect_err(|error| {
             OUTGOING.warn(format_args!("cannot reach {}: {error}", peer.id));
         });
-        node.peers.distances.note(peer.id.clone(), time.ok());
+        node.peers.distances.note(peer.id.clone(), time.as_ref().ok().copied());
+        if time.is_ok_and(|time| time > NEARBY) {
+            node.peers.stock_up(&peer).await;
+        }
         sleep(PROBE_PAUSE).await;
         peer.id
     };

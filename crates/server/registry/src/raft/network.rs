@@ -114,6 +114,17 @@ impl Peers {
         Ok(within(TRANSFER_TIMEOUT, call).await?.1)
     }
 
+    /// Opens one more link if few are idle. A new leader and its followers need several at once,
+    /// and each would take three round trips out of the relays' leases.
+    pub(super) async fn stock_up(&self, peer: &Member) {
+        let idle = self.idle.lock().get(&peer.id).map_or(0, Vec::len);
+        if idle < IDLE_LINKS_MAX / 2
+            && let Ok(link) = self.dial(peer).await
+        {
+            self.keep(peer, link);
+        }
+    }
+
     /// Makes a call, and says how long it took once there was a link. Every request may be
     /// repeated, so an idle link that has died is passed over.
     async fn time<R: DeserializeOwned>(

@@ -278,7 +278,8 @@ async fn take_survey<'a>(node: &'a Node, beginning: &Beginning) -> io::Result<Su
 }
 
 const NO_STATE_CURES: &str = "If others run, give this one the latest seeds.toml. If every disk is \
-    lost, use `ridgeline registry restore`. For a new overlay, use `ridgeline registry found`";
+    lost, use `ridgeline registry restore`. A new overlay is founded by the replica that has \
+    founding.permit, or there by `ridgeline registry found`";
 
 async fn found(node: &Node, seeds: &[Member]) -> io::Result<()> {
     tracing::info!("founding the registry");
