@@ -10,7 +10,7 @@ use std::time::Duration;
 use ridgeline_proof::{Role, Time};
 use ridgeline_wire::Priority;
 
-use crate::limits::{CONNECTION_COST, REQUEST_BYTES, WASTE_ALLOWED};
+use crate::limits::{CONNECTION_COST, REQUEST_BYTES, ROUND_TIME, WASTE_ALLOWED};
 use crate::scheduler::{Conduct, Cost, FlowId, Payer, Progress, Standing, Terms};
 use crate::turns::Credit;
 use crate::worker::Local;
@@ -25,6 +25,7 @@ pub(crate) struct Asker {
     content: Cell<u64>,
     /// Whether it has done anything since it was last settled.
     has_run: Cell<bool>,
+    reviewed: Cell<Time>,
 }
 
 impl Asker {
@@ -35,7 +36,16 @@ impl Asker {
         local.turns.scheduler_mut().charge(now, flow, cost);
         local.shared.metrics.serve.debtors.inc_by(terms.is_debtor.into());
         let (conduct, content, has_run) = Default::default();
-        Self { local, flow, credit, terms: terms.into(), conduct, content, has_run }
+        Self {
+            local,
+            flow,
+            credit,
+            terms: terms.into(),
+            conduct,
+            content,
+            has_run,
+            reviewed: now.into(),
+        }
     }
 
     /// Checks the credential of a hello, and says whether the asker may stay. At an edge it is a
@@ -146,13 +156,15 @@ impl Asker {
         if amount != 0.0 {
             self.local.shared.ledger.lock().post(now, payer, amount);
         }
-        if self.has_run.take() || amount != 0.0 || self.credit.is_spent() {
+        let has_waited = self.credit.is_spent() && now - self.reviewed.get() >= ROUND_TIME;
+        if self.has_run.take() || amount != 0.0 || has_waited {
             self.review(now, payer);
         }
     }
 
     fn review(&self, now: Time, payer: Payer) {
         let terms = self.local.terms(now, payer, self.conduct.borrow_mut().standing(now));
+        self.reviewed.set(now);
         let before = self.terms.replace(terms);
         if terms.is_debtor && !before.is_debtor {
             self.credit.forfeit();

@@ -15,7 +15,9 @@ use tokio::net::TcpStream;
 
 use crate::asker::Asker;
 use crate::frontend::{Protocol, Shared};
-use crate::limits::{ESTABLISHED_AFTER_BYTES, FIRST_ANSWER_WITHIN, QUIET_MAX, REQUEST_BYTES};
+use crate::limits::{
+    ESTABLISHED_AFTER_BYTES, FIRST_ANSWER_WITHIN, HTTP_PATIENCE, QUIET_MAX, REQUEST_BYTES,
+};
 use crate::metrics::{Cut, PortMetrics};
 use crate::readings::Intake;
 use crate::scheduler::{Cost, Progress};
@@ -127,9 +129,12 @@ impl Connection {
     /// client does is refused at once, so that those under way finish and it can try another edge.
     pub fn may_begin(&self, _: Time, listed: &Listed, span: Span) -> Result<(), Refusal> {
         let Local { reader, shared, .. } = &*self.local;
-        let patience = if self.is_http.get() { FIRST_ANSWER_WITHIN } else { IN_LINE_FOR };
+        let (patience, is_miss_too_slow) = match self.is_http.get() {
+            true => (HTTP_PATIENCE, reader.backlog() > HTTP_PATIENCE),
+            false => (IN_LINE_FOR, reader.is_overloaded()),
+        };
         let must_wait = self.asker.expected_wait() > patience
-            || (!self.is_http.get() && reader.is_overloaded() && !reader.has(&listed.file, span));
+            || (is_miss_too_slow && !reader.has(&listed.file, span));
         if must_wait && !self.asker.is_member() {
             shared.metrics.serve.turned_away.inc_by((!self.asker.is_debtor()).into());
             return Err(Refusal::Busy);
@@ -209,10 +214,12 @@ impl Connection {
 impl Drop for Connection {
     fn drop(&mut self) {
         let (now, cut) = (Time::now(), self.cut.get());
-        if cut != Some(Cut::Malformed) && self.progress() == Progress::Taken {
-            self.asker.settle(now, Progress::Taken);
+        if cut == Some(Cut::Malformed) {
+            self.asker.settle(now, Progress::Forfeited);
+        } else {
+            self.asker.settle(now, self.progress());
+            self.asker.settle(now, Progress::Stalled);
         }
-        self.asker.settle(now, Progress::Stalled);
         self.metrics.connections.dec();
         self.metrics.silent.inc_by((!self.has_asked.get()).into());
         if let Some(reason) = cut {

@@ -78,7 +78,7 @@ fn admit(local: &Local, now: Time, peer: IpAddr) -> Result<(), Cut> {
         let admission = shared.ledger.lock().admit(now, payer);
         if let Some(Ration { network, prefix_len, per_second }) = admission.ration {
             // Each connection that the filter lets through renews this, until the debt is gone.
-            shared.filter.ration(network, prefix_len, per_second, 2 * ROUND_TIME);
+            shared.filter.ration(network, prefix_len, per_second, 3 * ROUND_TIME);
         }
         if !admission.is_admitted {
             return Err(Cut::Rationed);

@@ -13,6 +13,7 @@ use std::task::{Context, Poll, ready};
 use bytes::Bytes;
 use ridgeline_proof::limits::{RUN_BYTES, SEGMENT_BYTES};
 use ridgeline_proof::{Time, lab};
+use ridgeline_relay::limits::READ_AHEAD_BYTES_MAX;
 use ridgeline_relay::{Allowance, Listed, Payload, Reader, Reading, Worker};
 use ridgeline_wire::{Refusal, Span};
 
@@ -274,8 +275,12 @@ fn allowance(now: Time, to: &Connection) -> Allowance {
             Allowance { ahead: READ_AHEAD_BYTES_MEMBER, piece: RUN_BYTES, is_on_trust: false }
         }
         _ if to.asker.is_debtor() => Allowance::default(),
-        _ if to.local.reader.is_overloaded() => up_to(READ_AHEAD_BYTES_OVERLOADED),
-        _ => up_to(usize::MAX),
+        _ if to.local.reader.backlog().is_zero() => up_to(usize::MAX),
+        // Misses are served in order, so what a network has open is its share of the queue.
+        _ if to.local.reader.is_overloaded() => {
+            up_to(READ_AHEAD_BYTES_OVERLOADED / to.asker.neighbours())
+        }
+        _ => up_to(READ_AHEAD_BYTES_MAX / to.asker.neighbours()),
     }
 }
 

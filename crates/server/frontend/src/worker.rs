@@ -1,7 +1,6 @@
 //! One thread's table of connections, from their arrival to the node's shutdown.
 
 use std::cell::{Cell, RefCell};
-use std::cmp::Reverse;
 use std::future::poll_fn;
 use std::net::{IpAddr, TcpStream};
 use std::pin::pin;
@@ -181,19 +180,19 @@ impl Worker {
     /// goes, or one that is not downloading, or one whose network holds most of the table.
     fn evict(&self, now: Time) -> bool {
         let mut table = self.table.borrow_mut();
+        // The table is full, so its keys have no gaps.
+        let sample = std::iter::repeat_with(|| fastrand::usize(..table.len()));
+        let sample = sample.take(EVICTION_SAMPLE);
         let claim = |key: usize| {
             let connection = &*table[key].connection;
             let Connection { asker, sender, .. } = connection;
             let is_safe = connection.has_downloaded_within(now, IN_LINE_FOR)
-                && !asker.is_debtor()
-                && (asker.neighbours() <= table.len() / 2 || asker.is_member());
-            let rank = (asker.content() > 0, Reverse(asker.neighbours()), sender.last_write());
-            (!is_safe).then_some((!asker.is_debtor(), rank, key))
+                && (asker.is_member() || asker.neighbours() <= table.len() / 2);
+            (!is_safe).then(|| (asker.content() > 0, sender.last_write(), key))
         };
-        // The table is full, so its keys have no gaps.
-        let sample = std::iter::repeat_with(|| fastrand::usize(..table.len()));
-        let weakest = sample.take(EVICTION_SAMPLE).filter_map(claim).min();
-        weakest.map(|(.., key)| self.cut(&table.remove(key), Cut::Evicted)).is_some()
+        let debtor = sample.clone().find(|&key| table[key].connection.asker.is_debtor());
+        let weakest = debtor.or_else(|| Some(sample.filter_map(claim).min()?.2));
+        weakest.map(|key| self.cut(&table.remove(key), Cut::Evicted)).is_some()
     }
 
     /// A blocked connection makes no write that could notice a revocation, so this looks for it.
@@ -201,7 +200,7 @@ impl Worker {
         loop {
             sleep(SWEEP_EVERY).await;
             let (now, Local { turns, reader, .. }) = (Time::now(), &*self.local);
-            turns.scheduler_mut().tick(now, reader.is_overloaded());
+            turns.scheduler_mut().tick(now, !reader.backlog().is_zero());
             self.retain(|connection| connection.sweep(now));
         }
     }

@@ -5,6 +5,7 @@ use std::collections::{HashMap, VecDeque};
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::task::Waker;
+use std::time::Duration;
 
 use ridgeline_proof::Time;
 use ridgeline_wire::Refusal;
@@ -67,6 +68,13 @@ impl Worker {
     /// Whether a miss would wait so long that a download had better not begin with one.
     pub fn is_overloaded(&self) -> bool {
         self.fetcher.borrow().is_overloaded() || self.is_short_of_memory()
+    }
+
+    /// How long a miss would wait for a parent or for memory. Zero unless a queue stands.
+    pub fn backlog(&self) -> Duration {
+        let since = self.short_of_memory_since.get().filter(|_| self.is_short_of_memory());
+        let for_memory = since.map_or(Duration::ZERO, |since| Time::now() - since);
+        self.fetcher.borrow().backlog().max(for_memory)
     }
 
     pub(crate) fn is_short_of_memory(&self) -> bool {

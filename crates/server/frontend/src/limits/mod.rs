@@ -62,6 +62,10 @@ pub const FIRST_ANSWER_WITHIN: Duration = Duration::from_secs(10);
 /// How long any other connection may go with nothing sent. Past it, the connection is closed.
 pub const QUIET_MAX: Duration = Duration::from_secs(60);
 
+/// How long a plain HTTP client is taken to wait. It does not try elsewhere, so it is refused only if
+/// it would wait longer.
+pub const HTTP_PATIENCE: Duration = QUIET_MAX.checked_div(3).unwrap();
+
 /// How often an idle child is sent a sign of life. If the child has vanished, TCP finds that out.
 pub const CHILD_ALIVE_EVERY: Duration = QUIET_MAX.checked_div(3).unwrap();
 

@@ -52,11 +52,6 @@ pub const WASTE_EARNED: f64 = 4.0;
 /// that are overdue get as much out of turn, which is the most that a payer can gain by opening more.
 pub const SMALL_PART: u32 = 16;
 
-/// The new connections that any debtor may open in a second. They cost twice what is forgiven, so a
-/// flood stays in debt.
-pub const RATION_MIN: u32 = (2 * WASTE_ALLOWED.as_micros() / CONNECTION_COST.as_micros()) as u32
-    / DEBT_FORGIVEN_IN.as_secs() as u32;
-
 /// A ticket's share, against a network's.
 pub const TICKET_WEIGHT: u32 = 8;
 

@@ -8,9 +8,10 @@ use ridgeline_proof::Time;
 
 use super::account::{Account, Standing};
 use super::{Payer, Terms};
-use crate::limits::{
-    ACCOUNTS_MAX, CONNECTION_COST, QUIET_MAX, RATION_MIN, ROUND_TIME, SWEEP_EVERY,
-};
+use crate::limits::{ACCOUNTS_MAX, CONNECTION_COST, QUIET_MAX, ROUND_TIME};
+
+/// Data, HTTP and HTTPS.
+const PORTS: u32 = 3;
 
 /// The connections that everyone in a prefix may open between them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -19,7 +20,7 @@ pub struct Ration {
     pub network: IpAddr,
     /// Its length.
     pub prefix_len: u8,
-    /// Connections a second.
+    /// Connections a second, to each port.
     pub per_second: u32,
 }
 
@@ -37,7 +38,8 @@ struct Entry {
     account: Account,
     /// When the connections that it has opened in debt will be within its ration.
     rationed_until: Time,
-    announced_at: Option<Time>,
+    /// When the filter was last told its ration, and what.
+    announced: Option<(Time, u32)>,
     /// The workers that have served it in this round, and in the one before, as bits.
     workers: [u64; 2],
     round: u64,
@@ -82,23 +84,25 @@ impl Ledger {
     }
 
     /// Decides on a connection that comes while the edge is short of something. A debtor may open as
-    /// many as its players' downloads pay for, and never fewer than [`RATION_MIN`] a second.
+    /// many as its players' downloads pay for, and one more, each second and on each port.
     pub fn admit(&mut self, now: Time, payer: Payer) -> Admission {
         let Some(debtor @ Payer::Prefix(network, prefix_len)) = self.debtor(now, payer) else {
             return Admission { is_admitted: true, ration: None };
         };
         let admission = self.with(debtor, |entry| {
             let paid_for = entry.account.income().div_duration_f64(CONNECTION_COST) as u32;
-            let per_second = paid_for.saturating_add(RATION_MIN);
-            let until = entry.rationed_until.max(now) + Duration::from_secs(1) / per_second;
+            let per_second = paid_for.saturating_add(1);
+            let until = entry.rationed_until.max(now) + Duration::from_secs(1) / per_second / PORTS;
             // The filter only delays a connection, and this ends it, so a crowd gets a long grace.
             let is_admitted = until - now <= QUIET_MAX;
             if is_admitted {
                 entry.rationed_until = until;
             }
-            let is_news = entry.announced_at.is_none_or(|at| now - at >= SWEEP_EVERY);
+            let is_news = entry
+                .announced
+                .is_none_or(|(at, told)| now - at >= ROUND_TIME || per_second / 2 > told);
             if is_news {
-                entry.announced_at = Some(now);
+                entry.announced = Some((now, per_second));
             }
             let ration = is_news.then_some(Ration { network, prefix_len, per_second });
             Admission { is_admitted, ration }

@@ -242,7 +242,7 @@ impl<T> Scheduler<T> {
             return Some(shortest(id));
         }
         // However many share its address, a download that has begun keeps moving.
-        if self.overdue_excess.is_zero()
+        if self.overdue_excess < BURST
             && let Some(id) = self.players.take_oldest(now, TURN_WAIT_MAX)
         {
             self.flows[id].is_out_of_turn = true;

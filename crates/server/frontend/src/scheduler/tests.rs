@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv6Addr};
 use proptest::prelude::*;
 
 use super::*;
-use crate::limits::{CONNECTION_COST, RATION_MIN, SWEEP_EVERY, TURN_BYTES_MAX, WASTE_ALLOWED};
+use crate::limits::{CONNECTION_COST, SWEEP_EVERY, TURN_BYTES_MAX, WASTE_ALLOWED};
 
 /// 1 Gbit/s.
 const UPLINK: f64 = 125e6;
@@ -214,8 +214,8 @@ fn a_debtor_may_open_as_many_connections_as_its_players_pay_for() {
         }
         admitted / 100
     };
-    assert_eq!(admitted_in_a_second(Duration::ZERO), RATION_MIN);
-    assert!((95..110).contains(&admitted_in_a_second(100 * CONNECTION_COST)));
+    assert_eq!(admitted_in_a_second(Duration::ZERO), 3);
+    assert!((295..320).contains(&admitted_in_a_second(100 * CONNECTION_COST)));
 }
 
 #[test]

@@ -43,10 +43,10 @@ impl Backlog {
         }
     }
 
-    pub fn is_too_long(&self) -> bool {
-        self.longest_wait >= BACKLOG_AGE_MIN
-            && self
-                .rate
-                .is_some_and(|rate| self.owed as f64 > rate * BACKLOG_TIME_MAX.as_secs_f64())
+    /// Zero unless a queue stands. One that has only just formed may be a hiccup, so it counts for less.
+    pub fn time(&self) -> Duration {
+        let seconds = self.rate.map_or(0.0, |rate| self.owed as f64 / rate.max(1.0));
+        let doubt = BACKLOG_TIME_MAX.div_duration_f64(BACKLOG_AGE_MIN);
+        Duration::from_secs_f64(seconds.min(self.longest_wait.as_secs_f64() * doubt))
     }
 }

@@ -31,7 +31,7 @@ use self::backlog::Backlog;
 pub use self::parents::ParentId;
 use self::parents::{Parent, Parents};
 pub use self::patience::Patience;
-use crate::limits::{ATTEMPTS_MAX, RECEIVE_BUFFER_BYTES};
+use crate::limits::{ATTEMPTS_MAX, BACKLOG_TIME_MAX, RECEIVE_BUFFER_BYTES};
 use crate::{Claim, Metrics, RunRoots};
 
 /// Something for the driver to do.
@@ -147,7 +147,12 @@ impl Fetcher {
 
     /// Whether a new fetch would wait so long that a download had better not begin here.
     pub fn is_overloaded(&self) -> bool {
-        self.backlog.is_too_long()
+        self.backlog() > BACKLOG_TIME_MAX
+    }
+
+    /// How long a new fetch would wait behind the others. Zero unless a queue stands.
+    pub fn backlog(&self) -> Duration {
+        self.backlog.time()
     }
 
     /// Has `claim` filled by a parent, or fails it.
