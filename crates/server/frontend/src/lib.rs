@@ -17,6 +17,7 @@ mod frontend;
 mod http;
 pub mod limits;
 mod metrics;
+mod pace;
 mod readings;
 pub mod scheduler;
 mod sender;

@@ -21,12 +21,16 @@ use tokio::net::TcpStream;
 
 use crate::connection::Connection;
 use crate::frontend::Protocol;
-use crate::limits::{OFFERED_MAX, SPLICE_BYTES_MIN, UNSENT_BYTES_MAX, UNSENT_BYTES_MAX_NEW};
+use crate::limits::{SPLICE_BYTES_MIN, TURN_BYTES_MAX};
 use crate::metrics::Cut;
+use crate::pace::Pace;
 use crate::socket::{fit_to_path, widen_window};
 use crate::worker::Local;
 
 const AT_ONCE: Timespec = Timespec { tv_sec: 0, tv_nsec: 0 };
+
+/// Large payloads that are remembered as about to be written. Past it, the oldest is copied.
+const OFFERED_MAX: usize = TURN_BYTES_MAX / SPLICE_BYTES_MIN + 2;
 
 /// Bytes under one key that may not have reached the peer.
 struct Hold {
@@ -40,7 +44,8 @@ pub(crate) struct Sender {
     /// Whether its round trip was known when it opened. After a SYN cookie it is not.
     fits_path: bool,
     stream: RefCell<TcpStream>,
-    unsent_max: Cell<u32>,
+    unsent_max: Cell<usize>,
+    pace: RefCell<Pace>,
     last_write: Cell<Time>,
     written: Cell<u64>,
     holds: RefCell<Vec<Hold>>,
@@ -57,7 +62,8 @@ impl Sender {
         Self {
             fits_path: fit_to_path(&stream, local.shared.relay.member().role == Role::Edge),
             stream: stream.into(),
-            unsent_max: UNSENT_BYTES_MAX_NEW.into(),
+            unsent_max: Pace::NEW.unsent_bytes().into(),
+            pace: Pace::NEW.into(),
             last_write: now.into(),
             written: Cell::new(0),
             holds: RefCell::default(),
@@ -95,7 +101,6 @@ impl Sender {
 
     /// Gives the socket the room that a download needs, once the peer has shown that it reads.
     pub fn establish(&self, is_member: bool) -> io::Result<()> {
-        self.limit_unsent(UNSENT_BYTES_MAX)?;
         if !self.fits_path {
             fit_to_path(&*self.stream.borrow(), !is_member);
         }
@@ -105,13 +110,12 @@ impl Sender {
         Ok(())
     }
 
-    /// Sets the bytes that the kernel holds unsent before writes wait.
-    pub fn limit_unsent(&self, bytes: u32) -> io::Result<()> {
-        self.unsent_max.set(bytes);
-        SockRef::from(&*self.stream.borrow()).set_tcp_notsent_lowat(bytes)
+    /// How much to write at once.
+    pub fn write_bytes(&self) -> usize {
+        self.pace.borrow().write_bytes()
     }
 
-    /// Ready once the kernel has less than half of that left, with the bytes that it then takes.
+    /// Ready once the kernel has less than half of its unsent bytes left, with the bytes that it then takes.
     pub fn poll_room(&self, cx: &mut Context) -> Poll<usize> {
         let stream = self.stream.borrow();
         // Asking the kernel also has it report the next room. A socket that has failed is ready.
@@ -119,10 +123,14 @@ impl Sender {
             Ok(0) => Err(io::ErrorKind::WouldBlock.into()),
             _ => Ok(()),
         };
-        while ready!(stream.poll_write_ready(cx)).is_ok()
-            && stream.try_io(Interest::WRITABLE, has_room).is_err()
-        {}
-        Poll::Ready(self.unsent_max.get() as usize / 2)
+        while let Poll::Ready(readiness) = stream.poll_write_ready(cx) {
+            if readiness.is_err() || stream.try_io(Interest::WRITABLE, has_room).is_ok() {
+                self.pace.borrow_mut().note_room(Time::now());
+                return Poll::Ready(self.unsent_max.get() / 2);
+            }
+        }
+        self.pace.borrow_mut().note_full(Time::now());
+        Poll::Pending
     }
 
     /// The bytes that the peer has acknowledged.
@@ -163,6 +171,18 @@ impl Sender {
         verdict.map_err(Cut::barred)
     }
 
+    /// Counts a write. A peer that has yet to show that it reads is left with the least unsent.
+    fn note_written(&self, now: Time, bytes: usize, is_established: bool) -> io::Result<()> {
+        self.written.update(|written| written + bytes as u64);
+        self.last_write.set(now);
+        self.pace.borrow_mut().note_written(now, bytes);
+        let unsent = self.pace.borrow().unsent_bytes();
+        if is_established && self.unsent_max.replace(unsent) != unsent {
+            SockRef::from(&*self.stream.borrow()).set_tcp_notsent_lowat(unsent as u32)?;
+        }
+        Ok(())
+    }
+
     fn release_delivered(&self) {
         let mut holds = self.holds.borrow_mut();
         if !holds.is_empty() {
@@ -197,10 +217,14 @@ impl Sender {
                 || Ok((SockRef::from(&*stream).send_vectored_with_flags(before, flags)?, true));
             return poll_send(cx, &stream, send);
         }
-        if self.spliced.borrow().len() > 1 {
+        let bytes = &slices[at][..slices[at].len().min(self.pace.borrow().room())];
+        let sent = ready!(poll_send(cx, &stream, || pipe.send(bytes, &*stream)))?;
+        let is_same =
+            |(_, last): &mut (u64, Payload)| last.as_ptr_range() == payload.as_ptr_range();
+        let goes_on = self.spliced.borrow_mut().pop_back_if(is_same).is_some();
+        if !goes_on && self.spliced.borrow().len() > 1 {
             self.release_delivered();
         }
-        let sent = ready!(poll_send(cx, &stream, || pipe.send(&slices[at], &*stream)))?;
         self.spliced.borrow_mut().push_back((self.written() + sent as u64, payload.clone()));
         Poll::Ready(Ok(sent))
     }
@@ -263,9 +287,11 @@ impl AsyncWrite for Wire {
             connection.cut(reason);
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
         }
-        let count = ready!(connection.sender.poll_write(cx, slices))?;
-        connection.sender.written.update(|written| written + count as u64);
-        connection.sender.last_write.set(now);
+        let Poll::Ready(count) = connection.sender.poll_write(cx, slices)? else {
+            connection.sender.pace.borrow_mut().note_full(now);
+            return Poll::Pending;
+        };
+        connection.sender.note_written(now, count, connection.is_established())?;
         Poll::Ready(connection.wrote(now, count).map(|()| count))
     }
 

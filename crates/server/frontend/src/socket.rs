@@ -11,8 +11,7 @@ use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::congestion;
 use crate::limits::{
-    BACKLOG, LONG_PATH, LONG_PATH_SEND_BYTES, RECEIVE_BYTES, RECEIVE_BYTES_NEW,
-    UNSENT_BYTES_MAX_NEW,
+    BACKLOG, LONG_PATH, LONG_PATH_SEND_BYTES, RECEIVE_BYTES, RECEIVE_BYTES_NEW, UNSENT_BYTES,
 };
 
 /// Accepted sockets inherit the listener's options, which saves several calls for each.
@@ -21,7 +20,7 @@ pub(crate) fn listen(address: SocketAddr, is_edge: bool) -> io::Result<TcpListen
     socket.set_reuse_address(true)?;
     socket.set_nonblocking(true)?;
     socket.set_tcp_nodelay(true)?;
-    socket.set_tcp_notsent_lowat(UNSENT_BYTES_MAX_NEW)?;
+    socket.set_tcp_notsent_lowat(UNSENT_BYTES.start as u32)?;
     if is_edge {
         socket.set_recv_buffer_size(RECEIVE_BYTES_NEW)?;
     }

@@ -3,7 +3,6 @@
 mod dishonest;
 mod loss;
 mod output;
-mod pace;
 mod runs;
 
 use std::future::poll_fn;
@@ -27,7 +26,6 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep, interval_at, sle
 
 use self::loss::Loss;
 use self::output::Output;
-use self::pace::Pace;
 use crate::connection::Connection;
 use crate::limits::{CHILD_ALIVE_EVERY, INPUT_BYTES, LOOKUPS_OPEN_MAX, SHORT_ASK_SEGMENTS};
 use crate::metrics::Cut;
@@ -61,8 +59,6 @@ pub(crate) async fn serve(
         files: Vec::new(),
         short: Readings::default(),
         long: Readings::default(),
-        pace: Pace::default(),
-        gathered: None,
         quiet_max: ALIVE_EVERY,
         keep_open: connection.asker.is_member().then(keep_open),
         level: 0,
@@ -117,9 +113,6 @@ struct Session<'a> {
     /// A player's asks for a few segments, which go ahead of its others.
     short: Readings,
     long: Readings,
-    pace: Pace,
-    /// When the output that is being written was gathered, and its length.
-    gathered: Option<(Time, usize)>,
     /// How long the asker expects to hear nothing.
     quiet_max: Duration,
     /// When an idle child is next sent a sign of life.
@@ -139,7 +132,7 @@ impl<'a> Session<'a> {
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
         mut alive: Pin<&mut Sleep>,
     ) -> Poll<Result<(), Cut>> {
-        let mut may_write = self.gathered.is_some();
+        let mut may_write = self.output.bytes() > 0;
         loop {
             if may_write {
                 ready!(self.loss.poll_recovered(cx));
@@ -161,11 +154,8 @@ impl<'a> Session<'a> {
             self.poll_lookups(cx, now);
             self.take_requests(cx, now)?;
             self.gather(cx, now);
-            // Until the asker has made room, the last write is not over, and it needs no sign of life.
+            // Until the asker has made room, it needs no sign of life.
             let awaits_peer = self.short.awaits_peer() || self.long.awaits_peer();
-            if !awaits_peer {
-                self.note_flushed(now)?;
-            }
             let has_runs = self.short.len() + self.long.len() > 0 && !awaits_peer;
             self.connection.kept_waiting.set(has_runs && self.output.bytes() == 0);
             if self.output.bytes() == 0 && !has_read {
@@ -178,17 +168,8 @@ impl<'a> Session<'a> {
             if may_write {
                 self.announce_wait();
             }
-            self.gathered = self.gathered.or(may_write.then_some((now, self.output.bytes())));
             self.loss.draw(self.output.bytes());
         }
-    }
-
-    fn note_flushed(&mut self, now: Time) -> Result<(), Cut> {
-        let unsent =
-            self.gathered.take().and_then(|(at, bytes)| self.pace.note_write(bytes, now - at));
-        unsent
-            .map_or(Ok(()), |bytes| self.connection.sender.limit_unsent(bytes))
-            .or(Err(Cut::Broken))
     }
 
     fn open_asks(&self) -> usize {
@@ -204,7 +185,7 @@ impl<'a> Session<'a> {
             // One more than an asker may have open, so that a request to cancel is always read.
             && self.open_asks() <= asks_max
             && self.records.len() + self.files.len() <= lookups_max
-            && self.output.bytes() < self.pace.write_bytes
+            && self.output.bytes() < self.connection.sender.write_bytes()
             && self.connection.poll_credit(cx, now).is_ready()
             && let Some(request) = Request::decode(&mut self.input).or(Err(Cut::Malformed))?
         {
@@ -309,7 +290,7 @@ impl<'a> Session<'a> {
             && let Poll::Ready(credit) = self.connection.poll_credit(cx, now)
         {
             // Frames' headers and proofs must not cut the last segment off a run that would fit.
-            let bytes_max = credit.min(self.pace.write_bytes) + SEGMENT_BYTES / 2;
+            let bytes_max = credit.min(self.connection.sender.write_bytes()) + SEGMENT_BYTES / 2;
             for runs in [&mut self.short, &mut self.long] {
                 runs::gather(runs, cx, (now, self.connection), &mut self.output, bytes_max);
             }

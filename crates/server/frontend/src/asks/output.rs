@@ -10,7 +10,8 @@ use ridgeline_relay::Payload;
 use ridgeline_wire::frame::{Header, Kind};
 use tokio::io::AsyncWrite;
 
-use crate::limits::SLICES_PER_WRITE;
+/// Pieces of one write.
+const SLICES_PER_WRITE: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Output {
