@@ -175,7 +175,7 @@ impl Response {
 }
 
 /// The lengths of the head and of the body, if the whole head is there.
-fn parse_head(bytes: &[u8]) -> Result<Option<(usize, u64)>> {
+pub(crate) fn parse_head(bytes: &[u8]) -> Result<Option<(usize, u64)>> {
     let mut headers = [httparse::EMPTY_HEADER; 24];
     let mut head = httparse::Response::new(&mut headers);
     let httparse::Status::Complete(head_bytes) = head.parse(bytes)? else { return Ok(None) };

@@ -13,6 +13,7 @@ pub mod line;
 pub mod load;
 pub mod native;
 pub mod options;
+pub mod pipelined;
 pub mod publish;
 pub mod real_players;
 pub mod rig;

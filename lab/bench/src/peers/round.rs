@@ -1,6 +1,7 @@
 //! One kind of work, published once and then measured on one server after another.
 
 use std::fs::File;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
@@ -12,11 +13,11 @@ use ridgeline_traffic::load::{Player, Players};
 use ridgeline_traffic::native::{self, Habits};
 use ridgeline_traffic::stage::{Stage, Venue};
 use ridgeline_traffic::trial::{Figures, Trial};
-use ridgeline_traffic::{http, rig};
+use ridgeline_traffic::{http, pipelined, rig};
 
 use super::daemon::{Daemon, Place};
 use super::results::Run;
-use super::work::{Machine, Server, Work};
+use super::work::{IN_FLIGHT, Machine, Server, Work};
 use super::{Args, iroh, nginx, page_cache, varnish};
 
 pub(super) struct Round {
@@ -55,6 +56,11 @@ impl Round {
         if work == Work::RealPlayers {
             trial = trial.behind(args.lines);
         }
+        if work == Work::SmallPipelined {
+            // The players on a core share a connection.
+            trial.layout.players.truncate(players.div_ceil(IN_FLIGHT));
+            trial.players = IN_FLIGHT * trial.layout.players.len();
+        }
         Ok(Self { work, machine, shrink, stage, trial, spoilt: false, replaced: false })
     }
 
@@ -75,13 +81,14 @@ impl Round {
         let (stage, trial, edge) = (&self.stage, &self.trial, self.stage.target());
         let before = self.cache_writes()?;
         let figures = match server {
-            Server::Http => {
-                let players = http::players(edge.http.context("no HTTP")?, None);
-                self.run(trial, &players, None)
-            }
+            Server::Http => self.run_http(trial, edge.http.context("no HTTP")?, None, None),
             Server::Https => {
                 let address = edge.https.context("no HTTPS")?;
-                self.run(trial, &http::players(address, Some(&stage.certificate)), None)
+                self.run_http(trial, address, Some(&stage.certificate), None)
+            }
+            _ if self.work == Work::SmallPipelined => {
+                let players = native::players(stage, Habits::default())?;
+                self.run(trial, &pipelined::one_for_each_thread(players), None)
             }
             _ => self.run(trial, &native::players(stage, Habits::default())?, None),
         }?;
@@ -132,7 +139,20 @@ impl Round {
         if let Some(rig) = stage.rig().filter(|_| self.machine == Machine::Flooded) {
             nginx::drop_udp(rig)?;
         }
-        self.run(&self.aimed_at(&edge)?, &http::players(address, tls), Some(&edge))
+        self.run_http(&self.aimed_at(&edge)?, address, tls, Some(&edge))
+    }
+
+    fn run_http(
+        &self,
+        trial: &Trial,
+        server: SocketAddr,
+        tls: Option<&http::Certificate>,
+        peer: Option<&Daemon>,
+    ) -> Result<Figures> {
+        match self.work {
+            Work::SmallPipelined => self.run(trial, &pipelined::http(server), peer),
+            _ => self.run(trial, &http::players(server, tls), peer),
+        }
     }
 
     fn aimed_at(&self, server: &Daemon) -> Result<Trial> {

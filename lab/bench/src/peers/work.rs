@@ -7,6 +7,9 @@ use serde::Serialize;
 
 const MIB: u64 = 1 << 20;
 
+/// The requests on each connection of [`Work::SmallPipelined`].
+pub(super) const IN_FLIGHT: usize = 32;
+
 /// The memory cache for each worker. For one, it is a relay's default.
 const MEMORY_MIB: usize = 1024;
 
@@ -22,6 +25,8 @@ pub(super) enum Work {
     Large,
     #[strum(to_string = "16 KiB files, cached")]
     Small,
+    #[strum(to_string = "16 KiB files, cached, 32 in flight")]
+    SmallPipelined,
     #[strum(to_string = "16 MiB files, cold, two tiers")]
     ColdLarge,
     #[strum(to_string = "16 MiB files, cold, two tiers, real disk")]
@@ -84,6 +89,7 @@ pub(super) const GOALS: &[(Work, Server, f64, Server)] = &[
     (Work::ColdLarge, Server::Ridgeline, 1.5, Server::Nginx),
     (Work::ColdSmall, Server::Ridgeline, 3.0, Server::Nginx),
     (Work::Small, Server::Ridgeline, 1.6, Server::Nginx),
+    (Work::SmallPipelined, Server::Ridgeline, 3.0, Server::Nginx),
     (Work::Large, Server::Ridgeline, 1.2, Server::Nginx),
     (Work::Large, Server::Https, 1.6, Server::NginxHttps),
     (Work::Large, Server::FourWorkers, 3.5, Server::Ridgeline),
@@ -109,7 +115,7 @@ impl Work {
             ],
             Self::Small => &[Ridgeline, Http, Https, Nginx, NginxHttps, Varnish],
             Self::ColdLarge => &[Ridgeline, Http, Nginx, NginxHugePages, FourWorkers],
-            Self::ColdSmall => &[Ridgeline, Http, Nginx],
+            Self::SmallPipelined | Self::ColdSmall => &[Ridgeline, Http, Nginx],
             Self::BeyondMemory => &[Ridgeline, Http, Nginx, NginxHugePages],
             Self::ColdLargeDisk | Self::BeyondMemoryDisk => &[Ridgeline, Nginx],
         }
@@ -126,14 +132,14 @@ impl Work {
 
     /// Whether it is judged in files a second, not bytes.
     pub fn is_small(self) -> bool {
-        matches!(self, Self::Small | Self::ColdSmall)
+        matches!(self, Self::Small | Self::SmallPipelined | Self::ColdSmall)
     }
 
     pub fn library(self, label: &'static str, workers: usize, shrink: usize) -> Library {
         let (files, size) = match self {
             Self::RealPlayers | Self::Large => (32, 16 * MIB),
             Self::ColdLarge | Self::ColdLargeDisk => (48 * workers, 16 * MIB),
-            Self::Small | Self::ColdSmall => (16_000, 16 * 1024),
+            Self::Small | Self::SmallPipelined | Self::ColdSmall => (16_000, 16 * 1024),
             Self::BeyondMemory | Self::BeyondMemoryDisk => (10 * SMALL_MEMORY_MIB / 16, 16 * MIB),
         };
         Library::new(label, files / shrink, &[size], 1.0)
@@ -145,6 +151,7 @@ impl Work {
             Self::RealPlayers => 80,
             Self::Large | Self::BeyondMemory | Self::BeyondMemoryDisk => 48,
             Self::Small | Self::ColdSmall => 192,
+            Self::SmallPipelined => 16 * IN_FLIGHT,
             Self::ColdLarge | Self::ColdLargeDisk => 8,
         }
     }
