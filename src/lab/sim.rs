@@ -1,7 +1,9 @@
 //! `ridgeline lab sim`.
 
 use anyhow::{Result, ensure};
-use ridgeline_sim::{Summary, simulate, simulate_crowd, simulate_origins, simulate_registry};
+use ridgeline_sim::{
+    Summary, simulate, simulate_crowd, simulate_history, simulate_origins, simulate_registry,
+};
 use tracing::subscriber::{NoSubscriber, set_default};
 
 use super::seeds::Seeds;
@@ -21,6 +23,9 @@ pub struct Args {
     /// Simulate an edge's scheduler among players and bots, and not the relays
     #[arg(long, conflicts_with_all = ["registry", "origins"])]
     crowd: bool,
+    /// Simulate the compaction of relays' catalogues
+    #[arg(long, conflicts_with_all = ["registry", "origins", "crowd"])]
+    history: bool,
     /// Print every fault, change and answer on stderr
     #[arg(long)]
     trace: bool,
@@ -31,6 +36,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         Args { registry: true, .. } => simulate_registry,
         Args { origins: true, .. } => simulate_origins,
         Args { crowd: true, .. } => simulate_crowd,
+        Args { history: true, .. } => simulate_history,
         _ => simulate,
     };
     let runs = args.seeds.each(1, |seed| {

@@ -1,6 +1,7 @@
-//! Four simulations. One seed always gives the same run, so a failure replays exactly.
+//! Five simulations. One seed always gives the same run, so a failure replays exactly.
 //!
-//! [`simulate_registry`] runs the real registry, [`simulate_origins`] real origins, and
+//! [`simulate_registry`] runs the real registry, [`simulate_origins`] real origins,
+//! [`simulate_history`] real followers whose catalogues are compacted, and
 //! [`simulate_crowd`] an edge's real scheduler.
 //! [`simulate`] runs the real rounds, lease, pending table and memory cache of five relays, on a
 //! network with false clocks, crashes and a lying core. In that one the registry, the origins, the
@@ -11,6 +12,7 @@ mod content;
 mod crowd;
 pub mod decoders;
 mod faults;
+mod history;
 mod hosts;
 mod invariants;
 mod lies;
@@ -26,6 +28,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 pub use consensus::simulate_registry;
 pub use crowd::simulate_crowd;
+pub use history::simulate_history;
 pub use storage::simulate_origins;
 pub use summary::{Run, Summary, Tally};
 

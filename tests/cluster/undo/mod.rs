@@ -1,5 +1,6 @@
 //! Mistakes, thieves and rotations, on real processes.
 
+mod history;
 mod keys;
 mod moves;
 mod quotas;

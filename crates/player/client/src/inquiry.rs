@@ -17,6 +17,7 @@ use crate::effort::Effort;
 use crate::error::Fault;
 use crate::limits::DENIALS_NEEDED;
 use crate::link::{Asked, Link};
+use crate::withdrawals::{self, Rebuttal};
 
 /// Reads the clock that nonces, leases and every `since` are on. It counts a virtual machine's
 /// pauses, so its readings must not be compared with those of [`Time::now`].
@@ -140,12 +141,25 @@ impl Effort<'_> {
         mut since: Time,
         check: impl Fn(&[u8], &Confirmed) -> Result<T, Fault>,
     ) -> Result<T, Error> {
-        let mut denials = 0;
+        let (mut denials, mut unproven) = (0, None);
         loop {
             let bulletin = self.bulletin(since).await?;
             let mut early = self.early.take_if(|_| matches!(question, Question::Key(_)));
             let put = |link| question.put(link, bulletin.bulletin(), early.take());
             let (link, answer) = self.race(put).await?;
+            match (question, &answer, &unproven) {
+                (Question::Binding(_), Err(Fault::Refused(Refusal::NotFound)), _) => {
+                    unproven = Some(link.clone());
+                }
+                (Question::Binding(name), Ok(bytes), Some(denier)) => {
+                    let rebuttal = withdrawals::rebut(self.shared, denier, name, bytes, &bulletin);
+                    if self.bounded(Box::pin(rebuttal)).await? == Rebuttal::NeedsLaterBulletin {
+                        since = lease_clock();
+                        continue;
+                    }
+                }
+                _ => {}
+            }
             let fault = match answer.and_then(|bytes| check(&bytes, &bulletin)) {
                 Ok(proven) => return Ok(proven),
                 Err(fault) => fault,

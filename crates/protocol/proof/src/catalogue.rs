@@ -1,5 +1,7 @@
 //! The catalogue's format: an append-only Merkle log whose head is in every bulletin.
 
+pub mod compaction;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 

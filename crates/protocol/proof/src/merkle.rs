@@ -186,15 +186,20 @@ impl Frontier {
     }
 
     /// Appends a leaf. `completed(level, hash)` hears of it and of each node that it completes.
-    pub fn push(&mut self, leaf: Hash, mut completed: impl FnMut(u32, &Hash)) {
-        let mut node = leaf;
-        completed(0, &node);
-        for level in 1..=self.size.trailing_ones() {
+    pub fn push(&mut self, leaf: Hash, completed: impl FnMut(u32, &Hash)) {
+        self.push_subtree(0, leaf, completed);
+    }
+
+    /// The same for the root of a complete subtree, whose number of leaves divides the size.
+    pub fn push_subtree(&mut self, height: u32, root: Hash, mut completed: impl FnMut(u32, &Hash)) {
+        let mut node = root;
+        completed(height, &node);
+        for level in height + 1..=height + (self.size >> height).trailing_ones() {
             node = parent(&self.peaks.pop().expect("a peak for each set bit"), &node);
             completed(level, &node);
         }
         self.peaks.push(node);
-        self.size += 1;
+        self.size += 1 << height;
     }
 
     /// Checks that these leaves and then `next` begin the tree of `size` leaves under `root`,

@@ -126,9 +126,18 @@ pub enum Ask {
         /// See [`MEMBERS_PER_PAGE`].
         page: u16,
     },
+    /// A `GapProof`, which shows that another relay's binding is overtaken. Only for a relay of level
+    /// 1, after it has called the name unknown.
+    Gap {
+        /// The binding's place in the catalogue.
+        position: u64,
+    },
 }
 
 impl Ask {
+    /// The kind of [`Ask::Gap`]. Like all from here on, it has a length before its fields.
+    pub(crate) const GAP: u8 = 6;
+
     /// The longest encoding.
     pub const ENCODED_BYTES_MAX: usize = 65;
 
@@ -167,6 +176,7 @@ impl Ask {
             Self::Key { key, table } => put(3, &[&key.0, &table.0]),
             Self::Channel { channel, table } => put(4, &[&channel.0, &table.0]),
             Self::Members { table, page } => put(5, &[&table.0, &page.to_be_bytes()]),
+            Self::Gap { position } => put(Self::GAP, &[&[8], &position.to_be_bytes()]),
         }
     }
 
@@ -192,6 +202,9 @@ impl Ask {
             [4] => Self::Channel { channel: NameId(take(from)?), table: Hash(take(from)?) },
             [5] => {
                 Self::Members { table: Hash(take(from)?), page: u16::from_be_bytes(take(from)?) }
+            }
+            [Self::GAP] if take(from)? == [8] => {
+                Self::Gap { position: u64::from_be_bytes(take(from)?) }
             }
             _ => return Err(Invalid::Malformed),
         })

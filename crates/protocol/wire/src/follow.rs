@@ -1,7 +1,10 @@
 //! What a follower asks its parent over control links. Registries and cores answer alike.
 
+use std::ops::Range;
+
 use ridgeline_proof::catalogue::Page;
-use ridgeline_proof::{Attestation, Hash, Label, TablesChanges, TablesHead};
+use ridgeline_proof::catalogue::compaction::{Gap, SignedCompaction, SparsePage};
+use ridgeline_proof::{Attestation, Hash, Invalid, Label, TablesChanges, TablesHead, codec};
 use serde::{Deserialize, Serialize};
 
 /// Joins the parent's next round.
@@ -27,7 +30,7 @@ pub struct Round {
 /// The reply to a [`RoundRequest`].
 pub type RoundReply = Result<Round, Elsewhere>;
 
-/// Asks for catalogue entries.
+/// Asks for catalogue entries, on a link of level 0.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct PageRequest {
     /// The first entry wanted.
@@ -44,4 +47,52 @@ pub type PageReply = Result<Page, Elsewhere>;
 pub struct Elsewhere {
     /// The registry's leader, if the parent knows it.
     pub leader: Option<Label>,
+}
+
+/// Asks for catalogue entries, but for those in some gaps.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SparseRequest {
+    /// The entries wanted.
+    pub positions: Range<u64>,
+    /// Those of them for which hashes will do.
+    pub gaps: Vec<Gap>,
+    /// As in [`PageRequest`].
+    pub size: u64,
+}
+
+/// The reply to a [`SparseRequest`].
+pub type SparseReply = Result<SparsePage, Elsewhere>;
+
+/// The parent's latest compaction, if it is later than the child's.
+pub type CompactionReply = Option<SignedCompaction>;
+
+/// What a catalogue link carries from level 1 on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CatalogueRequest {
+    /// Asks for a [`SparseReply`].
+    Page(SparseRequest),
+    /// Asks for a [`CompactionReply`].
+    Compaction {
+        /// The size of the latest that the child knows, or zero.
+        after: u64,
+    },
+}
+
+impl CatalogueRequest {
+    /// Reads what a child of this level has sent.
+    pub fn decode(bytes: &[u8], level: u8) -> Result<Self, Invalid> {
+        if level >= 1 {
+            return codec::decode(bytes);
+        }
+        let PageRequest { from, size } = codec::decode(bytes)?;
+        Ok(Self::Page(SparseRequest { positions: from..size, gaps: Vec::new(), size }))
+    }
+}
+
+/// Encodes a page for a child of this level.
+pub fn encode_page(reply: SparseReply, level: u8) -> Vec<u8> {
+    match level {
+        0 => codec::encode::<PageReply>(&reply.map(|sparse| sparse.page)),
+        _ => codec::encode(&reply),
+    }
 }

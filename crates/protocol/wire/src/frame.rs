@@ -61,8 +61,8 @@ const MARK: u32 = NOTES;
 /// The notes that state a level, in their last byte.
 const LEVELS: u32 = 0xffff_ff00;
 
-/// Asks of these kinds have a length (1) before their fields, so that they can be skipped.
-const LATER_KINDS: std::ops::Range<u8> = 6..CANCEL;
+/// Asks of these kinds are unknown here, and have a length (1) before their fields, so that they can be skipped.
+const LATER_KINDS: std::ops::Range<u8> = Ask::GAP + 1..CANCEL;
 
 const CANCEL: u8 = 0xff;
 const LAST: u8 = 0x80;

@@ -5,18 +5,22 @@
 //! | `entries` | The encoded entries, end to end |
 //! | `slots` | For each entry, where it ends (8 bytes, the top bit set if it withdraws its name) and its name's fingerprint or zero (8), little-endian |
 //! | `nodes` | Every complete node of the Merkle tree (32 bytes), in the order of completion |
+//!
+//! None holds anything from inside a gap; [`Layout`] says where the rest is.
 
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use ridgeline_durable::CachedFile;
 use ridgeline_proof::Hash;
 
 use crate::index::Fingerprint;
+use crate::layout::Layout;
 use crate::limits::SLOTS_PER_READ;
 
 const SLOT_BYTES: u64 = 16;
@@ -46,21 +50,17 @@ impl Slot {
     }
 }
 
-/// The number of complete nodes over `leaves` leaves.
-fn node_count(leaves: u64) -> u64 {
-    2 * leaves - u64::from(leaves.count_ones())
-}
-
 pub(crate) struct Files {
     entries: CachedFile,
     slots: CachedFile,
     nodes: CachedFile,
+    layout: Arc<Layout>,
     /// Without it, a read of what is not in the page cache fails with `WouldBlock`.
     wait: bool,
 }
 
 impl Files {
-    pub(crate) fn open(folder: &Path, wait: bool) -> io::Result<Self> {
+    pub(crate) fn open(folder: &Path, layout: Arc<Layout>, wait: bool) -> io::Result<Self> {
         let open = |name| {
             File::options()
                 .read(true)
@@ -70,13 +70,27 @@ impl Files {
                 .open(folder.join(name))
                 .map(CachedFile::from)
         };
-        Ok(Self { entries: open("entries")?, slots: open("slots")?, nodes: open("nodes")?, wait })
+        Ok(Self {
+            entries: open("entries")?,
+            slots: open("slots")?,
+            nodes: open("nodes")?,
+            layout,
+            wait,
+        })
     }
 
-    pub(crate) fn slots(&self, positions: Range<u64>) -> io::Result<Vec<Slot>> {
+    /// Where the first of these entries starts, and their slots. None may be in a gap.
+    pub(crate) fn slots(&self, positions: Range<u64>) -> io::Result<(u64, Vec<Slot>)> {
+        if !self.layout.has(&positions) {
+            return Err(in_gap());
+        }
+        let first = self.layout.entries(positions.start);
+        let end = first + (positions.end - positions.start);
         let bytes =
-            self.read(&self.slots, positions.start * SLOT_BYTES..positions.end * SLOT_BYTES)?;
-        Ok(bytes.as_chunks().0.iter().map(Slot::from_bytes).collect())
+            self.read(&self.slots, first.saturating_sub(1) * SLOT_BYTES..end * SLOT_BYTES)?;
+        let mut slots = bytes.as_chunks().0.iter().map(Slot::from_bytes);
+        let start = if first > 0 { slots.next().map_or(0, |slot| slot.end) } else { 0 };
+        Ok((start, slots.collect()))
     }
 
     /// Reads a few thousand slots at a time, and gives each batch with its first position.
@@ -85,28 +99,33 @@ impl Files {
         positions: Range<u64>,
         mut visit: impl FnMut(u64, &[Slot]) -> io::Result<()>,
     ) -> io::Result<()> {
-        positions.clone().step_by(SLOTS_PER_READ as usize).try_for_each(|first| {
-            visit(first, &self.slots(first..positions.end.min(first + SLOTS_PER_READ))?)
-        })
+        for stretch in self.layout.stretches(positions) {
+            for first in stretch.clone().step_by(SLOTS_PER_READ as usize) {
+                visit(first, &self.slots(first..stretch.end.min(first + SLOTS_PER_READ))?.1)?;
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn entry_bytes(&self, range: Range<u64>) -> io::Result<Bytes> {
         self.read(&self.entries, range).map(Bytes::from)
     }
 
-    /// A node whose leaves all exist. It was written right after the last of them.
+    /// A node whose leaves all exist.
     pub(crate) fn node(&self, level: u32, index: u64) -> io::Result<Hash> {
-        let at = node_count(((index + 1) << level) - 1) + u64::from(level);
+        let at = self.layout.node(level, index).ok_or_else(in_gap)?;
         let mut hash = Hash::ZERO;
         self.nodes.read_exact_at(&mut hash.0, at * NODE_BYTES, self.wait).map(|()| hash)
     }
 
     /// The leaves of consecutive entries.
     pub(crate) fn leaves(&self, positions: Range<u64>) -> io::Result<Vec<Hash>> {
-        let (first, end) = (node_count(positions.start), node_count(positions.end));
+        let (start, first) = (positions.start, self.layout.nodes(positions.start));
+        let end = self.layout.nodes(positions.end);
         let bytes = self.read(&self.nodes, first * NODE_BYTES..end * NODE_BYTES)?;
         let nodes = bytes.as_chunks().0;
-        Ok(positions.map(|position| Hash(nodes[(node_count(position) - first) as usize])).collect())
+        let written = |size: u64| 2 * size - u64::from(size.count_ones());
+        Ok(positions.map(|at| Hash(nodes[(written(at) - written(start)) as usize])).collect())
     }
 
     /// Writes after the first `size` entries, which end at `entries_end`.
@@ -117,14 +136,14 @@ impl Files {
         [entries, slots, nodes]: [&[u8]; 3],
     ) -> io::Result<()> {
         self.entries.file().write_all_at(entries, entries_end)?;
-        self.slots.file().write_all_at(slots, size * SLOT_BYTES)?;
-        self.nodes.file().write_all_at(nodes, node_count(size) * NODE_BYTES)
+        self.slots.file().write_all_at(slots, self.layout.entries(size) * SLOT_BYTES)?;
+        self.nodes.file().write_all_at(nodes, self.layout.nodes(size) * NODE_BYTES)
     }
 
     pub(crate) fn truncate(&self, size: u64, entries_end: u64) -> io::Result<()> {
         self.entries.file().set_len(entries_end)?;
-        self.slots.file().set_len(size * SLOT_BYTES)?;
-        self.nodes.file().set_len(node_count(size) * NODE_BYTES)
+        self.slots.file().set_len(self.layout.entries(size) * SLOT_BYTES)?;
+        self.nodes.file().set_len(self.layout.nodes(size) * NODE_BYTES)
     }
 
     pub(crate) fn sync(&self) -> io::Result<()> {
@@ -135,4 +154,8 @@ impl Files {
         let mut bytes = vec![0; (range.end - range.start) as usize];
         file.read_exact_at(&mut bytes, range.start, self.wait).map(|()| bytes)
     }
+}
+
+fn in_gap() -> io::Error {
+    io::Error::new(io::ErrorKind::NotFound, "the catalogue has only a hash in that place")
 }

@@ -1,4 +1,5 @@
-//! The catalogue on disk: an append-only Merkle log of entries, with an index of live names.
+//! The catalogue on disk: an append-only Merkle log of entries, with an index of names. A relay's
+//! copy may have gaps, where it keeps only hashes: see [`ridgeline_proof::catalogue::compaction`].
 //!
 //! It trusts what it is given to append; the registry has ordered it, or the follower has checked
 //! it against a bulletin. It does not trust its own disk: the index is checked when opened, and an
@@ -8,7 +9,10 @@
 mod checkpoint;
 mod files;
 mod index;
+mod layout;
 pub mod limits;
 mod log;
+mod scan;
 
 pub use log::Catalogue;
+pub use scan::Scan;

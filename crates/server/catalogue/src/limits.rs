@@ -18,3 +18,12 @@ pub(crate) const REREADS_MIN: usize = 4096;
 
 /// Nor are fewer than one for every so many names, since loading those takes about as long.
 pub(crate) const NAMES_PER_REREAD: usize = 64;
+
+/// The most gaps in one page, so that its request fits a short frame.
+pub const PAGE_GAPS_MAX: usize = 256;
+
+/// A gap's hashes take more room than fewer entries than this, so those stay if they do no harm.
+pub(crate) const GAP_ENTRIES_MIN: u64 = 16;
+
+/// Fewer entries than this are not worth a compaction.
+pub const COMPACTION_ENTRIES_MIN: u64 = 512;

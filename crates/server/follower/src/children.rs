@@ -5,9 +5,12 @@ use std::sync::Arc;
 
 use ridgeline_control::{Link, LinkError, Purpose};
 use ridgeline_durable::blocking;
-use ridgeline_proof::{Budget, Member, Role, Time, lab};
+use ridgeline_proof::{Budget, Member, Role, Time, codec, lab};
 use ridgeline_wire::Priority;
-use ridgeline_wire::follow::{Elsewhere, PageReply, PageRequest, Round, RoundReply, RoundRequest};
+use ridgeline_wire::follow::{
+    CatalogueRequest, Elsewhere, Round, RoundReply, RoundRequest, SparseReply, SparseRequest,
+    encode_page,
+};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
@@ -107,14 +110,27 @@ async fn rounds(
 
 async fn pages(shared: &Arc<Shared>, child: &Member, mut link: Link) -> Result<(), LinkError> {
     loop {
-        let request = link.recv().await?;
+        let request = CatalogueRequest::decode(&link.recv_bytes().await?, link.level());
         turn(shared, child, Purpose::Catalogue, CHILD_PAGES_PER_SECOND).await?;
-        link.send(&page(shared.clone(), request).await).await?;
+        let reply = match request.or(Err(LinkError::Malformed))? {
+            CatalogueRequest::Page(request) => {
+                encode_page(page(shared, request).await, link.level())
+            }
+            CatalogueRequest::Compaction { after } => {
+                let latest = shared.compaction.load_full().filter(|it| it.size() > after);
+                blocking(move || codec::encode(&latest.as_ref().map(|it| it.signed()))).await
+            }
+        };
+        link.send_bytes(&reply).await?;
     }
 }
 
-async fn page(shared: Arc<Shared>, PageRequest { from, size }: PageRequest) -> PageReply {
+async fn page(
+    shared: &Shared,
+    SparseRequest { positions, gaps, size }: SparseRequest,
+) -> SparseReply {
     let unable = || Elsewhere::default();
     timeout(PAGE_HOLD_MAX, shared.until_applied(size)).await.map_err(|_| unable())?;
-    blocking(move || shared.catalogue.page(from, size)).await.map_err(|_| unable())
+    let catalogue = shared.catalogue.current();
+    blocking(move || catalogue.sparse_page(positions, &gaps, size)).await.map_err(|_| unable())
 }

@@ -13,6 +13,7 @@ use ridgeline_wire::{Answer, Refusal};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::compactions;
 use crate::follower::{Joined, Shared, lease_now};
 use crate::limits::{FLIGHT_TIME_MAX, LINK_IDLE_MAX, LINK_REQUESTS_MAX, RECENT_VIEWS_MAX};
 use crate::{
@@ -29,6 +30,7 @@ pub(crate) async fn run(shared: Arc<Shared>, observer: Arc<dyn Observer>) {
         () = pages::follow(&shared, &observer) => {}
         () = nearness::measure(&shared) => {}
         () = pages::keep_saved(&shared) => {}
+        () = compactions::listen(&shared) => {}
         () = shared.stopping.cancelled() => pages::save(&shared),
     }
 }

@@ -9,12 +9,12 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 use std::{fmt, io};
 
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, ArcSwapOption};
 use parking_lot::Mutex;
-use ridgeline_catalogue::Catalogue;
 use ridgeline_control::{Admission, Identity, Link, Purpose};
 use ridgeline_metrics::Registry;
 use ridgeline_proof::catalogue::Entry;
+use ridgeline_proof::catalogue::compaction::{Compaction, GapProof};
 use ridgeline_proof::{
     Attestation, Budget, GrantedKey, Hash, KeyId, Label, Member, Tables, Time, random_bytes,
 };
@@ -25,7 +25,9 @@ use tokio_util::sync::CancellationToken;
 use crate::limits::{FLIGHT_TIME_MAX, nonces_max};
 use crate::metrics::{self, Metrics};
 use crate::saved::Saved;
-use crate::{Lease, Pace, Permits, Rounds, Scope, View, children, driver};
+use crate::{
+    CatalogueCopy, Lease, Pace, Permits, Rounds, Scope, View, children, compactions, driver,
+};
 
 /// Hears what a [`Follower`] learns. Each method runs on a thread where it may block.
 pub trait Observer: Send + Sync + 'static {
@@ -36,7 +38,7 @@ pub trait Observer: Send + Sync + 'static {
     /// These entries were just appended. Those that were on disk at the start are not repeated.
     fn appended(&self, entries: &[Entry]);
 
-    /// The catalogue was emptied, after damage or a restore of the registry, and fills again.
+    /// The catalogue was emptied, after damage, a restore of the registry or a long absence, and fills again.
     fn rewound(&self);
 }
 
@@ -57,7 +59,9 @@ pub(crate) struct Shared {
     pub data_dir: PathBuf,
     pub seeds: Vec<SocketAddr>,
     pub saved: Mutex<Saved>,
-    pub catalogue: Catalogue,
+    pub catalogue: CatalogueCopy,
+    /// The latest that is known, which is at least as late as the catalogue's own.
+    pub compaction: ArcSwapOption<Compaction>,
     /// A copy of `saved.era`, whose lock is held across a sync.
     pub era: AtomicU64,
     pub refilling: AtomicBool,
@@ -157,6 +161,7 @@ impl Follower {
     ) -> io::Result<Self> {
         let me = identity.member().ok_or(io::Error::other("the credential is not a node's"))?;
         let (saved, catalogue) = Saved::open(data_dir, *identity.anchor())?;
+        let (catalogue, compaction) = compactions::reopen(catalogue, &saved)?;
         let lease = Lease::new(saved.anchor, saved.mark, saved.revoked.clone());
         let mut rounds = Rounds::new(lease, Pace::of(me.role), random_bytes());
         rounds.set_parents(driver::with_seeds(saved.parents.clone(), &seeds));
@@ -168,7 +173,8 @@ impl Follower {
             era: AtomicU64::new(saved.era),
             refilling: AtomicBool::new(false),
             saved: Mutex::new(saved),
-            catalogue,
+            catalogue: CatalogueCopy::new(catalogue),
+            compaction: ArcSwapOption::from_pointee(compaction),
             permits: ArcSwap::from_pointee(rounds.lease.permits().clone()),
             rounds: Mutex::new(rounds),
             poke: Notify::new(),
@@ -250,8 +256,13 @@ impl Follower {
     }
 
     /// The local copy of the catalogue. Trust it only up to [`Follower::applied`].
-    pub fn catalogue(&self) -> &Catalogue {
+    pub fn catalogue(&self) -> &CatalogueCopy {
         &self.0.catalogue
+    }
+
+    /// Proves that the entry at `position` is overtaken, if a compaction says so.
+    pub fn prove_gap(&self, position: u64) -> Option<GapProof> {
+        self.0.compaction.load().as_ref()?.prove(position)
     }
 
     /// How many entries are known to be the registry's and have been seen by the observer.

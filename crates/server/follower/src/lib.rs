@@ -7,6 +7,8 @@
 //! on a thread of its own, so that no flood or disk can hold up a round.
 
 mod children;
+mod compactions;
+mod copy;
 mod driver;
 mod follower;
 mod lane;
@@ -20,6 +22,7 @@ mod rounds;
 mod saved;
 mod sources;
 
+pub use copy::CatalogueCopy;
 pub use follower::{Follower, Observer};
 pub use lane::Pace;
 pub use lease::{Lease, Mark, Permits, View};

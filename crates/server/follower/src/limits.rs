@@ -124,6 +124,22 @@ pub const SOURCE_SILENCE_MAX: Duration = Duration::from_secs(3);
 /// core above it. So a core that lies can hold it back only for a few times the honest wait.
 pub const SOURCE_ENTRIES_PER_SECOND_MIN: u64 = 50_000;
 
+/// How often a relay asks its parent for a later compaction.
+pub const COMPACTION_POLL: Duration = Duration::from_secs(2);
+
+/// How often it also asks one of its other parents, each in turn.
+pub const COMPACTION_POLL_OTHERS: Duration = Duration::from_secs(10);
+
+/// How long a relay knows of a compaction before it drops those entries. By then its children have
+/// fetched them, and no player has a bulletin from before.
+pub const COMPACTION_DELAY: Duration = Duration::from_secs(10);
+
+/// A relay rewrites its catalogue if that drops one entry for so many that stay.
+pub const COMPACTION_GAIN: u64 = 4;
+
+/// Pages of such a rewrite between its syncs.
+pub const COMPACTION_SYNC_PAGES: u64 = 8;
+
 /// How often new entries are synced. A crash costs fetching the unsynced ones again.
 pub const SYNC_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -132,3 +148,4 @@ pub const DISK_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 // One lost round must not cost the lease.
 const _: () = assert!(2 * FLIGHT_TIME_MAX.as_millis() <= LEASE.as_millis());
+const _: () = assert!(LEASE.as_millis() < COMPACTION_DELAY.as_millis());

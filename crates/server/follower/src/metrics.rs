@@ -22,6 +22,12 @@ metrics! {
         nonces_refused: Counter,
         /// Catalogue pages appended.
         pages: Counter,
+        /// Bytes of the entries and hashes in them.
+        page_bytes: Counter,
+        /// Times that the catalogue was replaced by a compacted one.
+        compactions: Counter,
+        /// Compactions from a parent that were false or void.
+        compactions_refused: Counter,
         /// Requests that gave no valid page.
         page_failures: Counter,
     }
@@ -44,6 +50,8 @@ impl Collector for Gauges {
         let age = now - view.as_ref().map_or(Time::ZERO, |view| view.drawn);
         let size = view.map_or(0, |view| view.bulletin.catalogue.size);
         let (leased, applied) = (shared.permits.load().leased(now), shared.applied());
+        let catalogue = shared.catalogue.current();
+        let kept = catalogue.kept(catalogue.size());
         let purged = {
             let lease = &shared.rounds.lock().lease;
             lease.revoked().len() - lease.unpurged().len()
@@ -57,6 +65,7 @@ impl Collector for Gauges {
             ),
             ("keys_revoked", "Revoked keys that have been purged.", purged as f64),
             ("catalogue_entries", "Catalogue entries applied.", applied as f64),
+            ("catalogue_kept", "Those on disk, which compaction reduces.", kept as f64),
             ("catalogue_lag", "Entries not applied yet.", size.saturating_sub(applied) as f64),
         ] {
             encoder.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)?;

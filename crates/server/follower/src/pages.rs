@@ -6,17 +6,23 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use ridgeline_catalogue::limits::PAGE_BYTES;
+use ridgeline_catalogue::Catalogue;
+use ridgeline_catalogue::limits::{COMPACTION_ENTRIES_MIN, PAGE_BYTES};
 use ridgeline_control::{Link, LinkError, OUTGOING, Purpose, dial, patience, within};
 use ridgeline_durable::blocking;
-use ridgeline_proof::catalogue::{Head, Page};
+use ridgeline_proof::catalogue::Head;
+use ridgeline_proof::catalogue::compaction::{Compaction, SparsePage};
 use ridgeline_proof::{Bulletin, Time};
-use ridgeline_wire::follow::{PageReply, PageRequest};
-use tokio::time::sleep;
+use ridgeline_wire::follow::{
+    CatalogueRequest, Elsewhere, PageReply, PageRequest, SparseReply, SparseRequest,
+};
+use tokio::time::{sleep, timeout};
 
+use crate::compactions::{self, Compactor};
 use crate::follower::Shared;
 use crate::limits::{
-    DISK_RETRY_PAUSE, HOMING_INTERVAL, PAGE_TIME_MAX, PAGE_TIME_MIN, RETRY_PAUSE_MAX, SYNC_INTERVAL,
+    COMPACTION_DELAY, DISK_RETRY_PAUSE, HOMING_INTERVAL, PAGE_TIME_MAX, PAGE_TIME_MIN,
+    RETRY_PAUSE_MAX, SYNC_INTERVAL,
 };
 use crate::parents::{Route, leader_address};
 use crate::saved::Saved;
@@ -26,7 +32,16 @@ use crate::{Observer, View};
 pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) {
     let (shared, observer) = (shared.clone(), observer.clone());
     let mut views = shared.views.subscribe();
-    let mut pages = Pages { shared, observer, route: None, sources: None, link: None };
+    let mut pages = Pages {
+        shared,
+        observer,
+        route: None,
+        sources: None,
+        link: None,
+        progress: Progress::Unasked,
+        failing_since: None,
+        compactor: Compactor::default(),
+    };
     loop {
         let view = views.borrow_and_update().clone();
         let level = match view {
@@ -59,7 +74,7 @@ pub(crate) fn save(shared: &Shared) {
         (rounds.lease.revoked().clone(), rounds.route().parents().to_vec(), rounds.lease.mark())
     };
     let saved = update_saved(shared, |saved| Saved { revoked, parents, mark, ..saved });
-    if let Err(error) = saved.and_then(|()| shared.catalogue.sync()) {
+    if let Err(error) = saved.and_then(|()| shared.catalogue.current().sync()) {
         tracing::error!("cannot save the state in {}: {error}", shared.data_dir.display());
     }
 }
@@ -83,31 +98,92 @@ struct Pages {
     /// Chosen at the first page after a start or a rewind, and emptied once the catalogue is level.
     sources: Option<Sources>,
     link: Option<(SocketAddr, Link)>,
+    progress: Progress,
+    /// Since when no request has given a full page.
+    failing_since: Option<Time>,
+    compactor: Compactor,
+}
+
+/// How far the catalogue has come since the start or the last rewind.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Progress {
+    /// No parent has been asked for a compaction yet.
+    Unasked,
+    CatchingUp,
+    /// It has been level.
+    Following,
 }
 
 impl Pages {
-    /// Does one piece of work. Returns whether the catalogue is level with `view`.
+    /// Does one piece of work. Returns whether there is no more until the next view.
     async fn step(&mut self, view: &View) -> io::Result<bool> {
         let Bulletin { era, catalogue: head, .. } = view.bulletin;
-        let ours = self.shared.catalogue.head();
+        let catalogue = self.shared.catalogue.current();
+        let ours = catalogue.head();
         let diverged = ours.size >= head.size && ours != head;
         let restored = era != self.shared.era.load(Ordering::Acquire);
-        if diverged || restored || self.shared.catalogue.is_damaged() {
-            self.blocking(move |shared, observer| rewind(shared, observer, era)).await?;
-            self.sources = None;
-            return Ok(false);
+        if diverged || restored || catalogue.is_damaged() {
+            if ours.size > 0 {
+                tracing::warn!(
+                    "the catalogue is damaged or from before a restore; fetching it again"
+                );
+            }
+            self.progress = Progress::Unasked;
+            return self.start_over(era, None).await;
         }
         // A bulletin of a new era may have come meanwhile, and has then set this to zero.
-        if self.shared.views.borrow().as_ref().is_some_and(|view| view.bulletin.era == era) {
+        if self.shared.views.borrow().as_ref().is_some_and(|view| view.bulletin.era == era)
+            && ours.size >= catalogue.compacted_size()
+        {
             self.shared.set_applied(ours.size);
         }
         if ours == head {
             self.shared.refilling.store(false, Ordering::Release);
-            self.sources = Some(Sources::default());
-        } else {
-            self.fetch(view, ours.size).await?;
+            (self.sources, self.progress) = (Some(Sources::default()), Progress::Following);
+            self.failing_since = None;
+            return Ok(!self.compactor.step(&self.shared, view).await);
         }
-        Ok(ours == head)
+        if self.progress == Progress::Unasked {
+            self.progress = Progress::CatchingUp;
+            if head.size - ours.size >= COMPACTION_ENTRIES_MIN {
+                let asking = compactions::ask(&self.shared, &mut self.link, 0);
+                let _ = timeout(PAGE_TIME_MIN, asking).await;
+            }
+        }
+        match self.shortcut(view, &catalogue) {
+            Some(compaction) if compaction.size() > head.size => Ok(true),
+            Some(compaction) => self.start_over(era, Some(compaction)).await,
+            None => self.fetch(view, ours.size).await.map(|()| false),
+        }
+    }
+
+    /// A compaction to begin again from: if that is less to fetch, or if the entries that come next
+    /// may be gone from the parents. A node that is serving gives them time to send those first.
+    fn shortcut(&self, view: &View, ours: &Catalogue) -> Option<Arc<Compaction>> {
+        let compaction = compactions::latest(&self.shared, view)?;
+        let size = compaction.size();
+        let missing = ours.kept(size).saturating_sub(ours.kept(ours.size()));
+        let is_better = match (self.progress, self.failing_since) {
+            (Progress::Following, since) => {
+                since.is_some_and(|it| Time::now() - it >= COMPACTION_DELAY)
+            }
+            (_, since) => since.is_some() || size - compaction.dropped() < missing,
+        };
+        (is_better && size > ours.size().max(ours.compacted_size())).then_some(compaction)
+    }
+
+    fn note_page(&mut self, is_full: bool) {
+        self.failing_since = (!is_full).then(|| self.failing_since.unwrap_or_else(Time::now));
+    }
+
+    async fn start_over(&mut self, era: u64, from: Option<Arc<Compaction>>) -> io::Result<bool> {
+        (self.sources, self.compactor, self.failing_since) = Default::default();
+        if from.is_some() {
+            self.progress = Progress::CatchingUp;
+        }
+        self.blocking(move |shared, observer| rewind(shared, observer, era, from.as_deref()))
+            .await?;
+        Ok(false)
     }
 
     async fn fetch(&mut self, view: &View, from: u64) -> io::Result<()> {
@@ -115,8 +191,8 @@ impl Pages {
         let choose = || Sources::new(&self.shared.me, &view.tables, head.size - from, now);
         let mut sources = self.sources.take().unwrap_or_else(choose);
         let outcome = match sources.next(now) {
-            Some(core) => self.fetch_from_core(&mut sources, core, from, head).await,
-            None => self.fetch_from_parent(view, from).await,
+            Some(core) => self.fetch_from_core(&mut sources, core, head).await,
+            None => self.fetch_from_parent(view).await,
         };
         self.sources = Some(sources);
         outcome
@@ -126,14 +202,13 @@ impl Pages {
         &mut self,
         sources: &mut Sources,
         core: SocketAddr,
-        from: u64,
         head: Head,
     ) -> io::Result<()> {
-        let request = PageRequest { from, size: head.size };
-        let (full, answered) = match self.ask(core, request, PAGE_TIME_MIN).await {
+        let (full, answered) = match self.ask(core, head.size, PAGE_TIME_MIN).await {
             Ok(Ok(page)) => (self.append(page, head).await?, false),
             reply => (false, reply.is_ok()),
         };
+        self.note_page(full);
         if full || answered {
             sources.heard(Time::now());
         } else {
@@ -145,7 +220,7 @@ impl Pages {
         Ok(())
     }
 
-    async fn fetch_from_parent(&mut self, view: &View, from: u64) -> io::Result<()> {
+    async fn fetch_from_parent(&mut self, view: &View) -> io::Result<()> {
         let (head, shared) = (view.bulletin.catalogue, self.shared.clone());
         let of_rounds = shared.rounds.lock().route().clone();
         let kept = self.route.take().filter(|(route, began_at, began)| {
@@ -164,7 +239,7 @@ impl Pages {
                 views.changed().await.expect("`shared` holds the sender");
             }
         };
-        let asking = self.ask(parent, PageRequest { from, size: head.size }, limit);
+        let asking = self.ask(parent, head.size, limit);
         let reply = tokio::select! {
             biased;
             reply = asking => reply,
@@ -175,6 +250,7 @@ impl Pages {
             Ok(Err(elsewhere)) => (false, leader_address(&view.tables, elsewhere.leader)),
             _ => (false, None),
         };
+        self.note_page(full);
         if full {
             route.answered(parent);
         } else {
@@ -185,21 +261,23 @@ impl Pages {
         Ok(())
     }
 
-    async fn append(&mut self, page: Page, head: Head) -> io::Result<bool> {
+    async fn append(&mut self, page: SparsePage, head: Head) -> io::Result<bool> {
         self.blocking(move |shared, observer| append(shared, observer, &page, &head)).await
     }
 
     async fn ask(
         &mut self,
         to: SocketAddr,
-        request: PageRequest,
+        size: u64,
         limit: Duration,
-    ) -> Result<PageReply, LinkError> {
+    ) -> Result<SparseReply, LinkError> {
         let mut link = match self.link.take() {
             Some((parent, link)) if parent == to => link,
             _ => dial(&self.shared.identity, to, Purpose::Catalogue).await?,
         };
-        let reply = within(patience(limit, link.round_trip()), link.call(&request)).await;
+        let (positions, gaps) = self.shared.catalogue.current().next_page(size);
+        let limit = patience(limit, link.round_trip());
+        let reply = within(limit, call(&mut link, SparseRequest { positions, gaps, size })).await;
         let reply = reply.inspect_err(|error| {
             if matches!(error, LinkError::TimedOut) {
                 OUTGOING.warn(format_args!("no page of the catalogue from {to}: {error}"));
@@ -218,13 +296,35 @@ impl Pages {
     }
 }
 
-fn rewind(shared: &Shared, observer: &Arc<dyn Observer>, era: u64) -> io::Result<()> {
+/// A parent of level 0 knows no gaps, so a catalogue that has some gets nothing from it.
+async fn call(link: &mut Link, request: SparseRequest) -> Result<SparseReply, LinkError> {
+    if link.level() >= 1 {
+        return link.call(&CatalogueRequest::Page(request)).await;
+    }
+    if !request.gaps.is_empty() {
+        return Ok(Err(Elsewhere::default()));
+    }
+    let whole = PageRequest { from: request.positions.start, size: request.size };
+    let reply: PageReply = link.call(&whole).await?;
+    Ok(reply.map(|page| SparsePage { page, subtrees: Vec::new() }))
+}
+
+/// Empties the catalogue. It then fills again with the gaps of `compaction`.
+fn rewind(
+    shared: &Shared,
+    observer: &Arc<dyn Observer>,
+    era: u64,
+    compaction: Option<&Compaction>,
+) -> io::Result<()> {
     shared.set_applied(0);
-    if shared.catalogue.size() > 0 {
-        tracing::warn!("the catalogue is damaged or from before a restore; fetching it again");
+    let catalogue = shared.catalogue.current();
+    if catalogue.size() > 0 {
         shared.refilling.store(true, Ordering::Release);
-        shared.catalogue.truncate(0)?;
+        catalogue.truncate(0)?;
         observer.rewound();
+    }
+    if compaction.is_some() || catalogue.compaction().is_some() {
+        shared.catalogue.replace(catalogue.successor(compaction)?)?;
     }
     let mark = shared.rounds.lock().lease.mark();
     update_saved(shared, |saved| Saved { era, mark, ..saved })?;
@@ -237,13 +337,16 @@ fn rewind(shared: &Shared, observer: &Arc<dyn Observer>, era: u64) -> io::Result
 fn append(
     shared: &Shared,
     observer: &Arc<dyn Observer>,
-    page: &Page,
+    SparsePage { page, subtrees }: &SparsePage,
     head: &Head,
 ) -> io::Result<bool> {
-    let catalogue = &shared.catalogue;
-    let Ok(entries) = catalogue.append_page(page, head)? else { return Ok(false) };
+    let catalogue = shared.catalogue.current();
+    let (wanted, _) = catalogue.next_page(head.size);
+    let Ok(entries) = catalogue.append_sparse(page, subtrees, head)? else { return Ok(false) };
     observer.appended(&entries);
-    shared.metrics.pages.inc();
     let bytes: usize = page.entries.iter().map(|encoded| encoded.len()).sum();
-    Ok(bytes >= PAGE_BYTES || catalogue.size() == head.size)
+    shared.metrics.pages.inc();
+    let hashes = size_of_val(&subtrees[..]) + size_of_val(&page.path[..]);
+    shared.metrics.page_bytes.inc_by((bytes + hashes) as u64);
+    Ok(bytes >= PAGE_BYTES || catalogue.size() >= wanted.end)
 }

@@ -98,7 +98,7 @@ fn step(replica: &Replica, view: &View) -> io::Result<bool> {
     if end < from.size.min(size) || replica.store.awaits_salvage() {
         return Ok(false);
     }
-    let catalogue = replica.follower.catalogue();
+    let catalogue = replica.follower.catalogue().current();
     let mut frontier = catalogue.frontier(from.size.min(size))?;
     if Head::of(&frontier) != from {
         tracing::warn!("the registry was restored from a backup; indexing the catalogue again");
@@ -181,7 +181,7 @@ impl Batch {
             Some(in_this_batch) => *in_this_batch,
             None => replica.store.read(|index| index.name(&name))?,
         };
-        let (now, catalogue) = (to(earlier), replica.follower.catalogue());
+        let (now, catalogue) = (to(earlier), replica.follower.catalogue().current());
         self.names.insert(name.clone(), now);
         let Some(earlier) = earlier else { return Ok(Some(0)) };
         if earlier.binding >= catalogue.size() {

@@ -142,6 +142,13 @@ pub const READ_PAUSE: RangeInclusive<Duration> =
 /// Catalogue pages in memory for one member. Further requests wait.
 pub const PAGES_PER_MEMBER_MAX: usize = 4;
 
+/// How often a replica sees whether its catalogue is due a scan for gaps.
+pub const SCAN_PAUSE: Duration = Duration::from_millis(500);
+
+/// It is once it has grown by one entry for so many that the last scan kept. A scan reads those too,
+/// so each new entry costs at most this many reads.
+pub const SCAN_GROWTH: u64 = 8;
+
 /// Threads that read pages, and again threads that check signatures or look up names. Further
 /// work waits.
 pub const BULK_THREADS: usize = 4;

@@ -171,7 +171,7 @@ impl Impostor {
 /// The ask without the parts that tie it to one bulletin.
 fn timeless(ask: Ask) -> Ask {
     match ask {
-        Ask::Run { .. } => ask,
+        Ask::Run { .. } | Ask::Gap { .. } => ask,
         Ask::Members { page, .. } => Ask::Members { page, table: Hash::ZERO },
         Ask::Binding { name, page, .. } | Ask::Entry { name, page, .. } => {
             Ask::Binding { name, page, catalogue_size: 0 }

@@ -1,9 +1,10 @@
 //! Messages on control links, whose senders may hold a stolen key or a captured relay's.
 
 use ridgeline_control::{Credential, Purpose};
-use ridgeline_proof::testing::{label, name, operator};
+use ridgeline_proof::catalogue::compaction::{GapProof, SignedCompaction, are_ordered, subtrees};
+use ridgeline_proof::testing::{label, member, name, operator, secret};
 use ridgeline_proof::{
-    Binding, Challenge, Hash, Kind, PayloadHash, Receipt, Revocation, Tables, UploadId, codec,
+    Binding, Challenge, Hash, Kind, PayloadHash, Receipt, Revocation, Role, Tables, UploadId, codec,
 };
 use ridgeline_registry::fuzzing;
 use ridgeline_registry_client::{
@@ -14,7 +15,7 @@ use ridgeline_upload::{
     self as upload, Chunk, Described, Fetch, Fingerprint, Layout, Need, Offered, Put, Refused, Run,
     Sketch, Success,
 };
-use ridgeline_wire::follow::{PageRequest, RoundRequest};
+use ridgeline_wire::follow::{CatalogueRequest, PageRequest, RoundRequest, SparseRequest};
 
 use super::{Decoder, encode_each, message};
 use crate::registry::CAST;
@@ -22,6 +23,9 @@ use crate::registry::CAST;
 pub const ALL: &[Decoder] = &[
     Decoder { name: "greeting", samples: greetings, feed: greeting },
     Decoder { name: "follower-request", samples: follower_requests, feed: follower_request },
+    Decoder { name: "catalogue-request", samples: catalogue_requests, feed: catalogue_request },
+    Decoder { name: "compaction", samples: compactions, feed: compaction },
+    Decoder { name: "gap-proof", samples: gap_proofs, feed: gap_proof },
     Decoder { name: "registry-request", samples: registry_requests, feed: registry_request },
     Decoder { name: "registry-reply", samples: registry_replies, feed: registry_reply },
     Decoder { name: "upload-request", samples: upload_requests, feed: upload_request },
@@ -74,6 +78,47 @@ fn follower_request(bytes: &[u8]) -> bool {
     changes.is_some() | message::<PageRequest>(bytes).is_some()
 }
 
+fn catalogue_requests() -> Vec<Vec<u8>> {
+    let page = SparseRequest { positions: 3..900, gaps: vec![3..70, 71..800], size: 900 };
+    encode_each([CatalogueRequest::Page(page), CatalogueRequest::Compaction { after: 900 }])
+}
+
+fn catalogue_request(bytes: &[u8]) -> bool {
+    match CatalogueRequest::decode(bytes, 1) {
+        Ok(CatalogueRequest::Page(SparseRequest { positions, gaps, .. })) => {
+            are_ordered(&gaps, positions) && gaps.iter().all(|gap| subtrees(gap).count() <= 128)
+        }
+        other => other.is_ok(),
+    }
+}
+
+fn signed_compaction() -> SignedCompaction {
+    let replica = member("registry-0", Role::Registry, ([127, 0, 0, 1], 1).into());
+    let signer = (&secret("registry-0"), operator().sign(&replica));
+    SignedCompaction::sign(signer, 7, 900, vec![3..70, 71..800, 810..811])
+}
+
+fn compactions() -> Vec<Vec<u8>> {
+    encode_each([signed_compaction()])
+}
+
+fn compaction(bytes: &[u8]) -> bool {
+    let checked = message::<SignedCompaction>(bytes).map(|it| it.check(&operator().public()));
+    let Some(Ok(compaction)) = checked else { return false };
+    assert_eq!((compaction.size(), compaction.gaps()), signed_compaction().peek_unverified());
+    true
+}
+
+fn gap_proofs() -> Vec<Vec<u8>> {
+    encode_each(signed_compaction().check(&operator().public()).expect("just signed").prove(100))
+}
+
+fn gap_proof(bytes: &[u8]) -> bool {
+    let Some(proof) = message::<GapProof>(bytes) else { return false };
+    assert!(proof.check(&operator().public(), 7, 70).is_err(), "a kept entry is in no gap");
+    proof.check(&operator().public(), 7, 100).is_ok()
+}
+
 fn registry_requests() -> Vec<Vec<u8>> {
     let key = &CAST.editions[0][0].key.row;
     let account = CAST.tables.publishers.rows().next().expect("there are publishers");
@@ -86,10 +131,21 @@ fn registry_requests() -> Vec<Vec<u8>> {
         Change::Commit(commit.clone()),
         Change::SignAgain(commit),
         Change::Retire(vec![name("/a/b")]),
+        Change::KeepChannel(name("/a/stable")),
+        Change::MoveChannelFrom(registry::Move {
+            channel: name("/a/stable"),
+            release: name("/a/b"),
+            allow_kind_change: false,
+            last_entry: Some(9),
+            precedent: None,
+        }),
         Change::MoveChannel { channel: name("/a/stable"), release: name("/a/b") },
     ];
-    let queries =
-        [Query::LookUp(vec![name("/a/b")]), Query::List { prefix: "/a/".into(), after: None }];
+    let queries = [
+        Query::LookUp(vec![name("/a/b")]),
+        Query::List { prefix: "/a/".into(), after: None },
+        Query::SurveyBefore { entry: 9, span: registry::Span::One(name("/a/b")), after: None },
+    ];
     let changes = changes.map(|change| registry::Request::Change(ChangeId([1; 16]), change));
     encode_each(changes.into_iter().chain(queries.map(registry::Request::Query)))
 }

@@ -20,7 +20,7 @@ use tokio::runtime::{Builder, Runtime};
 use tracing::subscriber::{DefaultGuard, NoSubscriber, set_default};
 
 pub use self::host::{Host, Program};
-pub use self::origin::{HOLD, SimulatedOrigin};
+pub use self::origin::{HOLD, NoCache, SimulatedOrigin};
 pub use self::wires::{Cut, Wires};
 
 /// How far one host's clock runs before the next host's turn.

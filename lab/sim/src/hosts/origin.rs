@@ -60,7 +60,7 @@ impl Program for SimulatedOrigin {
     }
 }
 
-struct NoCache;
+pub struct NoCache;
 
 impl Observer for NoCache {
     fn revoked(&self, _: &[KeyId]) {}

@@ -44,6 +44,8 @@ pub(super) struct Exchange {
     silent_for: Duration,
     /// Whether the edge's last frame said that the next would be a while.
     is_in_line: bool,
+    /// The level that the edge's greeting gave.
+    level: u32,
     /// The payload bytes that open asks have received, in all.
     received: u64,
     /// The same, at the last tick.
@@ -70,6 +72,13 @@ struct Answer {
     reader: Option<Waker>,
 }
 
+impl super::Link {
+    /// The edge's level, once it has answered anything.
+    pub fn level(&self) -> u32 {
+        self.exchange.lock().level
+    }
+}
+
 impl Exchange {
     pub fn new(ticket: &[u8], timeout: Duration, tally: Arc<AtomicU64>) -> Self {
         let mut output = BytesMut::new();
@@ -89,6 +98,7 @@ impl Exchange {
             frame: None,
             silent_for: Duration::ZERO,
             is_in_line: false,
+            level: 0,
             received: 0,
             received_by_tick: 0,
             timeout,
@@ -245,6 +255,7 @@ impl Exchange {
             (CONNECTION, Kind::Refused(why)) => return Err(Fault::TurnedAway(why)),
             (_, Kind::Alive | Kind::InLine) => {
                 self.traffic.is_greeted = true;
+                self.level = self.level.max(frame.id);
                 return Ok(());
             }
             (id, _) if id == CONNECTION || id >= self.next_id => return Err(MALFORMED),

@@ -4,7 +4,9 @@ use std::collections::HashMap;
 use std::mem::discriminant;
 
 use ridgeline_client::Error;
-use ridgeline_proof::testing::name;
+use ridgeline_proof::catalogue::compaction::SignedCompaction;
+use ridgeline_proof::testing::{member, name, operator, secret};
+use ridgeline_proof::{Role, codec};
 use ridgeline_wire::{Ask, Refusal};
 
 use crate::edge::{Reply, TestEdge, client, fetch, honestly, impatient};
@@ -209,4 +211,36 @@ async fn one_edge_of_a_region_cannot_serve_a_retired_name() {
         let outcome = fetch(&ridgeline_client::Client::new(config.clone()).unwrap(), &name).await;
         assert!(matches!(outcome, Err(Error::NotFound(_))), "{name}");
     }
+}
+
+/// An edge that has dropped the first two of three entries.
+fn compacted(is_forged: bool) -> impl FnMut(&Overlay, &Ask) -> Reply {
+    let replica = member("registry-0", Role::Registry, ([127, 0, 0, 1], 1).into());
+    let (signer, gap) = ((&secret("registry-0"), operator().sign(&replica)), 0..2);
+    let signed = SignedCompaction::sign(signer, 0, 3, vec![gap]);
+    let compaction = signed.check(&operator().public()).unwrap();
+    move |overlay, ask| match ask {
+        Ask::Entry { .. } | Ask::Run { .. } => Some(Err(Refusal::NotFound)),
+        Ask::Gap { position } => {
+            let mut proof = codec::encode(&compaction.prove(*position)?);
+            proof[10] ^= u8::from(is_forged);
+            Some(Ok(Answer::Record(proof.into())))
+        }
+        _ => honestly(overlay, ask),
+    }
+}
+
+#[tokio::test]
+async fn a_signed_gap_beats_a_binding_and_a_forged_one_does_not() {
+    let overlay = Overlay::default();
+    let (denier, other) = (TestEdge::start(&overlay, "a"), TestEdge::start(&overlay, "b"));
+    let (name, bytes) = overlay.publish("/studio/f", 100);
+    overlay.retire(&name);
+    overlay.publish("/studio/later", 1);
+    other.behave(|overlay, ask| Some(overlay.answer(ask, false)));
+
+    denier.behave(compacted(true));
+    assert_eq!(fetch(&client(&[&denier, &other]), &name).await.unwrap(), bytes);
+    denier.behave(compacted(false));
+    assert!(matches!(fetch(&client(&[&denier, &other]), &name).await, Err(Error::NotFound(_))));
 }

@@ -238,7 +238,8 @@ impl Relay {
     fn handle(&self, request: Request, queue: &mut Queue) {
         let (id, ask) = match request {
             Request::Ask(id, ask) => (id, ask),
-            Request::Level(_) | Request::Unknown(_) => return,
+            Request::Level(_) => return queue.push_back((Header::greeting(), Bytes::new())),
+            Request::Unknown(_) => return,
             Request::Cancel(id) => {
                 self.state.lock().cancels += 1;
                 return queue.retain(|(header, _)| header.id != id);

@@ -7,9 +7,12 @@ use parking_lot::Mutex;
 use ridgeline_control::{Link, LinkReader, LinkWriter, Purpose, within};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Budget, Label, Member, Role, TablesHead, codec};
-use ridgeline_wire::follow::{Elsewhere, PageReply, PageRequest, Round, RoundReply, RoundRequest};
+use ridgeline_wire::follow::{
+    CatalogueRequest, Elsewhere, Round, RoundReply, RoundRequest, SparseRequest, encode_page,
+};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
+use super::compactions;
 use super::rounds::{self, Attested, Waiter};
 use crate::limits::{
     BULK_THREADS, LOCAL_ROUNDS_PER_SECOND, PAGES_PER_MEMBER_MAX, ROUND_NONCES_MAX,
@@ -35,6 +38,7 @@ pub(super) struct Followers {
     /// One for each id that the operator has signed.
     allowances: Mutex<HashMap<Label, Arc<Allowance>>>,
     readers: Semaphore,
+    compaction: compactions::Latest,
 }
 
 impl Followers {
@@ -43,8 +47,11 @@ impl Followers {
         tokio::spawn(rounds::run(node.clone(), queue));
         let (waiting_locally, queue) = mpsc::channel(ROUND_NONCES_MAX);
         tokio::spawn(rounds::run_local(node.clone(), queue, waiting.clone()));
+        let compaction = compactions::Latest::default();
+        tokio::spawn(compactions::run(node.clone(), compaction.clone()));
         Self {
             node,
+            compaction,
             waiting,
             waiting_locally,
             allowances: Mutex::default(),
@@ -68,12 +75,17 @@ impl Followers {
         mut link: Link,
     ) -> Result<(), DropReason> {
         loop {
-            let request = link.recv().await?;
-            let allowance = self.admit(peer, "page")?;
+            let request = CatalogueRequest::decode(&link.recv_bytes().await?, link.level());
+            let request = request.or(Err(DropReason::Malformed))?;
+            let is_page = matches!(request, CatalogueRequest::Page(_));
+            let allowance = self.admit(peer, if is_page { "page" } else { "compaction" })?;
             let _in_memory = allowance.pages.acquire().await;
-            let reply = match self.page(request).await {
-                Some(reply) => reply,
-                None => codec::encode(&PageReply::Err(self.elsewhere())),
+            let reply = match request {
+                CatalogueRequest::Page(request) => self.page(request, link.level()).await,
+                CatalogueRequest::Compaction { after } => {
+                    let latest = self.compaction.load_full().filter(|it| it.0 > after);
+                    codec::encode(&latest.as_ref().map(|it| &it.1))
+                }
             };
             within(TRANSFER_TIMEOUT, link.send_bytes(&reply)).await?;
         }
@@ -124,12 +136,14 @@ impl Followers {
 
     /// Any replica that has got far enough can answer, since the asker checks the page against
     /// its own bulletin.
-    async fn page(&self, PageRequest { from, size }: PageRequest) -> Option<Vec<u8>> {
-        self.node.joined()?;
+    async fn page(&self, request: SparseRequest, level: u8) -> Vec<u8> {
+        let (SparseRequest { positions, gaps, size }, elsewhere) = (request, self.elsewhere());
+        if self.node.joined().is_none() {
+            return encode_page(Err(elsewhere), level);
+        }
         let (state, _reading) = (self.node.state.clone(), self.readers.acquire().await);
-        let read =
-            move || Some(codec::encode(&PageReply::Ok(state.catalogue().page(from, size).ok()?)));
-        blocking(read).await
+        let read = move || state.catalogue().sparse_page(positions, &gaps, size).or(Err(elsewhere));
+        blocking(move || encode_page(read(), level)).await
     }
 
     fn admit(&self, peer: &Member, kind: &'static str) -> Result<Arc<Allowance>, DropReason> {

@@ -1,6 +1,7 @@
 //! The two ports: members on `control`, and anyone with a credential on `publish`.
 
 mod checks;
+mod compactions;
 mod detour;
 mod followers;
 mod requests;

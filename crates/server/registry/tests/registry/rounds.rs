@@ -7,7 +7,7 @@ use ridgeline_proof::merkle::Frontier;
 use ridgeline_proof::testing::operator;
 use ridgeline_registry::limits::RAFT_LEASE;
 use ridgeline_registry_client::commit_batches;
-use ridgeline_wire::follow::{PageReply, PageRequest, RoundReply};
+use ridgeline_wire::follow::{CatalogueRequest, RoundReply, SparseReply, SparseRequest};
 
 use crate::group::{Group, eventually, files, is_revoked, round_request};
 
@@ -84,14 +84,20 @@ async fn every_replica_serves_pages_that_match_an_earlier_bulletin() {
         let (mut link, mut frontier) =
             (group.follow(at, Purpose::Catalogue).await, Frontier::default());
         while frontier.size() < head.size {
-            let request = PageRequest { from: frontier.size(), size: head.size };
+            let request = page_request(frontier.size(), head.size);
             let page =
-                eventually(async || link.call::<_, PageReply>(&request).await.unwrap().ok()).await;
+                eventually(async || link.call::<_, SparseReply>(&request).await.unwrap().ok())
+                    .await
+                    .page;
             page.check(&frontier, &head).unwrap();
             page.entries.iter().for_each(|entry| frontier.push(leaf(entry), |_, _| {}));
         }
         for (from, size) in [(0, head.size + 2), (5, 5), (u64::MAX, u64::MAX)] {
-            assert!(link.call::<_, PageReply>(&PageRequest { from, size }).await.unwrap().is_err());
+            assert!(link.call::<_, SparseReply>(&page_request(from, size)).await.unwrap().is_err());
         }
     }
+}
+
+fn page_request(from: u64, size: u64) -> CatalogueRequest {
+    CatalogueRequest::Page(SparseRequest { positions: from..size, gaps: Vec::new(), size })
 }

@@ -213,6 +213,10 @@ impl Directory for Followed {
                 let page = view.map(|view| view.tables.members.page(page.into(), MEMBERS_PER_PAGE));
                 page.map(|page| codec::encode(&page).into()).ok_or(Refusal::Stale).into()
             }
+            Ask::Gap { position } => {
+                let proof = self.follower.prove_gap(position).ok_or(Refusal::NotFound);
+                proof.map(|proof| codec::encode(&proof).into()).into()
+            }
             Ask::Run { .. } => unreachable!("a run is not a record"),
         }
     }

@@ -9,7 +9,7 @@ use foldhash::fast::RandomState;
 use prometheus_client::metrics::counter::Counter;
 use quick_cache::sync::{Cache, DefaultLifecycle, GuardResult};
 use quick_cache::{OptionsBuilder, Weighter};
-use ridgeline_catalogue::Catalogue;
+use ridgeline_follower::CatalogueCopy;
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{BoundFile, NameId, codec};
 use ridgeline_wire::Refusal;
@@ -58,6 +58,8 @@ impl From<io::Error> for Lack {
     fn from(error: io::Error) -> Self {
         match error.kind() {
             io::ErrorKind::WouldBlock => Self::NotInMemory,
+            // A proof for a size that is inside a gap.
+            io::ErrorKind::NotFound => Self::Refused(Refusal::Stale),
             _ => Self::Refused(Refusal::Unavailable),
         }
     }
@@ -80,7 +82,7 @@ impl Names {
     /// Finds a name's latest entry. A false name is refused from memory, and is not remembered.
     pub fn latest(
         &self,
-        catalogue: &Catalogue,
+        catalogue: &CatalogueCopy,
         name: &NameId,
         reach: Reach,
     ) -> Result<Latest, Lack> {
@@ -97,7 +99,17 @@ impl Names {
     }
 
     /// The encoded proof of an entry.
-    pub fn proof(&self, catalogue: &Catalogue, id: ProofId, reach: Reach) -> Result<Bytes, Lack> {
+    pub fn proof(
+        &self,
+        catalogue: &CatalogueCopy,
+        id: ProofId,
+        reach: Reach,
+    ) -> Result<Bytes, Lack> {
+        if !catalogue.keeps(id.0) {
+            // It was remembered from before a compaction.
+            self.latest.clear();
+            return Err(Refusal::Stale.into());
+        }
         remembered(&self.proofs, &id, reach, |wait| {
             self.lookups.inc();
             Ok(codec::encode(&catalogue.prove(id.0, id.1, wait)?).into_boxed_slice().into())

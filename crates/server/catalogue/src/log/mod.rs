@@ -1,27 +1,31 @@
 //! The log: appending, reading, proving, and coming back after a crash.
 
+mod pages;
+mod successor;
+
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use ridgeline_durable::{folder_of, replace, state_file};
-use ridgeline_proof::catalogue::{Entry, EntryProof, Head, Page, leaf};
+use ridgeline_proof::catalogue::compaction::SignedCompaction;
+use ridgeline_proof::catalogue::{Entry, EntryProof, Head, leaf};
 use ridgeline_proof::limits::ENTRY_BYTES_MAX;
 use ridgeline_proof::merkle::{self, Frontier};
-use ridgeline_proof::{Hash, Invalid, NameId, codec, random_bytes};
+use ridgeline_proof::{Hash, NameId, codec, random_bytes};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
 use crate::checkpoint::{self, Mark};
 use crate::files::{Files, Slot};
 use crate::index::{Fingerprint, Index};
-use crate::limits::{
-    ENTRIES_MAX, NAMES_PER_REREAD, PAGE_BYTES, PROOF_NODES, REREADS_MIN, SLOTS_PER_READ,
-};
+use crate::layout::Layout;
+use crate::limits::{ENTRIES_MAX, NAMES_PER_REREAD, PROOF_NODES, REREADS_MIN};
 
 /// The format of the folder as a whole.
 const FORMAT: u8 = 2;
@@ -55,12 +59,12 @@ struct Growth {
 impl Growth {
     fn of(frontier: &Frontier, encoded: &[Bytes]) -> Self {
         let mut growth = Self { frontier: frontier.clone(), nodes: Vec::new() };
-        encoded.iter().for_each(|bytes| growth.push(leaf(bytes)));
+        encoded.iter().for_each(|bytes| growth.push(0, leaf(bytes)));
         growth
     }
 
-    fn push(&mut self, leaf: Hash) {
-        self.frontier.push(leaf, |_, node| self.nodes.extend(node.0));
+    fn push(&mut self, level: u32, node: Hash) {
+        self.frontier.push_subtree(level, node, |_, node| self.nodes.extend(node.0));
     }
 }
 
@@ -68,6 +72,11 @@ impl Growth {
 pub struct Catalogue {
     synced_path: PathBuf,
     secret: [u8; 16],
+    compaction: Option<SignedCompaction>,
+    compacted_size: u64,
+    layout: Arc<Layout>,
+    /// Whether its folder now holds a successor.
+    is_replaced: AtomicBool,
     files: Files,
     /// The same files, for threads that may not wait for the disk.
     at_hand: Files,
@@ -88,7 +97,12 @@ impl Catalogue {
     pub fn open(folder: &Path) -> io::Result<Self> {
         std::fs::create_dir_all(folder)?;
         let synced_path = folder.join("synced");
-        let files = Files::open(folder, true)?;
+        successor::tidy(folder)?;
+        let compaction = successor::read(folder)?;
+        let (compacted_size, gaps) =
+            compaction.as_ref().map_or((0, &[][..]), |it| it.peek_unverified());
+        let layout = Arc::new(Layout::new(gaps));
+        let files = Files::open(folder, layout.clone(), true)?;
         let synced = match state_file::read(&synced_path, FORMAT) {
             Err(error) if error.kind() == ErrorKind::Unsupported => upgrade(&synced_path, &files)?,
             read => read?,
@@ -100,7 +114,11 @@ impl Catalogue {
             synced_path,
             secret: synced.secret,
             files,
-            at_hand: Files::open(folder, false)?,
+            at_hand: Files::open(folder, layout.clone(), false)?,
+            compaction,
+            compacted_size,
+            layout,
+            is_replaced: AtomicBool::new(false),
             proof_nodes: Cache::new(PROOF_NODES),
             truncations: AtomicU64::new(0),
             index: Index::new(&synced.secret),
@@ -122,6 +140,26 @@ impl Catalogue {
     /// The number of entries.
     pub fn size(&self) -> u64 {
         self.size.load(Ordering::Acquire)
+    }
+
+    /// The number of entries below `size` that are not in a gap.
+    pub fn kept(&self, size: u64) -> u64 {
+        self.layout.entries(size)
+    }
+
+    /// Whether `position` is outside the gaps.
+    pub fn keeps(&self, position: u64) -> bool {
+        self.layout.has(&(position..position.saturating_add(1)))
+    }
+
+    /// What its gaps are from.
+    pub fn compaction(&self) -> Option<&SignedCompaction> {
+        self.compaction.as_ref()
+    }
+
+    /// The size of that compaction, or zero. Below it, look-ups may give wrong answers.
+    pub fn compacted_size(&self) -> u64 {
+        self.compacted_size
     }
 
     /// The size and the root.
@@ -162,6 +200,11 @@ impl Catalogue {
         Ok(None)
     }
 
+    /// Whether the name's entry at `position` is its latest.
+    pub(crate) fn is_latest(&self, name: &NameId, position: u64) -> bool {
+        self.index.candidates(self.index.fingerprint(name)).contains(&position)
+    }
+
     /// One entry.
     pub fn entry(&self, position: u64) -> io::Result<Entry> {
         decode(&self.encoded(position)?)
@@ -186,21 +229,6 @@ impl Catalogue {
         Ok(EntryProof { position, path, entry: self.read_one(position, wait)? })
     }
 
-    /// The entries from `from` on, to [`PAGE_BYTES`], proved against the head of the first `size`.
-    pub fn page(&self, from: u64, size: u64) -> io::Result<Page> {
-        self.check_within(from.saturating_add(1)..size)?;
-        let (mut entries, mut next, mut room) = (Vec::new(), from, PAGE_BYTES);
-        while next < size && room > 0 {
-            for entry in self.read(next..size.min(next + SLOTS_PER_READ), room, true)? {
-                room = room.saturating_sub(entry.len());
-                entries.push(entry);
-                next += 1;
-            }
-        }
-        let node = |level, index| self.files.node(level, index);
-        Ok(Page { entries, path: merkle::stored_path(next - 1, size, node)? })
-    }
-
     /// Appends encoded entries. They are durable only after [`Catalogue::sync`].
     pub fn append(&self, encoded: &[Bytes]) -> io::Result<()> {
         let mut tail = self.tail.lock();
@@ -208,24 +236,12 @@ impl Catalogue {
         self.store(&mut tail, encoded, growth).map(drop)
     }
 
-    /// Appends a page if its entries are the next ones of the catalogue at `head`, and returns them
-    /// decoded. Each is hashed once, for both the check and the tree.
-    pub fn append_page(&self, page: &Page, head: &Head) -> io::Result<Result<Vec<Entry>, Invalid>> {
-        let Some((last, earlier)) = page.entries.split_last() else {
-            return Ok(Err(Invalid::Malformed));
-        };
-        let mut tail = self.tail.lock();
-        let (mut growth, last) = (Growth::of(&tail.frontier, earlier), leaf(last));
-        if let Err(invalid) = growth.frontier.check_next(last, head.size, &page.path, &head.root) {
-            return Ok(Err(invalid));
-        }
-        growth.push(last);
-        self.store(&mut tail, &page.entries, growth).map(Ok)
-    }
-
     /// Makes every appended entry durable.
     pub fn sync(&self) -> io::Result<()> {
         let mut synced_size = self.synced_size.lock();
+        if self.is_replaced.load(Ordering::Relaxed) {
+            return Ok(());
+        }
         let (synced, checkpoint) = {
             let mut tail = self.tail.lock();
             (self.describe(&tail), self.checkpoint_if_due(&mut tail))
@@ -305,8 +321,13 @@ impl Catalogue {
 
         self.size.store(growth.frontier.size(), Ordering::Release);
         tail.frontier = growth.frontier;
-        self.index_slots(tail, first, &slots)
-            .inspect_err(|_| self.damaged.store(true, Ordering::Relaxed))?;
+        let mut rest = &slots[..];
+        for stretch in self.layout.stretches(first..tail.frontier.size()) {
+            let own;
+            (own, rest) = rest.split_at((stretch.end - stretch.start) as usize);
+            self.index_slots(tail, stretch.start, own)
+                .inspect_err(|_| self.damaged.store(true, Ordering::Relaxed))?;
+        }
         Ok(entries)
     }
 
@@ -370,9 +391,7 @@ impl Catalogue {
     ) -> io::Result<Vec<Bytes>> {
         let files = self.files(wait);
         let read = || {
-            // The slot before the first says where it starts.
-            let mut slots = files.slots(positions.start.saturating_sub(1)..positions.end)?;
-            let start = if positions.start > 0 { slots.remove(0).end } else { 0 };
+            let (start, slots) = files.slots(positions.clone())?;
             let (mut lengths, mut end) = (Vec::new(), start);
             for slot in slots {
                 let length =

@@ -1,0 +1,115 @@
+//! Copying a catalogue in pages, whole or without the entries in some gaps.
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+
+use bytes::Bytes;
+use ridgeline_proof::catalogue::compaction::{Gap, SparsePage, are_ordered, subtrees};
+use ridgeline_proof::catalogue::{Entry, Head, Page, leaf};
+use ridgeline_proof::{Hash, Invalid, merkle};
+
+use super::{Catalogue, Growth, decode};
+use crate::limits::{PAGE_BYTES, PAGE_GAPS_MAX, SLOTS_PER_READ};
+
+impl Catalogue {
+    /// The entries from `from` on, to [`PAGE_BYTES`], proved against the head of the first `size`.
+    pub fn page(&self, from: u64, size: u64) -> io::Result<Page> {
+        Ok(self.sparse_page(from..size, &[], size)?.page)
+    }
+
+    /// The same for some `positions`, with hashes in place of the entries in `gaps`. It fails with
+    /// [`ErrorKind::NotFound`] if any other entry is in a gap of this catalogue.
+    pub fn sparse_page(
+        &self,
+        positions: Range<u64>,
+        gaps: &[Gap],
+        size: u64,
+    ) -> io::Result<SparsePage> {
+        self.check_within(positions.start.saturating_add(1)..positions.end)?;
+        self.check_within(positions.end..size)?;
+        if gaps.len() > PAGE_GAPS_MAX || !are_ordered(gaps, positions.clone()) {
+            return Err(io::Error::new(ErrorKind::InvalidInput, "the gaps are out of order"));
+        }
+        let (mut entries, mut hashes, mut gaps) = (Vec::new(), Vec::new(), gaps.iter().peekable());
+        let (mut next, mut room) = (positions.start, PAGE_BYTES);
+        while next < positions.end && room > 0 {
+            if let Some(gap) = gaps.next_if(|gap| gap.start == next) {
+                for (level, first) in subtrees(gap) {
+                    hashes.push(self.files.node(level, first >> level)?);
+                }
+                next = gap.end;
+            }
+            let end = gaps.peek().map_or(positions.end, |gap| gap.start);
+            for entry in self.read(next..end.min(next + SLOTS_PER_READ), room, true)? {
+                room = room.saturating_sub(entry.len());
+                entries.push(entry);
+                next += 1;
+            }
+        }
+        let node = |level, index| self.files.node(level, index);
+        let page = Page { entries, path: merkle::stored_path(next - 1, size, node)? };
+        Ok(SparsePage { page, subtrees: hashes })
+    }
+
+    /// The positions and the gaps to ask for next, on the way to `size` entries.
+    pub fn next_page(&self, size: u64) -> (Range<u64>, Vec<Gap>) {
+        let from = self.size();
+        let mut gaps = self.layout.gaps_from(from).take_while(|gap| gap.start < size).cloned();
+        let first = gaps.by_ref().take(PAGE_GAPS_MAX).collect();
+        (from..gaps.next().map_or(size, |gap| gap.start), first)
+    }
+
+    /// Appends a page if its entries are the next ones of the catalogue at `head`, and returns them
+    /// decoded. Each is hashed once, for both the check and the tree.
+    pub fn append_page(&self, page: &Page, head: &Head) -> io::Result<Result<Vec<Entry>, Invalid>> {
+        self.append_sparse(page, &[], head)
+    }
+
+    /// The same for a [`SparsePage`]. Where the gaps are is not for the page to say.
+    pub fn append_sparse(
+        &self,
+        page: &Page,
+        subtrees: &[Hash],
+        head: &Head,
+    ) -> io::Result<Result<Vec<Entry>, Invalid>> {
+        let mut tail = self.tail.lock();
+        let mut growth = Growth::of(&tail.frontier, &[]);
+        if let Err(invalid) = self.grow(&mut growth, page, subtrees, head) {
+            return Ok(Err(invalid));
+        }
+        self.store(&mut tail, &page.entries, growth).map(Ok)
+    }
+
+    fn grow(
+        &self,
+        growth: &mut Growth,
+        page: &Page,
+        hashes: &[Hash],
+        head: &Head,
+    ) -> Result<(), Invalid> {
+        let last = page.entries.len().checked_sub(1).ok_or(Invalid::Malformed)?;
+        let mut gaps = self.layout.gaps_from(growth.frontier.size()).peekable();
+        let mut hashes = hashes.iter();
+        for (number, entry) in page.entries.iter().enumerate() {
+            if let Some(gap) = gaps.next_if(|gap| gap.start == growth.frontier.size()) {
+                for (level, _) in subtrees(gap) {
+                    growth.push(level, *hashes.next().ok_or(Invalid::Malformed)?);
+                }
+            }
+            let leaf = leaf(entry);
+            if number == last {
+                growth.frontier.check_next(leaf, head.size, &page.path, &head.root)?;
+            }
+            growth.push(0, leaf);
+        }
+        Ok(())
+    }
+
+    /// The first of these entries, to [`PAGE_BYTES`].
+    pub(crate) fn entries(&self, positions: Range<u64>) -> io::Result<Vec<Entry>> {
+        self.check_within(positions.clone())?;
+        let positions = positions.start..positions.end.min(positions.start + SLOTS_PER_READ);
+        let encoded: Vec<Bytes> = self.read(positions, PAGE_BYTES, true)?;
+        encoded.iter().map(|bytes| decode(bytes)).collect()
+    }
+}

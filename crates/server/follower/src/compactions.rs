@@ -1,0 +1,204 @@
+//! How a relay learns of compactions, and rewrites its catalogue by one.
+//!
+//! Origins take no part: they delete trees by the catalogue, so they keep every entry of it.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use ridgeline_catalogue::Catalogue;
+use ridgeline_catalogue::limits::COMPACTION_ENTRIES_MIN;
+use ridgeline_control::{Link, LinkError, Purpose, dial, patience, within};
+use ridgeline_durable::blocking;
+use ridgeline_proof::catalogue::compaction::{Compaction, SparsePage};
+use ridgeline_proof::{Role, Time};
+use ridgeline_wire::follow::{CatalogueRequest, CompactionReply};
+use tokio::time::sleep;
+
+use crate::View;
+use crate::follower::Shared;
+use crate::limits::{
+    COMPACTION_DELAY, COMPACTION_GAIN, COMPACTION_POLL, COMPACTION_POLL_OTHERS,
+    COMPACTION_SYNC_PAGES, PAGE_TIME_MAX,
+};
+use crate::saved::Saved;
+
+/// Gives a stored catalogue's compaction, or an empty catalogue if that is not of the saved era.
+pub(crate) fn reopen(
+    catalogue: Catalogue,
+    saved: &Saved,
+) -> io::Result<(Catalogue, Option<Compaction>)> {
+    match catalogue.compaction().map(|it| it.clone().check(&saved.anchor)) {
+        None => Ok((catalogue, None)),
+        Some(Ok(compaction)) if compaction.era() == saved.era => Ok((catalogue, Some(compaction))),
+        Some(_) => Ok((catalogue.give_way(catalogue.successor(None)?)?, None)),
+    }
+}
+
+/// Keeps `shared.compaction` current.
+pub(crate) async fn listen(shared: &Arc<Shared>) {
+    let own = async {
+        let mut link = None;
+        loop {
+            sleep(COMPACTION_POLL).await;
+            ask(shared, &mut link, 0).await;
+        }
+    };
+    // A parent that lies can withhold a compaction, so the others are asked too.
+    let others = async {
+        for turn in 1.. {
+            sleep(COMPACTION_POLL_OTHERS).await;
+            ask(shared, &mut None, turn).await;
+        }
+    };
+    tokio::join!(biased; own, others);
+}
+
+/// Asks for a later compaction: from the parent of the rounds, or the one so many `places` after it.
+pub(crate) async fn ask(
+    shared: &Arc<Shared>,
+    link: &mut Option<(SocketAddr, Link)>,
+    places: usize,
+) {
+    let (view, route) = (shared.views.borrow().clone(), shared.rounds.lock().route().clone());
+    let parent = route.in_order().nth(places % route.parents().len().max(1));
+    let Some((view, parent)) = view.zip(parent) else { return };
+    if shared.me.role == Role::Origin || view.bulletin.catalogue.size < COMPACTION_ENTRIES_MIN {
+        return;
+    }
+    let after = latest(shared, &view).map_or(0, |it| it.size());
+    let signed = match call(shared, link, parent, after).await {
+        Ok(Some(signed)) => signed,
+        Ok(None) => return,
+        Err(error) => return tracing::debug!("no compaction from {parent}: {error}"),
+    };
+    let anchor = *shared.identity.anchor();
+    match blocking(move || signed.check(&anchor)).await {
+        Ok(new) if is_valid(&new, &view) && new.size() > after => {
+            // Another parent may have answered meanwhile.
+            if latest(shared, &view).is_none_or(|known| known.size() < new.size()) {
+                shared.compaction.store(Some(Arc::new(new)));
+            }
+        }
+        _ => _ = shared.metrics.compactions_refused.inc(),
+    }
+}
+
+async fn call(
+    shared: &Shared,
+    kept: &mut Option<(SocketAddr, Link)>,
+    parent: SocketAddr,
+    after: u64,
+) -> Result<CompactionReply, LinkError> {
+    let mut link = match kept.take() {
+        Some((address, link)) if address == parent => link,
+        _ => dial(&shared.identity, parent, Purpose::Catalogue).await?,
+    };
+    let mut reply = None;
+    if link.level() >= 1 {
+        let limit = patience(PAGE_TIME_MAX, link.round_trip());
+        reply = within(limit, link.call(&CatalogueRequest::Compaction { after })).await?;
+        *kept = Some((parent, link));
+    }
+    Ok(reply)
+}
+
+/// The latest compaction that is known, unless a restore or its signer's removal has voided it.
+pub(crate) fn latest(shared: &Shared, view: &View) -> Option<Arc<Compaction>> {
+    shared.compaction.load_full().filter(|it| is_valid(it, view))
+}
+
+fn is_valid(compaction: &Compaction, view: &View) -> bool {
+    compaction.era() == view.bulletin.era && view.tables.admits(compaction.replica())
+}
+
+/// When a relay takes up a compaction.
+#[derive(Default)]
+pub(crate) struct Compactor {
+    /// The next to be weighed, and when it was first seen. Later ones wait for their turn.
+    waiting: Option<(Arc<Compaction>, Time)>,
+    /// The size of the last that was weighed.
+    weighed: u64,
+    rewrite: Option<Rewrite>,
+}
+
+impl Compactor {
+    /// A compaction that has been known for [`COMPACTION_DELAY`].
+    fn ripe(&mut self, shared: &Shared, view: &View) -> Option<Arc<Compaction>> {
+        let now = Time::now();
+        self.waiting.take_if(|(it, _)| !is_valid(it, view));
+        if self.waiting.is_none() {
+            let least = self.weighed.max(shared.catalogue.current().compacted_size());
+            self.waiting = latest(shared, view).filter(|it| it.size() > least).zip(Some(now));
+        }
+        let (compaction, seen) = self.waiting.as_ref()?;
+        (now - *seen >= COMPACTION_DELAY).then(|| compaction.clone())
+    }
+
+    /// Does one piece of work on a catalogue that is level with `view`. Returns whether there is more.
+    pub(crate) async fn step(&mut self, shared: &Arc<Shared>, view: &View) -> bool {
+        let (shared, catalogue) = (shared.clone(), shared.catalogue.current());
+        let work: Box<dyn FnOnce(&Shared) -> _ + Send> = match self.rewrite.take() {
+            Some(rewrite) => Box::new(move |shared| rewrite.step(shared)),
+            None => {
+                let ripe = self.ripe(&shared, view).filter(|it| it.size() <= catalogue.size());
+                let Some(compaction) = ripe else { return false };
+                (self.waiting, self.weighed) = (None, compaction.size());
+                if !is_worthwhile(&compaction, &catalogue) {
+                    return false;
+                }
+                Box::new(move |shared| Rewrite::begin(shared, &compaction).map(Some))
+            }
+        };
+        self.rewrite =
+            blocking(move || work(&shared).unwrap_or_else(|it| give_up(&shared, &it))).await;
+        self.rewrite.is_some()
+    }
+}
+
+/// The catalogue stays as it is, and the next compaction is tried.
+fn give_up(shared: &Shared, error: &io::Error) -> Option<Rewrite> {
+    tracing::warn!("cannot compact the catalogue: {error}");
+    let _ = shared.catalogue.current().drop_successor();
+    None
+}
+
+fn is_worthwhile(compaction: &Compaction, catalogue: &Catalogue) -> bool {
+    let kept = catalogue.size() - compaction.dropped();
+    let gain = catalogue.kept(catalogue.size()).saturating_sub(kept);
+    compaction.size() > catalogue.compacted_size()
+        && gain >= COMPACTION_ENTRIES_MIN.max(kept / COMPACTION_GAIN)
+}
+
+/// A successor that is being filled from the catalogue itself, between that one's appends.
+struct Rewrite {
+    successor: Catalogue,
+    pages: u64,
+}
+
+impl Rewrite {
+    fn begin(shared: &Shared, compaction: &Compaction) -> io::Result<Self> {
+        Ok(Self { successor: shared.catalogue.current().successor(Some(compaction))?, pages: 0 })
+    }
+
+    /// Copies a page, and after the last one puts the successor in place.
+    fn step(self, shared: &Shared) -> io::Result<Option<Self>> {
+        let (Self { successor, pages }, catalogue) = (self, shared.catalogue.current());
+        let head = catalogue.head();
+        let (positions, gaps) = successor.next_page(head.size);
+        let SparsePage { page, subtrees } = catalogue.sparse_page(positions, &gaps, head.size)?;
+        successor.append_sparse(&page, &subtrees, &head)?.map_err(io::Error::other)?;
+        if successor.size() < head.size {
+            // Otherwise one long sync at the end would hold up new entries.
+            if (pages + 1).is_multiple_of(COMPACTION_SYNC_PAGES) {
+                successor.sync()?;
+            }
+            return Ok(Some(Self { successor, pages: pages + 1 }));
+        }
+        let (before, after) = (catalogue.kept(head.size), successor.kept(head.size));
+        shared.catalogue.replace(successor)?;
+        shared.metrics.compactions.inc();
+        tracing::info!("compacted the catalogue from {before} entries to {after}");
+        Ok(None)
+    }
+}

@@ -1,0 +1,65 @@
+//! Relays drop the history of names that are gone.
+
+use std::fs;
+
+use super::start;
+use crate::common::{Overlay, eventually};
+
+const FILES: usize = 400;
+
+impl Overlay {
+    fn follower(&self, node: &str, metric: &str) -> f64 {
+        self.metrics(node).unwrap().sum(&format!("follower_{metric}"))
+    }
+}
+
+#[test]
+fn relays_keep_only_what_is_live_or_held_and_everything_still_works() {
+    let mut overlay = start();
+    overlay.build("one");
+    (0..FILES)
+        .for_each(|at| fs::write(overlay.path(&format!("one/data/{at}")), at.to_string()).unwrap());
+    for number in 0..10 {
+        overlay.line(&format!("publish one /studio/{number} --channel /studio/stable")).succeeds();
+    }
+    let log = overlay.line("channel log /studio/stable").succeeds();
+    overlay.line("retire /studio/3").succeeds();
+    for number in [0, 1, 2, 4, 5, 6, 7, 8] {
+        overlay.line(&format!("retire /studio/{number} --now")).succeeds();
+    }
+    // One release is live and one held. A rewrite waits until it would drop 512 entries.
+    let is_small = |it: &Overlay, node| {
+        it.follower(node, "compactions") > 0.0
+            && it.follower(node, "catalogue_kept") < (2 * FILES + 1200) as f64
+    };
+    eventually("both relays compact", || {
+        ["core-0", "edge-0"].iter().all(|it| is_small(&overlay, it))
+    });
+    let entries = overlay.follower("origin-0", "catalogue_entries");
+    assert!(entries > 7000.0 && overlay.follower("origin-0", "catalogue_kept") == entries);
+
+    for start in ["as it is", "restarted", "wiped"] {
+        if start == "wiped" {
+            overlay.wipe("edge-0");
+        }
+        if start != "as it is" {
+            overlay.revive("edge-0");
+        }
+        assert_eq!(overlay.get("/studio/9/data/7", &[]).unwrap(), b"7", "{start}");
+        for retired in ["/studio/3/game", "/studio/4/game"] {
+            assert_eq!(overlay.get(retired, &[]), Err(3), "{start}");
+            assert_eq!(overlay.curl("edge-0", retired, &[]).0, 404, "{start}");
+        }
+    }
+    let fetched = |node| overlay.follower(node, "page_bytes");
+    assert!(3.0 * fetched("edge-0") < fetched("origin-0"));
+
+    overlay.line("retire /studio/3 --undo").succeeds();
+    assert_eq!(overlay.line("channel log /studio/stable").succeeds(), log);
+    overlay.line("channel set /studio/stable /studio/3").succeeds();
+    assert_eq!(overlay.installed("/studio/stable"), "one");
+    let refused = overlay.line("publish one/data/7 /studio/4/game").fails_with(1);
+    assert!(refused.contains("a name never changes"), "{refused}");
+    overlay.line("publish one/game /studio/4/game").succeeds();
+    assert_eq!(overlay.get("/studio/4/game", &[]).unwrap(), b"one");
+}
