@@ -1,5 +1,6 @@
 //! One player behind an emulated link: Ridgeline on the data port and over HTTP, beside curl.
 
+mod small;
 mod tunnel;
 mod wire;
 pub mod world;
@@ -22,11 +23,15 @@ use ridgeline_traffic::options::Steps;
 use ridgeline_traffic::stage::Stage;
 use serde::Serialize;
 
+use self::small::SmallFiles;
 use self::tunnel::{NEAR, Tunnel};
 use self::wire::Shape;
 
 /// Small fetches that are under way together. They use little of any link.
 const FETCHES_AT_ONCE: usize = 100;
+
+/// The different files that one client fetches in turn.
+const SMALL_FILES: usize = 256;
 
 /// The link, and what to measure on it.
 #[derive(Debug, clap::Args)]
@@ -65,6 +70,12 @@ pub struct Args {
     /// Instead, time this many fetches of a 1 KB file, each by a new process of the first player
     #[arg(long, value_name = "N", value_parser = 1..=100_000)]
     small_fetches: Option<i64>,
+    /// Instead, have one client fetch files of this length for --seconds, 64 at a time
+    #[arg(long, value_name = "BYTES", value_parser = 1..=1 << 20, conflicts_with = "small_fetches")]
+    small_files: Option<i64>,
+    /// The edges at the near end
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = 1..=32)]
+    edges: i64,
     /// Set on the copy of this command that runs in namespaces of its own
     #[arg(long, hide = true)]
     inside: bool,
@@ -92,12 +103,14 @@ fn parse_race(text: &str) -> Result<Race, &'static str> {
 }
 
 /// Every run, in order.
-#[derive(Debug, Serialize)]
+#[derive(Debug, Default, Serialize)]
 pub struct Report {
     file_bytes: u64,
     runs: Vec<Run>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     small_fetches: Vec<SmallFetches>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    small_files: Vec<SmallFiles>,
 }
 
 /// A failed fetch counts with the time that it took to fail.
@@ -129,6 +142,14 @@ impl fmt::Display for Report {
                 "p50 {p50_ms} ms, p99 {p99_ms} ms, p99.9 {p999_ms} ms, max {max_ms} ms, {failed} failed"
             )?;
         }
+        for SmallFiles { per_second, connections, fetched_twice_percent: twice } in
+            &self.small_files
+        {
+            writeln!(
+                f,
+                "{per_second:.0} files a second, {connections} connections, {twice:.1}% came twice"
+            )?;
+        }
         if !self.runs.is_empty() {
             writeln!(f, "a file of {:.1} MB", self.file_bytes as f64 / 1e6)?;
         }
@@ -150,6 +171,7 @@ pub fn run(args: &Args, step: Steps<'_>) -> Result<Report> {
     let shape = args.shape()?;
     let large = (shape.bytes_per_second() * args.seconds) as u64;
     let file_bytes = args.small_fetches.map_or(large, |_| 1000);
+    let file_bytes = args.small_files.map_or(file_bytes, |bytes| bytes as u64);
     ensure!(
         (1..=4 << 30).contains(&file_bytes),
         "--rate and --seconds must make a file up to 4 GiB"
@@ -169,8 +191,15 @@ pub fn run(args: &Args, step: Steps<'_>) -> Result<Report> {
     step("starting a cluster")?;
     let roomy = format!("relay.memory_mib = {}", 256 + (file_bytes >> 20) * 5 / 4);
     let layout = Layout::new(1, 0, true)?;
-    let stage = Stage::start_shaped(&layout, Role::Edge, &[roomy], |plan| plan.host = NEAR.into())?;
-    let library = Library::new("link", 1, &[file_bytes], 0.0);
+    let stage = Stage::start_shaped(&layout, Role::Edge, &[roomy], |plan| {
+        (plan.host, plan.edges) = (NEAR.into(), args.edges as usize)
+    })?;
+    let library = Library::new(
+        "link",
+        if args.small_files.is_some() { SMALL_FILES } else { 1 },
+        &[file_bytes],
+        0.0,
+    );
     let library = stage.publish(library, 1, Duration::ZERO)?.library;
     stage.cluster.run(&["get", library.names()[0].as_str(), "-o", "/dev/null"])?;
     let course = Course { shape, tunnel, stage: &stage, library: &library };
@@ -178,13 +207,19 @@ pub fn run(args: &Args, step: Steps<'_>) -> Result<Report> {
         step("fetching")?;
         let fetch = |_| course.fetch_many(args.players[0].0[0], count as usize);
         let small_fetches = (0..args.repeats).map(fetch).collect::<Result<_>>()?;
-        return Ok(Report { file_bytes, runs: Vec::new(), small_fetches });
+        return Ok(Report { file_bytes, small_fetches, ..Report::default() });
+    }
+    if args.small_files.is_some() {
+        step("fetching")?;
+        let fetch = |_| course.fetch_small_files(Duration::from_secs_f64(args.seconds));
+        let small_files = (0..args.repeats).map(fetch).collect::<Result<_>>()?;
+        return Ok(Report { file_bytes, small_files, ..Report::default() });
     }
     let runs = (0..args.repeats).flat_map(|_| &args.players).map(|Race(players)| {
         step(&format!("downloading: {players:?}"))?;
         course.race(players)
     });
-    Ok(Report { file_bytes, runs: runs.collect::<Result<_>>()?, small_fetches: Vec::new() })
+    Ok(Report { file_bytes, runs: runs.collect::<Result<_>>()?, ..Report::default() })
 }
 
 impl Args {
@@ -272,6 +307,13 @@ impl Course<'_> {
             p999_ms: at(999),
             max_ms: at(1000),
         })
+    }
+
+    fn fetch_small_files(&self, window: Duration) -> Result<SmallFiles> {
+        let mut config = ridgeline_client::Config::of(self.stage.cluster.config())?;
+        (config.proxy, config.memory) = (Some(String::new()), Default::default());
+        let library = self.library;
+        self.tunnel.within(|| Ok(small::fetch(config, library, window)))?
     }
 
     fn start(&self, player: Player) -> Result<Child> {

@@ -56,9 +56,14 @@ impl Tunnel {
 
     /// Starts a program at the far end, from where it can reach only [`NEAR`].
     pub fn spawn(&self, command: &mut Command) -> io::Result<Child> {
+        self.within(|| command.spawn())
+    }
+
+    /// Does `work` there.
+    pub fn within<T: Send>(&self, work: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
         on_own_thread(|| {
             setns(&self.far, CloneFlags::CLONE_NEWNET)?;
-            command.spawn()
+            work()
         })
     }
 
