@@ -14,7 +14,7 @@ use ridgeline_proof::{Invalid, ProvenRun, Stretch, Time, VerifiedSegments};
 use ridgeline_wire::{Refusal, STRIPE_RUNS, Span};
 use tokio::time::{Instant, Sleep, sleep};
 
-use crate::choice::{Stripe, Want};
+use crate::choice::{ReadAhead, Stripe, Want};
 use crate::edges::Lesson;
 use crate::effort::Effort;
 use crate::error::Fault;
@@ -238,7 +238,7 @@ impl Reader {
             let now = Time::now();
             review.as_mut().reset(Instant::now() + REVIEW_EVERY);
             effort.time_left(now)?;
-            self.window.review(now, &self.file.shared.edges);
+            self.review(now);
         }
         Ok(part)
     }
@@ -312,15 +312,37 @@ impl Reader {
     /// Asks for this reader's share of what keeps the line busy.
     fn ask_ahead(&mut self) {
         let (now, shared) = (Time::now(), self.file.shared.clone());
-        let readers = shared.readers.load(Ordering::Relaxed).max(1);
-        self.ahead_wanted =
-            (shared.edges.window(now) / readers).max(READ_AHEAD_MIN) / SEGMENT_BYTES;
+        let ReadAhead { bytes, asks, .. } = self.read_ahead(now);
+        self.ahead_wanted = bytes / SEGMENT_BYTES;
         while self.is_running_low()
-            && let Some((want, segments)) = self.next_unasked(self.ahead_wanted as u32)
+            && let Some((want, segments)) = self.next_unasked((self.ahead_wanted / asks) as u32)
         {
             let (link, name) = (shared.edges.link(now, want, &[]), self.file.bound.name_id());
             self.window.pending.push_back(Pending::ask(&link, name, want, segments));
         }
+    }
+
+    fn read_ahead(&self, now: Time) -> ReadAhead {
+        let readers = self.file.shared.readers.load(Ordering::Relaxed).max(1);
+        let all = self.file.shared.edges.read_ahead(now);
+        let bytes = (all.bytes / readers).max(READ_AHEAD_MIN);
+        ReadAhead { bytes, asks: all.asks.min(bytes / READ_AHEAD_MIN), ..all }
+    }
+
+    fn review(&mut self, now: Time) {
+        let ReadAhead { bytes, is_strict, .. } = self.read_ahead(now);
+        let wanted = bytes / SEGMENT_BYTES;
+        if is_strict && self.ahead > 2 * wanted {
+            while let Some(segments) = self.window.take_back(READ_AHEAD_MIN / SEGMENT_BYTES) {
+                self.ahead -= segments.len();
+                match self.unasked.front_mut().filter(|next| next.start == segments.end) {
+                    Some(next) => next.start = segments.start,
+                    None => self.unasked.push_front(segments),
+                }
+            }
+            self.ask_ahead();
+        }
+        self.window.review(now, &self.file.shared.edges);
     }
 
     /// Takes up to `most` segments of one run, which the caller puts in the window.

@@ -171,6 +171,16 @@ impl Window {
         }
     }
 
+    /// Cancels the last ask, if more than `most` of its segments have yet to come, and returns those.
+    pub fn take_back(&mut self, most: usize) -> Option<Range<u32>> {
+        let last = self.pending.back_mut()?;
+        let missing = Some(last.missing()).filter(|missing| missing.len() > most)?;
+        last.asked.cancel();
+        (last.segments.end, last.rival) = (missing.start, None);
+        self.pending.pop_back_if(|last| last.segments.is_empty());
+        Some(missing)
+    }
+
     /// Drops all that came on `link`, since some of it is false.
     pub fn distrust(&mut self, link: &Arc<Link>) {
         for pending in &mut self.pending {

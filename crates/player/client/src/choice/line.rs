@@ -98,7 +98,16 @@ impl Line {
     /// The bytes that all readers together should keep asked for: what arrives in one period. That
     /// is long enough for TCP to repair a few losses and for a cold edge to reach an origin.
     pub fn window(&self) -> usize {
-        (self.peak.max(self.period.bytes) as usize).clamp(READ_AHEAD_MIN, READ_AHEAD_MAX)
+        let least = self.width * READ_AHEAD_MIN;
+        (self.peak.max(self.period.bytes) as usize).clamp(least, READ_AHEAD_MAX)
+    }
+
+    /// Whether the edges give less than half of what the line is known to carry.
+    pub fn is_starved(&self) -> bool {
+        let (Capacity::Given(capacity) | Capacity::Seen(capacity)) = self.capacity else {
+            return false;
+        };
+        self.width > 1 && 2.0 * self.rate < capacity
     }
 
     /// The bytes a second that are thought to be unused.
@@ -114,7 +123,7 @@ impl Line {
     /// Counts what came while something was asked for.
     pub fn count(&mut self, arrived: Sample, round_trip: Duration) {
         self.period.add(arrived);
-        if self.period.time >= READ_AHEAD_TIME + READ_AHEAD_ROUND_TRIPS * round_trip {
+        if self.period.time >= read_ahead_time(round_trip) {
             self.peak = self.period.bytes.max(self.peak * 0.75).min(READ_AHEAD_MAX as f64);
             self.period = Sample::default();
         }
@@ -137,6 +146,9 @@ impl Line {
             self.rate = sample.rate();
             self.judge_trial(now);
             self.adjust(now);
+            if self.is_starved() {
+                self.peak = self.peak.min(self.rate * read_ahead_time(round_trip).as_secs_f64());
+            }
         }
     }
 
@@ -192,4 +204,8 @@ impl Line {
             self.narrow_at = now + NARROW_AFTER;
         }
     }
+}
+
+fn read_ahead_time(round_trip: Duration) -> Duration {
+    READ_AHEAD_TIME + READ_AHEAD_ROUND_TRIPS * round_trip
 }

@@ -75,6 +75,18 @@ pub struct Piece {
     pub behind: u64,
 }
 
+/// How much to keep asked for.
+#[derive(Clone, Copy, Debug)]
+pub struct ReadAhead {
+    /// In all.
+    pub bytes: usize,
+    /// The least number of asks to cut that into, so that each edge can have one.
+    pub asks: usize,
+    /// Whether to take back what was asked far beyond it. Edges that share a slow download then
+    /// bring the bytes that are needed next, and finish together.
+    pub is_strict: bool,
+}
+
 /// Which of two edges keeps an ask that both have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Winner {
@@ -178,9 +190,14 @@ impl Choice {
         std::mem::take(&mut self.has_news)
     }
 
-    /// The bytes that all readers together should keep asked for.
-    pub fn window(&self) -> usize {
-        self.line.window()
+    /// How much all readers together should keep asked for.
+    pub fn read_ahead(&self) -> ReadAhead {
+        let is_shared = self.edges.len() > 1;
+        ReadAhead {
+            bytes: self.line.window(),
+            asks: if is_shared { self.line.width } else { 1 },
+            is_strict: is_shared && self.line.is_starved() && self.has_budget(),
+        }
     }
 
     /// The round trip to the edge's region, if that is known.
@@ -262,8 +279,7 @@ impl Choice {
     /// moves there, and one that has begun is raced.
     pub fn outrun(&mut self, now: Time, want: Want, piece: Piece) -> Option<usize> {
         let Want::Content(stripe, _) = want else { return None };
-        let budget = TWICE_FREE_BYTES + (TWICE_SHARE_MAX * self.received as f64) as u64;
-        if !self.has_room() || (piece.behind == 0 && self.received_twice > budget) {
+        if !self.has_room() || (piece.behind == 0 && !self.has_budget()) {
             return None;
         }
         let link = self.link(piece.edge)?;
@@ -444,6 +460,10 @@ impl Choice {
         let link = self.link(edge);
         let rate = link.and_then(Watched::rate).unwrap_or(usual.max(self.line.spare()));
         (link.map_or(0, Watched::queued) as f64, rate)
+    }
+
+    fn has_budget(&self) -> bool {
+        self.received_twice <= TWICE_FREE_BYTES + (TWICE_SHARE_MAX * self.received as f64) as u64
     }
 
     fn may_use(&self, edge: usize, links_max: usize) -> bool {

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 pub(crate) use self::learn::{Lesson, fetch_members};
 pub use self::memory::Memory;
 use self::roster::Roster;
-use crate::choice::{Choice, Condition, Piece, Setback, Want};
+use crate::choice::{Choice, Condition, Piece, ReadAhead, Setback, Want};
 use crate::error::Fault;
 use crate::limits::{OBSERVE_EVERY, REMEMBER_EVERY, REVIEW_EVERY};
 use crate::link::{Dialler, Link, Plan, Throttle, Transport};
@@ -108,9 +108,8 @@ impl Edges {
         (state.roster.tallies(), state.connections)
     }
 
-    /// The bytes that all readers together should keep asked for.
-    pub fn window(&self, now: Time) -> usize {
-        self.current(now).choice.window()
+    pub fn read_ahead(&self, now: Time) -> ReadAhead {
+        self.current(now).choice.read_ahead()
     }
 
     /// When an edge last showed that waiting is worth while. It said "busy", or sent segments,

@@ -137,7 +137,7 @@ impl Player {
             self.link(now, edge);
         }
         while !self.choice.is_searching(now)
-            && self.window.len() * RUN_BYTES < self.choice.window() + RUN_BYTES
+            && self.window.len() * RUN_BYTES < self.choice.read_ahead().bytes + RUN_BYTES
             && let Some(number) = self.unasked.next()
         {
             let edge = self.choice.pick(now, self.want(number), &[]);
