@@ -63,7 +63,7 @@ pub const SURVEY_WAIT_MAX: Duration = Duration::from_secs(1);
 /// How long a survey's results hold, also for later processes.
 pub const SURVEY_EVERY: Duration = Duration::from_secs(30 * 60);
 
-/// The least time between one process's surveys, when home is dark or seems to have moved.
+/// The least time between one process's surveys, and how long one holds that has changed its home.
 pub const SURVEY_PAUSE: Duration = Duration::from_secs(30);
 
 /// Round trips that differ by less are alike, and no region nearer than this is sought.

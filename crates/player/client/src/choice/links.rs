@@ -116,7 +116,7 @@ impl Choice {
             let before = std::mem::replace(&mut link.traffic, traffic);
             self.received_twice += traffic.discarded - before.discarded;
             if let (None, Some(handshake)) = (before.handshake, traffic.handshake) {
-                self.regions.measure(region, handshake, is_idle);
+                self.regions.measure(now, region, handshake, is_idle);
                 self.has_news = true;
             }
             let has_answered = arrived.bytes > 0.0 || traffic.is_greeted != before.is_greeted;

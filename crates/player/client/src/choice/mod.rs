@@ -215,9 +215,7 @@ impl Choice {
     /// The edges to open links to in order to measure the regions, if that is due. They are the ones
     /// that would be asked next, so a first start loses no time.
     pub fn survey(&mut self, now: Time, want: Want) -> Vec<usize> {
-        if !self.regions.begin_survey(now) {
-            return Vec::new();
-        }
+        let regions = self.regions.begin_survey(now);
         let stripe = match want {
             Want::Content(stripe, _) | Want::Record(Some(stripe)) => stripe,
             _ => Stripe(self.salt),
@@ -226,7 +224,7 @@ impl Choice {
             let order = self.walk(region, stripe).into_iter();
             order.filter(|&edge| self.link(edge).is_none()).take(SURVEYED_EDGES)
         };
-        let edges: Vec<_> = self.regions.real().flat_map(unlinked).collect();
+        let edges: Vec<_> = regions.into_iter().flat_map(unlinked).collect();
         self.links.extend(edges.iter().map(|&edge| Watched::new(edge)));
         edges
     }
@@ -298,13 +296,14 @@ impl Choice {
         let near = 2 * (self.round_trip_or_guess(piece.edge) + NEAR);
         let mut sharing = self.candidates(now, stripe, &[]);
         if sharing.len() < self.line.width {
-            sharing.extend(self.candidates(now, stripe, &sharing));
+            let abroad = self.candidates(now, stripe, &sharing).into_iter();
+            sharing
+                .extend(abroad.filter(|&edge| self.round_trip(edge).is_none_or(|it| it <= near)));
         }
-        let mut sharing = sharing.into_iter().take(self.line.width).filter(|&edge| {
-            edge != piece.edge
-                && self.round_trip(edge).is_none_or(|it| it <= near)
-                && self.may_use(edge, LINKS_MAX)
-        });
+        let mut sharing = sharing
+            .into_iter()
+            .take(self.line.width)
+            .filter(|&edge| edge != piece.edge && self.may_use(edge, LINKS_MAX));
         let edge = sharing.find(helps)?;
         self.engage(now, want, edge);
         self.link_mut(edge)?.promised += piece.left;
@@ -403,7 +402,7 @@ impl Choice {
         skipped: &[usize],
     ) -> Option<usize> {
         let server = about.and_then(|stripe| self.candidates(now, stripe, &[]).first().copied());
-        let candidates = self.candidates(now, Stripe(self.salt), skipped).into_iter();
+        let candidates = self.candidates_at(now, Stripe(self.salt), skipped, 0).into_iter();
         candidates.min_by_key(|&edge| {
             let is_late = self.link(edge).is_some() && !self.is_prompt(edge);
             (is_late, Some(edge) == server, !self.is_prompt(edge), Some(edge) != self.recorder)
@@ -412,9 +411,28 @@ impl Choice {
 
     /// The available edges of the best region that has any, in order, and the late ones last.
     fn candidates(&self, now: Time, stripe: Stripe, skipped: &[usize]) -> Vec<usize> {
-        for region in self.regions.ranked(now) {
+        self.candidates_at(now, stripe, skipped, self.line.depth)
+    }
+
+    /// A player that is still short with several edges, drawn from all of a region, spills into the next.
+    fn candidates_at(
+        &self,
+        now: Time,
+        stripe: Stripe,
+        skipped: &[usize],
+        depth: usize,
+    ) -> Vec<usize> {
+        let mut regions = self.regions.ranked(now);
+        regions.retain(|&region| !self.regions.edges(region).is_empty());
+        let tiers = self.regions.edges(regions[0]).len().ilog2() as usize;
+        let can_spill = regions.get(1).is_some_and(|&it| self.regions.is_usable(now, it));
+        let spilled = depth.checked_sub(tiers).filter(|_| can_spill && self.line.width > 2);
+        if spilled.is_some() {
+            regions.swap(0, 1);
+        }
+        for region in regions {
             let mut order = self.walk(region, stripe);
-            let passed = self.line.depth % order.len().max(1);
+            let passed = spilled.unwrap_or(depth) % order.len();
             order.rotate_left(passed);
             order.retain(|edge| self.is_available(now, *edge) && !skipped.contains(edge));
             order.sort_by_key(|&edge| self.link(edge).is_some() && !self.is_prompt(edge));

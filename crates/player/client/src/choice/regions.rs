@@ -9,8 +9,8 @@ use std::time::Duration;
 use ridgeline_proof::Time;
 
 use crate::limits::{
-    DARK_FOR, NEAR, SILENT_EDGES_ABROAD, SILENT_EDGES_AT_HOME, SURVEY_EVERY, SURVEY_PAUSE,
-    SURVEY_WAIT_MAX,
+    DARK_FOR, NEAR, ROUND_TRIP_MAX, SILENT_EDGES_ABROAD, SILENT_EDGES_AT_HOME, SURVEY_EVERY,
+    SURVEY_PAUSE, SURVEY_WAIT_MAX,
 };
 
 /// Host names stand in a region of their own, which is never home and is tried after the real ones.
@@ -64,7 +64,7 @@ impl Regions {
     /// Starts from a hint and from earlier measurements, which hold until `expiry`.
     pub fn recall(&mut self, hint: Option<usize>, known: &[(usize, Duration)], expiry: Time) {
         for &(region, round_trip) in known {
-            self.all[region].round_trip = Some(round_trip);
+            self.all[region].round_trip = Some(round_trip).filter(|&it| it < ROUND_TRIP_MAX);
         }
         (self.home, self.expiry) = (hint.or(self.home), expiry);
         self.reconsider();
@@ -100,6 +100,13 @@ impl Regions {
         ranked
     }
 
+    /// Whether it is a real region that has answered, and is not dark.
+    pub fn is_usable(&self, now: Time, region: usize) -> bool {
+        region >= FIRST_REGION
+            && self.round_trip(region).is_some()
+            && self.darkness(now, region) == 0
+    }
+
     fn darkness(&self, now: Time, region: usize) -> u32 {
         let Region { silent, silent_at, .. } = self.all[region];
         let is_home = Some(region) == self.home;
@@ -112,25 +119,37 @@ impl Regions {
         self.home.is_none() && self.surveyed.is_some_and(|began| now < began + SURVEY_WAIT_MAX)
     }
 
-    /// Says whether a survey is due, and if so takes it as begun.
-    pub fn begin_survey(&mut self, now: Time) -> bool {
-        let is_due = self.home.is_none_or(|home| {
-            let may_be_nearer = self.round_trip(home).is_some_and(|it| it > NEAR);
-            (may_be_nearer && now >= self.expiry)
-                || self.surprises > 1
-                || self.darkness(now, home) > 0
-        });
+    /// The regions that are due to be timed, which it takes as begun. One that has never answered
+    /// may only have been dark, so it is tried again by each process, and after each pause.
+    pub fn begin_survey(&mut self, now: Time) -> Vec<usize> {
         let is_too_soon = self.surveyed.is_some_and(|last| now < last + SURVEY_PAUSE);
-        if !is_due || is_too_soon || self.real().count() < 2 {
-            return false;
+        if is_too_soon || self.real().nth(1).is_none() {
+            return Vec::new();
         }
-        self.all.iter_mut().for_each(|region| region.is_stale = true);
-        (self.surveyed, self.expiry, self.surprises) = (Some(now), now + SURVEY_EVERY, 0);
-        true
+        let may_be_nearer = self.home_round_trip().is_some_and(|it| it > NEAR);
+        let is_dark = self.home.is_some_and(|home| self.darkness(now, home) > 0);
+        let mut due = Vec::from_iter(self.real());
+        if is_dark {
+            due.retain(|&region| Some(region) != self.home);
+        } else if self.home.is_none() || self.surprises > 1 || (may_be_nearer && now >= self.expiry)
+        {
+            self.all.iter_mut().for_each(|region| region.is_stale = true);
+            (self.expiry, self.surprises) = (now + SURVEY_EVERY, 0);
+        } else {
+            due.retain(|&region| may_be_nearer && self.round_trip(region).is_none());
+        }
+        if !due.is_empty() {
+            self.surveyed = Some(now);
+        }
+        due
     }
 
     /// A handshake is slow on a line that is in use, which says nothing about where the player is.
-    pub fn measure(&mut self, region: usize, handshake: Duration, line_is_idle: bool) {
+    pub fn measure(&mut self, now: Time, region: usize, handshake: Duration, line_is_idle: bool) {
+        // The kernel has sent the SYN again, so this is the length of an outage and no distance.
+        if handshake >= ROUND_TRIP_MAX {
+            return;
+        }
         let it = &mut self.all[region];
         let before = it.round_trip.filter(|_| !it.is_stale).unwrap_or(handshake);
         (it.round_trip, it.is_stale) = (Some(before.min(handshake)), false);
@@ -138,7 +157,12 @@ impl Regions {
             let is_surprise = handshake > 2 * (before + NEAR);
             self.surprises = if is_surprise { self.surprises + 1 } else { 0 };
         }
+        let home = self.home;
         self.reconsider();
+        // Its old home may only have been under a flood.
+        if home.is_some() && home != self.home {
+            self.expiry = self.expiry.min(now + SURVEY_PAUSE);
+        }
     }
 
     /// Home moves only to a region that is clearly nearer, by measurements of the same age.
@@ -167,5 +191,53 @@ impl Regions {
     pub fn note_silence(&mut self, now: Time, region: usize) {
         let region = &mut self.all[region];
         (region.silent, region.silent_at) = (region.silent + 1, now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NEAREST: usize = FIRST_REGION;
+    const OTHER: usize = FIRST_REGION + 1;
+    const MS: Duration = Duration::from_millis(1);
+
+    /// A new process, which knows what `earlier` measured.
+    fn after(earlier: &Regions) -> Regions {
+        let mut regions = Regions::default();
+        regions.set_edges([NEAREST, OTHER].into_iter());
+        let known = earlier.real().filter_map(|region| Some((region, earlier.round_trip(region)?)));
+        regions.recall(None, &Vec::from_iter(known), earlier.expiry);
+        regions
+    }
+
+    #[test]
+    fn a_region_that_was_dark_at_the_first_start_is_found_by_the_next() {
+        let (mut first, now) = (after(&Regions::default()), Time::ZERO);
+        assert_eq!(first.begin_survey(now), [NEAREST, OTHER]);
+        first.measure(now, OTHER, 90 * MS, true);
+        first.measure(now, NEAREST, 3100 * MS, true);
+        let mut second = after(&first);
+        assert_eq!((second.ranked(now)[0], second.begin_survey(now)), (OTHER, vec![NEAREST]));
+        second.measure(now, NEAREST, 20 * MS, true);
+        let mut third = after(&second);
+        assert_eq!((third.ranked(now)[0], third.begin_survey(now)), (NEAREST, vec![]));
+    }
+
+    #[test]
+    fn an_outage_is_not_remembered_as_a_distance_and_a_move_is_noticed() {
+        let (mut regions, now) = (after(&Regions::default()), Time::ZERO);
+        regions.recall(None, &[(NEAREST, 20 * MS), (OTHER, 90 * MS)], now + SURVEY_EVERY);
+        (0..SILENT_EDGES_AT_HOME).for_each(|_| regions.note_silence(now, NEAREST));
+        assert_eq!((regions.ranked(now)[0], regions.begin_survey(now)), (OTHER, vec![OTHER]));
+        regions.measure(now, NEAREST, 700 * MS, true);
+        let mut next = after(&regions);
+        assert_eq!((next.ranked(now)[0], regions.ranked(now + DARK_FOR)[0]), (NEAREST, NEAREST));
+
+        (0..2).for_each(|_| next.measure(now, NEAREST, 200 * MS, true));
+        assert_eq!(next.begin_survey(now), [NEAREST, OTHER]);
+        next.measure(now, OTHER, 30 * MS, true);
+        next.measure(now, NEAREST, 200 * MS, true);
+        assert_eq!(after(&next).ranked(now)[0], OTHER);
     }
 }

@@ -44,6 +44,8 @@ struct Crowd {
     runs: u32,
     /// For how long players arrive.
     seconds: u32,
+    /// Whether all players live in the first region, and `load` is of its links alone.
+    is_local: bool,
     /// See [`Trouble`].
     trouble: Trouble,
 }
@@ -84,6 +86,7 @@ const REPLAYS: Crowd = Crowd {
     files: 2000,
     runs: 16,
     seconds: 30,
+    is_local: false,
     trouble: Trouble::None,
 };
 
@@ -111,6 +114,15 @@ fn a_crowd_past_capacity_fills_the_links_and_does_not_swing() {
         let outcome = run(Crowd { load: 1.2, ..crowd });
         let (worst, best) = outcome.goodput_range;
         assert!(outcome.goodput > 0.9 && best - worst < 0.1 && outcome.swing < 0.05);
+    }
+}
+
+#[test]
+fn a_region_spills_into_the_next_only_when_it_is_full() {
+    for crowd in [REPLAYS, LAUNCH] {
+        let at = |load| run(Crowd { regions: 2, is_local: true, load, ..crowd });
+        let (calm, full) = (at(0.7), at(1.3));
+        assert!(calm.near > 0.95 && full.goodput > 1.05, "{calm:?} {full:?}");
     }
 }
 

@@ -54,7 +54,8 @@ struct World {
 /// Runs one crowd. One seed always gives the same outcome.
 pub fn simulate_crowd(crowd: Crowd, seed: u64) -> Outcome {
     let mut world = World::new(crowd, seed);
-    let capacity: f64 = world.edges.iter().map(|edge| edge.rate).sum();
+    let loaded = world.edges.iter().filter(|edge| edge.region == 0 || !crowd.is_local);
+    let capacity: f64 = loaded.map(|edge| edge.rate).sum();
     let download = f64::from(crowd.runs) * RUN as f64;
     let (arrivals, mut due) = (crowd.load * capacity / download * STEP.as_secs_f64(), 0.0);
     for step in 0..crowd.seconds * STEPS_PER_SECOND {
@@ -106,6 +107,7 @@ impl World {
     fn admit(&mut self) {
         let Crowd { regions, files, runs, .. } = self.crowd;
         let (region, line) = (self.random.usize(..regions), self.random.u32(LINE_RATES).into());
+        let region = if self.crowd.is_local { 0 } else { region };
         let file = f64::from(files + 1).powf(self.random.f64()) as u32;
         let known = Vec::from_iter((0..regions).map(|other| round_trip(region, other)));
         let known = (self.random.u32(..FIRST_STARTS) > 0).then_some(known);
