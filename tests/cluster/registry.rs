@@ -208,23 +208,43 @@ fn one_replica() -> Overlay {
     Overlay::start_with(|it| (it.registries, it.origins, it.cores, it.edges) = (1, 1, 1, 1))
 }
 
-#[test]
-fn a_wiped_replica_whose_seeds_name_only_itself_rejoins_and_founds_nothing() {
+/// Grows from one replica to three. The first then comes back with its first seeds, and with no
+/// disk or the one that it had while it was alone.
+fn lose_the_first_replicas_disk(has_old_disk: bool) {
     let mut overlay = one_replica();
     let seeds = overlay.path("cluster/nodes/registry-0/seeds.toml");
-    let first_seeds = fs::read(&seeds).unwrap();
+    let (first_seeds, old_disk) = (fs::read(&seeds).unwrap(), overlay.path("old-disk"));
+    let disk = overlay.node("registry-0").unwrap().data_dir.clone();
+    overlay.kill("registry-0").unwrap();
+    let mut copy = std::process::Command::new("cp");
+    assert!(copy.arg("-a").args([&disk, &old_disk]).status().unwrap().success());
+    overlay.revive("registry-0");
     overlay.publish("/studio/kept", b"kept");
     REPLICAS[1..].iter().for_each(|id| overlay.add_node(id, "--role registry --region region-0"));
     eventually("all vote", || overlay.metrics("registry-1").unwrap().sum("registry_voters") == 3.0);
 
     fs::write(&seeds, first_seeds).unwrap();
     overlay.wipe("registry-0");
-    overlay.revive("registry-0");
-    let entries = || overlay.metrics("registry-0").unwrap().sum("registry_catalogue_entries");
-    eventually("it has the others' catalogue", || entries() == 2.0);
+    if has_old_disk {
+        fs::rename(old_disk, disk).unwrap();
+    }
+    overlay.restart("registry-0").unwrap();
+    // It is the first that a command asks, and must not answer for a registry of its own.
+    assert_eq!(overlay.line("publisher list").succeeds()["publishers"][0]["names"], 1);
+    overlay.wait_until_healthy("registry-0").unwrap();
     overlay.line("overlay sync").succeeds();
     assert_eq!(overlay.get("/studio/kept", &[]).unwrap(), b"kept");
     overlay.revoke_key();
+}
+
+#[test]
+fn a_wiped_replica_whose_seeds_name_only_itself_rejoins_and_founds_nothing() {
+    lose_the_first_replicas_disk(false);
+}
+
+#[test]
+fn a_replica_whose_disk_and_seeds_are_from_when_it_was_alone_rejoins() {
+    lose_the_first_replicas_disk(true);
 }
 
 #[test]

@@ -18,6 +18,7 @@ pub(crate) struct Directory {
 
 #[derive(Default)]
 struct Known {
+    has_joined: bool,
     /// From the settings, and from other replicas at start-up.
     hearsay: BTreeMap<Label, Member>,
     /// The admitted addresses, and the root of the member table that they are for.
@@ -38,6 +39,18 @@ impl Directory {
                 known.addresses = None;
             }
         }
+    }
+
+    /// Takes note of a replica that calls while this one is starting.
+    pub(crate) fn hear_from(&self, replica: &Member) {
+        if !self.known.lock().has_joined {
+            self.learn([replica]);
+        }
+    }
+
+    /// From now on only members' addresses are admitted.
+    pub(crate) fn note_joined(&self) {
+        self.known.lock().has_joined = true;
     }
 
     /// The active replicas among those records.
@@ -65,11 +78,12 @@ impl Directory {
     /// Edges are left out: they follow cores, which keeps the registry's load apart from their number.
     pub(crate) fn admits_address(&self, address: IpAddr) -> bool {
         let (ledger, mut known) = (self.state.ledger(), self.known.lock());
-        // With an empty disk and old seeds, a call from a replica is its only way back.
-        if ledger.applied.is_none() {
+        // With old seeds, and a disk that is empty or from when it was alone, a call from another
+        // replica is its only way back.
+        if !known.has_joined && ledger.membership.nodes().count() <= 1 {
             return true;
         }
-        let (members, Known { hearsay, addresses }) = (&ledger.tables.members, &mut *known);
+        let (members, Known { hearsay, addresses, .. }) = (&ledger.tables.members, &mut *known);
         addresses.take_if(|(root, _)| *root != members.head().root);
         let gather = || {
             let all = members.rows().chain(hearsay.values());

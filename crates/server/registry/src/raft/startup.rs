@@ -9,6 +9,7 @@ use std::io;
 use futures_util::future::join_all;
 use openraft::storage::RaftLogStorage;
 use ridgeline_control::OUTGOING;
+use ridgeline_control::limits::ROUND_TRIP_MAX;
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Label, Member, Time, era};
 use serde::{Deserialize, Serialize};
@@ -18,7 +19,7 @@ use super::founding::{Beginning, first_ledger};
 use super::network::Request;
 use super::restarts::{Answer, Answers};
 use super::{LogId, StoredMembership, Vote};
-use crate::limits::{CALL_TIMEOUT, FLOOR_PATIENCE, POLL_PAUSE, START_QUIET};
+use crate::limits::{CALL_TIMEOUT, FLOOR_PATIENCE, POLL_PAUSE, PROBE_PAUSE, START_QUIET};
 use crate::node::{Joined, Node, Phase};
 
 /// How far one replica has got.
@@ -172,6 +173,7 @@ impl<'a> Survey<'a> {
 /// Asks the others, takes on their highest vote, and starts Raft.
 pub(crate) async fn join(node: &Node, beginning: Beginning) -> io::Result<Joined> {
     let survey = take_survey(node, &beginning).await?;
+    node.directory.note_joined();
     // The registry exists, so a permit could only ever found a second one.
     if let Err(error) = beginning.use_permit(&node.me) {
         tracing::warn!("{error}; delete it, since the registry has been founded");
@@ -243,6 +245,11 @@ pub(super) fn meet_rival(node: &Node, rival: &Label) -> io::Result<()> {
 /// Returns once enough replicas have answered, and one of them has state.
 async fn take_survey<'a>(node: &'a Node, beginning: &Beginning) -> io::Result<Survey<'a>> {
     let mut survey = Survey::new(node);
+    // A disk that names no other replica may be from before they were added. They then soon call.
+    let may_be_old = node.state.ledger().applied.is_some() && !node.memory.remembers();
+    if may_be_old && Progress::of(node).membership.nodes().count() == 1 {
+        sleep(PROBE_PAUSE + ROUND_TRIP_MAX * 3).await;
+    }
     loop {
         survey.ask().await?;
         if node.memory.is_outdated() {
