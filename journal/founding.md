@@ -22,6 +22,8 @@ the permit for the next wipe, so there the operator runs `registry found` once. 
 folder to the host again brings the permit back, but with current seeds, whose replicas have state.
 
 A replica with no state now learns of the others when they call it, so old seeds no longer strand it.
+A disk from when the replica was alone is the same fault without a founding. So a replica that has no seal
+and knows of no other listens for 2.3 s before it carries on alone.
 
 ## The identity
 

@@ -86,6 +86,7 @@ async fn rounds(
             turn(shared, child, purpose, child_rounds_per_second(scope)).await?;
             let (waiter, outcome) = oneshot::channel();
             if child.role == Role::Edge || hears_the_registry(shared) {
+                let scope = if lab::switch("local-for-full") { Scope::Local } else { scope };
                 // Local rounds have no beat to wait for.
                 let urgent = urgent || scope == Scope::Local;
                 shared.join(scope, nonce, Priority::Member, urgent, Joined::Child(waiter));

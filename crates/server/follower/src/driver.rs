@@ -4,7 +4,7 @@ use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 
-use ridgeline_control::{LinkError, OUTGOING, Purpose, dial};
+use ridgeline_control::{LinkError, OUTGOING, Purpose, dial, patience};
 use ridgeline_durable::blocking;
 use ridgeline_metrics::count_reason;
 use ridgeline_proof::{Attestation, Tables, codec, lab};
@@ -114,6 +114,8 @@ async fn exchange(
         Scope::Local => Purpose::LocalRounds,
     };
     let mut link = dial(&shared.identity, parent, purpose).await?;
+    // A core takes as long to give up its own round, and its link is then still good.
+    let reply_time_max = patience(FLIGHT_TIME_MAX, link.round_trip());
     loop {
         // TCP backs off for minutes on a dead path, so a silent link is replaced, not waited for.
         let deadline = sent.front().map_or(Instant::now() + LINK_IDLE_MAX, |&(_, due)| due);
@@ -121,7 +123,7 @@ async fn exchange(
             tokio::select! {
                 biased;
                 Some((attempt, request)) = requests.recv(), if sent.len() < LINK_REQUESTS_MAX => {
-                    sent.push_back((attempt, Instant::now() + FLIGHT_TIME_MAX));
+                    sent.push_back((attempt, Instant::now() + reply_time_max));
                     link.send(&request).await
                 }
                 reply = link.recv() => {
