@@ -15,6 +15,8 @@ pub struct CachedFile {
 impl From<File> for CachedFile {
     /// Asks which file system the file is on, which may block.
     fn from(file: File) -> Self {
+        #[cfg(target_os = "linux")]
+        make_reads_plain(&file);
         Self { in_memory: is_in_memory(&file), file }
     }
 }
@@ -52,6 +54,9 @@ fn is_in_memory(file: &File) -> bool {
 fn read_cached(file: &File, mut into: &mut [u8], mut offset: u64) -> io::Result<()> {
     use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
+    if lacks_pages(file, offset, into.len()) {
+        return Err(ErrorKind::WouldBlock.into());
+    }
     while !into.is_empty() {
         match preadv2(file, &mut [io::IoSliceMut::new(into)], offset, ReadWriteFlags::NOWAIT) {
             // Linux 5.9 and 5.10 return 0 before the end of a file too, so a waiting read decides.
@@ -64,6 +69,31 @@ fn read_cached(file: &File, mut into: &mut [u8], mut offset: u64) -> io::Result<
         }
     }
     Ok(())
+}
+
+/// On recent kernels a read that may not wait still starts on the disk, and waits if that disk's queue
+/// is full. So it is not even tried for pages that are absent. Linux 6.4 and older cannot tell.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "no library wraps cachestat(2)")]
+fn lacks_pages(file: &File, offset: u64, length: usize) -> bool {
+    use std::os::fd::AsRawFd;
+
+    const CACHESTAT: libc::c_long = 451;
+    let (range, mut counts) = ([offset, length as u64], [0_u64; 5]);
+    // SAFETY: the arrays are laid out as `struct cachestat_range` and `struct cachestat`.
+    let failed = unsafe { libc::syscall(CACHESTAT, file.as_raw_fd(), &range, &mut counts, 0) } != 0;
+    let page = rustix::param::page_size() as u64;
+    !failed && length > 0 && counts[0] < (offset + length as u64).div_ceil(page) - offset / page
+}
+
+/// A read must not set off a read-ahead or a write of the access time, since either can wait.
+#[cfg(target_os = "linux")]
+fn make_reads_plain(file: &File) {
+    use rustix::fs::{Advice, OFlags, fadvise, fcntl_getfl, fcntl_setfl};
+
+    // Without them reads still work.
+    let _ = fadvise(file, 0, None, Advice::Random);
+    let _ = fcntl_getfl(file).and_then(|flags| fcntl_setfl(file, flags | OFlags::NOATIME));
 }
 
 #[cfg(not(target_os = "linux"))]
@@ -91,6 +121,19 @@ mod tests {
         let mut bytes = [0; 4];
         file_in("/dev/shm").read_exact_at(&mut bytes, 3, false).unwrap();
         assert_eq!(&bytes, b"3456");
+    }
+
+    #[test]
+    fn a_read_that_may_not_wait_does_not_touch_the_disk() {
+        let (file, mut bytes) = (file_in(env!("CARGO_MANIFEST_DIR")), [0; 4]);
+        file.file.sync_all().unwrap();
+        rustix::fs::fadvise(&file.file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+        if lacks_pages(&file.file, 3, 4) {
+            let refused = file.read_exact_at(&mut bytes, 3, false).unwrap_err();
+            assert!(refused.kind() == ErrorKind::WouldBlock && lacks_pages(&file.file, 3, 4));
+        }
+        file.read_exact_at(&mut bytes, 3, true).unwrap();
+        assert!(&bytes == b"3456" && !lacks_pages(&file.file, 3, 4));
     }
 
     #[test]
