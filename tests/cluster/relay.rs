@@ -1,5 +1,7 @@
 //! Relays as real processes: what they check, what they keep, and whom they turn to.
 
+use std::io::Write;
+use std::net::TcpStream;
 use std::path::PathBuf;
 
 use crate::common::{Overlay, eventually, noise};
@@ -292,4 +294,24 @@ fn a_crowd_behind_a_slow_origin_is_served_in_full() {
         crowd.into_iter().filter_map(|player| player.join().unwrap().then_some(())).count()
     });
     assert_eq!((served, count(&overlay, "edge-0", "relay_fetches_failed")), (100, 0));
+}
+
+#[test]
+fn what_was_guessed_for_a_player_is_not_fetched_once_it_has_left() {
+    let overlay = start(|plan| plan.cores = 1);
+    overlay.publish("/studio/patch", &noise(1, 8 * MIB));
+    overlay.publish("/studio/later", b"later");
+    assert_eq!(overlay.curl("edge-0", "/studio/later", &["--head"]).0, 200);
+    overlay.pause("core-0").unwrap();
+    let mut player = TcpStream::connect(overlay.node("edge-0").unwrap().http.unwrap()).unwrap();
+    player.write_all(b"GET /studio/patch HTTP/1.1\r\nHost: edge\r\n\r\n").unwrap();
+    eventually("it has guessed", || count(&overlay, "edge-0", "relay_read_ahead") > 0);
+    drop(player);
+    eventually("it has left", || count(&overlay, "edge-0", "http_connections") == 0);
+    // An edge looks for unwanted fetches every 40 ms.
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    let before = count(&overlay, "edge-0", "relay_fetched_bytes");
+    overlay.resume("core-0").unwrap();
+    assert_eq!(overlay.curl("edge-0", "/studio/later", &[]), (200, b"later".into()));
+    assert_eq!(count(&overlay, "edge-0", "relay_fetched_bytes"), before + 5);
 }

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use ridgeline_proof::limits::{RUN_BYTES, SEGMENT_BYTES};
 use ridgeline_proof::{Time, lab};
 use ridgeline_relay::limits::READ_AHEAD_BYTES_MAX;
-use ridgeline_relay::{Allowance, Listed, Payload, Reader, Reading, Worker};
+use ridgeline_relay::{Allowance, Listed, Payload, Reader, Reading, Speed, Worker};
 use ridgeline_wire::{Refusal, Span};
 
 use crate::connection::Connection;
@@ -290,17 +290,19 @@ impl Piece {
         cx: &Context,
         now: Time,
         to: &Connection,
-        mut bytes_max: usize,
+        bytes_max: usize,
     ) -> Poll<Result<Part, Refusal>> {
         if self.needs_proof {
             let proof = ready!(self.reading.poll_proof(cx, now))?;
             self.needs_proof = false;
             return Poll::Ready(Ok(Part::Proof(proof)));
         }
-        if self.reading.bytes_left() > SEGMENT_BYTES && !to.asker.is_member() {
-            bytes_max = bytes_max.min(to.intake.reader.payload_bytes_max(now));
-        }
-        let payload = ready!(self.reading.poll_payload(cx, now, bytes_max))?;
+        let (most, speed) = match self.reading.bytes_left() > SEGMENT_BYTES && !to.asker.is_member()
+        {
+            true => to.intake.reader.appetite(now),
+            false => (usize::MAX, Speed::Fast),
+        };
+        let payload = ready!(self.reading.poll_payload(cx, now, (bytes_max.min(most), speed)))?;
         to.intake.note_handed(now, to.written(), weight(payload.len()));
         Poll::Ready(Ok(Part::Payload(payload)))
     }

@@ -42,7 +42,7 @@ pub use credential::credential;
 pub use directory::{Directory, Lag, Listed, Lookup};
 #[doc(hidden)]
 pub use disk::Header as DiskRecord;
-pub use memory::{Cache, Claim, Payload, Run, Wait};
+pub use memory::{Cache, Claim, Payload, Run, Speed, Wait};
 pub use metrics::{HotCounter, Metrics};
 pub use reader::{Allowance, Reader};
 pub use reading::Reading;

@@ -78,7 +78,10 @@ pub const PIECE_TIME: Duration = Duration::from_millis(100);
 pub const PIECE_SEGMENTS_MIN: usize = 2;
 
 /// What is read at once for a reader whose piece was evicted before it had taken all of it.
-pub const REFILL_SEGMENTS: u32 = 8;
+pub const REFILL_SEGMENTS: u32 = 4;
+
+/// A reader that takes less than this in [`PIECE_TIME`] is slow, and is handed no more at once.
+pub const SLOW_PAYLOAD_BYTES: usize = 128 << 10;
 
 /// A piece that has arrived is kept for its reader for this many times the time of the read-ahead.
 pub const KEEP_TIMES: u32 = 3;
@@ -92,7 +95,7 @@ pub const FULL_PAUSE: Duration = Duration::from_millis(1);
 /// Readers that are woken after each such pause. One that finds memory wakes the next.
 pub const WAKES_WHEN_FULL: usize = 4;
 
-/// The longest payload that is copied for a send, once half of the pool is on loan.
+/// The longest payload that is copied for a send: to a slow reader, or once half of the pool is on loan.
 pub const COPY_BYTES_MAX: usize = 64 << 10;
 
 /// Memory for decoded bindings: about 130,000 small files. When full, the coldest go.

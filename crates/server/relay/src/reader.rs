@@ -9,15 +9,15 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use ridgeline_proof::Time;
-use ridgeline_proof::limits::{RUN_BYTES, SEGMENT_BYTES};
+use ridgeline_proof::limits::RUN_BYTES;
 use tokio::task::{AbortHandle, spawn_local};
 
-use crate::Worker;
 use crate::limits::{
     NEW_AGAIN_AFTER, PIECE_TIME, READ_AHEAD_BYTES_MAX, READ_AHEAD_BYTES_MIN, READ_AHEAD_GROWTH,
-    READ_AHEAD_TIME_MAX, REFILL_SEGMENTS, TRUSTED_BYTES,
+    READ_AHEAD_TIME_MAX, SLOW_PAYLOAD_BYTES, TRUSTED_BYTES,
 };
 use crate::recent::Recent;
+use crate::{Speed, Worker};
 
 /// How much may be missed for a reader at the moment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -73,9 +73,12 @@ impl Reader {
         earned
     }
 
-    /// The most that it should be handed at once, since that is pinned until it has left.
-    pub fn payload_bytes_max(&self, now: Time) -> usize {
-        self.pace.get().allowance(now, 0.0).piece.max(REFILL_SEGMENTS as usize * SEGMENT_BYTES)
+    /// The most that it should be handed at once, which is pinned until it has left, and its speed.
+    pub fn appetite(&self, now: Time) -> (usize, Speed) {
+        match self.pace.get().allowance(now, 0.0).piece {
+            ..SLOW_PAYLOAD_BYTES => (SLOW_PAYLOAD_BYTES, Speed::Slow),
+            bytes => (bytes, Speed::Fast),
+        }
     }
 
     /// Notes a miss that an allowance on trust has paid for.

@@ -12,7 +12,7 @@ use ridgeline_wire::{Refusal, Span};
 
 use crate::limits::{PIECE_SEGMENTS_MIN, REFILL_SEGMENTS};
 use crate::worker::Queued;
-use crate::{Listed, Payload, Reader, Run, Wait, Worker};
+use crate::{Listed, Payload, Reader, Run, Speed, Wait, Worker};
 
 /// One asker's place in a run. Dropping it withdraws the wish, and ends a fetch that nobody else
 /// waits for. It must always be polled by the same task.
@@ -166,12 +166,12 @@ impl Reading {
         &mut self,
         cx: &Context,
         now: Time,
-        bytes_max: usize,
+        (bytes_max, speed): (usize, Speed),
     ) -> Poll<Result<Payload, Refusal>> {
         assert!(!self.is_done());
         let take = |run: &Run, rest: &mut Range<u32>| {
             let first = rest.start;
-            let payload = run.take(rest, bytes_max)?;
+            let payload = run.take(rest, bytes_max, speed)?;
             Some((payload, rest.start - first, run.note_taken(&(first..rest.start))))
         };
         let taken = self.poll(cx, now, self.rest.clone(), take);

@@ -109,3 +109,37 @@ fn strangers_who_never_read_cause_little_fetching_and_get_all_once_they_do() {
         assert!(body == bytes);
     }
 }
+
+#[test]
+fn a_range_of_one_byte_takes_one_segment_of_the_cache() {
+    let (edge, runs) = (Edge::start(), 40);
+    let (bytes, mut client) = (edge.publish("/studio/video", runs * RUN_BYTES), edge.connect());
+    for at in (0..2 * runs).map(|number| number % runs * RUN_BYTES + 70_000) {
+        let range = format!("Range: bytes={at}-{at}");
+        assert_eq!(client.fetch("GET", "/studio/video", &[&range]).body, [bytes[at]]);
+    }
+    assert_eq!(edge.shelf.state().asked.len(), runs);
+}
+
+/// They take turns, so each is slow, and the cache has a sixth of a run for each.
+#[test]
+fn slow_readers_who_outnumber_the_runs_in_memory_are_read_for_once() {
+    let (edge, readers, each) = (Edge::start(), 96, RUN_BYTES / 2);
+    let bytes = edge.publish("/studio/patch", readers * RUN_BYTES);
+    let begin = |number: usize| {
+        let mut client = Client::over(dial_with_buffer(edge.http(), 16 << 10));
+        let range = format!("Range: bytes={}-{}", number * RUN_BYTES, (number + 1) * RUN_BYTES - 1);
+        client.send("GET", "/studio/patch", &[&range]);
+        assert_eq!(client.head().status, 206);
+        client
+    };
+    let (mut clients, mut part) = (Vec::from_iter((0..readers).map(begin)), [0; 16 << 10]);
+    for at in (0..each).step_by(part.len()) {
+        for (number, client) in clients.iter_mut().enumerate() {
+            client.0.read_exact(&mut part).unwrap();
+            assert!(bytes[number * RUN_BYTES + at..].starts_with(&part));
+        }
+    }
+    let read = edge.shelf.state().asked.len();
+    assert!(read <= readers * 64 * 5 / 4, "{read} segments were read");
+}

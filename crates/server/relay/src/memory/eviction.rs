@@ -305,8 +305,11 @@ impl Blocks {
     /// oldest goes.
     fn evict_least_read(&mut self, search: Search) -> bool {
         while !self.evict(search, Queue::Main) {
+            let is_idle = |queued: &Queued| {
+                !queued.is_in_use() && !queued.runs.iter().any(|run| search.is_awaited(run))
+            };
             let mut main = self.queues[Queue::Main as usize].iter().map(|at| &self.queued[at]);
-            let Some(idle) = main.find(|queued| !queued.is_in_use(search)) else { return false };
+            let Some(idle) = main.find(|queued| is_idle(queued)) else { return false };
             if self.bar() + 1 < READS_MAX {
                 self.pool.bar.fetch_add(1, Relaxed);
             } else {
@@ -331,22 +334,31 @@ impl Blocks {
         for _ in 0..tries {
             let Some(number) = self.queues[queue as usize].pop_front() else { break };
             let oldest = &self.queued[&number];
-            let popular = oldest.runs.iter().filter(|run| run.is_popular());
             // Each copy thus frees a quarter of what the block used, so copying comes to an end.
-            if popular.map(|run| Shape::of(run).room).sum::<usize>() > oldest.used * 3 / 4 {
+            let is_mostly = |is_so: &dyn Fn(&Arc<Run>) -> bool| {
+                let rooms =
+                    oldest.runs.iter().filter(|run| is_so(run)).map(|run| Shape::of(run).room);
+                rooms.sum::<usize>() > oldest.used * 3 / 4
+            };
+            if is_mostly(&|run| run.is_popular()) {
                 self.queues[Queue::Main as usize].push_back(number);
-            } else if oldest.is_in_use(search) || !may_go(oldest) {
+            } else if oldest.is_in_use()
+                || is_mostly(&|run| search.place_for(run).is_some())
+                || !may_go(oldest)
+            {
                 self.queues[queue as usize].push_back(number);
             } else {
-                self.empty(search.index, number);
+                self.empty(search, number);
                 return true;
             }
         }
         false
     }
 
-    /// Frees a block. The few popular runs in it are copied out.
-    fn empty(&mut self, index: &Index, number: usize) {
+    /// Frees a block. The few runs in it that are to stay are copied out, so that they pin no more
+    /// than their own bytes.
+    fn empty(&mut self, search: Search, number: usize) {
+        let index = search.index;
         let Queued { runs, .. } = self.queued.remove(&number).expect("it was in a queue");
         for open in self.open.as_flattened_mut() {
             open.take_if(|at| *at == number);
@@ -357,11 +369,11 @@ impl Blocks {
             let id = self.unlist(index, &run);
             let old = run.extent.as_ref().expect("it was in a block");
             // A run that shares memory is either whole, or of no use without its twin.
-            let keep = run.is_popular() && (run.is_whole() || !old.shared);
+            let queue = search.place_for(&run).filter(|_| run.is_whole() || !old.shared);
             let twin = moved.get(&old.offset).map(|at| Extent { shared: true, ..at.clone() });
             let shape = Shape::of(&run);
-            let place = || twin.or_else(|| self.extent(Queue::Main, shape, self.limit() + 1));
-            let Some(extent) = keep.then(place).flatten() else {
+            let place = |queue| twin.or_else(|| self.extent(queue, shape, self.limit() + 1));
+            let Some(extent) = queue.and_then(place) else {
                 let key = self.hasher.hash_one((id, run.room().start));
                 self.history.remember(key, run.reads.load(Relaxed));
                 continue;
@@ -376,10 +388,23 @@ impl Blocks {
 }
 
 impl Queued {
-    /// Whether evicting it would free nothing, or waste a fetch.
-    fn is_in_use(&self, Search { now, keep, .. }: Search) -> bool {
+    /// Whether evicting it would free nothing.
+    fn is_in_use(&self) -> bool {
         // The index and this list hold a reference each. A claim or the disk's writer holds more.
-        let in_use = |run: &Arc<Run>| Arc::strong_count(run) > 2 || run.is_awaited(now, keep);
-        self.block.is_on_loan() || self.runs.iter().any(in_use)
+        self.block.is_on_loan() || self.runs.iter().any(|run| Arc::strong_count(run) > 2)
+    }
+}
+
+impl Search<'_> {
+    fn is_awaited(&self, run: &Arc<Run>) -> bool {
+        run.is_awaited(self.now, self.keep)
+    }
+
+    /// Where a run goes when its block does, if it is to stay.
+    fn place_for(&self, run: &Arc<Run>) -> Option<Queue> {
+        match run.is_popular() {
+            true => Some(Queue::Main),
+            false => self.is_awaited(run).then_some(Queue::Probation),
+        }
     }
 }

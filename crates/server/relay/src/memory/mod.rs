@@ -23,7 +23,7 @@ use ridgeline_wire::Refusal;
 use self::eviction::{Blocks, Newcomer, Search};
 use self::index::Index;
 use self::pool::Pool;
-pub use self::run::{Claim, Payload, Run, Wait};
+pub use self::run::{Claim, Payload, Run, Speed, Wait};
 use crate::id::{RunId, content_tag};
 use crate::limits::{
     BLOCK_BYTES, KEEP_TIMES, LARGE_BYTES_MIN, MEMORY_BYTES_MIN, READ_AHEAD_PARTS,

@@ -62,6 +62,15 @@ struct Claims {
     readers: Vec<Waker>,
 }
 
+/// How soon a reader is done with a payload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Speed {
+    /// Soon enough to be lent the payload's whole block.
+    Fast,
+    /// It gets a copy of large content that will soon leave the cache.
+    Slow,
+}
+
 /// What became of a wish to wait.
 pub enum Wait {
     /// The waker is listed until [`Run::changes`] differs from this.
@@ -151,9 +160,16 @@ impl Run {
 
     /// Takes the verified segments at the front of `indexes`, as many as fit `bytes_max` but at
     /// least one. `None` if the first is not verified.
-    pub fn take(&self, indexes: &mut Range<u32>, bytes_max: usize) -> Option<Payload> {
+    pub fn take(
+        &self,
+        indexes: &mut Range<u32>,
+        bytes_max: usize,
+        speed: Speed,
+    ) -> Option<Payload> {
         let mut taken = self.verified(indexes);
-        let loan = self.extent.as_ref().filter(|_| !taken.is_empty())?.block.lend();
+        let block = &self.extent.as_ref().filter(|_| !taken.is_empty())?.block;
+        let may_pin = speed == Speed::Fast || self.content.is_none() || self.is_popular();
+        let loan = may_pin.then(|| block.lend()).flatten();
         let bytes_max = if loan.is_some() { bytes_max } else { bytes_max.min(COPY_BYTES_MAX) };
         taken.end = taken.start + taken.len().min((bytes_max / SEGMENT_BYTES).max(1)) as u32;
         indexes.start = taken.end;
@@ -292,6 +308,7 @@ impl Run {
             }
         }
         (moved.verified, moved.fetched) = (verified.into(), self.fetched.load(Relaxed).into());
+        moved.filled_at = self.filled_at.load(Relaxed).into();
         (moved.read, moved.on_disk) = (self.read.load(Relaxed).into(), self.is_on_disk().into());
         moved
     }

@@ -36,7 +36,7 @@ fn only_segments_that_verify_can_be_read_and_the_rest_can_be_claimed_again() {
     assert_eq!(claim.commit(Time::ZERO, SEGMENT_BYTES + 9), Ok(SEGMENT_BYTES));
     assert_eq!(claim.commit(Time::ZERO, usize::MAX), Err(Invalid::BadPayload));
     assert_eq!(run.verified(&(0..4)), 0..1);
-    assert!(run.take(&mut (1..4), MIB).is_none());
+    assert!(run.take(&mut (1..4), MIB, Speed::Fast).is_none());
 
     claim.fail(Refusal::Unavailable);
     assert!(matches!(run.wait(&(1..4), Waker::noop()), Wait::Failed(Refusal::Unavailable)));
@@ -91,7 +91,8 @@ fn memory_that_is_in_use_is_not_taken_and_at_most_half_is_lent() {
         .map_while(|sample| cache.get_or_add(Time::ZERO, &sample.file, 0..64).ok())
         .collect();
     assert!((8..16).contains(&held.len()));
-    let take = |sample: &Sample| sample.fill(&cache, 0..64).take(&mut (0..64), MIB).unwrap();
+    let take =
+        |sample: &Sample| sample.fill(&cache, 0..64).take(&mut (0..64), MIB, Speed::Fast).unwrap();
     let payloads: Vec<_> = files[..held.len()].iter().map(take).collect();
     assert_eq!(payloads.iter().filter(|payload| payload.expose()).count(), 6);
 
