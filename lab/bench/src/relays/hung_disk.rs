@@ -64,6 +64,7 @@ pub fn run(args: &Args, settings: &[String], step: Steps<'_>) -> Result<Table> {
         let others = stored.load(Order::Popular, &players, &[Duration::ZERO; 2])?;
         let (figures, others) = (hot.steady(&players, None)?, others.stop()?);
         drop(frozen);
+        let metrics = stage.cluster.metrics("edge-0")?;
         let figures = [
             ("mb_per_s", figures.megabytes_per_second),
             ("p50_ms", figures.p50_ms.unwrap_or(f64::NAN)),
@@ -71,6 +72,7 @@ pub fn run(args: &Args, settings: &[String], step: Steps<'_>) -> Result<Table> {
             ("failed", figures.failed as f64),
             ("stored_files_served", others.finished.len() as f64),
             ("stored_files_failed", others.failed() as f64),
+            ("reads_given_up", metrics.sum_where("relay_drops", "reason", "disk_stalled")),
         ];
         table.add(row, &figures);
     }

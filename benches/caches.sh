@@ -1,0 +1,51 @@
+#!/usr/bin/env bash
+# Runs the measurements of a relay's memory and disk, and prints a line for each row.
+# Usage: benches/caches.sh ROWS [BINARY] [OPTIONS...], as root, with jq, nginx and 14 GB free in /var/tmp.
+# ROWS is a pattern for their names, such as 'crowd|idle' or '.*'. `list` prints the names. The crowds
+# need 32 cores, and the others 16. The options go to the lab, such as --relay-program FILE.
+set -euo pipefail
+chosen=$1
+ridgeline=$(realpath "${2:-target/release/ridgeline}")
+common=("${@:3}")
+export TMPDIR=/var/tmp
+
+row() {
+  if [ "$chosen" = list ]; then echo "$1" && return; fi
+  [[ $1 =~ ^($chosen)$ ]] || return 0
+  { "${@:2}" 2>/dev/null || true; } | sed "s|^|$1: |"
+}
+
+relay() {
+  "$ridgeline" lab relay "$@" --json "${common[@]}" | jq -r '.error // (.rows[] | .name + ": "
+    + (del(.name) | to_entries | map("\(.key) \((.value // 0) * 10 | round / 10)") | join(", ")))'
+}
+
+# The work, and the servers. The ratio is that of the first to the last.
+peers() {
+  "$ridgeline" lab peers --rig nic --repeats 1 --seconds 5 --work "$1" --servers "$2" "${common[@]}" |
+    awk -F ' *\\| *' '$4 ~ /\/.*s$/ {
+      line = line $3 " " $4 " (failed " $7 ", cores " $8 ($9 ? ", " $9 : "") "); "
+      last = $4 + 0; if (!first) first = last
+    } END { print line "ratio " (last ? first / last : "none") }'
+}
+
+idle() {
+  folder=$(mktemp -d)
+  "$ridgeline" up --dir "$folder" --edges 1 --cores 1 >/dev/null &
+  until [ -f "$folder/cluster.json" ]; do sleep 1; done
+  sleep 2
+  edge=$(jq '.nodes[] | select(.id == "edge-0") | .pid' "$folder/cluster.json")
+  awk '/VmRSS/ { print $2 / 1000 " MB" }' "/proc/$edge/status"
+  kill $! && wait
+  rm -r "$folder"
+}
+
+row crowd relay crowd --workers 8 --seconds 8
+row crowd/touched relay crowd --workers 8 --seconds 8 --set relay.touch_memory=true
+row crowd/http relay crowd --workers 8 --seconds 8 --plain-http
+row hung-disk relay hung-disk --seconds 3
+row beyond-memory peers beyond-memory-disk ridgeline,nginx
+row cold-large peers cold-large-disk ridgeline,nginx
+row cold-small peers cold-small ridgeline,nginx
+row four-workers peers cold-large ridgeline,four-workers
+row idle idle
