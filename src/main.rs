@@ -3,6 +3,7 @@
 mod commands;
 mod context;
 mod exit;
+mod fleet;
 #[cfg(all(unix, feature = "lab"))]
 mod lab;
 mod listing;

@@ -3,15 +3,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow};
+use futures_util::FutureExt;
 use indicatif::DecimalBytes;
-use ridgeline_proof::{Member, Role, Standing};
+use ridgeline_proof::{Role, Standing};
 use ridgeline_watch::probe::Health;
 use ridgeline_watch::{Figures, Overview, Reading, Spread};
 use serde_json::json;
 
 use crate::context::Context;
 use crate::exit::Exit;
+use crate::fleet::Fleet;
 use crate::output::{Report, table};
 
 /// Nodes named on one line of troubles. The rest are counted.
@@ -28,7 +30,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args, context: &Context) -> Result<Report> {
-    let overview = Overview::glance(&members(context)?);
+    let fleet = Fleet::new(context)?;
+    context.block_on(fleet.learn().map(Ok))?;
+    let overview = Overview::glance(&fleet.members());
     let (verdict, spread) = (overview.verdict(), overview.revocation());
     let nodes: Vec<_> = overview.readings().cloned().collect();
     let healthy = count_healthy(&nodes);
@@ -51,17 +55,6 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     } else {
         Ok(Report::silent())
     }
-}
-
-/// The nodes to watch. They come from files, so that a lost registry does not blind its operator.
-pub fn members(context: &Context) -> Result<Vec<Member>> {
-    let members = context.config()?.members()?;
-    ensure!(
-        !members.is_empty(),
-        "there is no members folder beside {}: get one with `ridgeline overlay export watcher`",
-        context.config_path().display()
-    );
-    Ok(members)
 }
 
 fn count_healthy<'a>(nodes: impl IntoIterator<Item = &'a Reading>) -> usize {

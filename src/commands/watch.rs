@@ -1,14 +1,19 @@
 //! `ridgeline watch`: the live page.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use anyhow::Result;
 use ridgeline_watch::Dashboard;
 use serde_json::json;
+use tokio::time::sleep;
 
-use super::status;
 use crate::context::{Context, INTERRUPT_POLL};
+use crate::fleet::Fleet;
 use crate::output::Report;
+
+/// How often the overlay is asked for its members.
+const LEARN_EVERY: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -19,14 +24,24 @@ pub struct Args {
 
 pub fn run(args: Args, context: &Context) -> Result<Report> {
     let interrupted = context.catch_interrupts()?;
-    let (config, first) = (context.config()?.clone(), status::members(context)?);
-    // Read afresh each time, so that nodes appear as they are added.
-    let members = move || config.members().unwrap_or_else(|_| first.clone());
-    let page = Dashboard::start(args.listen, members)?;
+    let fleet = Fleet::new(context)?;
+    let watched = fleet.clone();
+    let page = Dashboard::start(args.listen, move || watched.members())?;
     let text = format!("The page is at {}. Ctrl-C closes it.", page.url());
     context.output().report(&Report::new(text, json!({"url": page.url()})))?;
-    while !interrupted() {
-        std::thread::sleep(INTERRUPT_POLL);
-    }
+    let learning = async {
+        loop {
+            fleet.learn().await;
+            sleep(LEARN_EVERY).await;
+        }
+    };
+    let waiting = async {
+        while !interrupted() {
+            sleep(INTERRUPT_POLL).await;
+        }
+    };
+    context.block_on(async {
+        tokio::select! { () = learning => Ok(()), () = waiting => Ok(()) }
+    })?;
     Ok(Report::silent())
 }

@@ -80,3 +80,17 @@ fn dead_origins_page_for_the_cause_and_for_the_failed_requests() {
     });
     assert!(!prometheus.fires("NoLeader") && !prometheus.fires("NoEdgeServes"));
 }
+
+#[test]
+fn prometheus_follows_edges_that_come_and_go() {
+    let mut overlay = small_overlay();
+    let prometheus = Prometheus::start(&mut overlay);
+    let mut layout = overlay.layout();
+    layout.retain(|line| !line.contains("edge-0"));
+    layout.push(overlay.new_line("edge-new", "edge"));
+    overlay.apply(&layout, &["--yes"]).succeeds();
+    overlay.start_issued("edge-new");
+    eventually("the new edge is read", || prometheus.finds(r#"up{node="edge-new"} == 1"#));
+    overlay.apply(&layout, &["--yes"]).succeeds();
+    eventually("the old one is not", || !prometheus.finds(r#"up{node="edge-0"}"#));
+}

@@ -46,7 +46,6 @@ impl Overlay {
     }
 
     /// Runs `watch` on an exported folder, and gives its URL.
-    #[cfg(feature = "program-tests")]
     pub(super) fn start_watcher(&self) -> (Running, String) {
         self.line("overlay export watcher watcher").succeeds();
         start_watch(
@@ -109,16 +108,28 @@ fn apply_shows_its_plan_and_replaces_origins_one_at_a_time() {
 }
 
 #[test]
-fn a_drained_edge_leaves_service_and_is_no_fault() {
-    let overlay = Overlay::start();
-    let mut watch = overlay.command();
-    let (_watcher, url) = start_watch(watch.arg("watch"));
-    let listed = |page: &str| fetch(&format!("{url}{page}")).1.contains("edge-0");
-    eventually("it is listed", || listed("edges.json"));
+fn watchers_learn_of_a_new_edge_and_drop_a_drained_one() {
+    let mut overlay = small_overlay();
+    let (_watcher, url) = overlay.start_watcher();
+    let listed = |page: &str, id: &str| fetch(&format!("{url}{page}")).1.contains(id);
+    let mut layout = overlay.layout();
+    layout.push(overlay.new_line("edge-new", "edge"));
+    overlay.apply(&layout, &["--yes"]).succeeds();
+    overlay.start_issued("edge-new");
+    eventually("it is listed", || {
+        listed("targets.json", "edge-new") && listed("edges.json", "edge-new")
+    });
+    let status = "status --check --config watcher/ridgeline.toml";
+    eventually("status knows it", || overlay.line(status).json.to_string().contains("edge-new"));
+
     overlay.line("overlay drain edge-0").succeeds();
     let healthz = format!("http://{}/healthz", overlay.node("edge-0").unwrap().admin);
     eventually("it fails its health check", || fetch(&healthz).0 == "503");
-    eventually("it is out of service", || !listed("edges.json"));
-    assert!(listed("targets.json"));
-    overlay.line("status --check").succeeds();
+    eventually("it is out of service", || !listed("edges.json", "edge-0"));
+    assert!(listed("targets.json", "edge-0"));
+    overlay.line(status).succeeds();
+
+    layout.retain(|line| !line.contains("edge-0"));
+    overlay.apply(&layout, &["--yes"]).succeeds();
+    eventually("it is forgotten", || !listed("targets.json", "edge-0"));
 }

@@ -135,9 +135,11 @@ fn every_metric_in_the_alert_rules_is_exported() {
     assert_ne!(overlay.curl("edge-0", "/studio/patch", &[]).0, 200);
     overlay.revive("origin-0");
 
-    let urls = overlay.nodes().iter().map(|node| format!("http://{}/metrics", node.admin));
-    let pages = Command::new("curl").args(["-sS", "--noproxy", "*"]).args(urls).output().unwrap();
-    let pages = String::from_utf8(pages.stdout).unwrap();
+    let pages = || {
+        let urls = overlay.nodes().iter().map(|node| format!("http://{}/metrics", node.admin));
+        let pages = Command::new("curl").args(["-s", "--noproxy", "*"]).args(urls).output();
+        String::from_utf8(pages.unwrap().stdout).unwrap()
+    };
     let words = include_str!("../../../packaging/alerts.yml")
         .split(|c: char| !c.is_alphanumeric() && c != '_');
     let names: Vec<_> = words.filter(|word| word.starts_with("ridgeline_")).collect();
@@ -147,6 +149,6 @@ fn every_metric_in_the_alert_rules_is_exported() {
             Some(counter) => format!("# TYPE {counter} counter"),
             None => format!("# TYPE {name} gauge"),
         };
-        assert!(pages.contains(&declared), "no node has {name}");
+        eventually(&format!("a node has {name}"), || pages().contains(&declared));
     }
 }

@@ -173,7 +173,9 @@ impl Client {
     /// Every node of the overlay, expelled ones too, as of some moment after the call began. Only
     /// what has changed since the last call is fetched.
     pub async fn members(&self) -> Result<Vec<Member>, Error> {
-        Ok(self.0.members(lease_clock()).await?.rows().cloned().collect())
+        let table = self.0.members(lease_clock()).await?;
+        self.0.adopt_edges(table.clone()).await;
+        Ok(table.rows().cloned().collect())
     }
 
     /// Where its content has come from so far. Bytes that await their reader count as unused.

@@ -87,7 +87,7 @@ impl Node {
             Some(reading.metrics.as_ref()?.rates_since(old.metrics.as_ref()?, seconds))
         });
         let metrics = rates.unwrap_or_default();
-        let mut rates = Traffic::of(reading.role, &metrics);
+        let mut rates = Traffic::of(&metrics);
         if counts_for_host {
             rates.junk = rates.junk.kinds().chain(Junk::at_host(&metrics).kinds()).collect();
         }
@@ -142,8 +142,10 @@ impl Overview {
         self.revocation = Spread::of(&readings);
         self.revocation_is_current = self.revocation.is_current;
 
-        // A host's own counts go to its first edge, the likeliest target, or else to another node.
-        let mut answering: Vec<_> = readings.iter().filter(|node| node.metrics.is_some()).collect();
+        // A node with XDP counts its own floods. For others there are only the host's counts, which
+        // go to its first edge, the likeliest target, or else to another node.
+        let lacks_xdp = |node: &&Reading| node.figures.as_ref().is_some_and(|it| !it.xdp);
+        let mut answering: Vec<_> = readings.iter().filter(lacks_xdp).collect();
         answering.sort_by_key(|node| Reverse(node.role == Role::Edge));
         let mut hosts = HashSet::new();
         answering.retain(|node| hosts.insert(node.addresses.admin.ip()));

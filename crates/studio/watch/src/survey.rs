@@ -54,9 +54,9 @@ pub struct Figures {
     pub revoked_keys: Option<u64>,
     /// Bytes sent to players or children, of any kind.
     pub sent_bytes: u64,
-    /// Segments that the memory cache had.
+    /// Segments delivered that were not fetched for their reader.
     pub hits: u64,
-    /// Segments that it lacked.
+    /// Segments delivered that were.
     pub misses: u64,
     /// Bytes of verified content among those sent.
     pub content_bytes: u64,
@@ -81,9 +81,9 @@ pub struct Figures {
 }
 
 impl Figures {
-    pub(crate) fn of(role: Role, metrics: &Metrics) -> Self {
+    pub(crate) fn of(metrics: &Metrics) -> Self {
         let count = |name| metrics.sum(name) as u64;
-        let traffic = Traffic::of(role, metrics);
+        let traffic = Traffic::of(metrics);
         let version = metrics.by_label("build_info", "version").next().map(|(version, _)| version);
         let host_lacks =
             metrics.by_label("host_lacks", "what").map(|(what, _)| probe::printable(what, 60));
@@ -120,7 +120,7 @@ impl Reading {
             Some(Err(error)) => (None, Some(error.to_string())),
             None => (None, None),
         };
-        let figures = metrics.as_ref().map(|metrics| Figures::of(role, metrics));
+        let figures = metrics.as_ref().map(Figures::of);
         let at = Instant::now();
         Self { id, role, region, group, standing, health, figures, unread, at, addresses, metrics }
     }

@@ -22,7 +22,7 @@ pub fn reading(id: &str, samples: &str) -> Reading {
         group: None,
         standing: Standing::Active,
         health: Health::Healthy,
-        figures: Some(Figures::of(role, &metrics)),
+        figures: Some(Figures::of(&metrics)),
         at: Instant::now(),
         addresses: Addresses {
             control: address,

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use ridgeline_proof::Role;
 use serde::Serialize;
 
 use crate::Metrics;
@@ -34,43 +33,33 @@ fn sum_of(metrics: &Metrics, name: &str, key: &str, values: &[&str]) -> f64 {
 }
 
 impl Traffic {
-    pub fn of(role: Role, metrics: &Metrics) -> Self {
+    pub fn of(metrics: &Metrics) -> Self {
         let by_reason = |name, reasons: &[&str]| sum_of(metrics, name, "reason", reasons);
         let drops = |reasons: &[&str]| by_reason("filter_drops", reasons);
         let refusals = |reasons: &[&str]| by_reason("relay_refusals", reasons);
         let cuts = |why: &[&str]| by_reason("data_cuts", why) + by_reason("http_cuts", why);
         let responses = |statuses: &[&str]| sum_of(metrics, "http_responses", "status", statuses);
-        let excess = |all, used| (metrics.sum(all) - metrics.sum(used)).max(0.0);
 
-        // `busy` is also the answer to a bot that asks for bulletins without a pause.
-        let (busy, turned_away) = (refusals(&["busy"]), metrics.sum("serve_turned_away"));
-        // A child relay keeps idle connections open, and a player has no reason to. Players' many
-        // asks hide the connections that make none, until those time out.
-        let unused = match role {
-            Role::Edge => {
-                excess("data_accepted", "serve_asks").max(by_reason("data_cuts", &["timed_out"]))
-                    + excess("http_accepted", "http_responses")
-            }
-            _ => 0.0,
-        };
-        // A connection that was cut for junk has usually asked for nothing, too.
-        let cut = cuts(&["malformed", "handshake", "not_admitted", "rationed", "evicted"]);
+        let (turned_away, to_debtors) =
+            (metrics.sum("serve_turned_away"), metrics.sum("serve_debtor_refusals"));
+        // "Busy" alone is no failure: it sends a player to the next edge.
+        let unserved = refusals(&["unavailable"]) + responses(&["503", "504"]);
+        let silent = metrics.sum("data_silent") + metrics.sum("http_silent");
+        let unopened = drops(&["no_request", "too_many_connections"]);
         let junk = [
             ("datagrams", drops(&["datagram", "fragment"])),
             (FORGED, drops(&["malformed", "no_connection", "out_of_window", "forged_icmp"])),
-            (SYNS, drops(&["syn"])),
-            ("connections", drops(&["blocked", "too_many_connections"]) + unused.max(cut)),
+            (SYNS, drops(&["syn"]) + metrics.sum_where("filter_passed", "kind", "flood_syn")),
+            ("connections", unopened + silent + cuts(&["rationed", "not_admitted"])),
             ("false names", refusals(&["not_found", "past_end"])),
             ("false URLs", responses(&["404", "405", "416", "426"])),
-            ("excess asks", (busy - turned_away).max(0.0)),
+            ("excess asks", to_debtors + refusals(&["unknown_ask"])),
         ];
         Self {
             content_bytes: metrics.sum("serve_content_bytes"),
             hits: metrics.sum("relay_hits"),
             misses: metrics.sum("relay_misses"),
-            failed: refusals(&["unavailable"])
-                + busy.min(turned_away)
-                + responses(&["503", "504"])
+            failed: (unserved - to_debtors).max(turned_away)
                 + cuts(&["no_content", "no_lease", "no_room"]),
             turned_away,
             junk: junk.into_iter().collect(),
@@ -80,12 +69,12 @@ impl Traffic {
 
 impl Junk {
     /// Floods of TCP packets that no XDP program stopped. The kernel counts them for the whole
-    /// host, so they must be added to only one of its nodes. Every host resets a few connections,
-    /// so low rates are left out.
+    /// host, so they must be added to only one of its nodes. Every host sees a few, so low
+    /// rates are left out.
     pub fn at_host(rates: &Metrics) -> Self {
         let events = |events: &[&str]| sum_of(rates, "filter_host_tcp", "event", events);
         let syns = events(&["syn_cookie_sent"]).max(events(&["listener_drop"]));
-        let forged = events(&["reset_sent", "out_of_window", "forged_icmp"]);
+        let forged = events(&["out_of_window", "forged_icmp"]);
         [(FORGED, forged), (SYNS, syns)]
             .into_iter()
             .filter(|(_, rate)| *rate > FLOOD_RATE_MIN)

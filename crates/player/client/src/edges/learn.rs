@@ -55,11 +55,20 @@ impl Shared {
 
     async fn learn(self: Arc<Self>) {
         // The edges that are known already stay in use, and a later call tries again.
-        let Ok(table) = self.members(Time::ZERO).await else { return };
+        if let Ok(table) = self.members(Time::ZERO).await {
+            self.adopt_edges(table).await;
+        }
+    }
+
+    /// Uses and remembers the edges of a table that is new, unless the settings fix the edges.
+    pub(crate) async fn adopt_edges(&self, table: Table<Member>) {
         let learned = LearnedEdges::new(self.config.anchor, &table);
         {
             let edges = ridgeline_config::Edge::one_each(&learned.edges);
             let state = &mut *self.edges.state.lock();
+            if state.next_lesson.is_none() || state.members == Some(learned.members) {
+                return;
+            }
             state.members = Some(learned.members);
             state.roster.update(self.config.pinned(), &edges);
             state.choice.set_edges(&state.roster.candidates(&self.config));

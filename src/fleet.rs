@@ -1,0 +1,68 @@
+//! The nodes to watch: those in the files, so that a lost registry does not blind its operator, and
+//! those that the overlay itself proves.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use ridgeline_client::Client;
+use ridgeline_config::{Config, listing_order};
+use ridgeline_proof::{Label, Member};
+
+use crate::context::Context;
+
+/// How long the edges have to give the table of members. What is already known then stands.
+const LEARN_TIME_MAX: Duration = Duration::from_secs(2);
+
+/// Clones share what they learn.
+#[derive(Clone)]
+pub struct Fleet {
+    config: Config,
+    /// `None` if the settings lead to no edge.
+    client: Option<Client>,
+    known: Arc<Mutex<HashMap<Label, Member>>>,
+}
+
+impl Fleet {
+    pub fn new(context: &Context) -> Result<Self> {
+        let config = context.config()?.clone();
+        let members = config.members()?;
+        ensure!(
+            !members.is_empty(),
+            "there is no members folder beside {}: get one with `ridgeline overlay export watcher`",
+            context.config_path().display()
+        );
+        let client = ridgeline_client::Config::of(&config).ok().and_then(|it| Client::new(it).ok());
+        let fleet = Self { config, client, known: Arc::default() };
+        fleet.add(members);
+        Ok(fleet)
+    }
+
+    /// Reads the files again, and asks the edges.
+    pub async fn learn(&self) {
+        self.add(self.config.members().unwrap_or_default());
+        if let Some(client) = &self.client
+            && let Ok(Ok(members)) = tokio::time::timeout(LEARN_TIME_MAX, client.members()).await
+        {
+            self.add(members);
+        }
+    }
+
+    /// The latest record of each node.
+    pub fn members(&self) -> Vec<Member> {
+        let known = self.known.lock().expect("nothing panics while it is held");
+        let mut members = Vec::from_iter(known.values().cloned());
+        members.sort_by_key(listing_order);
+        members
+    }
+
+    fn add(&self, members: Vec<Member>) {
+        let mut known = self.known.lock().expect("nothing panics while it is held");
+        for member in members {
+            if known.get(&member.id).is_none_or(|old| old.serial < member.serial) {
+                known.insert(member.id.clone(), member);
+            }
+        }
+    }
+}
