@@ -26,6 +26,8 @@ pub(super) struct Tuning<'a> {
     pub huge_pages: bool,
     /// Whether most hits wait for a disk.
     pub reads_disk: bool,
+    /// The size at which it evicts, if it has one.
+    pub disk_mib: Option<u64>,
 }
 
 /// Serves the stage's files from the disk.
@@ -52,8 +54,9 @@ pub(super) fn cache(
         },
     );
     let reading = if tuning.reads_disk { "aio threads;" } else { "" };
+    let size = tuning.disk_mib.map(|mib| format!("max_size={mib}m")).unwrap_or_default();
     let site = format!(
-        r#"proxy_cache_path cache levels=1 keys_zone=files:64m inactive=1d use_temp_path=off;
+        r#"proxy_cache_path cache levels=1 keys_zone=files:64m inactive=1d use_temp_path=off {size};
         upstream parent {{ server {upstream}; keepalive 256; keepalive_requests 1000000000; }}
         server {{
             {listen}

@@ -6,6 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use ridgeline_overlay::local::Tweak;
 use ridgeline_proof::Role;
 use ridgeline_traffic::attack::{self, FULL_FLOOD};
 use ridgeline_traffic::cores::Needs;
@@ -25,6 +26,8 @@ pub(super) struct Round {
     machine: Machine,
     shrink: usize,
     trial: Trial,
+    /// For cold work, other files that fill the caches first.
+    filler: Option<Trial>,
     stage: Stage,
     /// Whether a server has been measured, so that the files are no longer cold.
     spoilt: bool,
@@ -48,7 +51,11 @@ impl Round {
             relay_program: args.relay_program.clone(),
             ..Venue::open(&network, needs)?
         };
-        let stage = Stage::start(venue, Role::Edge, &[work.settings(workers, shrink)])?;
+        let settings = [work.settings(workers, shrink)];
+        let stage = Stage::start_shaped(venue, Role::Edge, &settings, |plan| {
+            let upstream = ["core", "origin"].iter().filter(|_| work.is_cold());
+            plan.tweaks.extend(upstream.map(|role| Tweak::settings(role, &settings[0])));
+        })?;
         let library = work.library("files", workers, shrink);
         let window = Duration::from_secs(args.seconds as u64);
         let players = args.players.unwrap_or(work.players());
@@ -61,7 +68,9 @@ impl Round {
             trial.layout.players.truncate(players.div_ceil(IN_FLIGHT));
             trial.players = IN_FLIGHT * trial.layout.players.len();
         }
-        Ok(Self { work, machine, shrink, stage, trial, spoilt: false, replaced: false })
+        let filler = work.is_cold().then(|| work.library("filler", workers, 2 * shrink));
+        let filler = filler.map(|files| stage.publish(files, trial.players, window)).transpose()?;
+        Ok(Self { work, machine, shrink, stage, trial, filler, spoilt: false, replaced: false })
     }
 
     /// Ridgeline's servers must come first, since the others take the edge's place.
@@ -123,6 +132,7 @@ impl Round {
         let tuning = nginx::Tuning {
             tls: None,
             huge_pages: server == Server::NginxHugePages,
+            disk_mib: self.work.disk_mib(self.machine.workers(), self.shrink),
             reads_disk: self.work == Work::BeyondMemoryDisk,
         };
         let (_origin, origin) = nginx::origin(stage, &Place::upstream(stage, &layout.backend)?)?;
@@ -166,7 +176,8 @@ impl Round {
         players: &Players<P>,
         peer: Option<&Daemon>,
     ) -> Result<Figures> {
-        if self.work.is_cold() {
+        if let Some(filler) = &self.filler {
+            Trial { server: trial.server.clone(), ..filler.clone() }.each_once(players, None)?;
             // What was published, or cached by the last server, is not this one's to write out.
             rustix::fs::syncfs(File::open(self.stage.scratch())?)?;
             return trial.each_once(players, None);

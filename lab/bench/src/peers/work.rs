@@ -86,8 +86,9 @@ pub(super) const GOALS: &[(Work, Server, f64, Server)] = &[
     (Work::RealPlayers, Server::Ridgeline, 1.0, Server::Nginx),
     (Work::RealPlayers, Server::Https, 1.3, Server::NginxHttps),
     (Work::BeyondMemoryDisk, Server::Ridgeline, 0.75, Server::Nginx),
-    (Work::ColdLarge, Server::Ridgeline, 1.5, Server::Nginx),
+    (Work::ColdLargeDisk, Server::Ridgeline, 1.5, Server::Nginx),
     (Work::ColdSmall, Server::Ridgeline, 3.0, Server::Nginx),
+    (Work::ColdLarge, Server::FourWorkers, 3.5, Server::Ridgeline),
     (Work::Small, Server::Ridgeline, 1.6, Server::Nginx),
     (Work::SmallPipelined, Server::Ridgeline, 3.0, Server::Nginx),
     (Work::Large, Server::Ridgeline, 1.2, Server::Nginx),
@@ -127,7 +128,7 @@ impl Work {
 
     /// nginx sends from the page cache of a real file system half again as fast as from tmpfs.
     pub fn is_on_disk(self) -> bool {
-        !matches!(self, Self::ColdLarge | Self::ColdSmall | Self::BeyondMemory)
+        !matches!(self, Self::ColdLarge | Self::BeyondMemory)
     }
 
     /// Whether it is judged in files a second, not bytes.
@@ -156,8 +157,16 @@ impl Work {
         }
     }
 
+    /// For cold work, the disk cache: a third of the files, so that it is full and evicting.
+    pub fn disk_mib(self, workers: usize, shrink: usize) -> Option<u64> {
+        self.is_cold().then(|| self.library("", workers, shrink).bytes() / MIB / 3)
+    }
+
     /// The edge's settings.
     pub fn settings(self, workers: usize, shrink: usize) -> String {
+        if let Some(disk) = self.disk_mib(workers, shrink) {
+            return format!("relay = {{ memory_mib = {}, disk_mib = {disk} }}", disk / 2);
+        }
         let small = matches!(self, Self::BeyondMemory | Self::BeyondMemoryDisk);
         let memory = if small { SMALL_MEMORY_MIB / shrink } else { MEMORY_MIB * workers };
         format!("relay.memory_mib = {memory}")
