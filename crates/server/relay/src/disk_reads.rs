@@ -2,6 +2,7 @@
 //! wait for the rest, and if they wait long the parents are asked instead.
 
 use std::cell::Cell;
+use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -10,7 +11,9 @@ use tokio::sync::Semaphore;
 use tokio::task::{spawn_blocking, spawn_local};
 use tokio::time::{sleep, timeout};
 
-use crate::limits::{DISK_PASSED_OVER, DISK_PATIENCE, DISK_QUEUE_PATIENCE, READERS_PER_WORKER};
+use crate::limits::{
+    DISK_PASSED_OVER, DISK_PATIENCE, DISK_QUEUE_PATIENCE, READERS_PER_WORKER, SHED_AFTER,
+};
 use crate::{Claim, RunRoots, Store, Worker, read_stored};
 
 pub(crate) struct DiskReads {
@@ -49,15 +52,15 @@ impl Worker {
         let (DiskReads { threads, hung }, metrics) = (&self.disk_reads, &self.relay.metrics);
         // An origin has nowhere else to turn.
         let is_cache = self.relay.disk.is_some();
-        let _thread = match is_cache {
-            true => match timeout(DISK_QUEUE_PATIENCE, threads.acquire()).await {
-                Ok(thread) => thread,
-                Err(_) => {
-                    metrics.count_drop("disk_busy");
-                    return self.go_on(Time::now(), claim, roots);
-                }
-            },
-            false => threads.acquire().await,
+        let (mut turn, began) = (pin!(threads.acquire()), Time::now());
+        let _thread = loop {
+            if let Ok(thread) = timeout(SHED_AFTER, &mut turn).await {
+                break thread;
+            }
+            if is_cache && (self.needs_memory_back() || Time::now() - began > DISK_QUEUE_PATIENCE) {
+                metrics.count_drop("disk_busy");
+                return self.go_on(Time::now(), claim, roots);
+            }
         };
         if !claim.is_wanted() {
             return;

@@ -86,6 +86,9 @@ pub const SLOW_PAYLOAD_BYTES: usize = 128 << 10;
 /// A piece that has arrived is kept for its reader for this many times the time of the read-ahead.
 pub const KEEP_TIMES: u32 = 3;
 
+/// Once readers have waited this long for memory, what queues for the disk cache is given up.
+pub const SHED_AFTER: Duration = Duration::from_millis(40);
+
 /// A worker whose readers have waited for memory without a break for this long is overloaded.
 pub const MEMORY_WAIT_MAX: Duration = Duration::from_millis(250);
 

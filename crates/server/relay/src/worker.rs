@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 use crate::disk_reads::DiskReads;
 use crate::fetch::{Event, Fetcher, ParentId};
 use crate::limits::{
-    EAGER_PARENTS_MAX, FULL_PAUSE, IDLE_TICK, MEMORY_WAIT_MAX, TICK, WAKES_WHEN_FULL,
+    EAGER_PARENTS_MAX, FULL_PAUSE, IDLE_TICK, MEMORY_WAIT_MAX, SHED_AFTER, TICK, WAKES_WHEN_FULL,
 };
 use crate::link::Link;
 use crate::{Claim, Relay, RunRoots, Unverified};
@@ -75,6 +75,11 @@ impl Worker {
         let since = self.short_of_memory_since.get().filter(|_| self.is_short_of_memory());
         let for_memory = since.map_or(Duration::ZERO, |since| Time::now() - since);
         self.fetcher.borrow().backlog().max(for_memory)
+    }
+
+    /// Whether what waits for the disk cache should give its memory up.
+    pub(crate) fn needs_memory_back(&self) -> bool {
+        self.short_of_memory_since.get().is_some_and(|since| Time::now() - since > SHED_AFTER)
     }
 
     pub(crate) fn is_short_of_memory(&self) -> bool {
@@ -204,6 +209,9 @@ impl Worker {
             let now = Time::now();
             let is_short = !self.waiting_for_memory.borrow().is_empty();
             self.short_of_memory_since.update(|since| since.or(Some(now)).filter(|_| is_short));
+            if self.needs_memory_back() {
+                self.relay.disk.iter().for_each(|disk| disk.shed());
+            }
             self.offer_memory(WAKES_WHEN_FULL);
             if now >= next_tick {
                 next_tick = now + TICK;

@@ -164,6 +164,15 @@ impl Disk {
         }
     }
 
+    /// Gives up what waits to be written, for the sake of its memory.
+    pub fn shed(&self) {
+        let mut queue = self.queue.lock();
+        for record in std::mem::take(&mut queue.records) {
+            queue.bytes -= record.weight();
+            self.metrics.disk_writes_skipped.inc_by(record.indexes.len() as u64);
+        }
+    }
+
     fn change_index<T>(&self, change: impl FnOnce(&mut Index) -> T) -> T {
         let mut index = self.index.write();
         let result = change(&mut index);

@@ -145,11 +145,14 @@ fn a_writer_that_hangs_or_fails_costs_bounded_memory_and_is_counted() {
     let (disk, segments) = (open(folder.path(), 64 * MIB), file.file.segments());
     offer(&disk, &file, 0..segments);
     assert!(disk.metrics.disk_writes_skipped.get() >= 7 * 64);
+    disk.shed();
+    assert_eq!(disk.metrics.disk_writes_skipped.get(), u64::from(segments));
+    offer(&disk, &file, 0..64);
 
     folder.close().unwrap();
     disk.close();
     disk.run(&ALL_LIVE);
-    assert_eq!(disk.metrics.disk_writes_skipped.get(), u64::from(segments));
+    assert_eq!(disk.metrics.disk_writes_skipped.get(), u64::from(segments) + 64);
     assert_eq!(disk.metrics.disk_cache_bytes.get(), 0);
 }
 

@@ -11,7 +11,9 @@ use ridgeline_proof::{KeyId, Time};
 use super::log_file::DIRECT;
 use super::record::{self, Batch, Header, LogId, MAGIC, Scratch};
 use super::{Disk, Names, Queue, Unwritten};
-use crate::limits::{GATHER_MAX, LOG_BYTES_MAX, LOGS_PER_QUOTA, UPKEEP_EVERY, WRITE_BYTES_MIN};
+use crate::limits::{
+    GATHER_MAX, LOG_BYTES_MAX, LOGS_PER_QUOTA, UPKEEP_EVERY, WRITE_BYTES_MAX, WRITE_BYTES_MIN,
+};
 
 pub struct Writer<'a> {
     pub(super) disk: &'a Disk,
@@ -66,7 +68,14 @@ impl<'a> Writer<'a> {
             let is_short = |queue: &mut Queue| queue.bytes < WRITE_BYTES_MIN && !queue.closed;
             grew.wait_while_for(&mut queue, is_short, GATHER_MAX);
         }
-        (std::mem::take(&mut queue.records), queue.closed)
+        // The rest stay where they can be shed, should this write hang.
+        let mut bytes = 0;
+        let fit = queue.records.iter().take_while(|record| {
+            bytes += record.weight();
+            bytes <= WRITE_BYTES_MAX + WRITE_BYTES_MIN
+        });
+        let count = fit.count();
+        (queue.records.drain(..count).collect(), queue.closed && queue.records.is_empty())
     }
 
     /// Writes the first of these records of one key, and as many more as fit. Returns how many.
