@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::symlink;
 
 use ridgeline_client::{Client, Config};
-use ridgeline_install::{Error, Install, Outcome, Step};
+use ridgeline_install::{Error, Install, Outcome, RateLimit, Step};
 use serde_json::{Value, json};
 
 use super::{CHANNEL, MIB, Thing, downloaded, file, listing, make, rot, small, versions};
@@ -206,4 +206,23 @@ fn a_stored_list_of_channels_is_still_read() {
     fs::write(overlay.path("game/.ridgeline/channels"), stored).unwrap();
     overlay.line("update /studio/beta game").succeeds();
     overlay.assert_installed("2");
+}
+
+#[test]
+fn a_rate_limit_reaches_an_update_that_is_running() {
+    let overlay = small();
+    overlay.release("1", &[("pack", Thing::File(noise(1, 12 * MIB)))]);
+    let (limit, began) = (RateLimit::default(), std::time::Instant::now());
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(Config::of(overlay.config()).unwrap()).unwrap();
+        let install = Install::new(client, overlay.path("game"));
+        let install = install.with_changing_rate_limit(limit.clone()).with_progress(move |now| {
+            if now.step == Step::Downloading && now.done > 0 {
+                limit.set(5 * MIB as u64);
+            }
+        });
+        install.update(&CHANNEL.parse().unwrap()).await.unwrap();
+    });
+    assert!(began.elapsed().as_secs() >= 2);
+    overlay.assert_installed("1");
 }

@@ -1,5 +1,7 @@
 //! How a call ended, as one number.
 
+use std::io;
+
 use crate::Error;
 
 /// The `ridgeline` command's exit codes and the C library's statuses. Programs depend on the numbers.
@@ -22,7 +24,17 @@ pub enum Status {
     Cancelled = 6,
 }
 
+/// Whether the system's error says that a disk or the user's share of it is full.
+pub fn is_disk_full(cause: &io::Error) -> bool {
+    matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
 impl Error {
+    /// Whether freeing space on the disk may mend it.
+    pub fn is_disk_full(&self) -> bool {
+        matches!(self, Self::Disk { cause, .. } if is_disk_full(cause))
+    }
+
     /// The kind of failure, as an exit code or a C status gives it.
     pub fn status(&self) -> Status {
         match self {

@@ -44,7 +44,10 @@ enum {
 /* Hears how many bytes of the step are done; total is 0 until it is known. It runs on the calling
  * thread: at the start, about 20 times a second even if nothing moves, and after a success.
  * Return 0 to go on, or anything else to cancel. It must not throw or call this library.
- * Every call takes NULL in its place. */
+ * Every call takes NULL in its place.
+ *
+ * To pause, cancel and later make the same call. A file's progress then goes on from what was kept.
+ * A release's starts at 0, and its total is only what remains. */
 typedef int32_t (*ridgeline_progress)(void *user, ridgeline_step step, uint64_t done,
                                       uint64_t total);
 
@@ -60,6 +63,9 @@ uint32_t ridgeline_abi_version(void);
 
 /* Why this thread's last call failed. The text lasts until this thread's next call. */
 const char *ridgeline_last_error(void);
+
+/* Not 0 if this thread's last call gave RIDGELINE_ERROR for lack of disk space. */
+int32_t ridgeline_disk_was_full(void);
 
 /* Makes a client from a ridgeline.toml. It connects when it is first used. ticket may be NULL.
  * timeout_ms bounds the time without progress; 0 means 20 seconds. */
@@ -77,7 +83,8 @@ ridgeline_status ridgeline_set_secret(const ridgeline_client *client, const char
  * needs to. A region that has no edge is a bad argument. */
 ridgeline_status ridgeline_set_region(const ridgeline_client *client, const char *region);
 
-/* Limits each later update, preload, repair or get of a release. 0 lifts the limit. */
+/* Limits each update, preload, repair or get of a release, also those that other threads are
+ * running. 0 lifts the limit. */
 ridgeline_status ridgeline_set_rate_limit(const ridgeline_client *client,
                                           uint64_t bytes_per_second);
 

@@ -45,6 +45,12 @@ pub extern "C" fn ridgeline_last_error() -> *const c_char {
     status::last_error()
 }
 
+/// Whether this thread's last call failed for lack of disk space.
+#[unsafe(no_mangle)]
+pub extern "C" fn ridgeline_disk_was_full() -> i32 {
+    status::disk_was_full().into()
+}
+
 /// Makes a client.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn ridgeline_open(
@@ -118,7 +124,7 @@ pub extern "C" fn ridgeline_set_rate_limit(
     bytes_per_second: u64,
 ) -> Status {
     guard(|| {
-        client.ok_or_else(null)?.settings.lock().rate_limit = bytes_per_second;
+        client.ok_or_else(null)?.settings.lock().rate_limit.set(bytes_per_second);
         Ok(())
     })
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use ridgeline_client::{Client, Config, Kind, Name};
-use ridgeline_install::{Install, Progress, Secret, SecretFile, Step};
+use ridgeline_install::{Install, Progress, RateLimit, Secret, SecretFile, Step};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::{MissedTickBehavior, interval};
 
@@ -44,8 +44,8 @@ pub struct Session {
 #[derive(Clone, Default)]
 pub(crate) struct Settings {
     pub secret: Option<Secret>,
-    /// Bytes a second, or 0 for no limit.
-    pub rate_limit: u64,
+    /// Calls that are running share it too.
+    pub rate_limit: RateLimit,
     pub replacing: bool,
     pub launcher: Vec<PathBuf>,
     /// The secret file that was read last, so that reading on does not fetch its manifest again.
@@ -192,7 +192,9 @@ impl Session {
         let install = install.replacing(replacing).with_launcher(launcher);
         let Gauge { progress, is_committing } = gauge;
         let install = install.before_commit(move || is_committing.store(true, Ordering::Relaxed));
-        install.with_rate_limit(rate_limit).with_progress(move |now| *progress.lock() = now)
+        install
+            .with_changing_rate_limit(rate_limit)
+            .with_progress(move |now| *progress.lock() = now)
     }
 
     async fn secret_file(&self, name: &Name) -> Result<Option<SecretFile>, Failure> {

@@ -1,7 +1,6 @@
 //! The order of one call's steps.
 
 use std::fs;
-use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -22,6 +21,7 @@ use crate::plan::Plan;
 use crate::preload::{Log, Preload};
 use crate::preloading::{self, Preloading};
 use crate::progress::{Progress, Watcher};
+use crate::rate::RateLimit;
 use crate::release::Release;
 use crate::site::{Claim, Site};
 use crate::stage::{self, Gaps, Sound};
@@ -62,7 +62,7 @@ pub(crate) struct Options {
     pub replacing: bool,
     pub launcher: Vec<PathBuf>,
     pub secret: Option<Secret>,
-    pub rate: Option<NonZeroU64>,
+    pub rate: RateLimit,
 }
 
 /// One call on an install.
@@ -93,7 +93,7 @@ struct State {
 
 impl Call {
     pub async fn run(self) -> Result<Outcome, Error> {
-        let fetcher = Fetcher::new(self.options.client.clone(), self.options.rate);
+        let fetcher = Fetcher::new(self.options.client.clone(), self.options.rate.clone());
         let listener = self.options.listener.clone();
         let watcher = Watcher { listener, cancelled: CancellationToken::new() };
         let _cancel_when_dropped = watcher.cancelled.clone().drop_guard();

@@ -32,7 +32,7 @@ impl Release {
     ) -> Result<Estimate, Error> {
         let installed = Base { name: self.name().clone(), encoded: self.encoded().to_vec() };
         let kept = Arc::new(Kept { installed: Some(installed), ..Kept::default() });
-        let fetcher = Fetcher::new(self.fetcher.client().clone(), None);
+        let fetcher = Fetcher::new(self.fetcher.client().clone(), Default::default());
         let file = fetcher.open(name).await?;
         let next = Release::fetch(fetcher.clone(), file, secret, &kept).await?;
         let gaps = gaps_between(self.manifest(), next.manifest());

@@ -1,23 +1,20 @@
 //! Reads published bytes: from what is preloaded if it can, and otherwise within the rate limit.
 
 use std::collections::VecDeque;
-use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use ridgeline_client::{Client, File, Reader};
 use ridgeline_proof::limits::SEGMENT_BYTES;
 use ridgeline_proof::{Hash, Name};
 use ridgeline_release::limits::LOOK_UP_BYTES;
 use ridgeline_release::{Header, ManifestError, read_cost};
-use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep_until};
 
 use crate::error::Error;
 use crate::limits::{BURST_BYTES_MIN, BURSTS_PER_SECOND};
 use crate::preload::Preload;
+use crate::rate::{Pacer, RateLimit};
 use crate::threads::blocking;
 
 const SEGMENT: u64 = SEGMENT_BYTES as u64;
@@ -36,8 +33,7 @@ pub(crate) enum Origin {
 #[derive(Clone, Debug)]
 pub(crate) struct Fetcher {
     client: Client,
-    /// Bytes a second, and when the bytes that were asked for so far will have been paid for.
-    limit: Option<(NonZeroU64, Arc<Mutex<Instant>>)>,
+    pacer: Pacer,
     pub preload: Option<Arc<Preload>>,
     /// Whether what is downloaded is added to `preload`.
     pub preloading: bool,
@@ -45,9 +41,9 @@ pub(crate) struct Fetcher {
 }
 
 impl Fetcher {
-    pub fn new(client: Client, rate: Option<NonZeroU64>) -> Self {
-        let limit = rate.map(|rate| (rate, Arc::new(Mutex::new(Instant::now()))));
-        Self { client, limit, preload: None, preloading: false, spent: Arc::default() }
+    pub fn new(client: Client, limit: RateLimit) -> Self {
+        let pacer = Pacer::new(limit);
+        Self { client, pacer, preload: None, preloading: false, spent: Arc::default() }
     }
 
     /// About how many bytes this call has downloaded, counted as [`read_cost`] does.
@@ -103,7 +99,14 @@ impl Fetcher {
     /// Reads `ranges` in order.
     pub fn stream(&self, origin: Origin, ranges: Vec<Range<u64>>) -> Stream<'_> {
         let unasked = ranges.into_iter().filter(|range| !range.is_empty()).collect();
-        Stream { fetcher: self, origin, unasked, reader: None, record: (0, Vec::new()) }
+        Stream {
+            fetcher: self,
+            origin,
+            unasked,
+            reader: None,
+            is_paid_for: false,
+            record: (0, Vec::new()),
+        }
     }
 
     /// One range of an open file.
@@ -127,12 +130,7 @@ impl Fetcher {
     /// Waits until the rate limit allows `bytes` more.
     async fn pay(&self, bytes: u64) {
         self.spent.fetch_add(bytes, Ordering::Relaxed);
-        if let Some((rate, paid_until)) = &self.limit {
-            let mut paid_until = paid_until.lock().await;
-            let start = Instant::now().max(*paid_until);
-            sleep_until(start).await;
-            *paid_until = start + Duration::from_secs_f64(bytes as f64 / rate.get() as f64);
-        }
+        self.pacer.pay(bytes).await;
     }
 }
 
@@ -152,6 +150,8 @@ pub(crate) struct Stream<'a> {
     /// What `reader` was not given. No range is empty.
     unasked: VecDeque<Range<u64>>,
     reader: Option<Reader>,
+    /// Whether `reader` began under a limit. If one comes later, it pays as it reads.
+    is_paid_for: bool,
     /// The preloaded record that was read last, and its offset.
     record: (u64, Vec<u8>),
 }
@@ -167,6 +167,9 @@ impl Stream<'_> {
             {
                 first_new.get_or_insert((bytes.len(), piece.offset));
                 bytes.extend_from_slice(&piece.bytes);
+                if !self.is_paid_for {
+                    self.fetcher.pacer.pay(piece.bytes.len() as u64).await;
+                }
             } else if !self.take_preloaded(&mut bytes).await {
                 match self.origin.clone() {
                     // Its digest may find it in another release's preload.
@@ -223,7 +226,8 @@ impl Stream<'_> {
     /// Asks for the ranges up to the next preloaded one, or for as much as the rate limit allows at
     /// once. A burst ends where a segment does, so that no segment is fetched twice.
     async fn ask(&mut self, file: &File) -> Result<(), Error> {
-        let burst = self.fetcher.limit.as_ref().map(|(rate, _)| rate.get() / BURSTS_PER_SECOND);
+        let burst = self.fetcher.pacer.rate().map(|rate| rate.get() / BURSTS_PER_SECOND);
+        self.is_paid_for = burst.is_some();
         let mut segments_left =
             burst.map_or(u32::MAX.into(), |bytes| bytes.max(BURST_BYTES_MIN) / SEGMENT);
         let (mut ranges, mut reached) = (Vec::new(), 0);

@@ -1,6 +1,5 @@
 //! The calls that a launcher makes.
 
-use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -12,6 +11,7 @@ use crate::call::{Call, Mode, Options};
 use crate::error::Error;
 use crate::outcome::Outcome;
 use crate::progress::Progress;
+use crate::rate::RateLimit;
 use crate::site::Site;
 use crate::threads::blocking;
 
@@ -31,7 +31,7 @@ impl Install {
             replacing: false,
             launcher: Vec::new(),
             secret: None,
-            rate: None,
+            rate: RateLimit::default(),
             before_commit: Arc::new(|| {}),
         };
         Self { options }
@@ -55,7 +55,14 @@ impl Install {
 
     /// Lets each call download at most this many bytes a second, or with 0 any number.
     pub fn with_rate_limit(self, bytes_per_second: u64) -> Self {
-        Self { options: Options { rate: NonZeroU64::new(bytes_per_second), ..self.options } }
+        let rate = RateLimit::default();
+        rate.set(bytes_per_second);
+        self.with_changing_rate_limit(rate)
+    }
+
+    /// The same for a limit that may change while a call runs.
+    pub fn with_changing_rate_limit(self, rate: RateLimit) -> Self {
+        Self { options: Options { rate, ..self.options } }
     }
 
     /// Reports progress to `listener`, often and from several threads.

@@ -44,6 +44,7 @@ mod preflight;
 mod preload;
 mod preloading;
 mod progress;
+mod rate;
 mod release;
 mod running;
 mod same_game;
@@ -65,6 +66,7 @@ pub use outcome::Outcome;
 #[doc(hidden)]
 pub use preload::{Blob, Note, RecordHeader, Subject};
 pub use progress::{Progress, Step};
+pub use rate::RateLimit;
 pub use release::Release;
 pub use ridgeline_release::{Secret, SecretError};
 pub use secret_file::{SecretFile, SecretReader};

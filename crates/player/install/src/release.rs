@@ -38,7 +38,7 @@ impl Release {
         name: &Name,
         secret: Option<&Secret>,
     ) -> Result<Self, Error> {
-        let fetcher = Fetcher::new(client.clone(), None);
+        let fetcher = Fetcher::new(client.clone(), Default::default());
         let file = fetcher.open(name).await?;
         Self::fetch(fetcher, file, secret, &Arc::default()).await
     }

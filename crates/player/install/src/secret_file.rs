@@ -36,7 +36,7 @@ impl SecretFile {
         name: &Name,
         secret: &Secret,
     ) -> Result<Option<Self>, Error> {
-        let fetcher = Fetcher::new(client.clone(), None);
+        let fetcher = Fetcher::new(client.clone(), Default::default());
         let mut candidates: Vec<_> = name.folders().chain([name.clone()]).collect();
         candidates.sort_by_key(|candidate| candidate.as_str().len());
         for candidate in candidates {
