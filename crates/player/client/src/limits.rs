@@ -85,6 +85,12 @@ pub const EDGES_AT_ONCE_MAX: usize = 4;
 /// Links in use by all downloads together. Past it, content goes to the best edge that has one.
 pub const LINKS_MAX: usize = 2 * EDGES_AT_ONCE_MAX;
 
+/// A download that takes a stripe in fewer round trips than this is fast, and changes edges less often.
+pub const STRIPE_ROUND_TRIPS_MIN: u32 = 32;
+
+/// The stripes that it then takes from one edge: 256 MiB.
+pub const WIDE_STRIPES: u32 = 16;
+
 /// How often a link is opened for a small file, after the first few.
 pub const SMALL_DIAL_EVERY: Duration = Duration::from_secs(1);
 

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 use std::task::Poll;
 
 use bytes::{Buf, Bytes};
-use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
+use ridgeline_proof::limits::{RUN_BYTES, RUN_SEGMENTS, SEGMENT_BYTES};
 use ridgeline_proof::{Invalid, ProvenRun, Stretch, Time, VerifiedSegments};
 use ridgeline_wire::{Refusal, STRIPE_RUNS, Span};
 use tokio::time::{Instant, Sleep, sleep};
@@ -19,7 +19,9 @@ use crate::edges::Lesson;
 use crate::effort::Effort;
 use crate::error::Fault;
 use crate::inquiry::lease_clock;
-use crate::limits::{HEAD_START_SEGMENTS, READ_AHEAD_MIN, READER_ASKS_MAX, REVIEW_EVERY};
+use crate::limits::{
+    HEAD_START_SEGMENTS, READ_AHEAD_MIN, READER_ASKS_MAX, REVIEW_EVERY, STRIPE_ROUND_TRIPS_MIN,
+};
 use crate::link::Asked;
 use crate::window::{Pending, Window};
 use crate::{Error, File};
@@ -51,6 +53,8 @@ pub struct Reader {
     ahead: usize,
     ahead_wanted: usize,
     last_want: Option<Want>,
+    /// Whether it has ever been fast enough for wide stripes.
+    is_fast: bool,
     /// It is waited for at the end, so that it delays no byte.
     lesson: Lesson,
     /// The run that was proved last.
@@ -73,6 +77,7 @@ impl Reader {
             ahead: 0,
             ahead_wanted: 1,
             last_want: None,
+            is_fast: false,
             lesson: Lesson::default(),
             proof: None,
             current: None,
@@ -312,7 +317,9 @@ impl Reader {
     /// Asks for this reader's share of what keeps the line busy.
     fn ask_ahead(&mut self) {
         let (now, shared) = (Time::now(), self.file.shared.clone());
-        let ReadAhead { bytes, asks, .. } = self.read_ahead(now);
+        let ReadAhead { bytes, asks, in_flight, .. } = self.read_ahead(now);
+        self.is_fast |=
+            in_flight * STRIPE_ROUND_TRIPS_MIN as usize > STRIPE_RUNS as usize * RUN_BYTES;
         self.ahead_wanted = bytes / SEGMENT_BYTES;
         while self.is_running_low()
             && let Some((want, segments)) = self.next_unasked((self.ahead_wanted / asks) as u32)
@@ -326,7 +333,8 @@ impl Reader {
         let readers = self.file.shared.readers.load(Ordering::Relaxed).max(1);
         let all = self.file.shared.edges.read_ahead(now);
         let bytes = (all.bytes / readers).max(READ_AHEAD_MIN);
-        ReadAhead { bytes, asks: all.asks.min(bytes / READ_AHEAD_MIN), ..all }
+        let asks = all.asks.min(bytes / READ_AHEAD_MIN);
+        ReadAhead { bytes, asks, in_flight: all.in_flight / readers, ..all }
     }
 
     fn review(&mut self, now: Time) {
@@ -358,7 +366,8 @@ impl Reader {
 
     /// The stripe of the next run, and how much of it this reader wants.
     fn want(&mut self, run: u32) -> Want {
-        let stripe = Stripe::of(&self.file.bound.name_id(), run);
+        let stripe = if self.is_fast { Stripe::wide } else { Stripe::of };
+        let stripe = stripe(&self.file.bound.name_id(), run);
         if let Some(known @ Want::Content(last, _)) = self.last_want
             && last == stripe
         {

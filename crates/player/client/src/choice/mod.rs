@@ -80,6 +80,8 @@ pub struct Piece {
 pub struct ReadAhead {
     /// In all.
     pub bytes: usize,
+    /// How much of that arrives in one round trip.
+    pub in_flight: usize,
     /// The least number of asks to cut that into, so that each edge can have one.
     pub asks: usize,
     /// Whether to take back what was asked far beyond it. Edges that share a slow download then
@@ -195,6 +197,7 @@ impl Choice {
         let is_shared = self.edges.len() > 1;
         ReadAhead {
             bytes: self.line.window(),
+            in_flight: self.line.in_flight(self.regions.home_round_trip().unwrap_or_default()),
             asks: if is_shared { self.line.width } else { 1 },
             is_strict: is_shared && self.line.is_starved() && self.has_budget(),
         }

@@ -7,6 +7,8 @@
 use ridgeline_proof::{Hash, NameId};
 use ridgeline_wire::STRIPE_RUNS;
 
+use crate::limits::WIDE_STRIPES;
+
 /// What edges are ranked for: one stripe of one file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stripe(pub(super) u64);
@@ -15,6 +17,12 @@ impl Stripe {
     /// The stripe that holds this run of the file.
     pub fn of(name: &NameId, run: u32) -> Self {
         Self(mix(number(&name.0) ^ mix((run / STRIPE_RUNS).into())))
+    }
+
+    /// The first of the [`WIDE_STRIPES`] around this run. A fast player takes them all from its edge,
+    /// since a new connection would end before TCP had reached the line's rate.
+    pub fn wide(name: &NameId, run: u32) -> Self {
+        Self::of(name, run - run % (WIDE_STRIPES * STRIPE_RUNS))
     }
 }
 

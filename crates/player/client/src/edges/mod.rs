@@ -317,6 +317,11 @@ impl State {
 /// A short process ends before any write is due.
 impl Drop for State {
     fn drop(&mut self) {
+        tracing::debug!(
+            connections = self.connections,
+            "content came from {:?}",
+            self.roster.tallies()
+        );
         let now = Time::now();
         let traffic = self.links.iter().map(|held| (held.link.edge, held.link.traffic(now)));
         self.choice.observe(now, &Vec::from_iter(traffic));
