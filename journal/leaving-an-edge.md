@@ -1,5 +1,8 @@
 # When a player leaves an edge, and how it learns of others
 
+Overtaken by [a region is one cache](a-region-is-one-cache.md), which keeps the rule that a player holds its
+place until another edge does better.
+
 ## The problem
 
 Release 0.1.0 closed a link after fixed times and asked for everything again elsewhere. Under overload
