@@ -152,3 +152,45 @@ that has refused was never probed for it again. Fetches have no deadline, so the
 for as long as anyone waited for it. A stuck fetch with nobody left to probe now forgets who refused it.
 
 The runs on real processes could not have found this: their lies end after about 3 s.
+
+## Results before the aimed stories
+
+A release build of `d7963c2`, on 16 shared cores of a busy AMD EPYC virtual machine, with `TMPDIR` in
+`/dev/shm`. Each command follows `ridgeline lab`. Only the `nic` runs have XDP on.
+
+| Command | Runs | Operations | Faults | Violations |
+|---|--:|--:|--:|--:|
+| `check --seed 1000 --runs 64` | 64 | 1,568,115 | 4,524 | 0 |
+| `check --seed 2000 --runs 64 --flood 60000` | 64 | 1,398,623 | 4,677 | 0 |
+| `check --seed 3000 --runs 24 --registries 5 --regions 3` | 24 | 637,669 | 1,951 | 0 |
+| `check --seed 4000 --runs 24 --registries 3 --regions 2 --flood 60000` | 24 | 516,947 | 1,758 | 0 |
+| `check nic --seed 0 --runs 6 --flood 300000` | 6 | 33,292 | 92 | 0 |
+| `check nic --seed 10 --runs 2` | 2 | 12,953 | 35 | 0 |
+| `sim --seed 0 --runs 25000` | 25,000 | 35,452,197 | 200,199 | 0 |
+| `sim --registry --seed 40000 --runs 12000` | 12,000 | 1,970,432 | 255,117 | 0 |
+| `sim --origins --seed 0 --runs 5000` | 5,000 | 1,222,355 | 17,215 | 0 |
+
+In the first four rows, 85% of the operations are witnesses' asks. The rest include:
+
+| Operation | Succeeded | Timed out, refused or killed |
+|---|--:|--:|
+| Publish of a file | 33,388 | 6,484 |
+| Download | 312,781 | 136,437 |
+| Publish of a release | 3,241 | 1,560 |
+| `update`, or `get` of a release | 23,020, of which about 2,200 used a delta | 13,248 |
+| Retire of a release | 1,233 | 11, besides those refused for a channel |
+| Revocation | 1,056 | 3 |
+
+Many are meant to fail: players keep asking for revoked, retired and unpublished names, and most are
+kept to one edge even while it is down.
+
+**Cut links.** Twelve nodes in two regions each had a network namespace. Each region's cores were killed
+for 20 s. Then nftables cut each of the 53 links between nodes for 11 s, one way, the other way and both.
+Meanwhile about six downloads of up to 3 MB began each second, by `get` and by curl, through caches of
+16 MiB. In three runs none of 36,083 downloads and 4,511 publishes failed, and the slowest download took 0.76 s.
+
+**Fuzzing.** `fuzz/run 180 6` gave each of 39 decoders three minutes, 153 million inputs in all, and
+found no failure.
+
+**Revocation** (`check revocations --keys 300`, two cores and two edges): a connected relay refuses
+the key a median of 212 ms after the revocation is sent, 659 ms at p99, and 703 ms at most.

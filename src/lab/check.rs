@@ -2,12 +2,14 @@
 
 use std::env::current_exe;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::builder::{PossibleValuesParser, RangedU64ValueParser, TypedValueParser};
+use ridgeline_bench::link::world::{Place, World};
 use ridgeline_check::timing::{self, Victim};
-use ridgeline_check::{Bug, Episode, Options, Run, Scenario, Summary};
+use ridgeline_check::{Aim, Bug, Episode, NEAR_PORTS, Options, Run, Scenario, Summary};
 use ridgeline_overlay::local::Plan;
 use ridgeline_traffic::options::or_all;
 use serde_json::json;
@@ -32,6 +34,18 @@ pub struct Args {
     /// Only these faults [default: all]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Episode>,
+    /// Add a story that aims at one mechanism. Consecutive seeds take those named, or all, in turn
+    #[arg(long, value_delimiter = ',', num_args = 0..)]
+    aim: Option<Vec<Aim>>,
+    /// The round trip between regions. It needs root
+    #[arg(long, value_name = "MS", value_parser = 1..=400)]
+    apart: Option<i64>,
+    /// The percentage of packets to lose between hosts, with --apart
+    #[arg(long, default_value_t = 0.0, value_name = "PERCENT", requires = "apart")]
+    packet_loss: f64,
+    /// Another `ridgeline` for launchers to run, such as the last release
+    #[arg(long, value_name = "PROGRAM")]
+    launcher: Option<PathBuf>,
     /// What hides the revocation [default: consecutive seeds take each in turn]
     #[arg(long)]
     scenario: Option<Scenario>,
@@ -79,6 +93,13 @@ enum Other {
         #[arg(long, value_name = "PER_SECOND")]
         flood: Option<u32>,
     },
+    /// Upgrade an older program's overlay node by node, under its publishers' and launchers' load
+    Upgrade {
+        /// The older `ridgeline`
+        old: PathBuf,
+        #[command(flatten)]
+        seeds: Seeds,
+    },
     /// Judge the history that a run left in a folder
     Judge {
         /// The run's folder
@@ -112,6 +133,11 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
                 ridgeline_check::check_behind_nic(*flood, seed, dir)
             })?
         }
+        Some(Other::Upgrade { old, seeds }) => {
+            each_run(seeds, CORES_PER_RUN, None, |seed, dir| {
+                ridgeline_check::check_upgrade(old, &current_exe()?, seed, dir)
+            })?
+        }
         Some(Other::Deployed { seconds, dir }) => {
             let (config, span) = (context.config()?.clone(), Duration::from_secs(*seconds));
             let (binary, seed) = (current_exe()?, fastrand::u32(..).into());
@@ -135,6 +161,9 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
 fn local_runs(args: &Args) -> Result<Vec<Run>> {
     let options = Options {
         binary: current_exe()?,
+        launcher: args.launcher.clone(),
+        aims: args.aim.as_deref().map(or_all).unwrap_or_default().to_vec(),
+        is_far: args.apart.is_some(),
         faults: or_all(&args.faults).to_vec(),
         scenario: args.scenario,
         registries: args.registries,
@@ -143,8 +172,25 @@ fn local_runs(args: &Args) -> Result<Vec<Run>> {
         flood: args.flood,
         plant: args.plant.clone(),
     };
-    let check = |seed, dir: &Path| ridgeline_check::check(&options, seed, dir);
+    let check = |seed, dir: &Path| {
+        let _world = args.apart.map(|ms| enter_world(ms as u64, args.packet_loss)).transpose()?;
+        ridgeline_check::check(&options, seed, dir)
+    };
     each_run(&args.seeds, CORES_PER_RUN, args.dir.as_deref(), check)
+}
+
+/// Users are near every node, so that they see a stale answer as early as anyone could.
+fn enter_world(apart_ms: u64, loss_percent: f64) -> Result<World> {
+    let world = World::enter(loss_percent, move |from: Place, to: Place| {
+        let is_near = from.region == to.region || from.is_user || to.is_user;
+        Duration::from_millis(if is_near { 2 } else { apart_ms })
+    })?;
+    let ports = format!("{}-{}", NEAR_PORTS.start(), NEAR_PORTS.end());
+    for end in ["sport", "dport"] {
+        let rule = ["rule", "add", "pref", "1", end, &ports, "lookup", "local"];
+        ensure!(Command::new("ip").args(rule).status()?.success(), "ip {rule:?} failed");
+    }
+    Ok(world)
 }
 
 /// Gives each run a folder in `dir`. Without one, only failed runs' folders are kept.

@@ -73,6 +73,25 @@ fn the_checker_catches_shared_bytes_that_are_freed() {
 
 #[cfg(feature = "planted-bugs")]
 #[test]
+fn the_checker_catches_a_thiefs_preload_that_is_trusted_by_name() {
+    assert_caught("--plant trust-preload-by-name --aim one-key --faults pause", "Releases");
+}
+
+#[cfg(feature = "planted-bugs")]
+#[test]
+fn the_checker_catches_a_registry_that_is_founded_again() {
+    assert_caught("--plant found-again --aim stale-seeds --faults pause", "P2");
+}
+
+#[test]
+fn the_stories_that_catch_those_two_pass_without_them() {
+    let aimed = "check --seed 0 --runs 2 --jobs 2 --aim one-key,stale-seeds --faults pause";
+    let report = Outcome::of(&mut lab(aimed)).succeeds();
+    assert_eq!(["theft", "stale-seeds"].map(|kind| count(&report, "faults", kind)), [1, 1]);
+}
+
+#[cfg(feature = "planted-bugs")]
+#[test]
 fn the_simulation_catches_the_planted_bugs_in_its_code() {
     for (bug, promise) in [("skip-verification", "P1"), ("lease-never-lapses", "P4")] {
         let outcome = Outcome::of(lab("sim --seed 0 --runs 30").env("RIDGELINE_LAB", bug));

@@ -124,15 +124,17 @@ pub struct Track {
 }
 
 impl Track {
-    /// The tracks of a run, with only the `allowed` episodes.
+    /// The tracks of a run, with only the `allowed` episodes. None touches the `spared` ids or roles.
     pub fn all(
         allowed: &[Episode],
         (scenario, shape): (Scenario, Shape),
+        spared: &[&str],
         random: &mut Rng,
     ) -> Vec<Self> {
         use Episode::*;
         let all = |role| (0..shape.count(role)).map(move |n| node(&format!("{role}-{n}")));
-        let free = |role| all(role).filter(|id| !scenario.keeps(id.as_str())).collect::<Vec<_>>();
+        let is_free = |id: &str| !scenario.keeps(id) && !spared.iter().any(|it| id.starts_with(it));
+        let free = |role| all(role).filter(|id| is_free(id.as_str())).collect::<Vec<_>>();
         let [replicas, origins, cores, edges] =
             [Role::Registry, Role::Origin, Role::Core, Role::Edge].map(free);
         let (relays, users) = ([&cores[..], &edges].concat(), [node(USERS)]);
@@ -145,6 +147,7 @@ impl Track {
         // The last region has neither the target nor the core that scenarios use.
         let region: Vec<_> =
             all(Role::Core).skip(shape.regions - 1).step_by(shape.regions).collect();
+        let region: Vec<_> = region.into_iter().filter(|id| is_free(id.as_str())).collect();
         let mut tracks = vec![
             (
                 replicas.clone(),
@@ -160,10 +163,11 @@ impl Track {
             ),
             (relays.clone(), relays.len(), relays.clone(), of_relays),
         ];
-        let liars = DISHONEST.into_iter().filter(|id| !scenario.keeps(id));
+        let liars = DISHONEST.into_iter().filter(|id| is_free(id));
         tracks.extend(liars.map(|id| (vec![node(id)], 1, Vec::new(), vec![Lies])));
         let track = |(mut nodes, lossy, neighbours, mut episodes): (Vec<_>, _, _, Vec<_>)| {
-            let (mut random, mut lies) = (random.fork(), Lie::iter().collect::<Vec<_>>());
+            let mut random = random.fork();
+            let mut lies: Vec<_> = Lie::iter().filter(|lie| *lie != Lie::LocalForFull).collect();
             random.shuffle(&mut nodes);
             random.shuffle(&mut episodes);
             // A forger is shunned, so the plainest forgery comes while it is still being asked.
@@ -180,7 +184,8 @@ impl Track {
                 random,
             }
         };
-        tracks.into_iter().map(track).filter(|track| !track.episodes.is_empty()).collect()
+        let is_busy = |track: &Self| !track.episodes.is_empty() && !track.nodes.is_empty();
+        tracks.into_iter().map(track).filter(is_busy).collect()
     }
 
     /// The next episode. Every fault in it has ended by its last step.
@@ -263,6 +268,12 @@ pub fn during(faults: Vec<(Fault, Label)>, inner: impl IntoIterator<Item = Step>
     let begins = faults.clone().into_iter().map(|(fault, node)| Step::Begin(fault, node));
     let ends = faults.into_iter().map(|(fault, node)| Step::End(fault, node));
     begins.chain(inner).chain(ends).collect()
+}
+
+/// `faults` begin before something, and end after it.
+pub fn around(faults: Vec<(Fault, Label)>) -> Script {
+    let (count, mut before) = (faults.len(), during(faults, []));
+    Script { after: before.split_off(count), before }
 }
 
 /// What stands between a revocation and those who should hear of it.
@@ -354,7 +365,7 @@ impl Scenario {
     }
 }
 
-fn node(id: &str) -> Label {
+pub fn node(id: &str) -> Label {
     id.parse().expect("the rig's ids are labels")
 }
 
@@ -369,6 +380,7 @@ mod tests {
         let tracks = Track::all(
             Episode::value_variants(),
             (Scenario::of_seed(seed), Shape::of_seed(seed)),
+            &[],
             random,
         );
         let play = |mut track: Track| (0..20).flat_map(move |_| track.next_episode());

@@ -5,6 +5,7 @@
 //! what was published, and segments seen on links go through a verifier of its own. A seed repeats
 //! a run's faults and load, but not the timing of real processes.
 
+mod aims;
 mod clients;
 mod content;
 mod deployed;
@@ -22,18 +23,21 @@ mod shipping;
 mod summary;
 mod theft;
 pub mod timing;
+mod upgrade;
 mod wire;
 
 use std::path::{Path, PathBuf};
 
+pub use aims::Aim;
 use anyhow::{Context, Result};
 use clap::ValueEnum;
 pub use deployed::check_deployed;
 pub use faults::{Episode, Scenario};
 pub use judge::{Promise, Violation};
 pub use nic::check_behind_nic;
-pub use rig::{Cut, Network, Parted, USERS, clock, forget_an_acknowledgement};
+pub use rig::{Cut, NEAR_PORTS, Network, Parted, USERS, clock, forget_an_acknowledgement};
 pub use summary::{Run, Summary};
+pub use upgrade::check_upgrade;
 
 /// A bug that a lab build can be told to have, to show that the checker sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, strum::IntoStaticStr)]
@@ -53,6 +57,12 @@ pub enum Bug {
     OriginHealthyEarly,
     /// An origin deletes bytes that another name still uses
     FreeSharedBytes,
+    /// A launcher installs what it preloaded under a name, whatever the name means now
+    TrustPreloadByName,
+    /// A wiped replica founds a registry again, and every node follows it
+    FoundAgain,
+    /// A replica says that its local bulletins are new, however long it has been cut off
+    NeverAges,
 }
 
 /// What runs on local clusters have in common.
@@ -60,6 +70,13 @@ pub enum Bug {
 pub struct Options {
     /// The `ridgeline` program, built with the `lab` feature.
     pub binary: PathBuf,
+    /// Another build of it for launchers to run, such as the last release.
+    pub launcher: Option<PathBuf>,
+    /// Further stories, which consecutive seeds take in turn.
+    pub aims: Vec<Aim>,
+    /// Whether hosts are 198.18.REGION.N, in a network of the caller's that puts distance between
+    /// them. Otherwise they are on loopback.
+    pub is_far: bool,
     /// The episodes to draw from.
     pub faults: Vec<Episode>,
     /// The revocation scenario, or the one that each seed stands for.
@@ -77,6 +94,10 @@ pub struct Options {
 }
 
 impl Options {
+    fn aim(&self, seed: u64) -> Option<Aim> {
+        seed.checked_rem(self.aims.len() as u64).map(|turn| self.aims[turn as usize])
+    }
+
     fn planted(&self) -> String {
         self.plant.iter().map(<&str>::from).collect::<Vec<_>>().join(",")
     }
@@ -85,14 +106,19 @@ impl Options {
 /// Does one run in `dir`, which must not exist. It blocks, and many may run side by side.
 pub fn check(options: &Options, seed: u64, dir: &Path) -> Result<Run> {
     std::fs::create_dir(dir).with_context(|| format!("cannot make {}", dir.display()))?;
-    let scenario = options.scenario.unwrap_or(Scenario::of_seed(seed));
+    // Each aim meets every scenario that it can.
+    let (aim, round) = (options.aim(seed), seed / options.aims.len().max(1) as u64);
+    let scenario = aim.and_then(Aim::scenario).or(options.scenario);
+    let scenario = scenario.unwrap_or(Scenario::of_seed(round));
     anyhow::ensure!(
         ridgeline_proof::lab::HAS_SWITCHES
-            || (options.plant.is_empty() && !scenario.needs_switches()),
+            || (options.plant.is_empty()
+                && !scenario.needs_switches()
+                && aim != Some(Aim::LocalForFull)),
         "planted bugs and lying parents need a build with --features planted-bugs"
     );
-    let outcome = runtime()?.block_on(local::run(options, seed, scenario, dir));
-    Ok(Run::judge(seed, Some(scenario), dir, outcome))
+    let outcome = runtime()?.block_on(local::run(options, (seed, round), scenario, dir));
+    Ok(Run { aim, ..Run::judge(seed, Some(scenario), dir, outcome) })
 }
 
 fn runtime() -> std::io::Result<tokio::runtime::Runtime> {

@@ -8,6 +8,15 @@ pub const READ_PATIENCE: Duration = Duration::from_secs(3);
 /// A command that runs this long is killed, so its write may or may not take effect.
 pub const COMMAND_PATIENCE: Duration = Duration::from_secs(6);
 
+/// The same when regions are far apart. A command gives the registry 15 s for each request.
+pub const FAR_COMMAND_PATIENCE: Duration = Duration::from_secs(25);
+
+/// How long a raw ask, or its connection, is waited for.
+pub const ASK_PATIENCE: Duration = Duration::from_millis(750);
+
+/// The same when regions are far apart, where a full bulletin alone takes longer.
+pub const FAR_ASK_PATIENCE: Duration = Duration::from_secs(3);
+
 /// What a healed overlay has not done in this time is a violation.
 pub const RECOVERY_PATIENCE: Duration = Duration::from_secs(20);
 
@@ -20,6 +29,9 @@ pub const FROZEN_EDGE_BYTES: u64 = 512 << 10;
 
 /// How long a run's origins hold what is retired.
 pub const HOLD: Duration = Duration::from_secs(1);
+
+/// How long an aimed story goes on, if it has no end of its own. It outlasts a revocation's window.
+pub const STORY: Duration = Duration::from_secs(14);
 
 /// How long the load goes on after every node has been restarted.
 pub const AFTER_BLACKOUT: Duration = Duration::from_secs(3);

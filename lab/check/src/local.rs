@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::{OptionFuture, join_all, try_join_all};
 use futures_util::{StreamExt, stream};
 use ridgeline_config::Edge;
 use ridgeline_proof::limits::REVOCATION_WINDOW;
@@ -14,6 +14,7 @@ use tokio::task::block_in_place;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
+use crate::aims::{Aim, Remains};
 use crate::clients::load::Load;
 use crate::clients::player::Reader;
 use crate::clients::publisher::Publisher;
@@ -21,7 +22,7 @@ use crate::clients::witness::Witness;
 use crate::faults::{Episode, Fault, Scenario, Step, TARGET, Track, during};
 use crate::history::{Player, What};
 use crate::judge::Promise;
-use crate::limits::{AFTER_BLACKOUT, READ_BACK_WIDTH, READ_PATIENCE, RECOVERY_PATIENCE};
+use crate::limits::{AFTER_BLACKOUT, HOLD, READ_BACK_WIDTH, READ_PATIENCE, RECOVERY_PATIENCE};
 use crate::rig::{DISHONEST_EDGE, Rig, Shape};
 use crate::scene::{Title, persist};
 use crate::shipping::Shipping;
@@ -31,15 +32,21 @@ use crate::{Options, sharing};
 /// How long the load goes on after the owner has signed again.
 const AFTERMATH: Duration = Duration::from_secs(2);
 
-/// Leaves the run's history in `dir`, also when it has to give up.
-pub async fn run(options: &Options, seed: u64, scenario: Scenario, dir: &Path) -> Result<()> {
-    let drawn = Shape::of_seed(seed);
+/// Leaves the run's history in `dir`, also when it has to give up. The `round` draws its shape.
+pub async fn run(
+    options: &Options,
+    (seed, round): (u64, u64),
+    scenario: Scenario,
+    dir: &Path,
+) -> Result<()> {
+    let drawn = Shape::of_seed(round);
     let shape = Shape {
         registries: options.registries.unwrap_or(drawn.registries),
         regions: options.regions.unwrap_or(drawn.regions),
     };
     let rig = Rig::start(options, dir, (seed, shape), scenario == Scenario::ClockOff).await?;
-    let outcome = play(&rig, options, (scenario, shape), &mut Rng::with_seed(seed)).await;
+    let outcome =
+        play(&rig, options, (scenario, shape), options.aim(seed), &mut Rng::with_seed(seed)).await;
     rig.close_books().await;
     rig.scene.recorder.save(dir).and(outcome)
 }
@@ -48,23 +55,32 @@ async fn play(
     rig: &Rig,
     options: &Options,
     (scenario, shape): (Scenario, Shape),
+    aim: Option<Aim>,
     random: &mut Rng,
 ) -> Result<()> {
     let load = Load::prepare(&rig.scene, readers(rig)?, &rig.witnesses, random).await?;
     let mut theft = Theft::prepare(&load, random.fork()).await?;
-    let tracks = Track::all(&options.faults, (scenario, shape), random);
-    let script = scenario.script(rig.nodes.iter().map(|node| node.id.clone()), random);
-    let shipping = Shipping::prepare(&load, false, random.fork()).await?;
-    let secret = Shipping::prepare(&load, true, random.fork()).await?;
-    let sharer = Publisher::add(&rig.scene, "sharer").await?;
-    let rotator = Publisher::add(&rig.scene, "rotator").await?;
+    let mut episodes = options.faults.clone();
+    episodes.retain(|&episode| aim.is_none_or(|aim| aim.allows(episode)));
+    let tracks = Track::all(&episodes, (scenario, shape), aim.map_or(&[], Aim::nodes), random);
+    let mut script = scenario.script(rig.nodes.iter().map(|node| node.id.clone()), random);
+    let (shipping, secret, sharer, rotator) = tokio::try_join!(
+        Shipping::prepare(&load, false, random.fork()),
+        Shipping::prepare(&load, true, random.fork()),
+        Publisher::add(&rig.scene, "sharer"),
+        Publisher::add(&rig.scene, "rotator")
+    )?;
+    if let Some(aim) = aim {
+        script = aim.script(rig).await?.unwrap_or(script);
+    }
 
     let flood = options.flood.map(|rate| rig.flood(rate)).transpose()?;
     load.start(random);
     load.tasks.spawn(sharing::play(load.clone(), sharer.clone(), random.fork()));
     let calm = CancellationToken::new();
-    let story = async {
-        let _calm_at_the_end = calm.drop_guard_ref();
+    let aimed = aim.map(|aim| aim.play(rig, &load, random.fork()));
+    let aimed = async { OptionFuture::from(aimed).await.transpose() };
+    let revocation = async {
         theft.begin_downloads().await;
         rig.perform(&script.before).await?;
         theft.revoke().await?;
@@ -74,14 +90,18 @@ async fn play(
         sleep(AFTERMATH).await;
         Ok(())
     };
+    let story = async {
+        let _calm_at_the_end = calm.drop_guard_ref();
+        tokio::try_join!(revocation, aimed).map(|((), remains)| remains.unwrap_or_default())
+    };
     let trouble = try_join_all(tracks.into_iter().map(|track| follow(rig, track, &calm)));
     let faults = async {
         let _stop_at_the_end = load.stop.drop_guard_ref();
-        tokio::try_join!(story, trouble)?;
-        if options.faults.contains(&Episode::Blackout) {
+        let (remains, _) = tokio::try_join!(story, trouble)?;
+        if episodes.contains(&Episode::Blackout) {
             blackout(rig).await?;
         }
-        anyhow::Ok(())
+        anyhow::Ok(remains)
     };
     let (outcome, shipped, shipped_secretly, rotator) = tokio::join!(
         faults,
@@ -93,10 +113,12 @@ async fn play(
     for mut attacker in flood.into_iter().flatten() {
         ensure!(attacker.try_wait()?.is_none(), "the flood ended before the faults did");
     }
-    let rotator = outcome.and(shipped).and(shipped_secretly).and(rotator)?;
+    let Remains { publisher, purged } = outcome?;
+    let rotator = shipped.and(shipped_secretly).and(rotator)?;
 
     scan_relays(rig, &load).await;
     require_secrecy(rig, &secret.seeds());
+    require_deletion(rig, relays(rig), &purged).await;
     empty_caches(rig).await?;
     tokio::join!(
         load.read_back(RECOVERY_PATIENCE),
@@ -105,8 +127,11 @@ async fn play(
         secret.read_back()
     );
     theft.read_back().await;
-    require_collection(rig, &shipping.retired_seeds()).await;
-    require_purge(rig, [&load.studio, &theft.owner, &sharer, &rotator]).await;
+    if aim.is_none_or(|aim| aim.hold() == HOLD) {
+        require_deletion(rig, origins(rig), &shipping.retired_seeds()).await;
+    }
+    let publishers = [&load.studio, &theft.owner, &sharer, &rotator];
+    require_purge(rig, publishers.into_iter().chain(&publisher)).await;
     Ok(())
 }
 
@@ -187,24 +212,24 @@ fn require_secrecy(rig: &Rig, secret: &[u64]) {
     for witness in &rig.witnesses {
         let met = !rig.search_disk(&witness.node).0.iter().any(|seed| secret.contains(seed));
         let goal = format!("{} stores secret builds only encrypted", witness.node);
-        rig.scene.recorder.note(What::Demand { promise: Promise::Secrets, goal, met });
+        rig.scene.require(Promise::Secrets, &goal, met);
     }
 }
 
-/// Each origin must give back the space of the content that has these `retired` seeds.
-async fn require_collection(rig: &Rig, retired: &[u64]) {
-    let collects = |origin: &Witness| {
-        let node = origin.node.clone();
+/// Each of `nodes` must give back the space of the content that has these `retired` seeds.
+async fn require_deletion(rig: &Rig, nodes: impl Iterator<Item = &Witness>, retired: &[u64]) {
+    let collects = |witness: &Witness| {
+        let node = witness.node.clone();
         let goal = (Promise::Retire, format!("{node} deletes what was retired"));
         rig.scene.demand(goal, RECOVERY_PATIENCE, move || {
             std::future::ready(!rig.search_disk(&node).0.iter().any(|seed| retired.contains(seed)))
         })
     };
-    join_all(origins(rig).map(collects)).await;
+    join_all(nodes.map(collects)).await;
 }
 
 /// With every key revoked, every relay's memory cache and disk must become empty.
-async fn require_purge(rig: &Rig, publishers: [&Publisher; 4]) {
+async fn require_purge(rig: &Rig, publishers: impl Iterator<Item = &Publisher>) {
     let scene = &rig.scene;
     for publisher in publishers {
         let goal = (Promise::Progress, format!("the key of {} can be revoked", publisher.name));

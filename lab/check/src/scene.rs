@@ -14,7 +14,7 @@ use ridgeline_registry_client::{NameState, RegistryClient};
 use crate::content::Content;
 use crate::history::{Recorder, What};
 use crate::judge::Promise;
-use crate::limits::{READ_PATIENCE, RETRY};
+use crate::limits::{ASK_PATIENCE, COMMAND_PATIENCE, READ_PATIENCE, RETRY};
 
 /// A name that someone has tried to publish, or is about to.
 #[derive(Clone, Debug)]
@@ -39,6 +39,12 @@ pub struct Scene {
     pub registry: RegistryClient,
     /// The `ridgeline` program.
     pub binary: PathBuf,
+    /// The one that launchers run.
+    pub launcher: PathBuf,
+    /// How long a command may run.
+    pub patience: Duration,
+    /// How long a witness or an impostor waits for a node.
+    pub ask_patience: Duration,
     /// The run's own folder.
     pub dir: PathBuf,
     /// The lab switches that every process of the run gets.
@@ -51,7 +57,19 @@ impl Scene {
         let operator = Identity::operator(config.root_key()?);
         let registry = RegistryClient::new(operator, config.registries()?.to_vec());
         let (recorder, ledger) = (Recorder::start(), Mutex::default());
-        Ok(Self { recorder, config, registry, binary, dir, planted, ledger })
+        let (launcher, patience, ask_patience) = (binary.clone(), COMMAND_PATIENCE, ASK_PATIENCE);
+        Ok(Self {
+            recorder,
+            config,
+            registry,
+            binary,
+            launcher,
+            patience,
+            ask_patience,
+            dir,
+            planted,
+            ledger,
+        })
     }
 
     /// Lets players ask for `title`, whether or not it exists yet.
@@ -98,6 +116,11 @@ impl Scene {
     /// The binding of a name under one key, and that key's public half.
     pub fn binding(&self, name: NameId, key: KeyId) -> Option<(Binding, PublicKey)> {
         self.ledger.lock().bindings.get(&(name, key)).cloned()
+    }
+
+    /// Records whether something that had to hold did.
+    pub fn require(&self, promise: Promise, goal: &str, met: bool) {
+        self.recorder.note(What::Demand { promise, goal: goal.to_owned(), met });
     }
 
     /// Repeats `attempt` until it succeeds, and records whether that was within `patience`.

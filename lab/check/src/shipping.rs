@@ -20,7 +20,7 @@ use crate::clients::load::Load;
 use crate::game::{Game, VERSION};
 use crate::history::Ending;
 use crate::judge::Promise;
-use crate::limits::{COMMAND_PATIENCE, PUBLISHER_PAUSE, RECOVERY_PATIENCE, RETRY, WRITE_PATIENCE};
+use crate::limits::{PUBLISHER_PAUSE, RECOVERY_PATIENCE, RETRY, WRITE_PATIENCE};
 
 /// The first two keep to honest edges, so their refusals count.
 const LAUNCHERS: [(Option<&str>, &str); 4] =
@@ -70,7 +70,7 @@ impl Shipping {
         let (first, source) = shipping.build(0)?;
         let goal = (Promise::Progress, "a release can be shipped".to_owned());
         let ship = || async {
-            shipping.ship(&first, &source, None, sleep(COMMAND_PATIENCE)).await
+            shipping.ship(&first, &source, None, sleep(load.scene.patience)).await
                 && load.studio.move_channel(&shipping.channel, &first).await
         };
         load.scene.demand(goal, WRITE_PATIENCE, ship).await;
@@ -96,17 +96,18 @@ impl Shipping {
         while !self.load.stop.is_cancelled() {
             let (release, source) = self.build(0)?;
             let base = self.in_state(State::Live).pop().filter(|_| random.u8(..4) > 0);
-            let (base, patience) = (base.map(|it| it.name), draw_patience(&mut random));
+            let (base, patience) =
+                (base.map(|it| it.name), draw_patience(self.load.scene.patience, &mut random));
             if self.ship(&release, &source, base.as_ref(), sleep(patience)).await {
                 self.load.studio.move_channel(&self.channel, &release).await;
             } else if random.bool() {
-                self.ship(&release, &source, None, sleep(COMMAND_PATIENCE)).await;
+                self.ship(&release, &source, None, sleep(self.load.scene.patience)).await;
             }
             let live = self.in_state(State::Live);
             let Some(old) = random.choice(&live) else { continue };
             match random.u8(..4) {
                 0 => _ = self.load.studio.move_channel(&self.channel, &old.name).await,
-                1 => _ = self.launchers[0].get(&release, COMMAND_PATIENCE).await,
+                1 => _ = self.launchers[0].get(&release, self.load.scene.patience).await,
                 _ => self.retire(&old.name).await,
             }
             sleep(PUBLISHER_PAUSE).await;
@@ -121,16 +122,19 @@ impl Shipping {
         let is_begun = || self.load.scene.learn_binding(&early);
         while !self.load.stop.is_cancelled() && is_begun().await.is_none() {
             let first_commit = async { while is_begun().await.is_none() {} };
-            self.ship(&release, &source, None, timeout(COMMAND_PATIENCE, first_commit)).await;
+            self.ship(&release, &source, None, timeout(self.load.scene.patience, first_commit))
+                .await;
             sleep(RETRY).await;
         }
-        self.launchers[0].get(&release, COMMAND_PATIENCE).await;
+        self.launchers[0].get(&release, self.load.scene.patience).await;
         Ok(())
     }
 
     async fn follow(&self, launcher: &Launcher, mut random: Rng) {
         while !self.load.stop.is_cancelled() {
-            launcher.update(&self.channel, draw_patience(&mut random)).await;
+            launcher
+                .update(&self.channel, draw_patience(self.load.scene.patience, &mut random))
+                .await;
             sleep(PUBLISHER_PAUSE * 2).await;
         }
     }
@@ -224,7 +228,7 @@ impl Shipping {
         };
         self.set_state(release, state);
         if state == State::Retired {
-            self.launchers[0].get(release, COMMAND_PATIENCE).await;
+            self.launchers[0].get(release, self.load.scene.patience).await;
         }
     }
 
@@ -242,6 +246,6 @@ impl Shipping {
 }
 
 /// A third of the commands are killed at about the time that they take.
-fn draw_patience(random: &mut Rng) -> Duration {
-    if random.u8(..3) == 0 { Duration::from_millis(random.u64(5..250)) } else { COMMAND_PATIENCE }
+fn draw_patience(full: Duration, random: &mut Rng) -> Duration {
+    if random.u8(..3) == 0 { Duration::from_millis(random.u64(5..250)) } else { full }
 }

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use ridgeline_sim::Tally;
 use serde::Serialize;
 
+use crate::aims::Aim;
 use crate::faults::Scenario;
 use crate::history::{self, Event, Failure, What};
 use crate::judge::{Promise, Violation, judge};
@@ -19,6 +20,8 @@ pub struct Run {
     pub seed: u64,
     /// Its revocation scenario, on a local cluster.
     pub scenario: Option<Scenario>,
+    /// What it was aimed at.
+    pub aim: Option<Aim>,
     /// Where its history and logs are, unless they were removed.
     pub dir: PathBuf,
     /// Operations by kind and outcome.
@@ -87,9 +90,10 @@ impl Run {
             What::Scan { .. } => "ok",
             What::Fault { kind, .. } => return self.faults.add(kind, 1),
             What::Lied { answers, .. } => return self.lies += answers,
-            What::Mended { .. } | What::Absent { .. } | What::Healed | What::Demand { .. } => {
-                return;
+            What::Demand { promise, .. } => {
+                return self.operations.add(&format!("demand {promise:?}"), 1);
             }
+            What::Mended { .. } | What::Absent { .. } | What::Healed => return,
         };
         let kind: &str = (&event.what).into();
         self.operations.add(&format!("{kind} {outcome}"), 1);
@@ -100,7 +104,8 @@ impl fmt::Display for Run {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let scenario = self.scenario.map(|scenario| format!(" ({scenario})")).unwrap_or_default();
         let (operations, faults) = (self.operations.total(), self.faults.total());
-        write!(f, "seed {}{scenario}: {operations} operations, {faults} faults: ", self.seed)?;
+        let aim = self.aim.map(|aim| format!(", {aim}")).unwrap_or_default();
+        write!(f, "seed {}{aim}{scenario}: {operations} operations, {faults} faults: ", self.seed)?;
         if self.passed() {
             return write!(f, "passed");
         }

@@ -29,7 +29,8 @@ pub fn log(scene: &Scene) -> PathBuf {
 pub async fn run(scene: &Scene, config: &Path, arguments: &[&str], doom: impl Future) -> Exit {
     let attempt = async {
         let log = File::options().create(true).append(true).open(log(scene))?;
-        let mut command = Command::new(&scene.binary);
+        let is_launcher = matches!(arguments, ["update" | "get", ..]);
+        let mut command = Command::new(if is_launcher { &scene.launcher } else { &scene.binary });
         command.arg("--json").arg("--config").arg(config).args(arguments);
         command.env("RIDGELINE_LAB", &scene.planted).kill_on_drop(true);
         let mut child = command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log).spawn()?;

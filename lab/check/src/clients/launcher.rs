@@ -55,6 +55,25 @@ impl Launcher {
         ending
     }
 
+    /// Updates, or only preloads, with no record. Returns the release that it got.
+    pub async fn update_off_the_record(&self, channel: &str, preloads: bool) -> Option<String> {
+        let path = self.folder.to_string_lossy();
+        let mut arguments = vec!["update", channel, &path];
+        arguments.extend(preloads.then_some("--download-only"));
+        match self.run(&arguments, self.scene.patience).await {
+            Exit::Done(json) => json["release"].as_str().map(str::to_owned),
+            _ => None,
+        }
+    }
+
+    async fn run(&self, arguments: &[&str], patience: Duration) -> Exit {
+        let timeout = READ_PATIENCE.as_secs().to_string();
+        let mut arguments = [arguments, &["--timeout", &timeout, "--via", self.via]].concat();
+        arguments.extend(self.edge.iter().flat_map(|edge| ["--edge", edge]));
+        arguments.extend(self.secret.iter().flat_map(|secret| ["--secret", secret]));
+        command::run(&self.scene, self.scene.config.path(), &arguments, sleep(patience)).await
+    }
+
     async fn install(
         &self,
         asked: &Name,
@@ -62,18 +81,13 @@ impl Launcher {
         folder: &Path,
         patience: Duration,
     ) -> Ending {
-        let (path, timeout) = (folder.to_string_lossy(), READ_PATIENCE.as_secs().to_string());
-        let mut arguments = match is_update {
+        let path = folder.to_string_lossy();
+        let arguments = match is_update {
             true => vec!["update", asked.as_str(), &path],
             false => vec!["get", asked.as_str(), "--output", &path],
         };
-        arguments.extend(["--timeout", &timeout, "--via", self.via]);
-        arguments.extend(self.edge.iter().flat_map(|edge| ["--edge", edge]));
-        arguments.extend(self.secret.iter().flat_map(|secret| ["--secret", secret]));
-
         let (before, start) = (block_in_place(|| fingerprint(folder)), self.scene.recorder.now());
-        let config = self.scene.config.path();
-        let exit = command::run(&self.scene, config, &arguments, sleep(patience)).await;
+        let exit = self.run(&arguments, patience).await;
         let bytes_downloaded =
             if let Exit::Done(json) = &exit { json["bytes_downloaded"].as_u64() } else { None };
         let ending = ending(exit);

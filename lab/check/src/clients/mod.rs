@@ -1,6 +1,6 @@
 //! The clients of a run. Each records what it sent and what it got.
 
-mod command;
+pub mod command;
 pub mod launcher;
 pub mod load;
 pub mod player;

@@ -79,18 +79,28 @@ impl Reader {
 
     /// Whether the download ended well. `range` is an offset and a length.
     pub async fn read(&self, name: &Name, range: Option<(u64, u64)>, pace: Pace) -> bool {
-        let recorder = &self.scene.recorder;
-        let (start, hasher) = (recorder.now(), blake3::Hasher::new());
+        let (start, read) = (self.scene.recorder.now(), self.download(name, range, pace).await);
+        let succeeded = read.ending.is_ok();
+        self.scene.recorder.record(start, What::Read(read));
+        succeeded
+    }
+
+    /// The same for a whole file that the judge knows nothing of.
+    pub async fn fetch_off_the_record(&self, name: &Name) -> bool {
+        self.download(name, None, Pace::Full).await.ending.is_ok()
+    }
+
+    async fn download(&self, name: &Name, range: Option<(u64, u64)>, pace: Pace) -> Read {
+        let (recorder, hasher) = (&self.scene.recorder, blake3::Hasher::new());
         let mut sink = Sink { recorder, pace, hasher, flow: Vec::new(), meter: None };
         let ending = match &self.via {
             Via::Http(edge) => read_http(*edge, name, range, &mut sink).await,
             Via::Library(client) => read_library(client, name, range, &mut sink).await,
         };
         sink.mark();
-        let (name, player, succeeded) = (name.clone(), self.player.clone(), ending.is_ok());
+        let (name, player) = (name.clone(), self.player.clone());
         let (digest, flow) = (Hash(sink.hasher.finalize().into()), sink.flow);
-        recorder.record(start, What::Read(Read { name, player, range, digest, flow, ending }));
-        succeeded
+        Read { name, player, range, digest, flow, ending }
     }
 
     /// Whether the channel was found.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use ridgeline_config::KeyFolder;
 use ridgeline_proof::{KeyId, Label, Name};
 use serde_json::Value;
@@ -17,7 +17,7 @@ use crate::content::Content;
 use crate::game::fingerprint;
 use crate::history::{Micros, What};
 use crate::judge::Promise;
-use crate::limits::{COMMAND_PATIENCE, RETRY, WRITE_PATIENCE};
+use crate::limits::{RETRY, WRITE_PATIENCE};
 use crate::scene::{Scene, Title};
 
 #[derive(Clone)]
@@ -41,7 +41,7 @@ impl Publisher {
             key: KeyId([0; 16]),
             config,
             is_thief: false,
-            patience: COMMAND_PATIENCE,
+            patience: scene.patience,
         };
         blank.with_new_key("publisher").await
     }
@@ -71,13 +71,19 @@ impl Publisher {
 
     /// Someone who has copied the key, and none of the owner's records.
     pub fn thief(&self) -> Result<Self> {
-        let (mut config, folder) = (self.scene.config.clone(), self.scene.dir.join("thief"));
+        let mut config = self.scene.config.clone();
+        let folder = self.scene.dir.join(format!("thief-{}", self.key));
         let stolen = config.key_folder()?.newest(&self.name)?;
         KeyFolder::new(folder.join("keys")).save(&self.name, &stolen)?;
         (config.keys, config.root_key) = (Some("keys".into()), None);
         let path = folder.join("ridgeline.toml");
         config.save(&path, "A thief's settings.")?;
         Ok(Self { config: path, is_thief: true, ..self.clone() })
+    }
+
+    /// The same publisher, whose `revoke` ends this key.
+    pub fn with_key(&self, key: KeyId) -> Self {
+        Self { key, ..self.clone() }
     }
 
     pub fn name_for(&self, path: &str) -> Name {
@@ -101,7 +107,7 @@ impl Publisher {
         acked
     }
 
-    fn record_publish(&self, start: Micros, title: &Title, acked: bool) {
+    pub fn record_publish(&self, start: Micros, title: &Title, acked: bool) {
         let (Title { name, content }, key, by_thief) = (title.clone(), self.key, self.is_thief);
         self.scene.recorder.record(start, What::Publish { name, content, key, by_thief, acked });
         if acked && !by_thief {
@@ -161,7 +167,7 @@ impl Publisher {
                 .and_then(|()| fs::write(file, content.bytes()))
                 .ok()?;
         }
-        self.run(&["publish", &source, top.as_str()]).await
+        self.run(&["publish", &source, top.as_str(), "--public"]).await
     }
 
     /// Publishes `folder` as `release`, unless `doom` comes first and kills the command.
@@ -225,9 +231,35 @@ impl Publisher {
         acked
     }
 
+    /// Runs a command once, off the record.
+    pub async fn attempt(&self, arguments: &[&str]) -> Exit {
+        self.command(arguments, sleep(self.patience)).await
+    }
+
+    /// Repeats it for as long as it times out.
+    pub async fn settle(&self, arguments: &[&str]) -> Exit {
+        let deadline = Instant::now() + WRITE_PATIENCE;
+        loop {
+            match self.attempt(arguments).await {
+                Exit::Killed | Exit::Failed(Some(5), _) if Instant::now() < deadline => {}
+                exit => return exit,
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    /// The same for a command that must succeed in the end.
+    pub async fn insist(&self, arguments: &[&str]) -> Result<Value> {
+        match self.settle(arguments).await {
+            Exit::Done(json) => Ok(json),
+            Exit::Failed(code, why) => bail!("{arguments:?} exits {code:?}: {why}"),
+            Exit::Killed => bail!("{arguments:?} never ends"),
+        }
+    }
+
     /// The command's JSON, if it exits with 0 in time.
     async fn run(&self, arguments: &[&str]) -> Option<Value> {
-        match self.command(arguments, sleep(self.patience)).await {
+        match self.attempt(arguments).await {
             Exit::Done(json) => Some(json),
             _ => None,
         }

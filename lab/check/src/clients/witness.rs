@@ -25,7 +25,7 @@ pub struct Witness {
 impl Witness {
     /// Asks as a player does.
     pub async fn of_edge(scene: &Arc<Scene>, edge: &Edge) -> Result<Arc<Self>> {
-        let line = Line::new(edge.udp, None);
+        let line = Line::new(edge.udp, None, scene.ask_patience);
         Ok(Arc::new(Self { scene: scene.clone(), node: edge.id.clone(), role: Role::Edge, line }))
     }
 
@@ -43,7 +43,7 @@ impl Witness {
         let credential = Credential::Node(scene.config.root_key()?.sign(&child));
         let identity = Identity::new(scene.config.anchor, secret, credential)?;
         let udp = node.addresses.udp.context("a registry has no data port")?;
-        let line = Line::new(udp, Some((identity, node.clone())));
+        let line = Line::new(udp, Some((identity, node.clone())), scene.ask_patience);
         Ok(Arc::new(Self { scene: scene.clone(), node: node.id.clone(), role: node.role, line }))
     }
 

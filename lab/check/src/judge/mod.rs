@@ -39,6 +39,12 @@ pub enum Promise {
     Retire,
     /// No node stores a secret build's content in the clear.
     Secrets,
+    /// A channel moves only from where its mover saw it.
+    Channels,
+    /// What a thief did can be undone, and the studio loses nothing by it.
+    Recovery,
+    /// No command fails while nodes are upgraded one at a time.
+    Upgrades,
     /// A healed cluster works.
     Progress,
 }

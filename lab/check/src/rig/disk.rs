@@ -14,11 +14,13 @@ use crate::content::{FORGED, STAMP};
 /// Flips per file that holds content. Few enough that only a read or a scrub can notice.
 const FLIPS: usize = 8;
 
-/// Leaves no trace of the folder's content.
+/// Leaves no trace of the folder's content. The folder stays, since it may be a mount point.
 pub fn wipe(folder: &Path) -> io::Result<()> {
     fs::create_dir_all(folder)?;
-    fs::remove_dir_all(folder)?;
-    fs::create_dir(folder)
+    fs::read_dir(folder)?.try_for_each(|entry| {
+        let path = entry?.path();
+        if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }
+    })
 }
 
 /// Makes `to` a copy of `from`.

@@ -28,12 +28,7 @@ pub async fn forget_an_acknowledgement(
     key: KeyId,
     wipe: impl AsyncFnOnce(&str) -> Result<()>,
 ) -> Result<bool> {
-    let mut replicas: Vec<_> = nodes.iter().filter(|node| node.role == Role::Registry).collect();
-    let has_leader = persist(Instant::now() + RECOVERY_PATIENCE, || {
-        replicas.sort_by_cached_key(|replica| !leads(replica));
-        std::future::ready(leads(replicas[0]) && replicas.iter().all(|it| is_healthy(it)))
-    });
-    ensure!(has_leader.await, "the registry is not healthy");
+    let replicas = leader_first(nodes).await?;
     let ids: Vec<_> = replicas.iter().map(|replica| replica.id.as_str()).collect();
     let [leader, forgetful, late, c, d] = ids[..].try_into().context("it takes five replicas")?;
     let (root, address) = (config.root_key()?, replicas[0].publish.context("no publish port")?);
@@ -79,11 +74,22 @@ pub async fn forget_an_acknowledgement(
     Ok(!tables.is_revoked(key))
 }
 
-fn leads(replica: &ClusterNode) -> bool {
+/// The replicas, once all are healthy and one leads.
+pub(super) async fn leader_first(nodes: &[ClusterNode]) -> Result<Vec<&ClusterNode>> {
+    let mut replicas: Vec<_> = nodes.iter().filter(|node| node.role == Role::Registry).collect();
+    let has_leader = persist(Instant::now() + RECOVERY_PATIENCE, || {
+        replicas.sort_by_cached_key(|replica| !leads(replica));
+        std::future::ready(leads(replicas[0]) && replicas.iter().all(|it| is_healthy(it)))
+    });
+    ensure!(has_leader.await, "the registry is not healthy");
+    Ok(replicas)
+}
+
+pub fn leads(replica: &ClusterNode) -> bool {
     let page = block_in_place(|| probe::metrics(replica.admin));
     page.is_ok_and(|page| page.sum("registry_leader") == 1.0)
 }
 
-pub(super) fn is_healthy(node: &ClusterNode) -> bool {
+pub fn is_healthy(node: &ClusterNode) -> bool {
     block_in_place(|| probe::health(node.admin)) == Health::Healthy
 }

@@ -46,6 +46,8 @@ pub enum Lie {
     NeverFinish,
     /// Follows each run with the start of a long data frame for the ask that will come next.
     AnswerEarly,
+    /// Gives a local bulletin to one who asks for a full one.
+    LocalForFull,
 }
 
 /// See the module's description.
@@ -136,6 +138,9 @@ impl Impostor {
         self.lies_told.fetch_add(lie.is_some().into(), Ordering::Relaxed);
         Some(match (lie, ask) {
             (Some(Lie::Stall), _) => return None,
+            (Some(Lie::LocalForFull), Ask::Bulletin { nonce }) => {
+                self.truth(Ask::LocalBulletin { nonce }).await
+            }
             (Some(Lie::Deny), _) => Err(Refusal::NotFound),
             (Some(Lie::SwapSegments), Ask::Run { name, span }) => {
                 let (first, count) = (span.indexes().start, span.indexes().len() as u32);

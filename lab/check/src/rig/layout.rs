@@ -1,8 +1,8 @@
 //! The rig's nodes and their settings.
 
-use ridgeline_proof::Role;
+use std::time::Duration;
 
-use crate::limits::HOLD;
+use ridgeline_proof::Role;
 
 /// The edge whose data port is an impostor's.
 pub const DISHONEST_EDGE: &str = "edge-2";
@@ -14,8 +14,8 @@ pub const DISHONEST: [&str; 3] = ["origin-2", "core-1", DISHONEST_EDGE];
 pub const SMALL_CACHES: &str = "relay = { memory_mib = 16, disk_mib = 256 }";
 
 /// Origins collect and scrub within a run, and not days later.
-pub fn hasty_origins() -> String {
-    let hold = format!("hold_seconds = {}", HOLD.as_secs());
+pub fn hasty_origins(hold: Duration) -> String {
+    let hold = format!("hold_seconds = {}", hold.as_secs());
     format!("origin = {{ abandon_after_seconds = 2, {hold}, scrub_interval_seconds = 5 }}")
 }
 

@@ -8,6 +8,7 @@ mod gate;
 pub mod impostor;
 mod layout;
 mod network;
+mod small_disk;
 mod stories;
 
 use std::collections::HashMap;
@@ -24,17 +25,20 @@ use tokio::process::{Child, Command};
 use tokio::sync::Mutex;
 use tokio::task::{JoinSet, block_in_place};
 
-pub use self::forgetting::forget_an_acknowledgement;
+pub use self::disk::wipe;
+pub use self::forgetting::{forget_an_acknowledgement, is_healthy, leads};
 pub use self::gate::Cut;
 use self::impostor::Impostor;
 pub use self::layout::{DISHONEST, DISHONEST_EDGE, Shape};
-pub use self::network::{Network, Parted, USERS};
-use crate::Options;
+pub use self::network::{NEAR_PORTS, Network, Parted, USERS};
+use self::small_disk::SmallDisk;
 use crate::clients::witness::Witness;
 use crate::faults::{Fault, Step, Ways};
 use crate::history::{Micros, What};
 use crate::judge::Promise;
+use crate::limits::{FAR_ASK_PATIENCE, FAR_COMMAND_PATIENCE, HOLD};
 use crate::scene::Scene;
+use crate::{Aim, Options};
 
 /// The time that a process gets to freeze before its disk is copied.
 const FREEZE: Duration = Duration::from_millis(50);
@@ -47,12 +51,15 @@ pub struct Rig {
     impostors: HashMap<Label, Arc<Impostor>>,
     machines: Mutex<Machines>,
     network: Network,
+    small_disks: HashMap<&'static str, SmallDisk>,
     _serving: JoinSet<()>,
 }
 
 struct Machines {
     cluster: Cluster,
     absent_since: HashMap<Label, Micros>,
+    /// Those that have a reason to end by themselves.
+    may_end: Vec<Label>,
     random: fastrand::Rng,
 }
 
@@ -68,13 +75,22 @@ impl Rig {
         (plan.registries, plan.origins) = (shape.count(Role::Registry), shape.count(Role::Origin));
         (plan.cores, plan.edges) = (shape.count(Role::Core), shape.count(Role::Edge));
         (plan.regions, plan.loss_percent) = (shape.regions, options.loss);
-        let (network, operator) = Network::lay_with(&plan, &DISHONEST)?;
+        let (network, operator) = Network::lay_with(&plan, &DISHONEST, options.is_far)?;
         let (config, planted) = (operator.config().clone(), options.planted());
-        let scene = Arc::new(Scene::new(config, options.binary.clone(), dir.to_owned(), planted)?);
+        let mut scene = Scene::new(config, options.binary.clone(), dir.to_owned(), planted)?;
+        scene.launcher = options.launcher.clone().unwrap_or(scene.launcher);
+        if options.is_far {
+            (scene.patience, scene.ask_patience) = (FAR_COMMAND_PATIENCE, FAR_ASK_PATIENCE);
+        }
+        let (scene, aim) = (Arc::new(scene), options.aim(seed));
+        let mount = |&id| Ok((id, SmallDisk::mount(plan.dir.join("data").join(id))?));
+        let small_disks =
+            aim.iter().flat_map(|it| it.small_disks()).map(mount).collect::<Result<_>>()?;
         plan.tweaks.push(Tweak::env("", "RIDGELINE_LAB", &scene.planted));
         plan.tweaks
             .extend(["core", "edge"].map(|role| Tweak::settings(role, layout::SMALL_CACHES)));
-        plan.tweaks.push(Tweak::settings("origin", &layout::hasty_origins()));
+        plan.tweaks
+            .push(Tweak::settings("origin", &layout::hasty_origins(aim.map_or(HOLD, Aim::hold))));
 
         let mut serving = JoinSet::new();
         let (mut witnesses, mut impostors) = (Vec::new(), HashMap::new());
@@ -96,8 +112,22 @@ impl Rig {
         }
         let cluster = block_in_place(|| Cluster::start(plan))?;
         let (nodes, random) = (cluster.nodes().to_vec(), fastrand::Rng::with_seed(seed));
-        let machines = Mutex::new(Machines { cluster, absent_since: HashMap::new(), random });
-        Ok(Self { scene, nodes, witnesses, impostors, machines, network, _serving: serving })
+        let machines = Mutex::new(Machines {
+            cluster,
+            absent_since: HashMap::new(),
+            may_end: Vec::new(),
+            random,
+        });
+        Ok(Self {
+            scene,
+            nodes,
+            witnesses,
+            impostors,
+            machines,
+            network,
+            small_disks,
+            _serving: serving,
+        })
     }
 
     pub async fn perform(&self, steps: &[Step]) -> Result<()> {
@@ -238,7 +268,7 @@ impl Rig {
         let attack = |(kind, rate): (&str, u32)| {
             let mut command = Command::new(&self.scene.binary);
             command.arg("--config").arg(self.scene.config.path());
-            command.args(["lab", "attack", kind, "--target", "edge-0", "--seconds", "120"]);
+            command.args(["lab", "attack", kind, "--target", "edge-0", "--seconds", "600"]);
             command.args(["--rate", &rate.to_string()]).stdout(Stdio::null()).kill_on_drop(true);
             self.scene.recorder.note(What::Fault { kind: "flood".into(), node: "edge-0".parse()? });
             Ok(command.spawn()?)
@@ -262,7 +292,7 @@ impl Rig {
     fn note_deaths(&self, machines: &mut Machines) {
         for (id, why) in machines.cluster.reap() {
             let goal = format!("{id} runs until it is killed: {why}");
-            self.scene.recorder.note(What::Demand { promise: Promise::Progress, goal, met: false });
+            self.scene.require(Promise::Progress, &goal, machines.may_end.contains(&id));
         }
     }
 }

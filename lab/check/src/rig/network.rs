@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
+use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result};
 use ridgeline_config::file::{self, Access};
@@ -22,6 +23,13 @@ const FIRST_PORT: u16 = 6200;
 /// From an advertised port to the one behind it.
 const BEHIND: u16 = 100;
 
+/// The ports behind gates and impostors. A network with distances must put none before them, or a
+/// link would cross it twice.
+pub const NEAR_PORTS: RangeInclusive<u16> = FIRST_PORT + BEHIND / 2..=FIRST_PORT + 2 * BEHIND;
+
+/// Where users call from in such a network.
+const FAR_USERS: [u8; 4] = [198, 18, 0, 254];
+
 /// Gives each node a loopback address of its own, and a gate in front of its ports. The member
 /// table advertises the gates, and each node's own credential names the ports behind them.
 pub struct Network {
@@ -36,10 +44,14 @@ pub struct Network {
 impl Network {
     /// Issues the nodes of `plan` in its folder, where a cluster can then be started.
     pub fn lay(plan: &Plan) -> Result<Self> {
-        Self::lay_with(plan, &[]).map(|(network, _)| network)
+        Self::lay_with(plan, &[], false).map(|(network, _)| network)
     }
 
-    pub(super) fn lay_with(plan: &Plan, fronted: &'static [&str]) -> Result<(Self, Operator)> {
+    pub(super) fn lay_with(
+        plan: &Plan,
+        fronted: &'static [&str],
+        is_far: bool,
+    ) -> Result<(Self, Operator)> {
         let ([b, c], subnet) = claim_subnet()?;
         let counts = [
             (Role::Registry, plan.registries),
@@ -49,23 +61,26 @@ impl Network {
         ];
         let nodes = counts.into_iter().flat_map(|(role, count)| (0..count).map(move |n| (role, n)));
         let spec = |((role, number), host)| {
+            let region = number % plan.regions;
+            let address = if is_far { [198, 18, region as u8, host] } else { [127, b, c, host] };
             Ok(NodeSpec {
                 id: format!("{role}-{number}").parse()?,
                 role,
-                region: format!("region-{}", number % plan.regions).parse()?,
-                host: IpAddr::from([127, b, c, host]).into(),
+                region: format!("region-{region}").parse()?,
+                host: IpAddr::from(address).into(),
                 outgoing: Vec::new(),
                 ports: Default::default(),
                 port: FIRST_PORT,
                 group: None,
                 https: false,
-                admin_host: None,
+                admin_host: is_far.then(|| IpAddr::from([127, b, c, host])),
             })
         };
         let specs = nodes.zip(1..).map(spec).collect::<Result<Vec<_>>>()?;
         let operator = Operator::create(&plan.dir, &specs, &plan.dir.join("data"))?;
         let hosts = specs.iter().map(|spec| (spec.id.to_string(), spec.host.first));
-        let hosts = hosts.chain([(USERS.to_owned(), Ipv4Addr::LOCALHOST.into())]).collect();
+        let users = if is_far { FAR_USERS.into() } else { Ipv4Addr::LOCALHOST.into() };
+        let hosts = hosts.chain([(USERS.to_owned(), users)]).collect();
         let mut gates = tokio::runtime::Builder::new_multi_thread();
         let gates = Some(gates.worker_threads(1).enable_io().build()?);
         let network =

@@ -1,6 +1,6 @@
 //! Faults whose steps depend on what the nodes report.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use ridgeline_proof::{Label, Role};
@@ -8,16 +8,44 @@ use tokio::task::block_in_place;
 use tokio::time::sleep;
 
 use super::Rig;
-use super::forgetting::{forget_an_acknowledgement, is_healthy};
+use super::forgetting::{forget_an_acknowledgement, is_healthy, leader_first};
 use crate::clients::publisher::Publisher;
 use crate::content::STAMP;
 use crate::faults::Fault;
 use crate::history::What;
 use crate::judge::Promise;
-use crate::limits::{HEALTH_POLL, WRITE_PATIENCE};
+use crate::limits::{HEALTH_POLL, RETRY, WRITE_PATIENCE};
 use crate::scene::Title;
 
 impl Rig {
+    /// The replicas' ids, the leader's first.
+    pub async fn replicas(&self) -> Result<Vec<Label>> {
+        Ok(leader_first(&self.nodes).await?.iter().map(|node| node.id.clone()).collect())
+    }
+
+    /// Keeps a small disk full for `span`, whatever its node deletes. A replica may end on that, as
+    /// the manual says, and is started again.
+    pub async fn fill_disk(&self, id: &str, span: Duration) -> Result<()> {
+        let (disk, node, end) =
+            (&self.small_disks[id], id.parse::<Label>()?, Instant::now() + span);
+        let is_replica = self.node(&node)?.role == Role::Registry;
+        self.machines.lock().await.may_end.extend(is_replica.then(|| node.clone()));
+        let mut was_full = false;
+        while Instant::now() < end {
+            was_full |= block_in_place(|| disk.fill()).is_ok();
+            sleep(3 * RETRY).await;
+        }
+        anyhow::ensure!(was_full, "the disk of {id} could not be filled");
+        self.scene.recorder.note(What::Fault { kind: "full-disk".into(), node });
+        block_in_place(|| disk.make_room())?;
+        if is_replica {
+            let mut machines = self.machines.lock().await;
+            block_in_place(|| machines.cluster.restart(id))?;
+            machines.may_end.clear();
+        }
+        Ok(())
+    }
+
     /// Empties each disk in turn, the moment that the node before says that it lacks nothing.
     pub(super) async fn replace_disks(&self, nodes: &[Label]) -> Result<()> {
         self.wait_until_whole(nodes).await?;

@@ -18,8 +18,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-/// How long an ask, or a connection, is waited for.
-const PATIENCE: Duration = Duration::from_millis(750);
+use crate::limits::ASK_PATIENCE;
 
 /// An answer, or the start of one.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -41,6 +40,8 @@ pub struct Line {
     node: SocketAddr,
     /// A child relay and its parent's record. Without them, it asks as a player.
     child: Option<(Identity, Member)>,
+    /// How long an ask is waited for.
+    patience: Duration,
     open: Mutex<Option<Open>>,
 }
 
@@ -51,8 +52,8 @@ struct Open {
 
 impl Line {
     /// A line that connects when it is first used, and again after each failure.
-    pub fn new(node: SocketAddr, child: Option<(Identity, Member)>) -> Self {
-        Self { node, child, open: Mutex::default() }
+    pub fn new(node: SocketAddr, child: Option<(Identity, Member)>, patience: Duration) -> Self {
+        Self { node, child, patience, open: Mutex::default() }
     }
 
     /// All that the node sent, and whether that is its whole answer. Silence is
@@ -64,7 +65,7 @@ impl Line {
             open.take_if(|open| open.asks.is_closed());
             _ = open.get_or_insert_with(|| self.connect()).asks.send((ask, (answer.clone(), done)));
         }
-        let ending = timeout(PATIENCE, ending).await.ok().and_then(Result::ok);
+        let ending = timeout(self.patience, ending).await.ok().and_then(Result::ok);
         (std::mem::take(&mut *answer.lock()), ending.unwrap_or(Err(Refusal::Unavailable)))
     }
 
@@ -82,10 +83,10 @@ async fn converse(
 ) -> io::Result<()> {
     let (mut stream, credential) = match &child {
         Some((child, parent)) => (
-            timeout(PATIENCE, ridgeline_control::connect(child, node)).await??,
+            timeout(ASK_PATIENCE, ridgeline_control::connect(child, node)).await??,
             ridgeline_relay::credential(child, parent),
         ),
-        None => (timeout(PATIENCE, TcpStream::connect(node)).await??, Bytes::new()),
+        None => (timeout(ASK_PATIENCE, TcpStream::connect(node)).await??, Bytes::new()),
     };
     stream.set_nodelay(true)?;
     let (mut input, mut output) = (BytesMut::new(), Vec::new());
