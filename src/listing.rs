@@ -39,3 +39,10 @@ pub fn is_internal(release: &Name, name: &Name) -> bool {
 pub fn actor(act: Act) -> String {
     act.key.map_or("the root key".to_owned(), |key| format!("key {key}"))
 }
+
+/// Reads a UTC time, or a span before now such as `36h`.
+pub fn parse_time(text: &str) -> Option<SystemTime> {
+    let ago = humantime::parse_duration(text).ok();
+    let ago = ago.map(|span| SystemTime::now().checked_sub(span).unwrap_or(SystemTime::UNIX_EPOCH));
+    ago.or_else(|| humantime::parse_rfc3339_weak(text).ok())
+}

@@ -29,6 +29,7 @@ mod undo;
 #[cfg(unix)]
 mod up;
 mod update;
+mod usage;
 mod verify;
 mod watch;
 
@@ -71,6 +72,8 @@ pub enum Command {
     Node(node::Args),
     /// Show the health of every node
     Status(status::Args),
+    /// Show the bytes and downloads that edges have served, by publisher and release
+    Usage(usage::Args),
     /// Serve a live page of the overlay
     Watch(watch::Args),
     /// Create an overlay on real hosts, and add, drain or expel its nodes
@@ -107,6 +110,7 @@ impl Command {
             #[cfg(unix)]
             Self::Node(args) => node::run(args, context),
             Self::Status(args) => status::run(args, context),
+            Self::Usage(args) => usage::run(args, context),
             Self::Watch(args) => watch::run(args, context),
             Self::Overlay(args) => overlay::run(args, context),
             Self::Completions(args) => completions::run(args, context),

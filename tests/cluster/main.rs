@@ -22,4 +22,5 @@ mod relay;
 mod relay_disks;
 mod releases;
 mod undo;
+mod usage;
 mod watching;

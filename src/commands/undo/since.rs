@@ -33,10 +33,7 @@ impl Since {
         if let Ok(entry) = text.parse() {
             return Ok(Self::Entry(entry));
         }
-        let ago = humantime::parse_duration(text).ok();
-        let ago = ago.map(|it| SystemTime::now().checked_sub(it).unwrap_or(SystemTime::UNIX_EPOCH));
-        let time = ago.or_else(|| humantime::parse_rfc3339_weak(text).ok());
-        let time = time.ok_or(
+        let time = crate::listing::parse_time(text).ok_or(
             "expected a time such as 2027-01-05T03:00:00Z, a span such as 36h, or an entry number",
         )?;
         Ok(Self::UnixSeconds(

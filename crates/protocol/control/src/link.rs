@@ -44,15 +44,20 @@ pub enum Purpose {
     Proxy,
     /// Like `Rounds`, and the bulletins may be local. To a peer of level 0 it is `Rounds`.
     LocalRounds,
+    /// Reports of what edges have served. A peer of level 0 closes it.
+    Served,
 }
 
 impl Purpose {
     fn request_bytes_max(self) -> usize {
         match self {
             Self::Rounds | Self::LocalRounds | Self::Catalogue => SHORT_FRAME_BYTES_MAX,
-            Self::Registry | Self::Upload | Self::Repair | Self::Detour | Self::Proxy => {
-                REQUEST_FRAME_BYTES_MAX
-            }
+            Self::Registry
+            | Self::Upload
+            | Self::Repair
+            | Self::Detour
+            | Self::Proxy
+            | Self::Served => REQUEST_FRAME_BYTES_MAX,
             Self::Raft => FRAME_BYTES_MAX,
         }
     }

@@ -18,7 +18,7 @@ pub use client::RegistryClient;
 pub use limits::commit_batches;
 pub use message::{
     Answer, Change, ChangeId, Claim, Commit, Known, Life, Listing, Log, Move, NameState, Query,
-    Reply, Request, Span, Survey, dates_log,
+    Reply, Request, Span, Survey, Total, dates_log,
 };
 pub use quota::{Balance, Quota, Usage};
 pub use refusal::{Error, Refusal};

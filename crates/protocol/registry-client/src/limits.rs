@@ -42,6 +42,12 @@ pub const QUOTA_WARNING_PERCENT: u64 = 80;
 /// How often nodes work out how full the quotas are.
 pub const QUOTA_GAUGE_PAUSE: Duration = Duration::from_secs(2);
 
+/// The most names in an answer about what has been served.
+pub const TOTALS_MAX: usize = 1000;
+
+/// How long one replica may take over that answer.
+pub const TOTALS_PATIENCE: Duration = Duration::from_secs(6);
+
 /// How long after its challenge a receipt is accepted.
 pub const RECEIPT_AGE_MAX: Duration = Duration::from_secs(30);
 

@@ -37,7 +37,7 @@ impl Request {
     pub fn level(&self) -> u8 {
         match self {
             Self::Change(_, Change::MoveChannelFrom(_) | Change::KeepChannel(_))
-            | Self::Query(Query::SurveyBefore { .. }) => 1,
+            | Self::Query(Query::SurveyBefore { .. } | Query::Served { .. }) => 1,
             _ => 0,
         }
     }
@@ -207,6 +207,26 @@ pub enum Query {
         /// The last name of the page before.
         after: Option<Name>,
     },
+    /// Asks any replica for its own [`Answer::Served`].
+    Served {
+        /// Whose content. Only the operator may ask about all.
+        publisher: Option<Label>,
+        /// In seconds since 1970.
+        since: u64,
+    },
+}
+
+/// What edges say that they have served of one publisher's content.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Total {
+    /// The publisher.
+    pub publisher: Label,
+    /// A release, or a file that is in none. `None` for all of its content.
+    pub name: Option<Name>,
+    /// Bytes of content.
+    pub bytes: u64,
+    /// Bytes over length: of the file, or of the release's manifest and deltas.
+    pub downloads: f64,
 }
 
 /// The name under which [`Log::Channels`] has the dates of a publisher's bindings. Each was bound
@@ -278,6 +298,8 @@ pub enum Answer {
     Survey(Survey),
     /// Entries with their positions, by name and then oldest first. Empty at the end.
     Log(Vec<(u64, Entry)>),
+    /// What has been served, most bytes first.
+    Served(Vec<Total>),
 }
 
 /// One page of the names that stand for some content, in byte order.

@@ -4,7 +4,7 @@ use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{Label, Name, UploadId};
 
 use crate::limits::NAMES_MAX;
-use crate::{Answer, Balance, Change, Error, Known, Log, Query, RegistryClient, Span};
+use crate::{Answer, Balance, Change, Error, Known, Log, Query, RegistryClient, Span, Total};
 
 impl RegistryClient {
     /// Makes held names live again, in order, each under the key that had signed it. Live names are
@@ -60,6 +60,14 @@ impl RegistryClient {
             self.query(Query::CheckNames(batch.to_vec())).await?;
         }
         Ok(())
+    }
+
+    /// What the replica that answers knows to have been served since a time, in seconds since 1970.
+    pub async fn served(&self, publisher: Option<Label>, since: u64) -> Result<Vec<Total>, Error> {
+        match self.query(Query::Served { publisher, since }).await? {
+            Answer::Served(totals) => Ok(totals),
+            _ => Err(Error::Unexpected),
+        }
     }
 
     /// What a name stands for, also if it is retired.

@@ -8,6 +8,7 @@ mod asker;
 pub mod follow;
 pub mod frame;
 mod path;
+pub mod served;
 
 pub use ask::{
     Ask, BINDING_PAGE_BYTES, MEMBERS_PER_PAGE, RECORD_BYTES_MAX, Refusal, Reply, STRIPE_RUNS, Span,

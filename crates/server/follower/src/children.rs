@@ -17,8 +17,8 @@ use tokio::time::{sleep, timeout};
 use crate::Scope;
 use crate::follower::{Joined, Shared, lease_now};
 use crate::limits::{
-    CHILD_PAGES_PER_SECOND, FLIGHT_TIME_MAX, LINK_REQUESTS_MAX, PAGE_HOLD_MAX,
-    child_rounds_per_second,
+    CHILD_PAGES_PER_SECOND, CHILD_REPORTS_PER_SECOND, FLIGHT_TIME_MAX, LINK_REQUESTS_MAX,
+    PAGE_HOLD_MAX, child_rounds_per_second,
 };
 
 pub(crate) async fn serve(shared: &Arc<Shared>, link: Link) {
@@ -27,6 +27,10 @@ pub(crate) async fn serve(shared: &Arc<Shared>, link: Link) {
         (Role::Core, Purpose::Rounds) => rounds(shared, &child, Scope::Full, link).await,
         (Role::Core, Purpose::LocalRounds) => rounds(shared, &child, Scope::Local, link).await,
         (Role::Core, Purpose::Catalogue) => pages(shared, &child, link).await,
+        (Role::Core, Purpose::Served) if child.role == Role::Edge => {
+            let turn = || turn(shared, &child, Purpose::Served, CHILD_REPORTS_PER_SECOND);
+            crate::served::relay(shared, link, turn).await
+        }
         _ => Err(LinkError::Stranger),
     };
     if let Err(error) = served {

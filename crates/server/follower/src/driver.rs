@@ -18,6 +18,7 @@ use crate::follower::{Joined, Shared, lease_now};
 use crate::limits::{FLIGHT_TIME_MAX, LINK_IDLE_MAX, LINK_REQUESTS_MAX, RECENT_VIEWS_MAX};
 use crate::{
     Action, Attempt, Failure, Finished, Observer, Rounds, Scope, View, nearness, pages, parents_of,
+    served,
 };
 
 type Request = (Attempt, RoundRequest);
@@ -31,7 +32,11 @@ pub(crate) async fn run(shared: Arc<Shared>, observer: Arc<dyn Observer>) {
         () = nearness::measure(&shared) => {}
         () = pages::keep_saved(&shared) => {}
         () = compactions::listen(&shared) => {}
-        () = shared.stopping.cancelled() => pages::save(&shared),
+        () = served::report(&shared) => {}
+        () = shared.stopping.cancelled() => {
+            pages::save(&shared);
+            served::finish(&shared).await;
+        }
     }
 }
 

@@ -25,6 +25,7 @@ use tokio_util::sync::CancellationToken;
 use crate::limits::{FLIGHT_TIME_MAX, nonces_max};
 use crate::metrics::{self, Metrics};
 use crate::saved::Saved;
+use crate::served::Unreported;
 use crate::{
     CatalogueCopy, Lease, Pace, Permits, Rounds, Scope, View, children, compactions, driver,
 };
@@ -65,6 +66,7 @@ pub(crate) struct Shared {
     /// A copy of `saved.era`, whose lock is held across a sync.
     pub era: AtomicU64,
     pub refilling: AtomicBool,
+    pub unreported: Unreported,
     pub rounds: Mutex<Rounds<Joined>>,
     /// Tells the driver that `rounds` has something new.
     pub poke: Notify,
@@ -172,6 +174,7 @@ impl Follower {
             seeds,
             era: AtomicU64::new(saved.era),
             refilling: AtomicBool::new(false),
+            unreported: Unreported::default(),
             saved: Mutex::new(saved),
             catalogue: CatalogueCopy::new(catalogue),
             compaction: ArcSwapOption::from_pointee(compaction),
@@ -258,6 +261,11 @@ impl Follower {
     /// The local copy of the catalogue. Trust it only up to [`Follower::applied`].
     pub fn catalogue(&self) -> &CatalogueCopy {
         &self.0.catalogue
+    }
+
+    /// Takes the bytes of each file that an edge has served, to be reported to the registry.
+    pub fn count_served(&self, served: Vec<(Arc<ridgeline_proof::BoundFile>, i64)>) {
+        self.0.unreported.add_files(served);
     }
 
     /// Proves that the entry at `position` is overtaken, if a compaction says so.

@@ -20,6 +20,7 @@ mod pages;
 mod parents;
 mod rounds;
 mod saved;
+mod served;
 mod sources;
 
 pub use copy::CatalogueCopy;

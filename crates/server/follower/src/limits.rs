@@ -140,6 +140,18 @@ pub const COMPACTION_GAIN: u64 = 4;
 /// Pages of such a rewrite between its syncs.
 pub const COMPACTION_SYNC_PAGES: u64 = 8;
 
+/// How often an edge or a core passes on what has been served.
+pub const REPORT_EVERY: Duration = Duration::from_millis(500);
+
+/// The pause after a report that got no answer.
+pub const REPORT_RETRY_PAUSE: Duration = Duration::from_secs(2);
+
+/// Reports a second from one edge. Further ones wait.
+pub const CHILD_REPORTS_PER_SECOND: u32 = 4;
+
+/// Counts of files that wait for their releases to be looked up.
+pub const COUNTED_FILES_MAX: usize = 1 << 18;
+
 /// How often new entries are synced. A crash costs fetching the unsynced ones again.
 pub const SYNC_INTERVAL: Duration = Duration::from_secs(5);
 

@@ -22,6 +22,7 @@ use crate::metrics::{Cut, PortMetrics};
 use crate::readings::Intake;
 use crate::scheduler::{Cost, Progress};
 use crate::sender::Sender;
+use crate::served::Meter;
 use crate::worker::Local;
 
 pub(crate) struct Connection {
@@ -30,6 +31,7 @@ pub(crate) struct Connection {
     pub asker: Asker,
     pub sender: Sender,
     pub intake: Intake,
+    pub meter: Meter,
     /// It has asked for content, and waits for a turn or for the relay to get it.
     pub kept_waiting: Cell<bool>,
     /// It speaks plain HTTP, whose clients cannot resume elsewhere.
@@ -63,6 +65,7 @@ impl Connection {
             asker: Asker::new(local.clone(), now, peer),
             sender: Sender::new(local.clone(), stream, protocol, now),
             intake: Intake::new(local.reader.clone()),
+            meter: Meter::default(),
             kept_waiting: false.into(),
             is_http: (!matches!(protocol, Protocol::Asks)).into(),
             has_asked: false.into(),
@@ -145,6 +148,7 @@ impl Connection {
     /// Records that `bytes` of `payload` are about to be handed to this connection.
     pub fn hold(&self, _: Time, payload: &Payload, bytes: usize) {
         self.asker.note_content(bytes);
+        self.meter.add(bytes);
         self.shared().metrics.serve.content_bytes.inc_by(bytes as u64);
         self.sender.hold(payload, bytes);
     }
@@ -163,6 +167,7 @@ impl Connection {
     /// Settles its account. Says whether it holds nothing that is barred, and has sent something lately.
     pub fn sweep(&self, now: Time) -> Result<(), Cut> {
         self.sender.sweep(now)?;
+        self.meter.count(&self.local.served);
         let progress = self.progress();
         if progress != Progress::Stalled {
             self.downloading_at.set(Some(now));
@@ -219,6 +224,10 @@ impl Drop for Connection {
         } else {
             self.asker.settle(now, self.progress());
             self.asker.settle(now, Progress::Stalled);
+        }
+        if self.asker.content() > 0 {
+            self.meter.take_back(self.asker.content().saturating_sub(self.sender.acknowledged()));
+            self.meter.count(&self.local.served);
         }
         self.metrics.connections.dec();
         self.metrics.silent.inc_by((!self.has_asked.get()).into());

@@ -19,6 +19,7 @@ use rustls::pki_types::pem;
 use tokio::sync::{Semaphore, watch};
 use tokio_rustls::TlsAcceptor;
 
+use crate::access_log::AccessLog;
 use crate::door::Door;
 use crate::limits::ROUND_WAITERS_MAX;
 use crate::metrics::Metrics;
@@ -47,6 +48,9 @@ pub enum StartError {
     /// A file of ticket keys cannot be used.
     #[error(transparent)]
     TicketKeys(#[from] KeyError),
+    /// The access log cannot be opened.
+    #[error("cannot write the access log {0}: {1}")]
+    AccessLog(PathBuf, io::Error),
     /// The system refused a thread or a descriptor.
     #[error("cannot start a worker: {0}")]
     Worker(#[from] io::Error),
@@ -104,6 +108,7 @@ pub(crate) struct Shared {
     pub round_waiters: Semaphore,
     pub hasher: RandomState,
     pub metrics: Metrics,
+    pub access_log: Option<AccessLog>,
 }
 
 /// Running listeners and workers. Dropping it resets whatever is still open.
@@ -144,7 +149,14 @@ impl Frontend {
         }
         let workers = data.threads.max(if ports.http.is_some() { http.workers } else { 1 });
         let (inboxes, handed): (Vec<_>, Vec<_>) = (0..workers).map(|_| Inbox::new()).unzip();
+        let start_log = |path: &PathBuf| {
+            AccessLog::start(path, metrics.serve.access_log_dropped.clone())
+                .map_err(|error| StartError::AccessLog(path.clone(), error))
+        };
+        let is_edge = relay.member().role == ridgeline_proof::Role::Edge;
+        let access_log = http.access_log.as_ref().filter(|_| is_edge).map(start_log).transpose()?;
         let shared = Arc::new(Shared {
+            access_log,
             relay,
             admits,
             filter,

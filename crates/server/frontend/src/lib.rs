@@ -8,6 +8,7 @@
 //! (TLS) to `asks` or `http`. Its `asker` is charged for all that it causes, and the [`scheduler`],
 //! which `turns` runs, decides who goes next. Every byte leaves through `sender`, which is where a revocation stops it.
 
+mod access_log;
 mod asker;
 mod asks;
 mod congestion;
@@ -21,6 +22,7 @@ mod pace;
 mod readings;
 pub mod scheduler;
 mod sender;
+mod served;
 mod session;
 mod settings;
 mod socket;

@@ -83,6 +83,8 @@ metrics! {
         debtor_refusals: HotCounter,
         /// Connections whose payer is in debt.
         debtors: Gauge,
+        /// Lines that the access log lacks, because its disk was slow or failed.
+        access_log_dropped: Counter,
         /// Tickets shown, by result.
         tickets: Labelled,
     }

@@ -68,6 +68,8 @@ pub struct HttpSettings {
     pub certificate: Option<PathBuf>,
     /// A PEM file with that certificate's private key.
     pub private_key: Option<PathBuf>,
+    /// A file to which an edge adds a line for each request, on any port. It holds addresses.
+    pub access_log: Option<PathBuf>,
 }
 
 impl Default for HttpSettings {
@@ -78,6 +80,7 @@ impl Default for HttpSettings {
             nice: 10,
             certificate: None,
             private_key: None,
+            access_log: None,
         }
     }
 }

@@ -22,6 +22,7 @@ use crate::frontend::{Protocol, Shared};
 use crate::limits::{BACKLOG, EVICTION_SAMPLE, ROUND_TIME, SWEEP_EVERY};
 use crate::metrics::Cut;
 use crate::scheduler::{Payer, Standing, Terms};
+use crate::served::Counts;
 use crate::session;
 use crate::splice::Pipe;
 use crate::turns::Turns;
@@ -48,6 +49,7 @@ pub(crate) struct Local {
     pub shared: Arc<Shared>,
     pub reader: Rc<ridgeline_relay::Worker>,
     pub turns: Turns,
+    pub served: Counts,
     /// `None` where every send has to copy.
     pub pipe: Option<Pipe>,
     /// The worker is about to stop, so askers are to go elsewhere.
@@ -56,6 +58,14 @@ pub(crate) struct Local {
 }
 
 impl Local {
+    /// Only an edge's askers are players.
+    fn report_served(&self) {
+        let (served, relay) = (self.served.take(), &self.shared.relay);
+        if !served.is_empty() && relay.member().role == ridgeline_proof::Role::Edge {
+            relay.directory().count_served(served);
+        }
+    }
+
     pub fn terms(&self, now: Time, payer: Payer, own: Standing) -> Terms {
         self.shared.ledger.lock().terms(now, payer, own, self.number)
     }
@@ -78,6 +88,7 @@ impl Worker {
         let local = Rc::new(Local {
             reader: ridgeline_relay::Worker::start(shared.relay.clone()),
             turns: Turns::new(shared.uplink.clone()),
+            served: Counts::default(),
             pipe: pipe.ok(),
             is_closing: false.into(),
             number,
@@ -111,7 +122,11 @@ impl Worker {
         data.iter().for_each(|task| task.abort());
         self.local.is_closing.set(true);
         self.drain(deadline, |_| true).await;
-        self.table.take().drain().for_each(|entry| entry.task.abort());
+        for Entry { connection, task } in self.table.take().drain() {
+            connection.meter.count(&self.local.served);
+            task.abort();
+        }
+        self.local.report_served();
     }
 
     /// Waits until the connections that `is_awaited` picks have ended, and closes the idle ones.
@@ -202,6 +217,7 @@ impl Worker {
             let (now, Local { turns, reader, .. }) = (Time::now(), &*self.local);
             turns.scheduler_mut().tick(now, !reader.backlog().is_zero());
             self.retain(|connection| connection.sweep(now));
+            self.local.report_served();
         }
     }
 

@@ -49,8 +49,9 @@ impl NodeFile {
         loaded.chosen = file::read_toml(path)?;
         let Self { node, http, udp, .. } = &mut loaded;
         let own = [&mut node.key, &mut node.credential, &mut node.seeds, &mut node.data_dir];
-        let https = http.certificate.iter_mut().chain(&mut http.private_key);
-        for named in own.into_iter().chain(https).chain(&mut udp.ticket_key_files) {
+        let of_http =
+            http.certificate.iter_mut().chain(&mut http.private_key).chain(&mut http.access_log);
+        for named in own.into_iter().chain(of_http).chain(&mut udp.ticket_key_files) {
             *named = file::beside(path, named);
         }
         Ok(loaded)

@@ -56,7 +56,10 @@ impl Switchboard {
     /// A link for anything that this node does not offer is closed.
     fn connect(&self, link: Link, bulk: &Handle) {
         match (link.purpose(), &self.origin) {
-            (Purpose::Rounds | Purpose::LocalRounds | Purpose::Catalogue, None) => {
+            (
+                Purpose::Rounds | Purpose::LocalRounds | Purpose::Catalogue | Purpose::Served,
+                None,
+            ) => {
                 let follower = self.follower.clone();
                 tokio::spawn(async move { follower.serve(link).await });
             }

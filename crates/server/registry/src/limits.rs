@@ -149,6 +149,15 @@ pub const SCAN_PAUSE: Duration = Duration::from_millis(500);
 /// so each new entry costs at most this many reads.
 pub const SCAN_GROWTH: u64 = 8;
 
+/// The pause after one core's report of what was served.
+pub const SERVED_PAUSE: Duration = Duration::from_millis(250);
+
+/// How often those sums are saved while they change. A crash loses the rest, on this replica.
+pub const SERVED_TIDY_PAUSE: Duration = Duration::from_secs(2);
+
+/// The names that have gauges of their own.
+pub const SERVED_NAMES_SHOWN: usize = 20;
+
 /// Threads that read pages, and again threads that check signatures or look up names. Further
 /// work waits.
 pub const BULK_THREADS: usize = 4;

@@ -2,7 +2,7 @@
 
 use openraft::{LogIdOptionExt, LogIndexOptionExt};
 use ridgeline_control::LinkError;
-use ridgeline_metrics::{Counter, Gauge, Labelled, count_reason, metrics};
+use ridgeline_metrics::{Counter, Family, Gauge, Labelled, count_reason, metrics};
 use ridgeline_registry_client::Refusal;
 
 use crate::raft::Report;
@@ -70,6 +70,10 @@ metrics! {
         sequence: Gauge,
         /// Entries in the log since it was last cut.
         log_entries: Gauge,
+        /// Bytes served in the last day: by publisher, and for the largest names, percent-encoded.
+        served_bytes: Family<[(&'static str, String); 2], Gauge>,
+        /// Downloads in the last day, likewise.
+        served_downloads: Family<[(&'static str, String); 2], Gauge>,
         /// Entries in the catalogue.
         catalogue_entries: Gauge,
     }

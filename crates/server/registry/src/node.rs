@@ -23,7 +23,7 @@ use crate::raft::founding::Beginning;
 use crate::raft::{
     Log, LogId, Memory, Peers, Raft, Report, campaigns, distances, placement, startup, voters,
 };
-use crate::state::{Action, Encoded, LEVEL, Ledger, Outcome, Proposal, State};
+use crate::state::{Action, Encoded, LEVEL, Ledger, Outcome, Proposal, ServedBook, State};
 
 // A link's level says which rules its peer can apply.
 const _: () = assert!(LEVEL == ridgeline_control::LEVEL);
@@ -36,6 +36,8 @@ pub(crate) struct Node {
     pub(crate) peers: Peers,
     pub(crate) memory: Arc<Memory>,
     pub(crate) metrics: Metrics,
+    pub(crate) served: ServedBook,
+    pub(crate) served_changed: Notify,
     pub(crate) verdict: watch::Sender<Verdict>,
     pub(crate) freshness: Mutex<Freshness>,
     started: tokio::time::Instant,
@@ -92,6 +94,8 @@ impl Node {
         Self {
             identity,
             me,
+            served: ServedBook::in_folder(state.folder()),
+            served_changed: Notify::new(),
             state,
             directory,
             peers,

@@ -233,5 +233,28 @@ async function refresh() {
   draw();
 }
 
+const servedSection = Object.assign(element("section", ""), { id: "served", hidden: true });
+find("main").after(servedSection);
+
+/** Each publisher, and under it those of its releases that are among the largest. */
+async function refreshServed() {
+  try {
+    const rows = await (await fetch("served.json", { signal: AbortSignal.timeout(1000 * FRESH_SECONDS_MAX) })).json();
+    const line = (cell, className, ...texts) => element("tr", className, ...texts.map((text) => element(cell, "", text)));
+    const lines = [...Map.groupBy(rows, (row) => row.publisher).values()].flat().map((row) =>
+      line("td", row.name ? "release" : "", decodeURIComponent(row.name) || row.publisher, scaled(row.bytes, "B"), scaled(row.downloads ?? 0, "")));
+    servedSection.hidden = rows.length === 0;
+    servedSection.replaceChildren(
+      element("h2", "", "Served in the last day, by the edges' word"),
+      element("table", "", line("th", "", "Publisher and release", "Bytes", "Downloads"), ...lines),
+    );
+  } catch {
+    // The last figures stay, and the headline says that they are old.
+  } finally {
+    setTimeout(refreshServed, 2000);
+  }
+}
+
 setInterval(drawVerdict, 500);
+refreshServed();
 refresh();

@@ -18,6 +18,7 @@ use tokio::sync::{oneshot, watch};
 use crate::discovery::{edges_in_service, prometheus_targets};
 use crate::limits::SURVEY_GAP;
 use crate::overview::Overview;
+use crate::served::served;
 use crate::survey::survey;
 
 /// A running page. Dropping it closes the port.
@@ -89,6 +90,7 @@ async fn keep_surveying(
 /// What the latest survey gave, as JSON.
 struct State {
     overview: Bytes,
+    served: Bytes,
     /// These two are `None` rather than empty, since an empty list would have their readers drop
     /// every node, and the fault may be the watcher's own.
     targets: Option<Bytes>,
@@ -102,6 +104,7 @@ impl State {
         let (targets, edges) = (prometheus_targets(members), edges_in_service(overview));
         Self {
             overview: serde_json::to_vec(overview).expect("it has only text keys").into(),
+            served: served(overview).to_string().into(),
             targets: is_filled(&targets).then(|| targets.to_string().into()),
             edges: is_filled(&edges["edges"]).then(|| edges.to_string().into()),
             made: Instant::now(),
@@ -131,6 +134,7 @@ fn page(request: &Request<Incoming>, address: SocketAddr, state: &State) -> Resp
         "/page.css" => ("text/css", include_str!("../page/page.css").into()),
         "/page.js" => ("text/javascript", include_str!("../page/page.js").into()),
         "/state.json" => return state.answer(Some(&state.overview)),
+        "/served.json" => return state.answer(Some(&state.served)),
         "/targets.json" => return state.answer(state.targets.as_ref()),
         "/edges.json" => return state.answer(state.edges.as_ref()),
         _ => return not_found(),

@@ -9,6 +9,7 @@ mod limits;
 mod metrics;
 mod overview;
 pub mod probe;
+mod served;
 mod survey;
 #[cfg(test)]
 mod testing;

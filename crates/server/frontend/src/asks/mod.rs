@@ -15,7 +15,7 @@ use bytes::{Bytes, BytesMut};
 use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
 use ridgeline_proof::limits::SEGMENT_BYTES;
-use ridgeline_proof::{NameId, Time};
+use ridgeline_proof::{NameId, Time, payload_bytes};
 use ridgeline_relay::{Listed, Lookup};
 use ridgeline_wire::frame::{
     ALIVE_EVERY, ASKS_OPEN_MAX, CONNECTION, Header, IN_LINE_FOR, Kind, Request, decode_hello,
@@ -26,10 +26,12 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep, interval_at, sle
 
 use self::loss::Loss;
 use self::output::Output;
+use crate::access_log::Access;
 use crate::connection::Connection;
 use crate::limits::{CHILD_ALIVE_EVERY, INPUT_BYTES, LOOKUPS_OPEN_MAX, SHORT_ASK_SEGMENTS};
 use crate::metrics::Cut;
 use crate::readings::Readings;
+use crate::served::AskedFiles;
 
 /// Serves until the asker closes. `input` is what has been read already.
 pub(crate) async fn serve(
@@ -59,6 +61,7 @@ pub(crate) async fn serve(
         files: Vec::new(),
         short: Readings::default(),
         long: Readings::default(),
+        asked: AskedFiles::default(),
         quiet_max: ALIVE_EVERY,
         keep_open: connection.asker.is_member().then(keep_open),
         level: 0,
@@ -113,6 +116,7 @@ struct Session<'a> {
     /// A player's asks for a few segments, which go ahead of its others.
     short: Readings,
     long: Readings,
+    asked: AskedFiles,
     /// How long the asker expects to hear nothing.
     quiet_max: Duration,
     /// When an idle child is next sent a sign of life.
@@ -204,6 +208,7 @@ impl<'a> Session<'a> {
                 }
                 Request::Cancel(id) => {
                     self.files.retain(|(open, ..)| *open != id);
+                    self.asked.cancel(id);
                     [&mut self.short, &mut self.long].into_iter().for_each(|runs| runs.cancel(id));
                 }
             }
@@ -275,6 +280,14 @@ impl<'a> Session<'a> {
             Err(why) => return refuse(connection, &mut self.output, id, why),
         };
         self.has_begun = true;
+        self.asked.open(id, listed.file.clone());
+        if let Some(log) = &connection.shared().access_log {
+            let (file, indexes) = (&listed.file, span.indexes());
+            let (name, offset) =
+                (file.name.clone(), u64::from(indexes.start) * SEGMENT_BYTES as u64);
+            let length = payload_bytes(file.length, indexes.start, indexes.len() as u32) as u64;
+            log.note(connection.peer, Access::Asks { name, offset, length });
+        }
         // A child's asks keep their order, since it races them to find a stalled parent.
         let is_short = span.indexes().len() <= SHORT_ASK_SEGMENTS && !connection.asker.is_member();
         if is_short { &mut self.short } else { &mut self.long }.push(
@@ -292,7 +305,13 @@ impl<'a> Session<'a> {
             // Frames' headers and proofs must not cut the last segment off a run that would fit.
             let bytes_max = credit.min(self.connection.sender.write_bytes()) + SEGMENT_BYTES / 2;
             for runs in [&mut self.short, &mut self.long] {
-                runs::gather(runs, cx, (now, self.connection), &mut self.output, bytes_max);
+                runs::gather(
+                    (runs, &mut self.asked),
+                    cx,
+                    (now, self.connection),
+                    &mut self.output,
+                    bytes_max,
+                );
             }
         }
     }

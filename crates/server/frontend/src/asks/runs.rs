@@ -10,10 +10,11 @@ use super::output::Output;
 use super::{dishonest, refuse};
 use crate::connection::Connection;
 use crate::readings::{Part, Pass, Readings};
+use crate::served::AskedFiles;
 
 /// Adds frames until `output` has `bytes_max`, or nothing more has arrived.
 pub(super) fn gather(
-    runs: &mut Readings,
+    (runs, asked): (&mut Readings, &mut AskedFiles),
     cx: &mut Context,
     (now, to): (Time, &Connection),
     output: &mut Output,
@@ -23,8 +24,15 @@ pub(super) fn gather(
     while let room @ 1.. = output.room(bytes_max)
         && let Poll::Ready((id, next)) = runs.poll_next(cx, (now, to), &mut pass, room)
     {
+        if let (Ok((_, last)), Some(file)) = (&next, asked.get(id)) {
+            to.meter.turn_to(file, &to.local.served);
+            if *last {
+                asked.finish(id);
+            }
+        }
         if let Err(why) = next.and_then(|(part, last)| add(output, (now, to), id, part, last)) {
             runs.cancel(id);
+            asked.cancel(id);
             refuse(to, output, id, why);
             pass = Pass::default();
         }

@@ -142,6 +142,7 @@ struct Runs {
 
 impl Runs {
     fn new(connection: Rc<Connection>, listed: Listed) -> Self {
+        connection.meter.turn_to(&listed.file, &connection.local.served);
         Self { connection, listed, readings: Readings::default(), first: None, failing: None }
     }
 

@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use hyper::body::Incoming;
+use hyper::body::{Body as _, Incoming};
 use hyper::header::{self, HeaderName, HeaderValue};
 use hyper::{Method, Request, StatusCode, Version};
 use percent_encoding::percent_decode_str;
@@ -14,6 +14,7 @@ use ridgeline_wire::{ASK_PATH, Refusal};
 
 use super::body::Body;
 use super::{ask, file, resolve};
+use crate::access_log::{Access, PATH_BYTES_MAX};
 use crate::connection::Connection;
 
 /// No publisher's name starts with a dot, so this path hides no file.
@@ -47,6 +48,12 @@ pub(crate) async fn respond(connection: &Rc<Connection>, request: Request<Incomi
     }
     let mut response = outcome.unwrap_or_else(failure);
     set(&mut response, header::ACCESS_CONTROL_ALLOW_ORIGIN, "*");
+    if let Some(log) = &connection.shared().access_log {
+        let cut = |text: &str| text[..text.floor_char_boundary(PATH_BYTES_MAX)].to_owned();
+        let (method, path) = (cut(request.method().as_str()), cut(request.uri().path()));
+        let (status, length) = (response.status().as_u16(), response.body().size_hint().lower());
+        log.note(connection.peer, Access::Http { method, path, status, length });
+    }
     response
 }
 

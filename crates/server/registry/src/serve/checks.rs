@@ -59,10 +59,14 @@ impl Checker<'_> {
                 Span::One(name) => self.may_read(name.as_str()),
                 Span::Prefix(prefix) => self.may_read(prefix),
             },
-            Query::Usage(publisher) | Query::Balance(publisher) => {
+            Query::Usage(publisher)
+            | Query::Balance(publisher)
+            | Query::Served { publisher: Some(publisher), .. } => {
                 self.may_read(&format!("/{publisher}/"))
             }
-            Query::Backup => allow(*self.peer == Peer::Operator),
+            Query::Backup | Query::Served { publisher: None, .. } => {
+                allow(*self.peer == Peer::Operator)
+            }
             Query::Incarnation => self.origin().map(drop),
             Query::CheckNames(names) => self.may_change_all(names),
             Query::CheckChannel { channel, release, .. } => self.may_point(channel, release),

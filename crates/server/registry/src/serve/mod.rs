@@ -6,6 +6,7 @@ mod detour;
 mod followers;
 mod requests;
 mod rounds;
+mod served;
 
 use std::sync::Arc;
 
@@ -23,6 +24,7 @@ use crate::state::{ImageWriter, State};
 
 pub(crate) async fn control(node: Arc<Node>, listener: Listener) {
     let followers = Arc::new(Followers::start(node.clone()));
+    tokio::spawn(served::keep(node.clone()));
     accept(node, listener, |node, link| {
         let followers = followers.clone();
         async move {
@@ -34,6 +36,7 @@ pub(crate) async fn control(node: Arc<Node>, listener: Listener) {
                 }
                 Purpose::Rounds | Purpose::LocalRounds => followers.serve_rounds(&peer, link).await,
                 Purpose::Catalogue => followers.serve_pages(&peer, link).await,
+                Purpose::Served => served::take(&node, &peer, link).await,
                 _ => Err(DropReason::NotAdmitted),
             }
         }

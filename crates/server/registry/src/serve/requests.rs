@@ -11,7 +11,7 @@ use ridgeline_registry_client::{Answer, Change, Query, Refusal, Reply, Request};
 use tokio::sync::Semaphore;
 
 use super::checks::{Checker, Stopwatch};
-use super::send_image;
+use super::{send_image, served};
 use crate::limits::{BACKLOG_NAMES_MAX, CHANGE_COST_NAMES, IDLE_TIMEOUT, TRANSFER_TIMEOUT};
 use crate::metrics::DropReason;
 use crate::node::{Node, NotLeading};
@@ -80,6 +80,13 @@ impl Desk {
 
     /// Even a refusal needs a current ledger: a deposed leader may not know of a new key.
     async fn answer(self: &Arc<Self>, peer: &Peer, request: Request) -> Result<Answer, Unanswered> {
+        if let Request::Query(query @ Query::Served { publisher, since }) = &request {
+            // Each replica has figures of its own.
+            let ledger = self.node.read_current().await?;
+            self.checker(peer, &ledger).query(query)?;
+            let totals = served::totals(&self.node, publisher.clone(), *since).await;
+            return Ok(Answer::Served(totals.ok_or(NotLeading)?));
+        }
         let ledger = self.node.confirm().await?;
         match request {
             Request::Query(query) => self.query(peer, &ledger, query).await,

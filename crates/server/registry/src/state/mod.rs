@@ -16,6 +16,7 @@ mod proposal;
 mod quotas;
 mod recent;
 pub(crate) mod rules;
+mod served;
 #[cfg(test)]
 mod tests;
 
@@ -43,6 +44,7 @@ pub(crate) use self::names::Names;
 pub(crate) use self::proposal::{Action, Encoded, Proposal, Step, Stored};
 pub(crate) use self::quotas::watch_quotas;
 use self::rules::{Draft, Failure};
+pub(crate) use self::served::ServedBook;
 use crate::limits::DIGESTS_KEPT;
 use crate::raft::{LogEntry, StoredMembership};
 

@@ -225,6 +225,10 @@ impl Directory for Followed {
         Some(self.follower.view()?.tables.channels.get(&channel)?.release.clone())
     }
 
+    fn count_served(&self, served: Vec<(Arc<BoundFile>, i64)>) {
+        self.follower.count_served(served);
+    }
+
     fn catch_up(&self) -> BoxFuture<'_, Result<(), Refusal>> {
         if lab::planted("stale-not-found") {
             return std::future::ready(Ok(())).boxed();

@@ -56,6 +56,9 @@ pub trait Directory: Send + Sync + 'static {
     /// Where the channel pointed at the last round.
     fn channel(&self, channel: NameId) -> Option<Name>;
 
+    /// Takes the bytes of each file that an edge has served, to be reported.
+    fn count_served(&self, _: Vec<(Arc<BoundFile>, i64)>) {}
+
     /// Waits until everything acknowledged before this call is known.
     fn catch_up(&self) -> BoxFuture<'_, Result<(), Refusal>>;
 }

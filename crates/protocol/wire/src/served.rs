@@ -1,0 +1,90 @@
+//! What edges have served, on its way through a core to every replica of the registry.
+//!
+//! A link of `Purpose::Served` carries lists of [`Served`], each answered with `()`.
+
+use std::collections::BTreeMap;
+
+use ridgeline_proof::{Label, Name};
+use serde::{Deserialize, Serialize};
+
+/// The most rows with a name in one report. Further names count only for their publisher.
+pub const ROWS_MAX: usize = 4096;
+
+/// The same for files that are in no release, so that replays cannot crowd releases out.
+const FILE_ROWS_MAX: usize = ROWS_MAX / 4;
+
+/// Downloads are counted in this many parts.
+pub const DOWNLOAD_PARTS: i64 = 1_000_000;
+
+/// What content is counted under, within its publisher.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Item {
+    /// A release, with its files, blocks and deltas.
+    Release(Name),
+    /// A file that is in no release.
+    File(Name),
+    /// Whatever got no row of its own.
+    Other,
+}
+
+/// An amount served. It is negative where it takes back bytes that never arrived.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Amount {
+    /// Bytes of content.
+    pub bytes: i64,
+    /// In [`DOWNLOAD_PARTS`].
+    pub downloads: i64,
+}
+
+impl std::ops::AddAssign for Amount {
+    fn add_assign(&mut self, more: Self) {
+        self.bytes = self.bytes.saturating_add(more.bytes);
+        self.downloads = self.downloads.saturating_add(more.downloads);
+    }
+}
+
+/// One row of a report.
+pub type Served = (Label, Item, Amount);
+
+/// Rows that are being added up. It has at most [`ROWS_MAX`], and one more for each publisher.
+#[derive(Debug, Default)]
+pub struct Tally(BTreeMap<(Label, Item), Amount>);
+
+impl Tally {
+    /// Takes the rows out.
+    pub fn take(&mut self) -> Vec<Served> {
+        let rows = std::mem::take(&mut self.0).into_iter();
+        rows.map(|((publisher, item), amount)| (publisher, item, amount)).collect()
+    }
+}
+
+impl Extend<Served> for Tally {
+    fn extend<Rows: IntoIterator<Item = Served>>(&mut self, rows: Rows) {
+        for (publisher, item, amount) in rows {
+            let most = if matches!(item, Item::File(_)) { FILE_ROWS_MAX } else { ROWS_MAX };
+            let mut key = (publisher, item);
+            if self.0.len() >= most && !self.0.contains_key(&key) {
+                key.1 = Item::Other;
+            }
+            *self.0.entry(key).or_default() += amount;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_files_lose_no_byte_and_leave_room_for_a_release() {
+        let (studio, one): (Label, _) =
+            ("studio".parse().unwrap(), Amount { bytes: 1, downloads: 0 });
+        let name = |number: usize| format!("/studio/{number}").parse().unwrap();
+        let files = (0..3 * ROWS_MAX).map(|number| Item::File(name(number)));
+        let mut tally = Tally::default();
+        tally.extend(files.chain([Item::Release(name(0))]).map(|item| (studio.clone(), item, one)));
+        let rows = tally.take();
+        assert_eq!((rows.len(), &rows[0].1), (FILE_ROWS_MAX + 2, &Item::Release(name(0))));
+        assert_eq!(rows.iter().map(|row| row.2.bytes).sum::<i64>(), 3 * ROWS_MAX as i64 + 1);
+    }
+}

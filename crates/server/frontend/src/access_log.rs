@@ -1,0 +1,112 @@
+//! An edge's access log: one JSON object a line. A thread of its own writes it, and a worker that
+//! finds its queue full drops the line.
+
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::net::IpAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::time::{Duration, SystemTime};
+
+use ridgeline_metrics::Counter;
+use ridgeline_proof::Name;
+use serde::Serialize;
+
+/// Lines that may wait for the disk.
+const QUEUE_LINES: usize = 32_768;
+
+/// The writer sleeps between batches, so that no worker ever has to wake it.
+const WRITE_EVERY: Duration = Duration::from_millis(100);
+
+/// A longer path is cut, since it is no name.
+pub(crate) const PATH_BYTES_MAX: usize = 3 * ridgeline_proof::limits::NAME_BYTES_MAX;
+
+/// What was asked for, and the answer as it began.
+#[derive(Serialize)]
+#[serde(tag = "protocol", rename_all = "snake_case")]
+pub(crate) enum Access {
+    Http {
+        method: String,
+        path: String,
+        status: u16,
+        length: u64,
+    },
+    /// An ask for content that was taken up.
+    Asks {
+        name: Name,
+        offset: u64,
+        length: u64,
+    },
+}
+
+#[derive(Serialize)]
+struct Line {
+    unix_ms: u64,
+    address: IpAddr,
+    #[serde(flatten)]
+    access: Access,
+}
+
+pub(crate) struct AccessLog {
+    queue: SyncSender<Line>,
+    dropped: Counter,
+}
+
+impl AccessLog {
+    /// Fails if the file cannot be opened now. Later failures only count as drops.
+    pub fn start(path: &Path, dropped: Counter) -> io::Result<Self> {
+        open(path)?;
+        let ((queue, lines), path, lost) =
+            (sync_channel(QUEUE_LINES), path.to_owned(), dropped.clone());
+        std::thread::Builder::new()
+            .name("access-log".into())
+            .spawn(move || write(path, &lines, &lost))?;
+        Ok(Self { queue, dropped })
+    }
+
+    pub fn note(&self, address: IpAddr, access: Access) {
+        let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        if self.queue.try_send(Line { unix_ms, address, access }).is_err() {
+            self.dropped.inc();
+        }
+    }
+}
+
+/// The log holds players' addresses, so other users cannot read it.
+fn open(path: &Path) -> io::Result<File> {
+    File::options().create(true).append(true).mode(0o640).open(path)
+}
+
+/// Each batch opens the file anew, so it can be rotated by renaming it.
+fn write(path: PathBuf, lines: &Receiver<Line>, dropped: &Counter) {
+    let mut was_failing = false;
+    loop {
+        std::thread::sleep(WRITE_EVERY);
+        let mut batch: Vec<_> = lines.try_iter().take(QUEUE_LINES).collect();
+        match lines.try_recv() {
+            Err(std::sync::mpsc::TryRecvError::Disconnected) if batch.is_empty() => return,
+            next => batch.extend(next),
+        }
+        if batch.is_empty() {
+            continue;
+        }
+        let written = append(&path, &batch);
+        if let Err(error) = &written {
+            dropped.inc_by(batch.len() as u64);
+            if !was_failing {
+                tracing::warn!("cannot write the access log {}: {error}", path.display());
+            }
+        }
+        was_failing = written.is_err();
+    }
+}
+
+fn append(path: &Path, batch: &[Line]) -> io::Result<()> {
+    let mut file = BufWriter::with_capacity(1 << 16, open(path)?);
+    for line in batch {
+        serde_json::to_writer(&mut file, line)?;
+        file.write_all(b"\n")?;
+    }
+    file.flush()
+}

@@ -1,0 +1,221 @@
+//! What edges say that they have served. Cores tell every replica, and each keeps its own sums in
+//! `served.redb`. They are no part of the replicated state, so no rule may read them.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use redb::{Database, Durability, ReadableDatabase, ReadableTable, Table, TableDefinition};
+use ridgeline_registry_client::Total;
+use ridgeline_wire::served::{Amount, Item, Served};
+
+use super::pages::CheckedPages;
+use super::try_redb;
+
+/// When a span began, a publisher, and a name or nothing.
+type Key = (u64, &'static str, &'static str);
+/// Bytes and downloads.
+type Value = (i64, i64);
+
+const DAY: u64 = 86_400;
+
+/// Each table, the length of its spans, and the age at which they move on to the next.
+const TIERS: [(TableDefinition<Key, Value>, u64, u64); 3] = [
+    (TableDefinition::new("minutes/1"), 60, 2 * 3600),
+    (TableDefinition::new("hours/1"), 3600, 3 * DAY),
+    (TableDefinition::new("days/1"), DAY, 800 * DAY),
+];
+
+/// One publisher's rows in one span. Further names count only for the publisher.
+const ROWS_MAX: usize = 256;
+/// The same for files that are in no release.
+const FILE_ROWS_MAX: usize = 64;
+
+const CACHE_BYTES: usize = 8 << 20;
+
+/// The file is opened when first needed. Every method blocks.
+pub(crate) struct ServedBook {
+    path: PathBuf,
+    database: Mutex<Option<Arc<Database>>>,
+}
+
+impl ServedBook {
+    pub(crate) fn in_folder(folder: &Path) -> Self {
+        Self { path: folder.join("served.redb"), database: Mutex::default() }
+    }
+
+    /// The rows are durable after the next [`ServedBook::tidy`].
+    pub(crate) fn add(&self, now: u64, rows: &[Served]) -> io::Result<()> {
+        self.using(|database| {
+            let mut write = database.begin_write()?;
+            write.set_durability(Durability::None)?;
+            let ((definition, span, _), mut full) = (TIERS[0], Full::new());
+            let mut table = write.open_table(definition)?;
+            for (publisher, item, amount) in rows {
+                let (name, most) = match item {
+                    Item::Release(name) => (name.as_str(), ROWS_MAX),
+                    Item::File(name) => (name.as_str(), FILE_ROWS_MAX),
+                    Item::Other => ("", 0),
+                };
+                let key = (now - now % span, publisher.as_str(), name);
+                add(&mut table, &mut full, key, *amount, most)?;
+            }
+            drop(table);
+            Ok(write.commit()?)
+        })
+    }
+
+    /// Merges old spans into longer ones, and syncs.
+    pub(crate) fn tidy(&self, now: u64) -> io::Result<()> {
+        self.using(|database| {
+            let write = database.begin_write()?;
+            for (tier, (definition, _, age)) in TIERS.into_iter().enumerate() {
+                let (mut table, end) = (write.open_table(definition)?, now.saturating_sub(age));
+                let mut old = Vec::new();
+                table.retain_in(..(end, "", ""), |(start, publisher, name), value| {
+                    old.push((start, publisher.to_owned(), name.to_owned(), amount(value)));
+                    false
+                })?;
+                let Some(&(definition, span, _)) = TIERS.get(tier + 1) else { break };
+                // The largest come first, and so keep their names.
+                old.sort_by_key(|row| std::cmp::Reverse(row.3.bytes));
+                let (mut next, mut full) = (write.open_table(definition)?, Full::new());
+                for (start, publisher, name, amount) in &old {
+                    let key = (start - start % span, publisher.as_str(), name.as_str());
+                    add(&mut next, &mut full, key, *amount, 4 * ROWS_MAX)?;
+                }
+            }
+            Ok(write.commit()?)
+        })
+    }
+
+    /// The sums over all spans that end after `since`, most bytes first. Each publisher also has
+    /// one with no name, for all of its content.
+    pub(crate) fn totals(&self, only: Option<&str>, since: u64) -> io::Result<Vec<Total>> {
+        if !self.path.exists() {
+            return Ok(Vec::new());
+        }
+        let sums = self.using(|database| {
+            let (read, mut sums) = (database.begin_read()?, BTreeMap::<_, Amount>::new());
+            for (definition, span, _) in TIERS {
+                for row in read.open_table(definition)?.range((since - since % span, "", "")..)? {
+                    let (key, value) = row?;
+                    let (_, publisher, name) = key.value();
+                    if only.is_some_and(|only| only != publisher) {
+                        continue;
+                    }
+                    for name in Some(name).filter(|it| !it.is_empty()).into_iter().chain([""]) {
+                        let key = (publisher.to_owned(), name.to_owned());
+                        *sums.entry(key).or_default() += amount(value.value());
+                    }
+                }
+            }
+            Ok(sums)
+        })?;
+        let total = |((publisher, name), amount): ((String, String), Amount)| {
+            let downloads =
+                amount.downloads.max(0) as f64 / ridgeline_wire::served::DOWNLOAD_PARTS as f64;
+            let (publisher, bytes) = (publisher.parse().ok()?, amount.bytes.max(0) as u64);
+            Some(Total { publisher, name: name.parse().ok(), bytes, downloads })
+        };
+        let mut totals: Vec<_> = sums.into_iter().filter_map(total).collect();
+        totals.sort_by_key(|total| std::cmp::Reverse(total.bytes));
+        Ok(totals)
+    }
+
+    /// A damaged file is set aside. The other replicas have the same sums.
+    fn using<T>(&self, work: impl FnOnce(&Database) -> Result<T, redb::Error>) -> io::Result<T> {
+        let done = self.open().and_then(|database| try_redb(|| work(&database)));
+        if let Err(error) = &done {
+            let mut database = self.database.lock();
+            *database = None;
+            if error.kind() == ErrorKind::InvalidData {
+                fs::rename(&self.path, self.path.with_extension("damaged"))?;
+            }
+        }
+        done
+    }
+
+    fn open(&self) -> io::Result<Arc<Database>> {
+        let mut opened = self.database.lock();
+        if let Some(database) = &*opened {
+            return Ok(database.clone());
+        }
+        let file =
+            File::options().read(true).write(true).create(true).truncate(false).open(&self.path)?;
+        // Two of them must never have the file at once.
+        file.try_lock()?;
+        let database = try_redb(|| {
+            let mut builder = Database::builder();
+            let database =
+                builder.set_cache_size(CACHE_BYTES).create_with_backend(CheckedPages(file))?;
+            let write = database.begin_write()?;
+            TIERS.iter().try_for_each(|tier| write.open_table(tier.0).map(drop))?;
+            write.commit()?;
+            Ok(database)
+        })?;
+        Ok(opened.insert(Arc::new(database)).clone())
+    }
+}
+
+/// How many rows each span and publisher has, once they have been counted.
+type Full<'a> = BTreeMap<(u64, &'a str), usize>;
+
+/// Adds to a row, or to the publisher's own if that would be a new one past the `most`.
+fn add<'a>(
+    table: &mut Table<Key, Value>,
+    counts: &mut Full<'a>,
+    (start, publisher, mut name): (u64, &'a str, &'a str),
+    more: Amount,
+    most: usize,
+) -> Result<(), redb::Error> {
+    if !name.is_empty() && table.get((start, publisher, name))?.is_none() {
+        // Every name starts with a slash, and `0` is the next character.
+        let rows = table.range((start, publisher, "/")..(start, publisher, "0"))?;
+        let count = counts.entry((start, publisher)).or_insert_with(|| rows.count());
+        match *count < most {
+            true => *count += 1,
+            false => name = "",
+        }
+    }
+    let mut sum =
+        table.get((start, publisher, name))?.map_or(Amount::default(), |it| amount(it.value()));
+    sum += more;
+    table.insert((start, publisher, name), (sum.bytes, sum.downloads))?;
+    Ok(())
+}
+
+fn amount((bytes, downloads): Value) -> Amount {
+    Amount { bytes, downloads }
+}
+
+#[cfg(test)]
+mod tests {
+    use ridgeline_proof::testing::{label, name};
+
+    use super::*;
+
+    #[test]
+    fn sums_survive_aging_and_a_restart_and_names_are_bounded() {
+        let (folder, start) = (tempfile::tempdir().unwrap(), 20_000 * DAY);
+        let row = |item| (label("studio"), item, Amount { bytes: 10, downloads: 0 });
+        let files = (0..1000).map(|number| Item::File(name(&format!("/studio/replay/{number}"))));
+        let rows: Vec<_> = files.chain([Item::Release(name("/studio/1"))]).map(row).collect();
+        let book = ServedBook::in_folder(folder.path());
+        for hour in 0..100 {
+            book.add(start + hour * 3600, &rows).unwrap();
+            book.tidy(start + hour * 3600).unwrap();
+        }
+        drop(book);
+
+        let book = ServedBook::in_folder(folder.path());
+        let since = |hour: u64| book.totals(Some("studio"), start + hour * 3600).unwrap();
+        let release = since(0).into_iter().find(|it| it.name == Some(name("/studio/1")));
+        assert_eq!((since(0).len(), release.unwrap().bytes), (FILE_ROWS_MAX + 2, 1000));
+        assert_eq!([0, 90, 99].map(|hour| since(hour)[0].bytes), [1_001_000, 100_100, 10_010]);
+        assert!(since(100).is_empty() && book.totals(Some("other"), 0).unwrap().is_empty());
+    }
+}

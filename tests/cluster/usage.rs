@@ -1,0 +1,99 @@
+//! `usage` and the access log, beside what players counted.
+
+use std::fs;
+
+use ridgeline_overlay::local::Tweak;
+use serde_json::{Value, json};
+
+use crate::common::{Overlay, eventually, noise};
+
+fn usage(overlay: &Overlay, options: &str) -> Value {
+    overlay.line(format!("usage {options}").trim_end()).succeeds()["publishers"].take()
+}
+
+/// The bytes and downloads of one name.
+fn of(publisher: &Value, name: &str) -> (f64, f64) {
+    let rows = publisher["releases"].as_array().cloned().unwrap_or_default();
+    let row = rows.into_iter().find(|row| row["name"] == name).unwrap_or_default();
+    (row["bytes"].as_f64().unwrap_or(0.0), row["downloads"].as_f64().unwrap_or(0.0))
+}
+
+#[test]
+fn usage_is_what_players_counted_also_after_an_edge_and_a_replica_are_lost() {
+    let mut overlay = Overlay::start();
+    fs::create_dir_all(overlay.path("build/data")).unwrap();
+    for file in 0..300 {
+        fs::write(overlay.path(&format!("build/data/{file}")), noise(file, 20_000)).unwrap();
+    }
+    overlay.line("publish build /studio/game/1 --channel /studio/stable").succeeds();
+    overlay.publish("/studio/a \"replay\", {1}", &noise(0, 3_000_000));
+    overlay.line("publisher add rival").succeeds();
+    overlay.publish("/rival/file", &noise(1, 1000));
+    overlay.line("overlay export publisher studio studio").succeeds();
+
+    let mut counted = 0.0;
+    for player in 0..4 {
+        let update = format!("update /studio/stable install-{player} --edge edge-{}", player % 2);
+        counted += overlay.line(&update).succeeds()["bytes_downloaded"].as_f64().unwrap();
+    }
+    let replay = "/studio/a%20%22replay%22,%20%7B1%7D";
+    assert_eq!(overlay.curl("edge-0", replay, &[]).0, 200);
+    assert_eq!(overlay.curl("edge-0", replay, &["-r", "1-1500000"]).0, 206);
+    assert_eq!(overlay.curl("edge-0", "/rival/file", &[]).0, 200);
+    let is_right = |overlay: &Overlay| {
+        let all = usage(overlay, "");
+        let (bytes, downloads) = of(&all[0], "/studio/game/1");
+        (bytes / counted - 1.0).abs() < 0.01
+            && downloads.round() == 4.0
+            && of(&all[0], "/studio/a \"replay\", {1}") == (4_500_000.0, 1.5)
+            && all[1]["bytes"] == 1000
+    };
+    eventually("the figures have come", || is_right(&overlay));
+    let shown =
+        |id| overlay.metrics(id).unwrap().sum_where("registry_served_bytes", "publisher", "rival");
+    // Once for the publisher, and once for its file.
+    eventually("each replica has them", || {
+        ["registry-0", "registry-1", "registry-2"].map(shown) == [2000.0; 3]
+    });
+
+    overlay.wipe("edge-0");
+    overlay.wipe("registry-0");
+    overlay.revive("registry-0");
+    assert!(is_right(&overlay));
+    let own = usage(&overlay, "--config studio/ridgeline.toml --since 1h");
+    assert_eq!(own, json!([usage(&overlay, "studio")[0]]));
+    assert_eq!(usage(&overlay, "--since 2200-01-01T00:00:00Z"), json!([]));
+    overlay.line("usage rival --config studio/ridgeline.toml").fails_with(1);
+    overlay.line("usage nobody").fails_with(3);
+}
+
+#[test]
+fn the_access_log_has_a_line_for_each_request_and_counts_what_it_drops() {
+    let folder = tempfile::tempdir().unwrap();
+    let log = folder.path().join("access");
+    let overlay = Overlay::start_with(|plan| {
+        (plan.registries, plan.origins, plan.cores, plan.edges) = (1, 1, 1, 1);
+        plan.tweaks.push(Tweak::settings("edge", &format!("http.access_log = {log:?}")));
+    });
+    overlay.publish("/studio/file", b"bytes");
+
+    overlay.curl("edge-0", "/studio/file", &[]);
+    overlay.curl("edge-0", "/studio/%22%0Anone", &[]);
+    overlay.get("/studio/file", &[]).unwrap();
+    let lines = || Vec::from_iter(fs::read_to_string(&log).unwrap().lines().map(str::to_owned));
+    eventually("all are logged", || lines().len() >= 3);
+    let lines: Vec<Value> = lines().iter().map(|it| serde_json::from_str(it).unwrap()).collect();
+    let fields = |line: usize, keys: [&str; 3]| json!(keys.map(|key| &lines[line][key]));
+    assert_eq!(fields(0, ["path", "status", "length"]), json!(["/studio/file", 200, 5]));
+    assert_eq!(
+        fields(1, ["path", "status", "address"]),
+        json!(["/studio/%22%0Anone", 404, "127.0.0.1"])
+    );
+    assert_eq!(fields(2, ["protocol", "name", "length"]), json!(["asks", "/studio/file", 5]));
+
+    drop(folder);
+    assert_eq!(overlay.curl("edge-0", "/studio/file", &[]).0, 200);
+    eventually("the line is dropped", || {
+        overlay.metrics("edge-0").unwrap().sum("serve_access_log_dropped") == 1.0
+    });
+}
