@@ -177,6 +177,10 @@ impl Index {
         self.records().map(|record| record.name).collect()
     }
 
+    pub fn has_any(&self, names: &HashSet<NameId>) -> bool {
+        self.records().any(|record| names.contains(&record.name))
+    }
+
     fn records(&self) -> impl Iterator<Item = &Record> {
         self.logs.values().flat_map(|log| &log.records)
     }

@@ -34,6 +34,8 @@ impl Disk {
     /// done, or the cache is closed.
     pub fn purge(&self, keys: HashSet<KeyId>) {
         self.change_index(|index| index.revoke(&keys));
+        // A retired name's bytes may have been kept for a name under one of these keys.
+        self.review_names();
         self.until_done("delete a revoked key's files", || {
             // The folder is listed, because a file from before a restart may not be indexed yet.
             let mut doomed = self.list()?.into_iter().filter(|log| keys.contains(&log.key));
@@ -65,7 +67,8 @@ impl Writer<'_> {
     /// A file that cannot be given holes is deleted whole.
     pub(super) fn erase_retired(&mut self, now: Time, names: &dyn Names) {
         let retired = self.retired_names(now, names);
-        if retired.is_empty() {
+        // Looking holds up no reader, as changing the index would.
+        if retired.is_empty() || !self.disk.index.read().has_any(&retired) {
             return;
         }
         for erasure in self.disk.change_index(|index| index.retire(|name| retired.contains(name))) {
