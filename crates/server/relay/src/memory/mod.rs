@@ -8,6 +8,18 @@ mod index;
 mod pool;
 mod run;
 
+/// What orders the filling and reading of a run's memory. The `model` swaps it for loom's.
+#[cfg(not(all(test, feature = "model")))]
+mod sync {
+    pub use std::sync::atomic::AtomicU64;
+
+    pub use parking_lot::Mutex;
+}
+#[cfg(all(test, feature = "model"))]
+use self::model as sync;
+#[cfg(all(test, feature = "model"))]
+mod model;
+
 use std::collections::HashSet;
 use std::io;
 use std::ops::Range;

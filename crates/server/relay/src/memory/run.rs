@@ -5,18 +5,18 @@
 
 use std::ops::{Deref, Range};
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU8};
 use std::sync::{Arc, OnceLock};
 use std::task::Waker;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
 use ridgeline_proof::{BoundFile, Invalid, KeyId, ProvenRun, Time, VerifiedRoot, payload_bytes};
 use ridgeline_wire::Refusal;
 
 use super::pool::{Block, Loan};
+use super::sync::{AtomicU64, Mutex};
 use crate::limits::{COPY_BYTES_MAX, READS_MAX};
 
 /// Where a run's payloads are.
@@ -336,7 +336,7 @@ impl Run {
 impl Drop for Run {
     fn drop(&mut self) {
         let Some(extent) = self.extent.as_ref().filter(|extent| !extent.shared) else { return };
-        let (verified, indexes) = (*self.verified.get_mut(), self.room());
+        let (verified, indexes) = (self.verified.load(Relaxed), self.room());
         let held = indexes.filter(|index| verified >> (index % RUN_SEGMENTS) & 1 == 1);
         let bytes: usize = held.map(|index| self.file.payload_len(index)).sum();
         extent.block.pool.cached.dec_by(bytes as i64);
