@@ -159,7 +159,7 @@ impl Work {
 
     /// For cold work, the disk cache: a third of the files, so that it is full and evicting.
     pub fn disk_mib(self, workers: usize, shrink: usize) -> Option<u64> {
-        self.is_cold().then(|| self.library("", workers, shrink).bytes() / MIB / 3)
+        self.is_cold().then(|| self.library("files", workers, shrink).bytes() / MIB / 3)
     }
 
     /// The edge's settings.
