@@ -41,10 +41,14 @@ pub fn set_window_clamp(socket: &impl AsFd, bytes: usize) -> io::Result<()> {
     set(socket, libc::TCP_WINDOW_CLAMP, bytes.try_into().unwrap_or(c_int::MAX))
 }
 
-/// The smoothed round trip. A connection that began with a SYN cookie may not have one yet.
+/// The shortest round trip lately, once there is one to trust. A handshake that began with a SYN
+/// cookie may measure none. One whose last packet was lost measures the wait for the peer's request.
 pub fn round_trip(socket: &impl AsFd) -> Option<Duration> {
-    let micros = info(socket)?.tcpi_rtt;
-    (micros > 0).then(|| Duration::from_micros(micros.into()))
+    let info = info(socket)?;
+    // The SYN is one of the segments without data.
+    let has_bare_ack = info.tcpi_segs_in.wrapping_sub(info.tcpi_data_segs_in) > 1;
+    let is_measured = info.tcpi_rtt > 0 && (has_bare_ack || info.tcpi_bytes_acked > 0);
+    is_measured.then(|| Duration::from_micros(info.tcpi_min_rtt.into()))
 }
 
 /// Bytes in the kernel that are unsent, or sent and not acknowledged (`SIOCOUTQ` in tcp(7)).
@@ -75,9 +79,22 @@ fn info(socket: &impl AsFd) -> Option<libc::tcp_info> {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
     use std::net::{TcpListener, TcpStream};
 
     use super::*;
+
+    #[test]
+    fn a_handshake_that_a_late_request_completes_is_no_measure_of_the_path() {
+        for is_ack_dropped in [false, true] {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            set(&listener, libc::TCP_DEFER_ACCEPT, if is_ack_dropped { 60 } else { 0 }).unwrap();
+            let mut player = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            player.write_all(b"request").unwrap();
+            assert!(round_trip(&player).is_some());
+            assert_eq!(round_trip(&listener.accept().unwrap().0).is_none(), is_ack_dropped);
+        }
+    }
 
     #[test]
     fn an_accepted_connection_has_its_listeners_floor_if_the_kernel_takes_one() {
