@@ -136,6 +136,8 @@ impl Choice {
         let asking = if was_asking { time.min(TICK) } else { Duration::ZERO };
         self.line.count(Sample { time: asking, bytes }, round_trip);
         let capacity = self.line.capacity;
+        // With one edge there is nothing to add, and a smaller window would only expose more asks to loss.
+        let flows = flows && self.regions.has_several_edges();
         self.line.flow(now, flows.then_some(Sample { time, bytes }), round_trip);
         self.has_news |= self.line.capacity != capacity;
         self.shed_links()

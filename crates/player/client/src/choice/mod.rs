@@ -194,12 +194,11 @@ impl Choice {
 
     /// How much all readers together should keep asked for.
     pub fn read_ahead(&self) -> ReadAhead {
-        let is_shared = self.edges.len() > 1;
         ReadAhead {
             bytes: self.line.window(),
             in_flight: self.line.in_flight(self.regions.home_round_trip().unwrap_or_default()),
-            asks: if is_shared { self.line.width } else { 1 },
-            is_strict: is_shared && self.line.is_starved() && self.has_budget(),
+            asks: self.line.width,
+            is_strict: self.line.is_starved() && self.has_budget(),
         }
     }
 

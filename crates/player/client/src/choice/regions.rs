@@ -74,6 +74,10 @@ impl Regions {
         &self.all[region].edges
     }
 
+    pub fn has_several_edges(&self) -> bool {
+        self.real().map(|region| self.edges(region).len()).sum::<usize>() > 1
+    }
+
     pub fn round_trip(&self, region: usize) -> Option<Duration> {
         self.all[region].round_trip
     }
