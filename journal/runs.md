@@ -1,5 +1,7 @@
 # Runs: one pool of memory, one worker, one proof
 
+[Pieces](pieces.md) overtakes what this says of read-ahead and admission.
+
 ## The problem
 
 On a link with Ethernet's MTU, 0.1.0 was behind nginx on all but small hits. A miss made 8 thread hops
