@@ -82,7 +82,11 @@ fn no_segment_is_written_while_anyone_else_reads_or_writes_it() {
             let shared = shared.clone();
             loom::thread::spawn(move || shared.fill(0..2, good))
         });
-        shared.read();
+        // Loom would not try this read later of itself, since each filler loads the same word first.
+        for _ in 0..3 {
+            shared.read();
+            loom::thread::yield_now();
+        }
         fillers.into_iter().for_each(|filler| filler.join().unwrap());
         shared.read();
     });
