@@ -130,7 +130,8 @@ impl Control {
         }
         self.window = (self.window + ack.acked).min(self.window_wanted()).max(WINDOW_MIN);
         let mut order = self.paced(ack.in_flight, peer);
-        let released = self.gate.release(ack, &order, self.burst(), self.path.mean);
+        let slack = if self.burst_max == BURST_MAX { BURST_TIME } else { ROUND_TRIP_MIN };
+        let released = self.gate.release(ack, &order, self.burst(), slack, self.path.mean);
         let more_will_come = ack.in_flight > self.path.pipe() / 2 + BURST_MIN;
         if let Some(allowed) = released
             && more_will_come
