@@ -207,15 +207,12 @@ impl Sender {
         };
         let large = slices.iter().enumerate().filter(|(_, slice)| slice.len() >= SPLICE_BYTES_MIN);
         let large = large.filter_map(|(at, slice)| Some((at, source(slice)?))).next();
+        let stream = self.stream.borrow();
         let (Some((at, payload)), Some(pipe)) = (large, &self.local.pipe) else {
-            return Pin::new(&mut *self.stream.borrow_mut()).poll_write_vectored(cx, slices);
+            return poll_send(cx, &stream, || send_copies(&stream, slices, 0));
         };
-        let (stream, before) = (self.stream.borrow(), &slices[..at]);
-        if before.iter().any(|slice| !slice.is_empty()) {
-            let flags = libc::MSG_MORE | libc::MSG_NOSIGNAL;
-            let send =
-                || Ok((SockRef::from(&*stream).send_vectored_with_flags(before, flags)?, true));
-            return poll_send(cx, &stream, send);
+        if slices[..at].iter().any(|slice| !slice.is_empty()) {
+            return poll_send(cx, &stream, || send_copies(&stream, &slices[..at], libc::MSG_MORE));
         }
         let bytes = &slices[at][..slices[at].len().min(self.pace.borrow().room())];
         let sent = ready!(poll_send(cx, &stream, || pipe.send(bytes, &*stream)))?;
@@ -228,6 +225,13 @@ impl Sender {
         self.spliced.borrow_mut().push_back((self.written() + sent as u64, payload.clone()));
         Poll::Ready(Ok(sent))
     }
+}
+
+/// Gives how many bytes the socket took, and whether that was all of them.
+fn send_copies(stream: &TcpStream, slices: &[IoSlice], flags: i32) -> io::Result<(usize, bool)> {
+    let sent =
+        SockRef::from(stream).send_vectored_with_flags(slices, flags | libc::MSG_NOSIGNAL)?;
+    Ok((sent, sent == slices.iter().map(|slice| slice.len()).sum::<usize>()))
 }
 
 /// Calls `send` once the socket has room. `send` gives a count, and whether there may be more room.
