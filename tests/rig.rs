@@ -70,3 +70,12 @@ fn real_players_are_held_to_their_lines_and_wait_a_round_trip() {
     assert!(figures["cpu_seconds_per_gb"].as_f64() > Some(0.0), "{figures}");
     assert_eq!(figures["failed"], 0, "{figures}");
 }
+
+#[test]
+fn a_distant_player_is_sent_many_packets_at_once() {
+    let options = "bench --rig nic --real-players --no-flood --line-rate 20 --line-loss 0 --files 1 \
+        --file-size 4MiB --players 2 --seconds 2";
+    let figures = &Outcome::of(&mut lab(options)).succeeds()["quiet"];
+    // The kernel's own congestion controls send two at this rate.
+    assert!(figures["packets_per_send"].as_f64() > Some(4.0), "{figures}");
+}

@@ -72,3 +72,26 @@ static LARGER_BY_HAND: LazyLock<bool> = LazyLock::new(|| {
     };
     compare().unwrap_or(false)
 });
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpStream;
+
+    use super::*;
+
+    #[test]
+    fn an_edge_outwaits_a_near_players_delayed_acknowledgement() {
+        let listener = listen("127.0.0.1:0".parse().unwrap(), true).unwrap();
+        listener.set_nonblocking(false).unwrap();
+        let player = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let accepted = listener.accept().unwrap().0;
+        fit_to_path(&accepted, true);
+        let [own, peer] = [&accepted, &player].map(|end| end.local_addr().unwrap().port());
+        let ends = format!("0100007F:{own:04X} 0100007F:{peer:04X}");
+        let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        let row = table.lines().find(|row| row.contains(&ends)).unwrap();
+        // The retransmission time-out, in hundredths of a second.
+        let time_out: u32 = row.split_whitespace().nth(12).unwrap().parse().unwrap();
+        assert!(time_out >= 20, "{row}");
+    }
+}
