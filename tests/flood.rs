@@ -225,6 +225,8 @@ mod behind_a_card {
         let (rig, overlay, patch) = start(&["setpriv", "--bounding-set=-all"]);
         let log = std::fs::read_to_string(overlay.path("cluster/logs/edge-0.log")).unwrap();
         assert!(log.contains("the node lacks CAP_BPF") && !has_program(&rig), "{log}");
+        let lacks = overlay.metrics("edge-0").unwrap();
+        assert_eq!(lacks.sum_where("host_lacks", "what", "Ridgeline's congestion control"), 1.0);
         let counted = || {
             let metrics = overlay.metrics("edge-0").unwrap();
             metrics.sum("filter_drops") + metrics.sum_where("filter_host_tcp", "event", "segment")

@@ -28,6 +28,7 @@ pub struct LineFigures {
 impl LineFigures {
     /// `rates` has the bytes a second that each player got.
     pub(crate) fn new(lines: &Lines, rates: &[f64], carried: &Carried) -> Self {
+        let rates: Vec<f64> = rates.chunks(lines.line_players).map(|it| it.iter().sum()).collect();
         let capacities = (0..rates.len()).map(|player| lines.capacity(player));
         let mut shares = Vec::from_iter(rates.iter().zip(capacities.clone()).map(|(a, b)| a / b));
         shares.sort_by(f64::total_cmp);

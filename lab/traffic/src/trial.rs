@@ -140,6 +140,8 @@ impl Trial {
         let attack = attack.map(|plan| Flood::aim(plan, self.sources)).transpose()?;
         let order = if self.turnover { Order::Turnover } else { Order::Popular };
         let last_mile = self.last_mile()?;
+        let (players, sharing) = (players.clone(), self.lines.map_or(1, |it| it.line_players));
+        let players: &Players<P> = &(Arc::new(move |number| players(number / sharing)) as _);
         let load = self.load(order, players, &arrivals)?;
         sleep(STAGGER);
         let (flood, flooded_from) = (self.flood(attack)?, Instant::now());
@@ -186,7 +188,8 @@ impl Trial {
     pub fn last_mile(&self) -> anyhow::Result<Option<LastMile<'_>>> {
         let Some(lines) = self.lines else { return Ok(None) };
         let rig = self.rig.as_deref().context("real players need --rig nic")?;
-        LastMile::open(rig, lines, self.players, &self.layout.players).map(Some)
+        LastMile::open(rig, lines, self.players.div_ceil(lines.line_players), &self.layout.players)
+            .map(Some)
     }
 
     fn flood(&self, attack: Option<attack::Aimed>) -> std::io::Result<Option<Flood>> {

@@ -28,6 +28,9 @@ pub struct Lines {
     /// The share of the server's packets that a line loses at random
     #[arg(long, value_name = "PERCENT", value_parser = percentage, default_value_t = 0.1)]
     pub line_loss: f64,
+    /// How many of the players share each line, as the downloads of one who uses several edges do
+    #[arg(long, value_name = "N", value_parser = within(1, 64), default_value_t = 1)]
+    pub line_players: usize,
 }
 
 impl Lines {
@@ -93,7 +96,8 @@ mod tests {
     #[test]
     fn a_few_players_cover_both_ranges() {
         let (line_rate, line_round_trip) = ("1-100".parse().unwrap(), "20-80".parse().unwrap());
-        let lines = Lines { line_rate, line_round_trip, line_queue: 50, line_loss: 0.0 };
+        let lines =
+            Lines { line_rate, line_round_trip, line_queue: 50, line_loss: 0.0, line_players: 1 };
         let mut quarters = [0; 4];
         for player in 0..40 {
             let is_fast = lines.megabits(player) > 10.0;
