@@ -89,6 +89,11 @@ impl Filter {
         Ok(Self(shared))
     }
 
+    /// Whether XDP sees a flood of forged TCP now, which may be overrunning the receive queue.
+    pub fn is_flooded(&self) -> bool {
+        self.0.tenants.read().iter().any(|tenant| tenant.is_flooded())
+    }
+
     /// Guards an outgoing connection, given its local address. Connections that the node accepts
     /// are guarded without this.
     pub fn guard(&self, local: SocketAddr) -> Guard {

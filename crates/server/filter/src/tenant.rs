@@ -75,6 +75,10 @@ impl Tenant {
         self.tables.rations.set(self.slot(), words(address), bits, per_second, until);
     }
 
+    pub fn is_flooded(&self) -> bool {
+        self.slot().is_flooded(now())
+    }
+
     pub fn take_census(&self, connections: &[Connection]) {
         note_all(&self.tables, self.slot(), connections, now());
     }

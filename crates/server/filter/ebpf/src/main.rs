@@ -18,9 +18,9 @@ use aya_ebpf::maps::Array;
 use aya_ebpf::programs::{TcContext, XdpContext};
 
 use crate::rules::newcomers::{Admission, admit};
-use crate::rules::{Host, Verdict};
 use crate::rules::packet::Packet;
 use crate::rules::tables::Tables;
+use crate::rules::{Host, Verdict};
 use crate::sockets::Kernel;
 
 #[map]

@@ -8,7 +8,8 @@ use core::hash::Hasher;
 use siphasher::sip::SipHasher13;
 
 use super::limits::{
-    CLAIMS_PER_PORT, COOKIE_LIFE, HANDSHAKE_TIME, HANDSHAKES, PROCESSORS, SECOND, SLOTS,
+    CLAIMS_PER_PORT, COOKIE_LIFE, DOUBTFUL, HANDSHAKE_TIME, HANDSHAKES, PROCESSORS, SECOND, SLOTS,
+    STRAYS,
 };
 use super::memory::Memory;
 use super::packet::{Address, Kind, Packet};
@@ -215,6 +216,15 @@ impl Slot {
         let mut hasher = SipHasher13::new_with_keys(self.key[0].get(), self.key[1].get());
         words.into_iter().for_each(|word| hasher.write_u64(word));
         hasher.finish()
+    }
+
+    /// Whether it gets more false SYNs, strays or guesses than honest peers would cause.
+    pub fn is_flooded(&self, now: u64) -> bool {
+        // A bucket that a flood keeps empty has a share at the start of each tick.
+        let before = now.saturating_sub(SECOND / 10);
+        now < self.flood_until.get()
+            || !self.strays.has_one(STRAYS, before)
+            || !self.doubtful.has_one(DOUBTFUL, before)
     }
 
     /// Whether cookies from a flood may still come back.

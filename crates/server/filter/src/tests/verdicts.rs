@@ -79,6 +79,8 @@ fn guesses_at_a_connection_shut_out_what_is_doubtful_and_never_what_is_fresh() {
             assert_eq!(model.verdict(guess), OutOfWindow);
         }
         assert_eq!(doubtful.map(|segment| model.verdict(segment)), [OutOfWindow; 2]);
+        let slot = &model.tables.slots[usize::from(peer.is_ipv6())];
+        assert!(slot.is_flooded(model.now) && !slot.is_flooded(model.now + SECOND));
         for real in [
             Segment { ack: u32::MAX - 999, ..fresh },
             Segment { ack: 1000, seq: u32::MAX - 9_000_000, ..fresh },
