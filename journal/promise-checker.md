@@ -153,6 +153,30 @@ for as long as anyone waited for it. A stuck fetch with nobody left to probe now
 
 The runs on real processes could not have found this: their lies end after about 3 s.
 
+## Aimed stories
+
+Random faults passed four million operations while twelve wrong answers could be had by hand. Each of
+those needed several steps in one order, such as preload, revoke, free the name and publish it again.
+
+| Option | Why not, or why |
+|---|---|
+| Add the stories to every run | Every old seed would mean other faults and more load. A theft also needs a long hold, and the races for shared bytes a short one. |
+| A cluster test for each | They exist, but run with no other fault and no judge. |
+| One story a run, beside the usual load and faults | Chosen. A story names the nodes that only it may touch. |
+
+What a thief does stays off the record, so the judge needed no rule for freed names: any later trace of
+the thief is simply content that nobody published.
+
+Distance comes from a TUN device, with the gates still in front of every port. The hop from a gate to
+its node bypasses the device, or each link would be twice as long. A delay inside the gates would have
+needed no root, but TCP would not have seen it. At 350 ms a small publish takes 5 s, so the usual 6 s before
+a command is killed starved the runs, and an impostor that waited 750 ms for the truth never got a full
+bulletin. Far runs allow 25 s and 3 s. The windows of P4 and P6 are the same in all runs.
+
+Two wrong guesses. The story of purges first required that a retired file is refused as soon as the retire
+is acknowledged, as the manual said. Edges hear of it at their next round, so the bound is the lease. And
+nine runs at once on 16 cores that were already busy failed on progress alone: no command ended within 6 s.
+
 ## Results before the aimed stories
 
 A release build of `d7963c2`, on 16 shared cores of a busy AMD EPYC virtual machine, with `TMPDIR` in
