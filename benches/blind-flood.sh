@@ -41,7 +41,7 @@ players() {
   elif has four-cores; then
     echo --players 10000 --file-size 1MiB --files 512
   elif has cold; then
-    echo --players 16 --files 128
+    echo --players 16 --files 64
   else
     echo --players 256 --turnover --files 16
   fi

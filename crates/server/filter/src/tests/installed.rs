@@ -33,6 +33,7 @@ fn an_installed_edge_serves_newcomers_during_a_flood_of_syns() {
     let link = Link::to(Namespace::current());
     link.lose_replies();
     install(&link);
+    println!("400 ms from its core, with 2% loss: {}", download_from_afar(&link));
 
     println!("a default veth: {}", download_in_a_flood(&link, LEFT_TO_KERNEL));
 
@@ -99,6 +100,31 @@ fn metrics() -> String {
 fn count(name: &str) -> u64 {
     let name = format!("ridgeline_filter_{name} ");
     metrics().lines().find_map(|line| line.strip_prefix(&name)).unwrap().parse().unwrap()
+}
+
+/// The edge fetches a new file and sends it back, over a long path that loses packets.
+fn download_from_afar(link: &Link) -> String {
+    link.outside(|| run("tc qdisc add dev wan root netem delay 400ms loss 2%"));
+    restart(link);
+    let (took, sockets) = thread::scope(|scope| {
+        let player = scope.spawn(|| {
+            let curl =
+                "curl -sSf -o got -w '%{time_total}' 10.20.0.2:7403/studio/patch; cmp got patch";
+            link.outside(|| run(curl))
+        });
+        let mut sockets = String::new();
+        while !player.is_finished() {
+            sockets += &run("ss --tcp --info sport :7403; sleep 0.2");
+        }
+        (player.join().unwrap(), sockets)
+    });
+    assert!(sockets.contains("ridgeline_"), "not its own congestion control:\n{sockets}");
+    let metrics = metrics();
+    assert!(metrics.contains("ridgeline_relay_failovers_total 0"), "{metrics}");
+    let mut lacks = metrics.lines().filter(|line| line.starts_with("ridgeline_host_lacks"));
+    assert!(lacks.all(|line| line.contains("cookies")), "{metrics}");
+    link.outside(|| run("tc qdisc delete dev wan root"));
+    format!("2 MiB in {took} s")
 }
 
 /// `counter` must show the flood.

@@ -42,6 +42,9 @@ fn under_a_flood_of_syns_a_newcomer_gets_a_full_connection_from_a_cookie() {
         let (listener, filter) = (TcpListener::bind(data).unwrap(), start(data));
         exchange(&link.connect(&listener));
         link.flood(&filter, data);
+        let passed = counted(&filter, Verdict::Syn);
+        link.flood(&filter, data);
+        assert!(counted(&filter, Verdict::Syn) <= passed + 200, "the flood reaches the kernel");
 
         let ends = link.connect(&listener);
         let state = run("ss --tcp --info --options state established");
