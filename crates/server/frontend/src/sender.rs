@@ -13,7 +13,7 @@ use std::task::{Context, Poll, ready};
 
 use ridgeline_proof::{KeyId, Role, Time};
 use ridgeline_relay::Payload;
-use ridgeline_tcp::unacknowledged;
+use ridgeline_tcp::{RetransmitFloor, set_retransmit_floor, unacknowledged};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
@@ -59,6 +59,10 @@ pub(crate) struct Sender {
 
 impl Sender {
     pub fn new(local: Rc<Local>, stream: TcpStream, protocol: &Protocol, now: Time) -> Self {
+        // A flood loses acknowledgements, which costs more than a few packets that are sent twice.
+        if local.shared.filter.is_flooded() {
+            set_retransmit_floor(&stream, RetransmitFloor::Short);
+        }
         Self {
             fits_path: fit_to_path(&stream, local.shared.relay.member().role == Role::Edge),
             stream: stream.into(),
