@@ -1,0 +1,63 @@
+# Sending to real players
+
+## The problem
+
+The benchmarks' players took 200 MB/s each from no distance. A real one takes 5-100 Mbit/s from
+20-80 ms away. BBR paces such a player in sends of two or three packets, each behind a timer, and the
+player acknowledges every second packet. Eighty of them filled a core. On stock Debian it was worse in
+another way: BBR is a module there, the node could not load it, and CUBIC collapsed under loss.
+
+## Measuring it
+
+This kernel has no netem. Holding back only the acknowledgements is cheap, but cannot lose a packet or
+overflow a queue, and those decide whether large sends are safe. So the rig turns what the server sends
+aside into TUN devices, and delivers it two packets at a time. It shares its line model with `lab link`.
+
+Processor time is the time that the server's core was not idle. A process's own time misses the pacing
+timers, which run in the idle task.
+
+## The options
+
+FIGURES
+
+**The kernel's setting** makes every send 64 KiB. That is 100 ms of a 5 Mbit/s line. It also needs BBR,
+and changes every connection of the host.
+
+**Pacing in the relay** cannot work under BBR, which cuts the bursts up again. Under CUBIC the window
+stays CUBIC's, which random loss keeps small, so the bursts are small too.
+
+**A congestion control in BPF** (chosen) sets the size of a send for each connection, needs no module,
+and can treat a child differently from a player. It costs a loader of our own, since aya has no
+`struct_ops`, and an algorithm of our own to keep right.
+
+**Thinning acknowledgements** in XDP (also chosen). Once sends were large, receiving was two thirds of
+what was left. Passing about six a round trip saved a further 17% (2.0 to 1.65 s/GB on a busy Zen 5).
+A frame that is dropped still costs its interrupt, so that is all that there is to gain on this rig.
+
+## What failed in the algorithm
+
+Single runs of `lab link` at 50 Mbit/s and 40 ms, unless they say *simulated*.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| 41 ms of standing queue when alone | The highest of every acknowledgement's rate sample. Bursts shorten the interval that keeps those honest in BBR | One sample a round: 7 ms |
+| 87% of the lines' rate at 0.1% loss | That queue, with a random loss, looked like a rival | A queue must outlast five rounds of draining: 96% |
+| 3-17% beside CUBIC, 13% beside BBR | Draining a queue that was someone else's | Beside rivals, stop draining and be limited by the window |
+| Four of our own flows kept 114 ms of queue (simulated) | Each took the others for rivals, and widened its window | Only an overflow, or a queue longer than ours could be, widens it: 38 ms |
+| Four flows fell to 5% each on an empty line (simulated) | On a line much faster than the flow, acknowledgements come in clumps, so bursts left late and the measured rate spiralled down | After a long gap, the kernel's timer paces for two rounds |
+| A tenth of a busy core went to timers again | Thinning made such gaps | Gaps of up to 16 ms are made up for |
+| 85% under jitter and 1% loss, where BBR gets 89% | The pace was the rate that survived the loss | Make up for up to 4% |
+
+The fifth was the dangerous one. No run with one flow on a line shows it, and a player who downloads from
+several edges is exactly that case.
+
+Wrong guesses: that the timers were most of the cost, when acknowledgements were; and that a loss beside
+a queue is always an overflow, when our own probing makes a queue every eighth round.
+
+## Left as it is
+
+- Beside CUBIC in a queue of half a round trip, the simulated rival keeps 28-30%, which is under a third.
+- In a very shallow queue, 4-6% of packets overflow, because bursts keep growing back.
+- A player above 20 Mbit/s has 256 KiB unsent, which is over the goal of 150 KB. Half of that would double
+  the worker's wake-ups for the players who take most of the bytes.
+- Large hits go through a pipe 4 KiB at a time, where nginx's `sendfile` moves ext4's large folios.
