@@ -45,7 +45,7 @@ Single runs of `lab link` at 50 Mbit/s and 40 ms, unless they say *simulated*.
 | 3-17% beside CUBIC, 13% beside BBR | Draining a queue that was someone else's | Beside rivals, stop draining and be limited by the window |
 | Four of our own flows kept 114 ms of queue (simulated) | Each took the others for rivals, and widened its window | Only an overflow, or a queue longer than ours could be, widens it: 38 ms |
 | Four flows fell to 5% each on an empty line (simulated) | On a line much faster than the flow, acknowledgements come in clumps, so bursts left late and the measured rate spiralled down | After a long gap, the kernel's timer paces for two rounds |
-| A tenth of a busy core went to timers again | Thinning made such gaps | Gaps of up to 16 ms are made up for |
+| Lines of 0.5-1 Mbit/s kept their queue full | A few packets of our own looked like a rival's queue, and the first window was too large | Allow for them, and use every sample while starting: 265 ms became 70 (simulated) |
 | 85% under jitter and 1% loss, where BBR gets 89% | The pace was the rate that survived the loss | Make up for up to 4% |
 
 The fifth was the dangerous one. No run with one flow on a line shows it, and a player who downloads from
@@ -57,6 +57,8 @@ a queue is always an overflow, when our own probing makes a queue every eighth r
 ## Left as it is
 
 - Beside CUBIC in a queue of half a round trip, the simulated rival keeps 28-30%, which is under a third.
+- On a saturated core a tenth of the time goes to pacing timers again. Tolerating gaps of 16 ms gave no
+  gain that could be measured (1.17 and 1.24 s/GB), and jittery lines did worse, so it was taken out.
 - In a very shallow queue, 4-6% of packets overflow, because bursts keep growing back.
 - A player above 20 Mbit/s has 256 KiB unsent, which is over the goal of 150 KB. Half of that would double
   the worker's wake-ups for the players who take most of the bytes.

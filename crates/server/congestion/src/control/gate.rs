@@ -1,5 +1,6 @@
 //! Pacing without a timer: an acknowledgement releases each burst that has come due.
 
+use super::limits::ROUND_TRIP_MIN;
 use super::{Ack, Order};
 
 #[derive(Clone, Copy)]
@@ -21,19 +22,17 @@ impl Gate {
 
     /// The packets that may leave now, in whole bursts. `None` if acknowledgements have lately come
     /// too unevenly to keep time, as they do when the line is much faster than this flow.
-    /// It makes up for a delay of one burst's time, or of `slack` if that is longer.
     #[inline(always)]
     pub fn release(
         &mut self,
         ack: &Ack,
         order: &Order,
         burst: u32,
-        slack: u32,
         round_trip: u32,
     ) -> Option<u32> {
         let burst = burst.min(order.window / 2).max(1);
-        let late_max = order.pace.time_for(burst).clamp(slack, 1 << 29);
-        if ack.now.wrapping_sub(self.heard) > late_max {
+        let late_max = order.pace.time_for(burst).clamp(ROUND_TRIP_MIN, 1 << 29);
+        if ack.now.wrapping_sub(self.heard) > late_max / 4 * 3 {
             self.gap_ended = ack.now;
         }
         let due = self.due.wrapping_add(order.pace.time_for(ack.sent.wrapping_sub(self.sent)));

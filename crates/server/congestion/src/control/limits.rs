@@ -53,13 +53,13 @@ pub const WINDOW_FIRST: u32 = 10;
 pub const WINDOW_MIN: u32 = 4;
 
 /// What a child relay is sent each round trip, whatever is lost.
-pub const CHILD_WINDOW_MIN: u32 = 128;
+pub const CHILD_WINDOW_MIN: u32 = 256;
 
 /// The most by which the pace and the window are raised, to make up for loss on an empty queue.
 pub const BOOST_MAX: u32 = 104;
 
 /// The same for a child.
-pub const CHILD_BOOST_MAX: u32 = 250;
+pub const CHILD_BOOST_MAX: u32 = 400;
 
 /// The rounds that a queue of its own making can outlast draining.
 pub const OWN_QUEUE_ROUNDS: u8 = 5;

@@ -122,6 +122,9 @@ impl Control {
             (self.phase, self.round) = (Phase::Dipping, 0);
         }
         self.path.learn(ack);
+        if self.phase == Phase::Starting {
+            self.path.note_rate(ack);
+        }
         if let Some(round) = self.path.end_round(ack) {
             self.end_round(&round, ack, peer);
         }
@@ -130,8 +133,7 @@ impl Control {
         }
         self.window = (self.window + ack.acked).min(self.window_wanted()).max(WINDOW_MIN);
         let mut order = self.paced(ack.in_flight, peer);
-        let slack = if self.burst_max == BURST_MAX { BURST_TIME } else { ROUND_TRIP_MIN };
-        let released = self.gate.release(ack, &order, self.burst(), slack, self.path.mean);
+        let released = self.gate.release(ack, &order, self.burst(), self.path.mean);
         let more_will_come = ack.in_flight > self.path.pipe() / 2 + BURST_MIN;
         if let Some(allowed) = released
             && more_will_come
@@ -161,9 +163,8 @@ impl Control {
     #[inline(always)]
     fn end_round(&mut self, round: &Round, ack: &Ack, peer: Peer) {
         let burst = self.burst();
-        let own_queue = self.path.rate().time_for(burst) / 2;
         let empty = self.path.round_trip.max(ROUND_TRIP_MIN);
-        let has_queue = round.queue > empty / 8 + own_queue;
+        let has_queue = round.queue > empty / 8 + self.own_queue();
         let noise = if self.rivals.are_there() { 0 } else { round.delivered / SHALLOW_LOSS };
         if round.lost > noise.max(1) {
             self.burst_max = BURST_MIN.max(burst * 3 / 4);
@@ -199,11 +200,18 @@ impl Control {
         }
     }
 
+    /// The average queue that its own bursts make, and on a slow line its smallest window.
+    #[inline(always)]
+    fn own_queue(&self) -> u32 {
+        self.path.rate().time_for(self.burst() / 2 + WINDOW_MIN)
+    }
+
     /// Whether the queue is longer than flows of this kind could make it.
     #[inline(always)]
     fn has_long_queue(&self) -> bool {
         let empty = self.path.round_trip.max(ROUND_TRIP_MIN);
-        self.rivals.are_there() && self.path.mean > scale(empty, STARTING_GAIN) + BURST_TIME
+        self.rivals.are_there()
+            && self.path.mean > scale(empty, STARTING_GAIN) + 2 * self.own_queue()
     }
 
     /// Whether there is a queue that may be our own: from the probe, or seen in the last round.
@@ -233,7 +241,7 @@ impl Control {
             }
             _ => scale(empty, WINDOW_GAIN),
         };
-        let least = if self.phase == Phase::Starting { 2 * WINDOW_FIRST } else { BURST_MIN };
-        scale(rate.packets_in(time), self.boost) + self.burst() + least
+        let wanted = scale(rate.packets_in(time), self.boost) + self.burst() + BURST_MIN;
+        if self.phase == Phase::Starting { wanted.max(WINDOW_FIRST) } else { wanted }
     }
 }

@@ -84,7 +84,7 @@ impl Path {
     /// The packets that it holds with no queue.
     #[inline(always)]
     pub fn pipe(&self) -> u32 {
-        self.rate().packets_in(self.best_mean.min(2 * self.round_trip)) + 1
+        self.rate().packets_in(self.best_mean.min(2 * self.round_trip))
     }
 
     /// Forgets the round trip if it is old, and says so.
@@ -114,6 +114,11 @@ impl Path {
         }
     }
 
+    #[inline(always)]
+    pub fn note_rate(&mut self, ack: &Ack) {
+        self.rates[0] = self.rates[0].max(ack.rate.0);
+    }
+
     /// A round ends when a packet that was sent after it began is acknowledged.
     #[inline(always)]
     pub fn end_round(&mut self, ack: &Ack) -> Option<Round> {
@@ -123,11 +128,12 @@ impl Path {
         let mut queue = 0;
         if self.samples > 0 {
             self.mean = (self.sum / u32::from(self.samples)).saturating_mul(16);
-            self.best_mean = self.best_mean.min(self.mean);
+            // On a slow line even the first round has a long queue.
+            self.best_mean = self.best_mean.min(self.mean).min(self.round_trip / 2 * 3);
             queue = self.mean - self.best_mean;
         }
         // One sample a round is enough. The highest of many would be the most distorted.
-        self.rates[0] = self.rates[0].max(ack.rate.0);
+        self.note_rate(ack);
         // A sender with too little to send learns nothing of what the path could carry.
         self.rounds += u8::from(!ack.is_app_limited);
         if self.rounds == CYCLE_ROUNDS / 2 {

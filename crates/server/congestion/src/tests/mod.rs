@@ -21,6 +21,18 @@ fn a_download_fills_its_line_in_large_sends_with_few_timers_and_a_short_queue() 
 }
 
 #[test]
+fn a_very_slow_line_is_filled_with_a_few_packets_of_queue() {
+    for (megabits, round_trip_ms) in [(0.5, 20), (0.75, 50), (1.0, 80), (2.0, 40)] {
+        let packet_ms = 12.0 / megabits;
+        let queue_ms = 16 * packet_ms as u32;
+        let outcome = Line { megabits, round_trip_ms, queue_ms, ..HOME }.run(&[PLAYER]);
+        let flow = &outcome.flows[0];
+        assert!(flow.percent > 95.0 && flow.lost < flow.sent / 200, "{outcome:?}");
+        assert!(outcome.mean_queue_ms < 8.0 * packet_ms, "{outcome:?}");
+    }
+}
+
+#[test]
 fn random_loss_costs_little_more_than_what_is_lost() {
     for (megabits, round_trip_ms, loss_percent) in [(300.0, 40, 1.0), (15.0, 220, 3.0)] {
         let line = Line { megabits, round_trip_ms, queue_ms: round_trip_ms, loss_percent };
