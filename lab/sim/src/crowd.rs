@@ -8,7 +8,9 @@ use fastrand::Rng;
 use ridgeline_frontend::limits::{
     BURST, CONNECTION_COST, FIRST_ANSWER_WITHIN, REQUEST_BYTES, SWEEP_EVERY, TURN_BYTES_MAX,
 };
-use ridgeline_frontend::scheduler::{Conduct, Cost, FlowId, Ledger, Payer, Progress, Scheduler};
+use ridgeline_frontend::scheduler::{
+    Conduct, Cost, FlowId, Ledger, Load, Payer, Progress, Scheduler,
+};
 use ridgeline_proof::Time;
 use ridgeline_wire::frame::IN_LINE_FOR;
 
@@ -120,7 +122,7 @@ impl Edge<'_> {
                 }
                 (silent, next_accept) = (due, self.now + BURST);
             }
-            match self.scheduler.next_turn(self.now) {
+            match self.scheduler.next_turn(self.now, Load::Idle) {
                 Some((&id, bytes)) => self.take_turn(id, bytes),
                 None => self.now += BURST,
             }

@@ -110,9 +110,13 @@ impl Asker {
         self.conduct.borrow_mut().note_refusal();
     }
 
-    /// Notes that the node could not answer a request just now.
+    /// Notes that the node could not answer a request just now. With no lease, or no parent that
+    /// delivers, that is its own fault.
     pub fn note_failure(&self) {
-        if self.is_debtor() {
+        let mut conduct = self.conduct.borrow_mut();
+        if conduct.awaits_fetch() || !self.can_be_served(Time::now()) {
+            conduct.excuse();
+        } else if self.is_debtor() {
             self.local.shared.metrics.serve.debtor_refusals.inc();
         }
     }
@@ -144,6 +148,11 @@ impl Asker {
         self.credit.is_spent() && self.local.turns.scheduler().may_wait_over(self.flow, wait)
     }
 
+    /// Whether its turns are rare because most payers wait for theirs.
+    pub fn is_in_long_line(&self) -> bool {
+        !self.is_debtor() && self.local.turns.scheduler().is_crowded()
+    }
+
     /// The connections that its network has on this worker.
     pub fn neighbours(&self) -> usize {
         self.local.turns.scheduler().neighbours(self.flow)
@@ -151,6 +160,9 @@ impl Asker {
 
     /// Posts what it has earned or wasted to its payer's accounts, and takes the terms that follow.
     pub fn settle(&self, now: Time, progress: Progress) {
+        if self.has_run.get() && !self.can_be_served(now) {
+            self.conduct.borrow_mut().excuse();
+        }
         let (amount, payer) =
             (self.conduct.borrow_mut().settle(now, progress), self.terms.get().payer);
         if amount != 0.0 {
@@ -160,6 +172,10 @@ impl Asker {
         if self.has_run.take() || amount != 0.0 || has_waited {
             self.review(now, payer);
         }
+    }
+
+    fn can_be_served(&self, now: Time) -> bool {
+        self.local.shared.relay.directory().is_ready(now)
     }
 
     fn review(&self, now: Time, payer: Payer) {

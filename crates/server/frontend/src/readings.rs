@@ -297,8 +297,9 @@ impl Piece {
             self.needs_proof = false;
             return Poll::Ready(Ok(Part::Proof(proof)));
         }
-        let (most, speed) = match self.reading.bytes_left() > SEGMENT_BYTES && !to.asker.is_member()
-        {
+        // One that is slow only because it waits for turns takes each turn at once.
+        let is_paced = !to.asker.is_member() && !to.asker.is_in_long_line();
+        let (most, speed) = match self.reading.bytes_left() > SEGMENT_BYTES && is_paced {
             true => to.intake.reader.appetite(now),
             false => (usize::MAX, Speed::Fast),
         };

@@ -2,6 +2,7 @@
 //! whose turn has come.
 
 use std::cell::{Cell, Ref, RefCell, RefMut};
+use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -15,8 +16,10 @@ use tokio::sync::Notify;
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
-use crate::limits::{BURST, CYCLE_BYTES, TURN_BYTES_MAX, TURN_BYTES_MIN, UPLINK_PAYLOAD_PERCENT};
-use crate::scheduler::{FlowId, Scheduler, Terms};
+use crate::limits::{
+    BURST, CONNECTION_COST, CYCLE_BYTES, TURN_BYTES_MAX, TURN_BYTES_MIN, UPLINK_PAYLOAD_PERCENT,
+};
+use crate::scheduler::{FlowId, Load, Scheduler, Terms};
 
 /// Keeps what all workers send just under the uplink's rate, so that the queue forms here, where
 /// payers count, and not in the network.
@@ -34,8 +37,10 @@ impl Uplink {
         Self { bytes_per_second: megabits.map(rate), clear_at: 0.into() }
     }
 
-    pub fn note_sent(&self, now: Time, bytes: usize) {
+    pub fn note_sent(&self, now: Time, peer: IpAddr, bytes: usize) {
         if let Some(rate) = self.bytes_per_second {
+            // IPv6 has 20 bytes more of header, for each 1,428 of payload.
+            let bytes = if peer.is_ipv6() { bytes + bytes * 20 / 1428 } else { bytes };
             let idle_since = now.as_nanos().saturating_sub(BURST.as_nanos() as u64);
             self.clear_at.fetch_max(idle_since, Relaxed);
             self.clear_at.fetch_add((bytes as f64 * 1e9 / rate) as u64, Relaxed);
@@ -88,6 +93,7 @@ pub(crate) struct Turns {
     scheduler: RefCell<Scheduler<Rc<Credit>>>,
     /// The bytes that may still be given before the worker looks at its sockets again.
     room: Cell<isize>,
+    load: Cell<Load>,
     /// Tells the dealer that someone waits.
     stirred: Notify,
     pub uplink: Arc<Uplink>,
@@ -96,7 +102,13 @@ pub(crate) struct Turns {
 impl Turns {
     pub fn new(uplink: Arc<Uplink>) -> Self {
         let scheduler = Scheduler::new(Time::now(), uplink.bytes_per_second).into();
-        Self { scheduler, room: Cell::new(0), stirred: Notify::new(), uplink }
+        Self {
+            scheduler,
+            room: Cell::new(0),
+            load: Load::Idle.into(),
+            stirred: Notify::new(),
+            uplink,
+        }
     }
 
     pub fn scheduler(&self) -> Ref<'_, Scheduler<Rc<Credit>>> {
@@ -149,9 +161,11 @@ impl Turns {
             self.give_turns(now);
             // Those who were given a turn take it, and sockets are polled, before the next cycle.
             yield_now().await;
+            let has_had_work = Time::now() - now > 2 * CONNECTION_COST;
+            self.load.set(if has_had_work { Load::Busy } else { Load::Idle });
             let wake_at = self.scheduler_mut().wake_at();
             match wake_at {
-                _ if self.room.get() <= 0 => {}
+                _ if self.room.get() <= 0 || self.scheduler().has_waiting() => {}
                 Some(at) => _ = timeout(at - Time::now(), self.stirred.notified()).await,
                 None => self.stirred.notified().await,
             }
@@ -161,7 +175,7 @@ impl Turns {
     fn give_turns(&self, now: Time) {
         let mut scheduler = self.scheduler_mut();
         while self.room.get() > 0
-            && let Some((credit, bytes)) = scheduler.next_turn(now)
+            && let Some((credit, bytes)) = scheduler.next_turn(now, self.load.get())
         {
             self.room.update(|room| room - bytes as isize);
             // What it overdrew has been charged to its payer, who waited the longer for it.

@@ -20,9 +20,9 @@ pub const CYCLE_BYTES: usize = 4 * TURN_BYTES_MAX;
 /// outlast a timer's 1 ms.
 pub const BURST: Duration = Duration::from_millis(3);
 
-/// The part of the uplink's rate that is filled with payload. Headers take 6%, and the rest keeps
-/// the network's queue empty.
-pub const UPLINK_PAYLOAD_PERCENT: u8 = 92;
+/// The part of the uplink's rate that is filled with payload. It is what TCP, IPv4 and Ethernet leave
+/// of a 1,500-byte packet's time on the wire.
+pub const UPLINK_PAYLOAD_PERCENT: u8 = 94;
 
 /// What a worker sends at best. A turn is charged at this rate when it begins, and the rest as it
 /// is measured.

@@ -41,13 +41,14 @@ pub struct Conduct {
     doubted: f64,
     /// All that it has earned.
     earned: f64,
+    is_excused: bool,
 }
 
 impl Default for Conduct {
     fn default() -> Self {
         let (account, requests, refusals, unproven, ahead, doubted, earned) = Default::default();
         let fresh = CONNECTION_COST.as_secs_f64();
-        Self { account, fresh, requests, refusals, unproven, ahead, doubted, earned }
+        Self { account, fresh, requests, refusals, unproven, ahead, doubted, earned, is_excused: false }
     }
 }
 
@@ -73,12 +74,25 @@ impl Conduct {
         self.refusals = self.refusals.saturating_add(1);
     }
 
+    /// Whether bytes were fetched for it that it has yet to be sent.
+    pub fn awaits_fetch(&self) -> bool {
+        self.ahead > 0
+    }
+
+    /// Notes that the node has failed it, so what it has cost so far was not its waste.
+    pub fn excuse(&mut self) {
+        self.is_excused = true;
+    }
+
     /// Judges what has happened since the last call. Gives the amount for its payer's account.
     pub fn settle(&mut self, now: Time, progress: Progress) -> f64 {
         let (fresh, requests) = (std::mem::take(&mut self.fresh), self.requests.max(1));
         let refused = fresh * (f64::from(self.refusals) / f64::from(requests)).min(1.0);
         (self.requests, self.refusals) = (0, 0);
         self.unproven += fresh - refused;
+        if std::mem::take(&mut self.is_excused) && progress != Progress::Taken {
+            (self.unproven, self.ahead) = (0.0, 0);
+        }
         let unused = self.unproven + self.ahead as f64 * FETCHED_BYTE_COST.as_secs_f64();
         let (earned, doubted) = match progress {
             Progress::Taken => (std::mem::take(&mut self.unproven), 0.0),

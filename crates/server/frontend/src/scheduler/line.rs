@@ -98,12 +98,13 @@ impl Line {
         }
     }
 
-    /// Takes the least served connection out of the queue, and gives its owner's number.
-    pub fn take_least_served(&mut self) -> Option<usize> {
-        let mut node = ROOT;
+    /// Takes the least served connection out of the queue, and gives its owner's number. Its network
+    /// may stay ahead of the line's clock by `slack`.
+    pub fn take_least_served(&mut self, slack: Duration) -> Option<usize> {
+        let (mut node, mut slack) = (ROOT, slack.as_nanos());
         while let Some(first) = self.first_of(node) {
-            self.nodes[node].clock = self.nodes[node].clock.max(first.served);
-            node = first.node;
+            self.nodes[node].clock = self.nodes[node].clock.max(first.served.saturating_sub(slack));
+            (node, slack) = (first.node, 0);
         }
         (node != ROOT).then(|| self.take(Seat(node)))
     }
@@ -143,6 +144,11 @@ impl Line {
     /// The connections that wait.
     pub fn waiting(&self) -> usize {
         self.by_arrival.len()
+    }
+
+    /// Whether most networks have a connection that waits.
+    pub fn is_crowded(&self) -> bool {
+        self.nodes[ROOT].waiting.len() * 2 > self.networks
     }
 
     /// The networks that have a connection.

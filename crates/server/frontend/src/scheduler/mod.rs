@@ -58,6 +58,15 @@ pub struct Cost {
     pub fetched_bytes: u64,
 }
 
+/// Whether the worker has other work, such as turns that it has already given.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Load {
+    /// It has, so a network that is ahead of its share waits, even if nobody else does.
+    Busy,
+    /// It has not, so anyone may have the time.
+    Idle,
+}
+
 /// A connection that a [`Scheduler`] knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FlowId(usize);
@@ -155,8 +164,8 @@ impl<T> Scheduler<T> {
     }
 
     /// Whose turn it is, and the bytes that it may send.
-    pub fn next_turn(&mut self, now: Time) -> Option<(&T, usize)> {
-        let (id, bytes) = self.choose(now)?;
+    pub fn next_turn(&mut self, now: Time, load: Load) -> Option<(&T, usize)> {
+        let (id, bytes) = self.choose(now, load)?;
         // The charge comes at once, or one payer's connections would take all turns before it did.
         let time = Duration::from_nanos((bytes / BYTES_PER_NANOSECOND) as u64);
         let expected = self.total(Cost { time, sent_bytes: bytes as u64, fetched_bytes: 0 });
@@ -164,6 +173,16 @@ impl<T> Scheduler<T> {
         self.bill(now, id, expected.saturating_sub(unused));
         self.period.given_bytes += bytes;
         Some((&self.flows[id].owner, bytes))
+    }
+
+    /// Whether any connection waits that is not a debtor's.
+    pub fn has_waiting(&self) -> bool {
+        self.players.waiting() > 0
+    }
+
+    /// Whether a queue stands, with most networks in it.
+    pub fn is_crowded(&self) -> bool {
+        self.rate.is_some() && self.players.is_crowded()
     }
 
     /// When a debtor that waits will be due a turn.
@@ -214,8 +233,10 @@ impl<T> Scheduler<T> {
     /// How long a connection would wait between turns, if they were the shortest.
     pub fn expected_wait(&self, id: FlowId) -> Duration {
         let Flow { terms, seat, .. } = self.flows[id.0];
-        let Some(rate) = self.rate.filter(|_| !terms.is_debtor) else { return Duration::ZERO };
-        let in_turn = self.players.round(seat).saturating_mul(TURN_BYTES_MIN);
+        let Some(rate) = self.rate else { return Duration::ZERO };
+        // Debt must not be a way in for one who would be turned away.
+        let round = if terms.is_debtor { self.players.waiting() } else { self.players.round(seat) };
+        let in_turn = round.saturating_mul(TURN_BYTES_MIN);
         let overdue = self.players.waiting() * SMALL_PART as usize * SEGMENT_BYTES;
         Duration::from_secs_f64(in_turn.min(overdue) as f64 / rate)
     }
@@ -233,11 +254,11 @@ impl<T> Scheduler<T> {
         if terms.is_debtor { &self.debtors } else { &self.players }.neighbours(seat)
     }
 
-    fn choose(&mut self, now: Time) -> Option<(usize, usize)> {
+    fn choose(&mut self, now: Time, load: Load) -> Option<(usize, usize)> {
         let shortest = |id| (id, TURN_BYTES_MIN);
         self.pace_debtors(now);
         if self.next_debtor_at().is_some_and(|at| at <= now)
-            && let Some(id) = self.debtors.take_least_served()
+            && let Some(id) = self.debtors.take_least_served(Duration::ZERO)
         {
             return Some(shortest(id));
         }
@@ -248,12 +269,23 @@ impl<T> Scheduler<T> {
             self.flows[id].is_out_of_turn = true;
             return Some((id, SEGMENT_BYTES));
         }
-        if let Some(id) = self.players.take_least_served() {
+        if let Some(lead) = self.players.lead() {
+            // Players of small files, or on slow lines, spend most of a turn outside the line. So
+            // unless most are in it, the clock goes by an equal share of all that is charged.
+            let slack = if self.players.is_crowded() { Duration::ZERO } else { BURST };
+            if load == Load::Busy && !slack.is_zero() && lead > slack {
+                return None;
+            }
+            let id = self.players.take_least_served(slack)?;
             self.flows[id].is_out_of_turn = false;
             return Some((id, self.turn_bytes(&self.flows[id])));
         }
         self.period.has_emptied = true;
-        if self.is_short(now) { None } else { self.debtors.take_least_served().map(shortest) }
+        if self.is_short(now) {
+            None
+        } else {
+            self.debtors.take_least_served(Duration::ZERO).map(shortest)
+        }
     }
 
     /// The time in which a debtor may cost one second. It gets a small part of a player's share, so
@@ -286,7 +318,9 @@ impl<T> Scheduler<T> {
     /// All costs are times, so whichever resource is scarce weighs the most.
     fn total(&self, Cost { time, sent_bytes, fetched_bytes }: Cost) -> Duration {
         let sending = sent_bytes as f64 * self.sent_byte_cost;
-        let fetching = fetched_bytes as f64 * FETCHED_BYTE_COST.as_secs_f64();
+        // A small miss costs as much as a segment.
+        let fetching = fetched_bytes.next_multiple_of(SEGMENT_BYTES as u64) as f64
+            * FETCHED_BYTE_COST.as_secs_f64();
         time + Duration::from_nanos(((sending + fetching) * 1e9) as u64)
     }
 
@@ -304,6 +338,9 @@ impl<T> Scheduler<T> {
         }
         let weight = if matches!(terms.payer, Payer::Ticket(_)) { TICKET_WEIGHT } else { 1 };
         self.players.charge(seat, cost * terms.workers / weight);
+        if !self.players.is_crowded() {
+            self.players.advance(cost / self.players.networks() as u32);
+        }
         self.overdue_excess = match is_out_of_turn {
             true => self.overdue_excess + cost,
             false => self.overdue_excess.saturating_sub(cost / (SMALL_PART - 1)),

@@ -40,7 +40,7 @@ impl Outcome {
             (vec![0; flows.len()], vec![Duration::ZERO; flows.len()]);
         let (settled, end) = (Time::ZERO + 5 * ROUND_TIME, Time::ZERO + 35 * ROUND_TIME);
         while now < end {
-            let Some((&number, turn)) = scheduler.next_turn(now) else {
+            let Some((&number, turn)) = scheduler.next_turn(now, Load::Idle) else {
                 now += BURST;
                 continue;
             };
@@ -143,13 +143,32 @@ fn a_newcomer_goes_ahead_of_those_who_have_been_served() {
     let flows: Vec<_> = players(100).map(|terms| scheduler.open(terms, "old")).collect();
     for _ in 0..2 {
         flows.iter().for_each(|&flow| scheduler.wait(Time::ZERO, flow, TURN_BYTES_MAX));
-        while scheduler.next_turn(Time::ZERO).is_some() {}
+        while scheduler.next_turn(Time::ZERO, Load::Idle).is_some() {}
         let cost = Cost { time: BURST, ..Cost::default() };
         flows.iter().for_each(|&flow| scheduler.charge(Time::ZERO, flow, cost));
     }
     let new = scheduler.open(at(0, 1), "new");
     flows.iter().chain([&new]).for_each(|&flow| scheduler.wait(Time::ZERO, flow, TURN_BYTES_MAX));
-    assert_eq!(scheduler.next_turn(Time::ZERO), Some((&"new", TURN_BYTES_MAX)));
+    assert_eq!(scheduler.next_turn(Time::ZERO, Load::Idle), Some((&"new", TURN_BYTES_MAX)));
+}
+
+#[test]
+fn a_busy_worker_holds_back_a_greedy_network_though_no_other_is_in_line() {
+    let (now, cost) = (Time::ZERO, Cost { time: CONNECTION_COST, ..Cost::default() });
+    let mut scheduler = Scheduler::new(now, None);
+    let others: Vec<_> = players(99).map(|terms| scheduler.open(terms, ())).collect();
+    let (greedy, mut turns) = (scheduler.open(at(0, 1), ()), 0);
+    for _ in 0..1000 {
+        others.iter().for_each(|&flow| scheduler.charge(now, flow, cost));
+        scheduler.wait(now, greedy, 0);
+        while scheduler.next_turn(now, Load::Busy).is_some() {
+            scheduler.charge(now, greedy, cost);
+            scheduler.wait(now, greedy, 0);
+            turns += 1;
+        }
+    }
+    assert!((1000..1100).contains(&turns), "{turns}");
+    assert!(scheduler.next_turn(now, Load::Idle).is_some());
 }
 
 #[test]
@@ -159,13 +178,13 @@ fn a_debtor_is_not_held_back_while_nothing_is_short() {
     let is_served = |scheduler: &mut Scheduler<()>| {
         scheduler.charge(Time::ZERO, flow, Cost { time: BURST, ..Cost::default() });
         scheduler.wait(Time::ZERO, flow, 0);
-        scheduler.next_turn(Time::ZERO).is_some()
+        scheduler.next_turn(Time::ZERO, Load::Idle).is_some()
     };
     assert!(is_served(&mut scheduler));
     scheduler.tick(Time::ZERO, true);
     assert!(!is_served(&mut scheduler));
     let due = scheduler.wake_at().unwrap();
-    assert!(scheduler.next_turn(due).is_some());
+    assert!(scheduler.next_turn(due, Load::Idle).is_some());
 }
 
 /// Posts `count` connections that did nothing.
@@ -232,6 +251,14 @@ fn what_is_fetched_and_dropped_is_waste_and_what_is_taken_late_is_not() {
     assert_eq!(conduct.standing(Time::ZERO), Standing::Debtor);
     assert!(doubted + conduct.settle(Time::ZERO, Progress::Taken) > 0.0);
     assert_eq!(conduct.standing(Time::ZERO), Standing::Good);
+}
+
+#[test]
+fn a_fetch_that_the_node_fails_is_not_waste() {
+    let mut conduct = Conduct::default();
+    conduct.note_cost(BURST, 4 << 20);
+    conduct.excuse();
+    assert_eq!([(); 2].map(|()| conduct.settle(Time::ZERO, Progress::Stalled)), [0.0; 2]);
 }
 
 #[test]
