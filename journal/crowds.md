@@ -1,5 +1,7 @@
 # Ten thousand players on one worker
 
+> The classes, and filling by the piece for new connections, are overtaken by [one account for each payer](one-account.md).
+
 ## The problem
 
 At ten times what the edge's processor could serve, `lab overload --rig nic --load 10 --seconds 2` gave 17

@@ -1,5 +1,7 @@
 # Letting players in while bots flood the HTTP port
 
+> Overtaken by [one account for each payer](one-account.md).
+
 ## The problem
 
 The first HTTP face accepted 16 connections, then gave the open ones a turn. That looked like a cap

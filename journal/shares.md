@@ -1,5 +1,7 @@
 # Shares for bots that act like players
 
+> Overtaken by [one account for each payer](one-account.md).
+
 ## The problem
 
 In 0.1.0 every connection got the same share, so 1,000 bots that downloaded as players do left real
