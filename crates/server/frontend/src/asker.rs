@@ -10,7 +10,9 @@ use std::time::Duration;
 use ridgeline_proof::{Role, Time};
 use ridgeline_wire::Priority;
 
-use crate::limits::{CONNECTION_COST, REQUEST_BYTES, ROUND_TIME, WASTE_ALLOWED};
+use crate::limits::{
+    CONNECTION_COST, ESTABLISHED_AFTER_BYTES, REQUEST_BYTES, ROUND_TIME, WASTE_ALLOWED,
+};
 use crate::scheduler::{Conduct, Cost, FlowId, Payer, Progress, Standing, Terms};
 use crate::turns::Credit;
 use crate::worker::Local;
@@ -26,6 +28,7 @@ pub(crate) struct Asker {
     /// Whether it has done anything since it was last settled.
     has_run: Cell<bool>,
     reviewed: Cell<Time>,
+    is_ipv6: bool,
 }
 
 impl Asker {
@@ -45,6 +48,7 @@ impl Asker {
             content,
             has_run,
             reviewed: now.into(),
+            is_ipv6: peer.is_ipv6(),
         }
     }
 
@@ -133,6 +137,10 @@ impl Asker {
             let sending = Duration::from_nanos(cost.sent_bytes / 2);
             cost.time = cost.time.min(WASTE_ALLOWED / 2 + sending);
         }
+        if self.is_ipv6 {
+            // Its headers are 20 bytes longer, for each 1,428 of payload.
+            self.local.turns.uplink.note_sent(now, cost.sent_bytes as usize * 20 / 1428);
+        }
         self.has_run.set(true);
         self.conduct.borrow_mut().note_cost(cost.time, cost.fetched_bytes);
         self.local.turns.scheduler_mut().charge(now, self.flow, cost);
@@ -159,7 +167,12 @@ impl Asker {
     }
 
     /// Posts what it has earned or wasted to its payer's accounts, and takes the terms that follow.
-    pub fn settle(&self, now: Time, progress: Progress) {
+    pub fn settle(&self, now: Time, mut progress: Progress) {
+        // A kernel takes one short turn for a peer that never reads, so that alone proves nothing.
+        let is_unproven = self.credit.is_spent() && self.content() < ESTABLISHED_AFTER_BYTES;
+        if progress == Progress::Taken && is_unproven {
+            progress = Progress::UnderWay;
+        }
         if self.has_run.get() && !self.can_be_served(now) {
             self.conduct.borrow_mut().excuse();
         }

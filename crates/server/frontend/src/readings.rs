@@ -297,12 +297,13 @@ impl Piece {
             self.needs_proof = false;
             return Poll::Ready(Ok(Part::Proof(proof)));
         }
-        // One that is slow only because it waits for turns takes each turn at once.
-        let is_paced = !to.asker.is_member() && !to.asker.is_in_long_line();
-        let (most, speed) = match self.reading.bytes_left() > SEGMENT_BYTES && is_paced {
+        let (most, speed) = match self.reading.bytes_left() > SEGMENT_BYTES && !to.asker.is_member()
+        {
             true => to.intake.reader.appetite(now),
             false => (usize::MAX, Speed::Fast),
         };
+        // One that is slow only because it waits for turns takes each turn at once.
+        let most = if most < bytes_max && to.asker.is_in_long_line() { bytes_max } else { most };
         let payload = ready!(self.reading.poll_payload(cx, now, (bytes_max.min(most), speed)))?;
         to.intake.note_handed(now, to.written(), weight(payload.len()));
         Poll::Ready(Ok(Part::Payload(payload)))

@@ -2,7 +2,6 @@
 //! whose turn has come.
 
 use std::cell::{Cell, Ref, RefCell, RefMut};
-use std::net::IpAddr;
 use std::num::NonZeroU32;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -37,10 +36,8 @@ impl Uplink {
         Self { bytes_per_second: megabits.map(rate), clear_at: 0.into() }
     }
 
-    pub fn note_sent(&self, now: Time, peer: IpAddr, bytes: usize) {
+    pub fn note_sent(&self, now: Time, bytes: usize) {
         if let Some(rate) = self.bytes_per_second {
-            // IPv6 has 20 bytes more of header, for each 1,428 of payload.
-            let bytes = if peer.is_ipv6() { bytes + bytes * 20 / 1428 } else { bytes };
             let idle_since = now.as_nanos().saturating_sub(BURST.as_nanos() as u64);
             self.clear_at.fetch_max(idle_since, Relaxed);
             self.clear_at.fetch_add((bytes as f64 * 1e9 / rate) as u64, Relaxed);

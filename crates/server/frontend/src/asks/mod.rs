@@ -81,6 +81,7 @@ fn keep_open() -> Interval {
 
 fn admit(connection: &Connection, credential: Bytes) -> Result<(), Refusal> {
     if !connection.directory().is_ready(Time::now()) {
+        connection.has_asked.set(true);
         return Err(Refusal::Unavailable);
     }
     if !connection.asker.show(Time::now(), &credential) {

@@ -37,7 +37,7 @@ pub struct Conduct {
     unproven: f64,
     /// Bytes fetched for it, less the bytes that it has been sent since.
     ahead: u64,
-    /// What was counted as waste while it stalled, and is given back if it goes on.
+    /// What was counted as waste while it stalled, and is given back if it takes content.
     doubted: f64,
     /// All that it has earned.
     earned: f64,
@@ -48,7 +48,17 @@ impl Default for Conduct {
     fn default() -> Self {
         let (account, requests, refusals, unproven, ahead, doubted, earned) = Default::default();
         let fresh = CONNECTION_COST.as_secs_f64();
-        Self { account, fresh, requests, refusals, unproven, ahead, doubted, earned, is_excused: false }
+        Self {
+            account,
+            fresh,
+            requests,
+            refusals,
+            unproven,
+            ahead,
+            doubted,
+            earned,
+            is_excused: false,
+        }
     }
 }
 
@@ -96,7 +106,7 @@ impl Conduct {
         let unused = self.unproven + self.ahead as f64 * FETCHED_BYTE_COST.as_secs_f64();
         let (earned, doubted) = match progress {
             Progress::Taken => (std::mem::take(&mut self.unproven), 0.0),
-            Progress::UnderWay => (0.0, 0.0),
+            Progress::UnderWay => (0.0, self.doubted.min(unused)),
             Progress::Paused => (0.0, self.unproven),
             Progress::Stalled => (0.0, unused),
             Progress::Forfeited => (0.0, unused + self.earned + self.earned / WASTE_EARNED),

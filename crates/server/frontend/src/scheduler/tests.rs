@@ -248,6 +248,7 @@ fn what_is_fetched_and_dropped_is_waste_and_what_is_taken_late_is_not() {
     };
     let (mut conduct, doubted) = fetched();
     assert!(-doubted > WASTE_ALLOWED.as_secs_f64());
+    assert_eq!(conduct.settle(Time::ZERO, Progress::UnderWay), 0.0);
     assert_eq!(conduct.standing(Time::ZERO), Standing::Debtor);
     assert!(doubted + conduct.settle(Time::ZERO, Progress::Taken) > 0.0);
     assert_eq!(conduct.standing(Time::ZERO), Standing::Good);
