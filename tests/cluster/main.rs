@@ -21,6 +21,7 @@ mod registry;
 mod relay;
 mod relay_disks;
 mod releases;
+mod succession;
 mod undo;
 mod usage;
 mod watching;

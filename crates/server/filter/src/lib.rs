@@ -6,6 +6,7 @@
 
 mod bpf;
 pub mod census;
+pub mod descriptors;
 mod host;
 mod limits;
 mod metrics;
@@ -31,7 +32,7 @@ use prometheus_client::registry::Registry;
 
 use crate::limits::{CENSUS_EVERY, UPKEEP_EVERY};
 use crate::placement::{Interface, Place};
-pub use crate::programs::give_up_privileges;
+pub use crate::programs::{give_up_privileges, version};
 pub use crate::rules::limits::{PREFIXES_V4, PREFIXES_V6};
 use crate::rules::tables::Role;
 pub use crate::settings::Settings;
@@ -53,6 +54,8 @@ struct Shared {
     tenants: RwLock<Vec<Arc<Tenant>>>,
     /// Why XDP is not in use everywhere that it is wanted.
     obstacle: Mutex<Option<String>>,
+    /// Held while it looks after its interfaces.
+    has_left: Mutex<bool>,
 }
 
 /// Keeps forged segments away from one outgoing connection, until it is dropped.
@@ -60,7 +63,7 @@ struct Shared {
 #[must_use = "the connection is guarded only while this is kept"]
 pub struct Guard {
     port: u16,
-    tenants: Vec<Arc<Tenant>>,
+    tenants: Vec<Weak<Tenant>>,
 }
 
 impl Filter {
@@ -99,7 +102,14 @@ impl Filter {
     pub fn guard(&self, local: SocketAddr) -> Guard {
         let mut tenants = self.0.tenants.read().clone();
         tenants.retain(|tenant| tenant.claim_outgoing(local.ip(), local.port()));
-        Guard { port: local.port(), tenants }
+        Guard { port: local.port(), tenants: tenants.iter().map(Arc::downgrade).collect() }
+    }
+
+    /// Leaves XDP to the node's next process. The program goes too, unless another process has it.
+    pub fn leave(&self) {
+        *self.0.has_left.lock() = true;
+        let tenants = std::mem::take(&mut *self.0.tenants.write());
+        tenants.iter().for_each(|tenant| tenant.move_out());
     }
 
     /// For `time`, lets the network of `bits` that `address` is in open only `per_second` connections
@@ -114,7 +124,10 @@ impl Filter {
 
 impl Drop for Guard {
     fn drop(&mut self) {
-        self.tenants.iter().for_each(|tenant| tenant.release_outgoing(self.port));
+        self.tenants
+            .iter()
+            .filter_map(Weak::upgrade)
+            .for_each(|tenant| tenant.release_outgoing(self.port));
     }
 }
 
@@ -125,6 +138,10 @@ impl Shared {
 
     /// Puts XDP wherever it is missing, and reports what stands in the way.
     fn look_after(&self, attach: impl Fn(&Interface) -> Result<Attached>) {
+        let has_left = self.has_left.lock();
+        if *has_left {
+            return;
+        }
         let had_xdp = self.uses_xdp();
         let outcome = self.settle(attach);
         let mut obstacle = self.obstacle.lock();

@@ -39,7 +39,7 @@ pub fn give_up_privileges() -> io::Result<()> {
 }
 
 /// Tells this build's programs from those of a build with other tables or rules.
-pub(crate) fn version() -> u64 {
+pub fn version() -> u64 {
     let mut hasher = SipHasher13::new();
     hasher.write(OBJECT);
     hasher.finish()

@@ -4,8 +4,7 @@
 //! slot, and hands the descriptors to any later node of the same user. The kernel frees the name when
 //! a node dies, and detaches the program when the last descriptor is closed, so nothing is left behind.
 
-use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
-use std::mem::MaybeUninit;
+use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
@@ -13,13 +12,10 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
-use rustix::net::{
-    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
-    SendAncillaryMessage, SendFlags, recvmsg, sendmsg, sockopt,
-};
 use socket2::{Domain, SockAddr, Socket, Type};
 
 use crate::bpf::{self, Hook};
+use crate::descriptors;
 use crate::limits::{SHARING_PATIENCE, SHARING_PAUSE};
 use crate::placement::Interface;
 use crate::programs::{self, Programs, give_up_privileges};
@@ -95,14 +91,7 @@ impl Attached {
         socket.set_read_timeout(Some(SHARING_PATIENCE))?;
         socket.set_write_timeout(Some(SHARING_PATIENCE))?;
         socket.connect(&name(interface, slot)?)?;
-        check_user(&socket)?;
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(DESCRIPTORS))];
-        let mut received = RecvAncillaryBuffer::new(&mut space);
-        recvmsg(&socket, &mut [IoSliceMut::new(&mut [0])], &mut received, RecvFlags::CMSG_CLOEXEC)?;
-        let Some(RecvAncillaryMessage::ScmRights(descriptors)) = received.drain().next() else {
-            return Ok(None);
-        };
-        let descriptors = <[_; DESCRIPTORS]>::try_from(descriptors.collect::<Vec<_>>()).ok();
+        let descriptors = <[_; DESCRIPTORS]>::try_from(descriptors::receive(&socket)?).ok();
         Ok(descriptors.map(|[judge, admit, tables, nodes, links @ ..]| Self {
             programs: Programs { judge, admit, tables, nodes },
             links: links.into(),
@@ -110,14 +99,11 @@ impl Attached {
     }
 
     fn hand_to(&self, node: &Socket) -> io::Result<()> {
-        check_user(node)?;
         let (Programs { judge, admit, tables, nodes }, links) = (&self.programs, self.links.lock());
-        let descriptors = [judge, admit, tables, nodes, &links[0], &links[1]].map(AsFd::as_fd);
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(DESCRIPTORS))];
-        let mut sent = SendAncillaryBuffer::new(&mut space);
-        sent.push(SendAncillaryMessage::ScmRights(&descriptors));
-        sendmsg(node, &[IoSlice::new(&[0])], &mut sent, SendFlags::NOSIGNAL | SendFlags::DONTWAIT)?;
-        Ok(())
+        descriptors::send(
+            node,
+            &[judge, admit, tables, nodes, &links[0], &links[1]].map(AsFd::as_fd),
+        )
     }
 }
 
@@ -166,10 +152,4 @@ impl Drop for Membership {
 fn name(interface: &Interface, slot: u32) -> io::Result<SockAddr> {
     let (version, interface) = (programs::version(), &interface.name);
     SockAddr::unix(format!("\0ridgeline-filter/{version:016x}/{interface}/{slot}"))
-}
-
-/// Anyone can use an abstract name, and whoever has the tables can drop the interface's traffic.
-fn check_user(peer: &Socket) -> io::Result<()> {
-    let is_same = sockopt::socket_peercred(peer)?.uid == rustix::process::geteuid();
-    if is_same { Ok(()) } else { Err(ErrorKind::PermissionDenied.into()) }
 }

@@ -22,6 +22,8 @@ impl Sink {
         if address.is_ipv6() {
             socket.set_only_v6(false)?;
         }
+        // A node's next process binds it while the last one drains.
+        socket.set_reuse_address(true)?;
         socket.bind(&address.into())?;
         Ok(Self { socket, dropped: Mutex::new(0) })
     }

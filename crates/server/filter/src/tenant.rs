@@ -44,6 +44,11 @@ impl Tenant {
         Ok(tenant)
     }
 
+    /// Leaves its ports to whichever other slot claims them.
+    pub fn move_out(&self) {
+        release_ports(&self.tables, self.membership.slot);
+    }
+
     pub fn is_at(&self, place: &Place) -> bool {
         (self.place.address, &self.place.interface.name) == (place.address, &place.interface.name)
     }
@@ -98,13 +103,7 @@ impl Tenant {
 
 /// Clears away what an earlier node left in a slot, and describes `place` in it.
 pub(crate) fn furnish(tables: &Tables, number: u32, place: &Place, key: [u8; 16]) -> Result<()> {
-    for claims in &tables.ports {
-        for old in claims.get().to_le_bytes() {
-            if old != 0 && Claim(old).slot() == number {
-                replace(claims, old, 0);
-            }
-        }
-    }
+    release_ports(tables, number);
     tables.clear_counts(number);
 
     let slot = &tables.slots[number as usize];
@@ -133,6 +132,16 @@ pub(crate) fn furnish(tables: &Tables, number: u32, place: &Place, key: [u8; 16]
         ensure!(has_room, "{CLAIMS_PER_PORT} other addresses are filtered on port {port}");
     }
     Ok(())
+}
+
+fn release_ports(tables: &Tables, number: u32) {
+    for claims in &tables.ports {
+        for old in claims.get().to_le_bytes() {
+            if old != 0 && Claim(old).slot() == number {
+                replace(claims, old, 0);
+            }
+        }
+    }
 }
 
 /// Gives a sighting to each of a slot's connections. The programs do so only when packets come.

@@ -150,8 +150,8 @@ impl Compactor {
                 Box::new(move |shared| Rewrite::begin(shared, &compaction).map(Some))
             }
         };
-        self.rewrite =
-            blocking(move || work(&shared).unwrap_or_else(|it| give_up(&shared, &it))).await;
+        let work = |shared: &Shared| work(shared).unwrap_or_else(|it| give_up(shared, &it));
+        self.rewrite = blocking(move || shared.write(|| work(&shared)).flatten()).await;
         self.rewrite.is_some()
     }
 }

@@ -24,14 +24,22 @@ use crate::{
 type Request = (Attempt, RoundRequest);
 
 pub(crate) async fn run(shared: Arc<Shared>, observer: Arc<dyn Observer>) {
+    let keep_folder = async {
+        tokio::select! {
+            biased;
+            () = shared.leaving.cancelled() => {}
+            () = pages::follow(&shared, &observer) => {}
+            () = pages::keep_saved(&shared) => {}
+            () = compactions::listen(&shared) => {}
+        }
+        std::future::pending().await
+    };
     tokio::select! {
         biased;
         () = drive(&shared) => {}
         () = purge(&shared, &observer) => {}
-        () = pages::follow(&shared, &observer) => {}
+        () = keep_folder => {}
         () = nearness::measure(&shared) => {}
-        () = pages::keep_saved(&shared) => {}
-        () = compactions::listen(&shared) => {}
         () = served::report(&shared) => {}
         () = shared.stopping.cancelled() => {
             pages::save(&shared);

@@ -10,7 +10,7 @@ use std::time::Duration;
 use std::{fmt, io};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use ridgeline_control::{Admission, Identity, Link, Purpose};
 use ridgeline_metrics::Registry;
 use ridgeline_proof::catalogue::Entry;
@@ -27,7 +27,7 @@ use crate::metrics::{self, Metrics};
 use crate::saved::Saved;
 use crate::served::Unreported;
 use crate::{
-    CatalogueCopy, Lease, Pace, Permits, Rounds, Scope, View, children, compactions, driver,
+    CatalogueCopy, Lease, Pace, Permits, Rounds, Scope, View, children, compactions, driver, pages,
 };
 
 /// Hears what a [`Follower`] learns. Each method runs on a thread where it may block.
@@ -83,6 +83,10 @@ pub(crate) struct Shared {
     pub child_budgets: Mutex<HashMap<(Label, Purpose), Budget>>,
     pub metrics: Metrics,
     pub stopping: CancellationToken,
+    /// Ends the tasks that write to the data folder.
+    pub leaving: CancellationToken,
+    /// Whether the folder is another process's. Whoever writes there holds it shared.
+    has_left: RwLock<bool>,
     applied: AtomicU64,
     applied_changed: Notify,
     thread: Mutex<Option<JoinHandle<()>>>,
@@ -95,6 +99,12 @@ impl fmt::Debug for Shared {
 }
 
 impl Shared {
+    /// Does work that writes to the data folder, unless that has been left to another process.
+    pub fn write<T>(&self, work: impl FnOnce() -> T) -> Option<T> {
+        let has_left = self.has_left.read_recursive();
+        (!*has_left).then(work)
+    }
+
     pub fn applied(&self) -> u64 {
         self.applied.load(Ordering::Acquire)
     }
@@ -189,6 +199,8 @@ impl Follower {
             child_budgets: Mutex::default(),
             metrics: metrics::register(metrics, shared.clone()),
             stopping: CancellationToken::new(),
+            leaving: CancellationToken::new(),
+            has_left: RwLock::default(),
             applied: AtomicU64::new(0),
             applied_changed: Notify::new(),
             thread: Mutex::default(),
@@ -206,6 +218,14 @@ impl Follower {
         let thread = std::thread::Builder::new().name("rounds".into());
         *self.0.thread.lock() = Some(thread.spawn(move || runtime.block_on(run))?);
         Ok(())
+    }
+
+    /// Syncs the data folder, and writes to it no more. Rounds, the lease and purges go on, and the
+    /// catalogue stays as it is. Blocks until that is so.
+    pub fn leave_folder(&self) {
+        self.0.leaving.cancel();
+        pages::save(&self.0);
+        *self.0.has_left.write() = true;
     }
 
     /// Stops following and syncs the catalogue. Blocks until that is done.

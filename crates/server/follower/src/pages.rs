@@ -73,8 +73,11 @@ pub(crate) fn save(shared: &Shared) {
         let rounds = shared.rounds.lock();
         (rounds.lease.revoked().clone(), rounds.route().parents().to_vec(), rounds.lease.mark())
     };
-    let saved = update_saved(shared, |saved| Saved { revoked, parents, mark, ..saved });
-    if let Err(error) = saved.and_then(|()| shared.catalogue.current().sync()) {
+    let save = || {
+        update_saved(shared, |saved| Saved { revoked, parents, mark, ..saved })?;
+        shared.catalogue.current().sync()
+    };
+    if let Some(Err(error)) = shared.write(save) {
         tracing::error!("cannot save the state in {}: {error}", shared.data_dir.display());
     }
 }
@@ -292,7 +295,8 @@ impl Pages {
         work: impl FnOnce(&Shared, &Arc<dyn Observer>) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let (shared, observer) = (self.shared.clone(), self.observer.clone());
-        blocking(move || work(&shared, &observer)).await
+        let left = || Err(io::Error::other("the folder has been left to another process"));
+        blocking(move || shared.write(|| work(&shared, &observer)).unwrap_or_else(left)).await
     }
 }
 

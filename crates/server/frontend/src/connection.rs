@@ -34,6 +34,8 @@ pub(crate) struct Connection {
     pub meter: Meter,
     /// It has asked for content, and waits for a turn or for the relay to get it.
     pub kept_waiting: Cell<bool>,
+    /// An HTTP response has more of its file to take.
+    pub is_responding: Cell<bool>,
     /// It speaks plain HTTP, whose clients cannot resume elsewhere.
     pub is_http: Cell<bool>,
     /// It has made a valid request.
@@ -46,6 +48,7 @@ pub(crate) struct Connection {
     /// When it last took content or waited for some.
     downloading_at: Cell<Option<Time>>,
     has_had_turn: Cell<bool>,
+    seemed_idle: Cell<bool>,
     cut: Cell<Option<Cut>>,
 }
 
@@ -67,6 +70,8 @@ impl Connection {
             intake: Intake::new(local.reader.clone()),
             meter: Meter::default(),
             kept_waiting: false.into(),
+            is_responding: false.into(),
+            seemed_idle: false.into(),
             is_http: (!matches!(protocol, Protocol::Asks)).into(),
             has_asked: false.into(),
             metrics,
@@ -187,8 +192,11 @@ impl Connection {
     }
 
     /// Whether nothing that it has asked for is still on its way, and it has been so for `time`.
+    /// It must seem so at two calls in a row, since its task may be about to write the last bytes.
     pub fn is_idle_for(&self, now: Time, time: Duration) -> bool {
-        now - self.sender.last_write() > time && !self.kept_waiting.get() && self.sender.delivered()
+        let is_busy = self.kept_waiting.get() || self.is_responding.get();
+        let is_idle = now - self.sender.last_write() > time && !is_busy && self.sender.delivered();
+        self.seemed_idle.replace(is_idle) && is_idle
     }
 
     /// Records why the connection ends. The first reason stands.

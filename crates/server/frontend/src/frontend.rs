@@ -1,8 +1,9 @@
 //! Starting and stopping the listeners and their workers.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
 use std::time::Duration;
 use std::{io, thread};
@@ -107,6 +108,8 @@ pub(crate) struct Shared {
     pub capacity: usize,
     pub round_waiters: Semaphore,
     pub hasher: RandomState,
+    /// Whether another process accepts on the same listeners.
+    pub has_successor: AtomicBool,
     pub metrics: Metrics,
     pub access_log: Option<AccessLog>,
 }
@@ -118,21 +121,32 @@ pub struct Frontend {
     certificate: Option<Arc<Certificate>>,
     shared: Arc<Shared>,
     stop_by: watch::Sender<Option<Time>>,
+    listeners: Vec<TcpListener>,
     workers: Vec<JoinHandle<()>>,
 }
 
 impl Frontend {
     /// Listens, and serves from threads of its own.
     pub fn start(parts: Parts, registry: &mut Registry) -> Result<Self, StartError> {
+        Self::start_on(Vec::new(), parts, registry)
+    }
+
+    /// Like [`Frontend::start`], but uses those of an earlier process's listeners that fit.
+    pub fn start_on(
+        mut inherited: Vec<TcpListener>,
+        parts: Parts,
+        registry: &mut Registry,
+    ) -> Result<Self, StartError> {
         let Parts { mut ports, relay, admits, filter, data, http } = parts;
         let (mut listeners, metrics) = (Vec::new(), Metrics::register(registry));
         let second_host = ports.second_host;
         let mut listen = |address: &mut SocketAddr, protocol: Protocol| {
             for host in [address.ip()].into_iter().chain(second_host) {
                 let at = SocketAddr::new(host, address.port());
-                let listener =
-                    socket::listen(at, relay.member().role == ridgeline_proof::Role::Edge)
-                        .map_err(|error| StartError::Listen(at, error))?;
+                let is_edge = relay.member().role == ridgeline_proof::Role::Edge;
+                let same = inherited.extract_if(.., |it| it.local_addr().ok() == Some(at)).next();
+                let listener = same.map_or_else(|| socket::listen(at, is_edge), Ok);
+                let listener = listener.map_err(|error| StartError::Listen(at, error))?;
                 address.set_port(listener.local_addr()?.port());
                 listeners.push((listener, protocol.clone()));
             }
@@ -168,6 +182,7 @@ impl Frontend {
             capacity: connections_max(http).div_ceil(workers),
             round_waiters: Semaphore::new(ROUND_WAITERS_MAX),
             hasher: RandomState::default(),
+            has_successor: false.into(),
             metrics,
         });
         let mut frontend = Self {
@@ -176,6 +191,7 @@ impl Frontend {
             certificate,
             shared,
             stop_by: watch::Sender::new(None),
+            listeners: Vec::new(),
             workers: Vec::new(),
         };
         for (number, handed) in handed.into_iter().enumerate() {
@@ -198,7 +214,15 @@ impl Frontend {
             });
             frontend.workers.push(thread?);
         }
+        frontend.listeners = listeners.into_iter().map(|(listener, _)| listener).collect();
         Ok(frontend)
+    }
+
+    /// Copies of the listeners, for the node's next process. A drain then leaves that one all but
+    /// the HTTP responses that are under way.
+    pub fn share_listeners(&self) -> io::Result<Vec<TcpListener>> {
+        self.shared.has_successor.store(true, Ordering::Relaxed);
+        self.listeners.iter().map(TcpListener::try_clone).collect()
     }
 
     /// Where it listens.
@@ -222,6 +246,7 @@ impl Frontend {
     }
 
     fn stop(&mut self, limit: Duration) {
+        self.listeners.clear();
         self.stop_by.send_replace(Some(Time::now() + limit));
         for worker in self.workers.drain(..) {
             if worker.join().is_err() {

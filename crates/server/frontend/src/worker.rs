@@ -112,14 +112,20 @@ impl Worker {
         let open = |doors: Vec<Door>| {
             Vec::from_iter(doors.into_iter().map(|door| spawn_local(self.clone().accept(door))))
         };
-        let (mut data, http) = (open(data), open(http));
-        data.push(spawn_local(self.clone().take_handed(handed)));
+        let (data, http) = (open(data), open(http));
+        let taking = spawn_local(self.clone().take_handed(handed));
         let deadline = stop_by.wait_for(Option::is_some).await.ok().and_then(|deadline| *deadline);
 
-        // Our own client resumes anywhere, so it is served for as long as HTTP downloads are.
         http.iter().for_each(|task| task.abort());
+        // Our own client resumes anywhere. With nowhere else here, it is served as long as HTTP is.
+        if self.local.shared.has_successor.load(Relaxed) {
+            data.iter().for_each(|task| task.abort());
+            self.local.is_closing.set(true);
+            // Another worker may still be handing on what it has accepted.
+            sleep(SWEEP_EVERY).await;
+        }
         self.drain(deadline, |connection| connection.is_http.get()).await;
-        data.iter().for_each(|task| task.abort());
+        data.iter().chain([&taking]).for_each(|task| task.abort());
         self.local.is_closing.set(true);
         self.drain(deadline, |_| true).await;
         for Entry { connection, task } in self.table.take().drain() {

@@ -3,9 +3,12 @@
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::path::Path;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use ridgeline_proof::{Label, PublicKey};
+
+use crate::limits::TAKE_OVER_POLL;
 
 /// The claim lasts until this is dropped or the process ends.
 #[derive(Debug)]
@@ -15,15 +18,20 @@ pub struct DataDir {
 
 impl DataDir {
     /// Makes the folder if need be. One that another node has used is refused: a registry would
-    /// vote twice with it, and an origin would count one disk as two.
-    pub fn claim(path: &Path, anchor: &PublicKey, id: &Label) -> Result<Self> {
+    /// vote twice with it, and an origin would count one disk as two. It waits for `patience` for
+    /// another process to let go.
+    pub fn claim(path: &Path, anchor: &PublicKey, id: &Label, patience: Duration) -> Result<Self> {
         let folder = path.display();
         let open = || {
             fs::create_dir_all(path)?;
             File::options().read(true).append(true).create(true).open(path.join("owner"))
         };
         let mut lock = open().with_context(|| format!("cannot write in {folder}"))?;
-        lock.try_lock().map_err(|_| anyhow!("another process is using {folder}"))?;
+        let deadline = Instant::now() + patience;
+        while lock.try_lock().is_err() {
+            ensure!(Instant::now() < deadline, "another process is using {folder}");
+            std::thread::sleep(TAKE_OVER_POLL);
+        }
         let (ours, mut found) = (format!("{id} of the overlay {anchor}\n"), Vec::new());
         lock.read_to_end(&mut found)?;
         // A crash may have cut the line short or filled it with zeros. It then names nobody.
@@ -48,7 +56,8 @@ mod tests {
     #[test]
     fn a_folder_serves_one_process_of_one_node() {
         let (folder, anchor) = (tempfile::tempdir().unwrap(), SecretKey::generate().public());
-        let claim = |id: &str| DataDir::claim(folder.path(), &anchor, &id.parse().unwrap());
+        let claim =
+            |id: &str| DataDir::claim(folder.path(), &anchor, &id.parse().unwrap(), Duration::ZERO);
         let held = claim("edge-0").unwrap();
         assert!(claim("edge-0").unwrap_err().to_string().contains("another process"));
         drop(held);

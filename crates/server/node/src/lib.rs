@@ -11,14 +11,17 @@
 //! trusts the files that it is pointed at, and decides nothing about what may be served.
 
 mod data_dir;
+mod faults;
 mod file;
 mod host;
 mod limits;
 mod links;
 mod server;
+mod succession;
 mod supply;
 
 use std::convert::Infallible;
+use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -31,12 +34,24 @@ use ridgeline_filter::Filter;
 use ridgeline_metrics::endpoint::{self, Health, Readers};
 use ridgeline_proof::{Addresses, Member, Role};
 use ridgeline_registry::Replica;
+use tokio::task::spawn_blocking;
 
 use crate::data_dir::DataDir;
+use crate::faults::{DiskWatch, with_fault};
 pub use crate::file::NodeFile;
 use crate::host::Host;
-use crate::limits::{FAILURE_POLL, RELOAD_EVERY};
+use crate::limits::{FAILURE_POLL, RELOAD_EVERY, TAKE_OVER_TIME_MAX};
 use crate::server::Server;
+use crate::succession::{Door, Predecessor, Successor};
+
+/// What a node does about an earlier process of its own that still runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start {
+    /// It refuses to start.
+    Alone,
+    /// It takes that one's place. An edge refuses no connection meanwhile.
+    TakingOver,
+}
 
 /// How a node should end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +74,12 @@ trait Job: Send + Sync {
 
     /// Reads again the files that may change while it runs.
     fn reload(&self) {}
+
+    /// Stops writing to the data folder, and gives copies of the sockets that it listens on. `None`
+    /// if it must stop before another process can start.
+    fn make_way(&self) -> io::Result<Option<Vec<TcpListener>>> {
+        Ok(None)
+    }
 
     /// Blocks until it has stopped.
     fn stop(&self, drain: Duration);
@@ -84,12 +105,18 @@ impl Job for Replica {
 /// Each time that `reload` is ready, a relay reads its certificate and ticket keys again.
 pub fn run(
     file: &NodeFile,
+    start: Start,
     stop: impl Future<Output = Stop>,
     reload: impl AsyncFnMut(),
 ) -> Result<()> {
     let (member, identity) = (file.check()?, file.identity()?);
-    let _held = DataDir::claim(&file.node.data_dir, identity.anchor(), &member.id)?;
-    let admin_port = listen_for_admin(file, &member)?;
+    let door = Door::of(identity.anchor(), &member.id)?;
+    let mut predecessor = if start == Start::TakingOver { door.take_over()? } else { None };
+    let patience = if predecessor.is_some() { TAKE_OVER_TIME_MAX } else { Duration::ZERO };
+    let mut folder =
+        Some(DataDir::claim(&file.node.data_dir, identity.anchor(), &member.id, patience)?);
+    let admin_port = listen_for_admin(file, &member, predecessor.as_mut())?;
+    let inherited = predecessor.as_mut().map(|it| std::mem::take(&mut it.listeners));
     let mut metrics = Registry::with_prefix("ridgeline");
     let filter = start_filter(file, &identity, &member, &mut metrics)?;
     let job: Arc<dyn Job> = match member.role {
@@ -100,46 +127,88 @@ pub fn run(
         }
         _ => {
             let file = file.fitted_to(&Host::probe(&file.node.data_dir), &member);
-            Arc::new(Server::start(identity, &member, &file, filter.clone(), &mut metrics)?)
+            Arc::new(Server::start(
+                identity,
+                &member,
+                &file,
+                filter.clone(),
+                inherited.unwrap_or_default(),
+                &mut metrics,
+            )?)
         }
     };
+    drop(predecessor);
     tracing::info!(
         "{} has started, with its admin endpoint on {}",
         member.id,
         admin_port.local_addr()?
     );
 
+    let disk = DiskWatch::start(&file.node.data_dir)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let stopping = Arc::new(AtomicBool::new(false));
         let (watched, is_stopping) = (job.clone(), stopping.clone());
         let health = move || match is_stopping.load(Ordering::Relaxed) {
             true => Health::Unhealthy("shutting down".to_owned()),
-            false => watched.health(),
+            false => with_fault(watched.health(), disk.fault()),
         };
         let readers = Readers(file.node.metrics_readers.clone());
-        tokio::spawn(endpoint::serve(admin_port.try_into()?, readers, metrics, health));
-        let drain = tokio::select! {
+        let admin = endpoint::serve(admin_port.try_clone()?.try_into()?, readers, metrics, health);
+        let admin = tokio::spawn(admin);
+        let (how, mut successor) = tokio::select! {
             cause = failure(&*job) => bail!("{} cannot go on: {cause}", member.id),
             never = keep_reloading(&job, reload) => match never {},
-            stop = stop => match stop {
-                Stop::Gracefully => Duration::from_secs(file.node.drain_seconds),
-                Stop::Now => Duration::ZERO,
-            },
+            successor = door.wait() => (Stop::Gracefully, Some(successor)),
+            how = stop => (how, None),
         };
+        if successor.is_some() {
+            let leaving = job.clone();
+            if let Some(mut listeners) = spawn_blocking(move || leaving.make_way()).await?? {
+                listeners.push(admin_port);
+                let (successor, folder, filter) = (successor.take(), folder.take(), filter.clone());
+                spawn_blocking(move || {
+                    successor.map(|it| hand_over(it, listeners, folder, &filter))
+                })
+                .await?;
+                admin.abort();
+            }
+        }
         stopping.store(true, Ordering::Relaxed);
+        let drain = match how {
+            Stop::Gracefully => Duration::from_secs(file.node.drain_seconds),
+            Stop::Now => Duration::ZERO,
+        };
         let stopped = job.clone();
-        tokio::task::spawn_blocking(move || stopped.stop(drain)).await?;
+        spawn_blocking(move || stopped.stop(drain)).await?;
+        // It waits for the folder's lock, which is the last thing that this process gives up.
+        drop(successor);
         tracing::info!("{} has stopped", member.id);
         Ok(())
     })
+}
+
+/// Blocks until the successor accepts connections, or has failed to.
+fn hand_over(to: Successor, listeners: Vec<TcpListener>, folder: Option<DataDir>, filter: &Filter) {
+    // An interface takes one XDP program. The same one stays attached throughout.
+    if !to.has_same_filter {
+        filter.leave();
+    }
+    drop(folder);
+    match to.hand(listeners) {
+        Ok(()) => tracing::info!("a new process has taken over; finishing the responses under way"),
+        Err(error) => {
+            tracing::error!("the new process has the data folder, and is silent: {error}")
+        }
+    }
+    filter.leave();
 }
 
 async fn keep_reloading(job: &Arc<dyn Job>, mut asked: impl AsyncFnMut()) -> Infallible {
     loop {
         let _ = tokio::time::timeout(RELOAD_EVERY, asked()).await;
         let job = job.clone();
-        let _ = tokio::task::spawn_blocking(move || job.reload()).await;
+        let _ = spawn_blocking(move || job.reload()).await;
     }
 }
 
@@ -178,7 +247,11 @@ fn start_filter(
 }
 
 /// The endpoint has no password, so it never widens to every interface unless the file says so.
-fn listen_for_admin(file: &NodeFile, member: &Member) -> Result<TcpListener> {
+fn listen_for_admin(
+    file: &NodeFile,
+    member: &Member,
+    predecessor: Option<&mut Predecessor>,
+) -> Result<TcpListener> {
     let Addresses { admin, control, .. } = member.addresses;
     let address = match file.node.admin_bind {
         Some(chosen) => SocketAddr::new(chosen, admin.port()),
@@ -191,6 +264,9 @@ fn listen_for_admin(file: &NodeFile, member: &Member) -> Result<TcpListener> {
         }
         None => admin,
     };
+    if let Some(listener) = predecessor.and_then(|it| it.take_listener(address)) {
+        return Ok(listener);
+    }
     let listener =
         TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
     listener.set_nonblocking(true)?;

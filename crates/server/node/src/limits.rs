@@ -19,6 +19,18 @@ pub const FAILED_FETCH_KEPT: Duration = Duration::from_secs(15);
 /// How often a relay reads its certificate and ticket keys again without being told to.
 pub const RELOAD_EVERY: Duration = Duration::from_secs(60);
 
+/// How long a successor waits for its lease and its catalogue before it accepts connections anyway.
+pub const READY_TIME_MAX: Duration = Duration::from_secs(20);
+
+/// How long each of a node's two processes waits for the other's next step in a take-over.
+pub const TAKE_OVER_TIME_MAX: Duration = Duration::from_secs(60);
+
+/// How long a successor may take to say what it is, and the pause after a caller that did not.
+pub const SUCCESSOR_GREETING_TIME_MAX: Duration = Duration::from_millis(200);
+
+/// How often a successor looks whether it is ready, or whether the data folder is free.
+pub const TAKE_OVER_POLL: Duration = Duration::from_millis(10);
+
 /// How often the data folder's file system is looked at.
 pub const DISK_WATCHED_EVERY: Duration = Duration::from_secs(1);
 

@@ -1,7 +1,7 @@
 //! The roles that serve segments: origins, cores and edges.
 
-mod faults;
-
+use std::io;
+use std::net::TcpListener;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -16,7 +16,8 @@ use ridgeline_origin::Origin;
 use ridgeline_proof::{Member, Role, Standing, Time};
 use ridgeline_relay::{Lag, Relay, Store};
 
-use self::faults::{DiskWatch, with_fault};
+use crate::faults::with_fault;
+use crate::limits::{READY_TIME_MAX, TAKE_OVER_POLL};
 use crate::links::{Ports, Switchboard};
 use crate::supply::{Counts, Supply};
 use crate::{Job, NodeFile};
@@ -27,7 +28,6 @@ pub struct Server {
     relay: Arc<Relay>,
     origin: Option<Origin>,
     supply: Mutex<Supply>,
-    disk: Arc<DiskWatch>,
     /// Taken when the node stops. An edge has no control port.
     listening: Mutex<Option<(Frontend, Option<Ports>)>>,
 }
@@ -39,6 +39,7 @@ impl Server {
         member: &Member,
         file: &NodeFile,
         filter: Filter,
+        inherited: Vec<TcpListener>,
         metrics: &mut Registry,
     ) -> Result<Self> {
         let (data_dir, addresses) = (&file.node.data_dir, &member.addresses);
@@ -65,6 +66,13 @@ impl Server {
         };
         let relay = Relay::start(follower.clone(), parts, metrics)?;
 
+        // The last process accepts meanwhile.
+        let deadline =
+            Time::now() + if inherited.is_empty() { Duration::ZERO } else { READY_TIME_MAX };
+        while !relay.directory().is_ready(Time::now()) && Time::now() < deadline {
+            std::thread::sleep(TAKE_OVER_POLL);
+        }
+
         let admission = follower.admission();
         let parts = ridgeline_frontend::Parts {
             ports,
@@ -74,12 +82,11 @@ impl Server {
             data: &file.udp,
             http: &file.http,
         };
-        let frontend = Frontend::start(parts, metrics)?;
+        let frontend = Frontend::start_on(inherited, parts, metrics)?;
         let board = Switchboard { follower: follower.clone(), origin: origin.clone() };
         let control = (!is_edge).then(|| board.listen(addresses, metrics)).transpose()?;
         let listening = Mutex::new(Some((frontend, control)));
-        let disk = DiskWatch::start(data_dir)?;
-        Ok(Self { follower, relay, origin, supply: Mutex::default(), disk, listening })
+        Ok(Self { follower, relay, origin, supply: Mutex::default(), listening })
     }
 
     /// How much it can serve.
@@ -124,12 +131,21 @@ impl Job for Server {
             Health::Healthy | Health::Degraded(_) if self.is_drained_edge() => Health::Drained,
             health => health,
         };
-        with_fault(with_fault(health, self.relay.disk_fault(now)), self.disk.fault())
+        with_fault(health, self.relay.disk_fault(now))
     }
 
     fn reload(&self) {
         let listening = self.listening.lock().expect("nothing panics while it is held");
         listening.iter().for_each(|(frontend, _)| frontend.reload());
+    }
+
+    fn make_way(&self) -> io::Result<Option<Vec<TcpListener>>> {
+        let listening = self.listening.lock().expect("nothing panics while it is held");
+        let Some((frontend, None)) = &*listening else { return Ok(None) };
+        let listeners = frontend.share_listeners()?;
+        self.follower.leave_folder();
+        self.relay.make_way();
+        Ok(Some(listeners))
     }
 
     /// The follower goes last, because responses that are still draining need its lease.

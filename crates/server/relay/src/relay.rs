@@ -23,6 +23,8 @@ use crate::neighbours::Walks;
 use crate::prewarm::Prewarm;
 use crate::{Cache, Directory, Lag, Metrics, Roots, Settings, Store};
 
+const WRITER: &str = "cache-write";
+
 /// What a relay is made from.
 pub struct Parts<'a> {
     /// The node's key and credential.
@@ -119,6 +121,16 @@ impl Relay {
         self.followed.as_ref().map_or(Lag::None, |followed| followed.watch_lag(now))
     }
 
+    /// Leaves the disk cache and most of its memory to the node's next process, and serves on. It
+    /// still reads the files that it knows of, and deletes those of a revoked key.
+    pub fn make_way(&self) {
+        self.disk.iter().for_each(|disk| disk.close());
+        let is_writer = |thread: &mut JoinHandle<()>| thread.thread().name() == Some(WRITER);
+        let writer = self.threads.lock().extract_if(.., is_writer).next();
+        writer.map(JoinHandle::join);
+        self.cache.shrink();
+    }
+
     /// Writes out what waits for the disk cache, and ends the relay's threads.
     pub fn stop(&self) {
         self.cache.close();
@@ -172,7 +184,7 @@ impl Relay {
         let relay = Arc::new(self);
         relay.spawn("reserve", |relay| relay.cache.keep_reserve())?;
         if let Some(disk) = relay.disk.clone() {
-            relay.spawn("cache-write", move |relay| disk.run(&*relay))?;
+            relay.spawn(WRITER, move |relay| disk.run(&*relay))?;
         }
         Ok(relay)
     }

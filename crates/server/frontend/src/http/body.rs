@@ -142,6 +142,7 @@ struct Runs {
 
 impl Runs {
     fn new(connection: Rc<Connection>, listed: Listed) -> Self {
+        connection.is_responding.set(true);
         connection.meter.turn_to(&listed.file, &connection.local.served);
         Self { connection, listed, readings: Readings::default(), first: None, failing: None }
     }
@@ -210,5 +211,6 @@ impl Runs {
 impl Drop for Runs {
     fn drop(&mut self) {
         self.connection.kept_waiting.set(false);
+        self.connection.is_responding.set(false);
     }
 }

@@ -10,6 +10,9 @@ mod routes;
 
 use std::cell::Cell;
 use std::convert::Infallible;
+use std::future::poll_fn;
+use std::mem::replace;
+use std::pin::Pin;
 use std::rc::Rc;
 
 use bytes::BytesMut;
@@ -31,20 +34,30 @@ pub(crate) async fn serve<S: AsyncRead + AsyncWrite + Unpin>(
     connection: &Rc<Connection>,
     stream: S,
 ) -> Result<(S, Option<BytesMut>), Cut> {
-    let upgraded = Cell::new(false);
+    let (upgraded, was_used) = (Cell::new(false), Cell::new(false));
     let service = service_fn(|request| {
+        was_used.set(true);
         let response = routes::respond(connection, request).inspect(|response| {
             upgraded.set(response.status() == StatusCode::SWITCHING_PROTOCOLS);
             connection.shared().metrics.responded(response.status());
         });
         Box::pin(response.map(Ok::<_, Infallible>))
     });
-    let http = http1::Builder::new()
+    let mut http = http1::Builder::new()
         .max_header_size(HEAD_BYTES_MAX)
         // With this much unwritten, hyper takes no more from a body.
         .max_buf_size(TURN_BYTES_MIN)
         .half_close(true)
         .serve_connection(TokioIo::new(stream), service);
-    let parts = http.without_shutdown().await.map_err(|_| Cut::Broken)?;
+    let mut is_last = false;
+    let served = poll_fn(|cx| {
+        // The next request is for the node's next process. hyper would drop a first one unread.
+        if connection.local.is_closing.get() && was_used.get() && !replace(&mut is_last, true) {
+            Pin::new(&mut http).graceful_shutdown();
+        }
+        http.poll_without_shutdown(cx)
+    });
+    served.await.map_err(|_| Cut::Broken)?;
+    let parts = http.into_parts();
     Ok((parts.io.into_inner(), upgraded.get().then(|| parts.read_buf.into())))
 }

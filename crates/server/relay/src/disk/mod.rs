@@ -152,7 +152,7 @@ impl Disk {
         let (record, mut queue) =
             (Unwritten { run: run.clone(), tags, indexes }, self.queue.lock());
         let before = queue.bytes;
-        if before > self.queue_bytes_max {
+        if before > self.queue_bytes_max || queue.closed {
             self.metrics.disk_writes_skipped.inc_by(record.indexes.len() as u64);
             return;
         }

@@ -186,6 +186,16 @@ impl Blocks {
         self.open.as_flattened_mut().iter_mut().for_each(|open| *open = open.filter(is_queued));
     }
 
+    /// Lowers the limit, and starts again from nothing if more than that is in use.
+    pub fn shrink(&mut self, index: &Index, bytes_max: usize) {
+        self.bytes_max = bytes_max;
+        if self.pool.usage().0 > self.limit() + 1 {
+            self.purge(index, |_| true);
+        }
+        // Taking a block gives back the memory of the free ones that are over the limit.
+        drop(self.pool.take(self.limit()));
+    }
+
     /// The most blocks that new runs may use. One more is for copying out of a block that goes.
     fn limit(&self) -> usize {
         let tables = self.overhead + self.history.footprint();

@@ -24,6 +24,8 @@ use std::collections::HashSet;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -43,13 +45,15 @@ use crate::limits::{
 };
 use crate::recent::Recent;
 
+const SHRUNK_BYTES_MIN: usize = 256 << 20;
+
 /// Runs in memory, whole or in pieces, filled or being filled. So it is also the table of pending
 /// fetches.
 pub struct Cache {
     index: Index,
     blocks: Mutex<Blocks>,
     pool: Arc<Pool>,
-    bytes_max: usize,
+    bytes_max: AtomicUsize,
     /// The room that was lately given out.
     turnover: Mutex<Recent>,
     /// What was lately missed for readers who have not shown that they are fast.
@@ -64,7 +68,7 @@ impl Cache {
         let pool = Pool::new(bytes_max / BLOCK_BYTES, cached)?;
         let (index, turnover, trusted) = Default::default();
         let blocks = Blocks::new(pool.clone(), bytes_max).into();
-        Ok(Self { index, blocks, pool, bytes_max, turnover, trusted })
+        Ok(Self { index, blocks, pool, bytes_max: bytes_max.into(), turnover, trusted })
     }
 
     /// The run or piece that has room for segment `index` of `file`, if it is here.
@@ -122,7 +126,7 @@ impl Cache {
     }
 
     fn read_ahead_bytes(&self) -> f64 {
-        (self.bytes_max / READ_AHEAD_PARTS) as f64
+        (self.bytes_max() / READ_AHEAD_PARTS) as f64
     }
 
     /// Removes a run that cannot be filled. Its readers start again with a new one.
@@ -141,9 +145,16 @@ impl Cache {
         self.blocks.lock().purge(&self.index, |file| names.contains(&file.name_id()));
     }
 
+    /// From now on takes only a quarter of its size, or what thousands of slow readers need.
+    pub(crate) fn shrink(&self) {
+        let bytes_max = (self.bytes_max() / 4).max(self.bytes_max().min(SHRUNK_BYTES_MIN));
+        self.bytes_max.store(bytes_max, Relaxed);
+        self.blocks.lock().shrink(&self.index, bytes_max);
+    }
+
     /// The most that it takes.
     pub fn bytes_max(&self) -> usize {
-        self.bytes_max
+        self.bytes_max.load(Relaxed)
     }
 
     /// Every run, for checks.

@@ -1,12 +1,14 @@
 //! `ridgeline node`: one node, in the foreground.
 
+mod supervisor;
+
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{future, io, panic, process, thread};
 
 use anyhow::Result;
-use ridgeline_node::{NodeFile, Stop};
+use ridgeline_node::{NodeFile, Start, Stop};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 
@@ -21,6 +23,12 @@ pub struct Args {
     /// Check the file and all that it names, and start nothing
     #[arg(long)]
     check: bool,
+    /// Take the place of this node's running process. An edge refuses no connection meanwhile
+    #[arg(long, conflicts_with = "check")]
+    take_over: bool,
+    /// Run the node as a child process, and on SIGUSR2 start another that takes over
+    #[arg(long, conflicts_with_all = ["check", "take_over"])]
+    supervise: bool,
     /// Stop when stdin closes, as the nodes of a local cluster do
     #[arg(long, hide = true)]
     until_stdin_closes: bool,
@@ -31,6 +39,10 @@ pub fn run(args: Args, _: &Context) -> Result<Report> {
     if args.check {
         let member = file.check()?;
         return Ok(Report::new(format!("The files of {} are in order.", member.id), member));
+    }
+    if args.supervise {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        return runtime.block_on(supervisor::run(&args.file)).map(|()| Report::silent());
     }
     end_on_panic();
     // Caught from the start: opening a large store takes a while, and SIGHUP would end the process.
@@ -53,7 +65,8 @@ pub fn run(args: Args, _: &Context) -> Result<Report> {
             () = stdin_closes(), if args.until_stdin_closes => Stop::Now,
         }
     };
-    ridgeline_node::run(&file, stop, hangup)?;
+    let start = if args.take_over { Start::TakingOver } else { Start::Alone };
+    ridgeline_node::run(&file, start, stop, hangup)?;
     Ok(Report::silent())
 }
 

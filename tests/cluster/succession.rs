@@ -1,0 +1,159 @@
+//! A node's next process takes over from the running one.
+
+use std::io;
+use std::net::SocketAddr;
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use ridgeline_proof::limits::REVOCATION_WINDOW;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpSocket;
+use tokio::runtime::Runtime;
+use tokio::sync::watch;
+
+use crate::common::{BINARY, Overlay, eventually, noise};
+
+/// `ridgeline node --supervise`. Its nodes end with it.
+struct Supervisor(Child);
+
+impl Supervisor {
+    fn of(overlay: &mut Overlay, id: &str) -> Self {
+        overlay.kill(id).unwrap();
+        let log = std::fs::File::create(overlay.path(&format!("cluster/logs/{id}.log"))).unwrap();
+        let mut command = Command::new(BINARY);
+        command
+            .args(["node", "--supervise"])
+            .arg(overlay.operator().node_file(&id.parse().unwrap()));
+        let supervisor = Self(command.stdin(Stdio::null()).stderr(log).spawn().unwrap());
+        let leased = || overlay.metrics(id).is_ok_and(|page| page.sum("follower_leased") == 1.0);
+        eventually("it has a lease", leased);
+        supervisor
+    }
+
+    /// Restarts the node, and waits until `count` of its processes have started in all.
+    fn restart(&self, overlay: &Overlay, id: &str, count: usize) {
+        kill_process(Pid::from_child(&self.0), Signal::USR2).unwrap();
+        eventually("the next process runs", || logged(overlay, id, "has started") == count);
+    }
+}
+
+impl Drop for Supervisor {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+fn logged(overlay: &Overlay, id: &str, words: &str) -> usize {
+    let log = std::fs::read_to_string(overlay.path(&format!("cluster/logs/{id}.log")));
+    log.unwrap().matches(words).count()
+}
+
+fn lone_edge(bytes: &[u8]) -> (Overlay, Supervisor, SocketAddr) {
+    let mut overlay =
+        Overlay::start_with(|it| (it.registries, it.origins, it.cores, it.edges) = (1, 1, 1, 1));
+    overlay.publish("/studio/small", b"small");
+    overlay.publish("/studio/large", bytes);
+    let supervisor = Supervisor::of(&mut overlay, "edge-0");
+    eventually("it serves", || overlay.curl("edge-0", "/studio/large", &[]).0 == 200);
+    let address = overlay.node("edge-0").unwrap().http.unwrap();
+    (overlay, supervisor, address)
+}
+
+/// Gets a file at 40 kB/s for as long as `is_slow` holds. Tells `begun` of the first bytes.
+async fn download(
+    edge: SocketAddr,
+    name: &str,
+    is_slow: watch::Receiver<bool>,
+    begun: impl FnOnce(),
+) -> io::Result<Vec<u8>> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_recv_buffer_size(32 << 10)?;
+    let mut stream = socket.connect(edge).await?;
+    let request = format!("GET {name} HTTP/1.1\r\nHost: edge\r\nConnection: close\r\n\r\n");
+    stream.write_all(request.as_bytes()).await?;
+    let (mut response, mut begun) = (Vec::new(), Some(begun));
+    while (&mut stream).take(8000).read_to_end(&mut response).await? > 0 {
+        begun.take().into_iter().for_each(|begun| begun());
+        if *is_slow.borrow() {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    }
+    let head = response.windows(4).position(|it| it == b"\r\n\r\n");
+    let head = head.filter(|_| response.starts_with(b"HTTP/1.1 200"));
+    let refusal = || io::Error::other(String::from_utf8_lossy(&response).into_owned());
+    Ok(response[head.ok_or_else(refusal)? + 4..].to_vec())
+}
+
+#[test]
+fn restarting_a_lone_edge_fails_no_slow_download_and_refuses_no_connection() {
+    let players = std::env::var("SLOW_PLAYERS").map_or(100, |count| count.parse().unwrap());
+    let bytes = Arc::new(noise(1, 3_000_000));
+    let ((overlay, supervisor, edge), runtime) = (lone_edge(&bytes), Runtime::new().unwrap());
+    let ((slow, is_slow), (begun, beginnings)) = (watch::channel(true), std::sync::mpsc::channel());
+    let play = |_| {
+        let (bytes, is_slow, begun) = (bytes.clone(), is_slow.clone(), begun.clone());
+        let got = download(edge, "/studio/large", is_slow, move || _ = begun.send(()));
+        runtime.spawn(async move { got.await.map(|got| (got.len(), bytes.starts_with(&got))) })
+    };
+    let downloads: Vec<_> = (0..players).map(play).collect();
+    (0..players).for_each(|_| beginnings.recv_timeout(Duration::from_secs(60)).unwrap());
+    let newcomers = runtime.spawn(async move {
+        while *is_slow.borrow() {
+            let got = download(edge, "/studio/small", watch::channel(false).1, || {}).await;
+            assert_eq!(got.unwrap(), b"small");
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    });
+
+    for count in [2, 3] {
+        supervisor.restart(&overlay, "edge-0", count);
+        let name = format!("/studio/{count}");
+        overlay.publish(&name, b"new");
+        assert_eq!(overlay.get(&name, &[]).unwrap(), b"new");
+    }
+    eventually("the second process has ended", || logged(&overlay, "edge-0", "has stopped") == 1);
+    assert!(downloads.iter().all(|download| !download.is_finished()));
+    slow.send_replace(false);
+    runtime.block_on(newcomers).unwrap();
+    let outcomes = downloads.into_iter().map(|download| runtime.block_on(download).unwrap());
+    let failed: Vec<_> =
+        outcomes.filter(|it| it.as_ref().ok() != Some(&(bytes.len(), true))).collect();
+    assert!(failed.is_empty(), "{} failed: {:?}", failed.len(), &failed[..failed.len().min(20)]);
+    eventually("the first has too", || logged(&overlay, "edge-0", "has stopped") == 2);
+}
+
+#[test]
+fn a_revocation_ends_the_downloads_of_a_process_that_has_handed_over() {
+    let ((overlay, supervisor, edge), runtime) =
+        (lone_edge(&noise(1, 3_000_000)), Runtime::new().unwrap());
+    let ((_slow, is_slow), (begun, beginning)) = (watch::channel(true), std::sync::mpsc::channel());
+    let download =
+        runtime.spawn(download(edge, "/studio/large", is_slow, move || _ = begun.send(())));
+    beginning.recv().unwrap();
+    supervisor.restart(&overlay, "edge-0", 2);
+    assert!(!download.is_finished());
+    overlay.revoke_key();
+    let revoked = Instant::now();
+    assert!(runtime.block_on(download).unwrap().is_err());
+    assert!(revoked.elapsed() < REVOCATION_WINDOW);
+}
+
+#[test]
+fn a_core_stops_before_its_next_process_starts_and_a_bad_file_restarts_nothing() {
+    let mut overlay =
+        Overlay::start_with(|it| (it.registries, it.origins, it.cores, it.edges) = (1, 1, 1, 1));
+    let mut supervisor = Supervisor::of(&mut overlay, "core-0");
+    supervisor.restart(&overlay, "core-0", 2);
+    assert_eq!(logged(&overlay, "core-0", "has stopped"), 1);
+
+    std::fs::write(overlay.path("cluster/nodes/core-0/node.toml"), "nonsense").unwrap();
+    supervisor.restart(&overlay, "core-0", 2);
+    eventually("it declines", || logged(&overlay, "core-0", "not restarting") == 1);
+    overlay.publish("/studio/new", b"new");
+    assert_eq!(overlay.get("/studio/new", &[]).unwrap(), b"new");
+
+    kill_process(Pid::from_child(&supervisor.0), Signal::TERM).unwrap();
+    assert!(supervisor.0.wait().unwrap().success());
+}
