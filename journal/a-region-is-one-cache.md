@@ -45,6 +45,20 @@ On 24 real edges of three sizes at 1.2 times capacity, every link was full, but 
 those bytes in order: helpers brought a file's last megabytes while its first crawled. Cutting a starved
 download into small asks made that 90%.
 
+## Fast lines
+
+A new connection for each stripe gave 44% of a 300 Mbit/s link at 80 ms, where one edge gave 68%: the
+stripe was over before TCP had reached the line's rate. Larger stripes for everyone would load edges
+unevenly. So only a download that takes a stripe in under 32 round trips keeps one edge for 16 of them,
+which gave 63-66%. A byte is then cached on two edges at most, unless it is hot.
+
+## Under a flood
+
+On the rig, with 256 players and a 0.2.0 edge whose receive queue overflows, three runs each on a shared
+machine: the earlier client kept 58-65% and 8-11 downloads failed; this one kept 62-76% and none failed.
+I first compared it with the released benchmark's 75-97% and took that for a regression. The benchmark
+itself had changed.
+
 ## Small files and loss
 
 Files a second, with 64 in flight at 80 ms and 2% loss, in single runs of `lab link --small-files`.
