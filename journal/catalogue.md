@@ -1,5 +1,7 @@
 # The catalogue: every relay knows every name
 
+*Partly overtaken: relays no longer keep every entry. See [compaction](compaction.md).*
+
 ## The problem
 
 A million requests a second for names that do not exist must make no pending entry and no request

@@ -1,5 +1,7 @@
 # Signing again after a theft
 
+*Partly overtaken: `key undo` also signs whatever is older than `--since`. See [undoing](undoing.md).*
+
 ## The problem
 
 After a revocation the owner's content must come back with no upload, and the thief's must not. The

@@ -30,18 +30,43 @@ knew to start again from an empty table.
 
 ## Telling the thief from the owner
 
-They hold the same key. For names, the owner's local record decides, as [before](signing-again.md). We
-considered recording retires and channel moves there too, but any machine of the studio makes those, and
-a forgotten one would make the owner's own moves look like a thief's. So the owner names a moment, and
-`key undo` reverses the key's last unbroken run of acts on each name and channel since then. Its own
-changes end that run, which makes it safe to repeat.
+They hold the same key. At first the owner's [local record](signing-again.md) decided for names, and a
+moment that the owner names decided for retires and moves. But the record is lost with its build machine,
+and `--discard --now` then deleted the studio's whole past. Now the moment decides for names too, and the
+record only vouches for newer ones. `key undo` compares the names as they were at that moment with the
+names now. An older name is signed again only if its trees are still the same, since a thief can bind the
+same digest to other trees.
 
-The first version only restored what the thief had retired. It missed that a thief can also undo the
-owner's retire, of a leak for instance, and signing again would then have served that under the new key.
-A name that comes back now gets an entry that says who did it.
+Bindings had no time, and released relays stop at an entry of a new kind.
 
-`key undo` at first discarded every name that the record lacked. On a machine with no record, that is all
-of the publisher's content, so it now only lists them unless told otherwise.
+| Where to keep the dates | Verdict |
+|---|---|
+| Marks in the replicas' ledger | It is copied and hashed for each change, so old marks would have to be thinned, and `--since` made vague |
+| **Channel entries that go from nothing to nothing, at most one a second** | Every release reads them, they are indexed already, and they are exact |
+
+One wrong turn: the manual had told users to give the entry of the thief's first channel move. The
+thief's release is bound just before that, so it counted as older and would have been signed. A move that
+`--since` names now takes along the publish that it ended.
+
+A valid key's act settles a name or a channel, which makes the command safe to repeat. A second revoked
+key's act used to do so too, and so a thief with two keys could not be undone. The report is the difference
+between two readings of the registry, not the plan, so it cannot claim a step that was refused.
+
+## Moving a channel
+
+Comparing the channel's release misses a move away and back, which is what a rollback is. So a move names
+the last entry of the channel's log that its mover saw. A rerun has seen nothing, and is taken to have
+begun when its name was first bound. That left the retry of a slow publish that was refused, whose name
+is newer than the rollback. A note on the publisher's machine would not reach a fresh build machine, so
+the refused publish adds an entry that leaves the channel where it is.
+
+## A folder key's share
+
+Counting folder keys' bytes apart would need origins to divide shared bytes between keys. We stop such a
+key when the whole account is half full instead: a quota that can hold two releases then has room for the
+next. The price is that a game which uses half of its quota stops its own replays, so the alert goes by
+the share. Trying to get round the rule found three more ways: bringing held bytes back, claims of the
+same content, and the history that retiring adds.
 
 ## Freeing a thief's names
 
@@ -54,7 +79,10 @@ command does the waiting, since the registry's rules use no clock.
 
 The registry reads no manifests. Marking each commit with its upload would have doubled the entries of
 small publishes, and a resumed publish has several uploads. Position settles half of it: what was bound
-after the manifest is not in it. For the rest, `retire` reads the manifest from an edge.
+after the manifest is not in it. For the rest, `retire` reads the manifest from an edge. Asking only the
+nearest release above a file broke nested releases, so every one is asked. No edge serves a held manifest,
+so an undo requires each older name that was live when the release was retired. Restoring first and reading
+the manifest then would be exact, but would serve a broken release for a moment.
 
 ## Publishing whole or not at all
 

@@ -108,9 +108,14 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         let (binding, bytes) = (reader.file().binding().clone(), reader.remaining());
         // On stdout or by range, a release is its manifest.
         if binding.kind == Kind::Release && !to_stdout && args.range.is_none() {
-            drop(reader);
+            let manifest = short_manifest(reader).await?;
             let download = async |install: Install| {
-                install.with_secret(secret).download(&args.name).await.map_err(update::failed)
+                install
+                    .with_secret(secret)
+                    .with_manifest(manifest)
+                    .download(&args.name)
+                    .await
+                    .map_err(update::failed)
             };
             return Ok(carry_out(&client, &args.output, download).await?.report("written"));
         }
@@ -125,6 +130,17 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
             json!({"length": binding.length, "digest": binding.digest, "key_id": binding.key});
         Ok(report(&args, &client, (bytes, began), about))
     })
+}
+
+/// The start of a manifest is on its way already. A long one is left, since it also comes compressed.
+async fn short_manifest(reader: Reader) -> Result<Vec<u8>> {
+    const BYTES_MAX: u64 = 2 << 20;
+    let (is_short, mut manifest) = (reader.remaining() <= BYTES_MAX, Vec::new());
+    let mut next = pieces(reader);
+    while is_short && let Some(bytes) = next().await? {
+        manifest.extend_from_slice(&bytes);
+    }
+    Ok(manifest)
 }
 
 /// `json` describes the whole file.

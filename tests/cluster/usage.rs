@@ -36,6 +36,8 @@ fn usage_is_what_players_counted_also_after_an_edge_and_a_replica_are_lost() {
         let update = format!("update /studio/stable install-{player} --edge edge-{}", player % 2);
         counted += overlay.line(&update).succeeds()["bytes_downloaded"].as_f64().unwrap();
     }
+    counted +=
+        overlay.line("get /studio/game/1 -o got").succeeds()["bytes_downloaded"].as_f64().unwrap();
     let replay = "/studio/a%20%22replay%22,%20%7B1%7D";
     assert_eq!(overlay.curl("edge-0", replay, &[]).0, 200);
     assert_eq!(overlay.curl("edge-0", replay, &["-r", "1-1500000"]).0, 206);
@@ -44,7 +46,7 @@ fn usage_is_what_players_counted_also_after_an_edge_and_a_replica_are_lost() {
         let all = usage(overlay, "");
         let (bytes, downloads) = of(&all[0], "/studio/game/1");
         (bytes / counted - 1.0).abs() < 0.01
-            && downloads.round() == 4.0
+            && downloads == 5.0
             && of(&all[0], "/studio/a \"replay\", {1}") == (4_500_000.0, 1.5)
             && all[1]["bytes"] == 1000
     };

@@ -63,6 +63,7 @@ pub(crate) struct Options {
     pub launcher: Vec<PathBuf>,
     pub secret: Option<Secret>,
     pub rate: RateLimit,
+    pub manifest: Option<Arc<[u8]>>,
 }
 
 /// One call on an install.
@@ -282,6 +283,7 @@ impl Call {
             let preload = Preload::open(&call.options.folder, release.binding());
             let (lenders, preloaded) = Lenders::read(&preload, &kept, call.secret());
             kept.preloaded = preloaded;
+            kept.given = call.options.manifest.clone();
             Ok(State { kept: Arc::new(kept), preload: Arc::new(preload), lenders })
         };
         blocking(&Arc::new(self.clone()), read).await

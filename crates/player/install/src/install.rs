@@ -32,6 +32,7 @@ impl Install {
             launcher: Vec::new(),
             secret: None,
             rate: RateLimit::default(),
+            manifest: None,
             before_commit: Arc::new(|| {}),
         };
         Self { options }
@@ -51,6 +52,11 @@ impl Install {
     /// Opens secret releases with `secret`. Other releases ignore it.
     pub fn with_secret(self, secret: Option<Secret>) -> Self {
         Self { options: Options { secret, ..self.options } }
+    }
+
+    /// Saves downloading a manifest that the caller has already. Any other bytes are ignored.
+    pub fn with_manifest(self, published: Vec<u8>) -> Self {
+        Self { options: Options { manifest: Some(published.into()), ..self.options } }
     }
 
     /// Lets each call download at most this many bytes a second, or with 0 any number.

@@ -20,6 +20,8 @@ pub(crate) struct Kept {
     /// Where the manifests of an unfinished update and of the release before would be. They are
     /// seldom of use, so they stay on the disk.
     pub others: Vec<PathBuf>,
+    /// What the caller has downloaded as the release's manifest, unchecked.
+    pub given: Option<std::sync::Arc<[u8]>>,
 }
 
 impl Kept {

@@ -91,6 +91,11 @@ async fn find_kept(
 ) -> Option<Checked> {
     let (preload, release, secret) = (fetcher.preload.clone(), release.clone(), secret.cloned());
     let find = move |kept: &Kept| {
+        if let Some(given) = &kept.given
+            && let Ok(Some(checked)) = Checked::published(&release, given.to_vec(), secret.as_ref())
+        {
+            return Some(checked);
+        }
         let on_disk = kept.others.iter().filter_map(|path| fs::read(path).ok());
         let mut candidates = kept.bases().map(|it| it.encoded.clone()).chain(on_disk);
         candidates.find_map(|it| Checked::kept(&release, it, secret.as_ref())).or_else(|| {

@@ -102,6 +102,7 @@ impl Site {
             installed: Self::read_record(root)?.release.map(base),
             preloaded: None,
             others: vec![site.new_manifest(), site.previous_manifest()],
+            given: None,
         })
     }
 

@@ -44,7 +44,7 @@ pub enum Purpose {
     Proxy,
     /// Like `Rounds`, and the bulletins may be local. To a peer of level 0 it is `Rounds`.
     LocalRounds,
-    /// Reports of what edges have served. A peer of level 0 closes it.
+    /// Reports of what edges have served. A peer of level 0 takes none.
     Served,
 }
 
@@ -287,6 +287,7 @@ impl Link {
         let level = tls::level(connection);
         let purpose = match purpose {
             Some(Purpose::LocalRounds) if level == 0 => Some(Purpose::Rounds),
+            Some(Purpose::Served) if level == 0 => Some(Purpose::Catalogue),
             purpose => purpose,
         };
         let (read, write) = tokio::io::split(stream);

@@ -116,6 +116,9 @@ async fn send(
             Some((old, link)) if old == address => link,
             _ => dial(&shared.identity, address, Purpose::Served).await?,
         };
+        if link.level() == 0 {
+            return Err(LinkError::Closed);
+        }
         within(patience(PAGE_TIME_MAX, link.round_trip()), link.call::<_, ()>(&rows)).await?;
         Ok::<_, LinkError>(link)
     };

@@ -16,6 +16,7 @@ use ridgeline_upload::{
     Sketch, Success,
 };
 use ridgeline_wire::follow::{CatalogueRequest, PageRequest, RoundRequest, SparseRequest};
+use ridgeline_wire::served::{Amount, Item, Served, Tally};
 
 use super::{Decoder, encode_each, message};
 use crate::registry::CAST;
@@ -25,6 +26,7 @@ pub const ALL: &[Decoder] = &[
     Decoder { name: "follower-request", samples: follower_requests, feed: follower_request },
     Decoder { name: "catalogue-request", samples: catalogue_requests, feed: catalogue_request },
     Decoder { name: "compaction", samples: compactions, feed: compaction },
+    Decoder { name: "served", samples: served_reports, feed: served_report },
     Decoder { name: "gap-proof", samples: gap_proofs, feed: gap_proof },
     Decoder { name: "registry-request", samples: registry_requests, feed: registry_request },
     Decoder { name: "registry-reply", samples: registry_replies, feed: registry_reply },
@@ -90,6 +92,21 @@ fn catalogue_request(bytes: &[u8]) -> bool {
         }
         other => other.is_ok(),
     }
+}
+
+fn served_reports() -> Vec<Vec<u8>> {
+    let items = [Item::Release(name("/a/1")), Item::File(name("/a/b")), Item::Other];
+    encode_each([Vec::from(
+        items.map(|item| (label("a"), item, Amount { bytes: 9, downloads: -1 })),
+    )])
+}
+
+fn served_report(bytes: &[u8]) -> bool {
+    let Some(rows) = message::<Vec<Served>>(bytes) else { return false };
+    let mut tally = Tally::default();
+    tally.extend(rows.iter().chain(&rows).cloned());
+    assert!(tally.take().len() <= rows.len());
+    true
 }
 
 fn signed_compaction() -> SignedCompaction {
