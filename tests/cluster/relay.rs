@@ -39,7 +39,7 @@ fn a_tree_costs_one_signature_check_and_downloads_ask_the_registry_nothing() {
     let requests = || {
         let registry = overlay.metrics("registry-0").unwrap();
         let paced = |kind| registry.sum_where("registry_requests", "kind", kind);
-        registry.sum("registry_requests") - paced("round") - paced("page")
+        registry.sum("registry_requests") - paced("round") - paced("local_round") - paced("page")
     };
     let before = requests();
     for _ in 0..3 {
