@@ -1,5 +1,8 @@
 # Dropping the flood in the driver
 
+> Overtaken in part: [cookies are used only on proved paths](proved-paths.md), and the scheduler's rations have
+> replaced blocks and the fixed ration for each address.
+
 ## The problem
 
 The first release kept 79-101% of its goodput under the flood only because, on loopback, the attacker's

@@ -1,5 +1,8 @@
 # When the flood overflows the receive queue
 
+> Overtaken in part: cookies now carry timestamps, and an edge uses the short floor only in a flood. See
+> [flooded-links.md](flooded-links.md).
+
 ## The problem
 
 On the rig a frame costs the receive core about 430 ns, of which the filter is 90. So one core takes about
