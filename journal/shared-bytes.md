@@ -43,6 +43,8 @@ agree with the third row.
 
 ## Hashing unchanged bytes again
 
+*Overtaken: origins now read such bytes back. See [receipts](receipts.md).*
+
 The first plan had the origin read and hash every borrowed byte before its receipt. Shifted bytes need
 that, since their payload hashes are new. An unchanged run has the same hashes as before, and the
 signed root proves it. Reading it again only finds rot sooner.
