@@ -2,13 +2,14 @@
 
 use std::collections::HashSet;
 use std::fmt::{self, Display};
-use std::time::Duration;
+use std::ops::RangeInclusive;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
 use indicatif::DecimalBytes;
 use ridgeline_config::Config;
 use ridgeline_proof::{KeyId, Name, Revocation};
-use ridgeline_registry_client::{Life, RegistryClient};
+use ridgeline_registry_client::{Error, Life, RegistryClient};
 use serde::Serialize;
 use serde_json::json;
 use tokio::time::timeout;
@@ -20,8 +21,8 @@ use crate::registry::{self, failed};
 use crate::submit::{self, Change};
 
 /// How long a key that revokes itself may first spend on counting its names, since afterwards it
-/// can read nothing.
-const COUNTING_TIME_MAX: Duration = Duration::from_millis(250);
+/// can read nothing. It gets twice what its first request took, which covers a far or busy registry.
+const COUNTING_TIME: RangeInclusive<Duration> = Duration::from_millis(500)..=Duration::from_secs(2);
 
 /// What is served under one key.
 #[derive(Default, Serialize)]
@@ -49,7 +50,13 @@ pub fn run(context: &Context, id: KeyId) -> Result<Report> {
         let key = key.with_context(|| format!("revoking {id} takes that key or the root key"))?;
         let (signed, client) = (key.secret.sign(&revocation), registry::as_key(config, key)?);
         served = context.block_on(async {
-            let counted = timeout(COUNTING_TIME_MAX, Served::count(&client, id)).await;
+            // The revocation needs this link anyway.
+            let began = Instant::now();
+            if let Err(error @ Error::Unavailable { .. }) = client.tables().await {
+                return Err(failed(error));
+            }
+            let limit = (2 * began.elapsed()).clamp(*COUNTING_TIME.start(), *COUNTING_TIME.end());
+            let counted = timeout(limit, Served::count(&client, id)).await;
             client.revoke(signed).await.map_err(failed)?;
             Ok(counted.ok().and_then(Result::ok))
         })?;

@@ -196,7 +196,12 @@ impl Edges {
     pub fn trouble_since(&self, since: Time) -> String {
         let state = self.state.lock();
         let trouble = state.trouble.as_ref().filter(|&&(at, _)| at >= since);
-        let trouble = trouble.map_or("no edge answered", |(_, text)| text);
+        // An edge holds an ask for a bulletin for seconds before it says that none has come.
+        let silence = match state.links.iter().any(|it| it.link.traffic(Time::now()).is_greeted) {
+            true => "an edge is reached, but may be waiting for the registry or its parents",
+            false => "no edge answered",
+        };
+        let trouble = trouble.map_or(silence, |(_, text)| text);
         match state.roster.proxies.ignored {
             Some(variable) => format!("{variable} is ignored, as it is no proxy's URL; {trouble}"),
             None => trouble.to_owned(),
