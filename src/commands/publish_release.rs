@@ -111,8 +111,7 @@ impl ReleaseArgs {
     ) -> Result<Prepared> {
         let secret = secret::load(self.secret.as_deref())?;
         if secret.is_none() && !self.public {
-            let follows = job.channels_release().await?;
-            publish_secrecy::check(job.publisher.registry(), job.name, follows.as_ref()).await?;
+            publish_secrecy::check(job.publisher.registry(), job.name, job.channel).await?;
         }
         let mut bases = Bases { job: &job, secrets: self.secrets()?, releases: None };
         let previous = if self.no_delta { None } else { bases.of_channel(self.public).await? };

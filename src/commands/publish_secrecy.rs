@@ -2,20 +2,24 @@
 //!
 //! It asks only the registry, since an edge may be out of reach and a revoked release unreadable.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Result, anyhow};
+use ridgeline_proof::catalogue::ChannelMove;
 use ridgeline_proof::{Kind, Name};
 use ridgeline_registry_client::{Known, NameState, RegistryClient, Span};
 use ridgeline_release::{STATE_FOLDER, delta_name, secret_mark_name};
 
 use crate::registry;
 
-/// Fails unless the release `name` may be public without `--public`. Its channel, if that exists,
-/// points to `follows`.
-pub async fn check(registry: &RegistryClient, name: &Name, follows: Option<&Name>) -> Result<()> {
+/// Fails unless the release `name` may be public without `--public`.
+pub async fn check(registry: &RegistryClient, name: &Name, channel: Option<&Name>) -> Result<()> {
+    let follows = match channel {
+        Some(channel) => newest_in_place(registry, channel).await?,
+        None => None,
+    };
     // Publishing a release again discloses nothing new, whatever its channel holds by now.
-    let earlier = Vec::from_iter([Some(name), follows].into_iter().flatten().cloned());
+    let earlier = Vec::from_iter([Some(name), follows.as_ref()].into_iter().flatten().cloned());
     let states = registry.look_up(&earlier).await.map_err(registry::failed)?;
     let release = states.into_iter().find_map(|state| match state {
         NameState::Bound(binding) if binding.kind == Kind::Release => Some(binding.name),
@@ -31,6 +35,20 @@ pub async fn check(registry: &RegistryClient, name: &Name, follows: Option<&Name
     }
     let mut secret = releases.secret().filter(|it| release.as_ref().is_none_or(|one| one == *it));
     secret.next().map_or(Ok(()), |secret| Err(would_disclose(secret)))
+}
+
+/// Where a channel points, unless it was rolled back there: what it left may have been secret, and
+/// the next build would then be so too.
+async fn newest_in_place(registry: &RegistryClient, channel: &Name) -> Result<Option<Name>> {
+    let (mut held, mut newest, mut current) = (HashSet::new(), None, None);
+    let visit = |_, ChannelMove { to, .. }| {
+        if to.is_some() && held.insert(to.clone()) {
+            newest = to.clone();
+        }
+        current = to;
+    };
+    registry.channel_log(Span::One(channel.clone()), visit).await.map_err(registry::failed)?;
+    Ok(current.filter(|current| newest.as_ref() == Some(current)))
 }
 
 /// The refusal, on account of the release `secret`.

@@ -135,6 +135,10 @@ fn a_publisher_who_has_a_secret_build_must_confirm_a_public_one() {
         assert_refused(&overlay, &format!(" --channel /studio/stable{more}"));
     }
     overlay.line("publish 2 /studio/demo-2 --channel /studio/demo").succeeds();
+    for release in ["/studio/1", "/studio/demo-2", "/studio/demo-1"] {
+        overlay.line(&format!("channel set /studio/demo {release} --no-estimate")).succeeds();
+        assert_refused(&overlay, " --channel /studio/demo");
+    }
     overlay.line("publish 2 /studio/other --public").succeeds();
     overlay.line("publish 2 /studio/other").succeeds();
     overlay.line("publish 2 /studio/open --channel /studio/stable --public").succeeds();
