@@ -70,13 +70,8 @@ readers=(mimics spread-mimics one-prefix)
 # Options for these kinds, each at the rate that comes first.
 at() { for kind in "${@:2}"; do echo --attack "$kind=$1"; done; }
 
-# Two million fake roots and a million false names a second.
-row flood/two-receive --turnover --receive-cores 2 --players 256
-row flood/two-receive-cold --receive-cores 2 --players 16 --cache cold
-row flood/one-receive "${edge[@]}"
-row flood/one-receive-cold --receive-cores 1 --players 16 --cache cold
+# The blind flood on edges that are too small for it. blind-flood.sh has its main rows.
 row flood/64-players --turnover --receive-cores 1
-row flood/four-cores --workers 4 --players 10000 --file-size 1MiB --files 512
 row flood/one-core-third --turnover --attack fake-roots=666666 --attack missing-names=333333
 row flood/one-core --turnover
 
