@@ -24,6 +24,7 @@ use std::time::Duration;
 
 use ridgeline_proof::Time;
 use ridgeline_proof::limits::SEGMENT_BYTES;
+use ridgeline_relay::limits::READ_AHEAD_BYTES_MAX;
 use slab::Slab;
 
 pub use self::account::Standing;
@@ -33,7 +34,7 @@ use self::line::{Line, Seat};
 pub use self::payer::Payer;
 use crate::limits::{
     BURST, BYTES_PER_NANOSECOND, DEBT_FORGIVEN_IN, FETCHED_BYTE_COST, ROUND_TIME, SMALL_PART,
-    TICKET_WEIGHT, TURN_BYTES_MIN, TURN_WAIT_MAX,
+    TICKET_WEIGHT, TURN_BYTES_MIN, TURN_WAIT_MAX, WASTE_ALLOWED,
 };
 
 /// How a connection is served.
@@ -79,6 +80,8 @@ struct Flow<T> {
     wanted: usize,
     /// What its turns were expected to cost, and have yet to.
     prepaid: Duration,
+    /// Bytes that were read ahead for it, and have yet to be charged.
+    ahead: u64,
     /// Its latest turn was given because it was overdue.
     is_out_of_turn: bool,
 }
@@ -132,13 +135,24 @@ impl<T> Scheduler<T> {
     pub fn open(&mut self, terms: Terms, owner: T) -> FlowId {
         let id = self.flows.vacant_key();
         let seat = self.line_mut(terms).join(terms.payer, id);
-        let (wanted, prepaid, is_out_of_turn) = Default::default();
-        FlowId(self.flows.insert(Flow { owner, terms, seat, wanted, prepaid, is_out_of_turn }))
+        let (wanted, prepaid, ahead, is_out_of_turn) = Default::default();
+        FlowId(self.flows.insert(Flow {
+            owner,
+            terms,
+            seat,
+            wanted,
+            prepaid,
+            ahead,
+            is_out_of_turn,
+        }))
     }
 
     /// Removes one.
     pub fn close(&mut self, id: FlowId) {
-        let Flow { terms, seat, .. } = self.flows.remove(id.0);
+        let Flow { terms, seat, ahead, .. } = self.flows.remove(id.0);
+        if !terms.is_debtor {
+            self.players.charge(seat, self.total(Cost { fetched_bytes: ahead, ..Cost::default() }));
+        }
         self.line_mut(terms).leave(seat);
     }
 
@@ -190,9 +204,18 @@ impl<T> Scheduler<T> {
         Some(self.next_debtor_at()?.min(self.short_until))
     }
 
-    /// Charges a connection's payer.
+    /// Charges a connection's payer. What is read ahead is charged as it is sent, since all of it at
+    /// once would stall a download for many rounds.
     pub fn charge(&mut self, now: Time, id: FlowId, cost: Cost) {
-        let cost = self.total(cost);
+        let Flow { terms, ahead, .. } = &mut self.flows[id.0];
+        // A small miss costs as much as a segment.
+        let owed = *ahead + cost.fetched_bytes.next_multiple_of(SEGMENT_BYTES as u64);
+        let ahead_max = if terms.is_debtor { 0 } else { READ_AHEAD_BYTES_MAX as u64 };
+        *ahead = owed
+            .saturating_sub(cost.sent_bytes.next_multiple_of(SEGMENT_BYTES as u64))
+            .min(ahead_max);
+        let fetched_bytes = owed - *ahead;
+        let cost = self.total(Cost { fetched_bytes, ..cost });
         let prepaid = &mut self.flows[id.0].prepaid;
         let covered = cost.min(*prepaid);
         *prepaid -= covered;
@@ -272,7 +295,7 @@ impl<T> Scheduler<T> {
         if let Some(lead) = self.players.lead() {
             // Players of small files, or on slow lines, spend most of a turn outside the line. So
             // unless most are in it, the clock goes by an equal share of all that is charged.
-            let slack = if self.players.is_crowded() { Duration::ZERO } else { BURST };
+            let slack = if self.players.is_crowded() { Duration::ZERO } else { WASTE_ALLOWED };
             if load == Load::Busy && !slack.is_zero() && lead > slack {
                 return None;
             }
@@ -318,9 +341,7 @@ impl<T> Scheduler<T> {
     /// All costs are times, so whichever resource is scarce weighs the most.
     fn total(&self, Cost { time, sent_bytes, fetched_bytes }: Cost) -> Duration {
         let sending = sent_bytes as f64 * self.sent_byte_cost;
-        // A small miss costs as much as a segment.
-        let fetching = fetched_bytes.next_multiple_of(SEGMENT_BYTES as u64) as f64
-            * FETCHED_BYTE_COST.as_secs_f64();
+        let fetching = fetched_bytes as f64 * FETCHED_BYTE_COST.as_secs_f64();
         time + Duration::from_nanos(((sending + fetching) * 1e9) as u64)
     }
 

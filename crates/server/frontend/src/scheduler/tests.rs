@@ -153,6 +153,20 @@ fn a_newcomer_goes_ahead_of_those_who_have_been_served() {
 }
 
 #[test]
+fn what_is_read_ahead_stalls_no_download_and_is_charged_if_it_is_dropped() {
+    let (now, mut scheduler) = (Time::ZERO, Scheduler::new(Time::ZERO, None));
+    let _others: Vec<_> = players(99).map(|terms| scheduler.open(terms, ())).collect();
+    let first = scheduler.open(at(0, 1), ());
+    scheduler.charge(now, first, Cost { fetched_bytes: 16 << 20, ..Cost::default() });
+    scheduler.wait(now, first, 0);
+    assert!(scheduler.next_turn(now, Load::Busy).is_some());
+    scheduler.close(first);
+    let second = scheduler.open(at(0, 1), ());
+    scheduler.wait(now, second, 0);
+    assert!(scheduler.next_turn(now, Load::Busy).is_none());
+}
+
+#[test]
 fn a_busy_worker_holds_back_a_greedy_network_though_no_other_is_in_line() {
     let (now, cost) = (Time::ZERO, Cost { time: CONNECTION_COST, ..Cost::default() });
     let mut scheduler = Scheduler::new(now, None);
