@@ -3,9 +3,10 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::Once;
+use std::sync::{Mutex, Once};
 
 use ridgeline_overlay::local::Tweak;
+use ridgeline_proof::Kind;
 use ridgeline_proof::testing::name;
 use ridgeline_publisher::{Error, Item, Stage};
 use ridgeline_registry_client::Refusal;
@@ -85,6 +86,27 @@ fn assert_change_is_caught(overlay: &Overlay, change: fn(&File)) {
     });
     assert!(matches!(error, Error::Changed(_)), "{error}");
     assert_eq!(overlay.get("/studio/a", &[]), Err(3));
+}
+
+#[test]
+fn a_release_is_not_acknowledged_without_a_file_that_was_retired_meanwhile() {
+    let (overlay, file) = (start(&[]), "/studio/game/music");
+    overlay.publish(file, b"music");
+    let retire = Mutex::new(Some(overlay.command()));
+    block_on(async {
+        let publisher = studio(&overlay).await.with_progress(move |progress| {
+            if progress.stage == Stage::Uploading
+                && let Some(mut command) = retire.lock().unwrap().take()
+            {
+                assert!(command.args(["retire", file]).output().unwrap().status.success());
+            }
+        });
+        let release = Item::bytes(name("/studio/game"), noise(1, THREE_TREES));
+        let items = vec![Item::bytes(name(file), &b"music"[..]), release.of_kind(Kind::Release)];
+        publisher.publish(items).await.unwrap();
+    });
+    assert_eq!(overlay.get(file, &[]).unwrap(), b"music");
+    overlay.ridgeline(&["retire", file]).fails_with(1);
 }
 
 fn open(path: &Path) -> File {

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use ridgeline_config::{Config, PublisherKey};
 use ridgeline_control::{Credential, Identity};
 use ridgeline_durable::blocking;
-use ridgeline_proof::{Binding, KeyId, Label, Name, Publisher as Account, Tables};
+use ridgeline_proof::{Binding, KeyId, Kind, Label, Name, Publisher as Account, Tables};
 use ridgeline_registry_client::{NameState, Quota, Refusal, RegistryClient, Usage};
 use tokio::sync::Semaphore;
 
@@ -170,12 +170,43 @@ impl Publisher {
     /// No name is committed until all are known to be free and all bytes are stored. They are then
     /// committed in order, a few thousand at a time, so the last name implies the rest.
     pub async fn publish(&self, items: Vec<Item>) -> Result<Published, Error> {
-        let sources = self.open(items).await?;
+        let (sources, mut attempts) = (self.open(items).await?, 1);
+        loop {
+            let published = self.publish_once(sources.clone()).await?;
+            match self.lost_file(&published).await? {
+                None => return Ok(published),
+                Some(name) if attempts == ATTEMPTS_MAX => {
+                    return Err(Refusal::UnknownName(name).into());
+                }
+                Some(_) => attempts += 1,
+            }
+        }
+    }
+
+    async fn publish_once(&self, sources: Sources) -> Result<Published, Error> {
         if batch::is_small(&sources) {
             return self.publish_in_batch(sources).await;
         }
         let _turn = self.uploads.acquire().await;
         Ok(self.publish_sources(sources, Mode::Real).await?.0)
+    }
+
+    /// A file of a live release that was retired during the publish. The registry guards a
+    /// release's files only from the moment that the release itself is bound.
+    async fn lost_file(&self, published: &Published) -> Result<Option<Name>, Error> {
+        if published.bindings.iter().all(|binding| binding.kind != Kind::Release) {
+            return Ok(None);
+        }
+        let names = Vec::from_iter(published.bindings.iter().map(|it| it.name.clone()));
+        let states = self.registry.look_up(&names).await?;
+        let (mut is_release_live, mut lost) = (false, None);
+        for (name, state) in names.into_iter().zip(states) {
+            match state {
+                NameState::Bound(binding) => is_release_live |= binding.kind == Kind::Release,
+                _ => lost = Some(name),
+            }
+        }
+        Ok(lost.filter(|_| is_release_live))
     }
 
     /// Hashes the items, checks their names and asks the origins what they lack and whether that
