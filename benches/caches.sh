@@ -8,6 +8,7 @@ chosen=$1
 ridgeline=$(realpath "${2:-target/release/ridgeline}")
 common=("${@:3}")
 export TMPDIR=/var/tmp
+ulimit -n 100000 2>/dev/null || true
 
 row() {
   if [ "$chosen" = list ]; then echo "$1" && return; fi

@@ -1,5 +1,7 @@
 //! Thousands of slow players at random offsets of a patch that is larger than the edge's memory.
 
+use std::fs::create_dir_all;
+use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -10,6 +12,7 @@ use ridgeline_traffic::cores::Needs;
 use ridgeline_traffic::library::Library;
 use ridgeline_traffic::load::{Player, Players};
 use ridgeline_traffic::options::{Steps, within};
+use ridgeline_traffic::scratch::Scratch;
 use ridgeline_traffic::stage::{Stage, Venue};
 use ridgeline_traffic::trial::Trial;
 use ridgeline_traffic::{http, native, rig};
@@ -30,7 +33,7 @@ pub struct Args {
     /// Players at once
     #[arg(long, value_name = "N", value_parser = within(20, 100_000), default_value_t = 10_000)]
     players: usize,
-    /// The edge's memory cache. The patch is six times as large, and the disk needs twice that
+    /// The edge's memory cache. The patch is six times as large, and /dev/shm needs twice that
     #[arg(long, value_name = "N", value_parser = within(16, 16_384), default_value_t = 1024)]
     memory_mib: usize,
     /// The edge's workers, each on a core of its own
@@ -51,15 +54,22 @@ pub fn run(args: &Args, settings: &[String], step: Steps<'_>) -> Result<Table> {
     step("starting a cluster")?;
     let needs = Needs { server: args.workers, attackers: 0, cached: true };
     let venue = Venue::open(&rig::Options::nic(), needs)?;
-    let venue = Venue { relay_program: args.relay_program.clone(), ..venue };
+    // The other nodes stand for other machines, so only the edge's cache is on this one's disk.
+    let (relay_program, disk_folder) =
+        (args.relay_program.clone(), Scratch::new_in(&venue.folder)?);
+    let venue = Venue { relay_program, folder: "/dev/shm".into(), ..venue };
     let (memory, disk) = (args.memory_mib, (FILES + 1) * args.memory_mib);
     let caches = format!("relay = {{ memory_mib = {memory}, disk_mib = {disk} }}");
+    let mut linked = Ok(());
     let stage = Stage::start_shaped(venue, Role::Edge, &[&[caches], settings].concat(), |plan| {
-        // Every further copy of the patch would only take room on this machine's one disk.
+        let data = plan.dir.join("data/edge-0");
+        linked =
+            create_dir_all(&data).and_then(|()| symlink(disk_folder.path(), data.join("cache")));
         plan.origins = 1;
-        plan.tweaks.push(Tweak::settings("core", "relay = { memory_mib = 256, disk_mib = 0 }"));
+        plan.tweaks.push(Tweak::settings("core", "relay = { memory_mib = 1024, disk_mib = 0 }"));
         plan.tweaks.push(Tweak::settings("origin", "relay.memory_mib = 256"));
     })?;
+    linked?;
     step("publishing")?;
     let patch = Library::new("patch", FILES, &[(memory as u64) << 20], 0.0).entered_anywhere();
     let trial = stage.publish(patch, args.players, Duration::from_secs(args.seconds as u64))?;
@@ -82,7 +92,12 @@ fn measure<P: Player>(
 ) -> Result<Table> {
     let mut table = Table::default();
     let counts = || {
-        let names = ["serve_content_bytes", "relay_upstream_segments", "relay_disk_segments"];
+        let names = [
+            "serve_content_bytes",
+            "relay_upstream_segments",
+            "relay_disk_segments",
+            "relay_memory_waits",
+        ];
         names.into_iter().map(|name| total(stage, Role::Edge, name)).collect::<Result<Vec<_>>>()
     };
     for row in ["from cold", "from disk"] {
@@ -108,6 +123,7 @@ fn measure<P: Player>(
             ("fetched_percent", percent(1)),
             ("read_percent", percent(2)),
             ("cores", figures.cpu_seconds_per_gb * figures.megabytes_per_second / 1e3),
+            ("memory_waits", after[3] - before[3]),
             ("edge_mb", figures.server_megabytes),
             ("rig_late_ms", lines.rig_late_ms),
         ];
