@@ -203,10 +203,9 @@ fn small_files_of_one_tree_are_fetched_ahead_of_a_reader_who_walks_through_them(
         std::fs::write(folder.join(format!("{number:03}")), noise(number, 1000)).unwrap();
     }
     overlay.ridgeline(&["publish", "many", "/studio/many"]).succeeds();
-    for number in 0..200 {
-        let name = format!("/studio/many/{number:03}");
-        assert!(overlay.curl("edge-0", &name, &[]) == (200, noise(number, 1000)), "{name}");
-    }
+    // On one connection, since a guess ends with its reader's. Curl puts the status after each file.
+    let bodies = Vec::from_iter((0..200).map(|number| noise(number, 1000))).join(&b"200"[..]);
+    assert!(overlay.curl("edge-0", "/studio/many/[000-199]", &[]) == (200, bodies));
     let counts = ["relay_read_ahead", "relay_hits", "relay_misses", "relay_fetched_bytes"];
     let [ahead, hits, misses, bytes] = counts.map(|name| count(&overlay, "edge-0", name));
     assert!(ahead >= 150, "{ahead} were fetched ahead");
