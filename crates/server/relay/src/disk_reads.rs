@@ -2,7 +2,6 @@
 //! wait for the rest, and if they wait long the parents are asked instead.
 
 use std::cell::Cell;
-use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -11,9 +10,7 @@ use tokio::sync::Semaphore;
 use tokio::task::{spawn_blocking, spawn_local};
 use tokio::time::{sleep, timeout};
 
-use crate::limits::{
-    DISK_PASSED_OVER, DISK_PATIENCE, DISK_QUEUE_PATIENCE, READERS_PER_WORKER, SHED_AFTER,
-};
+use crate::limits::{DISK_PASSED_OVER, DISK_PATIENCE, READERS_PER_WORKER, disk_queue_patience};
 use crate::{Claim, RunRoots, Store, Worker, read_stored};
 
 pub(crate) struct DiskReads {
@@ -52,15 +49,15 @@ impl Worker {
         let (DiskReads { threads, hung }, metrics) = (&self.disk_reads, &self.relay.metrics);
         // An origin has nowhere else to turn.
         let is_cache = self.relay.disk.is_some();
-        let (mut turn, began) = (pin!(threads.acquire()), Time::now());
-        let _thread = loop {
-            if let Ok(thread) = timeout(SHED_AFTER, &mut turn).await {
-                break thread;
-            }
-            if is_cache && (self.needs_memory_back() || Time::now() - began > DISK_QUEUE_PATIENCE) {
+        let _thread = if is_cache {
+            let patience = disk_queue_patience(claim.bytes_left());
+            let Ok(thread) = timeout(patience, threads.acquire()).await else {
                 metrics.count_drop("disk_busy");
                 return self.go_on(Time::now(), claim, roots);
-            }
+            };
+            thread
+        } else {
+            threads.acquire().await
         };
         if !claim.is_wanted() {
             return;

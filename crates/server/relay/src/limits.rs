@@ -77,16 +77,19 @@ pub const PIECE_TIME: Duration = Duration::from_millis(100);
 /// The least that is read of a longer range at once.
 pub const PIECE_SEGMENTS_MIN: usize = 2;
 
-/// What is read at once for a reader whose piece was evicted before it had taken all of it.
+/// What is read at once for a slow reader whose piece was evicted before it had taken all of it.
 pub const REFILL_SEGMENTS: u32 = 4;
 
 /// A reader that takes less than this in [`PIECE_TIME`] is slow, and is handed no more at once.
 pub const SLOW_PAYLOAD_BYTES: usize = 128 << 10;
 
-/// A piece that has arrived is kept for its reader for this many times the time of the read-ahead.
-pub const KEEP_TIMES: u32 = 3;
+/// How long a piece that has arrived is kept for a reader who has yet to take it: a round of turns.
+pub const KEEP_FOR_READER: Duration = Duration::from_secs(1);
 
-/// Once readers have waited this long for memory, what queues for the disk cache is given up.
+/// If it is shorter than this, it is moved when its block is to go. A longer one keeps the block.
+pub const MOVED_BYTES_MAX: usize = BLOCK_BYTES / 8;
+
+/// Once readers have waited this long for memory, what waits to be written to disk is given up.
 pub const SHED_AFTER: Duration = Duration::from_millis(40);
 
 /// A worker whose readers have waited for memory without a break for this long is overloaded.
@@ -210,8 +213,11 @@ pub const READ_SEGMENTS: u32 = 16;
 /// How long the disk cache may deliver nothing to anyone before parents are asked instead.
 pub const DISK_PATIENCE: Duration = Duration::from_millis(200);
 
-/// How long a read of the disk cache may wait for a thread. Past it, a parent is asked instead.
-pub const DISK_QUEUE_PATIENCE: Duration = Duration::from_millis(400);
+/// How long a read of the disk cache may wait for a thread. Past it, a parent is asked instead. A
+/// short read is for someone with nothing read ahead, and a disk runs out of those first.
+pub const fn disk_queue_patience(bytes: usize) -> Duration {
+    Duration::from_millis(if bytes < READ_AHEAD_BYTES_MIN { 50 } else { 400 })
+}
 
 /// Threads that wait for the disk on one worker's behalf. They exist only while it has such reads.
 pub const READERS_PER_WORKER: usize = 16;

@@ -193,7 +193,7 @@ impl Reading {
         take: impl Fn(&Run, &mut Range<u32>) -> Option<T>,
     ) -> Poll<Result<T, Refusal>> {
         loop {
-            let run = match self.current().map_or_else(|| self.open(now), Ok) {
+            let run = match self.current(now).map_or_else(|| self.open(now), Ok) {
                 Err(Refusal::Busy) => {
                     self.worker.wait_for_memory(self.queued.get_or_insert_default(), cx.waker());
                     return Poll::Pending;
@@ -219,10 +219,14 @@ impl Reading {
     }
 
     /// The piece that it was reading, if that is still here and has its next segment.
-    fn current(&mut self) -> Option<Arc<Run>> {
+    fn current(&mut self, now: Time) -> Option<Arc<Run>> {
         let run = self.run.upgrade();
-        if run.is_none() && !self.run.ptr_eq(&Weak::new()) {
-            // It was too slow to take this before it was evicted, and would be again.
+        let is_slow = |reader: Rc<Reader>| reader.appetite(now).1 == Speed::Slow;
+        if run.is_none()
+            && self.reader.upgrade().is_some_and(is_slow)
+            && !self.run.ptr_eq(&Weak::new())
+        {
+            // It did not take this before it was evicted, and would not again.
             self.piece_segments = REFILL_SEGMENTS;
         }
         let has_next = |run: &Run| self.is_done() || run.room().contains(&self.rest.start);

@@ -77,11 +77,6 @@ impl Worker {
         self.fetcher.borrow().backlog().max(for_memory)
     }
 
-    /// Whether what waits for the disk cache should give its memory up.
-    pub(crate) fn needs_memory_back(&self) -> bool {
-        self.short_of_memory_since.get().is_some_and(|since| Time::now() - since > SHED_AFTER)
-    }
-
     pub(crate) fn is_short_of_memory(&self) -> bool {
         self.short_of_memory_since.get().is_some_and(|since| Time::now() - since > MEMORY_WAIT_MAX)
     }
@@ -209,7 +204,7 @@ impl Worker {
             let now = Time::now();
             let is_short = !self.waiting_for_memory.borrow().is_empty();
             self.short_of_memory_since.update(|since| since.or(Some(now)).filter(|_| is_short));
-            if self.needs_memory_back() {
+            if self.short_of_memory_since.get().is_some_and(|since| now - since > SHED_AFTER) {
                 self.relay.disk.iter().for_each(|disk| disk.shed());
             }
             self.offer_memory(WAKES_WHEN_FULL);

@@ -10,7 +10,6 @@ use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use foldhash::fast::RandomState;
 use ridgeline_proof::limits::RUN_SEGMENTS;
@@ -24,7 +23,8 @@ use super::run::{Extent, Run};
 use crate::id::RunId;
 use crate::limits::{
     AGE_TURNOVERS, BLOCK_BYTES, BLOCK_RUNS_MAX, DEAR_TOUCH, EARLY_EVICTION_BLOCKS_MIN,
-    EARLY_EVICTION_TRIES, FULL_PAUSE, PAGE_BYTES, PROBATION_PARTS, READS_MAX, RUN_OVERHEAD_BYTES,
+    EARLY_EVICTION_TRIES, FULL_PAUSE, MOVED_BYTES_MAX, PAGE_BYTES, PROBATION_PARTS, READS_MAX,
+    RUN_OVERHEAD_BYTES,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -73,8 +73,6 @@ pub(super) struct Newcomer<'a> {
 pub(super) struct Search<'a> {
     pub now: Time,
     pub index: &'a Index,
-    /// How long a run that has arrived is kept for a reader who has yet to take it.
-    pub keep: Duration,
 }
 
 pub(super) struct Blocks {
@@ -316,7 +314,8 @@ impl Blocks {
     fn evict_least_read(&mut self, search: Search) -> bool {
         while !self.evict(search, Queue::Main) {
             let is_idle = |queued: &Queued| {
-                !queued.is_in_use() && !queued.runs.iter().any(|run| search.is_awaited(run))
+                !queued.is_in_use(search.now)
+                    && !queued.runs.iter().any(|run| run.is_awaited(search.now))
             };
             let mut main = self.queues[Queue::Main as usize].iter().map(|at| &self.queued[at]);
             let Some(idle) = main.find(|queued| is_idle(queued)) else { return false };
@@ -352,7 +351,7 @@ impl Blocks {
             };
             if is_mostly(&|run| run.is_popular()) {
                 self.queues[Queue::Main as usize].push_back(number);
-            } else if oldest.is_in_use()
+            } else if oldest.is_in_use(search.now)
                 || is_mostly(&|run| search.place_for(run).is_some())
                 || !may_go(oldest)
             {
@@ -398,23 +397,22 @@ impl Blocks {
 }
 
 impl Queued {
-    /// Whether evicting it would free nothing.
-    fn is_in_use(&self) -> bool {
+    /// Whether evicting it would free nothing, or take a long copy.
+    fn is_in_use(&self, now: Time) -> bool {
         // The index and this list hold a reference each. A claim or the disk's writer holds more.
-        self.block.is_on_loan() || self.runs.iter().any(|run| Arc::strong_count(run) > 2)
+        let in_use = |run: &Arc<Run>| {
+            Arc::strong_count(run) > 2 || (run.length() >= MOVED_BYTES_MAX && run.is_awaited(now))
+        };
+        self.block.is_on_loan() || self.runs.iter().any(in_use)
     }
 }
 
 impl Search<'_> {
-    fn is_awaited(&self, run: &Arc<Run>) -> bool {
-        run.is_awaited(self.now, self.keep)
-    }
-
     /// Where a run goes when its block does, if it is to stay.
     fn place_for(&self, run: &Arc<Run>) -> Option<Queue> {
         match run.is_popular() {
             true => Some(Queue::Main),
-            false => self.is_awaited(run).then_some(Queue::Probation),
+            false => run.is_awaited(self.now).then_some(Queue::Probation),
         }
     }
 }

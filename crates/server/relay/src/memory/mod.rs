@@ -40,8 +40,8 @@ use self::pool::Pool;
 pub use self::run::{Claim, Payload, Run, Speed, Wait};
 use crate::id::{RunId, content_tag};
 use crate::limits::{
-    BLOCK_BYTES, KEEP_TIMES, LARGE_BYTES_MIN, MEMORY_BYTES_MIN, READ_AHEAD_PARTS,
-    READ_AHEAD_TIME_MAX, TRUSTED_BYTES,
+    BLOCK_BYTES, LARGE_BYTES_MIN, MEMORY_BYTES_MIN, READ_AHEAD_PARTS, READ_AHEAD_TIME_MAX,
+    TRUSTED_BYTES,
 };
 use crate::recent::Recent;
 
@@ -96,12 +96,11 @@ impl Cache {
         }
         let length = payload_bytes(file.length, number * RUN_SEGMENTS, RUN_SEGMENTS);
         let content = (length >= LARGE_BYTES_MIN).then(|| content_tag(file, number));
-        let keep = self.read_ahead_time(now) * KEEP_TIMES;
         let mut blocks = self.blocks.lock();
         if let Some(run) = self.index.get(&id, first) {
             return Ok(run);
         }
-        let search = Search { now, index: &self.index, keep };
+        let search = Search { now, index: &self.index };
         let run = blocks.add(search, Newcomer { id, file, indexes, content })?;
         drop(blocks);
         let mut turnover = self.turnover.lock();

@@ -8,7 +8,6 @@ use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU8};
 use std::sync::{Arc, OnceLock};
 use std::task::Waker;
-use std::time::Duration;
 
 use bytes::Bytes;
 use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
@@ -17,7 +16,7 @@ use ridgeline_wire::Refusal;
 
 use super::pool::{Block, Loan};
 use super::sync::{AtomicU64, Mutex};
-use crate::limits::{COPY_BYTES_MAX, READS_MAX};
+use crate::limits::{COPY_BYTES_MAX, KEEP_FOR_READER, READS_MAX};
 
 /// Where a run's payloads are.
 #[derive(Clone)]
@@ -288,8 +287,9 @@ impl Run {
 
     /// Readers hold weak references. They keep a run only for a while, so that those who stall
     /// cannot hold the cache.
-    pub(super) fn is_awaited(self: &Arc<Self>, now: Time, keep: Duration) -> bool {
-        Arc::weak_count(self) > 0 && now - Time::from_nanos(self.filled_at.load(Relaxed)) < keep
+    pub(super) fn is_awaited(self: &Arc<Self>, now: Time) -> bool {
+        Arc::weak_count(self) > 0
+            && now - Time::from_nanos(self.filled_at.load(Relaxed)) < KEEP_FOR_READER
     }
 
     /// The same run in `extent`. The caller has made that for it alone, or has copied its twin there.
