@@ -80,6 +80,7 @@ async fn every_replica_serves_pages_that_match_an_earlier_bulletin() {
     }
     let head = group.next_round().await.1.catalogue;
     group.publish("/studio/later").await;
+    let past_the_end = group.next_round().await.1.catalogue.size + 1;
     for at in 0..3 {
         let (mut link, mut frontier) =
             (group.follow(at, Purpose::Catalogue).await, Frontier::default());
@@ -92,7 +93,7 @@ async fn every_replica_serves_pages_that_match_an_earlier_bulletin() {
             page.check(&frontier, &head).unwrap();
             page.entries.iter().for_each(|entry| frontier.push(leaf(entry), |_, _| {}));
         }
-        for (from, size) in [(0, head.size + 2), (5, 5), (u64::MAX, u64::MAX)] {
+        for (from, size) in [(0, past_the_end), (5, 5), (u64::MAX, u64::MAX)] {
             assert!(link.call::<_, SparseReply>(&page_request(from, size)).await.unwrap().is_err());
         }
     }
