@@ -1,5 +1,7 @@
 # Release format 2: blocks with two encodings, deltas over chunks, and AES-SIV
 
+> Overtaken in part: [preloads](preloads.md) are now kept by content, and `channel set` can add a rollback's delta.
+
 ## The problem
 
 On Panda3D's Windows wheels an update took 38.3 MB where bsdiff needs 7.5, and a first install 76.3 MB

@@ -1,5 +1,7 @@
 # What a node's health says
 
+> Overtaken in part: silent connections are now counted exactly, and [a failing disk](failing-disks.md) shows in health too.
+
 ## The problem
 
 With every origin dead, `/healthz` on cores and edges said `ok` while every uncached request got a

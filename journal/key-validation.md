@@ -1,5 +1,7 @@
 # Key validation: one tree of nonces, not a second signature
 
+> Overtaken in part: a player may now start on a [local bulletin](distance.md).
+
 ## The problem
 
 Every relay must know that a publisher's key is valid, stop within 10 s of its revocation even when

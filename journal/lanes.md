@@ -1,6 +1,6 @@
 # Lanes: seats listed in the filter, instead of a keyed hash
 
-This records the design of 0.1.0. What replaced it is in [the flood filter](flood-filter.md) and [shares](shares.md).
+This records the design of 0.1.0. What replaced it is in [the flood filter](flood-filter.md) and [one account for each payer](one-account.md).
 
 ## The problem
 

@@ -1,5 +1,9 @@
 # A launch on real machines
 
+> Overtaken in part: read-ahead by [pieces](pieces.md), turns by [one account for each payer](one-account.md), BBR and
+> the bound on unsent bytes by [sending to real players](real-players.md), and changes of edge by
+> [a region is one cache](a-region-is-one-cache.md).
+
 ## The problem
 
 Every overload figure came from one machine, with no delay on the path. We ran one download and then a

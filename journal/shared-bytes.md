@@ -1,5 +1,7 @@
 # Shared bytes: borrowed extents, found by a sparse index
 
+> Overtaken in part: origins now read unchanged bytes back before [a receipt](receipts.md).
+
 ## The problem
 
 Publishing a 241 MB build again with 11 bytes added uploaded 824 MB and stored it all a second time.

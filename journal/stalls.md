@@ -1,5 +1,8 @@
 # Telling a stuck parent from a busy one
 
+> Overtaken in part: the times now grow with the round trip, and plain HTTP waits longer before it is refused. See
+> [one account for each payer](one-account.md).
+
 ## The problem
 
 In 0.1.0 a fetch had fixed times: 350 to 800 ms for a parent, and 3 or 12 s in all. Behind a slow

@@ -1,5 +1,8 @@
 # Tickets from any login service
 
+> Overtaken in part: new connections no longer have a fixed share. A false ticket is charged to
+> [its payer](one-account.md).
+
 **The problem.** The first checker was written by hand, and took only Ed25519, a string `aud` and a
 whole `exp`. Keycloak's and most hosted services' tokens were refused.
 

@@ -1,5 +1,8 @@
 # Transport: TCP for all bulk data
 
+> Overtaken in part: nodes now use [a congestion control of their own](real-players.md) in place of BBR, and a download may
+> use [several edges](a-region-is-one-cache.md).
+
 ## The problem
 
 Release 0.1.0 moved content in its own datagrams, with TCP as a fallback. That choice was measured on

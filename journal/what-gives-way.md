@@ -1,5 +1,8 @@
 # What gives way first
 
+> This describes 0.1.0. See [runs](runs.md) for the miss path, [stalls](stalls.md) for the unexplained failure, and
+> [compaction](compaction.md) for the catalogue. Caches now size themselves.
+
 The overlay was measured at 600 relays and 2,200 players, and one edge at 10,000 players. The customer
 has 3 million players, and nothing should stop working at 6,000 relays. This works forward from the
 figures in docs/performance/. What is arithmetic and not a measurement says so.
