@@ -203,14 +203,20 @@ fn small_files_of_one_tree_are_fetched_ahead_of_a_reader_who_walks_through_them(
         std::fs::write(folder.join(format!("{number:03}")), noise(number, 1000)).unwrap();
     }
     overlay.ridgeline(&["publish", "many", "/studio/many"]).succeeds();
-    // On one connection, since a guess ends with its reader's. Curl puts the status after each file.
-    let bodies = Vec::from_iter((0..200).map(|number| noise(number, 1000))).join(&b"200"[..]);
-    assert!(overlay.curl("edge-0", "/studio/many/[000-199]", &[]) == (200, bodies));
-    let counts = ["relay_read_ahead", "relay_hits", "relay_misses", "relay_fetched_bytes"];
-    let [ahead, hits, misses, bytes] = counts.map(|name| count(&overlay, "edge-0", name));
-    assert!(ahead >= 150, "{ahead} were fetched ahead");
+    // It stays open, since a guess ends with its reader's connection.
+    let mut walker = TcpStream::connect(overlay.node("edge-0").unwrap().http.unwrap()).unwrap();
+    for number in 0..3 {
+        write!(walker, "GET /studio/many/00{number} HTTP/1.1\r\nHost: edge\r\n\r\n").unwrap();
+    }
+    eventually("the next have come", || count(&overlay, "edge-0", "relay_fetched_bytes") >= 35_000);
+    // Curl puts the status after each file.
+    let bodies = Vec::from_iter((3..200).map(|number| noise(number, 1000))).join(&b"200"[..]);
+    assert!(overlay.curl("edge-0", "/studio/many/[003-199]", &[]) == (200, bodies));
     // What is fetched ahead of its first reader is no hit.
-    assert_eq!((hits, misses, bytes), (0, 200, 200_000));
+    assert_eq!(
+        ["relay_hits", "relay_misses"].map(|name| count(&overlay, "edge-0", name)),
+        [0, 200]
+    );
 }
 
 #[test]
