@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # Runs the measurements of a relay's memory and disk, and prints a line for each row.
-# Usage: benches/caches.sh ROWS [BINARY] [OPTIONS...], as root, with jq, nginx and 14 GB free in /var/tmp.
+# Usage: benches/caches.sh ROWS [BINARY] [OPTIONS...], as root, with jq, nginx, 8 GB free in /var/tmp and 14 in /dev/shm.
 # ROWS is a pattern for their names, such as 'crowd|idle' or '.*'. `list` prints the names. The crowds
-# need 32 cores, and the others 16. The options go to the lab, such as --relay-program FILE.
+# need 32 cores, and our client over 20,000 descriptors. The options go to the lab, such as --relay-program FILE.
 set -euo pipefail
 chosen=$1
 ridgeline=$(realpath "${2:-target/release/ridgeline}")

@@ -36,7 +36,17 @@ Figures are from `lab relay crowd` at 100 KB of cache a player, single runs on a
 
 We had counted bytes, but memory leaves by the 2 MiB block. One payload waiting for its socket, or one piece
 waiting for its reader, pinned 63 others. The last row was the same fault again: reads and writes that queued
-for the disk pinned their blocks. They are now given up once anyone has waited 40 ms for memory.
+for the disk pinned their blocks. A short read now goes to a parent after 50 ms, and queued writes are given up once
+readers have waited 40 ms for memory.
+
+Keeping a piece for three times the read-ahead's time looked tidy. With ten times the memory in files that was
+40 ms, less than a round of turns, so runs were evicted untaken and read again 64 KiB at a time: 0.34-0.43 of
+nginx. Kept for a second, it is 0.68-0.70.
+
+**Still open.** At 1,500 players rows reach 95-99%, but one run of our client had waits for memory and first bytes of
+6 s. At 4,000, HTTP got 64% cold and 96% from disk, and our client 73% and 88%, with thousands of such waits. We
+suspect that loans take half of the cache and the main queue half of the rest, which leaves pieces a quarter. The
+only runs at 10,000, before the last changes and with the origin on the edge's disk, got 12-24%.
 
 The first rule for copying popular runs out of a block looped for ever on a block that was half full and
 all popular. A block now stays if three quarters of what it *uses* would.
