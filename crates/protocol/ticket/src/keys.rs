@@ -3,9 +3,13 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use base64::Engine;
 use jsonwebtoken::jwk::{JwkSet, PublicKeyUse};
 use jsonwebtoken::{AlgorithmFamily, DecodingKey, Header};
 use ridgeline_proof::PublicKey;
+use serde_json::{Value, json};
+
+use crate::BASE64;
 
 /// Why a file of keys cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -63,9 +67,14 @@ impl Keys {
 
 fn read(path: &Path) -> Result<Vec<Key>, KeyError> {
     let text = fs::read_to_string(path).map_err(|e| KeyError::Unreadable(path.into(), e))?;
-    let json: serde_json::Value = serde_json::from_str(&text).unwrap_or_default();
+    let text = text.trim_start_matches('\u{feff}');
+    let mut json: Value = serde_json::from_str(text).unwrap_or_default();
+    if json.get("kty").is_some() {
+        json = json!({"keys": [json]});
+    }
+    json.get_mut("keys").and_then(Value::as_array_mut).into_iter().flatten().for_each(trim_modulus);
     // `d` is the private part of every kind of key pair, and `k` a shared secret (RFC 7518).
-    let is_secret = |key: &serde_json::Value| key.get("d").or(key.get("k")).is_some();
+    let is_secret = |key: &Value| key.get("d").or(key.get("k")).is_some();
     let listed = json["keys"].as_array();
     if text.contains("PRIVATE KEY-----") || listed.is_some_and(|keys| keys.iter().any(is_secret)) {
         return Err(KeyError::NotPublic(path.into()));
@@ -79,6 +88,15 @@ fn read(path: &Path) -> Result<Vec<Key>, KeyError> {
     };
     keys.retain(|it| it.key.family() != AlgorithmFamily::Hmac);
     if keys.is_empty() { Err(KeyError::NoKey(path.into())) } else { Ok(keys) }
+}
+
+/// RFC 7518 forbids a leading zero byte and base64's padding, but some login services write them.
+fn trim_modulus(jwk: &mut Value) {
+    let written = jwk["n"].as_str().map(|text| text.trim_end_matches('='));
+    if let Some(Ok(bytes)) = written.map(|text| BASE64.decode(text)) {
+        let zeros = bytes.iter().take_while(|byte| **byte == 0).count();
+        jwk["n"] = BASE64.encode(&bytes[zeros..]).into();
+    }
 }
 
 /// A service's set may also hold keys for encryption, and kinds that are newer than this code.
@@ -97,10 +115,30 @@ fn from_pem(pem: &str) -> Option<Key> {
 
 #[cfg(test)]
 mod tests {
-    use base64::prelude::{BASE64_STANDARD, Engine};
+    use base64::prelude::BASE64_STANDARD;
     use ridgeline_proof::SecretKey;
 
     use super::*;
+
+    fn read_text(text: &str) -> Result<Vec<Key>, KeyError> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, text).unwrap();
+        read(file.path())
+    }
+
+    #[test]
+    fn a_key_set_is_read_however_it_was_saved() {
+        let rsa = |modulus: String| json!({"kty": "RSA", "e": "AQAB", "n": modulus});
+        let clean = rsa(BASE64.encode([0xc1; 256]));
+        let mut padded = rsa(BASE64.encode([&[0][..], &[0xc1; 256]].concat()) + "=");
+        for text in [format!("\u{feff}{}", json!({"keys": [padded]})), clean.to_string()] {
+            assert_eq!(read_text(&text).unwrap().len(), 1, "{text}");
+        }
+        trim_modulus(&mut padded);
+        assert_eq!(padded, clean);
+        let private = json!({"kty": "OKP", "crv": "Ed25519", "x": "AA", "d": "AA"});
+        assert!(matches!(read_text(&private.to_string()), Err(KeyError::NotPublic(_))));
+    }
 
     #[test]
     fn every_key_in_a_pem_file_is_read() {
@@ -111,9 +149,7 @@ mod tests {
             let body = BASE64_STANDARD.encode([PREFIX, &key.0].concat());
             format!("-----BEGIN PUBLIC KEY-----\n{body}\n-----END PUBLIC KEY-----\n")
         });
-        let file = tempfile::NamedTempFile::new().unwrap();
-        fs::write(&file, blocks.join("# The next key\n")).unwrap();
-        let read = read(file.path()).unwrap();
+        let read = read_text(&blocks.join("# The next key\n")).unwrap();
         let bytes = read.iter().map(|it| it.key.try_get_as_bytes().unwrap());
         assert!(bytes.eq(keys.iter().map(|key| &key.0[..])));
     }

@@ -15,6 +15,7 @@ use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{AlgorithmFamily, Validation};
 use ridgeline_proof::SecretKey;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 pub use crate::keys::{KeyError, Keys};
 
@@ -33,6 +34,9 @@ pub enum TicketError {
     /// It is not a token with the three claims.
     #[error("a ticket is a JSON Web Token with the claims sub, aud and exp")]
     Malformed,
+    /// Its header is not one that is known here.
+    #[error("the ticket's header must have an alg such as RS256, ES256, or EdDSA for Ed25519")]
+    UnknownAlgorithm,
     /// It would not fit a hello.
     #[error("a ticket has at most {TICKET_BYTES_MAX} bytes")]
     TooLong,
@@ -62,7 +66,8 @@ struct Minted<'a> {
 
 #[derive(Deserialize)]
 struct Claims {
-    sub: String,
+    /// RFC 7519 wants text, but many login services number their players.
+    sub: Value,
     exp: f64,
     nbf: Option<f64>,
 }
@@ -76,10 +81,14 @@ pub fn unix_time() -> u64 {
 pub fn mint(key: &SecretKey, player: &str, expires: u64) -> Result<String, TicketError> {
     let claims = Minted { sub: player, aud: AUDIENCE, exp: expires };
     let claims = serde_json::to_vec(&claims).expect("strings and a number");
-    let signed = format!("{}.{}", BASE64.encode(r#"{"alg":"EdDSA"}"#), BASE64.encode(claims));
-    let signature = SigningKey::from_bytes(&key.seed()).sign(signed.as_bytes());
-    let ticket = format!("{signed}.{}", BASE64.encode(signature.to_bytes()));
+    let ticket = sign(key, r#"{"alg":"EdDSA"}"#, &claims);
     if ticket.len() > TICKET_BYTES_MAX { Err(TicketError::TooLong) } else { Ok(ticket) }
+}
+
+fn sign(key: &SecretKey, header: &str, claims: &[u8]) -> String {
+    let signed = format!("{}.{}", BASE64.encode(header), BASE64.encode(claims));
+    let signature = SigningKey::from_bytes(&key.seed()).sign(signed.as_bytes());
+    format!("{signed}.{}", BASE64.encode(signature.to_bytes()))
 }
 
 /// The player that `ticket` names, if one of `keys` signed it and it holds at `now`, in seconds
@@ -94,13 +103,20 @@ pub fn check(ticket: &[u8], keys: &Keys, now: u64) -> Result<String, TicketError
     } else if nbf.is_some_and(|start| start > now as f64 + CLOCK_SKEW_SECONDS) {
         Err(TicketError::Early)
     } else {
-        Ok(sub)
+        match sub {
+            Value::String(player) => Ok(player),
+            Value::Number(player) => Ok(player.to_string()),
+            _ => Err(TicketError::Malformed),
+        }
     }
 }
 
 /// Checks all but the times, for which the library would read the system's clock.
 fn verify(ticket: &[u8], keys: &Keys) -> Result<Claims, TicketError> {
-    let header = jsonwebtoken::decode_header(ticket).or(Err(TicketError::Malformed))?;
+    let header = jsonwebtoken::decode_header(ticket).map_err(|error| match error.kind() {
+        ErrorKind::Json(cause) if cause.is_data() => TicketError::UnknownAlgorithm,
+        _ => TicketError::Malformed,
+    })?;
     if header.alg.family() == AlgorithmFamily::Hmac {
         return Err(TicketError::SharedSecret);
     }
@@ -135,6 +151,15 @@ mod tests {
         let forged = mint(&thief, "zoë", 100).unwrap();
         assert_eq!(check(forged.as_bytes(), &keys, 99), Err(TicketError::BadSignature));
         assert_eq!(mint(&login, &"x".repeat(TICKET_BYTES_MAX), 100), Err(TicketError::TooLong));
+    }
+
+    #[test]
+    fn a_player_may_be_a_number_and_an_unknown_algorithm_is_named_as_the_cause() {
+        let (login, claims) = (secret("login"), br#"{"sub":17,"aud":"ridgeline","exp":100}"#);
+        let keys = Keys::ed25519(&[login.public()]);
+        let checked = |header| check(sign(&login, header, claims).as_bytes(), &keys, 0);
+        assert_eq!(checked(r#"{"alg":"EdDSA"}"#).unwrap(), "17");
+        assert_eq!(checked(r#"{"alg":"Ed25519"}"#), Err(TicketError::UnknownAlgorithm));
     }
 
     #[test]
