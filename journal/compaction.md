@@ -43,6 +43,15 @@ position.
   entries. That showed a real race, in which such a proof could have hidden a name that was signed again, so
   a player takes a gap only under a bulletin that is at least as late.
 
+## What a review found
+
+A scan took the index as it was at each moment, and signed the size at its end. A slow replica could so sign a
+later size with fewer gaps than a quick one. A core that had dropped the quick one's entries then offered the
+slow one's compaction to new edges, and could not fill them until the next. Refusing a compaction that lacks
+known gaps would only move the fault to whoever heard the other first. Signing only undisturbed scans would
+starve under steady retires. So a scan now judges every entry as of the size at its start, and asks the
+replica's history of a name that has changed since.
+
 ## What is left
 
 Replicas and origins still keep everything, about 10 MB a nightly each, and the history quota still counts

@@ -1,7 +1,12 @@
 //! Finding the gaps of a whole catalogue, a page at a time and while it grows.
+//!
+//! The gaps depend only on the size at which the scan began. So whichever replicas made two
+//! compactions, the later has all gaps of the earlier, and a relay that has dropped the earlier one's
+//! entries can still fill a child that asks by the later.
 
 use std::io;
 
+use ridgeline_proof::Name;
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::catalogue::compaction::Gap;
 
@@ -23,8 +28,8 @@ pub struct Scan {
     /// Gaps of an earlier scan, last first. What was dead stays dead, so they are not read.
     earlier: Vec<Gap>,
     next: u64,
-    /// The entries from here on all stay. They may overtake ones that were already found needed.
-    end: u64,
+    /// The entries that count. The last of them stays, since an entry must follow each gap.
+    size: u64,
     gaps: Vec<Gap>,
     /// Where the unneeded entries before `next` begin, and whether any of them must go.
     open: Option<(u64, bool)>,
@@ -35,22 +40,34 @@ impl Scan {
     pub fn new(catalogue: &Catalogue, earlier: &[Gap]) -> Self {
         let earlier = earlier.iter().rev().cloned().collect();
         // Unlike `size`, the head counts only entries that are in the index.
-        let end = catalogue.head().size.saturating_sub(1);
-        Self { earlier, next: 0, end, gaps: Vec::new(), open: None }
+        Self { earlier, next: 0, size: catalogue.head().size, gaps: Vec::new(), open: None }
     }
 
     /// Reads a page. At the end, gives the gaps and the size from which they hold.
-    pub fn step(&mut self, catalogue: &Catalogue) -> io::Result<Option<(u64, Vec<Gap>)>> {
+    ///
+    /// `last_before` gives the position of a name's last entry below a size. It is called only for
+    /// names that have changed since the scan began.
+    pub fn step(
+        &mut self,
+        catalogue: &Catalogue,
+        last_before: impl Fn(&Name, u64) -> io::Result<Option<u64>>,
+    ) -> io::Result<Option<(u64, Vec<Gap>)>> {
+        let (size, end) = (self.size, self.size.saturating_sub(1));
+        let was_latest =
+            |name: &Name, position| match catalogue.was_latest(&name.id(), position, size) {
+                Some(known) => Ok(known),
+                None => last_before(name, size).map(|last| last == Some(position)),
+            };
         if let Some(gap) = self.earlier.pop_if(|gap| gap.start == self.next) {
             self.note(Worth::Stale, gap.end);
         }
-        let until = self.earlier.last().map_or(self.end, |gap| gap.start);
-        if self.next >= self.end {
+        let until = self.earlier.last().map_or(end, |gap| gap.start);
+        if self.next >= end {
             self.note(Worth::Needed, self.next);
-            return Ok(Some((catalogue.head().size, std::mem::take(&mut self.gaps))));
+            return Ok(Some((size, std::mem::take(&mut self.gaps))));
         }
         for entry in catalogue.entries(self.next..until)? {
-            let is_latest = entry.name().is_some_and(|it| catalogue.is_latest(&it.id(), self.next));
+            let is_latest = entry.name().map_or(Ok(false), |it| was_latest(it, self.next))?;
             let worth = match entry {
                 Entry::Bind(_) | Entry::Hold { .. } if is_latest => Worth::Needed,
                 Entry::Bind(_) => Worth::Stale,

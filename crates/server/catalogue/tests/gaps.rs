@@ -1,5 +1,7 @@
 //! A copy with gaps answers and proves as the whole catalogue does, whatever its source sends.
 
+use std::collections::HashMap;
+
 use bytes::Bytes;
 use ridgeline_catalogue::{Catalogue, Scan};
 use ridgeline_proof::catalogue::compaction::{Compaction, Gap, SignedCompaction, SparsePage};
@@ -32,12 +34,21 @@ fn churn(seed: u64, count: usize) -> Vec<Bytes> {
         .collect()
 }
 
-/// Entries keep coming while it scans.
-fn scan(whole: &Catalogue, earlier: &[Gap]) -> Compaction {
+type Found = Option<(u64, Vec<Gap>)>;
+
+/// Begins a scan, and gives the function that takes its next step.
+fn begin<'a>(whole: &'a Catalogue, earlier: &[Gap]) -> impl FnMut() -> Found + use<'a> {
+    let last = |name: Name| Some((name.clone(), whole.latest(&name.id(), true).unwrap()?.0));
+    let at_start: HashMap<_, _> = (0..NAMES).map(nth).filter_map(last).collect();
     let mut scan = Scan::new(whole, earlier);
+    move || scan.step(whole, |name, _| Ok(at_start.get(name).copied())).unwrap()
+}
+
+/// Entries keep coming while it scans.
+fn finish(mut step: impl FnMut() -> Found, whole: &Catalogue) -> Compaction {
     let (size, gaps) = loop {
         whole.append(&churn(whole.size(), 3)).unwrap();
-        if let Some(found) = scan.step(whole).unwrap() {
+        if let Some(found) = step() {
             break found;
         }
     };
@@ -88,7 +99,7 @@ fn a_copy_stays_right_through_compactions_appends_and_restarts() {
     let (whole, mut copy, mut gaps) = (open("whole"), open("copy"), Vec::new());
     for round in 0..4 {
         whole.append(&churn(round, 9000)).unwrap();
-        let compaction = scan(&whole, &gaps);
+        let compaction = finish(begin(&whole, &gaps), &whole);
         gaps = compaction.gaps().to_vec();
         assert!(gaps.len() > 256, "{}", gaps.len());
 
@@ -110,4 +121,24 @@ fn a_copy_stays_right_through_compactions_appends_and_restarts() {
     }
     assert!(copy.kept(copy.size()) < copy.size() / 2);
     assert_eq!(std::fs::read_dir(scratch.path()).unwrap().count(), 2);
+}
+
+#[test]
+fn a_parent_can_fill_a_child_by_the_later_of_two_scans_that_overlapped() {
+    let scratch = tempfile::tempdir().unwrap();
+    let open = |name| Catalogue::open(&scratch.path().join(name)).unwrap();
+    let whole = open("whole");
+    whole.append(&churn(0, 9000)).unwrap();
+    let mut slow = begin(&whole, &[]);
+    assert!(slow().is_none());
+    whole.append(&churn(1, 500)).unwrap();
+    let quick = finish(begin(&whole, &[]), &whole);
+    let mut both = [finish(slow, &whole), quick];
+    both.sort_by_key(Compaction::size);
+
+    let parent = open("parent").successor(Some(&both[0])).unwrap();
+    fill(&parent, &whole);
+    let child = open("child").successor(Some(&both[1])).unwrap();
+    fill(&child, &parent);
+    assert_alike(&child, &whole);
 }

@@ -200,9 +200,12 @@ impl Catalogue {
         Ok(None)
     }
 
-    /// Whether the name's entry at `position` is its latest.
-    pub(crate) fn is_latest(&self, name: &NameId, position: u64) -> bool {
-        self.index.candidates(self.index.fingerprint(name)).contains(&position)
+    /// Whether the name's entry at `position` was its latest when there were `size` entries. `None`
+    /// if a later one has replaced the index's word on that.
+    pub(crate) fn was_latest(&self, name: &NameId, position: u64, size: u64) -> Option<bool> {
+        let candidates = self.index.candidates(self.index.fingerprint(name));
+        let is_latest = candidates.contains(&position);
+        (is_latest || candidates.iter().all(|it| *it < size)).then_some(is_latest)
     }
 
     /// One entry.

@@ -53,7 +53,11 @@ async fn scan(node: &Node, earlier: &[Gap]) -> io::Result<(u64, Vec<Gap>)> {
     loop {
         let state = node.state.clone();
         let found;
-        (found, scan) = blocking(move || (scan.step(state.catalogue()), scan)).await;
+        let step = move || {
+            let last_before = |name: &_, end| state.read(|_, names| names.last_before(name, end));
+            (scan.step(state.catalogue(), last_before), scan)
+        };
+        (found, scan) = blocking(step).await;
         if let Some(found) = found? {
             return Ok(found);
         }

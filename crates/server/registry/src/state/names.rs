@@ -73,6 +73,11 @@ impl<'a> Names<'a> {
         self.rows.log(log, span, after, LOG_PAGE_ENTRIES)?.into_iter().map(read).collect()
     }
 
+    /// The position of the last entry about a name that comes before `end`.
+    pub(crate) fn last_before(&self, name: &Name, end: u64) -> io::Result<Option<u64>> {
+        Ok(self.rows.history(name, end)?.next().transpose()?.map(|mention| mention.position))
+    }
+
     /// The last `count` entries of a channel's log, newest first.
     pub(super) fn last_moves(
         &self,
