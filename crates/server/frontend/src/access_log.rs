@@ -102,11 +102,35 @@ fn write(path: PathBuf, lines: &Receiver<Line>, dropped: &Counter) {
     }
 }
 
+/// Each write is of whole lines, since two of a node's processes share the file after a restart.
 fn append(path: &Path, batch: &[Line]) -> io::Result<()> {
     let mut file = BufWriter::with_capacity(1 << 16, open(path)?);
     for line in batch {
-        serde_json::to_writer(&mut file, line)?;
-        file.write_all(b"\n")?;
+        let mut text = serde_json::to_vec(line)?;
+        text.push(b'\n');
+        file.write_all(&text)?;
     }
     file.flush()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_writers_of_one_file_leave_whole_lines() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let line = |unix_ms| {
+            let (method, path) = ("GET".into(), "/studio/\"patch\"\n".into());
+            let access = Access::Http { method, path, status: 200, length: 1 };
+            Line { unix_ms, address: [192, 0, 2, 1].into(), access }
+        };
+        let batch = Vec::from_iter((0..QUEUE_LINES as u64).map(line));
+        std::thread::scope(|scope| {
+            (0..2).for_each(|_| _ = scope.spawn(|| append(file.path(), &batch).unwrap()));
+        });
+        let text = std::fs::read_to_string(file.path()).unwrap();
+        let is_whole = |line: &&str| serde_json::from_str::<serde_json::Value>(line).is_ok();
+        assert_eq!(text.lines().filter(is_whole).count(), 2 * QUEUE_LINES);
+    }
 }
