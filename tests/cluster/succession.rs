@@ -141,6 +141,24 @@ fn a_revocation_ends_the_downloads_of_a_process_that_has_handed_over() {
 }
 
 #[test]
+fn a_restart_that_is_asked_for_during_another_waits_for_it() {
+    let (mut overlay, mut supervisor, _) = lone_edge(b"large");
+    // The next process then waits for a lease.
+    overlay.kill("core-0").unwrap();
+    let restart = || kill_process(Pid::from_child(&supervisor.0), Signal::USR2).unwrap();
+    restart();
+    eventually("it has the folder", || logged(&overlay, "edge-0", "udp.threads=") == 2);
+    restart();
+    std::thread::sleep(Duration::from_secs(1));
+    overlay.restart("core-0").unwrap();
+    eventually("both restarts are made", || {
+        assert_eq!(supervisor.0.try_wait().unwrap(), None, "the node has ended");
+        logged(&overlay, "edge-0", "has started") == 3
+    });
+    eventually("it serves", || overlay.curl("edge-0", "/studio/small", &[]).0 == 200);
+}
+
+#[test]
 fn a_core_stops_before_its_next_process_starts_and_a_bad_file_restarts_nothing() {
     let mut overlay =
         Overlay::start_with(|it| (it.registries, it.origins, it.cores, it.edges) = (1, 1, 1, 1));

@@ -2,6 +2,7 @@
 
 mod supervisor;
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -32,6 +33,9 @@ pub struct Args {
     /// Stop when stdin closes, as the nodes of a local cluster do
     #[arg(long, hide = true)]
     until_stdin_closes: bool,
+    /// Write a line to stdout once a next process could take over, as the supervisor needs
+    #[arg(long, hide = true)]
+    say_started: bool,
 }
 
 pub fn run(args: Args, _: &Context) -> Result<Report> {
@@ -59,6 +63,10 @@ pub fn run(args: Args, _: &Context) -> Result<Report> {
         }
     };
     let stop = async {
+        if args.say_started {
+            // The supervisor may have gone.
+            let _ = writeln!(io::stdout());
+        }
         tokio::select! {
             () = on(SignalKind::terminate()) => Stop::Gracefully,
             () = on(SignalKind::interrupt()) => Stop::Now,

@@ -6,6 +6,8 @@ use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
+use tokio::io::AsyncReadExt;
+use tokio::net::unix::pipe;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Returns when the latest process has ended, and after a stop, all of them.
@@ -18,8 +20,11 @@ pub async fn run(file: &Path) -> Result<()> {
         command
     };
     let start = || {
-        let started = node(&["--take-over", "--until-stdin-closes"]).spawn();
-        started.with_context(|| format!("cannot run {}", program.display()))
+        let mut command = node(&["--take-over", "--until-stdin-closes", "--say-started"]);
+        let child = command.stdout(Stdio::piped()).spawn();
+        let mut child = child.with_context(|| format!("cannot run {}", program.display()))?;
+        let output = child.stdout.take().expect("it is piped");
+        anyhow::Ok((child, pipe::Receiver::from_owned_fd(output.into())?))
     };
     let (mut ended, mut restart) =
         (signal(SignalKind::child())?, signal(SignalKind::user_defined2())?);
@@ -27,17 +32,25 @@ pub async fn run(file: &Path) -> Result<()> {
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let mut hangup = signal(SignalKind::hangup())?;
 
-    let (mut latest, mut draining, mut is_stopping) = (start()?, Vec::<Child>::new(), false);
+    let ((mut latest, mut output), mut draining) = (start()?, Vec::<Child>::new());
+    let (mut is_starting, mut is_stopping) = (true, false);
     loop {
         let passed_on = tokio::select! {
             _ = terminate.recv() => Some(Signal::TERM),
             _ = interrupt.recv() => Some(Signal::INT),
             _ = hangup.recv() => Some(Signal::HUP),
             _ = ended.recv() => None,
-            _ = restart.recv(), if !is_stopping => {
-                match node(&["--check"]).stdout(Stdio::null()).status().is_ok_and(|it| it.success()) {
-                    true => draining.push(std::mem::replace(&mut latest, start()?)),
-                    false => tracing::error!("not restarting: the new process would not start"),
+            _ = output.read_u8(), if is_starting => {
+                is_starting = false;
+                None
+            }
+            // A process that is still starting cannot be taken over from, so the signal waits.
+            _ = restart.recv(), if !is_starting && !is_stopping => {
+                if node(&["--check"]).stdout(Stdio::null()).status().is_ok_and(|it| it.success()) {
+                    draining.push(latest);
+                    ((latest, output), is_starting) = (start()?, true);
+                } else {
+                    tracing::error!("not restarting: the new process would not start");
                 }
                 None
             }

@@ -102,6 +102,7 @@ impl Job for Replica {
 /// Runs a node until `stop` is ready or the node fails. The calling thread serves the admin
 /// endpoint, so a busy reader delays nothing else.
 ///
+/// `stop` is first polled once the node has started, and a next process can take over.
 /// Each time that `reload` is ready, a relay reads its certificate and ticket keys again.
 pub fn run(
     file: &NodeFile,
@@ -157,6 +158,7 @@ pub fn run(
         let admin = endpoint::serve(admin_port.try_clone()?.try_into()?, readers, metrics, health);
         let admin = tokio::spawn(admin);
         let (how, mut successor) = tokio::select! {
+            biased;
             cause = failure(&*job) => bail!("{} cannot go on: {cause}", member.id),
             never = keep_reloading(&job, reload) => match never {},
             successor = door.wait() => (Stop::Gracefully, Some(successor)),
