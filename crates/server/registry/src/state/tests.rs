@@ -1,5 +1,6 @@
 //! Stored logs must replay to the state that was saved from them, whatever version wrote them.
 
+use std::collections::HashMap;
 use std::fs;
 use std::path::Path;
 use std::process::Command;
@@ -42,4 +43,17 @@ fn replay(archive: &Path) {
         (ledger.applied.clone(), ledger.tables.head(), ledger.catalogue, ledger.digest(), names)
     };
     assert_eq!(summary(&crashed), summary(&saved), "{}", archive.display());
+    assert_history_is_known(&crashed);
+}
+
+/// A scan for gaps relies on it for the names that change meanwhile.
+fn assert_history_is_known(state: &State) {
+    let mut last = HashMap::new();
+    for position in 0..state.catalogue().size() {
+        let Some(name) = state.catalogue().entry(position).unwrap().name().cloned() else {
+            continue;
+        };
+        let found = state.read(|_, names| names.last_before(&name, position)).unwrap();
+        assert_eq!(found, last.insert(name, position));
+    }
 }
