@@ -18,9 +18,20 @@ timers, which run in the idle task.
 
 ## The options
 
-FIGURES
+Eighty players on one core of an idle Zen 3. The first, second and last rows are medians of three runs.
 
-**The kernel's setting** makes every send 64 KiB. That is 100 ms of a 5 Mbit/s line. It also needs BBR,
+| Sender | Processor s/GB | Of the lines' rate | Overflowed |
+|---|--:|--:|--:|
+| 0.2.0 | 5.86 | 56% | 1.8% |
+| nginx with BBR and `tcp_tso_rtt_log=16` | 2.40 | 98% | 0.3% |
+| 0.2.0, pacing in the relay under CUBIC | 5.93 | 37% | 0.0% |
+| Our congestion control, with thinning | 2.17 | 96% | 0.0% |
+
+On a busy Zen 5, in single runs, 0.2.0 cost 3.42 s/GB and ours 1.30. With the kernel's setting 0.2.0 sent 22
+packets at once, and in queues of 5 ms 21% of them overflowed, where ours lose 3.6%. The rig ran late in those
+two runs, so their processor times are left out.
+
+**The kernel's setting** makes sends of up to 64 KiB, whatever the line. That is 100 ms at 5 Mbit/s. It also needs BBR,
 and changes every connection of the host.
 
 **Pacing in the relay** cannot work under BBR, which cuts the bursts up again. Under CUBIC the window
@@ -56,6 +67,10 @@ a queue is always an overflow, when our own probing makes a queue every eighth r
 
 ## Left as it is
 
+- Three of our flows on one line with a short queue take each other for rivals that do not give way, and
+  9-15% of their packets overflow, where BBR loses 5%. Giving way three times in a row, not once, cut that to about 1%
+  (simulated). But it left us 13% beside BBR, where we get 43%, and cost jittery lines 2%. The two cases
+  look alike from inside one flow. A player's client could tell them apart.
 - Beside CUBIC in a queue of half a round trip, the simulated rival keeps 28-30%, which is under a third.
 - On a saturated core a tenth of the time goes to pacing timers again. Tolerating gaps of 16 ms gave no
   gain that could be measured (1.17 and 1.24 s/GB), and jittery lines did worse, so it was taken out.
