@@ -10,7 +10,6 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use ridgeline_proof::Time;
-use ridgeline_wire::frame::IN_LINE_FOR;
 use slab::Slab;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{AbortHandle, spawn_local};
@@ -19,7 +18,7 @@ use tokio::time::sleep;
 use crate::connection::Connection;
 use crate::door::Door;
 use crate::frontend::{Protocol, Shared};
-use crate::limits::{BACKLOG, EVICTION_SAMPLE, ROUND_TIME, SWEEP_EVERY};
+use crate::limits::{BACKLOG, EVICTION_SAMPLE, HTTP_PATIENCE, ROUND_TIME, SWEEP_EVERY};
 use crate::metrics::Cut;
 use crate::scheduler::{Payer, Standing, Terms};
 use crate::served::Counts;
@@ -207,7 +206,7 @@ impl Worker {
         let claim = |key: usize| {
             let connection = &*table[key].connection;
             let Connection { asker, sender, .. } = connection;
-            let is_safe = connection.has_downloaded_within(now, IN_LINE_FOR)
+            let is_safe = connection.has_downloaded_within(now, HTTP_PATIENCE)
                 && (asker.is_member() || asker.neighbours() <= table.len() / 2);
             (!is_safe).then(|| (asker.content() > 0, sender.last_write(), key))
         };
