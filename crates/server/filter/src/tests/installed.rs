@@ -44,6 +44,9 @@ fn an_installed_edge_serves_newcomers_during_a_flood_of_syns() {
     println!("a veth that takes replies: {}", download_in_a_flood(&link, COOKIES));
     assert_eq!(count(LEFT_TO_KERNEL), 0);
 
+    hand_over(&link);
+    println!("after a hand-over: {}", download_in_a_flood(&link, COOKIES));
+
     let tag = |name: &str, host: &str| {
         run(&format!(
             "ip address flush dev {name}; ip link add link {name} name tagged type vlan id 7
@@ -79,6 +82,21 @@ fn install(link: &Link) {
 
 fn restart(link: &Link) {
     run("systemctl restart ridgeline@edge-0");
+    wait_for_health(link);
+}
+
+/// Reloads the node, and then has a new process take its place.
+fn hand_over(link: &Link) {
+    let main = run("systemctl show --value --property MainPID ridgeline@edge-0");
+    let (nodes, started) = (|| run(&format!("pgrep --parent {main}")), Instant::now());
+    let old = nodes();
+    run("systemctl reload ridgeline@edge-0");
+    link.outside(download);
+    run("systemctl kill --kill-whom=main -s USR2 ridgeline@edge-0");
+    while nodes().contains(&old) {
+        assert!(started.elapsed() < PATIENCE, "the old process stays");
+        link.outside(download);
+    }
     wait_for_health(link);
 }
 
