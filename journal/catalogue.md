@@ -26,7 +26,7 @@ name. That is five times the filter, but there is no second store to keep consis
 an append is three sequential writes, and a real name costs one read. With 10 million names a false
 one matches a fingerprint about once in 100,000 tries, so the whole flood causes some ten reads a
 second. Memory and restart times at that size are in
-[the registry's figures](../docs/performance/registry.md).
+[the registry's figures](../docs/performance/scale.md).
 
 ## When "not found" is final
 

@@ -55,4 +55,4 @@ replica's history of a name that has changed since.
 ## What is left
 
 Replicas and origins still keep everything, about 10 MB a nightly each, and the history quota still counts
-it. Figures are in [the registry's](../docs/performance/registry.md#history).
+it. Figures are in [the registry's](../docs/performance/scale.md#history).
