@@ -11,6 +11,7 @@ mod compactions;
 mod copy;
 mod driver;
 mod follower;
+mod home;
 mod lane;
 mod lease;
 pub mod limits;

@@ -111,6 +111,14 @@ pub const PAGE_TIME_MIN: Duration = Duration::from_secs(2);
 /// The longest that a page may take: the largest one at 1 Mbit/s.
 pub const PAGE_TIME_MAX: Duration = Duration::from_secs(32);
 
+/// A node that starts this many entries behind asks its own region's parents first. Fewer entries
+/// cross any distance in a few round trips.
+pub const HOME_ENTRIES_MIN: u64 = 512;
+
+/// How long it goes on asking those, and how long a page from one may take. So one that lies can
+/// delay a start by twice this, once.
+pub const HOME_PATIENCE: Duration = Duration::from_secs(8);
+
 /// A core that starts this many entries behind copies them from another core, not the registry.
 pub const LONG_CATALOGUE_ENTRIES: u64 = 10_000;
 

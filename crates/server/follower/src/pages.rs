@@ -12,7 +12,7 @@ use ridgeline_control::{Link, LinkError, OUTGOING, Purpose, dial, patience, with
 use ridgeline_durable::blocking;
 use ridgeline_proof::catalogue::Head;
 use ridgeline_proof::catalogue::compaction::{Compaction, SparsePage};
-use ridgeline_proof::{Bulletin, Time};
+use ridgeline_proof::{Bulletin, Role, Time};
 use ridgeline_wire::follow::{
     CatalogueRequest, Elsewhere, PageReply, PageRequest, SparseReply, SparseRequest,
 };
@@ -20,9 +20,10 @@ use tokio::time::{sleep, timeout};
 
 use crate::compactions::{self, Compactor};
 use crate::follower::Shared;
+use crate::home::Home;
 use crate::limits::{
-    COMPACTION_DELAY, DISK_RETRY_PAUSE, HOMING_INTERVAL, PAGE_TIME_MAX, PAGE_TIME_MIN,
-    RETRY_PAUSE_MAX, SYNC_INTERVAL,
+    COMPACTION_DELAY, DISK_RETRY_PAUSE, HOME_PATIENCE, HOMING_INTERVAL, PAGE_TIME_MAX,
+    PAGE_TIME_MIN, RETRY_PAUSE_MAX, SYNC_INTERVAL,
 };
 use crate::parents::{Route, leader_address};
 use crate::saved::Saved;
@@ -37,6 +38,7 @@ pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) {
         observer,
         route: None,
         sources: None,
+        home: None,
         link: None,
         progress: Progress::Unasked,
         failing_since: None,
@@ -100,6 +102,8 @@ struct Pages {
     route: Option<(Route, Option<SocketAddr>, Time)>,
     /// Chosen at the first page after a start or a rewind, and emptied once the catalogue is level.
     sources: Option<Sources>,
+    /// The same, for the parents that come after those.
+    home: Option<Home>,
     link: Option<(SocketAddr, Link)>,
     progress: Progress,
     /// Since when no request has given a full page.
@@ -143,7 +147,7 @@ impl Pages {
         if ours == head {
             self.shared.refilling.store(false, Ordering::Release);
             (self.sources, self.progress) = (Some(Sources::default()), Progress::Following);
-            self.failing_since = None;
+            (self.home, self.failing_since) = (Some(Home::default()), None);
             return Ok(!self.compactor.step(&self.shared, view).await);
         }
         if self.progress == Progress::Unasked {
@@ -180,7 +184,7 @@ impl Pages {
     }
 
     async fn start_over(&mut self, era: u64, from: Option<Arc<Compaction>>) -> io::Result<bool> {
-        (self.sources, self.compactor, self.failing_since) = Default::default();
+        (self.sources, self.home, self.compactor, self.failing_since) = Default::default();
         if from.is_some() {
             self.progress = Progress::CatchingUp;
         }
@@ -193,12 +197,46 @@ impl Pages {
         let (head, now) = (view.bulletin.catalogue, Time::now());
         let choose = || Sources::new(&self.shared.me, &view.tables, head.size - from, now);
         let mut sources = self.sources.take().unwrap_or_else(choose);
-        let outcome = match sources.next(now) {
-            Some(core) => self.fetch_from_core(&mut sources, core, head).await,
-            None => self.fetch_from_parent(view).await,
+        let mut home = self.home.take().unwrap_or_else(|| {
+            let current = self.shared.rounds.lock().route().current();
+            Home::new(&self.shared.me, &view.tables, current, head.size - from, now)
+        });
+        let outcome = match (sources.next(now), home.next(now)) {
+            (Some(core), _) => self.fetch_from_core(&mut sources, core, head).await,
+            (None, Some(parent)) => self.fetch_at_home(&mut home, parent, head).await,
+            (None, None) => self.fetch_from_parent(view).await,
         };
-        self.sources = Some(sources);
+        (self.sources, self.home) = (Some(sources), Some(home));
         outcome
+    }
+
+    async fn fetch_at_home(
+        &mut self,
+        home: &mut Home,
+        parent: SocketAddr,
+        head: Head,
+    ) -> io::Result<()> {
+        // A frozen parent shows in the handshake, and is not given a page's time.
+        let reply = match within(PAGE_TIME_MIN, self.take_link(parent)).await {
+            Ok(link) => {
+                self.link = Some((parent, link));
+                self.ask(parent, head.size, HOME_PATIENCE).await
+            }
+            Err(error) => Err(error),
+        };
+        let (full, is_filling) = match reply {
+            Ok(Ok(page)) => (self.append(page, head).await?, false),
+            reply => (false, reply.is_ok() && self.shared.me.role == Role::Edge),
+        };
+        self.note_page(full);
+        if is_filling {
+            home.ask_later();
+            sleep(RETRY_PAUSE_MAX).await;
+        } else if !full {
+            self.shared.metrics.page_failures.inc();
+            home.give_up();
+        }
+        Ok(())
     }
 
     async fn fetch_from_core(
@@ -268,16 +306,20 @@ impl Pages {
         self.blocking(move |shared, observer| append(shared, observer, &page, &head)).await
     }
 
+    async fn take_link(&mut self, to: SocketAddr) -> Result<Link, LinkError> {
+        match self.link.take() {
+            Some((parent, link)) if parent == to => Ok(link),
+            _ => dial(&self.shared.identity, to, Purpose::Catalogue).await,
+        }
+    }
+
     async fn ask(
         &mut self,
         to: SocketAddr,
         size: u64,
         limit: Duration,
     ) -> Result<SparseReply, LinkError> {
-        let mut link = match self.link.take() {
-            Some((parent, link)) if parent == to => link,
-            _ => dial(&self.shared.identity, to, Purpose::Catalogue).await?,
-        };
+        let mut link = self.take_link(to).await?;
         let (positions, gaps) = self.shared.catalogue.current().next_page(size);
         let limit = patience(limit, link.round_trip());
         let reply = within(limit, call(&mut link, SparseRequest { positions, gaps, size })).await;
