@@ -48,6 +48,8 @@ pub(super) struct Parent {
     pub current: bool,
     /// It is a core of another region, and this region has cores of its own.
     pub foreign: bool,
+    /// It is in another region. A far origin is raced as soon as a near one, since it makes no copy.
+    far: bool,
     seed: u64,
     pub patience: Patience,
     pub reachable: bool,
@@ -80,6 +82,7 @@ impl Parent {
             member,
             current: true,
             foreign: false,
+            far: false,
             patience: Patience::default(),
             reachable: true,
             silent: false,
@@ -113,7 +116,7 @@ impl Parent {
     fn disfavour(&self, now: Time) -> impl Ord + use<> {
         let (stalls, draining) =
             (self.suspect || self.stalling.holds(now), self.member.standing == Standing::Draining);
-        (!self.reachable, self.forging.holds(now), stalls, self.foreign, draining)
+        (!self.reachable, self.forging.holds(now), stalls, self.foreign, draining, self.far)
     }
 }
 
@@ -149,13 +152,14 @@ impl Parents {
             });
             let parent = &mut self.all[at];
             (parent.member, parent.current) = (row.clone(), true);
-            parent.foreign = has_home && row.region != me.region;
+            parent.far = row.region != me.region;
+            parent.foreign = has_home && parent.far;
         }
         true
     }
 
-    /// The best parent for a run among those that `allowed` accepts. All relays rank parents alike,
-    /// by rendezvous hashing, so each run enters a region once.
+    /// The best parent for a run among those that `allowed` accepts. A region's relays rank parents
+    /// alike, by rendezvous hashing, so each run enters a region once.
     pub fn choose(
         &self,
         now: Time,

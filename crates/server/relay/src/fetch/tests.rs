@@ -4,8 +4,8 @@ use std::task::Waker;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use ridgeline_proof::Role;
 use ridgeline_proof::testing::{label, member};
+use ridgeline_proof::{Publisher, Role};
 use ridgeline_wire::frame::{Header, Kind};
 
 use super::*;
@@ -123,6 +123,30 @@ fn runs_spread_over_the_regions_cores_alike_at_every_edge() {
             && parents().contains(&ParentId(1))
             && !parents().contains(&FAR)
     );
+}
+
+#[test]
+fn a_core_asks_its_regions_origin_and_a_far_one_when_that_is_lost() {
+    let (address, group) = (([127, 0, 0, 1], 1).into(), label("main"));
+    let mut tables = Tables::default();
+    for (id, region) in [("origin-0", "far"), ("origin-1", "main"), ("origin-2", "far")] {
+        let mut row = Member { region: label(region), ..member(id, Role::Origin, address) };
+        (row.addresses.udp, row.group) = (Some(address), Some(group.clone()));
+        tables.members = tables.members.with(row).unwrap();
+    }
+    let game = Publisher { name: label("game"), group, quota_bytes: 0, quota_names: 0, serial: 0 };
+    tables.publishers = tables.publishers.with(game).unwrap();
+    let fetcher = Fetcher::new(member("core", Role::Core, address), Metrics::default());
+    let mut core = Edge { fetcher, ..Edge::new() };
+    core.fetcher.set_tables(core.now, &tables);
+
+    let wanted: Vec<_> = (0..15).map(|number| core.want(number)).collect();
+    let near = wanted[0].1;
+    assert_eq!(core.fetcher.member(near).unwrap().id, label("origin-1"));
+    assert!(wanted.iter().all(|(_, parent, ..)| *parent == near));
+    core.fetcher.handle_closed(core.now, near);
+    core.asks().into_iter().for_each(|ask| core.answer(ask));
+    assert!(wanted.iter().all(|(run, ..)| core.is_whole(run)));
 }
 
 #[test]
