@@ -33,29 +33,32 @@ pub struct Publisher {
 impl Publisher {
     /// Opens an account. Its name is new, so a deployed overlay can be checked many times.
     pub async fn add(scene: &Arc<Scene>, stem: &str) -> Result<Self> {
-        let name = format!("check-{stem}-{:08x}", fastrand::u32(..)).parse()?;
+        // An attempt that is cut short may still have opened its account, so each has another name.
+        let new_name = || Ok(format!("check-{stem}-{:08x}", fastrand::u32(..)).parse()?);
         let config = scene.config.path().to_owned();
         let blank = Self {
             scene: scene.clone(),
-            name,
+            name: new_name()?,
             key: KeyId([0; 16]),
             config,
             is_thief: false,
             patience: scene.patience,
         };
-        blank.with_new_key("publisher").await
+        blank.with_new_key("publisher", new_name).await
     }
 
     /// The same publisher with a further key.
     pub async fn successor(&self) -> Result<Self> {
-        self.with_new_key("key").await
+        self.with_new_key("key", || Ok(self.name.clone())).await
     }
 
-    async fn with_new_key(&self, command: &str) -> Result<Self> {
+    async fn with_new_key(&self, command: &str, name: impl Fn() -> Result<Label>) -> Result<Self> {
         let deadline = Instant::now() + WRITE_PATIENCE;
         loop {
-            if let Some(mut reply) = self.run(&[command, "add", self.name.as_str()]).await {
+            let name = name()?;
+            if let Some(mut reply) = self.run(&[command, "add", name.as_str()]).await {
                 return Ok(Self {
+                    name,
                     key: serde_json::from_value(reply["key_id"].take())?,
                     ..self.clone()
                 });
