@@ -7,6 +7,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use ridgeline_proof::limits::{RUN_BYTES, RUN_SEGMENTS, SEGMENT_BYTES};
@@ -55,6 +56,8 @@ pub struct Reader {
     last_want: Option<Want>,
     /// Whether it has ever been fast enough for wide stripes.
     is_fast: bool,
+    /// When it released its first bytes, and how many it has released since.
+    released: Option<(Time, usize)>,
     /// It is waited for at the end, so that it delays no byte.
     lesson: Lesson,
     /// The run that was proved last.
@@ -78,6 +81,7 @@ impl Reader {
             ahead_wanted: 1,
             last_want: None,
             is_fast: false,
+            released: None,
             lesson: Lesson::default(),
             proof: None,
             current: None,
@@ -130,6 +134,7 @@ impl Reader {
         let stop = end.min((start / SEGMENT + 1) * SEGMENT);
         bytes.advance((start % SEGMENT) as usize);
         bytes.truncate((stop - start) as usize);
+        self.released.get_or_insert_with(|| (Time::now(), 0)).1 += bytes.len();
         self.wanted[0].start = stop;
         self.wanted.pop_front_if(|range| range.is_empty());
         Ok(Some(Chunk { offset: start, bytes }))
@@ -317,9 +322,10 @@ impl Reader {
     /// Asks for this reader's share of what keeps the line busy.
     fn ask_ahead(&mut self) {
         let (now, shared) = (Time::now(), self.file.shared.clone());
-        let ReadAhead { bytes, asks, in_flight, .. } = self.read_ahead(now);
-        self.is_fast |=
-            in_flight * STRIPE_ROUND_TRIPS_MIN as usize > STRIPE_RUNS as usize * RUN_BYTES;
+        let ReadAhead { bytes, asks, round_trip, .. } = self.read_ahead(now);
+        self.is_fast |= self
+            .released
+            .is_some_and(|(since, bytes)| takes_stripes_quickly(bytes, now - since, round_trip));
         self.ahead_wanted = bytes / SEGMENT_BYTES;
         while self.is_running_low()
             && let Some((want, segments)) = self.next_unasked((self.ahead_wanted / asks) as u32)
@@ -334,7 +340,7 @@ impl Reader {
         let all = self.file.shared.edges.read_ahead(now);
         let bytes = (all.bytes / readers).max(READ_AHEAD_MIN);
         let asks = all.asks.min(bytes / READ_AHEAD_MIN);
-        ReadAhead { bytes, asks, in_flight: all.in_flight / readers, ..all }
+        ReadAhead { bytes, asks, ..all }
     }
 
     fn review(&mut self, now: Time) {
@@ -399,4 +405,28 @@ fn segments_of(ranges: &VecDeque<Range<u64>>) -> VecDeque<Range<u32>> {
         }
     }
     joined
+}
+
+/// Whether a download needs wide stripes. It goes by the bytes that the caller has really taken, since
+/// a slow caller's first asks also arrive in a burst, and every wide download makes an edge fetch
+/// what its region already has.
+fn takes_stripes_quickly(bytes: usize, time: Duration, round_trip: Duration) -> bool {
+    let stripes = bytes as f64 / (STRIPE_RUNS as usize * RUN_BYTES) as f64;
+    stripes >= 0.5 && time < (round_trip * STRIPE_ROUND_TRIPS_MIN).mul_f64(stripes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_download_that_has_shown_its_speed_takes_wide_stripes() {
+        let is_fast = |mib: usize, mbit: f64, millis| {
+            let time = Duration::from_secs_f64(mib as f64 * 8.0 / mbit);
+            takes_stripes_quickly(mib << 20, time, Duration::from_millis(millis))
+        };
+        assert!(is_fast(16, 300.0, 80));
+        assert!(!is_fast(1, 1000.0, 80), "a first burst");
+        assert!(!is_fast(64, 100.0, 20), "a near player");
+    }
 }

@@ -102,11 +102,6 @@ impl Line {
         (self.peak.max(self.period.bytes) as usize).clamp(least, READ_AHEAD_MAX)
     }
 
-    /// The bytes that arrive in one round trip, as far as readers take them.
-    pub fn in_flight(&self, round_trip: Duration) -> usize {
-        (self.window() as f64 * round_trip.div_duration_f64(read_ahead_time(round_trip))) as usize
-    }
-
     /// Whether the edges give less than half of what the line is known to carry.
     pub fn is_starved(&self) -> bool {
         let (Capacity::Given(capacity) | Capacity::Seen(capacity)) = self.capacity else {

@@ -80,8 +80,8 @@ pub struct Piece {
 pub struct ReadAhead {
     /// In all.
     pub bytes: usize,
-    /// How much of that arrives in one round trip.
-    pub in_flight: usize,
+    /// The round trip to the nearest region, or zero if it is not known.
+    pub round_trip: Duration,
     /// The least number of asks to cut that into, so that each edge can have one.
     pub asks: usize,
     /// Whether to take back what was asked far beyond it. Edges that share a slow download then
@@ -196,7 +196,7 @@ impl Choice {
     pub fn read_ahead(&self) -> ReadAhead {
         ReadAhead {
             bytes: self.line.window(),
-            in_flight: self.line.in_flight(self.regions.home_round_trip().unwrap_or_default()),
+            round_trip: self.regions.home_round_trip().unwrap_or_default(),
             asks: self.line.width,
             is_strict: self.line.is_starved() && self.has_budget(),
         }
