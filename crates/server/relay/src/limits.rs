@@ -101,6 +101,9 @@ pub const FULL_PAUSE: Duration = Duration::from_millis(1);
 /// Readers that are woken after each such pause. One that finds memory wakes the next.
 pub const WAKES_WHEN_FULL: usize = 4;
 
+/// Slow readers get copies of popular content too, once one part in this many of what may be lent is.
+pub const SLOW_LOAN_PARTS: usize = 4;
+
 /// The longest payload that is copied for a send: to a slow reader, or once half of the pool is on loan.
 pub const COPY_BYTES_MAX: usize = 64 << 10;
 

@@ -16,7 +16,9 @@ use parking_lot::{Condvar, Mutex};
 use ridgeline_metrics::Gauge;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::limits::{BLOCK_BYTES, PAGE_BYTES, RESERVE_BLOCKS_MAX, TOUCH_TIME_PARTS};
+use crate::limits::{
+    BLOCK_BYTES, PAGE_BYTES, RESERVE_BLOCKS_MAX, SLOW_LOAN_PARTS, TOUCH_TIME_PARTS,
+};
 
 pub(super) struct Pool {
     map: MmapRaw,
@@ -221,6 +223,11 @@ impl Block {
 
     pub fn is_on_loan(&self) -> bool {
         self.loans.load(Relaxed) > 0
+    }
+
+    /// Whether so little is on loan that a slow reader may keep a whole block for one payload.
+    pub fn is_spare(&self) -> bool {
+        self.pool.on_loan.load(Relaxed) * SLOW_LOAN_PARTS < self.pool.loans_max.load(Relaxed)
     }
 
     /// Keeps the block for a send. Slow readers decide how long that takes, so at most half of the

@@ -66,7 +66,7 @@ struct Claims {
 pub enum Speed {
     /// Soon enough to be lent the payload's whole block.
     Fast,
-    /// It gets a copy of large content that will soon leave the cache.
+    /// It gets a copy of large content that will soon leave the cache, or if much is on loan.
     Slow,
 }
 
@@ -167,7 +167,9 @@ impl Run {
     ) -> Option<Payload> {
         let mut taken = self.verified(indexes);
         let block = &self.extent.as_ref().filter(|_| !taken.is_empty())?.block;
-        let may_pin = speed == Speed::Fast || self.content.is_none() || self.is_popular();
+        let may_pin = speed == Speed::Fast
+            || self.content.is_none()
+            || (self.is_popular() && block.is_spare());
         let loan = may_pin.then(|| block.lend()).flatten();
         let bytes_max = if loan.is_some() { bytes_max } else { bytes_max.min(COPY_BYTES_MAX) };
         taken.end = taken.start + taken.len().min((bytes_max / SEGMENT_BYTES).max(1)) as u32;

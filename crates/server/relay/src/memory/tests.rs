@@ -108,6 +108,21 @@ fn memory_that_is_in_use_is_not_taken_and_at_most_half_is_lent() {
 }
 
 #[test]
+fn slow_readers_of_popular_content_pin_an_eighth_of_the_cache() {
+    let (cache, files) = (cache(68), samples(0..40, MIB));
+    let take = |sample: &Sample, speed| {
+        (0..3).for_each(|_| _ = read(&cache, sample));
+        sample.fill(&cache, 0..64).take(&mut (0..64), MIB, speed).unwrap()
+    };
+    let payloads = Vec::from_iter(files.iter().map(|it| take(it, Speed::Slow)));
+    // Two runs fill a block, and the first loan from the fourth block of 32 reaches the limit.
+    assert_eq!(payloads.iter().filter(|payload| !payload.is_copy()).count(), 7);
+    assert!(!take(&files[39], Speed::Fast).is_copy());
+    drop(payloads);
+    assert!(!take(&files[39], Speed::Slow).is_copy());
+}
+
+#[test]
 fn a_revocation_empties_one_key_for_good() {
     let (cache, files) = (cache(16), [Sample::new(0, 0, MIB), Sample::new(1, 1, 100)]);
     files.iter().for_each(|sample| _ = read(&cache, sample));
