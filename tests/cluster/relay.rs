@@ -1,7 +1,7 @@
 //! Relays as real processes: what they check, what they keep, and whom they turn to.
 
-use std::io::Write;
-use std::net::TcpStream;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
 use std::path::PathBuf;
 
 use crate::common::{Overlay, eventually, noise};
@@ -302,6 +302,19 @@ fn a_crowd_behind_a_slow_origin_is_served_in_full() {
 }
 
 #[test]
+fn a_player_that_closes_its_end_after_its_request_is_served() {
+    let overlay = start(|_| {});
+    overlay.publish("/studio/patch", &noise(1, MIB));
+    assert_eq!(overlay.curl("edge-0", "/studio/patch", &["--head"]).0, 200);
+    let mut player = TcpStream::connect(overlay.node("edge-0").unwrap().http.unwrap()).unwrap();
+    player.write_all(b"GET /studio/patch HTTP/1.1\r\nHost: edge\r\n\r\n").unwrap();
+    player.shutdown(Shutdown::Write).unwrap();
+    let mut response = Vec::new();
+    player.read_to_end(&mut response).unwrap();
+    assert!(response.starts_with(b"HTTP/1.1 200") && response.ends_with(&noise(1, MIB)));
+}
+
+#[test]
 fn what_was_guessed_for_a_player_is_not_fetched_once_it_has_left() {
     let overlay = start(|plan| plan.cores = 1);
     overlay.publish("/studio/patch", &noise(1, 8 * MIB));
@@ -313,6 +326,7 @@ fn what_was_guessed_for_a_player_is_not_fetched_once_it_has_left() {
     eventually("it has guessed", || count(&overlay, "edge-0", "relay_read_ahead") > 0);
     drop(player);
     eventually("it has left", || count(&overlay, "edge-0", "http_connections") == 0);
+    assert_eq!(count(&overlay, "edge-0", "relay_fetches_failed"), 0, "the edge outwaited its core");
     // An edge looks for unwanted fetches every 40 ms.
     std::thread::sleep(std::time::Duration::from_millis(500));
     let before = count(&overlay, "edge-0", "relay_fetched_bytes");

@@ -148,6 +148,12 @@ impl Sender {
         unacknowledged(&*stream) == 0 || stream.peer_addr().is_err()
     }
 
+    /// Whether the peer will send no more. Only a write can tell whether it still reads.
+    pub fn peer_has_closed(&self) -> bool {
+        let stream = self.stream.borrow();
+        poll(&mut [PollFd::new(&*stream, PollFlags::RDHUP)], Some(&AT_ONCE)) == Ok(1)
+    }
+
     /// Lets go of what has been delivered, and says whether the rest may still be sent.
     pub fn sweep(&self, now: Time) -> Result<(), Cut> {
         if !self.spliced.borrow().is_empty() {

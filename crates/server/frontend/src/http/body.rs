@@ -3,12 +3,13 @@
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::ops::Range;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
+use futures_util::future::{Either, select};
 use hyper::body::{Frame, SizeHint};
 use ridgeline_proof::Time;
 use ridgeline_proof::limits::SEGMENT_BYTES;
@@ -17,7 +18,7 @@ use ridgeline_wire::{Refusal, Span};
 use tokio::time::{Sleep, sleep, timeout};
 
 use crate::connection::Connection;
-use crate::limits::{CONTENT_WAIT_MAX, RETRY_PAUSE};
+use crate::limits::{CLOSED_WAIT_MAX, CONTENT_WAIT_MAX, RETRY_PAUSE};
 use crate::metrics::Cut;
 use crate::readings::{Part, Pass, Readings};
 
@@ -55,17 +56,20 @@ impl Body {
         listed: Listed,
         pieces: Vec<Piece>,
     ) -> Result<Self, Refusal> {
-        let mut runs = Runs::new(connection, listed);
+        let mut runs = Runs::new(connection.clone(), listed);
         let first = pieces.iter().find_map(|piece| match piece {
             Piece::File(range) if !range.is_empty() => Some(indexes(range)),
             _ => None,
         });
         if let Some(indexes) = first {
             let span = Span::starting(indexes.clone());
-            runs.connection.may_begin(Time::now(), &runs.listed, span)?;
+            connection.may_begin(Time::now(), &runs.listed, span)?;
             let first = poll_fn(|cx| runs.poll_take(cx, Time::now(), indexes.clone()));
-            runs.first =
-                Some(timeout(CONTENT_WAIT_MAX, first).await.or(Err(Refusal::Unavailable))??);
+            let given_up = pin!(timeout(CONTENT_WAIT_MAX, has_left(&connection)));
+            let Either::Left((first, _)) = select(first, given_up).await else {
+                return Err(Refusal::Unavailable);
+            };
+            runs.first = Some(first?);
         }
         Ok(Self::of(pieces, runs))
     }
@@ -119,6 +123,16 @@ impl hyper::body::Body for Body {
 
     fn size_hint(&self) -> SizeHint {
         SizeHint::with_exact(self.pieces.iter().map(Piece::len).sum())
+    }
+}
+
+/// Ends once a client that is kept waiting has closed its end.
+async fn has_left(connection: &Connection) {
+    loop {
+        sleep(CLOSED_WAIT_MAX).await;
+        if connection.sender.peer_has_closed() {
+            return;
+        }
     }
 }
 

@@ -25,5 +25,9 @@ pub const HITS_TO_END_READ_AHEAD: u32 = 32;
 /// delivers. Past it, 503 or a reset.
 pub const CONTENT_WAIT_MAX: Duration = Duration::from_secs(60);
 
+/// How long a response waits for its first bytes if the client has closed its end. Most such clients
+/// have left, but some close after their request and still read.
+pub const CLOSED_WAIT_MAX: Duration = Duration::from_secs(1);
+
 /// The pause between those tries.
 pub const RETRY_PAUSE: Duration = Duration::from_millis(200);
