@@ -89,15 +89,16 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
     Ok(report(args, (&published, summary), left_out, began.elapsed()))
 }
 
-/// Does `extra` too, but only for as long as `work` takes.
+/// Does `extra` too. It may outlast `work`, but only by a moment.
 async fn beside<T>(work: impl Future<Output = T>, extra: impl Future<Output = ()>) -> T {
-    let extra = async {
-        extra.await;
-        std::future::pending().await
-    };
+    const EXTRA_WAIT_MAX: Duration = Duration::from_secs(1);
+    let (mut work, mut extra) = (std::pin::pin!(work), std::pin::pin!(extra));
     tokio::select! {
-        done = work => done,
-        never = extra => never,
+        done = &mut work => {
+            let _ = tokio::time::timeout(EXTRA_WAIT_MAX, extra).await;
+            done
+        }
+        () = &mut extra => work.await,
     }
 }
 
