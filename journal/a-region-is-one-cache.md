@@ -42,7 +42,7 @@ The first race ended only when one edge led by eight segments. Two equal edges n
 file came twice. Now a queued ask is moved, and a rival has eight segments in which to get ahead.
 
 On 24 real edges of three sizes at 1.2 times capacity, every link was full, but players had only 78% of
-those bytes in order: helpers brought a file's last megabytes while its first crawled. Cutting a starved
+those bytes in order: extra edges brought a file's last megabytes while its first crawled. Cutting a starved
 download into small asks made that 90%.
 
 ## Fast lines

@@ -6,7 +6,7 @@ method are in [the manual](../docs/performance/machines.md). This is what only t
 | Seen | Cause | Change |
 |---|---|---|
 | Minutes after a dark region came back, its players still took every byte from 80 ms away | Silence was remembered as a round trip of 3 s, for half an hour | A region that did not answer is probed again by each process |
-| At 1.2 times capacity, 71-81% of the links, stalls of 11 s, and an idle region next door | Helpers brought a file's end before its start, and nobody left home | Starved downloads make small asks, and spill. Now 89%, with no wait over 2 s |
+| At 1.2 times capacity, 71-81% of the links, stalls of 11 s, and an idle region next door | Extra edges brought a file's end before its start, and nobody left home | Starved downloads make small asks, and spill. Now 89%, with no wait over 2 s |
 | Edges fetched 33-35% in the launch, where an earlier build fetched 19.6% | Wide stripes, which had been added for fast lines | Below |
 
 ## Wide stripes
