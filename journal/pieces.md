@@ -43,13 +43,48 @@ Keeping a piece for three times the read-ahead's time looked tidy. With ten time
 40 ms, less than a round of turns, so runs were evicted untaken and read again 64 KiB at a time: 0.34-0.43 of
 nginx. Kept for a second, it is 0.68-0.70.
 
-**Still open.** At 1,500 players rows reach 95-99%, but one run of our client had waits for memory and first bytes of
-6 s. At 4,000, HTTP got 64% cold and 96% from disk, and our client 73% and 88%, with thousands of such waits. We
-suspect that loans take half of the cache and the main queue half of the rest, which leaves pieces a quarter. The
-only runs at 10,000, before the last changes and with the origin on the edge's disk, got 12-24%.
-
 The first rule for copying popular runs out of a block looped for ever on a block that was half full and
 all popular. A block now stays if three quarters of what it *uses* would.
+
+## Loans to slow readers
+
+At 1,500 players rows reached 95-99%, but at 4,000 thousands of misses waited for memory. Counting blocks at those
+moments showed 95-97 of about 190 on loan, which is the limit of a half. A slow reader of a popular piece was still
+lent its block, and in a crowd a piece is popular by chance. The rest of probation was being filled, or held a long
+piece for its reader. So slow readers now get copies once an eighth of the cache is on loan. Always copying was not
+built: it would charge every player under 10 Mbit/s on an edge with memory to spare.
+
+Each row is one run of 4,000 players by HTTP, with 410 MiB and four workers, on a loaded machine. Each cell is from
+cold, then from disk. The machine changed more than most versions did, so only the two pairs, each run back to back, compare well.
+
+| Version | Share of line rate | Waits for memory | Failed |
+|---|--:|--:|--:|
+| First pair: before | 67%; 74% | 25,476; 24,602 | 0; 0 |
+| First pair: copies past an eighth (chosen) | 94%; 91% | 1,535; 0 | 0; 0 |
+| Second pair: before | 24%; 39% | 18,760; 25,189 | 611; 1,076 |
+| Second pair: copies past an eighth | 60%; 57% | 13,553; 793 | 0; 1 |
+| With that, probation may take seven eighths of what is not lent | 63%; 70% | 0; 0 | 0; 0 |
+| Or a short read goes to a parent after 10 ms (two runs) | 50-59%; 60-67% | 8,124-8,525; 86-4,542 | 0; 0-2 |
+| Or no early eviction from a full pool (two runs) | 51-59%; 54-58% | 6,025-9,320; 1,517-2,055 | 0; 0 |
+| That, and eight short reads queued for each disk thread | 37%; 48% | 26,926; 28,957 | 661; 315 |
+
+The last four were not kept, since none showed a gain in rate. The first of them ended the waits, and deserves a quiet machine.
+
+**Still open.** Memory is not the only limit: one run had no waits and got 63%. In the slow runs most short reads gave
+up waiting for a disk thread, while the disk did about 230 reads a second. We suspect that a busy worker hands its
+places on too slowly, and then pays more to fetch. A longer queue only pinned more blocks. While memory was short,
+searching for a block took a fifth of the edge's samples, under the cache's one lock.
+
+**The goal is missed.** It is 95% for 10,000 players, with no failure and first bytes within 1 s. These are three
+runs of `benches/caches.sh crowd/http` at 04bbc08, on an idle machine with 32 cores:
+
+| | Share of line rate | Failed | First byte, p99 | Waits for memory | Fetched; read from disk | Cores of 8 |
+|---|--:|--:|--:|--:|--:|--:|
+| From cold | 43, 43, 41% | 4, 1, 0 | 1.5, 1.6, 1.5 s | 2,525-6,022 | 81-84%; 3-4% | 6.5-6.6 |
+| From disk | 29, 42, 31% | 153, 0, 11 | 4.5, 2.4, 2.7 s | 1,875-13,873 | 61-63%; 20-23% | 5.2-6.5 |
+
+So even on an idle machine, an edge with the patch on its disk fetches most of it again. Earlier runs at this size got
+12-24%, but with the origin on the edge's disk and before other changes, so they do not measure this one.
 
 ## Admission
 
