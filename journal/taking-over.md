@@ -33,3 +33,14 @@ the kernel had delivered all that was written, though its response was not over.
 
 Other roles stop before their successor starts. Their peers fail over at once, and a replica or an origin
 cannot share its folder for a moment.
+
+## When the successor fails
+
+At first the old process ended whenever its successor hung up, so a changed port that was in use stopped the node.
+Binding every port before taking the folder would have covered ports alone. Now the successor says when it has started,
+and if it dies first, the old process starts its components again from what it had read, on the same listeners. That is
+one rule for every cause and role. It cannot attach XDP again, having no privileges, which matters only if the program changed.
+
+The door's name was a hash of the node's id, which any local user could bind first. A socket in the data folder would
+have reached across network namespaces, where the listeners are of no use. So the name is random, and kept in a file there.
+A lock on that file makes starts take turns: of four take-overs at once, three used to fail.

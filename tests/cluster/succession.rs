@@ -2,6 +2,8 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{self, UnixListener};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -22,13 +24,11 @@ impl Supervisor {
     fn of(overlay: &mut Overlay, id: &str) -> Self {
         overlay.kill(id).unwrap();
         let log = std::fs::File::create(overlay.path(&format!("cluster/logs/{id}.log"))).unwrap();
-        let mut command = Command::new(BINARY);
-        command
-            .args(["node", "--supervise"])
-            .arg(overlay.operator().node_file(&id.parse().unwrap()));
+        let mut command = node(overlay, id, &["--supervise"]);
         let supervisor = Self(command.stdin(Stdio::null()).stderr(log).spawn().unwrap());
-        let leased = || overlay.metrics(id).is_ok_and(|page| page.sum("follower_leased") == 1.0);
-        eventually("it has a lease", leased);
+        let admin = format!("http://{}/healthz", overlay.node(id).unwrap().admin);
+        let health = || Command::new("curl").args(["-fs", &admin]).output().unwrap();
+        eventually("it is healthy", || health().status.success());
         supervisor
     }
 
@@ -174,4 +174,67 @@ fn a_core_stops_before_its_next_process_starts_and_a_bad_file_restarts_nothing()
 
     kill_process(Pid::from_child(&supervisor.0), Signal::TERM).unwrap();
     assert!(supervisor.0.wait().unwrap().success());
+}
+
+fn node(overlay: &Overlay, id: &str, options: &[&str]) -> Command {
+    let mut command = Command::new(BINARY);
+    command.arg("node").arg(overlay.operator().node_file(&id.parse().unwrap())).args(options);
+    command
+}
+
+#[test]
+fn a_node_of_any_role_outlives_a_next_process_that_fails_with_the_folder() {
+    let mut overlay =
+        Overlay::start_with(|it| (it.registries, it.origins, it.cores, it.edges) = (1, 1, 1, 1));
+    for id in ["registry-0", "origin-0", "core-0", "edge-0"] {
+        let mut supervisor = Supervisor::of(&mut overlay, id);
+        let path = overlay.operator().node_file(&id.parse().unwrap());
+        let good = std::fs::read_to_string(&path).unwrap();
+        // `--check` cannot know that the admin port is in use there.
+        let port = overlay.node(id).unwrap().admin.port();
+        let _taken = std::net::TcpListener::bind(("127.0.0.2", port)).unwrap();
+        std::fs::write(&path, good.replace("[node]", "[node]\nadmin_bind = '127.0.0.2'")).unwrap();
+        supervisor.restart(&overlay, id, 2);
+        assert_eq!(logged(&overlay, id, "cannot listen on 127.0.0.2"), 1);
+        let name = format!("/studio/{id}");
+        overlay.publish(&name, b"new");
+        assert_eq!(overlay.get(&name, &[]).unwrap(), b"new");
+
+        std::fs::write(&path, good).unwrap();
+        supervisor.restart(&overlay, id, 3);
+        assert_eq!(logged(&overlay, id, "starts again"), 1);
+        assert_eq!(supervisor.0.try_wait().unwrap(), None);
+        drop(supervisor);
+        eventually("its processes have ended", || logged(&overlay, id, "has stopped") == 2);
+        overlay.restart(id).unwrap();
+    }
+}
+
+#[test]
+fn take_overs_that_begin_at_once_are_made_in_turn() {
+    let (overlay, _supervisor, _) = lone_edge(b"large");
+    let start = |_| {
+        let mut command = node(&overlay, "edge-0", &["--take-over", "--until-stdin-closes"]);
+        Supervisor(command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap())
+    };
+    let mut processes: Vec<_> = (0..4).map(start).collect();
+    eventually("one is left", || {
+        let ended: Vec<_> =
+            processes.iter_mut().filter_map(|it| it.0.try_wait().unwrap()).collect();
+        assert!(ended.iter().all(|status| status.success()), "{ended:?}");
+        ended.len() == 3
+    });
+    assert_eq!(overlay.curl("edge-0", "/studio/small", &[]).0, 200);
+}
+
+#[test]
+fn a_stranger_who_binds_the_last_door_keeps_no_node_from_starting() {
+    let (mut overlay, supervisor, _) = lone_edge(b"large");
+    let name = std::fs::read(overlay.node("edge-0").unwrap().data_dir.join("door")).unwrap();
+    drop(supervisor);
+    eventually("it has ended", || overlay.metrics("edge-0").is_err());
+    let _stranger =
+        UnixListener::bind_addr(&net::SocketAddr::from_abstract_name(name).unwrap()).unwrap();
+    let supervisor = Supervisor::of(&mut overlay, "edge-0");
+    supervisor.restart(&overlay, "edge-0", 2);
 }

@@ -32,24 +32,34 @@ pub async fn run(file: &Path) -> Result<()> {
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let mut hangup = signal(SignalKind::hangup())?;
 
-    let ((mut latest, mut output), mut draining) = (start()?, Vec::<Child>::new());
-    let (mut is_starting, mut is_stopping) = (true, false);
+    // `next` is taking over from `current`, which goes on if that fails.
+    let (mut current, mut first_output) = start()?;
+    let (mut next, mut has_started) = (None::<(Child, pipe::Receiver)>, false);
+    let (mut draining, mut is_stopping) = (Vec::<Child>::new(), false);
     loop {
+        // A restart that is asked for during a start waits for it.
+        let may_restart = has_started && next.is_none() && !is_stopping;
         let passed_on = tokio::select! {
             _ = terminate.recv() => Some(Signal::TERM),
             _ = interrupt.recv() => Some(Signal::INT),
             _ = hangup.recv() => Some(Signal::HUP),
             _ = ended.recv() => None,
-            _ = output.read_u8(), if is_starting => {
-                is_starting = false;
+            _ = first_output.read_u8(), if !has_started => {
+                has_started = true;
                 None
             }
-            // A process that is still starting cannot be taken over from, so the signal waits.
-            _ = restart.recv(), if !is_starting && !is_stopping => {
-                if node(&["--check"]).stdout(Stdio::null()).status().is_ok_and(|it| it.success()) {
-                    draining.push(latest);
-                    ((latest, output), is_starting) = (start()?, true);
-                } else {
+            Some(said) = async { Some(next.as_mut()?.1.read_u8().await) } => {
+                let (mut child, _) = next.take().expect("it has just been read from");
+                if said.is_ok() {
+                    std::mem::swap(&mut current, &mut child);
+                }
+                draining.push(child);
+                None
+            }
+            _ = restart.recv(), if may_restart => {
+                let check = node(&["--check"]).stdout(Stdio::null()).status();
+                next = check.is_ok_and(|it| it.success()).then(start).and_then(Result::ok);
+                if next.is_none() {
                     tracing::error!("not restarting: the new process would not start");
                 }
                 None
@@ -57,14 +67,16 @@ pub async fn run(file: &Path) -> Result<()> {
         };
         is_stopping |= passed_on.is_some_and(|signal| signal != Signal::HUP);
         draining.retain_mut(|child| child.try_wait().is_ok_and(|status| status.is_none()));
-        let status = latest.try_wait()?;
-        if let Some(status) = status.filter(|_| draining.is_empty() || !is_stopping) {
+        let status = current.try_wait()?;
+        let must_wait = next.is_some() || (is_stopping && !draining.is_empty());
+        if let Some(status) = status.filter(|_| !must_wait) {
             // The others end with their stdin.
             ensure!(status.success(), "the node ended with {status}");
             return Ok(());
         }
         // A child that has not been reaped keeps its id, so the signal cannot reach a stranger.
-        for child in draining.iter().chain(status.is_none().then_some(&latest)) {
+        let newest = status.is_none().then_some(&current).into_iter();
+        for child in newest.chain(next.iter().map(|(child, _)| child)).chain(&draining) {
             passed_on.map(|signal| kill_process(Pid::from_child(child), signal)).transpose()?;
         }
     }

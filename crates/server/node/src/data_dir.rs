@@ -1,14 +1,29 @@
 //! Keeps a data folder to one node, and to one process at a time.
 
 use std::fs::{self, File};
-use std::io::{Read, Write};
-use std::path::Path;
+use std::io::Read;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use ridgeline_proof::{Label, PublicKey};
 
 use crate::limits::TAKE_OVER_POLL;
+
+#[derive(Debug, thiserror::Error)]
+#[error("another process is using {0}")]
+pub struct InUse(PathBuf);
+
+/// Makes the file and the folder if need be. Whoever can read a file can lock it, so others cannot.
+pub fn open_private(folder: &Path, name: &str) -> Result<File> {
+    let open = || {
+        fs::create_dir_all(folder)?;
+        let mut options = File::options();
+        options.read(true).write(true).create(true).mode(0o600).open(folder.join(name))
+    };
+    open().with_context(|| format!("cannot write in {}", folder.display()))
+}
 
 /// The claim lasts until this is dropped or the process ends.
 #[derive(Debug)]
@@ -17,19 +32,14 @@ pub struct DataDir {
 }
 
 impl DataDir {
-    /// Makes the folder if need be. One that another node has used is refused: a registry would
+    /// A folder that another node has used is refused: a registry would
     /// vote twice with it, and an origin would count one disk as two. It waits for `patience` for
     /// another process to let go.
     pub fn claim(path: &Path, anchor: &PublicKey, id: &Label, patience: Duration) -> Result<Self> {
         let folder = path.display();
-        let open = || {
-            fs::create_dir_all(path)?;
-            File::options().read(true).append(true).create(true).open(path.join("owner"))
-        };
-        let mut lock = open().with_context(|| format!("cannot write in {folder}"))?;
-        let deadline = Instant::now() + patience;
+        let (mut lock, deadline) = (open_private(path, "owner")?, Instant::now() + patience);
         while lock.try_lock().is_err() {
-            ensure!(Instant::now() < deadline, "another process is using {folder}");
+            ensure!(Instant::now() < deadline, InUse(path.to_owned()));
             std::thread::sleep(TAKE_OVER_POLL);
         }
         let (ours, mut found) = (format!("{id} of the overlay {anchor}\n"), Vec::new());
@@ -38,7 +48,7 @@ impl DataDir {
         if !found.ends_with(b"\n") {
             lock.set_len(0)?;
             // A full disk must not stop a node that can still serve what it has.
-            let _ = lock.write_all(ours.as_bytes());
+            let _ = lock.write_all_at(ours.as_bytes(), 0);
         } else {
             let owner = String::from_utf8_lossy(found.trim_ascii());
             ensure!(found == ours.as_bytes(), "{folder} holds the state of {owner}");

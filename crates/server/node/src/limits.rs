@@ -25,8 +25,11 @@ pub const READY_TIME_MAX: Duration = Duration::from_secs(20);
 /// How long each of a node's two processes waits for the other's next step in a take-over.
 pub const TAKE_OVER_TIME_MAX: Duration = Duration::from_secs(60);
 
-/// How long a successor may take to say what it is, and the pause after a caller that did not.
-pub const SUCCESSOR_GREETING_TIME_MAX: Duration = Duration::from_millis(200);
+/// How long a process that has let go of the data folder, or has died, may still have parts of it open.
+pub const FOLDER_RELEASE_TIME_MAX: Duration = Duration::from_secs(5);
+
+/// How long a successor may take to say what it is.
+pub const SUCCESSOR_GREETING_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// How often a successor looks whether it is ready, or whether the data folder is free.
 pub const TAKE_OVER_POLL: Duration = Duration::from_millis(10);

@@ -11,7 +11,7 @@ use ridgeline_origin::Origin;
 use ridgeline_proof::Addresses;
 use tokio::runtime::{Builder, Handle, Runtime};
 
-use crate::limits::UPLOAD_THREADS_MAX;
+use crate::limits::{FOLDER_RELEASE_TIME_MAX, UPLOAD_THREADS_MAX};
 
 /// The threads behind the ports.
 pub struct Ports(Vec<Runtime>);
@@ -79,9 +79,9 @@ async fn take_uploads(mut listener: Listener, origin: Origin) {
 }
 
 impl Drop for Ports {
-    /// Nothing is acknowledged before it is on disk, so there is no task worth waiting for.
+    /// Nothing is acknowledged before it is on disk. The wait is for the tasks to let go of the store.
     fn drop(&mut self) {
-        self.0.drain(..).for_each(Runtime::shutdown_background);
+        self.0.drain(..).for_each(|runtime| runtime.shutdown_timeout(FOLDER_RELEASE_TIME_MAX));
     }
 }
 

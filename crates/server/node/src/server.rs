@@ -16,11 +16,12 @@ use ridgeline_origin::Origin;
 use ridgeline_proof::{Member, Role, Standing, Time};
 use ridgeline_relay::{Lag, Relay, Store};
 
+use crate::NodeFile;
 use crate::faults::with_fault;
+use crate::job::Job;
 use crate::limits::{READY_TIME_MAX, TAKE_OVER_POLL};
 use crate::links::{Ports, Switchboard};
 use crate::supply::{Counts, Supply};
-use crate::{Job, NodeFile};
 
 /// A running origin, core or edge.
 pub struct Server {

@@ -1,109 +1,127 @@
 //! How a node's next process takes over from the running one.
 //!
-//! 1. The successor calls at an abstract Unix socket, and names the version of its filter.
-//! 2. An edge stops writing to its data folder, unlocks it, and sends its listening sockets. It goes
-//!    on accepting. Any other role simply stops, since its peers go elsewhere at once.
-//! 3. The successor opens the folder, gets its lease, begins to accept and hangs up.
-//! 4. The edge finishes its HTTP responses, under a lease of its own, and ends.
+//! 1. The successor waits for its [`Turn`], calls at the [`Door`], and names its filter's version.
+//! 2. The running process stops writing to the data folder, unlocks it, and sends its listening
+//!    sockets. An edge goes on accepting. Any other role has stopped, as its peers go elsewhere.
+//! 3. The successor opens the folder, gets its lease, begins to accept and says so.
+//! 4. The earlier process finishes its HTTP responses, under a lease of its own, and ends. If the
+//!    successor has died instead, it starts again with the settings that it had.
 
+use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::AsFd;
 use std::os::linux::net::SocketAddrExt;
+use std::os::unix::fs::FileExt;
 use std::os::unix::net::{self, UnixStream};
+use std::path::Path;
 
 use anyhow::{Context, Result};
 use ridgeline_filter::descriptors;
-use ridgeline_proof::{Hash, Label, PublicKey};
+use ridgeline_proof::SecretKey;
+use tokio::io::AsyncReadExt;
 use tokio::net::UnixListener;
+use tokio::time::{sleep, timeout};
 
+use crate::data_dir::open_private;
 use crate::limits::{SUCCESSOR_GREETING_TIME_MAX, TAKE_OVER_TIME_MAX};
 
-/// Where the running process of one node is called.
-pub struct Door(net::SocketAddr);
+/// The right to start, which one process of a node has at a time. It is a lock on the data folder's
+/// file `door`, which holds the name of the running process's door.
+pub struct Turn(File);
 
-impl Door {
-    pub fn of(anchor: &PublicKey, id: &Label) -> io::Result<Self> {
-        let node = Hash::of(format!("{id} {anchor}").as_bytes());
-        net::SocketAddr::from_abstract_name(format!("ridgeline-node/1/{node}")).map(Self)
+impl Turn {
+    /// Blocks while another process is starting.
+    pub fn wait(data_dir: &Path) -> Result<Self> {
+        let file = open_private(data_dir, "door")?;
+        file.lock()?;
+        Ok(Self(file))
     }
 
-    /// Has the running process give up the data folder. `None` if there is no such process.
+    /// Has the running process give up the data folder. `None` if it cannot be reached.
     pub fn take_over(&self) -> Result<Option<Predecessor>> {
-        let mut link = match UnixStream::connect_addr(&self.0) {
-            Err(error) if error.kind() == ErrorKind::ConnectionRefused => return Ok(None),
-            link => link?,
+        let mut name = Vec::new();
+        (&self.0).read_to_end(&mut name)?;
+        let door = net::SocketAddr::from_abstract_name(name);
+        let Ok(mut link) = door.and_then(|door| UnixStream::connect_addr(&door)) else {
+            return Ok(None);
         };
         link.set_read_timeout(Some(TAKE_OVER_TIME_MAX))?;
         link.write_all(&ridgeline_filter::version().to_be_bytes())?;
         let listeners =
             descriptors::receive(&link).context("the running process did not hand over")?;
         let listeners = listeners.into_iter().map(TcpListener::from).collect();
-        Ok(Some(Predecessor { _link: link, listeners }))
+        Ok(Some(Predecessor { link, listeners }))
     }
 
-    /// Waits for a successor. A node whose door is taken runs on without one.
-    pub async fn wait(&self) -> Successor {
-        let listen = || {
-            let listener = net::UnixListener::bind_addr(&self.0)?;
-            listener.set_nonblocking(true)?;
-            UnixListener::from_std(listener)
-        };
-        let listener = match listen() {
-            Ok(listener) => listener,
-            Err(error) => {
-                tracing::warn!("no later process can take over from this one: {error}");
-                return std::future::pending().await;
-            }
-        };
+    /// Any user may bind any abstract name, so each process draws one that nobody can foresee. It
+    /// is written in place, which a full disk allows.
+    pub fn open_door(&self) -> io::Result<Door> {
+        let name = format!("ridgeline-node/2/{}", SecretKey::generate().public());
+        let listener = net::UnixListener::bind_addr(&net::SocketAddr::from_abstract_name(&name)?)?;
+        listener.set_nonblocking(true)?;
+        self.0.write_all_at(name.as_bytes(), 0)?;
+        self.0.set_len(name.len() as u64)?;
+        Ok(Door(listener))
+    }
+}
+
+/// Where the running process of a node is called.
+pub struct Door(net::UnixListener);
+
+impl Door {
+    /// Waits for a successor.
+    pub async fn wait(self) -> io::Result<Successor> {
+        let listener = UnixListener::from_std(self.0)?;
         loop {
-            let greeted =
-                listener.accept().await.and_then(|(link, _)| Successor::greet(link.into_std()?));
-            match greeted {
-                Ok(successor) => return successor,
-                Err(_) => tokio::time::sleep(SUCCESSOR_GREETING_TIME_MAX).await,
+            match listener.accept().await {
+                Ok((link, _)) => match Successor::greet(link).await {
+                    Ok(successor) => return Ok(successor),
+                    Err(error) => tracing::debug!("a caller is no successor: {error}"),
+                },
+                Err(_) => sleep(SUCCESSOR_GREETING_TIME_MAX).await,
             }
         }
     }
 }
 
-/// The earlier process, which accepts connections until this is dropped.
+/// The earlier process, which starts again if this is dropped before [`Predecessor::dismiss`].
 pub struct Predecessor {
-    _link: UnixStream,
+    link: UnixStream,
     pub listeners: Vec<TcpListener>,
 }
 
 impl Predecessor {
-    pub fn take_listener(&mut self, address: SocketAddr) -> Option<TcpListener> {
-        self.listeners.extract_if(.., |it| it.local_addr().ok() == Some(address)).next()
+    /// Tells it that this process has started.
+    pub fn dismiss(mut self) {
+        // It may have ended already.
+        let _ = self.link.write_all(&[0]);
     }
 }
 
-/// The next process. It opens the data folder once it has been sent the sockets, or this is dropped.
+/// Takes the one that listens on `address` out of `listeners`.
+pub fn take_listener(listeners: &mut Vec<TcpListener>, address: SocketAddr) -> Option<TcpListener> {
+    listeners.extract_if(.., |it| it.local_addr().ok() == Some(address)).next()
+}
+
+/// The next process. It opens the data folder once it has been sent the sockets.
 pub struct Successor {
-    link: UnixStream,
+    link: tokio::net::UnixStream,
     /// Whether it can share this process's XDP program.
     pub has_same_filter: bool,
 }
 
 impl Successor {
-    fn greet(mut link: UnixStream) -> io::Result<Self> {
+    async fn greet(mut link: tokio::net::UnixStream) -> io::Result<Self> {
         descriptors::check_user(&link)?;
-        link.set_nonblocking(false)?;
-        link.set_read_timeout(Some(SUCCESSOR_GREETING_TIME_MAX))?;
-        let mut version = [0; 8];
-        link.read_exact(&mut version)?;
-        Ok(Self {
-            link,
-            has_same_filter: u64::from_be_bytes(version) == ridgeline_filter::version(),
-        })
+        let version = timeout(SUCCESSOR_GREETING_TIME_MAX, link.read_u64()).await??;
+        Ok(Self { link, has_same_filter: version == ridgeline_filter::version() })
     }
 
-    /// Blocks until it accepts on these, has died, or has had time enough.
-    pub fn hand(mut self, listeners: Vec<TcpListener>) -> io::Result<()> {
+    /// Waits until it accepts on these. The error is `TimedOut` if it is still alive.
+    pub async fn hand(mut self, listeners: &[TcpListener]) -> io::Result<()> {
         descriptors::send(&self.link, &Vec::from_iter(listeners.iter().map(AsFd::as_fd)))?;
-        drop(listeners);
-        self.link.set_read_timeout(Some(TAKE_OVER_TIME_MAX))?;
-        self.link.read(&mut [0]).map(drop)
+        let answer = timeout(TAKE_OVER_TIME_MAX, self.link.read_u8()).await;
+        answer.or(Err(ErrorKind::TimedOut))?.map(drop)
     }
 }
