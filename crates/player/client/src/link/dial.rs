@@ -10,8 +10,8 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use http_body_util::Empty;
 use hyper::client::conn::http1;
-use hyper::header::{CONNECTION, HOST, UPGRADE};
-use hyper::{Request, StatusCode};
+use hyper::header::{CONNECTION, HOST, PROXY_AUTHENTICATE, UPGRADE};
+use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use ridgeline_wire::frame::{ASKS_PATH, ASKS_PROTOCOL};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -124,13 +124,31 @@ pub(super) fn http() -> http1::Builder {
     settings
 }
 
-/// The error for an unwelcome status. Its kind tells a refused password from the rest.
+/// The error for an unwelcome status.
 pub(super) fn refused(status: StatusCode) -> io::Error {
-    let kind = match status {
-        StatusCode::PROXY_AUTHENTICATION_REQUIRED => io::ErrorKind::PermissionDenied,
-        _ => io::ErrorKind::Other,
-    };
-    io::Error::new(kind, format!("it answers with HTTP status {status}"))
+    io::Error::other(Refusal { status, is_passed_on: false })
+}
+
+/// The same for a response that a proxy may have had from the edge. A proxy's own 407 has a
+/// challenge, which it removes from what it passes on (RFC 9110, section 11.7.1).
+pub(super) fn refused_by_either<Body>(response: &Response<Body>) -> io::Error {
+    let is_passed_on = !response.headers().contains_key(PROXY_AUTHENTICATE);
+    io::Error::other(Refusal { status: response.status(), is_passed_on })
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("it answers with HTTP status {status}")]
+struct Refusal {
+    status: StatusCode,
+    is_passed_on: bool,
+}
+
+/// Whether the proxy itself has refused the password.
+pub(super) fn is_wrong_password(error: &io::Error) -> bool {
+    let refusal = error.get_ref().and_then(|cause| cause.downcast_ref::<Refusal>());
+    refusal.is_some_and(|it| {
+        it.status == StatusCode::PROXY_AUTHENTICATION_REQUIRED && !it.is_passed_on
+    })
 }
 
 /// Turns an HTTP connection into one of asks and frames.

@@ -150,7 +150,7 @@ impl Plain {
             let response = sender.send_request(get).await.map_err(io::Error::other)?;
             match response.status() {
                 StatusCode::OK => Ok(response.into_body()),
-                status => Err(dial::refused(status)),
+                _ => Err(dial::refused_by_either(&response)),
             }
         };
         match &self.proxy {

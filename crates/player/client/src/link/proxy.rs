@@ -10,7 +10,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{Mutex, OnceCell};
 use tokio::time::timeout;
 
-use super::dial::Dialler;
+use super::dial::{Dialler, is_wrong_password};
 use crate::Error;
 use crate::limits::PASSWORD_TRIAL_MAX;
 
@@ -106,9 +106,7 @@ impl Proxy {
         let outcome = send(request).await;
         match &outcome {
             Ok(_) => _ = is_right.set(true),
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-                _ = is_right.set(false)
-            }
+            Err(error) if is_wrong_password(error) => _ = is_right.set(false),
             Err(_) => {}
         }
         outcome.map_err(|error| self.blame(error))

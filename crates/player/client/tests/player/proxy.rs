@@ -96,3 +96,35 @@ async fn a_proxy_that_refuses_is_named_or_passed_by() {
     assert_eq!(WRONG_PASSWORDS.load(Relaxed), 2, "one for each client");
     assert!(matches!(Client::new(through("ftp://a".into(), &edge)), Err(Error::BadProxy)));
 }
+
+/// Passes no tunnel, and answers ordinary requests with `response`. Gives the heads of those.
+async fn ordinary_requests_answered(response: &'static str) -> Vec<String> {
+    let (overlay, listener) = (Overlay::default(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (edge, (name, _)) = (TestEdge::start(&overlay, "a"), overlay.publish("/studio/f", 100));
+    let mut config = through(format!("http://a:b@{}", listener.local_addr().unwrap()), &edge);
+    config.via = Some(Via::Http);
+    let client = Client::new(config).unwrap();
+    let player = tokio::spawn(async move { while fetch(&client, &name).await.is_err() {} });
+    let mut heads = Vec::new();
+    while heads.len() < 2 {
+        let (mut stream, mut head) =
+            (BufReader::new(listener.accept().await.unwrap().0), String::new());
+        while stream.read_line(&mut head).await.unwrap_or(0) > 2 {}
+        let is_ordinary = head.starts_with("GET ");
+        let status = if is_ordinary { response } else { "403 Forbidden" };
+        let _ = stream.write_all(format!("HTTP/1.1 {status}\r\n\r\n").as_bytes()).await;
+        heads.extend(is_ordinary.then_some(head));
+    }
+    player.abort();
+    heads
+}
+
+#[tokio::test]
+async fn only_the_proxy_itself_can_refuse_the_password() {
+    let (from_edge, from_proxy) = ("407 No", "407 No\r\nProxy-Authenticate: Basic realm=\"a\"");
+    for (response, expected) in [(from_edge, [true, true]), (from_proxy, [true, false])] {
+        let heads = ordinary_requests_answered(response).await;
+        let has_password = heads.iter().map(|head| head.contains("Basic YTpi"));
+        assert!(has_password.eq(expected), "{heads:?}");
+    }
+}
