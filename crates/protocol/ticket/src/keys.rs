@@ -5,7 +5,7 @@ use std::{fs, io};
 
 use base64::Engine;
 use jsonwebtoken::jwk::{JwkSet, PublicKeyUse};
-use jsonwebtoken::{AlgorithmFamily, DecodingKey, Header};
+use jsonwebtoken::{AlgorithmFamily, DecodingKey};
 use ridgeline_proof::PublicKey;
 use serde_json::{Value, json};
 
@@ -52,15 +52,16 @@ impl Keys {
         Ok(keys)
     }
 
-    /// The keys that may have signed a ticket with this header. A false ticket costs one check for
+    /// The keys that may have signed a ticket which names the key `id`. A false ticket costs one check for
     /// each, so a ticket that names no key is tried against only one of those that have names.
-    pub(crate) fn for_header<'a>(
-        &'a self,
-        header: &'a Header,
-    ) -> impl Iterator<Item = &'a DecodingKey> {
-        let fitting = || self.0.iter().filter(|it| it.key.family() == header.alg.family());
+    pub(crate) fn candidates(
+        &self,
+        family: AlgorithmFamily,
+        id: Option<&str>,
+    ) -> impl Iterator<Item = &DecodingKey> {
+        let fitting = move || self.0.iter().filter(move |it| it.key.family() == family);
         let named =
-            fitting().find(|it| it.id.is_some() && (header.kid.is_none() || it.id == header.kid));
+            fitting().find(|it| it.id.is_some() && (id.is_none() || it.id.as_deref() == id));
         named.into_iter().chain(fitting().filter(|it| it.id.is_none())).map(|it| &it.key)
     }
 }
@@ -136,6 +137,9 @@ mod tests {
         }
         trim_modulus(&mut padded);
         assert_eq!(padded, clean);
+        let named =
+            json!({"kty": "OKP", "crv": "Ed25519", "alg": "Ed25519", "x": BASE64.encode([9; 32])});
+        assert_eq!(read_text(&named.to_string()).unwrap().len(), 1);
         let private = json!({"kty": "OKP", "crv": "Ed25519", "x": "AA", "d": "AA"});
         assert!(matches!(read_text(&private.to_string()), Err(KeyError::NotPublic(_))));
     }

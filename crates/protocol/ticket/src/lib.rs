@@ -6,14 +6,15 @@
 
 mod keys;
 
+use std::slice;
 use std::time::SystemTime;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
 use ed25519_dalek::{Signer, SigningKey};
-use jsonwebtoken::errors::ErrorKind;
-use jsonwebtoken::{AlgorithmFamily, Validation};
+use jsonwebtoken::{Algorithm, AlgorithmFamily, crypto};
 use ridgeline_proof::SecretKey;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -35,7 +36,7 @@ pub enum TicketError {
     #[error("a ticket is a JSON Web Token with the claims sub, aud and exp")]
     Malformed,
     /// Its header is not one that is known here.
-    #[error("the ticket's header must have an alg such as RS256, ES256, or EdDSA for Ed25519")]
+    #[error("the ticket's header must have an alg such as RS256, ES256 or Ed25519")]
     UnknownAlgorithm,
     /// It would not fit a hello.
     #[error("a ticket has at most {TICKET_BYTES_MAX} bytes")]
@@ -65,7 +66,17 @@ struct Minted<'a> {
 }
 
 #[derive(Deserialize)]
+struct Header {
+    alg: String,
+    kid: Option<String>,
+    /// Extensions that a reader must know (RFC 7515, section 4.1.11). None is known here.
+    crit: Option<Value>,
+}
+
+#[derive(Deserialize)]
 struct Claims {
+    /// One audience, or a list.
+    aud: Value,
     /// RFC 7519 wants text, but many login services number their players.
     sub: Value,
     exp: f64,
@@ -97,7 +108,7 @@ pub fn check(ticket: &[u8], keys: &Keys, now: u64) -> Result<String, TicketError
     if ticket.len() > TICKET_BYTES_MAX {
         return Err(TicketError::TooLong);
     }
-    let Claims { sub, exp, nbf } = verify(ticket.trim_ascii(), keys)?;
+    let Claims { sub, exp, nbf, .. } = verify(ticket.trim_ascii(), keys)?;
     if exp <= now as f64 {
         Err(TicketError::Expired)
     } else if nbf.is_some_and(|start| start > now as f64 + CLOCK_SKEW_SECONDS) {
@@ -111,28 +122,36 @@ pub fn check(ticket: &[u8], keys: &Keys, now: u64) -> Result<String, TicketError
     }
 }
 
-/// Checks all but the times, for which the library would read the system's clock.
+/// Checks the signature and the audience. The library's own decoder knows no `Ed25519` (RFC 9864).
 fn verify(ticket: &[u8], keys: &Keys) -> Result<Claims, TicketError> {
-    let header = jsonwebtoken::decode_header(ticket).map_err(|error| match error.kind() {
-        ErrorKind::Json(cause) if cause.is_data() => TicketError::UnknownAlgorithm,
-        _ => TicketError::Malformed,
-    })?;
-    if header.alg.family() == AlgorithmFamily::Hmac {
+    let parts = str::from_utf8(ticket).ok().and_then(|ticket| ticket.rsplit_once('.'));
+    let (signed, signature) = parts.ok_or(TicketError::Malformed)?;
+    let (header, claims) = signed.split_once('.').ok_or(TicketError::Malformed)?;
+    let Header { alg, kid, crit } = decode(header)?;
+    let algorithm = match &*alg {
+        _ if crit.is_some() => return Err(TicketError::Malformed),
+        "Ed25519" => Algorithm::EdDSA,
+        other => other.parse().or(Err(TicketError::UnknownAlgorithm))?,
+    };
+    if algorithm.family() == AlgorithmFamily::Hmac {
         return Err(TicketError::SharedSecret);
     }
-    let mut rules = Validation::new(header.alg);
-    rules.validate_exp = false;
-    rules.set_audience(&[AUDIENCE]);
-    rules.set_required_spec_claims(&["aud"]);
-    for key in keys.for_header(&header) {
-        match jsonwebtoken::decode(ticket, key, &rules).map_err(|error| error.into_kind()) {
-            Ok(token) => return Ok(token.claims),
-            Err(ErrorKind::InvalidSignature) => {}
-            Err(ErrorKind::InvalidAudience) => return Err(TicketError::WrongAudience),
-            Err(_) => return Err(TicketError::Malformed),
-        }
+    let has_signed = |key| crypto::verify(signature, signed.as_bytes(), key, algorithm) == Ok(true);
+    if !keys.candidates(algorithm.family(), kid.as_deref()).any(has_signed) {
+        return Err(TicketError::BadSignature);
     }
-    Err(TicketError::BadSignature)
+    let claims: Claims = decode(claims)?;
+    let audiences = claims.aud.as_array().map_or(slice::from_ref(&claims.aud), Vec::as_slice);
+    if audiences.iter().any(|it| it == AUDIENCE) {
+        Ok(claims)
+    } else {
+        Err(TicketError::WrongAudience)
+    }
+}
+
+fn decode<T: DeserializeOwned>(part: &str) -> Result<T, TicketError> {
+    let json = BASE64.decode(part).or(Err(TicketError::Malformed))?;
+    serde_json::from_slice(&json).or(Err(TicketError::Malformed))
 }
 
 #[cfg(test)]
@@ -159,7 +178,9 @@ mod tests {
         let keys = Keys::ed25519(&[login.public()]);
         let checked = |header| check(sign(&login, header, claims).as_bytes(), &keys, 0);
         assert_eq!(checked(r#"{"alg":"EdDSA"}"#).unwrap(), "17");
-        assert_eq!(checked(r#"{"alg":"Ed25519"}"#), Err(TicketError::UnknownAlgorithm));
+        assert_eq!(checked(r#"{"alg":"Ed25519"}"#).unwrap(), "17");
+        assert_eq!(checked(r#"{"alg":"none"}"#), Err(TicketError::UnknownAlgorithm));
+        assert_eq!(checked(r#"{"alg":"EdDSA","crit":["b64"]}"#), Err(TicketError::Malformed));
     }
 
     #[test]
