@@ -226,3 +226,38 @@ fn a_rate_limit_reaches_an_update_that_is_running() {
     assert!(began.elapsed().as_secs() >= 2);
     overlay.assert_installed("1");
 }
+
+#[test]
+fn progress_goes_on_from_where_a_pause_left_it() {
+    let overlay = small();
+    overlay.release("1", &[("pack", Thing::File(noise(1, 24 * MIB)))]);
+    for is_preload in [false, true] {
+        let game = overlay.path(&format!("game-{is_preload}"));
+        // Gives the first report, once `pause_at` bytes are done.
+        let download = |pause_at: u64| {
+            let (reports, mut heard) = tokio::sync::mpsc::unbounded_channel();
+            let client = Client::new(Config::of(overlay.config()).unwrap()).unwrap();
+            let (install, limit) = (Install::new(client, &game), RateLimit::default());
+            limit.set(8 * MIB as u64);
+            let install = install.with_changing_rate_limit(limit).with_progress(move |now| {
+                if now.step == Step::Downloading && now.done >= pause_at {
+                    let _ = reports.send(now);
+                }
+            });
+            let channel = CHANNEL.parse().unwrap();
+            tokio::runtime::Runtime::new().unwrap().block_on(async {
+                tokio::select! {
+                    report = heard.recv() => report.unwrap(),
+                    _ = install.preload(&channel), if is_preload => panic!("it ended"),
+                    _ = install.update(&channel), if !is_preload => panic!("it ended"),
+                }
+            })
+        };
+        let (paused, resumed) = (download(12 * MIB as u64), download(0));
+        assert!(resumed.done > 0 && resumed.done < resumed.total, "{resumed:?}");
+        assert!(
+            resumed.total.abs_diff(paused.total) < paused.total / 100,
+            "{paused:?} {resumed:?}"
+        );
+    }
+}

@@ -47,4 +47,4 @@ pub use file::File;
 pub use reader::{Chunk, Reader};
 pub use ridgeline_config::{Edge, Host};
 pub use ridgeline_proof::{Binding, Kind, Label, Member, Name, PublicKey};
-pub use status::{Status, is_disk_full};
+pub use status::Status;

@@ -22,19 +22,21 @@ pub enum Status {
     Unavailable = 5,
     /// The caller stopped it. Only the C library gives this.
     Cancelled = 6,
+    /// Freeing space on the disk may mend it. The command exits 1.
+    DiskFull = 7,
 }
 
-/// Whether the system's error says that a disk or the user's share of it is full.
-pub fn is_disk_full(cause: &io::Error) -> bool {
-    matches!(cause.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+impl Status {
+    /// The status for a failure to read or write the disk.
+    pub fn of_disk(cause: &io::Error) -> Self {
+        match cause.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::DiskFull,
+            _ => Self::Error,
+        }
+    }
 }
 
 impl Error {
-    /// Whether freeing space on the disk may mend it.
-    pub fn is_disk_full(&self) -> bool {
-        matches!(self, Self::Disk { cause, .. } if is_disk_full(cause))
-    }
-
     /// The kind of failure, as an exit code or a C status gives it.
     pub fn status(&self) -> Status {
         match self {
@@ -42,6 +44,7 @@ impl Error {
             Self::Revoked(_) => Status::Revoked,
             Self::Unavailable { .. } => Status::Unavailable,
             Self::Range { .. } => Status::BadArgument,
+            Self::Disk { cause, .. } => Status::of_disk(cause),
             _ => Status::Error,
         }
     }

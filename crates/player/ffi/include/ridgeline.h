@@ -24,12 +24,13 @@ extern "C" {
 typedef int32_t ridgeline_status;
 enum {
     RIDGELINE_OK = 0,
-    RIDGELINE_ERROR = 1, /* such as a full disk or a mistake in the config file */
+    RIDGELINE_ERROR = 1, /* such as a mistake in the config file */
     RIDGELINE_BAD_ARGUMENT = 2,
     RIDGELINE_NOT_FOUND = 3,
     RIDGELINE_REVOKED = 4,
     RIDGELINE_UNAVAILABLE = 5, /* no progress within the time-out; trying again may work */
-    RIDGELINE_CANCELLED = 6
+    RIDGELINE_CANCELLED = 6,
+    RIDGELINE_DISK_FULL = 7 /* free some space, and make the same call */
 };
 
 /* What a call is doing. Only updates and repairs have more steps than downloading. */
@@ -46,8 +47,7 @@ enum {
  * Return 0 to go on, or anything else to cancel. It must not throw or call this library.
  * Every call takes NULL in its place.
  *
- * To pause, cancel and later make the same call. A file's progress then goes on from what was kept.
- * A release's starts at 0, and its total is only what remains. */
+ * To pause, cancel and later make the same call. Downloading goes on from about where it was. */
 typedef int32_t (*ridgeline_progress)(void *user, ridgeline_step step, uint64_t done,
                                       uint64_t total);
 
@@ -63,9 +63,6 @@ uint32_t ridgeline_abi_version(void);
 
 /* Why this thread's last call failed. The text lasts until this thread's next call. */
 const char *ridgeline_last_error(void);
-
-/* Not 0 if this thread's last call gave RIDGELINE_ERROR for lack of disk space. */
-int32_t ridgeline_disk_was_full(void);
 
 /* Makes a client from a ridgeline.toml. It connects when it is first used. ticket may be NULL.
  * timeout_ms bounds the time without progress; 0 means 20 seconds. */

@@ -45,12 +45,6 @@ pub extern "C" fn ridgeline_last_error() -> *const c_char {
     status::last_error()
 }
 
-/// Whether this thread's last call failed for lack of disk space.
-#[unsafe(no_mangle)]
-pub extern "C" fn ridgeline_disk_was_full() -> i32 {
-    status::disk_was_full().into()
-}
-
 /// Makes a client.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn ridgeline_open(

@@ -1,6 +1,6 @@
 //! How a call's end reaches C: a status, and a text kept for the calling thread.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::ffi::{CString, c_char};
 use std::fmt::Display;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -10,35 +10,29 @@ pub use ridgeline_client::Status;
 pub(crate) struct Failure {
     status: Status,
     text: String,
-    is_disk_full: bool,
 }
 
 impl Failure {
     pub fn new(status: Status, why: impl Display) -> Self {
-        Self { status, text: why.to_string(), is_disk_full: false }
+        Self { status, text: why.to_string() }
     }
 }
 
 impl From<ridgeline_client::Error> for Failure {
     fn from(error: ridgeline_client::Error) -> Self {
-        Self { is_disk_full: error.is_disk_full(), ..Self::new(error.status(), &error) }
+        Self::new(error.status(), error)
     }
 }
 
 impl From<ridgeline_install::Error> for Failure {
     fn from(error: ridgeline_install::Error) -> Self {
-        Self { is_disk_full: error.is_disk_full(), ..Self::new(error.status(), &error) }
+        Self::new(error.status(), error)
     }
 }
 
 thread_local! {
     /// It is gone by the time that `atexit` handlers and C++'s static destructors run.
     static LAST_ERROR: RefCell<CString> = RefCell::default();
-    static DISK_WAS_FULL: Cell<bool> = const { Cell::new(false) };
-}
-
-pub(crate) fn disk_was_full() -> bool {
-    DISK_WAS_FULL.get()
 }
 
 pub(crate) fn last_error() -> *const c_char {
@@ -47,14 +41,13 @@ pub(crate) fn last_error() -> *const c_char {
 
 /// Runs a call's body, and keeps its error or its panic on this side of the boundary.
 pub(crate) fn guard(body: impl FnOnce() -> Result<(), Failure>) -> Status {
-    let Failure { status, text, is_disk_full } = match catch_unwind(AssertUnwindSafe(body)) {
+    let Failure { status, text } = match catch_unwind(AssertUnwindSafe(body)) {
         Ok(Ok(())) => Failure::new(Status::Ok, ""),
         Ok(Err(failure)) => failure,
         Err(_) => Failure::new(Status::Error, "the Ridgeline library hit a bug"),
     };
     let text = CString::new(text.replace('\0', " ")).unwrap_or_default();
     let _ = LAST_ERROR.try_with(|last| last.replace(text));
-    DISK_WAS_FULL.set(is_disk_full);
     status
 }
 
@@ -66,10 +59,12 @@ mod tests {
 
     #[test]
     fn a_full_disk_is_told_from_other_errors() {
-        for (kind, is_full) in [(ErrorKind::StorageFull, true), (ErrorKind::NotFound, false)] {
+        for (kind, expected) in
+            [(ErrorKind::StorageFull, Status::DiskFull), (ErrorKind::NotFound, Status::Error)]
+        {
             let error = ridgeline_client::Error::Disk { path: "patch".into(), cause: kind.into() };
             let status = guard(|| Err(ridgeline_install::Error::Download(error).into()));
-            assert_eq!((status, disk_was_full()), (Status::Error, is_full));
+            assert_eq!(status, expected);
         }
     }
 }

@@ -96,23 +96,15 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether freeing space on the disk may mend it.
-    pub fn is_disk_full(&self) -> bool {
-        match self {
-            Self::NoSpace { .. } => true,
-            Self::Disk { cause, .. } => ridgeline_client::is_disk_full(cause),
-            Self::Download(error) => error.is_disk_full(),
-            Self::Unfinished(error) => error.is_disk_full(),
-            _ => false,
-        }
-    }
-
     /// The kind of failure, as an exit code or a C status gives it.
     pub fn status(&self) -> Status {
         match self {
             Self::Download(error) => error.status(),
             Self::NotARelease(_) | Self::NotInstalled(_) => Status::BadArgument,
             Self::Retired { .. } => Status::NotFound,
+            Self::NoSpace { .. } => Status::DiskFull,
+            Self::Disk { cause, .. } => Status::of_disk(cause),
+            Self::Unfinished(error) if error.status() == Status::DiskFull => Status::DiskFull,
             _ => Status::Error,
         }
     }

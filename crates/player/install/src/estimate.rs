@@ -50,5 +50,5 @@ fn gaps_between(old: &Manifest, new: &Manifest) -> Gaps {
     });
     let wanted = Wanted::new(Places::new(lacking));
     let first = new.slots().find(|slot| !local.has(&slot.chunk)).map(|slot| slot.entry);
-    Gaps { wanted, local, first, room: 0 }
+    Gaps { wanted, local, first, room: 0, fetched_per_missing: 0.0 }
 }

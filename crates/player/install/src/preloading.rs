@@ -114,14 +114,13 @@ impl Preloading<'_> {
 
     async fn keep(&self, mut parts: Parts) -> Result<(), Error> {
         let Self { fetcher, preload, site, watcher, .. } = *self;
+        let in_all = length(parts.iter().flat_map(|(_, ranges)| ranges));
         parts.retain(|(origin, _)| !matches!(origin, Origin::Preloaded(_)));
         // The lengths may be a stranger's, so the disk's room bounds them before they are cut up.
         let unheld = parts.iter().flat_map(|(origin, ranges)| {
             ranges.iter().filter(move |range| !fetcher.holds(origin, (*range).clone()))
         });
-        let bytes =
-            unheld.fold(0, |sum: u64, it| sum.saturating_add(it.end.saturating_sub(it.start)));
-        site.make_room([(preload.own.path.as_path(), bytes)].into_iter())?;
+        site.make_room([(preload.own.path.as_path(), length(unheld))].into_iter())?;
         let source = |(origin, ranges): (Origin, Vec<_>)| {
             let unheld =
                 records(ranges).into_iter().filter(|range| !fetcher.holds(&origin, range.clone()));
@@ -129,7 +128,8 @@ impl Preloading<'_> {
             Source { origin, jobs }
         };
         let sources: Vec<_> = parts.into_iter().map(source).collect();
-        let meter = watcher.begin(Step::Downloading, sources.iter().map(Source::bytes).sum());
+        let left = sources.iter().map(Source::bytes).sum();
+        let meter = watcher.resume(Step::Downloading, in_all.saturating_sub(left), left);
         download::run(fetcher, sources, &meter, |(), _| Ok(())).await?;
         blocking(preload, Preload::finish).await
     }
@@ -164,6 +164,10 @@ pub(crate) async fn overtaken(fetcher: &Fetcher, preload: &Preload, release: &Na
         overtaken.push(has_moved_on || ancestors.iter().any(|earlier| log.is_for(earlier)));
     }
     overtaken
+}
+
+fn length<'a>(ranges: impl Iterator<Item = &'a Range<u64>>) -> u64 {
+    ranges.fold(0, |sum, range| sum.saturating_add(range.end.saturating_sub(range.start)))
 }
 
 /// Joins and cuts `ranges` into pieces of one record each.

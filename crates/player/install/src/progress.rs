@@ -24,7 +24,7 @@ pub enum Step {
 pub struct Progress {
     /// The step.
     pub step: Step,
-    /// Bytes done.
+    /// Bytes done. After a pause, `Downloading` goes on from about where it was.
     pub done: u64,
     /// Bytes in the step.
     pub total: u64,
@@ -44,8 +44,14 @@ impl Default for Watcher {
 
 impl Watcher {
     pub fn begin(&self, step: Step, total: u64) -> Meter {
-        (self.listener)(Progress { step, done: 0, total });
-        Meter { watcher: self.clone(), step, total, done: AtomicU64::new(0) }
+        self.resume(step, 0, total)
+    }
+
+    /// Begins a step of which an earlier call has `done` a part.
+    pub fn resume(&self, step: Step, done: u64, left: u64) -> Meter {
+        let total = done.saturating_add(left);
+        (self.listener)(Progress { step, done, total });
+        Meter { watcher: self.clone(), step, total, done: AtomicU64::new(done) }
     }
 }
 

@@ -23,6 +23,9 @@ struct Job<'a> {
     resumed: bool,
 }
 
+/// Chunks, with their offsets in a file.
+type Missing<'a> = Vec<(u64, &'a Chunk)>;
+
 /// What the staged files lack, and what the folder has that a delta could make it from.
 pub(crate) struct Gaps {
     pub wanted: Wanted,
@@ -31,6 +34,8 @@ pub(crate) struct Gaps {
     pub first: Option<usize>,
     /// The disk space that the staged files have yet to take, before any is copied.
     pub room: u64,
+    /// What earlier attempts have fetched, as a multiple of what is missing.
+    pub fetched_per_missing: f64,
 }
 
 /// Finds what the changed files lack. If it may `write`, it fills them as far as the disk allows.
@@ -38,7 +43,7 @@ pub(crate) fn copy(work: &Work, survey: &Survey, write: bool) -> Result<Gaps, Er
     let jobs = plan(work, survey, write)?;
     if jobs.is_empty() {
         let (wanted, local) = (Wanted::new(Places::default()), Places::default());
-        return Ok(Gaps { wanted, local, first: None, room: 0 });
+        return Ok(Gaps { wanted, local, first: None, room: 0, fetched_per_missing: 0.0 });
     }
     let room = jobs.iter().map(Job::space_needed).sum();
     if write {
@@ -49,11 +54,13 @@ pub(crate) fn copy(work: &Work, survey: &Survey, write: bool) -> Result<Gaps, Er
     }));
     let meter =
         work.watcher.begin(Step::Copying, jobs.iter().map(|job| job.content.length()).sum());
-    let missing = jobs.par_iter().map(|job| job.fill(&local, write, &meter));
-    let missing = missing.collect::<Result<Vec<_>, _>>()?;
+    let filled = jobs.par_iter().map(|job| job.fill(&local, write, &meter));
+    let (missing, fetched): (Vec<_>, Vec<u64>) = filled.collect::<Result<_, _>>()?;
+    let missing_bytes: u64 = missing.iter().flatten().map(|(_, it)| u64::from(it.length)).sum();
+    let fetched_per_missing = fetched.iter().sum::<u64>() as f64 / missing_bytes.max(1) as f64;
     let first = jobs.iter().zip(&missing).find(|(_, it)| !it.is_empty()).map(|(job, _)| job.entry);
     let wanted = Wanted::new(Places::new(jobs.iter().map(|job| job.staged.clone()).zip(missing)));
-    Ok(Gaps { wanted, local, first, room })
+    Ok(Gaps { wanted, local, first, room, fetched_per_missing })
 }
 
 /// Says that [`check`] found each staged file to have its digest. A commit needs one.
@@ -101,13 +108,13 @@ impl<'a> Job<'a> {
         self.content.length().next_multiple_of(BLOCK_BYTES).saturating_sub(taken)
     }
 
-    /// Returns the chunks that are not on the disk, with their offsets.
+    /// Returns the chunks that are not on the disk, and the bytes that earlier attempts have fetched.
     fn fill(
         &self,
         local: &Places,
         write: bool,
         meter: &Meter,
-    ) -> Result<Vec<(u64, &'a Chunk)>, Error> {
+    ) -> Result<(Missing<'a>, u64), Error> {
         let staged = &self.staged;
         if write && (self.resumed || self.content.chunks.is_empty()) {
             open_to_write(staged)
@@ -115,10 +122,12 @@ impl<'a> Job<'a> {
                 .map_err(at(staged))?;
         }
         let (mut kept, mut source) = (ChunkReader::default(), ChunkReader::default());
-        let (mut sink, mut missing) = (Sink::default(), Vec::new());
+        let (mut sink, mut missing, mut fetched) = (Sink::default(), Vec::new(), 0);
         for (offset, chunk) in placed(&self.content.chunks) {
             let is_staged = self.resumed && kept.read(staged, offset, chunk).is_some();
-            if is_staged || (!write && local.has(chunk)) {
+            if is_staged && !local.has(chunk) {
+                fetched += u64::from(chunk.length);
+            } else if is_staged || (!write && local.has(chunk)) {
                 // There is nothing to fetch.
             } else if let Some(bytes) = source.find(local, chunk) {
                 sink.write(staged, offset, bytes)?;
@@ -127,6 +136,6 @@ impl<'a> Job<'a> {
             }
             meter.add(chunk.length.into()).map_err(at(staged))?;
         }
-        sink.flush().map(|()| missing)
+        sink.flush().map(|()| (missing, fetched))
     }
 }

@@ -11,7 +11,7 @@ use crate::error::{Error, at};
 use crate::fetch::optional;
 use crate::piece::Piece;
 use crate::plan::{Application, Plan};
-use crate::progress::Step;
+use crate::progress::{Meter, Step};
 use crate::release::Release;
 use crate::stage::{self, Gaps, Sound};
 use crate::threads::blocking;
@@ -30,7 +30,9 @@ pub(crate) async fn complete(
     entries: Vec<usize>,
 ) -> Result<Sound, Error> {
     let wanted = Arc::new(gaps.wanted);
-    follow(release, work, plan, gaps.local, &wanted).await?;
+    let fetched = (plan.bytes() as f64 * gaps.fetched_per_missing) as u64;
+    let meter = work.watcher.resume(Step::Downloading, fetched, plan.bytes());
+    follow(release, work, plan, gaps.local, &wanted, &meter).await?;
     let release = &release.direct();
     if !wanted.is_complete() {
         let sources = release.sources(release.route(&wanted, Packing::Chunks, Vec::new()))?;
@@ -55,8 +57,8 @@ async fn follow(
     plan: Plan,
     mut local: Places,
     wanted: &Arc<Wanted>,
+    meter: &Meter,
 ) -> Result<(), Error> {
-    let meter = work.watcher.begin(Step::Downloading, plan.bytes());
     if !plan.kept.is_empty() {
         let unkept = plan.kept.iter().filter(|(path, _)| !path.exists());
         work.site.make_room(unkept.map(|(path, chunks)| (path.as_path(), total_length(chunks))))?;
@@ -79,12 +81,12 @@ async fn follow(
             wanted.write(piece.target(), &target)?;
             keep.map_or(Ok(()), |path| fs::write(&path, target).map_err(at(&path)))
         };
-        optional(download::run(&release.fetcher, sources, &meter, apply).await)?;
+        optional(download::run(&release.fetcher, sources, meter, apply).await)?;
     }
     let scratch =
         blocking(work, |work| if_present(fs::remove_dir_all(work.site.chain_folder()))).await;
     scratch.map_err(at(&work.site.chain_folder()))?;
-    release.download(plan.runs, &meter, writer(wanted, work)).await
+    release.download(plan.runs, meter, writer(wanted, work)).await
 }
 
 /// A patch may need what came before it, so each delta has a stage to itself. Runs need nothing.
