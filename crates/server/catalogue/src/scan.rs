@@ -19,7 +19,7 @@ enum Worth {
     Needed,
     /// Nothing, and keeping it would do no harm.
     Idle,
-    /// It is a binding that is overtaken. It must go, since what overtook it may.
+    /// It is overtaken. It must go, since what overtook it may, and it would then pass for the latest.
     Stale,
 }
 
@@ -70,7 +70,7 @@ impl Scan {
             let is_latest = entry.name().map_or(Ok(false), |it| was_latest(it, self.next))?;
             let worth = match entry {
                 Entry::Bind(_) | Entry::Hold { .. } if is_latest => Worth::Needed,
-                Entry::Bind(_) => Worth::Stale,
+                _ if entry.name().is_some() && !is_latest => Worth::Stale,
                 _ => Worth::Idle,
             };
             self.note(worth, self.next + 1);

@@ -86,7 +86,8 @@ fn assert_alike(copy: &Catalogue, whole: &Catalogue) {
                 assert_eq!(ours, Some((position, entry)));
                 copy.prove(position, head.size, true).unwrap().check_any(&id, &head).unwrap();
             }
-            _ => assert!(!matches!(ours, Some((_, Entry::Bind(_)))), "{ours:?}"),
+            // An older withdrawal would let a liar's later binding beat it.
+            latest => assert!(ours.is_none() || ours == latest, "{ours:?} for {latest:?}"),
         }
     }
     assert!(!copy.is_damaged());
