@@ -8,6 +8,13 @@ use crate::common::{Overlay, eventually};
 const FILES: usize = 400;
 
 impl Overlay {
+    fn large_build(&self, name: &str) {
+        self.build(name);
+        for at in 0..FILES {
+            fs::write(self.path(&format!("{name}/data/{at}")), at.to_string()).unwrap();
+        }
+    }
+
     fn follower(&self, node: &str, metric: &str) -> f64 {
         self.metrics(node).unwrap().sum(&format!("follower_{metric}"))
     }
@@ -16,9 +23,7 @@ impl Overlay {
 #[test]
 fn relays_keep_only_what_is_live_or_held_and_everything_still_works() {
     let mut overlay = start();
-    overlay.build("one");
-    (0..FILES)
-        .for_each(|at| fs::write(overlay.path(&format!("one/data/{at}")), at.to_string()).unwrap());
+    overlay.large_build("one");
     for number in 0..10 {
         overlay.line(&format!("publish one /studio/{number} --channel /studio/stable")).succeeds();
     }
@@ -62,4 +67,31 @@ fn relays_keep_only_what_is_live_or_held_and_everything_still_works() {
     assert!(refused.contains("a name never changes"), "{refused}");
     overlay.line("publish one/game /studio/4/game").succeeds();
     assert_eq!(overlay.get("/studio/4/game", &[]).unwrap(), b"one");
+}
+
+/// Such an edge knows no gaps, so it needs the entries that its core has dropped.
+#[cfg(feature = "planted-bugs")]
+#[test]
+fn an_edge_of_the_last_version_catches_up_after_its_core_has_compacted() {
+    use ridgeline_overlay::local::Tweak;
+    let mut overlay = start();
+    overlay.tweak(&Tweak::env("edge", "RIDGELINE_LAB", "level-0")).unwrap();
+    overlay.revive("edge-0");
+    overlay.large_build("one");
+    overlay.line("publish one /studio/0").succeeds();
+    assert_eq!(overlay.get("/studio/0/game", &[]).unwrap(), b"one");
+
+    overlay.pause("edge-0").unwrap();
+    for line in [
+        "publish one /studio/1",
+        "retire /studio/0 --recursive --now",
+        "retire /studio/1 --recursive --now",
+    ] {
+        overlay.line(line).succeeds();
+    }
+    overlay.line("publish one /studio/2").succeeds();
+    eventually("the core compacts", || overlay.follower("core-0", "compactions") > 0.0);
+    overlay.resume("edge-0").unwrap();
+    eventually("it hears of the retire", || overlay.curl("edge-0", "/studio/0/game", &[]).0 == 404);
+    assert_eq!(overlay.get("/studio/2/game", &[]).unwrap(), b"one");
 }

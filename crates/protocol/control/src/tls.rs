@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ed25519_dalek::pkcs8::{DecodePublicKey, EncodePrivateKey};
 use ed25519_dalek::{SigningKey, VerifyingKey};
-use ridgeline_proof::{PublicKey, SecretKey};
+use ridgeline_proof::{PublicKey, SecretKey, lab};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature_with_raw_key};
@@ -32,7 +32,8 @@ impl Tls {
         let provider = Arc::new(aws_lc_rs::default_provider());
         let verifier = Arc::new(KeyHolder(provider.signature_verification_algorithms));
         let key = raw_key(secret);
-        let protocols: Vec<_> = ALPN.iter().rev().map(|name| name.to_vec()).collect();
+        let known = if lab::switch("level-0") { &ALPN[..1] } else { &ALPN[..] };
+        let protocols: Vec<_> = known.iter().rev().map(|name| name.to_vec()).collect();
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])

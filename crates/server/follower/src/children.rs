@@ -1,9 +1,10 @@
 //! A core's side of its children's links: their nonces join its rounds, and it lends its catalogue.
 //! Children are edges of any region, and cores and origins that cannot reach the registry.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 
-use ridgeline_control::{Link, LinkError, Purpose};
+use ridgeline_control::{Link, LinkError, Purpose, within};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Budget, Member, Role, Time, codec, lab};
 use ridgeline_wire::Priority;
@@ -18,8 +19,9 @@ use crate::Scope;
 use crate::follower::{Joined, Shared, lease_now};
 use crate::limits::{
     CHILD_PAGES_PER_SECOND, CHILD_REPORTS_PER_SECOND, FLIGHT_TIME_MAX, LINK_REQUESTS_MAX,
-    PAGE_HOLD_MAX, child_rounds_per_second,
+    PAGE_HOLD_MAX, PAGE_TIME_MAX, child_rounds_per_second,
 };
+use crate::pages::link_to;
 
 pub(crate) async fn serve(shared: &Arc<Shared>, link: Link) {
     let Some(child) = link.peer().member().cloned() else { return };
@@ -119,7 +121,7 @@ async fn pages(shared: &Arc<Shared>, child: &Member, mut link: Link) -> Result<(
         turn(shared, child, Purpose::Catalogue, CHILD_PAGES_PER_SECOND).await?;
         let reply = match request.or(Err(LinkError::Malformed))? {
             CatalogueRequest::Page(request) => {
-                encode_page(page(shared, request).await, link.level())
+                encode_page(page(shared, request, link.level()).await, link.level())
             }
             CatalogueRequest::Compaction { after } => {
                 let latest = shared.compaction.load_full().filter(|it| it.size() > after);
@@ -130,12 +132,28 @@ async fn pages(shared: &Arc<Shared>, child: &Member, mut link: Link) -> Result<(
     }
 }
 
-async fn page(
-    shared: &Shared,
-    SparseRequest { positions, gaps, size }: SparseRequest,
-) -> SparseReply {
-    let unable = || Elsewhere::default();
-    timeout(PAGE_HOLD_MAX, shared.until_applied(size)).await.map_err(|_| unable())?;
-    let catalogue = shared.catalogue.current();
-    blocking(move || catalogue.sparse_page(positions, &gaps, size)).await.map_err(|_| unable())
+async fn page(shared: &Shared, request: SparseRequest, level: u8) -> SparseReply {
+    let held = timeout(PAGE_HOLD_MAX, shared.until_applied(request.size)).await;
+    held.map_err(|_| Elsewhere::default())?;
+    let (catalogue, SparseRequest { positions, gaps, size }) =
+        (shared.catalogue.current(), request.clone());
+    match blocking(move || catalogue.sparse_page(positions, &gaps, size)).await {
+        // Any later child begins again from the compaction.
+        Err(error) if error.kind() == ErrorKind::NotFound && level == 0 => {
+            borrow_page(shared, request).await.and_then(Result::ok)
+        }
+        page => page.ok(),
+    }
+    .ok_or_else(Elsewhere::default)
+}
+
+/// Fetches entries that this core has dropped, for a child that knows no gaps and checks them itself.
+/// One page is under way at a time, which leaves the registry's allowance for the core's own.
+async fn borrow_page(shared: &Shared, request: SparseRequest) -> Option<SparseReply> {
+    let mut kept = shared.borrowing.try_lock().ok()?;
+    let parent = shared.rounds.lock().route().current()?;
+    let mut link = link_to(shared, &mut kept, parent).await.ok()?;
+    let reply = within(PAGE_TIME_MAX, crate::pages::call(&mut link, request)).await.ok()?;
+    *kept = Some((parent, link));
+    Some(reply)
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use ridgeline_catalogue::Catalogue;
 use ridgeline_catalogue::limits::COMPACTION_ENTRIES_MIN;
-use ridgeline_control::{Link, LinkError, Purpose, dial, patience, within};
+use ridgeline_control::{LinkError, patience, within};
 use ridgeline_durable::blocking;
 use ridgeline_proof::catalogue::compaction::{Compaction, SparsePage};
 use ridgeline_proof::{Role, Time};
@@ -21,6 +21,7 @@ use crate::limits::{
     COMPACTION_DELAY, COMPACTION_GAIN, COMPACTION_POLL, COMPACTION_POLL_OTHERS,
     COMPACTION_SYNC_PAGES, PAGE_TIME_MAX,
 };
+use crate::pages::{KeptLink, link_to};
 use crate::saved::Saved;
 
 /// Gives a stored catalogue's compaction, or an empty catalogue if that is not of the saved era.
@@ -55,11 +56,7 @@ pub(crate) async fn listen(shared: &Arc<Shared>) {
 }
 
 /// Asks for a later compaction: from the parent of the rounds, or the one so many `places` after it.
-pub(crate) async fn ask(
-    shared: &Arc<Shared>,
-    link: &mut Option<(SocketAddr, Link)>,
-    places: usize,
-) {
+pub(crate) async fn ask(shared: &Arc<Shared>, link: &mut KeptLink, places: usize) {
     let (view, route) = (shared.views.borrow().clone(), shared.rounds.lock().route().clone());
     let parent = route.in_order().nth(places % route.parents().len().max(1));
     let Some((view, parent)) = view.zip(parent) else { return };
@@ -86,14 +83,11 @@ pub(crate) async fn ask(
 
 async fn call(
     shared: &Shared,
-    kept: &mut Option<(SocketAddr, Link)>,
+    kept: &mut KeptLink,
     parent: SocketAddr,
     after: u64,
 ) -> Result<CompactionReply, LinkError> {
-    let mut link = match kept.take() {
-        Some((address, link)) if address == parent => link,
-        _ => dial(&shared.identity, parent, Purpose::Catalogue).await?,
-    };
+    let mut link = link_to(shared, kept, parent).await?;
     let mut reply = None;
     if link.level() >= 1 {
         let limit = patience(PAGE_TIME_MAX, link.round_trip());

@@ -81,6 +81,8 @@ pub(crate) struct Shared {
     pub member_addresses: ArcSwap<HashSet<IpAddr>>,
     /// One entry for each child that has shown a credential.
     pub child_budgets: Mutex<HashMap<(Label, Purpose), Budget>>,
+    /// For a core: its link for pages that only a child needs.
+    pub borrowing: tokio::sync::Mutex<pages::KeptLink>,
     pub metrics: Metrics,
     pub stopping: CancellationToken,
     /// Ends the tasks that write to the data folder.
@@ -197,6 +199,7 @@ impl Follower {
             distances: Mutex::default(),
             member_addresses: ArcSwap::default(),
             child_budgets: Mutex::default(),
+            borrowing: Default::default(),
             metrics: metrics::register(metrics, shared.clone()),
             stopping: CancellationToken::new(),
             leaving: CancellationToken::new(),

@@ -104,7 +104,7 @@ struct Pages {
     sources: Option<Sources>,
     /// The same, for the parents that come after those.
     home: Option<Home>,
-    link: Option<(SocketAddr, Link)>,
+    link: KeptLink,
     progress: Progress,
     /// Since when no request has given a full page.
     failing_since: Option<Time>,
@@ -217,7 +217,8 @@ impl Pages {
         head: Head,
     ) -> io::Result<()> {
         // A frozen parent shows in the handshake, and is not given a page's time.
-        let reply = match within(PAGE_TIME_MIN, self.take_link(parent)).await {
+        let reply = match within(PAGE_TIME_MIN, link_to(&self.shared, &mut self.link, parent)).await
+        {
             Ok(link) => {
                 self.link = Some((parent, link));
                 self.ask(parent, head.size, HOME_PATIENCE).await
@@ -306,20 +307,13 @@ impl Pages {
         self.blocking(move |shared, observer| append(shared, observer, &page, &head)).await
     }
 
-    async fn take_link(&mut self, to: SocketAddr) -> Result<Link, LinkError> {
-        match self.link.take() {
-            Some((parent, link)) if parent == to => Ok(link),
-            _ => dial(&self.shared.identity, to, Purpose::Catalogue).await,
-        }
-    }
-
     async fn ask(
         &mut self,
         to: SocketAddr,
         size: u64,
         limit: Duration,
     ) -> Result<SparseReply, LinkError> {
-        let mut link = self.take_link(to).await?;
+        let mut link = link_to(&self.shared, &mut self.link, to).await?;
         let (positions, gaps) = self.shared.catalogue.current().next_page(size);
         let limit = patience(limit, link.round_trip());
         let reply = within(limit, call(&mut link, SparseRequest { positions, gaps, size })).await;
@@ -342,8 +336,26 @@ impl Pages {
     }
 }
 
+/// A catalogue link that is kept for the next request, and where it leads.
+pub(crate) type KeptLink = Option<(SocketAddr, Link)>;
+
+/// Takes the kept link if it leads to `parent`, or else opens one.
+pub(crate) async fn link_to(
+    shared: &Shared,
+    kept: &mut KeptLink,
+    parent: SocketAddr,
+) -> Result<Link, LinkError> {
+    match kept.take() {
+        Some((address, link)) if address == parent => Ok(link),
+        _ => dial(&shared.identity, parent, Purpose::Catalogue).await,
+    }
+}
+
 /// A parent of level 0 knows no gaps, so a catalogue that has some gets nothing from it.
-async fn call(link: &mut Link, request: SparseRequest) -> Result<SparseReply, LinkError> {
+pub(crate) async fn call(
+    link: &mut Link,
+    request: SparseRequest,
+) -> Result<SparseReply, LinkError> {
     if link.level() >= 1 {
         return link.call(&CatalogueRequest::Page(request)).await;
     }
