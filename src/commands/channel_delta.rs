@@ -126,7 +126,16 @@ async fn add_delta(
     release: &Name,
 ) -> Result<()> {
     let opened = tokio::try_join!(releases.open(base), releases.open(release));
-    let ((base, release), bar) = (opened.map_err(explain)?, progress_bar("making a delta"));
+    let (base, release) = opened.map_err(explain)?;
+    // Whoever can read a delta learns from it which of the release's bytes the base has.
+    if base.secret().is_some_and(|secret| Some(secret) != release.secret()) {
+        return Err(Exit::Usage.because(anyhow!(
+            "it would show parts of that secret build to the players of {}. If that is intended, \
+             publish the latter again with --delta-from and --previous-secret",
+            release.name()
+        )));
+    }
+    let bar = progress_bar("making a delta");
     let show = move |done, total| {
         bar.set_length(total);
         bar.set_position(done);

@@ -46,3 +46,26 @@ fn a_channel_moves_without_an_estimate_but_not_without_a_delta_that_was_asked_fo
     let moved = overlay.line("channel set /studio/stable /studio/1").succeeds();
     assert!(moved["release"] == "/studio/1" && moved["bytes_to_download"].is_null(), "{moved}");
 }
+
+#[test]
+fn no_delta_shows_a_secret_build_to_those_who_lack_its_secret() {
+    let overlay = small();
+    make(&overlay.path("build"), &[("game", program(1, 1))]);
+    for words in [
+        "secret new old",
+        "secret new new",
+        "publish build /studio/public",
+        "publish build /studio/new --secret new",
+        "publish build /studio/old --secret old --channel /studio/stable",
+    ] {
+        overlay.line(words).succeeds();
+    }
+    let names = || overlay.line("publisher list").succeeds()["publishers"][0]["names"].take();
+    let before = names();
+    for words in ["public --delta", "public --delta-from /studio/old", "new --delta"] {
+        let line = format!("channel set /studio/stable /studio/{words} --secret old --secret new");
+        assert!(overlay.line(&line).fails_with(2).contains("--previous-secret"));
+    }
+    assert_eq!(names(), before);
+    assert_eq!(overlay.line("channel show /studio/stable").succeeds()["release"], "/studio/old");
+}
