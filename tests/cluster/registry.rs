@@ -208,9 +208,9 @@ fn one_replica() -> Overlay {
     Overlay::start_with(|it| (it.registries, it.origins, it.cores, it.edges) = (1, 1, 1, 1))
 }
 
-/// Grows from one replica to three. The first then comes back with its first seeds, and with no
-/// disk or the one that it had while it was alone.
-fn lose_the_first_replicas_disk(has_old_disk: bool) {
+/// Grows from one replica to three. The first is then stopped, and left with its first seeds, and with
+/// no disk or the one that it had while it was alone.
+fn lose_the_first_replicas_disk(has_old_disk: bool) -> Overlay {
     let mut overlay = one_replica();
     let seeds = overlay.path("cluster/nodes/registry-0/seeds.toml");
     let (first_seeds, old_disk) = (fs::read(&seeds).unwrap(), overlay.path("old-disk"));
@@ -221,16 +221,24 @@ fn lose_the_first_replicas_disk(has_old_disk: bool) {
     overlay.revive("registry-0");
     overlay.publish("/studio/kept", b"kept");
     REPLICAS[1..].iter().for_each(|id| overlay.add_node(id, "--role registry --region region-0"));
-    eventually("all vote", || overlay.metrics("registry-1").unwrap().sum("registry_voters") == 3.0);
+    eventually("all vote", || voters(&overlay, "registry-1") == 3.0);
 
     fs::write(&seeds, first_seeds).unwrap();
     overlay.wipe("registry-0");
     if has_old_disk {
         fs::rename(old_disk, disk).unwrap();
     }
-    overlay.restart("registry-0").unwrap();
+    overlay
+}
+
+fn voters(overlay: &Overlay, id: &str) -> f64 {
+    overlay.metrics(id).map_or(0.0, |metrics| metrics.sum("registry_voters"))
+}
+
+fn assert_the_first_replica_rejoins(mut overlay: Overlay) {
     // It is the first that a command asks, and must not answer for a registry of its own.
-    assert_eq!(overlay.line("publisher list").succeeds()["publishers"][0]["names"], 1);
+    let listed = overlay.line("publisher list").succeeds()["publishers"].take();
+    assert!(listed[0]["names"] == 1 && listed[1].is_null(), "{listed}");
     overlay.wait_until_healthy("registry-0").unwrap();
     overlay.line("overlay sync").succeeds();
     assert_eq!(overlay.get("/studio/kept", &[]).unwrap(), b"kept");
@@ -239,12 +247,30 @@ fn lose_the_first_replicas_disk(has_old_disk: bool) {
 
 #[test]
 fn a_wiped_replica_whose_seeds_name_only_itself_rejoins_and_founds_nothing() {
-    lose_the_first_replicas_disk(false);
+    let mut overlay = lose_the_first_replicas_disk(false);
+    overlay.restart("registry-0").unwrap();
+    assert_the_first_replica_rejoins(overlay);
 }
 
 #[test]
 fn a_replica_whose_disk_and_seeds_are_from_when_it_was_alone_rejoins() {
-    lose_the_first_replicas_disk(true);
+    let mut overlay = lose_the_first_replicas_disk(true);
+    overlay.restart("registry-0").unwrap();
+    assert_the_first_replica_rejoins(overlay);
+}
+
+#[test]
+fn such_a_replica_that_has_started_alone_gives_way_once_another_calls() {
+    let mut overlay = lose_the_first_replicas_disk(true);
+    REPLICAS[1..].iter().for_each(|id| overlay.kill(id).unwrap());
+    overlay.revive("registry-0");
+    // Its log grows longer than theirs.
+    for number in 0..30 {
+        overlay.line(&format!("publisher add zombie-{number}")).succeeds();
+    }
+    REPLICAS[1..].iter().for_each(|id| overlay.restart(id).unwrap());
+    eventually("it is one of three", || voters(&overlay, "registry-0") == 3.0);
+    assert_the_first_replica_rejoins(overlay);
 }
 
 #[test]

@@ -155,7 +155,10 @@ impl Lease {
             return Err(Failure::FormerRegistry);
         }
         let known = self.mark.filter(|_| !era::is_planted_away());
-        let is_latest = known.map_or(Ok(true), |it| it.is_reached_by(Mark::of(&bulletin)))?;
+        // A replica that runs alone from an old disk can outgrow the mark, but lacks later members.
+        let is_latest = known.map_or(Ok(true), |it| it.is_reached_by(Mark::of(&bulletin)))?
+            && in_era
+                .is_none_or(|it| it.bulletin.tables.members.rows <= tables.members.head().rows);
         // A local bulletin rests on a replica's clock. It may bring news, but never time.
         let drawn = match in_era {
             _ if !confirmed.is_local() => drawn,

@@ -48,7 +48,10 @@ pub(crate) async fn run(node: &Node, joined: &Joined) -> Infallible {
         let latest = node.state.ledger().sequence();
         let (sequence, before) =
             (earlier.replace(latest).unwrap_or(latest), *node.verdict.borrow());
-        let verdict = ask(node, joined, sequence).await.unwrap_or(before);
+        let verdict = match before {
+            Verdict::Outvoted => before,
+            _ => ask(node, joined, sequence).await.unwrap_or(before),
+        };
         if verdict != before {
             node.verdict.send_replace(verdict);
             if let Some(doubt) = node.doubt() {

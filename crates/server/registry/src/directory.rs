@@ -48,7 +48,7 @@ impl Directory {
         }
     }
 
-    /// From now on only members' addresses are admitted.
+    /// From now on only the log adds replicas.
     pub(crate) fn note_joined(&self) {
         self.known.lock().has_joined = true;
     }
@@ -80,7 +80,7 @@ impl Directory {
         let (ledger, mut known) = (self.state.ledger(), self.known.lock());
         // With old seeds, and a disk that is empty or from when it was alone, a call from another
         // replica is its only way back.
-        if !known.has_joined && ledger.membership.nodes().count() <= 1 {
+        if ledger.membership.nodes().count() <= 1 {
             return true;
         }
         let (members, Known { hearsay, addresses, .. }) = (&ledger.tables.members, &mut *known);

@@ -26,6 +26,10 @@ pub(crate) async fn serve(node: &Node, peer: &Member, mut link: Link) -> Result<
         if !node.directory.admits_replica(peer) || !node.peers.knows_our_rules(&peer.id, &link) {
             return Err(DropReason::NotAdmitted);
         }
+        if startup::is_stranger_to_lone_replica(node, peer) {
+            startup::meet_stranger(node, peer).await;
+            return Err(DropReason::NotAdmitted);
+        }
         node.directory.hear_from(peer);
         // The order matters. A write is either in the progress that we report to a new incarnation,
         // or its reply, which gets its sender last, names that incarnation.

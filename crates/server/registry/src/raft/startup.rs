@@ -19,6 +19,7 @@ use super::founding::{Beginning, first_ledger};
 use super::network::Request;
 use super::restarts::{Answer, Answers};
 use super::{LogId, StoredMembership, Vote};
+use crate::compare::Verdict;
 use crate::limits::{CALL_TIMEOUT, FLOOR_PATIENCE, POLL_PAUSE, PROBE_PAUSE, START_QUIET};
 use crate::node::{Joined, Node, Phase};
 
@@ -240,6 +241,42 @@ pub(super) fn meet_rival(node: &Node, rival: &Label) -> io::Result<()> {
     }
     OUTGOING.warn(format_args!("{rival} belongs to another founding of the registry: wipe it"));
     Ok(())
+}
+
+/// Whether this replica runs alone, and has never heard of `peer`. Its own state then says nothing
+/// to that one, and may be the one that is wrong.
+pub(super) fn is_stranger_to_lone_replica(node: &Node, peer: &Member) -> bool {
+    let ledger = node.state.ledger();
+    // One that is catching up passes through the state of the first replica alone.
+    node.joined().is_some()
+        && node.memory.remembers()
+        && ledger.membership.nodes().count() == 1
+        && ledger.tables.members.get(&peer.id).is_none()
+        && Progress::of(node).membership.nodes().count() == 1
+}
+
+/// A replica gets state only after it is made a member, and members are never forgotten. So if the
+/// stranger has state of our era, our disk is from before the registry grew, and we start over.
+pub(super) async fn meet_stranger(node: &Node, stranger: &Member) {
+    let asked = node.peers.call(stranger, CALL_TIMEOUT, &Request::Progress).await;
+    let Ok((_, Answer::<Progress> { progress, .. })) = asked else { return };
+    let own = node.state.ledger().era;
+    // A replica that is still replaying its log may yet come to the stranger.
+    if progress.last.is_none() || node.health().is_err() {
+        return;
+    }
+    if era::replaces(progress.era, own) {
+        node.fail(superseded(node, &stranger.id));
+    } else if era::are_rivals(progress.era, own) {
+        meet_rival(node, &stranger.id).unwrap_or_else(|error| node.fail(error));
+    } else if progress.era == own && is_stranger_to_lone_replica(node, stranger) {
+        tracing::error!(
+            "this disk is from before {} joined the registry. Whatever this replica has \
+             acknowledged since it started from it is lost",
+            stranger.id
+        );
+        node.verdict.send_replace(Verdict::Outvoted);
+    }
 }
 
 /// Returns once enough replicas have answered, and one of them has state.
