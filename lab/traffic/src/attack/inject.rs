@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use anyhow::{Context, Result, ensure};
 use aya::maps::DevMap;
-use aya::programs::{Xdp, XdpMode};
+use aya::programs::{SchedClassifier, TcAttachType, Xdp, XdpMode};
 use aya::{Ebpf, EbpfLoader};
 use nix::ifaddrs::getifaddrs;
 use nix::net::if_::if_nametoindex;
@@ -34,7 +34,7 @@ const GATHERING_TIME: u32 = 30_000;
 /// Hands every frame that arrives on one interface to another, until it is dropped.
 #[derive(Debug)]
 pub struct Redirect {
-    _programs: Ebpf,
+    programs: Ebpf,
 }
 
 impl Redirect {
@@ -58,7 +58,17 @@ impl Redirect {
             map.set(copy, if_nametoindex(to)?, (copies > 1).then_some(&vary), 0)?;
         }
         load(&mut programs, "copy")?.attach(from, XdpMode::Driver)?;
-        Ok(Self { _programs: programs })
+        Ok(Self { programs })
+    }
+
+    /// Also discards what arrives on `interface` for spoofed addresses. The cores that receive
+    /// there are the players', who must not pay for the server's answers to a flood.
+    pub fn discard_answers(&mut self, interface: &str) -> Result<()> {
+        let program = self.programs.program_mut("discard").context("no such program")?;
+        let program: &mut SchedClassifier = program.try_into()?;
+        program.load()?;
+        program.attach(interface, TcAttachType::Ingress)?;
+        Ok(())
     }
 }
 

@@ -37,5 +37,7 @@ pub(super) fn add(world: &Namespace, far: &str) -> Result<()> {
 
 /// Passes frames on until the result is dropped. This thread must be in the world.
 pub(super) fn open(far: &str) -> Result<Redirect> {
-    Redirect::attach(far, WORLD_INTERFACE)
+    let mut redirect = Redirect::attach(far, WORLD_INTERFACE)?;
+    redirect.discard_answers(WORLD_INTERFACE)?;
+    Ok(redirect)
 }

@@ -1,15 +1,18 @@
 //! For the lab, not for nodes: makes several forged frames out of each that an attacker sends, since
-//! a copy costs a fraction of a system call.
+//! a copy costs a fraction of a system call, and discards the answers to them.
 
 #![no_std]
 #![no_main]
 
+use core::mem::offset_of;
+
 use aya_ebpf::bindings::BPF_F_BROADCAST;
+use aya_ebpf::bindings::tcx_action_base::{TCX_DROP, TCX_NEXT};
 use aya_ebpf::bindings::xdp_action::{XDP_DROP, XDP_PASS};
 use aya_ebpf::helpers::generated::bpf_get_prandom_u32;
-use aya_ebpf::macros::{map, xdp};
+use aya_ebpf::macros::{classifier, map, xdp};
 use aya_ebpf::maps::DevMap;
-use aya_ebpf::programs::XdpContext;
+use aya_ebpf::programs::{TcContext, XdpContext};
 
 /// One entry for each copy. The loader sets the size.
 #[map]
@@ -57,6 +60,17 @@ fn vary(context: XdpContext) -> u32 {
         shift(&mut headers.seq[1], low, (random >> 16) as u16);
     }
     XDP_PASS
+}
+
+/// Drops an IPv4 packet for an address that nobody has. The kernel would too, at several times the cost.
+#[classifier]
+fn discard(context: TcContext) -> i32 {
+    const IPV4: u16 = 0x0800;
+    // SAFETY: the loader sets the constant.
+    let nobody = unsafe { (&raw const NOBODY_BLOCK).read_volatile() };
+    let is_for_nobody = context.skb.protocol() == u32::from(IPV4.to_be())
+        && context.load::<u8>(offset_of!(Headers, destination) + 1) == Ok(nobody);
+    if is_for_nobody { TCX_DROP } else { TCX_NEXT }
 }
 
 /// Moves an amount from one word to another, which leaves the checksum right.
