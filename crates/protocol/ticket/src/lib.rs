@@ -6,7 +6,6 @@
 
 mod keys;
 
-use std::slice;
 use std::time::SystemTime;
 
 use base64::Engine;
@@ -141,12 +140,12 @@ fn verify(ticket: &[u8], keys: &Keys) -> Result<Claims, TicketError> {
         return Err(TicketError::BadSignature);
     }
     let claims: Claims = decode(claims)?;
-    let audiences = claims.aud.as_array().map_or(slice::from_ref(&claims.aud), Vec::as_slice);
-    if audiences.iter().any(|it| it == AUDIENCE) {
-        Ok(claims)
-    } else {
-        Err(TicketError::WrongAudience)
-    }
+    let is_ours = match &claims.aud {
+        Value::String(audience) => audience == AUDIENCE,
+        Value::Array(audiences) => audiences.iter().any(|audience| audience == AUDIENCE),
+        _ => return Err(TicketError::Malformed),
+    };
+    is_ours.then_some(claims).ok_or(TicketError::WrongAudience)
 }
 
 fn decode<T: DeserializeOwned>(part: &str) -> Result<T, TicketError> {
