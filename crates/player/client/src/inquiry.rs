@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use ridgeline_proof::catalogue::EntryProof;
 use ridgeline_proof::{
-    Attestation, Bulletin, Confirmed, Hash, Invalid, KeyId, Member, Name, Nonce, Table, Time,
-    codec, random_bytes,
+    Attestation, Bulletin, Confirmed, Hash, KeyId, Member, Name, Nonce, Table, Time, codec,
+    random_bytes,
 };
 use ridgeline_wire::{Ask, BINDING_PAGE_BYTES, Refusal};
 
@@ -15,7 +16,7 @@ use crate::Error;
 use crate::edges::fetch_members;
 use crate::effort::Effort;
 use crate::error::Fault;
-use crate::limits::DENIALS_NEEDED;
+use crate::limits::{DENIALS_NEEDED, PAGES_AT_ONCE};
 use crate::link::{Asked, Link};
 use crate::withdrawals::{self, Rebuttal};
 
@@ -56,7 +57,7 @@ impl Question<'_> {
         self,
         link: Arc<Link>,
         bulletin: &Bulletin,
-        mut early: Option<(Ask, Asked)>,
+        early: Option<(Ask, Asked)>,
     ) -> Result<Bytes, Fault> {
         let link = &link;
         let (tables, catalogue_size) = (&bulletin.tables, bulletin.catalogue.size);
@@ -70,20 +71,17 @@ impl Question<'_> {
             let rows = Box::pin(fetch_members(link, known, tables.members)).await?;
             return Ok(codec::encode(&rows).into());
         }
-        let mut whole = Vec::new();
-        for page in 0..=(EntryProof::ENCODED_BYTES_MAX / BINDING_PAGE_BYTES) as u16 {
-            let sent =
-                early.take().filter(|(sent, on)| *sent == ask(page) && Arc::ptr_eq(&on.link, link));
-            let bytes = sent.map_or_else(|| link.ask(ask(page)), |(_, asked)| asked).part().await?;
-            if page == 0 && bytes.len() != BINDING_PAGE_BYTES {
-                return Ok(bytes);
-            }
-            whole.extend_from_slice(&bytes);
-            if bytes.len() != BINDING_PAGE_BYTES {
-                return Ok(whole.into());
-            }
+        let sent = early.filter(|(sent, on)| *sent == ask(0) && Arc::ptr_eq(&on.link, link));
+        let first = sent.map_or_else(|| link.ask(ask(0)), |(_, asked)| asked).part().await?;
+        if !matches!(self, Self::Binding(_)) || first.len() < BINDING_PAGE_BYTES {
+            return Ok(first);
         }
-        Err(Invalid::Malformed.into())
+        // A large file's binding has a signed root for each 16 MiB.
+        let pages = EntryProof::encoded_length(&first)?.div_ceil(BINDING_PAGE_BYTES) as u16;
+        let asked =
+            stream::iter(1..pages).map(|page| async move { link.ask(ask(page)).part().await });
+        let rest: Vec<_> = asked.buffered(PAGES_AT_ONCE).try_collect().await?;
+        Ok([vec![first], rest].concat().concat().into())
     }
 
     /// The error that `fault` amounts to if it is true. A key that a binding names always exists.

@@ -288,3 +288,7 @@ pub const WRITE_AFTER: Duration = Duration::from_millis(100);
 pub const LOCK_WAIT_MAX: Duration = Duration::from_secs(1);
 
 const _: () = assert!(RENEW_AFTER.as_millis() * 2 < LEASE.as_millis());
+
+/// The pages of one binding that are asked for at once: those of a 100 GB file. An edge reads 64
+/// look-ups ahead.
+pub const PAGES_AT_ONCE: usize = 48;

@@ -138,6 +138,14 @@ impl EntryProof {
     /// The longest encoding.
     pub const ENCODED_BYTES_MAX: usize = ENTRY_BYTES_MAX + 4096;
 
+    /// The length of the encoding that begins with `start`, which must reach the entry's first byte.
+    pub fn encoded_length(start: &[u8]) -> Result<usize, Invalid> {
+        let fields = postcard::take_from_bytes::<(u64, Vec<Hash>, usize)>(start);
+        let ((_position, _path, entry_bytes), rest) = fields.or(Err(Invalid::Malformed))?;
+        let length = (start.len() - rest.len()).saturating_add(entry_bytes);
+        (length <= Self::ENCODED_BYTES_MAX).then_some(length).ok_or(Invalid::Malformed)
+    }
+
     /// Checks that the catalogue at `head` holds this entry, and that it binds `name`.
     pub fn check(&self, name: &NameId, head: &Head) -> Result<BoundFile, Invalid> {
         self.check_any(name, head)?.ok_or(Invalid::Malformed)

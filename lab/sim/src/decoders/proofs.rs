@@ -173,8 +173,9 @@ fn entry_proofs() -> Vec<Vec<u8>> {
 
 fn entry_proof(bytes: &[u8]) -> bool {
     let truth = &*CAST.editions[1][0].file;
-    let proved =
-        message::<EntryProof>(bytes).and_then(|it| it.check(&truth.name_id(), &LOG.2).ok());
+    let (length, proof) = (EntryProof::encoded_length(bytes), message::<EntryProof>(bytes));
+    assert!(proof.is_none() || length == Ok(bytes.len()));
+    let proved = proof.and_then(|it| it.check(&truth.name_id(), &LOG.2).ok());
     proved.inspect(|file| assert_eq!(file, truth)).is_some()
 }
 
