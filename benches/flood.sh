@@ -59,7 +59,7 @@ if [ "$chosen" = soak ]; then soak && exit; fi
 
 edge=(--turnover --receive-cores 1 --players 256)
 warm=("${edge[@]}" --files 8)
-uplink=(--uplink 10000 --set udp.uplink_mbit=10000)
+uplink=(--uplink 10000 --set serve.uplink_mbit=10000)
 # Nearly every byte crosses a link from the core that is the limit.
 cold=(--turnover --receive-cores 1 --players 32 --files 64 --skew 0 --parent-uplink 4000
   --set relay.memory_mib=256 --set relay.disk_mib=0)

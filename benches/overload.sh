@@ -21,7 +21,7 @@ case $1 in
   tiers)
     for load in 2 10; do
       surge "edge's core x$load" --load $load --seconds 2
-      surge "edge's link x$load" --load $load --seconds 2 --uplink 4000 --set udp.uplink_mbit=4000
+      surge "edge's link x$load" --load $load --seconds 2 --uplink 4000 --set serve.uplink_mbit=4000
       surge "core's link x$load" --load $load --seconds 2 --small-cache edge --link core=2000
       surge "origins' links x$load" --load $load --seconds 2 --small-cache edge,core --link origin=700
     done

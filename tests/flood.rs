@@ -118,7 +118,7 @@ fn an_edge_accepts_the_tickets_that_the_command_mints() {
         overlay.ridgeline(&["ticket", "key", text(&login)]).succeeds()["public_key"],
         public
     );
-    overlay.tweak(&Tweak::settings("edge-0", &format!("udp.ticket_keys = [{public}]"))).unwrap();
+    overlay.tweak(&Tweak::settings("edge-0", &format!("serve.ticket_keys = [{public}]"))).unwrap();
     overlay.kill("edge-0").unwrap();
     overlay.revive("edge-0");
 

@@ -60,7 +60,10 @@ pub fn run(args: Args) -> Result<Report> {
                 file::write(&file, key.to_pkcs8_pem(LineEnding::LF)?.as_bytes(), Access::Secret)?;
             }
             let key = read_key(&file)?.public();
-            Ok(Report::new(format!("[udp]\nticket_keys = [\"{key}\"]"), json!({"public_key": key})))
+            Ok(Report::new(
+                format!("[serve]\nticket_keys = [\"{key}\"]"),
+                json!({"public_key": key}),
+            ))
         }
         Action::Mint { player, key, minutes } => {
             let expires = ticket::unix_time() + 60 * u64::from(minutes);

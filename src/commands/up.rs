@@ -37,7 +37,7 @@ pub struct Args {
     /// Workers in each relay
     #[arg(long, value_name = "N", value_parser = count(), default_value_t = 1)]
     threads: usize,
-    /// The percentage of sends on every data port to treat as lost
+    /// The percentage of packets to lose on every data link. It needs root and `nft`
     #[arg(long, value_name = "PERCENT", value_parser = percent, default_value_t = 0.0)]
     loss: f64,
 }
@@ -53,9 +53,14 @@ fn percent(text: &str) -> Result<f64, String> {
 
 pub fn run(args: Args, context: &Context) -> Result<Report> {
     let (started, interrupted) = (Instant::now(), context.catch_interrupts()?);
+    if args.loss > 0.0 && cfg!(not(feature = "lab")) {
+        return Err(Exit::Usage.because(anyhow!("--loss needs a build with the feature `lab`")));
+    }
     let plan = args.plan(context)?;
     args.refuse_another_shape(&plan)?;
     let mut cluster = Cluster::launch(plan)?;
+    #[cfg(feature = "lab")]
+    let _loss = ridgeline_traffic::loss::Loss::start(cluster.nodes(), args.loss)?;
     match cluster.wait_until_ready(&interrupted) {
         Err(_) if interrupted() => return Ok(Report::silent()),
         ready => ready?,
@@ -90,7 +95,6 @@ impl Args {
             edges: self.edges.unwrap_or(default.edges),
             regions: self.regions,
             threads: self.threads,
-            loss_percent: self.loss,
             ..default
         })
     }

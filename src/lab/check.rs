@@ -40,9 +40,6 @@ pub struct Args {
     /// The round trip between regions. It needs root
     #[arg(long, value_name = "MS", value_parser = 1..=400)]
     apart: Option<i64>,
-    /// The percentage of packets to lose between hosts, with --apart
-    #[arg(long, default_value_t = 0.0, value_name = "PERCENT", requires = "apart")]
-    packet_loss: f64,
     /// Another `ridgeline` for launchers to run, such as the last release
     #[arg(long, value_name = "PROGRAM")]
     launcher: Option<PathBuf>,
@@ -55,8 +52,9 @@ pub struct Args {
     /// Regions, each with two cores [default: seeds alternate between 1 and 2]
     #[arg(long, value_parser = RangedU64ValueParser::<usize>::new().range(1..=3))]
     regions: Option<usize>,
-    /// The percentage of sends on every data port to treat as lost
-    #[arg(long, default_value_t = 1.0, value_name = "PERCENT")]
+    /// The percentage of packets to lose on every data link, or with --apart on all links. It needs
+    /// root and `nft`
+    #[arg(long, alias = "packet-loss", default_value_t = 0.0, value_name = "PERCENT")]
     loss: f64,
     /// Also flood an edge of each cluster, with this many packets a second
     #[arg(long, value_name = "PER_SECOND")]
@@ -168,12 +166,12 @@ fn local_runs(args: &Args) -> Result<Vec<Run>> {
         scenario: args.scenario,
         registries: args.registries,
         regions: args.regions,
-        loss: args.loss,
+        loss: if args.apart.is_some() { 0.0 } else { args.loss },
         flood: args.flood,
         plant: args.plant.clone(),
     };
     let check = |seed, dir: &Path| {
-        let _world = args.apart.map(|ms| enter_world(ms as u64, args.packet_loss)).transpose()?;
+        let _world = args.apart.map(|ms| enter_world(ms as u64, args.loss)).transpose()?;
         ridgeline_check::check(&options, seed, dir)
     };
     each_run(&args.seeds, CORES_PER_RUN, args.dir.as_deref(), check)

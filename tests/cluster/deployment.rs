@@ -168,7 +168,8 @@ fn the_sample_layout_gives_nodes_whose_mistakes_name_their_line() {
     for (addition, cause) in [
         ("[relay]\nmemory_mb = 1", "unknown field `memory_mb`"),
         ("[relay]\nmemory_mib = \"1G\"", "invalid type"),
-        ("[udp]\nthreads = 0", "from 1 to"),
+        ("[serve]\nworkers = 0", "from 1 to"),
+        ("[udp]\nthreads = 2", "is now `serve.workers`"),
     ] {
         fs::write(&path, format!("{issued}{addition}")).unwrap();
         let error = run(&check).fails_with(1);

@@ -5,8 +5,8 @@ use crate::common::{Overlay, noise};
 const SEGMENT: usize = 16 * 1024;
 
 #[test]
-fn files_come_back_identical_over_lossy_links() {
-    let overlay = Overlay::start_with(|plan| plan.loss_percent = 2.0);
+fn files_come_back_identical() {
+    let overlay = Overlay::start();
     for (name, url, bytes) in [
         ("/studio/three-trees.pak", "/studio/three-trees.pak", noise(1, 40_000_001)),
         ("/studio/one-segment", "/studio/one-segment", noise(2, SEGMENT)),
@@ -28,7 +28,7 @@ fn files_come_back_identical_over_lossy_links() {
 
 #[test]
 fn ranges_are_exact_across_segments_and_trees() {
-    let overlay = Overlay::start_with(|plan| plan.loss_percent = 2.0);
+    let overlay = Overlay::start();
     let (name, tree) = ("/studio/replay.mp4", 1024 * SEGMENT);
     let bytes = noise(4, tree + 100_000);
     overlay.publish(name, &bytes);

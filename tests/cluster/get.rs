@@ -5,6 +5,7 @@ use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::process::Stdio;
 
+use ridgeline_overlay::local::Tweak;
 use ridgeline_proof::catalogue::EntryProof;
 use ridgeline_proof::{Attestation, Hash, Name, Nonce, Time, codec};
 use ridgeline_wire::frame::{HEADER_BYTES, Header, Kind, LEVEL, Request, encode_hello};
@@ -12,10 +13,8 @@ use ridgeline_wire::{Ask, Refusal};
 
 use crate::common::{Outcome, Overlay, eventually, noise};
 
-fn overlay_with(bytes: &[u8], loss_percent: f64) -> Overlay {
-    let overlay = Overlay::start_with(|plan| {
-        (plan.registries, plan.origins, plan.loss_percent) = (1, 1, loss_percent);
-    });
+fn overlay_with(bytes: &[u8]) -> Overlay {
+    let overlay = Overlay::start_with(|plan| (plan.registries, plan.origins) = (1, 1));
     overlay.publish("/studio/patch", bytes);
     overlay
 }
@@ -23,7 +22,7 @@ fn overlay_with(bytes: &[u8], loss_percent: f64) -> Overlay {
 #[test]
 fn bad_options_are_named_and_odd_ones_work() {
     let bytes = noise(1, 100_000);
-    let overlay = overlay_with(&bytes, 0.0);
+    let overlay = overlay_with(&bytes);
     for (options, code, cause) in [
         (&["-o", "out", "--range", "9-3"][..], 2, "FIRST is past LAST"),
         (&["-o", "out", "--range", "100000-"], 2, "there is no byte 100000"),
@@ -51,8 +50,10 @@ fn bad_options_are_named_and_odd_ones_work() {
 #[test]
 fn a_killed_get_leaves_no_file_and_the_next_keeps_its_progress() {
     let bytes = noise(2, 60_000_000);
-    // Heavy loss makes the download last long enough to be killed.
-    let overlay = overlay_with(&bytes, 10.0);
+    let mut overlay = overlay_with(&bytes);
+    // A slow origin makes the download last long enough to be killed.
+    overlay.tweak(&Tweak::settings("origin", "serve.uplink_mbit = 100")).unwrap();
+    overlay.revive("origin-0");
     let folder = overlay.path("downloads");
     fs::create_dir(&folder).unwrap();
     let words = ["get", "/studio/patch", "-o", "downloads/patch"];
@@ -75,7 +76,7 @@ fn a_killed_get_leaves_no_file_and_the_next_keeps_its_progress() {
 #[test]
 fn a_download_outlives_a_restart_of_its_only_edge() {
     let bytes = noise(3, 60_000_000);
-    let mut overlay = overlay_with(&bytes, 0.0);
+    let mut overlay = overlay_with(&bytes);
     for via in ["udp", "http"] {
         let mut get = overlay.command();
         get.args(["get", "/studio/patch", "-o", "-", "--edge", "edge-0", "--via", via]);
@@ -90,7 +91,7 @@ fn a_download_outlives_a_restart_of_its_only_edge() {
 
 #[test]
 fn the_proxy_of_the_environment_is_used_unless_no_proxy_names_the_edge() {
-    let overlay = overlay_with(b"patch", 0.0);
+    let overlay = overlay_with(b"patch");
     // No edge answers there, so only a download that passes it by can succeed.
     let proxy = overlay.node("edge-0").unwrap().admin;
     let get = |variable: &str, exempt: &str| {
@@ -108,7 +109,7 @@ fn the_proxy_of_the_environment_is_used_unless_no_proxy_names_the_edge() {
 
 #[test]
 fn an_edge_proves_a_retire_to_those_who_know_how_to_ask() {
-    let overlay = overlay_with(b"patch", 0.0);
+    let overlay = overlay_with(b"patch");
     overlay.ridgeline(&["retire", "/studio/patch"]).succeeds();
     let config = overlay.config();
     let mut edge = TcpStream::connect(config.known_edges().unwrap().current[0].udp).unwrap();
@@ -163,7 +164,7 @@ fn pass_one_request(player: TcpStream) -> io::Result<u64> {
 #[test]
 fn a_proxy_that_passes_only_ordinary_requests_is_enough() {
     let bytes = noise(3, 20_000_001);
-    let overlay = overlay_with(&bytes, 0.0);
+    let overlay = overlay_with(&bytes);
     overlay.publish("/studio/empty", b"");
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let proxy = format!("http://{}", listener.local_addr().unwrap());

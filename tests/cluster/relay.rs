@@ -278,7 +278,7 @@ fn an_edge_whose_cores_are_all_gone_fetches_through_another_region() {
 fn a_crowd_behind_a_slow_origin_is_served_in_full() {
     let overlay = start(|plan| {
         plan.origins = 1;
-        plan.tweaks.push(Tweak::settings("origin", "udp.uplink_mbit = 50"));
+        plan.tweaks.push(Tweak::settings("origin", "serve.uplink_mbit = 50"));
     });
     let folder = overlay.path("many");
     std::fs::create_dir(&folder).unwrap();

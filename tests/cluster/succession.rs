@@ -147,7 +147,7 @@ fn a_restart_that_is_asked_for_during_another_waits_for_it() {
     overlay.kill("core-0").unwrap();
     let restart = || kill_process(Pid::from_child(&supervisor.0), Signal::USR2).unwrap();
     restart();
-    eventually("it has the folder", || logged(&overlay, "edge-0", "udp.threads=") == 2);
+    eventually("it has the folder", || logged(&overlay, "edge-0", "serve.workers=") == 2);
     restart();
     std::thread::sleep(Duration::from_secs(1));
     overlay.restart("core-0").unwrap();

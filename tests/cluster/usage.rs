@@ -75,7 +75,7 @@ fn the_access_log_has_a_line_for_each_request_and_counts_what_it_drops() {
     let log = folder.path().join("access");
     let overlay = Overlay::start_with(|plan| {
         (plan.registries, plan.origins, plan.cores, plan.edges) = (1, 1, 1, 1);
-        plan.tweaks.push(Tweak::settings("edge", &format!("http.access_log = {log:?}")));
+        plan.tweaks.push(Tweak::settings("edge", &format!("serve.access_log = {log:?}")));
     });
     overlay.publish("/studio/file", b"bytes");
 

@@ -7,6 +7,7 @@ mod common;
 mod distance;
 mod downloaders;
 mod link;
+mod loss;
 mod peers;
 mod video;
 

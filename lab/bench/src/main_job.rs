@@ -171,11 +171,11 @@ pub fn run(args: &Args, step: Steps<'_>) -> Result<Report> {
         Target::Core => Role::Core,
         Target::Registry => Role::Registry,
     };
-    let ticket_keys = format!("udp.ticket_keys = [\"{}\"]", native::login_key().public());
+    let ticket_keys = format!("serve.ticket_keys = [\"{}\"]", native::login_key().public());
     let settings = [&[ticket_keys], &args.settings[..]].concat();
     let mut stage = Stage::start_shaped(venue, role, &settings, |plan| {
         let parent = if role == Role::Edge { "core" } else { "origin" };
-        let limit = |rate| Tweak::settings(parent, &format!("udp.uplink_mbit = {rate}"));
+        let limit = |rate| Tweak::settings(parent, &format!("serve.uplink_mbit = {rate}"));
         plan.tweaks.extend(args.parent_uplink.map(limit));
     })?;
     let share_address = args.players_per_address > 1;

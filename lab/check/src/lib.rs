@@ -85,7 +85,7 @@ pub struct Options {
     pub registries: Option<usize>,
     /// Regions, or the number that each seed stands for.
     pub regions: Option<usize>,
-    /// The percentage of sends that every data port treats as lost.
+    /// The percentage of packets to lose on every data link.
     pub loss: f64,
     /// Attack packets a second at one edge.
     pub flood: Option<u32>,

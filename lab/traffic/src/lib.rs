@@ -11,6 +11,7 @@ pub mod library;
 pub mod limits;
 pub mod line;
 pub mod load;
+pub mod loss;
 pub mod native;
 pub mod options;
 pub mod pipelined;

@@ -116,19 +116,20 @@ impl Stage {
             pin("core", &layout.parent),
             pin("edge", &layout.players),
             pin(id, &layout.server),
-            Tweak::settings("origin", &format!("udp.threads = {origin_workers}")),
-            Tweak::settings("core", &format!("udp.threads = {}", workers.min(layout.parent.len()))),
-            Tweak::settings(id, &format!("udp.threads = {workers}")),
+            Tweak::settings("origin", &format!("serve.workers = {origin_workers}")),
+            Tweak::settings(
+                "core",
+                &format!("serve.workers = {}", workers.min(layout.parent.len())),
+            ),
+            Tweak::settings(id, &format!("serve.workers = {workers}")),
             Tweak::settings("edge", &format!("http.certificate = {chain:?}")),
             Tweak::settings("edge", &format!("http.private_key = {key:?}")),
         ];
         match target {
-            Role::Edge => {
-                plan.tweaks.push(Tweak::settings(id, &format!("http.workers = {workers}")))
-            }
+            Role::Edge => {}
             Role::Registry => {
                 plan.tweaks.extend(spare.map(|core| pin(measured, &[core])));
-                plan.tweaks.push(Tweak::settings(measured, "udp.threads = 1"));
+                plan.tweaks.push(Tweak::settings(measured, "serve.workers = 1"));
             }
             _ => {
                 plan.edges = layout.players.len().div_ceil(2);

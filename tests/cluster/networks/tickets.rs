@@ -100,7 +100,7 @@ fn an_edge_follows_its_key_file_and_serves_whatever_the_ticket() {
     fs::write(&file, older.pair.public_key_pem()).unwrap();
     let overlay = Overlay::start_with(|plan| {
         smallest(plan);
-        let files = format!("udp.ticket_key_files = [{:?}]", file.path());
+        let files = format!("serve.ticket_key_files = [{:?}]", file.path());
         plan.tweaks.push(Tweak::settings("edge-0", &files));
     });
     overlay.publish("/studio/patch", b"patch");

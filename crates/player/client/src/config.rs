@@ -21,12 +21,6 @@ pub enum Via {
     Http,
 }
 
-impl Via {
-    /// Another name for [`Via::Direct`], as an edge's data port is its `udp` address.
-    #[allow(non_upper_case_globals)]
-    pub const Udp: Self = Self::Direct;
-}
-
 /// A client's settings.
 #[derive(Clone, Debug)]
 #[non_exhaustive]

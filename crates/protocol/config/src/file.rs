@@ -7,6 +7,7 @@ use std::{fmt, fs};
 use ridgeline_durable::{folder_of, if_present};
 use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer, Serialize};
+use toml::de::DeTable;
 
 use crate::ConfigError;
 
@@ -19,36 +20,48 @@ pub enum Access {
     Secret,
 }
 
-/// A file's `version`. Only 1 exists, and a file that states none has it.
+/// A file's `version`, which must be `CURRENT` if it is stated.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "i64", into = "i64")]
-pub struct Version;
+pub struct Version<const CURRENT: i64 = 1>;
 
-impl TryFrom<i64> for Version {
+impl<const CURRENT: i64> TryFrom<i64> for Version<CURRENT> {
     type Error = String;
 
     fn try_from(version: i64) -> Result<Self, String> {
-        (version == 1).then_some(Self).ok_or_else(|| {
-            format!("the file has version {version}, and this program reads version 1")
+        (version == CURRENT).then_some(Self).ok_or_else(|| {
+            format!("the file has version {version}, and this program reads version {CURRENT}")
         })
     }
 }
 
-impl From<Version> for i64 {
-    fn from(_: Version) -> Self {
-        1
+impl<const CURRENT: i64> From<Version<CURRENT>> for i64 {
+    fn from(_: Version<CURRENT>) -> Self {
+        CURRENT
     }
 }
+
+/// A mistake's byte offset in a file, and its cause.
+pub type Mistake = (usize, String);
 
 /// Reads and parses a TOML file.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
     read_checked(path, Ok)
 }
 
-/// Reads a TOML file whose parts must agree. `check` gives a mistake's byte offset and its cause.
+/// Reads a TOML file whose parts must agree.
 pub fn read_checked<T: DeserializeOwned, Checked>(
     path: &Path,
-    check: impl FnOnce(T) -> Result<Checked, (usize, String)>,
+    check: impl FnOnce(T) -> Result<Checked, Mistake>,
+) -> Result<Checked, ConfigError> {
+    read_edited(path, |_| Ok(()), check)
+}
+
+/// Like [`read_checked`], but `edit` first changes the parsed text.
+pub(crate) fn read_edited<T: DeserializeOwned, Checked>(
+    path: &Path,
+    edit: impl FnOnce(&mut DeTable) -> Result<(), Mistake>,
+    check: impl FnOnce(T) -> Result<Checked, Mistake>,
 ) -> Result<Checked, ConfigError> {
     let bytes = fs::read(path).map_err(failed("read", path))?;
     let mistake = |offset: usize, cause: &dyn fmt::Display| ConfigError::Mistake {
@@ -58,12 +71,15 @@ pub fn read_checked<T: DeserializeOwned, Checked>(
     };
     let text = str::from_utf8(&bytes)
         .map_err(|error| mistake(error.valid_up_to(), &"the text is not UTF-8"))?;
-    let parsed = toml::from_str(text).map_err(|error| {
+    let located = |error: toml::de::Error| {
         let offset = error.span().map_or(0, |span| span.start);
         let start = text.get(..offset).and_then(|it| it.rfind('\n')).map_or(0, |at| at + 1);
         let hint = text[start..].lines().next().and_then(hint).unwrap_or_default();
         mistake(offset, &format_args!("{}{hint}", error.message()))
-    })?;
+    };
+    let mut table = DeTable::parse(text).map_err(located)?;
+    edit(table.get_mut()).map_err(|(offset, cause)| mistake(offset, &cause))?;
+    let parsed = T::deserialize(toml::Deserializer::from(table)).map_err(located)?;
     check(parsed).map_err(|(offset, cause)| mistake(offset, &cause))
 }
 

@@ -16,7 +16,7 @@ use crate::file::{self, Version};
 pub struct NodeSection {
     /// The file's format.
     #[serde(default)]
-    pub version: Version,
+    pub version: Version<2>,
     /// The public half of the operator's root key.
     pub anchor: PublicKey,
     /// The node's private key.

@@ -14,4 +14,4 @@ pub use ask::{
     Ask, BINDING_PAGE_BYTES, MEMBERS_PER_PAGE, RECORD_BYTES_MAX, Refusal, Reply, STRIPE_RUNS, Span,
 };
 pub use asker::{Answer, Priority, Waiter};
-pub use path::ASK_PATH;
+pub use path::{ASK_PATH, Splitter};

@@ -3,9 +3,11 @@
 
 use std::fmt::Write;
 
-use bytes::BytesMut;
+use bytes::{Buf, Bytes, BytesMut};
+use ridgeline_proof::Invalid;
+use ridgeline_proof::limits::SEGMENT_BYTES;
 
-use crate::frame::Request;
+use crate::frame::{HEADER_BYTES, Header, Kind, Request};
 
 /// What such a path starts with. The rest is the request's encoding, in hexadecimal.
 pub const ASK_PATH: &str = "/.ridgeline/ask/";
@@ -31,6 +33,36 @@ impl Request {
         let byte = |pair: &[u8]| Some((digit(pair.first()?)? * 16 + digit(pair.get(1)?)?) as u8);
         let mut bytes = digits.chunks(2).map(byte).collect::<Option<BytesMut>>()?;
         Self::decode(&mut bytes).ok().flatten().filter(|_| bytes.is_empty())
+    }
+}
+
+/// Cuts one such body into frames as it arrives, so that those of other bodies can pass between.
+#[derive(Debug, Default)]
+pub struct Splitter {
+    /// The header of what remains of the current frame.
+    rest: Option<Header>,
+}
+
+impl Splitter {
+    /// Takes a frame off `input`, or a data frame's whole segments as a frame of their own.
+    pub fn next_frame(&mut self, input: &mut BytesMut) -> Result<Option<Bytes>, Invalid> {
+        if self.rest.is_none()
+            && let Some(&bytes) = input.first_chunk()
+        {
+            self.rest = Some(Header::decode(bytes)?);
+            input.advance(HEADER_BYTES);
+        }
+        let Some(rest) = &mut self.rest else { return Ok(None) };
+        let mut part = *rest;
+        if input.len() >= rest.length {
+            self.rest = None;
+        } else if rest.kind == Kind::Data && input.len() >= SEGMENT_BYTES {
+            (part.length, part.last) = (input.len() - input.len() % SEGMENT_BYTES, false);
+            rest.length -= part.length;
+        } else {
+            return Ok(None);
+        }
+        Ok(Some([&part.encode()[..], &input.split_to(part.length)].concat().into()))
     }
 }
 

@@ -13,13 +13,10 @@ pub struct Settings {
     /// Whether to filter the other ports of the node's addresses too: TCP and UDP that no socket of
     /// this host would take is dropped, and so are fragments. It breaks forwarding and port mapping.
     pub whole_address: bool,
-    /// Read from older files, and ignored.
-    #[serde(rename = "connections_per_address", skip_serializing)]
-    pub retired: Option<u32>,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { xdp: true, interfaces: Vec::new(), whole_address: false, retired: None }
+        Self { xdp: true, interfaces: Vec::new(), whole_address: false }
     }
 }

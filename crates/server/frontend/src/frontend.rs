@@ -28,7 +28,7 @@ use crate::scheduler::Ledger;
 use crate::tls::Certificate;
 use crate::turns::Uplink;
 use crate::worker::{Inbox, Worker};
-use crate::{DataSettings, HttpSettings, socket};
+use crate::{HttpSettings, ServeSettings, socket};
 use parking_lot::Mutex;
 
 /// Why the ports could not be opened.
@@ -80,8 +80,8 @@ pub struct Parts<'a> {
     pub admits: Box<dyn Fn(IpAddr) -> bool + Send + Sync>,
     /// Holds debtors to their rations in the kernel.
     pub filter: Filter,
-    /// The operator's settings for workers and the data port.
-    pub data: &'a DataSettings,
+    /// The operator's settings for every port.
+    pub serve: &'a ServeSettings,
     /// Those for HTTP.
     pub http: &'a HttpSettings,
 }
@@ -100,7 +100,6 @@ pub(crate) struct Shared {
     pub admits: Box<dyn Fn(IpAddr) -> bool + Send + Sync>,
     pub filter: Filter,
     pub ticket_keys: ArcSwap<Keys>,
-    pub loss_percent: f64,
     pub ledger: Mutex<Ledger>,
     pub uplink: Arc<Uplink>,
     pub inboxes: Vec<Inbox>,
@@ -117,7 +116,7 @@ pub(crate) struct Shared {
 /// Running listeners and workers. Dropping it resets whatever is still open.
 pub struct Frontend {
     ports: Ports,
-    data: DataSettings,
+    serve: ServeSettings,
     certificate: Option<Arc<Certificate>>,
     shared: Arc<Shared>,
     stop_by: watch::Sender<Option<Time>>,
@@ -137,7 +136,7 @@ impl Frontend {
         parts: Parts,
         registry: &mut Registry,
     ) -> Result<Self, StartError> {
-        let Parts { mut ports, relay, admits, filter, data, http } = parts;
+        let Parts { mut ports, relay, admits, filter, serve, http } = parts;
         let (mut listeners, metrics) = (Vec::new(), Metrics::register(registry));
         let second_host = ports.second_host;
         let mut listen = |address: &mut SocketAddr, protocol: Protocol| {
@@ -161,25 +160,25 @@ impl Frontend {
         if let Some((address, certificate)) = ports.https.as_mut().zip(certificate.clone()) {
             listen(address, Protocol::Https(certificate.acceptor()?))?;
         }
-        let workers = data.threads.max(if ports.http.is_some() { http.workers } else { 1 });
+        let workers = serve.workers;
         let (inboxes, handed): (Vec<_>, Vec<_>) = (0..workers).map(|_| Inbox::new()).unzip();
         let start_log = |path: &PathBuf| {
             AccessLog::start(path, metrics.serve.access_log_dropped.clone())
                 .map_err(|error| StartError::AccessLog(path.clone(), error))
         };
         let is_edge = relay.member().role == ridgeline_proof::Role::Edge;
-        let access_log = http.access_log.as_ref().filter(|_| is_edge).map(start_log).transpose()?;
+        let access_log =
+            serve.access_log.as_ref().filter(|_| is_edge).map(start_log).transpose()?;
         let shared = Arc::new(Shared {
             access_log,
             relay,
             admits,
             filter,
-            ticket_keys: ArcSwap::from_pointee(data.read_ticket_keys()?),
-            loss_percent: data.loss_percent,
+            ticket_keys: ArcSwap::from_pointee(serve.read_ticket_keys()?),
             ledger: Mutex::default(),
-            uplink: Arc::new(Uplink::new(data.uplink_mbit)),
+            uplink: Arc::new(Uplink::new(serve.uplink_mbit)),
             inboxes,
-            capacity: connections_max(http).div_ceil(workers),
+            capacity: connections_max(serve).div_ceil(workers),
             round_waiters: Semaphore::new(ROUND_WAITERS_MAX),
             hasher: RandomState::default(),
             has_successor: false.into(),
@@ -187,7 +186,7 @@ impl Frontend {
         });
         let mut frontend = Self {
             ports,
-            data: data.clone(),
+            serve: serve.clone(),
             certificate,
             shared,
             stop_by: watch::Sender::new(None),
@@ -232,7 +231,7 @@ impl Frontend {
 
     /// Reads the certificate and the ticket keys again. What cannot be read stays as it was.
     pub fn reload(&self) {
-        let keys = self.data.read_ticket_keys();
+        let keys = self.serve.read_ticket_keys();
         let keys = keys.map(|keys| self.shared.ticket_keys.store(Arc::new(keys)));
         let certificate = self.certificate.as_ref().map_or(Ok(()), |it| it.reload());
         for error in [keys, certificate].into_iter().filter_map(Result::err) {
@@ -263,7 +262,7 @@ impl Drop for Frontend {
 }
 
 /// Leaves descriptors to control links, parents and disks, whatever floods these ports.
-fn connections_max(settings: &HttpSettings) -> usize {
+fn connections_max(settings: &ServeSettings) -> usize {
     let spare = |limit: u64| (limit - (limit / 2).min(4096)) as usize;
     settings
         .connections_max

@@ -35,4 +35,4 @@ pub use congestion::load_congestion_control;
 pub use frontend::{Frontend, Parts, Ports, StartError};
 #[doc(hidden)]
 pub use http::select_ranges;
-pub use settings::{DataSettings, HttpSettings};
+pub use settings::{HttpSettings, ServeSettings};

@@ -1,30 +1,27 @@
 //! What an operator can set.
 
-use std::fmt::Display;
 use std::num::NonZeroU32;
-use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use ridgeline_proof::PublicKey;
 use ridgeline_ticket::Keys;
 use serde::de::Error;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer};
 
 use crate::limits::{CONNECTIONS_MAX, WORKERS_MAX};
 use crate::{StartError, tls};
 
-/// The `[udp]` section of a node's file: workers, and the data port.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// The `[serve]` section of a node's file: what concerns every port that askers come to.
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct DataSettings {
+pub struct ServeSettings {
     /// Worker threads. Each can keep one core busy.
-    #[serde(deserialize_with = "threads")]
-    pub threads: usize,
-    /// Has no effect. Files that set it stay valid.
-    pub offload: bool,
-    /// The share of sends on the data port to treat as lost, to stand in for a bad link.
-    #[serde(deserialize_with = "loss_percent")]
-    pub loss_percent: f64,
+    #[serde(deserialize_with = "workers")]
+    pub workers: usize,
+    /// Open connections, over all workers. Always fewer than the process's descriptors.
+    pub connections_max: usize,
+    /// A file to which an edge adds a line for each request. It holds addresses.
+    pub access_log: Option<PathBuf>,
     /// The Ed25519 public keys, in hex, of the login services whose tickets give priority.
     pub ticket_keys: Vec<PublicKey>,
     /// Files with more such keys, of any kind: each a public key in PEM, or a JSON Web Key Set.
@@ -34,12 +31,12 @@ pub struct DataSettings {
     pub uplink_mbit: Option<NonZeroU32>,
 }
 
-impl Default for DataSettings {
+impl Default for ServeSettings {
     fn default() -> Self {
         Self {
-            threads: 1,
-            offload: true,
-            loss_percent: 0.0,
+            workers: 1,
+            connections_max: CONNECTIONS_MAX,
+            access_log: None,
             ticket_keys: Vec::new(),
             ticket_key_files: Vec::new(),
             uplink_mbit: None,
@@ -47,7 +44,7 @@ impl Default for DataSettings {
     }
 }
 
-impl DataSettings {
+impl ServeSettings {
     /// Reads the keys of login services.
     pub fn read_ticket_keys(&self) -> Result<Keys, StartError> {
         Ok(Keys::load(&self.ticket_keys, &self.ticket_key_files)?)
@@ -55,34 +52,13 @@ impl DataSettings {
 }
 
 /// The `[http]` section of a node's file.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct HttpSettings {
-    /// The least number of workers on an edge. `udp.threads` sets the same number.
-    pub workers: usize,
-    /// Open connections, over all workers. Always fewer than the process's descriptors.
-    pub connections_max: usize,
-    /// Has no effect. Files that set it stay valid.
-    pub nice: u8,
     /// A PEM file with the certificate chain for HTTPS.
     pub certificate: Option<PathBuf>,
     /// A PEM file with that certificate's private key.
     pub private_key: Option<PathBuf>,
-    /// A file to which an edge adds a line for each request, on any port. It holds addresses.
-    pub access_log: Option<PathBuf>,
-}
-
-impl Default for HttpSettings {
-    fn default() -> Self {
-        Self {
-            workers: 1,
-            connections_max: CONNECTIONS_MAX,
-            nice: 10,
-            certificate: None,
-            private_key: None,
-            access_log: None,
-        }
-    }
 }
 
 impl HttpSettings {
@@ -92,23 +68,12 @@ impl HttpSettings {
     }
 }
 
-fn threads<'de, D: Deserializer<'de>>(from: D) -> Result<usize, D::Error> {
-    within("threads", 1..=WORKERS_MAX, from)
-}
-
-fn loss_percent<'de, D: Deserializer<'de>>(from: D) -> Result<f64, D::Error> {
-    within("loss_percent", 0.0..=100.0, from)
-}
-
 /// Refuses a value while it is parsed, so that the error can name its line.
-fn within<'de, T, D>(name: &str, range: RangeInclusive<T>, from: D) -> Result<T, D::Error>
-where
-    T: Deserialize<'de> + PartialOrd + Display,
-    D: Deserializer<'de>,
-{
-    let (value, (least, most)) = (T::deserialize(from)?, (range.start(), range.end()));
-    if range.contains(&value) {
-        return Ok(value);
+fn workers<'de, D: Deserializer<'de>>(from: D) -> Result<usize, D::Error> {
+    match usize::deserialize(from)? {
+        workers @ 1..=WORKERS_MAX => Ok(workers),
+        other => {
+            Err(D::Error::custom(format!("workers must be from 1 to {WORKERS_MAX}, not {other}")))
+        }
     }
-    Err(D::Error::custom(format!("{name} must be from {least} to {most}, not {value}")))
 }

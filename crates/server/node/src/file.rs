@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use ridgeline_config::{ConfigError, NodeSection, file, read_secret};
+use ridgeline_config::{ConfigError, NodeSection, file, read_node_file, read_secret};
 use ridgeline_control::{Credential, Identity};
 use ridgeline_proof::{Member, Role, Signed};
 use serde::Deserialize;
@@ -21,7 +21,7 @@ pub struct NodeFile {
     #[serde(default)]
     pub(crate) relay: ridgeline_relay::Settings,
     #[serde(default)]
-    pub(crate) udp: ridgeline_frontend::DataSettings,
+    pub(crate) serve: ridgeline_frontend::ServeSettings,
     #[serde(default)]
     pub(crate) http: ridgeline_frontend::HttpSettings,
     #[serde(default)]
@@ -37,7 +37,7 @@ pub struct NodeFile {
 #[serde(default)]
 struct Chosen {
     relay: Keys,
-    udp: Keys,
+    serve: Keys,
 }
 
 type Keys = HashMap<String, IgnoredAny>;
@@ -45,13 +45,14 @@ type Keys = HashMap<String, IgnoredAny>;
 impl NodeFile {
     /// Reads a file. Relative paths in it are taken from its folder.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let mut loaded: Self = file::read_toml(path)?;
-        loaded.chosen = file::read_toml(path)?;
-        let Self { node, http, udp, .. } = &mut loaded;
+        let mut loaded: Self = read_node_file(path)?;
+        loaded.chosen = read_node_file(path)?;
+        let Self { node, http, serve, .. } = &mut loaded;
         let own = [&mut node.key, &mut node.credential, &mut node.seeds, &mut node.data_dir];
-        let of_http =
-            http.certificate.iter_mut().chain(&mut http.private_key).chain(&mut http.access_log);
-        for named in own.into_iter().chain(of_http).chain(&mut udp.ticket_key_files) {
+        let optional = [&mut http.certificate, &mut http.private_key, &mut serve.access_log];
+        for named in
+            own.into_iter().chain(optional.into_iter().flatten()).chain(&mut serve.ticket_key_files)
+        {
             *named = file::beside(path, named);
         }
         Ok(loaded)
@@ -61,22 +62,22 @@ impl NodeFile {
     pub(crate) fn fitted_to(&self, host: &Host, member: &Member) -> Self {
         let (role, is_local) = (member.role, member.addresses.control.ip().is_loopback());
         let mut fitted = self.clone();
-        let Self { relay, udp, chosen, .. } = &mut fitted;
+        let Self { relay, serve, chosen, .. } = &mut fitted;
         if !chosen.relay.contains_key("memory_mib") {
             relay.memory_mib = host.memory_mib(role);
         }
         if !chosen.relay.contains_key("disk_mib") {
             relay.disk_mib = host.disk_mib();
         }
-        if !chosen.udp.contains_key("threads") {
-            udp.threads = host.workers();
+        if !chosen.serve.contains_key("workers") {
+            serve.workers = host.workers();
         }
-        udp.uplink_mbit = udp.uplink_mbit.or(host.uplink_mbit.filter(|_| !is_local));
+        serve.uplink_mbit = serve.uplink_mbit.or(host.uplink_mbit.filter(|_| !is_local));
         tracing::info!(
-            udp.threads,
+            serve.workers,
             relay.memory_mib,
             relay.disk_mib = (role != Role::Origin).then_some(relay.disk_mib),
-            udp.uplink_mbit = udp.uplink_mbit.map(u32::from),
+            serve.uplink_mbit = serve.uplink_mbit.map(u32::from),
             "on {} cores, {} MiB of memory and {} MiB of disk:",
             host.cores,
             host.memory_bytes >> 20,
@@ -98,7 +99,7 @@ impl NodeFile {
             );
         }
         if member.role != Role::Registry {
-            self.udp.read_ticket_keys()?;
+            self.serve.read_ticket_keys()?;
         }
         if member.addresses.https.is_some() {
             self.http.check_certificate()?;
@@ -128,5 +129,22 @@ impl NodeFile {
         Identity::new(*anchor, read_secret(key)?, record)
             .map(|identity| identity.bound_to(*bind))
             .with_context(|| format!("cannot use {}", credential.display()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_of_version_1_gives_the_same_settings_as_its_version_2() {
+        let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../tests/fixtures");
+        let [old, new] = ["node-1.toml", "node-2.toml"].map(|name| {
+            let file = NodeFile::load(&fixtures.join(name)).unwrap();
+            assert!(file.chosen.serve.contains_key("workers"));
+            NodeFile { chosen: Chosen::default(), ..file }
+        });
+        assert_eq!((old.serve.workers, old.serve.connections_max), (3, 9000));
+        assert_eq!(format!("{old:#?}"), format!("{new:#?}"));
     }
 }

@@ -80,7 +80,7 @@ impl Server {
             relay: relay.clone(),
             admits: Box::new(move |address| is_edge || admission.admits_to_data_port(address)),
             filter,
-            data: &file.udp,
+            serve: &file.serve,
             http: &file.http,
         };
         let frontend = Frontend::start_on(inherited, parts, metrics)?;

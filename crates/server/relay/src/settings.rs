@@ -19,8 +19,6 @@ pub struct Settings {
     pub verified_roots: usize,
     /// The most root signatures to check in a second. Each takes about 40 µs.
     pub signature_checks_per_second: NonZeroU32,
-    /// Has no effect. Files that set it stay valid.
-    pub offload: bool,
     /// Names published at or under these are fetched at once, before anyone asks for them.
     pub prewarm: Vec<String>,
     /// The most that pre-warming fetches in a second, in MiB.
@@ -35,7 +33,6 @@ impl Default for Settings {
             disk_mib: 4096,
             verified_roots: 2_200_000,
             signature_checks_per_second: const { NonZeroU32::new(16_000).unwrap() },
-            offload: true,
             prewarm: Vec::new(),
             prewarm_mib_per_second: const { NonZeroU32::new(64).unwrap() },
         }

@@ -32,6 +32,14 @@ pub struct Operator {
     root: SecretKey,
 }
 
+/// The version of a node's file.
+#[derive(Clone, Copy)]
+pub(crate) enum Format {
+    Current,
+    /// Version 1, which every release reads.
+    First,
+}
+
 impl Operator {
     /// The name of the operator's settings within the folder.
     pub const CONFIG: &str = "ridgeline.toml";
@@ -180,13 +188,23 @@ impl Operator {
     }
 
     /// Lays a node's file over the TOML of `defaults`, and that of `settings` over both: tables are
-    /// merged, and other values replaced.
-    pub fn configure(&self, id: &Label, defaults: &str, settings: &str) -> Result<()> {
+    /// merged, and other values replaced. It is left in `format`.
+    pub(crate) fn configure(
+        &self,
+        id: &Label,
+        defaults: &str,
+        settings: &str,
+        format: Format,
+    ) -> Result<()> {
         let parse = |text: &str| text.parse().with_context(|| format!("bad settings for {id}"));
         let path = self.node_file(id);
         let (before, mut after): (Table, Table) = (file::read_toml(&path)?, parse(defaults)?);
-        merge(&mut after, before.clone());
+        merge(&mut after, ridgeline_config::read_node_file(&path)?);
         merge(&mut after, parse(settings)?);
+        match format {
+            Format::Current => merge(&mut after, parse("node.version = 2")?),
+            Format::First => ridgeline_config::downgrade_node_file(&mut after),
+        }
         if after != before {
             file::write_toml(&path, &format!("The settings of {id}."), &after, Access::Shared)?;
         }

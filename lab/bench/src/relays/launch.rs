@@ -8,6 +8,7 @@ use ridgeline_proof::Role;
 use ridgeline_traffic::cores::Layout;
 use ridgeline_traffic::library::Library;
 use ridgeline_traffic::load::{Load, Order};
+use ridgeline_traffic::loss::Loss;
 use ridgeline_traffic::native;
 use ridgeline_traffic::options::{Steps, within};
 use ridgeline_traffic::stage::Stage;
@@ -28,8 +29,8 @@ pub struct Args {
     /// The file's size in MiB
     #[arg(long, value_name = "N", value_parser = within(1, 1000), default_value_t = 64)]
     mib: usize,
-    /// The percentage of sends on every data port to treat as lost
-    #[arg(long, value_name = "PERCENT", default_value_t = 1.0)]
+    /// The percentage of packets to lose on every data link. It needs root and `nft`
+    #[arg(long, value_name = "PERCENT", default_value_t = 0.0)]
     loss: f64,
 }
 
@@ -39,10 +40,10 @@ pub fn run(args: &Args, settings: &[String], step: Steps<'_>) -> Result<Table> {
     let layout = Layout::new(1, 0, true)?;
     let stage = Stage::start_shaped(&layout, Role::Edge, &[], |plan| {
         (plan.edges, plan.cores, plan.regions) = (args.edges, args.cores, args.regions);
-        plan.loss_percent = args.loss;
         plan.tweaks.push(Tweak::settings("edge", "relay.disk_mib = 0"));
         plan.tweaks.extend(settings.iter().map(|line| Tweak::settings("edge", line)));
     })?;
+    let _loss = Loss::start(stage.cluster.nodes(), args.loss)?;
     step("publishing")?;
     let file = Library::new("launch", 1, &[(args.mib as u64) << 20], 0.0);
     let library = stage.publish(file, args.edges, Duration::ZERO)?.library;

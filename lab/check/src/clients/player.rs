@@ -54,7 +54,7 @@ impl Reader {
     /// A library player that knows only `edges`. An exposed one is kept to the data port, since a
     /// dishonest edge lies only there.
     pub fn library(scene: &Arc<Scene>, player: Player, edges: &[Edge]) -> Result<Self> {
-        let via = (player == Player::Exposed).then_some(ridgeline_client::Via::Udp);
+        let via = (player == Player::Exposed).then_some(ridgeline_client::Via::Direct);
         Self::library_via(scene, player, edges, via)
     }
 

@@ -21,6 +21,7 @@ use anyhow::{Context, Result};
 use ridgeline_config::ClusterNode;
 use ridgeline_overlay::local::{Cluster, Plan, Tweak};
 use ridgeline_proof::{Label, Name, Role};
+use ridgeline_traffic::loss::Loss;
 use tokio::process::{Child, Command};
 use tokio::sync::Mutex;
 use tokio::task::{JoinSet, block_in_place};
@@ -53,6 +54,7 @@ pub struct Rig {
     network: Network,
     small_disks: HashMap<&'static str, SmallDisk>,
     _serving: JoinSet<()>,
+    _loss: Loss,
 }
 
 struct Machines {
@@ -74,7 +76,7 @@ impl Rig {
         let mut plan = Plan::new(&options.binary, dir.join("cluster"));
         (plan.registries, plan.origins) = (shape.count(Role::Registry), shape.count(Role::Origin));
         (plan.cores, plan.edges) = (shape.count(Role::Core), shape.count(Role::Edge));
-        (plan.regions, plan.loss_percent) = (shape.regions, options.loss);
+        plan.regions = shape.regions;
         let (network, operator) = Network::lay_with(&plan, &DISHONEST, options.is_far)?;
         let (config, planted) = (operator.config().clone(), options.planted());
         let mut scene = Scene::new(config, options.binary.clone(), dir.to_owned(), planted)?;
@@ -119,6 +121,7 @@ impl Rig {
             random,
         });
         Ok(Self {
+            _loss: Loss::start(&nodes, options.loss)?,
             scene,
             nodes,
             witnesses,

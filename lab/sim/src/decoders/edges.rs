@@ -1,7 +1,7 @@
 //! How a launcher learns the edges: the table of members that an edge sends, and the file that
 //! remembers them.
 
-use ridgeline_config::{Config, Host, LearnedEdges};
+use ridgeline_config::{Config, Host, LearnedEdges, Measurements};
 use ridgeline_proof::testing::member;
 use ridgeline_proof::{Member, Role, Table, TableChanges, codec};
 
@@ -11,6 +11,7 @@ use crate::registry::CAST;
 pub const ALL: &[Decoder] = &[
     Decoder { name: "members", samples: || encode_each([rows()]), feed: members },
     Decoder { name: "learned-edges", samples: learned_files, feed: learned },
+    Decoder { name: "measurements", samples: || vec![MEASURED.into()], feed: measurements },
     Decoder { name: "edge-host", samples: || vec![b"[2001:db8::1]:8080".into()], feed: host },
 ];
 
@@ -53,6 +54,13 @@ fn learned(bytes: &[u8]) -> bool {
         config.edge_cache = Some(path.into());
         !config.known_edges().expect("it has a host").current.is_empty()
     })
+}
+
+const MEASURED: &str = "version = 1\nexpiry_unix_seconds = 1800000000\n\
+    line_bytes_per_second = 12500000\n[round_trip_micros]\neu = 21000";
+
+fn measurements(bytes: &[u8]) -> bool {
+    in_file(bytes, Measurements::load).is_ok()
 }
 
 /// A host goes into requests to proxies, so it must not be able to end a line there.

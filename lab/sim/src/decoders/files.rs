@@ -2,18 +2,20 @@
 
 use std::path::{Component, Path};
 
-use ridgeline_config::{Config, NodeSection};
+use ridgeline_config::Config;
+use ridgeline_node::NodeFile;
 use ridgeline_origin::fuzzing::{read_record, sample_record};
 use ridgeline_proof::{Hash, Name};
 use ridgeline_relay::DiskRecord;
 use ridgeline_release::{Chunk, ChunkHash, Content, Entry, Header, Manifest, Node};
 
-use super::Decoder;
+use super::{Decoder, in_file};
 use crate::registry::CAST;
 
 pub const ALL: &[Decoder] = &[
     Decoder { name: "name", samples: || vec!["/studio/patch 1.4/é".into()], feed: name },
     Decoder { name: "settings", samples: settings_files, feed: settings },
+    Decoder { name: "node-file", samples: node_files, feed: node_file },
     Decoder { name: "manifest", samples: manifests, feed: manifest },
     Decoder { name: "cache-record", samples: cache_records, feed: cache_record },
     Decoder { name: "origin-record", samples: || vec![sample_record()], feed: read_record },
@@ -36,14 +38,22 @@ fn is_plain(path: &str) -> bool {
 fn settings_files() -> Vec<Vec<u8>> {
     let user = "registries = [\"10.0.0.1:7401\"]\nkeys = \"keys\"\n\
         edges = [{ id = \"e\", region = \"eu\", udp = \"[::1]:1\", http = \"[::1]:2\" }]";
-    let node = "key = \"k\"\ncredential = \"c\"\ndata_dir = \"d\"\nseeds = \"s\"";
-    [user, node]
-        .map(|rest| format!("version = 1\nanchor = \"{}\"\n{rest}", CAST.anchor).into())
-        .into()
+    vec![format!("version = 1\nanchor = \"{}\"\n{user}", CAST.anchor).into()]
 }
 
 fn settings(bytes: &[u8]) -> bool {
-    toml::from_slice::<Config>(bytes).is_ok() | toml::from_slice::<NodeSection>(bytes).is_ok()
+    toml::from_slice::<Config>(bytes).is_ok()
+}
+
+fn node_files() -> Vec<Vec<u8>> {
+    vec![
+        include_bytes!("../../../../tests/fixtures/node-1.toml").into(),
+        include_bytes!("../../../../tests/fixtures/node-2.toml").into(),
+    ]
+}
+
+fn node_file(bytes: &[u8]) -> bool {
+    in_file(bytes, NodeFile::load).is_ok()
 }
 
 fn manifests() -> Vec<Vec<u8>> {

@@ -4,6 +4,7 @@
 //! No input may cause a panic. Beyond that, what parses must survive encoding and parsing again,
 //! and what a verifier accepts must say what was signed.
 
+mod catalogue;
 mod control;
 mod edges;
 mod files;
@@ -32,10 +33,8 @@ pub struct Decoder {
 
 /// The list.
 pub fn all() -> impl Iterator<Item = Decoder> {
-    [packets::ALL, proofs::ALL, control::ALL, files::ALL, releases::ALL, tickets::ALL, edges::ALL]
-        .into_iter()
-        .flatten()
-        .copied()
+    let of_peers = [packets::ALL, proofs::ALL, control::ALL, releases::ALL, tickets::ALL];
+    of_peers.into_iter().chain([files::ALL, edges::ALL, catalogue::ALL]).flatten().copied()
 }
 
 /// Decodes a message, and checks that its encoding is then stable.

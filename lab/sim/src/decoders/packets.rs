@@ -4,12 +4,12 @@ use std::io::Read;
 use std::sync::LazyLock;
 
 use bytes::BytesMut;
-use ridgeline_proof::limits::{FILE_BYTES_MAX, RUN_BYTES};
+use ridgeline_proof::limits::{FILE_BYTES_MAX, RUN_BYTES, SEGMENT_BYTES};
 use ridgeline_proof::{Hash, Invalid, KeyId, NameId, Time};
 use ridgeline_relay::fetch::Fetcher;
 use ridgeline_relay::{Cache, Metrics};
 use ridgeline_wire::frame::{self, HEADER_BYTES, Header, Request};
-use ridgeline_wire::{Ask, Refusal, Span};
+use ridgeline_wire::{Ask, Refusal, Span, Splitter};
 
 use super::Decoder;
 use crate::registry::CAST;
@@ -19,6 +19,8 @@ pub const ALL: &[Decoder] = &[
     Decoder { name: "requests", samples: requests, feed: |bytes| frames(bytes, Request::decode) },
     Decoder { name: "frames", samples: answers, feed: |bytes| frames(bytes, frame::decode_frame) },
     Decoder { name: "parent-stream", samples: answers, feed: parent_stream },
+    Decoder { name: "ask-path", samples: ask_paths, feed: ask_path },
+    Decoder { name: "ask-body", samples: ask_bodies, feed: ask_body },
     Decoder { name: "http-range", samples: || vec![b"bytes=0-9, 500-, -20".into()], feed: range },
 ];
 
@@ -117,4 +119,34 @@ fn range(bytes: &[u8]) -> bool {
         !parts.is_empty()
     };
     select(0) | select(1) | select(1000) | select(FILE_BYTES_MAX)
+}
+
+fn ask_paths() -> Vec<Vec<u8>> {
+    ASKS.map(|ask| Request::Ask(1, ask).to_path().into()).into()
+}
+
+fn ask_path(bytes: &[u8]) -> bool {
+    let Some(request) = str::from_utf8(bytes).ok().and_then(Request::from_path) else {
+        return false;
+    };
+    assert_eq!(Request::from_path(&request.to_path()), Some(request));
+    true
+}
+
+fn ask_bodies() -> Vec<Vec<u8>> {
+    let long = Header { id: 1, kind: frame::Kind::Data, last: true, length: SEGMENT_BYTES + 1500 };
+    [answers(), vec![[&long.encode()[..], &[7; SEGMENT_BYTES + 1500]].concat()]].concat()
+}
+
+/// Whatever is cut from a body is one whole frame.
+fn ask_body(bytes: &[u8]) -> bool {
+    let (mut splitter, mut input) = (Splitter::default(), BytesMut::new());
+    for packet in bytes.chunks(1400) {
+        input.extend_from_slice(packet);
+        while let Some(cut) = splitter.next_frame(&mut input).transpose() {
+            let Ok(mut cut) = cut.map(BytesMut::from) else { return false };
+            assert!(matches!(frame::decode_frame(&mut cut), Ok(Some(_))) && cut.is_empty());
+        }
+    }
+    input.is_empty()
 }

@@ -49,11 +49,13 @@ fn claims(bytes: &[u8]) -> bool {
     let signature = SigningKey::from_bytes(&LOGIN.seed()).sign(signed.as_bytes());
     let ticket = format!("{signed}.{}", BASE64.encode(signature.to_bytes()));
     let Ok(player) = check(ticket.as_bytes(), &KEYS, NOW) else { return false };
-    // The library does not look inside claims that it ignores, so this stricter reading may fail.
+    // Nothing looks inside claims that are ignored, so this stricter reading may fail.
     if let Ok(serde_json::Value::Object(claims)) = serde_json::from_slice(bytes) {
         let audience = &claims["aud"];
         let audiences = audience.as_array().map_or(std::slice::from_ref(audience), Vec::as_slice);
-        assert!(audiences.iter().any(|it| it == AUDIENCE) && claims["sub"] == player);
+        assert!(audiences.iter().any(|it| it == AUDIENCE));
+        let named = claims["sub"].as_str().map_or_else(|| claims["sub"].to_string(), String::from);
+        assert_eq!(named, player);
         assert!(claims["exp"].as_f64().is_some_and(|end| end > NOW as f64));
     }
     true

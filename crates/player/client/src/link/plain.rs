@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Bytes, BytesMut};
 use futures_util::future::{AbortHandle, abortable};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
@@ -16,11 +16,8 @@ use hyper::client::conn::http1::SendRequest;
 use hyper::header::HOST;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
-use ridgeline_proof::limits::SEGMENT_BYTES;
-use ridgeline_wire::Ask;
-use ridgeline_wire::frame::{
-    ALIVE_EVERY, HEADER_BYTES, Header, Kind, LEVEL, Request, decode_hello,
-};
+use ridgeline_wire::frame::{ALIVE_EVERY, HEADER_BYTES, Header, LEVEL, Request, decode_hello};
+use ridgeline_wire::{Ask, Splitter};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, interval};
@@ -111,12 +108,12 @@ impl Plain {
             None => self.connect().await?,
         };
         let (mut body, mut input) = (self.get(&mut sender, request).await?, BytesMut::new());
-        let mut header = None::<Header>;
+        let mut splitter = Splitter::default();
         while let Some(part) = body.frame().await {
             input.extend_from_slice(
                 &part.map_err(io::Error::other)?.into_data().unwrap_or_default(),
             );
-            while let Some(frame) = next_frame(&mut header, &mut input)? {
+            while let Some(frame) = splitter.next_frame(&mut input).map_err(io::Error::other)? {
                 frames.send(frame).await.map_err(io::Error::other)?;
             }
         }
@@ -158,25 +155,4 @@ impl Plain {
             None => send(get).await,
         }
     }
-}
-
-/// Takes a frame off `input`, or a data frame's whole segments. `header` is of what remains of it.
-fn next_frame(header: &mut Option<Header>, input: &mut BytesMut) -> io::Result<Option<Bytes>> {
-    if header.is_none()
-        && let Some(&bytes) = input.first_chunk()
-    {
-        *header = Some(Header::decode(bytes).map_err(io::Error::other)?);
-        input.advance(HEADER_BYTES);
-    }
-    let Some(rest) = header else { return Ok(None) };
-    let mut part = *rest;
-    if input.len() >= rest.length {
-        *header = None;
-    } else if rest.kind == Kind::Data && input.len() >= SEGMENT_BYTES {
-        (part.length, part.last) = (input.len() - input.len() % SEGMENT_BYTES, false);
-        rest.length -= part.length;
-    } else {
-        return Ok(None);
-    }
-    Ok(Some([&part.encode()[..], &input.split_to(part.length)].concat().into()))
 }

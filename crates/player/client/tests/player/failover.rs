@@ -63,7 +63,7 @@ async fn http_takes_over_where_the_data_port_is_blocked_unless_that_is_forbidden
     let _wall = block(&mut edge.edge.udp);
     assert!(fetch(&client(&[&edge]), &name).await.unwrap() == bytes);
     let mut config = config(&[&edge]);
-    (config.via, config.timeout) = (Some(Via::Udp), Duration::from_secs(1));
+    (config.via, config.timeout) = (Some(Via::Direct), Duration::from_secs(1));
     let outcome = fetch(&Client::new(config).unwrap(), &name).await;
     assert!(matches!(outcome, Err(Error::Unavailable { .. })));
 }

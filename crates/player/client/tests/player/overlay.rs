@@ -66,10 +66,16 @@ impl Overlay {
 
     /// Binds a name as a release, which can be opened but not read.
     pub fn publish_release(&self, text: &str) -> Name {
+        self.bind(text, |binding| binding.kind = Kind::Release)
+    }
+
+    /// Binds a name to a changed copy of a small file's binding.
+    pub fn bind(&self, text: &str, change: impl FnOnce(&mut Binding)) -> Name {
         let (name, _) = self.publish(text, 1);
         let state = &mut *self.0.lock();
         let (position, signed) = &state.files[&name.id()];
-        let binding = Binding { kind: Kind::Release, ..(*signed.file).clone() };
+        let mut binding = (*signed.file).clone();
+        change(&mut binding);
         state.log[*position] = codec::encode(&Entry::Bind(binding)).into();
         name
     }

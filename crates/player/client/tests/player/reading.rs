@@ -137,10 +137,33 @@ async fn a_dropped_reader_cancels_what_it_asked_for() {
 async fn the_ticket_is_shown_on_every_transport() {
     let overlay = Overlay::default();
     let (edge, (name, _)) = (TestEdge::start(&overlay, "a"), overlay.publish("/studio/f", 100));
-    for via in [Via::Udp, Via::Http] {
+    for via in [Via::Direct, Via::Http] {
         let mut config = config(&[&edge]);
         (config.via, config.ticket) = (Some(via), vec![7; 3000]);
         fetch(&Client::new(config).unwrap(), &name).await.unwrap();
         assert_eq!(edge.state().hellos.pop().unwrap(), vec![7; 3000]);
+    }
+}
+
+#[tokio::test]
+async fn the_pages_of_a_huge_files_binding_are_asked_for_at_once() {
+    let (overlay, length) = (Overlay::default(), 70 << 30);
+    let name = overlay.bind("/studio/huge", |binding| {
+        binding.trees[0].leaves = 1024;
+        (binding.length, binding.trees) = (length, binding.trees.repeat(70 * 64));
+    });
+    let edge = TestEdge::start(&overlay, "a");
+    let open = async || Client::new(config(&[&edge])).unwrap().open(&name).await.unwrap().len();
+    assert_eq!(open().await, length);
+
+    let (seen, mut last_page) = tokio::sync::mpsc::unbounded_channel();
+    edge.behave(move |overlay, ask| match ask {
+        Ask::Entry { page: 27, .. } => seen.send(()).ok().and(None),
+        Ask::Entry { page: 1.., .. } => None,
+        _ => Some(overlay.answer(ask, true)),
+    });
+    tokio::select! {
+        _ = open() => panic!("it was given one page"),
+        _ = last_page.recv() => {}
     }
 }

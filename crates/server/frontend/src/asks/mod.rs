@@ -1,7 +1,6 @@
 //! Ridgeline's own protocol on one connection: a hello, then asks and their answers.
 
 mod dishonest;
-mod loss;
 mod output;
 mod runs;
 
@@ -24,7 +23,6 @@ use ridgeline_wire::{Ask, Refusal, Span};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep, interval_at, sleep};
 
-use self::loss::Loss;
 use self::output::Output;
 use crate::access_log::Access;
 use crate::connection::Connection;
@@ -67,7 +65,6 @@ pub(crate) async fn serve(
         level: 0,
         has_begun: false,
         is_stalling: false,
-        loss: Loss::new(connection.shared().loss_percent),
     };
     let mut alive = pin!(sleep(ALIVE_EVERY));
     poll_fn(|cx| session.poll(cx, stream, alive.as_mut())).await
@@ -127,7 +124,6 @@ struct Session<'a> {
     /// It has been given content, and so is not turned away under overload.
     has_begun: bool,
     is_stalling: bool,
-    loss: Loss,
 }
 
 impl<'a> Session<'a> {
@@ -140,7 +136,6 @@ impl<'a> Session<'a> {
         let mut may_write = self.output.bytes() > 0;
         loop {
             if may_write {
-                ready!(self.loss.poll_recovered(cx));
                 ready!(self.output.poll_flush(cx, stream)).or(Err(Cut::Broken))?;
             }
             let now = Time::now();
@@ -173,7 +168,6 @@ impl<'a> Session<'a> {
             if may_write {
                 self.announce_wait();
             }
-            self.loss.draw(self.output.bytes());
         }
     }
 

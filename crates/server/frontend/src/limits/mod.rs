@@ -52,9 +52,6 @@ pub const LOOKUPS_OPEN_MAX: usize = 64;
 /// A player's ask for at most this many segments goes ahead of its longer ones.
 pub const SHORT_ASK_SEGMENTS: usize = 4;
 
-/// How long a send that is lost on purpose is held back: a short round trip.
-pub const LOSS_RECOVERY: Duration = Duration::from_millis(5);
-
 /// How long a new connection may go before anything is sent on it. Bytes received do not count,
 /// so trickling a request gains nothing. Past it, the connection is closed.
 pub const FIRST_ANSWER_WITHIN: Duration = Duration::from_secs(10);

@@ -5,8 +5,8 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ridgeline_frontend::HttpSettings;
 use ridgeline_frontend::limits::HEAD_BYTES_MAX;
+use ridgeline_frontend::{HttpSettings, ServeSettings};
 use rustls::version::{TLS12, TLS13};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 
@@ -24,9 +24,8 @@ fn https_serves_the_same_bytes_in_both_versions_of_tls() {
     let settings = HttpSettings {
         certificate: write("certificate.pem", issued.cert.pem()),
         private_key: write("key.pem", issued.signing_key.serialize_pem()),
-        ..HttpSettings::default()
     };
-    let edge = Edge::start_with("127.0.0.1:0", &settings);
+    let edge = Edge::start_as(ridgeline_proof::Role::Edge, "127.0.0.1:0", &settings);
     let bytes = edge.publish("/studio/patch", 1_000_000);
     let mut roots = RootCertStore::empty();
     roots.add(issued.cert.der().clone()).unwrap();
@@ -54,7 +53,7 @@ fn https_serves_the_same_bytes_in_both_versions_of_tls() {
 #[test]
 fn it_serves_over_ipv6_where_the_host_has_it() {
     let address = if TcpListener::bind("[::1]:0").is_ok() { "[::1]:0" } else { "127.0.0.1:0" };
-    let edge = Edge::start_with(address, &HttpSettings { workers: 2, ..HttpSettings::default() });
+    let edge = Edge::start_with(address, &ServeSettings { workers: 2, ..ServeSettings::default() });
     let bytes = edge.publish("/studio/patch", 100_000);
     assert_eq!(edge.get("/studio/patch", &[]).body, bytes);
 }
@@ -86,7 +85,7 @@ fn bad_requests_are_refused_with_a_status() {
 
 #[test]
 fn idle_connections_make_way_for_players() {
-    let settings = HttpSettings { connections_max: 64, ..HttpSettings::default() };
+    let settings = ServeSettings { connections_max: 64, ..ServeSettings::default() };
     let edge = Edge::start_with("127.0.0.1:0", &settings);
     let bytes = edge.publish("/studio/patch", 8 << 20);
     let mut early = edge.connect();

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use ridgeline_control::{Credential, Identity};
 use ridgeline_filter::Filter;
-use ridgeline_frontend::{DataSettings, Frontend, HttpSettings, Ports};
+use ridgeline_frontend::{Frontend, HttpSettings, Ports, ServeSettings};
 use ridgeline_metrics::Registry;
 use ridgeline_proof::Role;
 use ridgeline_proof::testing::{content, member, operator, secret};
@@ -27,16 +27,20 @@ pub struct Edge {
 
 impl Edge {
     pub fn start() -> Self {
-        Self::start_with("127.0.0.1:0", &HttpSettings::default())
+        Self::start_with("127.0.0.1:0", &ServeSettings::default())
     }
 
-    /// It has an HTTPS port too if `settings` name a certificate.
-    pub fn start_with(address: &str, settings: &HttpSettings) -> Self {
-        Self::start_as(Role::Edge, address, settings)
+    pub fn start_with(address: &str, serve: &ServeSettings) -> Self {
+        Self::start_on(Role::Edge, address, serve, &HttpSettings::default())
+    }
+
+    /// It has an HTTPS port too if `http` names a certificate.
+    pub fn start_as(role: Role, address: &str, http: &HttpSettings) -> Self {
+        Self::start_on(role, address, &ServeSettings::default(), http)
     }
 
     /// Its memory cache is the smallest that there is.
-    pub fn start_as(role: Role, address: &str, http: &HttpSettings) -> Self {
+    fn start_on(role: Role, address: &str, serve: &ServeSettings, http: &HttpSettings) -> Self {
         // As a node does. The usual limit of 1,024 is below what some tests hold.
         rlimit::increase_nofile_limit(u64::MAX).unwrap();
         let (shelf, mut registry) = (Arc::new(Shelf::default()), Registry::default());
@@ -56,7 +60,7 @@ impl Edge {
             relay: relay.clone(),
             admits: Box::new(|_| true),
             filter: Filter::default(),
-            data: &DataSettings::default(),
+            serve,
             http,
         };
         Self { shelf, frontend: Frontend::start(parts, &mut registry).unwrap(), relay, registry }

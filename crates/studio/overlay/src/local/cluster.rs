@@ -202,7 +202,12 @@ impl Cluster {
         let binary = tweaks.rev().find_map(|tweak| tweak.binary.as_ref());
         let binary = text(binary.unwrap_or(&self.plan.binary))?;
         let command = vec![binary, "node".to_owned(), text(&file)?];
-        self.operator.configure(&id, SMALL_CACHES, &self.plan.settings_for(role))?;
+        self.operator.configure(
+            &id,
+            SMALL_CACHES,
+            &self.plan.settings_for(role),
+            self.plan.format_for(&id, role),
+        )?;
         let index = self.processes.len();
         self.processes.push(Process {
             command: command.clone(),
@@ -239,7 +244,8 @@ impl Cluster {
         if !tweak.cpus.is_empty() {
             process.cpus.clone_from(&tweak.cpus);
         }
-        self.operator.configure(&self.listed.nodes[index].id, "", &tweak.settings)
+        let ClusterNode { id, role, .. } = &self.listed.nodes[index];
+        self.operator.configure(id, "", &tweak.settings, self.plan.format_for(id, *role))
     }
 
     fn index(&self, id: &str) -> Result<usize> {

@@ -9,6 +9,7 @@ use ridgeline_proof::{Label, Member, Role};
 
 use super::ports::Ports;
 use crate::NodeSpec;
+use crate::operator::Format;
 
 /// What to start. The counts apply to a new folder: one that holds a cluster keeps its nodes.
 #[derive(Clone, Debug)]
@@ -31,8 +32,6 @@ pub struct Plan {
     pub regions: usize,
     /// Workers in each relay.
     pub threads: usize,
-    /// The share of sends on every data port that is treated as lost.
-    pub loss_percent: f64,
     /// Whether edges get an HTTPS port. A tweak must then name their certificate.
     pub https: bool,
     /// Changes to some nodes, applied in order.
@@ -46,7 +45,7 @@ pub struct Plan {
 pub struct Tweak {
     /// A node's id or a role. Empty for every node.
     pub target: String,
-    /// TOML to lay over the node's file, such as `udp.threads = 4`.
+    /// TOML to lay over the node's file, such as `serve.workers = 4`.
     pub settings: String,
     /// More environment variables.
     pub env: Vec<(String, String)>,
@@ -86,7 +85,7 @@ impl Tweak {
 }
 
 impl Plan {
-    /// Three registries, three origins, two cores and two edges of one worker each, with no loss.
+    /// Three registries, three origins, two cores and two edges of one worker each.
     pub fn new(binary: impl Into<PathBuf>, dir: impl Into<PathBuf>) -> Self {
         Self {
             binary: binary.into(),
@@ -98,7 +97,6 @@ impl Plan {
             edges: 2,
             regions: 1,
             threads: 1,
-            loss_percent: 0.0,
             https: false,
             tweaks: Vec::new(),
             patience: Duration::from_secs(120),
@@ -136,14 +134,17 @@ impl Plan {
         })
     }
 
-    /// The settings that `threads` and `loss_percent` stand for.
+    /// The settings that `threads` stands for.
     pub(super) fn settings_for(&self, role: Role) -> String {
         match role {
             Role::Registry => String::new(),
-            _ => format!(
-                "udp = {{ threads = {}, loss_percent = {:?} }}",
-                self.threads, self.loss_percent
-            ),
+            _ => format!("serve.workers = {}", self.threads),
         }
+    }
+
+    /// A node that runs another program may run an earlier release.
+    pub(super) fn format_for(&self, id: &Label, role: Role) -> Format {
+        let is_other = self.tweaks.iter().any(|it| it.binary.is_some() && it.names(id, role));
+        if is_other { Format::First } else { Format::Current }
     }
 }

@@ -13,6 +13,7 @@ use ridgeline_proof::limits::SEGMENT_BYTES;
 use ridgeline_proof::{Label, Role};
 use ridgeline_traffic::attack::Stream;
 use ridgeline_traffic::library::Library;
+use ridgeline_traffic::loss::Loss;
 use ridgeline_traffic::options::{Steps, within};
 use ridgeline_traffic::stage::scratch;
 use tempfile::TempDir;
@@ -58,8 +59,8 @@ pub struct Args {
     /// The segments a second that they ask for
     #[arg(long, value_name = "N", value_parser = within(1, COUNT_MAX), default_value_t = 42_000)]
     rate: usize,
-    /// The percentage of sends on every data port to treat as lost
-    #[arg(long, value_name = "PERCENT", default_value_t = 1.0)]
+    /// The percentage of packets to lose on every data link. It needs root and `nft`
+    #[arg(long, value_name = "PERCENT", default_value_t = 0.0)]
     loss: f64,
     /// The flood at edge-0; may be repeated
     #[arg(long = "attack", value_name = "KIND=PER_SECOND")]
@@ -117,6 +118,7 @@ pub fn run(args: &Args, step: Steps<'_>) -> Result<Findings> {
     };
     let began = Instant::now();
     let mut rig = Rig::start(args)?;
+    let _loss = Loss::start(rig.cluster.nodes(), args.loss)?;
     let ready = Phase::default().with("ready_s", began.elapsed().as_secs_f64());
     record("start", ready.and(rig.idle()))?;
     record("fill", rig.fill()?)?;
@@ -147,7 +149,6 @@ impl<'a> Rig<'a> {
             cores: args.cores,
             edges: args.edges,
             regions: args.regions,
-            loss_percent: args.loss,
             tweaks: vec![Tweak::settings("", PARENT_CACHES), Tweak::settings("edge", EDGE_CACHES)],
             ..Plan::new(std::env::current_exe()?, scratch.path().join("cluster"))
         })?;
