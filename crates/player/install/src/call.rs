@@ -23,7 +23,7 @@ use crate::preloading::{self, Preloading};
 use crate::progress::{Progress, Watcher};
 use crate::rate::RateLimit;
 use crate::release::Release;
-use crate::site::{Claim, Site};
+use crate::site::{Shipped, Site};
 use crate::stage::{self, Gaps, Sound};
 use crate::survey::Survey;
 use crate::threads::blocking;
@@ -127,7 +127,7 @@ impl Call {
         let mut outcome = work.outcome(&findings.changes);
         let Some(gaps) = findings.gaps.take() else { return Ok(outcome) };
         let scratch = work.site.chain_folder();
-        let plan = Plan::make(&remote, &kept, &lenders.links, &gaps, &scratch).await?;
+        let plan = Plan::make(&remote, &kept, &lenders.legs, &gaps, &scratch).await?;
         outcome.bytes_to_download = fetcher.spent() + plan.cost;
         outcome.bytes_of_room = gaps.room + plan.kept_bytes();
         if !self.mode.commits() {
@@ -201,7 +201,7 @@ impl Call {
                 ..work.outcome(&findings.changes)
             });
         }
-        let plan = Plan::make(&remote, &kept, &lenders.links, &gaps, &site.chain_folder()).await?;
+        let plan = Plan::make(&remote, &kept, &lenders.legs, &gaps, &site.chain_folder()).await?;
         let bytes_to_download = fetcher.spent() + plan.cost;
         let bytes_of_room = gaps.room + plan.kept_bytes();
         let secret = remote.secret().map(Secret::id);
@@ -336,8 +336,8 @@ impl Call {
     /// checksum, so the manifest is believed if the two list the same files.
     fn installed_manifest(&self, site: &Site, kept: &Kept) -> Result<Manifest, Error> {
         let record = Site::read_record(&site.root)?;
-        let recorded = record.placed.iter().filter_map(|(path, claim)| match claim {
-            Claim::File(digest, _) => Some((path.as_str(), *digest)),
+        let recorded = record.placed.iter().filter_map(|(path, shipped)| match shipped {
+            Shipped::File(digest, _) => Some((path.as_str(), *digest)),
             _ => None,
         });
         let manifest = Manifest::decode(kept.installed_manifest()).ok().filter(|manifest| {

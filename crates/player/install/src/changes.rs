@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ridgeline_release::{Manifest, Node};
 
-use crate::site::Claim;
+use crate::site::Shipped;
 
 /// What a commit must do.
 #[derive(Debug)]
@@ -16,7 +16,7 @@ pub(crate) struct Changes {
     /// Our paths that the release has dropped, each before its folder.
     pub remove: Vec<String>,
     /// The paths that are ours now.
-    pub ours: BTreeMap<String, Claim>,
+    pub ours: BTreeMap<String, Shipped>,
     /// Those of `ours` that are not as we left them. They are moved away and kept.
     pub edited: BTreeSet<String>,
 }

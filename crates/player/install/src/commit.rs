@@ -14,7 +14,7 @@ use ridgeline_release::{Entry, Manifest, Node};
 
 use crate::changes::{Changes, is_program, parent};
 use crate::error::{Error, at};
-use crate::site::{Claim, Record, Site, Stamp};
+use crate::site::{Record, Shipped, Site, Stamp};
 use crate::stage::Sound;
 use crate::undo::Undo;
 use crate::volume::set_executable;
@@ -36,7 +36,7 @@ pub(crate) fn apply(work: &Work, changes: Changes, _: Sound) -> Result<Committed
 
     let before = Site::read_record(&site.root)?;
     let incoming = changes.place.iter().map(entry);
-    let incoming = incoming.map(|entry| (entry.path.clone(), claim(&entry.node, None))).collect();
+    let incoming = incoming.map(|entry| (entry.path.clone(), shipped(&entry.node, None))).collect();
     let record = Record { release: Some(release.clone()), placed: changes.ours.clone(), incoming };
     let begun = site.write_record(&record);
 
@@ -95,25 +95,25 @@ impl Commit<'_> {
     fn clear(&mut self, path: &str, edited: bool, next: Option<&Node>) -> io::Result<()> {
         let site = &self.work.site;
         let (full, volume) = (site.root.join(path), site.volume(path));
-        let claim = self.record.placed.remove(path);
+        let shipped = self.record.placed.remove(path);
         let Some(found) = if_present(full.symlink_metadata())? else { return Ok(()) };
         // The game may have saved since the survey, while the update was downloading.
-        let claim = claim.filter(|claim| match claim {
+        let shipped = shipped.filter(|shipped| match shipped {
             _ if edited => false,
-            Claim::File(_, stamp) => found.is_file() && *stamp == Some(Stamp::of(&found)),
-            Claim::Link => found.is_symlink(),
-            Claim::Folder => true,
+            Shipped::File(_, stamp) => found.is_file() && *stamp == Some(Stamp::of(&found)),
+            Shipped::Link => found.is_symlink(),
+            Shipped::Folder => true,
         });
-        match (claim, next) {
+        match (shipped, next) {
             (_, Some(Node::Folder)) if found.is_dir() => return Ok(()),
-            (Some(Claim::Folder), _) => {
+            (Some(Shipped::Folder), _) => {
                 // Where it is no folder, it is the player's link to where they moved ours.
                 let gone = found.is_dir() && self.undo.remove_folder(&full)?;
                 if gone || next.is_none() {
                     return Ok(());
                 }
             }
-            (Some(Claim::File(..)), Some(Node::File { .. })) => {
+            (Some(Shipped::File(..)), Some(Node::File { .. })) => {
                 return self.undo.will_replace(&full, volume);
             }
             (Some(_), _) => return self.undo.remove(&full, volume),
@@ -143,16 +143,16 @@ impl Commit<'_> {
                 self.undo.rename(&staged, &full)?;
             }
         }
-        self.record.placed.insert(path.clone(), claim(node, stamp));
+        self.record.placed.insert(path.clone(), shipped(node, stamp));
         Ok(())
     }
 }
 
-fn claim(node: &Node, stamp: Option<Stamp>) -> Claim {
+fn shipped(node: &Node, stamp: Option<Stamp>) -> Shipped {
     match node {
-        Node::Folder => Claim::Folder,
-        Node::Link(_) => Claim::Link,
-        Node::File { content, .. } => Claim::File(content.digest, stamp),
+        Node::Folder => Shipped::Folder,
+        Node::Link(_) => Shipped::Link,
+        Node::File { content, .. } => Shipped::File(content.digest, stamp),
     }
 }
 
@@ -166,7 +166,9 @@ pub(crate) fn make_link(target: &str, path: &Path, to_folder: bool) -> io::Resul
         true => std::os::windows::fs::symlink_dir(target.replace('/', "\\"), path)?,
         false => std::os::windows::fs::symlink_file(target.replace('/', "\\"), path)?,
     }
-    path.read_link().map(drop).or(Err(io::Error::other("the system made no link")))
+    path.read_link()
+        .map(drop)
+        .map_err(|cause| io::Error::other(format!("the system made no link: {cause}")))
 }
 
 /// Whether the link at `path` ends at a folder, which Windows must be told.

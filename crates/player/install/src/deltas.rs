@@ -12,7 +12,7 @@ use crate::bound::Checked;
 use crate::error::Error;
 use crate::fetch::{Fetcher, Origin, optional};
 use crate::kept::Base;
-use crate::piece::{Link, Piece};
+use crate::piece::{Leg, Piece};
 
 /// A delta whose head has been read.
 #[derive(Clone, Debug)]
@@ -56,11 +56,11 @@ impl Delta {
     }
 
     /// `manifests` are those of its base and of its release.
-    pub fn into_link(self, manifests: [&Manifest; 2], secret: Option<&Secret>) -> Option<Link> {
+    pub fn into_leg(self, manifests: [&Manifest; 2], secret: Option<&Secret>) -> Option<Leg> {
         let patches = self.index.patches(manifests, self.head_length..self.file.len())?;
         let secret = secret.filter(|_| manifests[1].layout().secret).cloned();
         let pieces = patches.into_iter().map(Piece::Patch).collect();
-        Some(Link { length: self.file.len(), origin: Origin::Open(self.file), pieces, secret })
+        Some(Leg { length: self.file.len(), origin: Origin::Open(self.file), pieces, secret })
     }
 
     async fn read(
@@ -115,19 +115,19 @@ pub(crate) async fn chain(
     start: &Base,
     secret: Option<&Secret>,
     bytes_max: u64,
-) -> Result<Vec<Link>, Error> {
+) -> Result<Vec<Leg>, Error> {
     let Ok(mut base) = Manifest::decode(&start.encoded) else { return Ok(Vec::new()) };
-    let (mut links, mut encoded) = (Vec::new(), start.encoded.clone());
+    let (mut legs, mut encoded) = (Vec::new(), start.encoded.clone());
     for (release, file) in hops(fetcher, release, &start.name, bytes_max).await?.into_iter().rev() {
-        let link = Delta::read(fetcher, &release, file, secret).await?.and_then(|delta| {
+        let leg = Delta::read(fetcher, &release, file, secret).await?.and_then(|delta| {
             encoded = delta.manifest(&release, &encoded, secret)?.into_encoded();
             let previous = std::mem::replace(&mut base, Manifest::decode(&encoded).ok()?);
-            delta.into_link([&previous, &base], secret)
+            delta.into_leg([&previous, &base], secret)
         });
-        let Some(link) = link else { return Ok(Vec::new()) };
-        links.push(link);
+        let Some(leg) = leg else { return Ok(Vec::new()) };
+        legs.push(leg);
     }
-    Ok(links)
+    Ok(legs)
 }
 
 /// Each release on the way back to `installed`, with the delta that leads to it.

@@ -14,30 +14,30 @@ use ridgeline_release::{
 
 use crate::fetch::Origin;
 use crate::kept::{Base, Kept};
-use crate::piece::{Link, Piece};
+use crate::piece::{Leg, Piece};
 use crate::preload::{Blob, Log, Preload};
 use crate::wanted::Wanted;
 
 /// The preloaded pieces of other releases, each after those that make its source.
 #[derive(Debug, Default)]
 pub(crate) struct Lenders {
-    pub links: Vec<Link>,
+    pub legs: Vec<Leg>,
 }
 
 impl Lenders {
     /// Also gives the last of those releases whose manifest can be read. Blocks.
     pub fn read(preload: &Preload, kept: &Kept, secret: Option<&Secret>) -> (Self, Option<Base>) {
-        let mut reader = Reader { preload, kept, secret, links: Vec::new(), last: None };
+        let mut reader = Reader { preload, kept, secret, legs: Vec::new(), last: None };
         for log in &preload.others {
             reader.read(log);
         }
-        (Self { links: reader.links }, reader.last)
+        (Self { legs: reader.legs }, reader.last)
     }
 
     /// Whether at least one in `parts` of their bytes is wanted.
     pub fn lend_one_in(&self, parts: u64, wanted: &Wanted) -> bool {
         let (mut seen, mut all, mut lent) = (HashSet::new(), 0, 0);
-        let chunks = self.links.iter().flat_map(|link| &link.pieces).flat_map(Piece::target);
+        let chunks = self.legs.iter().flat_map(|leg| &leg.pieces).flat_map(Piece::target);
         for chunk in chunks.filter(|chunk| seen.insert(chunk.id())) {
             all += u64::from(chunk.length);
             lent += wanted.number(chunk).map_or(0, |_| u64::from(chunk.length));
@@ -50,7 +50,7 @@ struct Reader<'a> {
     preload: &'a Preload,
     kept: &'a Kept,
     secret: Option<&'a Secret>,
-    links: Vec<Link>,
+    legs: Vec<Leg>,
     last: Option<Base>,
 }
 
@@ -125,6 +125,6 @@ impl Reader<'_> {
 
     fn add(&mut self, Blob { digest, length }: Blob, pieces: Vec<Piece>, release: &Manifest) {
         let secret = self.secret.filter(|_| release.layout().secret).cloned();
-        self.links.push(Link { origin: Origin::Preloaded(digest), length, pieces, secret });
+        self.legs.push(Leg { origin: Origin::Preloaded(digest), length, pieces, secret });
     }
 }

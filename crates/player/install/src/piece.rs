@@ -6,9 +6,9 @@ use ridgeline_release::{Chunk, Patch, Run, Secret};
 
 use crate::fetch::Origin;
 
-/// One published file's pieces, in ascending order.
+/// One step on the way to a release: the pieces of one published file, in ascending order.
 #[derive(Clone, Debug)]
-pub(crate) struct Link {
+pub(crate) struct Leg {
     pub origin: Origin,
     pub length: u64,
     pub pieces: Vec<Piece>,

@@ -17,7 +17,7 @@ use crate::download::{Job, Source};
 use crate::error::Error;
 use crate::kept::{Base, Kept};
 use crate::limits::CHAIN_WORTH_BYTES_MIN;
-use crate::piece::{Link, Piece};
+use crate::piece::{Leg, Piece};
 use crate::release::Release;
 use crate::stage::Gaps;
 
@@ -46,18 +46,18 @@ impl Plan {
     pub async fn make(
         release: &Release,
         kept: &Kept,
-        lent: &[Link],
+        lent: &[Leg],
         gaps: &Gaps,
         scratch: &Path,
     ) -> Result<Self, Error> {
         if gaps.first.is_none() {
             return Ok(Self::default());
         }
-        let with = |deltas| Self::with_links(release, lent, deltas, gaps, scratch);
+        let with = |deltas| Self::with_legs(release, lent, deltas, gaps, scratch);
         // It is made again if it wins, so that it is never in memory beside another.
         let without = || match with(Vec::new())? {
             plan if plan.fits(release, scratch) => Ok(plan),
-            _ => Self::with_links(release, &[], Vec::new(), gaps, scratch),
+            _ => Self::with_legs(release, &[], Vec::new(), gaps, scratch),
         };
         let (mut best, mut cost) = (None, without()?.cost);
         for base in kept.bases() {
@@ -73,17 +73,17 @@ impl Plan {
         best.map_or_else(without, Ok)
     }
 
-    fn with_links(
+    fn with_legs(
         release: &Release,
-        lent: &[Link],
-        deltas: Vec<Link>,
+        lent: &[Leg],
+        deltas: Vec<Leg>,
         gaps: &Gaps,
         scratch: &Path,
     ) -> Result<Self, Error> {
-        let mut links: Vec<_> = lent.iter().cloned().chain(deltas).collect();
-        drop_impossible(&mut links, gaps);
+        let mut legs: Vec<_> = lent.iter().cloned().chain(deltas).collect();
+        drop_impossible(&mut legs, gaps);
         let mut is_lent = vec![false; gaps.wanted.capacity()];
-        for piece in links[..lent.len()].iter().flat_map(|link| &link.pieces) {
+        for piece in legs[..lent.len()].iter().flat_map(|leg| &leg.pieces) {
             for number in piece.target().iter().filter_map(|chunk| gaps.wanted.number(chunk)) {
                 is_lent[number] = true;
             }
@@ -91,7 +91,7 @@ impl Plan {
         let (mut plan, mut covered) = (Self::default(), vec![false; gaps.wanted.capacity()]);
         // Going backwards: the chunks that chosen pieces need, and that are not on the disk.
         let mut owed = HashSet::<ChunkId>::new();
-        for Link { origin, length, pieces, secret } in links.into_iter().rev() {
+        for Leg { origin, length, pieces, secret } in legs.into_iter().rev() {
             let is_held = |range: &Range<u64>| release.fetcher.holds(&origin, range.clone());
             let (mut jobs, mut needs) = (Vec::new(), Vec::new());
             for piece in pieces {
@@ -160,13 +160,13 @@ impl Plan {
 }
 
 /// The deltas that lead from `base` to `release`, if they may save on a plan of `cost` bytes.
-async fn deltas_from(base: &Base, release: &Release, cost: u64) -> Result<Vec<Link>, Error> {
+async fn deltas_from(base: &Base, release: &Release, cost: u64) -> Result<Vec<Leg>, Error> {
     let (fetcher, secret) = (&release.fetcher, release.given_secret.as_ref());
     if let Some(delta) = release.delta.as_ref().filter(|it| it.is_from(release.name(), &base.name))
     {
         let base = Manifest::decode(&base.encoded).ok();
-        let link = base.and_then(|it| delta.clone().into_link([&it, release.manifest()], secret));
-        return Ok(Vec::from_iter(link));
+        let leg = base.and_then(|it| delta.clone().into_leg([&it, release.manifest()], secret));
+        return Ok(Vec::from_iter(leg));
     }
     let is_preloaded = Delta::is_preloaded(fetcher, release.name(), Some(&base.name));
     if cost == 0 || (cost < CHAIN_WORTH_BYTES_MIN && !is_preloaded) {
@@ -175,14 +175,14 @@ async fn deltas_from(base: &Base, release: &Release, cost: u64) -> Result<Vec<Li
     deltas::chain(fetcher, release.bound.file(), base, secret, cost).await
 }
 
-/// Drops each piece with a source chunk that is not on the disk, and that no earlier link makes.
-fn drop_impossible(links: &mut [Link], gaps: &Gaps) {
-    let (mut made, count) = (HashSet::new(), links.len());
-    for (number, link) in (1..).zip(links) {
+/// Drops each piece with a source chunk that is not on the disk, and that no earlier leg makes.
+fn drop_impossible(legs: &mut [Leg], gaps: &Gaps) {
+    let (mut made, count) = (HashSet::new(), legs.len());
+    for (number, leg) in (1..).zip(legs) {
         let is_there = |chunk: &Chunk| gaps.local.has(chunk) || made.contains(&chunk.id());
-        link.pieces.retain(|piece| piece.source().iter().all(is_there));
+        leg.pieces.retain(|piece| piece.source().iter().all(is_there));
         if number < count {
-            made.extend(link.pieces.iter().flat_map(Piece::target).map(Chunk::id));
+            made.extend(leg.pieces.iter().flat_map(Piece::target).map(Chunk::id));
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::commit::make_link;
 use crate::error::{Error, at};
 use crate::limits::PLAIN_NAME_BYTES_MAX;
 use crate::running;
-use crate::site::Claim;
+use crate::site::Shipped;
 use crate::volume::{Volume, mount_of};
 use crate::work::Work;
 
@@ -25,7 +25,7 @@ pub(crate) fn check(work: &Work, changes: &Changes) -> Result<(), Error> {
     site.tidy();
     for folder in changes.paths(manifest).map(parent).collect::<BTreeSet<_>>() {
         // Where something else has the path, the commit makes the folder.
-        if folder.is_empty() || changes.ours.get(folder) == Some(&Claim::Folder) {
+        if folder.is_empty() || changes.ours.get(folder) == Some(&Shipped::Folder) {
             let full = site.root.join(folder);
             check_writable(&full).map_err(at(&full))?;
         }

@@ -43,7 +43,7 @@ impl Stamp {
 
 /// What we put at a path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Claim {
+pub(crate) enum Shipped {
     Folder,
     Link,
     File(Hash, Option<Stamp>),
@@ -54,9 +54,9 @@ pub(crate) enum Claim {
 pub(crate) struct Record {
     /// The release of the latest commit that began.
     pub release: Option<Name>,
-    pub placed: BTreeMap<String, Claim>,
+    pub placed: BTreeMap<String, Shipped>,
     /// What an unfinished commit meant to place. A file here is ours only if it has that digest.
-    pub incoming: BTreeMap<String, Claim>,
+    pub incoming: BTreeMap<String, Shipped>,
 }
 
 /// An install's folder, locked for as long as this lives.

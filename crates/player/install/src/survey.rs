@@ -19,7 +19,7 @@ use crate::changes::{Changes, parent};
 use crate::error::{Error, at};
 use crate::limits::REREAD_BYTES_MAX;
 use crate::progress::{Step, Watcher};
-use crate::site::{Claim, Record, Site, Stamp};
+use crate::site::{Record, Shipped, Site, Stamp};
 use crate::volume::mount_of;
 
 /// What is at one path.
@@ -58,13 +58,13 @@ impl Found<'_> {
         self.content().map(|content| content.digest)
     }
 
-    fn claim(&self) -> Option<Claim> {
+    fn as_shipped(&self) -> Option<Shipped> {
         match self {
-            Self::Folder => Some(Claim::Folder),
-            Self::Link(_) => Some(Claim::Link),
+            Self::Folder => Some(Shipped::Folder),
+            Self::Link(_) => Some(Shipped::Link),
             Self::File { stamp, .. } => Some(match self.digest() {
-                Some(digest) => Claim::File(digest, Some(*stamp)),
-                None => Claim::File(Hash::ZERO, None),
+                Some(digest) => Shipped::File(digest, Some(*stamp)),
+                None => Shipped::File(Hash::ZERO, None),
             }),
             Self::Special => None,
         }
@@ -79,7 +79,7 @@ type ByDigest<'a> = HashMap<Hash, &'a Content>;
 pub(crate) struct Survey<'a> {
     pub found: BTreeMap<String, Found<'a>>,
     /// Those of `found` that an install put there.
-    ours: BTreeMap<String, Claim>,
+    ours: BTreeMap<String, Shipped>,
     /// Those of `ours` that have changed since.
     edited: BTreeSet<String>,
 }
@@ -93,14 +93,16 @@ impl<'a> Survey<'a> {
         trust_stamps: bool,
         watcher: &Watcher,
     ) -> Result<Self, Error> {
-        let claimed = record.placed.keys().chain(record.incoming.keys());
-        let paths: BTreeSet<_> = claimed.chain(new.entries().iter().map(|it| &it.path)).collect();
+        let recorded = record.placed.keys().chain(record.incoming.keys());
+        let paths: BTreeSet<_> = recorded.chain(new.entries().iter().map(|it| &it.path)).collect();
         let mut survey =
             Self { found: BTreeMap::new(), ours: BTreeMap::new(), edited: BTreeSet::new() };
         let mut moved = BTreeSet::new();
         for path in paths {
             survey.look(&site.root, path.clone())?;
-            if record.placed.get(path) == Some(&Claim::Folder) && survey.follow(&site.root, path)? {
+            if record.placed.get(path) == Some(&Shipped::Folder)
+                && survey.follow(&site.root, path)?
+            {
                 moved.insert(path);
             }
         }
@@ -120,7 +122,7 @@ impl<'a> Survey<'a> {
             survey.recall(record, new, &known);
         }
         survey.read(&site.root, [new, old], &known, watcher);
-        survey.claim(record, old);
+        survey.recognise(record, old);
         survey.forget_aliases(site, new);
         Ok(survey)
     }
@@ -148,8 +150,8 @@ impl<'a> Survey<'a> {
         let set_mode = entries().filter(|(_, entry)| self.has(entry) && wrong_mode(entry));
         // What the player already had of the release is adopted.
         let right = manifest.entries().iter().filter(|entry| self.has(entry));
-        let right =
-            right.filter_map(|entry| Some((entry.path.clone(), self.found[&entry.path].claim()?)));
+        let right = right
+            .filter_map(|entry| Some((entry.path.clone(), self.found[&entry.path].as_shipped()?)));
         Changes {
             place: place.map(|(index, _)| index).collect(),
             set_mode: set_mode.map(|(index, _)| index).collect(),
@@ -209,7 +211,7 @@ impl<'a> Survey<'a> {
     fn recall(&mut self, record: &Record, new: &Manifest, known: &ByDigest<'a>) {
         for (path, found) in &mut self.found {
             if let Found::File { stamp, content, .. } = found
-                && let Some(Claim::File(digest, stamped)) = record.placed.get(path)
+                && let Some(Shipped::File(digest, stamped)) = record.placed.get(path)
                 && *stamped == Some(*stamp)
                 && (stamp.length > REREAD_BYTES_MAX
                     || matches!(new.get(path), Some(Node::File { content, .. }) if content.digest == *digest))
@@ -249,28 +251,28 @@ impl<'a> Survey<'a> {
         });
     }
 
-    fn claim(&mut self, record: &Record, old: &Manifest) {
+    fn recognise(&mut self, record: &Record, old: &Manifest) {
         for (path, found) in &self.found {
-            let Some(claim) = found.claim() else { continue };
-            let is = |recorded: &Claim| match recorded {
-                Claim::File(digest, _) => found.digest() == Some(*digest),
-                other => *other == claim,
+            let Some(shipped) = found.as_shipped() else { continue };
+            let is = |recorded: &Shipped| match recorded {
+                Shipped::File(digest, _) => found.digest() == Some(*digest),
+                other => *other == shipped,
             };
-            let same_kind = |it: &&Claim| discriminant(*it) == discriminant(&claim);
+            let same_kind = |it: &&Shipped| discriminant(*it) == discriminant(&shipped);
             if record.incoming.get(path).is_some_and(is) {
-                self.ours.insert(path.clone(), claim);
+                self.ours.insert(path.clone(), shipped);
             } else if let Some(placed) = record.placed.get(path).filter(same_kind) {
                 // The record has no link's target, but the last manifest has.
                 let intact = match placed {
-                    Claim::Link => old.get(path).is_some_and(|node| found.is(node)),
+                    Shipped::Link => old.get(path).is_some_and(|node| found.is(node)),
                     placed => is(placed),
                 };
-                // An edited file keeps its old claim, so that it is still edited after a crash.
-                let claim = match *placed {
-                    Claim::File(digest, _) if !intact => Claim::File(digest, None),
-                    _ => claim,
+                // An edited file keeps its old record, so that it is still edited after a crash.
+                let shipped = match *placed {
+                    Shipped::File(digest, _) if !intact => Shipped::File(digest, None),
+                    _ => shipped,
                 };
-                self.ours.insert(path.clone(), claim);
+                self.ours.insert(path.clone(), shipped);
                 self.edited.extend((!intact).then(|| path.clone()));
             }
         }

@@ -15,7 +15,7 @@ use crate::programs::Mapped;
 use crate::rules::Verdict;
 use crate::rules::limits::{CENSUS_LIFE, CLAIMS_PER_PORT};
 use crate::rules::packet::Address;
-use crate::rules::tables::{Claim, Role, Slot, Tables};
+use crate::rules::tables::{PortClaim, Role, Slot, Tables};
 use crate::rules::word::Word;
 use crate::sharing::{Attached, Membership};
 use crate::{bpf, host};
@@ -97,7 +97,7 @@ impl Tenant {
     }
 
     fn outgoing(&self) -> u8 {
-        Claim::new(self.membership.slot, Role::Outgoing).0
+        PortClaim::new(self.membership.slot, Role::Outgoing).0
     }
 }
 
@@ -128,7 +128,7 @@ pub(crate) fn furnish(tables: &Tables, number: u32, place: &Place, key: [u8; 16]
     slot.rations_until.set(0);
     slot.census_until.set(0);
     for &(port, role) in &place.ports {
-        let has_room = replace(&tables.ports[usize::from(port)], 0, Claim::new(number, role).0);
+        let has_room = replace(&tables.ports[usize::from(port)], 0, PortClaim::new(number, role).0);
         ensure!(has_room, "{CLAIMS_PER_PORT} other addresses are filtered on port {port}");
     }
     Ok(())
@@ -137,7 +137,7 @@ pub(crate) fn furnish(tables: &Tables, number: u32, place: &Place, key: [u8; 16]
 fn release_ports(tables: &Tables, number: u32) {
     for claims in &tables.ports {
         for old in claims.get().to_le_bytes() {
-            if old != 0 && Claim(old).slot() == number {
+            if old != 0 && PortClaim(old).slot() == number {
                 replace(claims, old, 0);
             }
         }

@@ -1,6 +1,6 @@
 //! Keeps a data folder to one node, and to one process at a time.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::Read;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -38,7 +38,10 @@ impl DataDir {
     pub fn claim(path: &Path, anchor: &PublicKey, id: &Label, patience: Duration) -> Result<Self> {
         let folder = path.display();
         let (mut lock, deadline) = (open_private(path, "owner")?, Instant::now() + patience);
-        while lock.try_lock().is_err() {
+        while let Err(refusal) = lock.try_lock() {
+            if let TryLockError::Error(cause) = refusal {
+                return Err(cause).with_context(|| format!("cannot lock {folder}"));
+            }
             ensure!(Instant::now() < deadline, InUse(path.to_owned()));
             std::thread::sleep(TAKE_OVER_POLL);
         }

@@ -12,7 +12,7 @@ use ridgeline_proof::{Hash, NameId, Time};
 
 pub const RUN: u64 = RUN_BYTES as u64;
 
-pub struct Link {
+pub struct ModelLink {
     pub edge: usize,
     pub dialled: Time,
     /// When the edge was last heard from, or had no reason to send.
@@ -40,7 +40,7 @@ pub struct Player {
     name: NameId,
     /// Bytes a second.
     pub line: f64,
-    pub links: Vec<Link>,
+    pub links: Vec<ModelLink>,
     pub window: VecDeque<Run>,
     unasked: std::ops::Range<u32>,
     pub began: Time,
@@ -159,7 +159,7 @@ impl Player {
     }
 
     fn observe(&mut self, now: Time) {
-        for Link { edge, traffic, heard, flowed, .. } in &mut self.links {
+        for ModelLink { edge, traffic, heard, flowed, .. } in &mut self.links {
             let open = self.window.iter().filter(|run| run.left > 0 && run.is_at(*edge));
             (traffic.asks, traffic.queued) = (open.clone().count(), open.map(|run| run.left).sum());
             traffic.drains += u32::from(traffic.asks == 0);
@@ -210,9 +210,9 @@ impl Player {
         Want::Content(Stripe::of(&self.name, run), RUN)
     }
 
-    fn link(&mut self, now: Time, edge: usize) -> &mut Link {
+    fn link(&mut self, now: Time, edge: usize) -> &mut ModelLink {
         let place = self.links.iter().position(|link| link.edge == edge).unwrap_or_else(|| {
-            self.links.push(Link {
+            self.links.push(ModelLink {
                 edge,
                 dialled: now,
                 heard: now,

@@ -1,13 +1,13 @@
 //! The control's numbers. Gains are percentages, times microseconds, and windows packets.
 
-/// The pace and the window while the path's rate is still being found: enough to double each round.
+/// The pace and the window while the path's rate is still being found: enough to double each epoch.
 pub const STARTING_GAIN: u32 = 289;
 
-/// Rounds in a row in which the rate grows by under a quarter, after which it counts as found.
-pub const FLAT_ROUNDS: u8 = 3;
+/// Epochs in a row in which the rate grows by under a quarter, after which it counts as found.
+pub const FLAT_EPOCHS: u8 = 3;
 
-/// The rounds of a cycle: one that probes for more, two that may drain what that queued, and the rest.
-pub const CYCLE_ROUNDS: u8 = 8;
+/// The epochs of a cycle: one that probes for more, two that may drain what that queued, and the rest.
+pub const CYCLE_EPOCHS: u8 = 8;
 
 /// The pace while probing.
 pub const PROBING_GAIN: u32 = 125;
@@ -43,7 +43,7 @@ pub const BURST_SLOW: u32 = 4;
 /// The most: full packets in the 64 KiB that a card cuts up at once.
 pub const BURST_MAX: u32 = 45;
 
-/// A round that loses more than one packet in this many may have had bursts too long for the queue.
+/// An epoch that loses more than one packet in this many may have had bursts too long for the queue.
 pub const SHALLOW_LOSS: u32 = 32;
 
 /// The first window (RFC 6928).
@@ -61,17 +61,17 @@ pub const BOOST_MAX: u32 = 104;
 /// The same for a child.
 pub const CHILD_BOOST_MAX: u32 = 400;
 
-/// The rounds that a queue of its own making can outlast draining.
-pub const OWN_QUEUE_ROUNDS: u8 = 5;
+/// The epochs that a queue of its own making can outlast draining.
+pub const OWN_QUEUE_EPOCHS: u8 = 5;
 
 /// What is left in flight after giving way to a rival, as CUBIC leaves (RFC 9438).
 pub const YIELD_GAIN: u32 = 70;
 
-/// The rounds that it takes for giving way to show in the losses.
-pub const YIELD_ROUNDS: u8 = 3;
+/// The epochs that it takes for giving way to show in the losses.
+pub const YIELD_EPOCHS: u8 = 3;
 
 /// Times in a row that it gives way while losses go on. Then they are taken to have another cause.
 pub const YIELDS_MAX: u8 = 1;
 
-/// The rounds for which it then ignores them.
-pub const DEAF_ROUNDS: u8 = 64;
+/// The epochs for which it then ignores them.
+pub const DEAF_EPOCHS: u8 = 64;

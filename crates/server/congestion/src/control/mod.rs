@@ -14,7 +14,7 @@ mod rivals;
 use self::gate::Gate;
 use self::limits::*;
 pub use self::path::Rate;
-use self::path::{Path, Round, scale};
+use self::path::{Epoch, Path, scale};
 use self::rivals::Rivals;
 
 /// Who is at the other end.
@@ -83,8 +83,8 @@ pub struct Control {
     /// The gain that makes up for loss.
     boost: u32,
     phase: Phase,
-    /// Rounds into the phase or the cycle. While starting, those since the rate last grew.
-    round: u8,
+    /// Epochs into the phase or the cycle. While starting, those since the rate last grew.
+    epoch: u8,
 }
 
 impl Control {
@@ -100,7 +100,7 @@ impl Control {
             burst_max: BURST_MAX,
             boost: 100,
             phase: Phase::Starting,
-            round: 0,
+            epoch: 0,
         }
     }
 
@@ -119,14 +119,14 @@ impl Control {
     #[inline(always)]
     pub fn acknowledge(&mut self, ack: &Ack, peer: Peer) -> Order {
         if self.path.expire(ack) && self.phase == Phase::Cruising {
-            (self.phase, self.round) = (Phase::Dipping, 0);
+            (self.phase, self.epoch) = (Phase::Dipping, 0);
         }
         self.path.learn(ack);
         if self.phase == Phase::Starting {
             self.path.note_rate(ack);
         }
-        if let Some(round) = self.path.end_round(ack) {
-            self.end_round(&round, ack, peer);
+        if let Some(epoch) = self.path.end_epoch(ack) {
+            self.end_epoch(&epoch, ack, peer);
         }
         if self.phase == Phase::Settling && ack.in_flight <= self.path.pipe() {
             self.cruise(ack);
@@ -146,7 +146,7 @@ impl Control {
     /// The order that leaves pacing to the kernel.
     #[inline(always)]
     pub fn paced(&self, in_flight: u32, peer: Peer) -> Order {
-        let (gain, least) = match (self.phase, self.round) {
+        let (gain, least) = match (self.phase, self.epoch) {
             (Phase::Starting, _) => (STARTING_GAIN, scale(WINDOW_FIRST, STARTING_GAIN)),
             (Phase::Settling, _) => (100 * 100 / STARTING_GAIN, 1),
             (Phase::Cruising, 0) => (PROBING_GAIN, 1),
@@ -161,41 +161,41 @@ impl Control {
     }
 
     #[inline(always)]
-    fn end_round(&mut self, round: &Round, ack: &Ack, peer: Peer) {
+    fn end_epoch(&mut self, epoch: &Epoch, ack: &Ack, peer: Peer) {
         let burst = self.burst();
         let empty = self.path.round_trip.max(ROUND_TRIP_MIN);
-        let has_queue = round.queue > empty / 8 + self.own_queue();
-        let noise = if self.rivals.are_there() { 0 } else { round.delivered / SHALLOW_LOSS };
-        if round.lost > noise.max(1) {
+        let has_queue = epoch.queue > empty / 8 + self.own_queue();
+        let noise = if self.rivals.are_there() { 0 } else { epoch.delivered / SHALLOW_LOSS };
+        if epoch.lost > noise.max(1) {
             self.burst_max = BURST_MIN.max(burst * 3 / 4);
         } else {
             self.burst_max = BURST_MAX.min(self.burst_max + 1);
         }
-        let lost = if has_queue { 0 } else { round.lost };
-        let boost = 100 + scale(lost, 10_000).div_ceil(round.delivered.max(1));
+        let lost = if has_queue { 0 } else { epoch.lost };
+        let boost = 100 + scale(lost, 10_000).div_ceil(epoch.delivered.max(1));
         let boost_max = if peer == Peer::Child { CHILD_BOOST_MAX } else { BOOST_MAX };
         self.boost = (self.boost + boost.min(boost_max)) / 2;
         if self.phase == Phase::Starting {
-            return self.end_starting_round(round, ack);
+            return self.end_starting_epoch(epoch, ack);
         }
         // In a long queue the window gives way already.
         let may_yield = !self.has_long_queue();
-        self.rivals.end_round(has_queue, round.lost > 0, may_yield, ack.in_flight + ack.acked);
-        self.round = (self.round + 1) % CYCLE_ROUNDS;
-        if self.phase != Phase::Cruising && self.round == 3 {
+        self.rivals.end_epoch(has_queue, epoch.lost > 0, may_yield, ack.in_flight + ack.acked);
+        self.epoch = (self.epoch + 1) % CYCLE_EPOCHS;
+        if self.phase != Phase::Cruising && self.epoch == 3 {
             self.cruise(ack);
         }
     }
 
     #[inline(always)]
-    fn end_starting_round(&mut self, round: &Round, ack: &Ack) {
+    fn end_starting_epoch(&mut self, epoch: &Epoch, ack: &Ack) {
         let rate = self.path.rate().0;
         if rate >= scale(self.plateau, PROBING_GAIN) {
-            (self.plateau, self.round) = (rate, 0);
+            (self.plateau, self.epoch) = (rate, 0);
         } else if !ack.is_app_limited {
-            self.round += 1;
-            if self.round == FLAT_ROUNDS || round.queue > self.path.round_trip.max(ROUND_TRIP_MIN) {
-                (self.phase, self.round) = (Phase::Settling, 0);
+            self.epoch += 1;
+            if self.epoch == FLAT_EPOCHS || epoch.queue > self.path.round_trip.max(ROUND_TRIP_MIN) {
+                (self.phase, self.epoch) = (Phase::Settling, 0);
             }
         }
     }
@@ -214,10 +214,10 @@ impl Control {
             && self.path.mean > scale(empty, STARTING_GAIN) + 2 * self.own_queue()
     }
 
-    /// Whether there is a queue that may be our own: from the probe, or seen in the last round.
+    /// Whether there is a queue that may be our own: from the probe, or seen in the last epoch.
     #[inline(always)]
     fn should_drain(&self, in_flight: u32) -> bool {
-        (self.round <= 2 || self.rivals.saw_queue())
+        (self.epoch <= 2 || self.rivals.saw_queue())
             && !self.rivals.are_there()
             && in_flight > self.path.pipe() + self.burst()
     }
@@ -225,8 +225,8 @@ impl Control {
     /// Flows that share a queue join the cycle at different points, so that they probe in turn.
     #[inline(always)]
     fn cruise(&mut self, ack: &Ack) {
-        let round = 3 + ack.now % u32::from(CYCLE_ROUNDS - 3);
-        (self.phase, self.round) = (Phase::Cruising, round as u8);
+        let epoch = 3 + ack.now % u32::from(CYCLE_EPOCHS - 3);
+        (self.phase, self.epoch) = (Phase::Cruising, epoch as u8);
     }
 
     #[inline(always)]

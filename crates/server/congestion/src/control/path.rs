@@ -1,7 +1,7 @@
 //! What is known of a path: its rate and its round trip, from acknowledgements alone.
 
 use super::Ack;
-use super::limits::{CYCLE_ROUNDS, ROUND_TRIP_LIFE};
+use super::limits::{CYCLE_EPOCHS, ROUND_TRIP_LIFE};
 
 /// Packets in 2^24 microseconds, which spans a modem and a terabit.
 #[derive(Clone, Copy, Default)]
@@ -42,10 +42,10 @@ fn clip(value: u64) -> u32 {
 }
 
 /// A round trip's worth of acknowledgements, summed up.
-pub struct Round {
+pub struct Epoch {
     pub delivered: u32,
     pub lost: u32,
-    /// How much longer its round trips were, on average, than those of the best round lately.
+    /// How much longer its round trips were, on average, than those of the best epoch lately.
     pub queue: u32,
 }
 
@@ -56,15 +56,15 @@ pub struct Path {
     /// The shortest lately.
     pub round_trip: u32,
     round_trip_seen: u32,
-    /// The mean of the last round.
+    /// The mean of the last epoch.
     pub mean: u32,
-    /// The least mean of a round. On a jittery path it is far above the shortest round trip.
+    /// The least mean of an epoch. On a jittery path it is far above the shortest round trip.
     best_mean: u32,
-    /// This round's round trips, in units of 16 microseconds.
+    /// This epoch's round trips, in units of 16 microseconds.
     sum: u32,
     samples: u16,
-    rounds: u8,
-    /// The connection's totals when this round began.
+    epochs: u8,
+    /// The connection's totals when this epoch began.
     delivered: u32,
     lost: u32,
 }
@@ -119,29 +119,29 @@ impl Path {
         self.rates[0] = self.rates[0].max(ack.rate.0);
     }
 
-    /// A round ends when a packet that was sent after it began is acknowledged.
+    /// An epoch lasts a round trip: it ends when a packet that was sent after it began is acknowledged.
     #[inline(always)]
-    pub fn end_round(&mut self, ack: &Ack) -> Option<Round> {
+    pub fn end_epoch(&mut self, ack: &Ack) -> Option<Epoch> {
         if ack.rate.0 == 0 || (ack.delivered_at_send.wrapping_sub(self.delivered) as i32) < 0 {
             return None;
         }
         let mut queue = 0;
         if self.samples > 0 {
             self.mean = (self.sum / u32::from(self.samples)).saturating_mul(16);
-            // On a slow line even the first round has a long queue.
+            // On a slow line even the first epoch has a long queue.
             self.best_mean = self.best_mean.min(self.mean).min(self.round_trip / 2 * 3);
             queue = self.mean - self.best_mean;
         }
-        // One sample a round is enough. The highest of many would be the most distorted.
+        // One sample an epoch is enough. The highest of many would be the most distorted.
         self.note_rate(ack);
         // A sender with too little to send learns nothing of what the path could carry.
-        self.rounds += u8::from(!ack.is_app_limited);
-        if self.rounds == CYCLE_ROUNDS / 2 {
-            (self.rates, self.rounds) = ([ack.rate.0, self.rates[0], self.rates[1]], 0);
+        self.epochs += u8::from(!ack.is_app_limited);
+        if self.epochs == CYCLE_EPOCHS / 2 {
+            (self.rates, self.epochs) = ([ack.rate.0, self.rates[0], self.rates[1]], 0);
         }
         let delivered = ack.delivered.wrapping_sub(self.delivered);
         let lost = ack.lost.wrapping_sub(self.lost);
         (self.delivered, self.lost, self.sum, self.samples) = (ack.delivered, ack.lost, 0, 0);
-        Some(Round { delivered, lost, queue })
+        Some(Epoch { delivered, lost, queue })
     }
 }

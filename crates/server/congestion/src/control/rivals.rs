@@ -4,7 +4,7 @@
 //! without one is taken as noise. So is loss that giving way does not stop.
 
 use super::limits::{
-    DEAF_ROUNDS, OWN_QUEUE_ROUNDS, WINDOW_MIN, YIELD_GAIN, YIELD_ROUNDS, YIELDS_MAX,
+    DEAF_EPOCHS, OWN_QUEUE_EPOCHS, WINDOW_MIN, YIELD_EPOCHS, YIELD_GAIN, YIELDS_MAX,
 };
 use super::path::scale;
 
@@ -14,13 +14,13 @@ pub struct Rivals {
     pub window: u32,
     /// Whether the queue that stands now has overflowed. Flows of this kind alone do not fill one.
     pub fill_the_queue: bool,
-    /// Rounds in a row that have had a queue.
+    /// Epochs in a row that have had a queue.
     queued: u8,
-    /// Rounds since it last gave way.
-    rounds: u8,
+    /// Epochs since it last gave way.
+    epochs: u8,
     /// Times in a row that it has given way.
     yields: u8,
-    /// Rounds for which it goes on ignoring loss.
+    /// Epochs for which it goes on ignoring loss.
     deaf: u8,
 }
 
@@ -29,12 +29,12 @@ impl Rivals {
         window: u32::MAX,
         fill_the_queue: false,
         queued: 0,
-        rounds: u8::MAX,
+        epochs: u8::MAX,
         yields: 0,
         deaf: 0,
     };
 
-    /// Whether the last round had a queue.
+    /// Whether the last epoch had a queue.
     #[inline(always)]
     pub fn saw_queue(&self) -> bool {
         self.queued > 0
@@ -43,7 +43,7 @@ impl Rivals {
     /// Whether a queue has stood for longer than one of our own would.
     #[inline(always)]
     pub fn are_there(&self) -> bool {
-        self.queued > OWN_QUEUE_ROUNDS
+        self.queued > OWN_QUEUE_EPOCHS
     }
 
     /// Whether it is losses that limit the sender, as they do its rivals, and not its pace.
@@ -53,10 +53,10 @@ impl Rivals {
     }
 
     #[inline(always)]
-    pub fn end_round(&mut self, has_queue: bool, has_loss: bool, may_yield: bool, in_flight: u32) {
-        self.rounds = self.rounds.saturating_add(1);
+    pub fn end_epoch(&mut self, has_queue: bool, has_loss: bool, may_yield: bool, in_flight: u32) {
+        self.epochs = self.epochs.saturating_add(1);
         self.deaf = self.deaf.saturating_sub(1);
-        if self.rounds > 4 * YIELD_ROUNDS {
+        if self.epochs > 4 * YIELD_EPOCHS {
             self.yields = 0;
         }
         self.queued = if has_queue { self.queued.saturating_add(1) } else { 0 };
@@ -67,14 +67,14 @@ impl Rivals {
             || !may_yield
             || !self.are_there()
             || self.deaf > 0
-            || self.rounds < YIELD_ROUNDS
+            || self.epochs < YIELD_EPOCHS
         {
-            self.window = self.window.saturating_add(u32::from(self.rounds % 2));
+            self.window = self.window.saturating_add(u32::from(self.epochs % 2));
         } else if self.yields == YIELDS_MAX {
-            (self.window, self.deaf) = (u32::MAX, DEAF_ROUNDS);
+            (self.window, self.deaf) = (u32::MAX, DEAF_EPOCHS);
         } else {
             self.window = scale(self.window.min(in_flight), YIELD_GAIN).max(WINDOW_MIN);
-            (self.rounds, self.yields) = (0, self.yields + 1);
+            (self.epochs, self.yields) = (0, self.yields + 1);
         }
     }
 }

@@ -22,7 +22,7 @@ use self::limits::{
 };
 use self::memory::Trace;
 use self::packet::{ACK, Frame, Kind, Packet, RST, SYN};
-use self::tables::{Claim, Role, Slot, Tables};
+use self::tables::{PortClaim, Role, Slot, Tables};
 
 /// What the rules need to know of the machine.
 pub trait Host {
@@ -147,7 +147,7 @@ struct Case<'a> {
     packet: &'a Packet,
     tables: &'a Tables,
     slot: &'a Slot,
-    claim: Claim,
+    claim: PortClaim,
     trace: Trace<'a>,
     now: u64,
 }

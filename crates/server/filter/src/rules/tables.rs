@@ -26,7 +26,7 @@ pub const ANY_PORT: u16 = 0;
 pub struct Tables {
     /// One for each address of each node.
     pub slots: [Slot; SLOTS],
-    /// For each port number, a [`Claim`] in each byte that is not zero.
+    /// For each port number, a [`PortClaim`] in each byte that is not zero.
     pub ports: [Word; 1 << 16],
     /// What is known of connections.
     pub memory: Memory,
@@ -82,7 +82,7 @@ struct Handshake {
 
 /// A node's interest in a port: its slot in the low five bits, and its [`Role`] above them.
 #[derive(Clone, Copy)]
-pub struct Claim(pub u8);
+pub struct PortClaim(pub u8);
 
 /// What a port is to a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -104,7 +104,7 @@ impl Role {
     }
 }
 
-impl Claim {
+impl PortClaim {
     /// The claim of the node in `slot`.
     pub fn new(slot: u32, role: Role) -> Self {
         Self((role as u8) << 5 | slot as u8)
@@ -130,7 +130,7 @@ impl Claim {
 impl Tables {
     /// The claim of the running node that a packet is aimed at.
     #[inline(always)]
-    pub(super) fn claim_on(&self, packet: &Packet, host: &impl Host) -> Option<Claim> {
+    pub(super) fn claim_on(&self, packet: &Packet, host: &impl Host) -> Option<PortClaim> {
         let is_udp = matches!(packet.kind, Kind::Udp | Kind::IcmpAboutUdp);
         // Older verifiers do not know that swapping two bytes gives a 16-bit number.
         let mut claims = self.ports[blurred(packet.local_port.into(), 0xffff)].get();
@@ -142,19 +142,19 @@ impl Tables {
             if claims == 0 {
                 break;
             }
-            let claim = Claim(claims as u8);
+            let claim = PortClaim(claims as u8);
             claims >>= 8;
             let is_tcp_only = matches!(claim.role(), Role::Listener | Role::Outgoing);
             let applies = claim.0 != 0 && !(is_udp && is_tcp_only);
             if applies && self.slot(claim).has(packet.local) && host.is_alive(claim.slot()) {
-                return Some(Claim(blurred(claim.0.into(), 0xff) as u8));
+                return Some(PortClaim(blurred(claim.0.into(), 0xff) as u8));
             }
         }
         None
     }
 
     #[inline(always)]
-    pub(super) fn slot(&self, claim: Claim) -> &Slot {
+    pub(super) fn slot(&self, claim: PortClaim) -> &Slot {
         &self.slots[claim.slot() as usize]
     }
 

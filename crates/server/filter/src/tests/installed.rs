@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use super::frames::Segment;
-use super::link::{Link, address};
+use super::link::{Veth, address};
 use super::model::NODE;
 use super::network::{Namespace, run};
 
@@ -30,7 +30,7 @@ const LAYOUT: &str = r#"nodes = [
 #[ignore = "it installs a node on the host, so only .ci/debian runs it"]
 fn an_installed_edge_serves_newcomers_during_a_flood_of_syns() {
     std::env::set_current_dir(ARCHIVE).expect("this is not the virtual machine");
-    let link = Link::to(Namespace::current());
+    let link = Veth::to(Namespace::current());
     link.lose_replies();
     install(&link);
     println!("400 ms from its core, with 2% loss: {}", download_from_afar(&link));
@@ -61,7 +61,7 @@ fn an_installed_edge_serves_newcomers_during_a_flood_of_syns() {
 }
 
 /// The other nodes run beyond the link. The edge is installed by the guide's own commands.
-fn install(link: &Link) {
+fn install(link: &Veth) {
     fs::write("layout.toml", LAYOUT).unwrap();
     run("./ridgeline overlay create layout.toml net; cp -r net/nodes/edge-0 .");
     let guide = fs::read_to_string("docs/operating.md").unwrap();
@@ -80,13 +80,13 @@ fn install(link: &Link) {
     });
 }
 
-fn restart(link: &Link) {
+fn restart(link: &Veth) {
     run("systemctl restart ridgeline@edge-0");
     wait_for_health(link);
 }
 
 /// Reloads the node, and then has a new process take its place.
-fn hand_over(link: &Link) {
+fn hand_over(link: &Veth) {
     let main = run("systemctl show --value --property MainPID ridgeline@edge-0");
     let (nodes, started) = (|| run(&format!("pgrep --parent {main}")), Instant::now());
     let old = nodes();
@@ -100,7 +100,7 @@ fn hand_over(link: &Link) {
     wait_for_health(link);
 }
 
-fn wait_for_health(link: &Link) {
+fn wait_for_health(link: &Veth) {
     let ask = "curl -sf --retry 120 --retry-delay 1 --retry-all-errors 10.20.0.2:7405/healthz";
     link.outside(|| run(ask));
 }
@@ -121,7 +121,7 @@ fn count(name: &str) -> u64 {
 }
 
 /// The edge fetches a new file and sends it back, over a long path that loses packets.
-fn download_from_afar(link: &Link) -> String {
+fn download_from_afar(link: &Veth) -> String {
     link.outside(|| run("tc qdisc add dev wan root netem delay 400ms loss 2%"));
     restart(link);
     let (took, sockets) = thread::scope(|scope| {
@@ -146,7 +146,7 @@ fn download_from_afar(link: &Link) -> String {
 }
 
 /// `counter` must show the flood.
-fn download_in_a_flood(link: &Link, counter: &str) -> String {
+fn download_in_a_flood(link: &Veth, counter: &str) -> String {
     let (started, is_over) = (Instant::now(), AtomicBool::new(false));
     thread::scope(|scope| {
         scope.spawn(|| {

@@ -23,14 +23,14 @@ const NODE_MAC: &str = "02:00:00:00:00:02";
 pub const PEER: [&str; 2] = ["10.20.0.1", "fd20::1"];
 
 /// The thread that made it is left in the node's namespace.
-pub struct Link {
+pub struct Veth {
     outside: Namespace,
     inside: Namespace,
     /// A veth takes the frames that XDP sends back only if its far end has a program too.
     far_program: Mutex<Option<OwnedFd>>,
 }
 
-impl Link {
+impl Veth {
     pub fn new() -> Self {
         Self::to(Namespace::enter_new())
     }

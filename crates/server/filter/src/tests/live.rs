@@ -9,7 +9,7 @@ use prometheus_client::registry::Registry;
 
 use super::frames::{Segment, datagram, icmp_error, too_big};
 use super::link::{
-    Link, PATIENCE, PEER, address, counted, eventually, eventually_some, exchange, has_program,
+    PATIENCE, PEER, Veth, address, counted, eventually, eventually_some, exchange, has_program,
     pass_all, start,
 };
 use super::model::{DATA_PORT, NODE};
@@ -21,7 +21,7 @@ use crate::{Filter, Settings, give_up_privileges};
 #[test]
 fn connections_from_before_the_filter_and_after_it_lose_no_packet() {
     for host in NODE {
-        let (link, data) = (Link::new(), address(host, DATA_PORT));
+        let (link, data) = (Veth::new(), address(host, DATA_PORT));
         let listener = TcpListener::bind(data).unwrap();
         let before = link.connect(&listener);
         let filter = start(data);
@@ -37,7 +37,7 @@ fn connections_from_before_the_filter_and_after_it_lose_no_packet() {
 fn under_a_flood_of_syns_a_newcomer_gets_a_full_connection_from_a_cookie() {
     // Windows sends no timestamps.
     for (host, timestamps) in NODE.into_iter().flat_map(|host| [(host, 0), (host, 1)]) {
-        let (link, data) = (Link::new(), address(host, DATA_PORT));
+        let (link, data) = (Veth::new(), address(host, DATA_PORT));
         link.outside(|| run(&format!("echo {timestamps} > /proc/sys/net/ipv4/tcp_timestamps")));
         let (listener, filter) = (TcpListener::bind(data).unwrap(), start(data));
         exchange(&link.connect(&listener));
@@ -58,7 +58,7 @@ fn under_a_flood_of_syns_a_newcomer_gets_a_full_connection_from_a_cookie() {
 #[test]
 fn the_kernel_s_own_cookies_still_work() {
     for host in NODE {
-        let (link, data) = (Link::new(), address(host, DATA_PORT));
+        let (link, data) = (Veth::new(), address(host, DATA_PORT));
         run("echo 2 > /proc/sys/net/ipv4/tcp_syncookies");
         let (listener, filter) = (TcpListener::bind(data).unwrap(), start(data));
         // The first is the filter's trial.
@@ -73,7 +73,7 @@ fn the_kernel_s_own_cookies_still_work() {
 #[test]
 fn forgeries_with_a_parent_s_address_and_ports_do_not_reach_its_connection() {
     for (host, peer) in NODE.into_iter().zip(PEER) {
-        let (link, from) = (Link::new(), address(peer, DATA_PORT));
+        let (link, from) = (Veth::new(), address(peer, DATA_PORT));
         let (parent, filter) =
             (link.outside(|| TcpListener::bind(from).unwrap()), start(address(host, DATA_PORT)));
         let ends = [TcpStream::connect(from).unwrap(), parent.accept().unwrap().0];
@@ -94,7 +94,7 @@ fn forgeries_with_a_parent_s_address_and_ports_do_not_reach_its_connection() {
 #[test]
 fn forged_icmp_neither_ends_a_connection_nor_makes_its_packets_tiny() {
     for (xdp, family) in [(true, 0), (true, 1), (false, 0), (false, 1)] {
-        let link = Link::new();
+        let link = Veth::new();
         let floor = include_str!("../../../../../packaging/ridgeline.sysctl")
             .lines()
             .find_map(|line| line.strip_prefix("net.ipv4.route.min_pmtu = "));
@@ -124,7 +124,7 @@ fn forged_icmp_neither_ends_a_connection_nor_makes_its_packets_tiny() {
 
 #[test]
 fn a_debtor_s_connections_open_with_their_requests_and_all_get_in_at_last() {
-    let (link, data) = (Link::new(), address(NODE[0], DATA_PORT));
+    let (link, data) = (Veth::new(), address(NODE[0], DATA_PORT));
     let (listener, filter) = (TcpListener::bind(data).unwrap(), start(data));
     exchange(&link.connect(&listener));
     filter.ration(PEER[0].parse().unwrap(), 32, 2, Duration::MAX);
@@ -141,7 +141,7 @@ fn a_debtor_s_connections_open_with_their_requests_and_all_get_in_at_last() {
 
 #[test]
 fn nodes_share_an_interface_and_each_takes_its_filter_with_it() {
-    let (link, [first, second]) = (Link::new(), [1, 2].map(|port| address(NODE[0], port)));
+    let (link, [first, second]) = (Veth::new(), [1, 2].map(|port| address(NODE[0], port)));
     let [one, two] = thread::scope(|scope| {
         [first, second]
             .map(|data| scope.spawn(move || start(data)))
@@ -163,7 +163,7 @@ fn nodes_share_an_interface_and_each_takes_its_filter_with_it() {
 
 #[test]
 fn another_program_is_left_in_place_and_the_node_joins_a_later_one() {
-    let (link, data) = (Link::new(), address(NODE[0], DATA_PORT));
+    let (link, data) = (Veth::new(), address(NODE[0], DATA_PORT));
     let other = pass_all("nic");
     let (before, filter) = (run("ip link show nic | grep prog/xdp"), start(data));
     assert!(!filter.0.uses_xdp());
@@ -179,7 +179,7 @@ fn another_program_is_left_in_place_and_the_node_joins_a_later_one() {
 
 #[test]
 fn without_the_means_a_node_says_why() {
-    let _link = Link::new();
+    let _link = Veth::new();
     let why_not = |host, interfaces: &[&str]| {
         let interfaces = interfaces.iter().map(|&name| name.into()).collect();
         let settings = Settings { interfaces, ..Settings::default() };

@@ -6,7 +6,7 @@ use std::net::{TcpListener, TcpStream};
 use socket2::SockRef;
 
 use super::link::{
-    Link, PATIENCE, PEER, address, counted, eventually, exchange, has_program, start,
+    PATIENCE, PEER, Veth, address, counted, eventually, exchange, has_program, start,
 };
 use super::model::{DATA_PORT, NODE};
 use super::network::{Namespace, run};
@@ -15,7 +15,7 @@ use crate::rules::Verdict;
 
 #[test]
 fn on_a_default_veth_newcomers_get_in_during_a_flood() {
-    let (link, data) = (Link::new(), address(NODE[0], DATA_PORT));
+    let (link, data) = (Veth::new(), address(NODE[0], DATA_PORT));
     link.lose_replies();
     let (listener, filter) = (TcpListener::bind(data).unwrap(), start(data));
     for _ in 0..5 {
@@ -30,7 +30,7 @@ fn on_a_default_veth_newcomers_get_in_during_a_flood() {
 
 #[test]
 fn a_syn_with_only_a_segment_size_is_answered_on_a_veth() {
-    let (link, data) = (Link::new(), address(NODE[0], DATA_PORT));
+    let (link, data) = (Veth::new(), address(NODE[0], DATA_PORT));
     let (listener, filter) = (TcpListener::bind(data).unwrap(), start(data));
     exchange(&link.connect(&listener));
     link.flood(&filter, data);
@@ -43,7 +43,7 @@ fn a_syn_with_only_a_segment_size_is_answered_on_a_veth() {
 
 #[test]
 fn nodes_notice_that_their_interface_has_gone_and_filter_its_successor() {
-    let (link, ports) = (Link::new(), [1, 2].map(|port| address(NODE[0], port)));
+    let (link, ports) = (Veth::new(), [1, 2].map(|port| address(NODE[0], port)));
     // Each filter's own thread gives up its privileges too.
     let filters = std::thread::scope(|scope| {
         scope.spawn(|| (ports.map(start), give_up_privileges()).0).join().unwrap()
@@ -61,7 +61,7 @@ fn nodes_notice_that_their_interface_has_gone_and_filter_its_successor() {
 fn behind_a_usual_firewall_the_packaged_rules_let_a_narrow_hop_be_found() {
     for (host, far) in NODE.into_iter().zip(["192.0.2.", "2001:db8::"]) {
         let player = Namespace::enter_new();
-        let (link, data) = (Link::new(), address(host, 7403));
+        let (link, data) = (Veth::new(), address(host, 7403));
         let router = PEER[usize::from(data.is_ipv6())];
         link.outside(|| {
             run(&format!(

@@ -9,7 +9,7 @@ use ridgeline_upload::{Chunk, Put, Ranges, Sketch};
 use super::Store;
 use super::blocks::Blocks;
 use super::coverage::Extent;
-use super::packs::{Claim, unless_lost};
+use super::packs::{Retainer, unless_lost};
 use super::record::{Header, Map, Part, span};
 
 /// A tree that is still arriving.
@@ -43,7 +43,7 @@ impl Incoming {
 pub struct Record {
     pub(super) header: Header,
     pub(super) own: Blocks,
-    pub(super) borrowed: Claim,
+    pub(super) borrowed: Retainer,
 }
 
 /// Why there is no [`Record`].
@@ -67,7 +67,7 @@ impl Store {
             return Ok(Err(Flaw::Gone));
         };
         let extents = borrowed.0.iter().map(|(_, extent)| *extent).collect();
-        let Some(claim) = self.shared.packs.claim(extents) else { return Ok(Err(Flaw::Gone)) };
+        let Some(retainer) = self.shared.packs.retain(extents) else { return Ok(Err(Flaw::Gone)) };
         let flaw = || match borrowed.0.is_empty() {
             true => Flaw::Mismatch,
             false => Flaw::Suspect(sent.sources.clone()),
@@ -100,7 +100,7 @@ impl Store {
         let mut sketch = Sketch::new(&layout, &hashes);
         chunks.into_iter().enumerate().for_each(|(run, chunks)| sketch.set_chunks(run, chunks));
         let header = Header { root, layout, hashes, sketch, parts };
-        Ok(Ok(Record { header, own, borrowed: claim }))
+        Ok(Ok(Record { header, own, borrowed: retainer }))
     }
 
     /// All of a tree's payloads. The borrowed ones come from the disk itself, since they may have

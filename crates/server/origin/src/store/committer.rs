@@ -10,7 +10,7 @@ use tokio::sync::{mpsc, oneshot};
 use super::Shared;
 use super::coverage::Extent;
 use super::index::{Changes, Edit, Indexed};
-use super::packs::{Claim, Written};
+use super::packs::{Retainer, Written};
 use super::row::{Placement, TreeRow};
 use crate::limits::COMMIT_JOBS_MAX;
 
@@ -22,7 +22,7 @@ pub struct Job {
     /// A pack that must be on disk first.
     pub pack: Option<Arc<Written>>,
     /// Bytes that the change may list. If it does not, and nothing else uses them, they are freed.
-    pub claims: Vec<Claim>,
+    pub retainers: Vec<Retainer>,
     /// The change.
     pub change: Change,
     /// Hears once the change is on disk.
@@ -59,20 +59,21 @@ fn sync_packs(mut jobs: Vec<Job>) -> Vec<Job> {
 }
 
 fn commit(shared: &Shared, mut jobs: Vec<Job>) {
-    let claims: Vec<_> = jobs.iter_mut().flat_map(|job| std::mem::take(&mut job.claims)).collect();
+    let retainers: Vec<_> =
+        jobs.iter_mut().flat_map(|job| std::mem::take(&mut job.retainers)).collect();
     let (changes, waiters): (Vec<_>, Vec<_>) =
         jobs.into_iter().map(|job| (job.change, job.done)).unzip();
     match shared.index.write(|edit| changes.into_iter().try_for_each(|it| it(edit))) {
         Ok(changes) => {
             let unlisted = publish(shared, changes);
-            shared.progress.fetch_add(claims.len() as u64, Ordering::Relaxed);
+            shared.progress.fetch_add(retainers.len() as u64, Ordering::Relaxed);
             waiters.into_iter().for_each(|waiter| _ = waiter.send(Ok(())));
             shared.packs.unlist(&unlisted);
         }
         Err(error) => {
             tracing::error!(%error, "the tree index failed");
             // The commit may have reached the disk, so its records stay until salvage has looked.
-            shared.unlisted.lock().extend(claims.into_iter().flat_map(Claim::keep));
+            shared.unlisted.lock().extend(retainers.into_iter().flat_map(Retainer::keep));
             if let Err(error) = shared.recover(&error) {
                 tracing::error!(%error, "cannot open the tree index again");
             }

@@ -49,7 +49,7 @@ pub use self::coverage::Coverage;
 use self::coverage::Extent;
 use self::index::Index;
 pub use self::index::{Edit, Indexed, NamePlace, Snapshot};
-use self::packs::{Claim, Packs, Written};
+use self::packs::{Packs, Retainer, Written};
 use self::record::Header;
 pub use self::record::{Located, Outline, span};
 use self::row::Placement;
@@ -73,7 +73,7 @@ struct Shared {
     index: Index,
     summary: Mutex<Summary>,
     outlines: Cache<Hash, Arc<Outline>, ByMemory>,
-    /// Claimed ranges that await salvage.
+    /// Retained ranges that await salvage.
     unlisted: Mutex<Vec<Extent>>,
     /// See [`Store::progress`].
     progress: AtomicU64,
@@ -229,7 +229,7 @@ impl Store {
             false => Ok(()),
         };
         let (change, done) = (Box::new(change), oneshot::channel().0);
-        let job = Job { pack: None, claims: Vec::new(), change, done };
+        let job = Job { pack: None, retainers: Vec::new(), change, done };
         let _ = self.committer.as_ref().map(|(jobs, _)| jobs.try_send(job));
     }
 
@@ -280,12 +280,12 @@ impl Store {
         let Record { header, own, borrowed } = record;
         let front = header.encode();
         self.check_room((front.len() + own.len()) as u64)?;
-        let (pack, at, claim) = self.shared.packs.append([&front, &own])?;
+        let (pack, at, retainer) = self.shared.packs.append([&front, &own])?;
         let mut placement = Located::parse(&front, at).expect("it was just encoded").placement;
         if arrival == Arrival::Upgrade {
             placement.uncharged = placement.record.len;
         }
-        Ok(self.list(&header, placement, arrival, pack, vec![claim, borrowed]))
+        Ok(self.list(&header, placement, arrival, pack, vec![retainer, borrowed]))
     }
 
     fn list(
@@ -294,7 +294,7 @@ impl Store {
         placement: Placement,
         arrival: Arrival,
         pack: Arc<Written>,
-        claims: Vec<Claim>,
+        retainers: Vec<Retainer>,
     ) -> Commit {
         let (root, publisher) = (header.root, header.layout.publisher());
         let hooks = if placement.is_old { Vec::new() } else { hooks(&header.sketch) };
@@ -315,12 +315,17 @@ impl Store {
             })?;
             if is_new { edit.hook(&publisher, record, root, &hooks) } else { Ok(()) }
         };
-        self.submit(Some(pack), claims, Box::new(change))
+        self.submit(Some(pack), retainers, Box::new(change))
     }
 
-    fn submit(&self, pack: Option<Arc<Written>>, claims: Vec<Claim>, change: Change) -> Commit {
+    fn submit(
+        &self,
+        pack: Option<Arc<Written>>,
+        retainers: Vec<Retainer>,
+        change: Change,
+    ) -> Commit {
         let (done, outcome) = oneshot::channel();
-        let job = Job { pack, claims, change, done };
+        let job = Job { pack, retainers, change, done };
         let Some((jobs, _)) = &self.committer else {
             return Commit { outcome, undone: Some((self.shared.clone(), job)) };
         };

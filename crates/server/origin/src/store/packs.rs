@@ -1,7 +1,7 @@
 //! Pack files: records laid end to end, written once and freed by punching holes.
 //!
-//! A byte stays while the index lists a tree that uses it, or while someone has claimed it. Space is
-//! never written twice, so whoever has a claim knows that the bytes have not changed.
+//! A byte stays while the index lists a tree that uses it, or while someone has retained it. Space is
+//! never written twice, so whoever has a retainer knows that the bytes have not changed.
 
 use std::collections::HashMap;
 use std::fs::{self, File};
@@ -22,7 +22,7 @@ use super::coverage::{Coverage, Extent};
 use crate::limits::{OPEN_PACKS_MAX, PACK_BYTES};
 
 const LISTED: usize = 0;
-const CLAIMED: usize = 1;
+const RETAINED: usize = 1;
 
 /// A pack that has taken writes since this process started.
 pub struct Written {
@@ -48,19 +48,19 @@ impl Written {
 }
 
 /// Keeps bytes from being freed until it is dropped.
-pub struct Claim {
+pub struct Retainer {
     packs: Arc<Packs>,
     extents: Vec<Extent>,
 }
 
-impl Claim {
+impl Retainer {
     /// Keeps the bytes until they are given to [`Packs::release`].
     pub fn keep(mut self) -> Vec<Extent> {
         std::mem::take(&mut self.extents)
     }
 }
 
-impl Drop for Claim {
+impl Drop for Retainer {
     fn drop(&mut self) {
         self.packs.release(&self.extents);
     }
@@ -83,7 +83,7 @@ pub struct Packs {
 /// How the packs on disk differ from what the index lists.
 #[derive(Default)]
 pub struct Survey {
-    /// Ranges that the index does not account for. Each is claimed until it is released.
+    /// Ranges that the index does not account for. Each is retained until it is released.
     pub unlisted: Vec<Extent>,
     /// Listed bytes whose file is gone or too short.
     pub absent: Coverage<1>,
@@ -105,7 +105,7 @@ impl Packs {
             // An empty file counts as one byte, so that releasing it deletes it.
             survey.unlisted.extend(used.gaps(Extent { pack, offset: 0, len: len.max(1) }));
         }
-        survey.unlisted.iter().for_each(|extent| used.add(*extent, CLAIMED));
+        survey.unlisted.iter().for_each(|extent| used.add(*extent, RETAINED));
         let next_number = used.iter().last().map_or(0, |(last, _)| last.pack + 1);
         let space = Mutex::new(Space { current: None, next_number, used });
         let readers = Cache::new(OPEN_PACKS_MAX);
@@ -117,17 +117,17 @@ impl Packs {
     pub fn append(
         self: &Arc<Self>,
         parts: [&[u8]; 2],
-    ) -> io::Result<(Arc<Written>, Extent, Claim)> {
+    ) -> io::Result<(Arc<Written>, Extent, Retainer)> {
         let len: usize = parts.iter().map(|part| part.len()).sum();
         let padding = &[0; BLOCK_BYTES][..len.next_multiple_of(BLOCK_BYTES) - len];
         let (pack, extent) = self.reserve((len + padding.len()) as u32)?;
-        let claim = Claim { packs: self.clone(), extents: vec![extent] };
+        let retainer = Retainer { packs: self.clone(), extents: vec![extent] };
         let mut offset = u64::from(extent.offset);
         for part in parts.into_iter().chain([padding]) {
             pack.file.write_all_at(part, offset)?;
             offset += part.len() as u64;
         }
-        Ok((pack, extent, claim))
+        Ok((pack, extent, retainer))
     }
 
     fn reserve(&self, len: u32) -> io::Result<(Arc<Written>, Extent)> {
@@ -144,7 +144,7 @@ impl Packs {
         };
         space.current = Some((pack.clone(), offset + len));
         let extent = Extent { pack: pack.number, offset, len };
-        space.used.add(extent, CLAIMED);
+        space.used.add(extent, RETAINED);
         Ok((pack, extent))
     }
 
@@ -160,22 +160,22 @@ impl Packs {
         Ok(Arc::new(Written { number, file, failed: AtomicBool::new(false) }))
     }
 
-    /// Claims these extents. `None` if any of their bytes has been freed.
-    pub fn claim(self: &Arc<Self>, extents: Vec<Extent>) -> Option<Claim> {
+    /// Retains these extents. `None` if any of their bytes has been freed.
+    pub fn retain(self: &Arc<Self>, extents: Vec<Extent>) -> Option<Retainer> {
         let used = &mut self.space.lock().used;
         if extents.iter().any(|extent| used.gaps(*extent).next().is_some()) {
             return None;
         }
-        extents.iter().for_each(|extent| used.add(*extent, CLAIMED));
-        Some(Claim { packs: self.clone(), extents })
+        extents.iter().for_each(|extent| used.add(*extent, RETAINED));
+        Some(Retainer { packs: self.clone(), extents })
     }
 
-    /// Ends claims that were kept.
+    /// Ends retainers that were kept.
     pub fn release(&self, extents: &[Extent]) {
-        self.leave(extents, CLAIMED);
+        self.leave(extents, RETAINED);
     }
 
-    /// Counts extents that the index has just listed. They must be claimed or listed already.
+    /// Counts extents that the index has just listed. They must be retained or listed already.
     pub fn list(&self, extents: &[Extent]) {
         let used = &mut self.space.lock().used;
         extents.iter().for_each(|extent| used.add(*extent, LISTED));
@@ -189,7 +189,7 @@ impl Packs {
         }
     }
 
-    /// Starts again from an index that may have lost rows. Claims and returns what only they used.
+    /// Starts again from an index that may have lost rows. Retains and returns what only they used.
     pub fn relist(&self, listed: &[Extent]) -> Vec<Extent> {
         let (mut used, mut unlisted) = (Coverage::default(), Vec::new());
         listed.iter().for_each(|extent| used.add(*extent, LISTED));
@@ -197,7 +197,7 @@ impl Packs {
         for (extent, before) in space.used.iter() {
             used.edit(extent, |part, users| {
                 let is_lost = before[LISTED] > 0 && users[LISTED] == 0;
-                users[CLAIMED] = before[CLAIMED] + u32::from(is_lost);
+                users[RETAINED] = before[RETAINED] + u32::from(is_lost);
                 unlisted.extend(is_lost.then_some(part));
             });
         }

@@ -51,12 +51,12 @@ impl Store {
             return Ok(None);
         };
         let Located { header, placement, .. } = located;
-        let Some(claim) = packs.claim(placement.extents().collect()) else { return Ok(None) };
+        let Some(retainer) = packs.retain(placement.extents().collect()) else { return Ok(None) };
         let record = placement.record;
         if self.inspect(&header.root, record, |_| Ranges::whole(header.sketch.bytes()))?.is_err() {
             return Ok(None);
         }
         let pack = packs.reopen(record.pack)?;
-        Ok(Some((record, self.list(&header, placement, Arrival::Salvage, pack, vec![claim]))))
+        Ok(Some((record, self.list(&header, placement, Arrival::Salvage, pack, vec![retainer]))))
     }
 }

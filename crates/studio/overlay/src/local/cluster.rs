@@ -293,7 +293,12 @@ fn lock(dir: &Path) -> Result<File> {
     let make =
         || fs::create_dir_all(dir.join("logs")).and_then(|()| File::create(dir.join("lock")));
     let lock = make().with_context(|| format!("cannot write in {}", dir.display()))?;
-    lock.try_lock().map_err(|_| anyhow!("a cluster is already running in {}", dir.display()))?;
+    match lock.try_lock() {
+        Err(fs::TryLockError::WouldBlock) => {
+            bail!("a cluster is already running in {}", dir.display())
+        }
+        locked => locked.with_context(|| format!("cannot lock {}", dir.display()))?,
+    }
     if_present(fs::remove_file(ClusterFile::path_beside(&dir.join(Operator::CONFIG))))?;
     Ok(lock)
 }
