@@ -156,11 +156,6 @@ impl Asker {
         self.credit.is_spent() && self.local.turns.scheduler().may_wait_over(self.flow, wait)
     }
 
-    /// Whether its turns are rare because most payers wait for theirs.
-    pub fn is_in_long_line(&self) -> bool {
-        !self.is_debtor() && self.local.turns.scheduler().is_crowded()
-    }
-
     /// The connections that its network has on this worker.
     pub fn neighbours(&self) -> usize {
         self.local.turns.scheduler().neighbours(self.flow)

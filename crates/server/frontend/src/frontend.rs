@@ -16,6 +16,7 @@ use ridgeline_proof::Time;
 use ridgeline_relay::Relay;
 use ridgeline_ticket::{KeyError, Keys};
 use rustix::process::{Resource, getrlimit};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use rustls::pki_types::pem;
 use tokio::sync::{Semaphore, watch};
 use tokio_rustls::TlsAcceptor;
@@ -206,6 +207,7 @@ impl Frontend {
             let own = own.collect::<io::Result<_>>()?;
             let (shared, stop_by) = (frontend.shared.clone(), frontend.stop_by.subscribe());
             let thread = thread::Builder::new().name(format!("worker-{number}")).spawn(move || {
+                keep_to_own_core(number, workers);
                 let work = async { Worker::new(shared, number).run(own, handed, stop_by).await };
                 tokio::task::LocalSet::new().block_on(&runtime, work);
                 // A read that hangs on a bad disk must not hang the shutdown.
@@ -268,4 +270,17 @@ fn connections_max(settings: &ServeSettings) -> usize {
         .connections_max
         .min(getrlimit(Resource::Nofile).current.map_or(usize::MAX, spare))
         .max(1)
+}
+
+/// Where there is a worker for every core, none can gain by moving, and a scheduler that puts two on
+/// one core leaves another idle.
+fn keep_to_own_core(number: usize, workers: usize) {
+    let Ok(allowed) = sched_getaffinity(None) else { return };
+    let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)));
+    if cores.len() == workers {
+        let mut own = CpuSet::new();
+        own.set(cores[number]);
+        // Without it the worker only runs wherever it is put.
+        let _ = sched_setaffinity(None, &own);
+    }
 }

@@ -3,14 +3,20 @@
 //! Both follow the reader's own rate. So a fast one costs few calls, a slow one holds little memory,
 //! and neither has a bulletin wait behind data for longer than a lease lasts.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use ridgeline_proof::Time;
+use ridgeline_relay::limits::SLOW_PAYLOAD_BYTES;
 
 use crate::limits::{TURN_BYTES_MAX, TURN_BYTES_MIN, UNSENT_BYTES, UNSENT_TIME};
 
 /// The allowance of a reader who waits for little but the worker, and whose socket may take anything.
 const ALLOWANCE_MAX: usize = 4 * TURN_BYTES_MAX;
+
+/// The allowances of slow readers, who are handed a whole piece whenever their socket runs low. With
+/// less, that would last over three seconds.
+const SLOW: Range<usize> = SLOW_PAYLOAD_BYTES / 32..SLOW_PAYLOAD_BYTES / 2;
 
 /// A write lasts this many times as long as what the kernel holds.
 const WRITE_RATIO: usize = 4;
@@ -28,16 +34,23 @@ pub(crate) struct Pace {
 
 impl Pace {
     pub const NEW: Self =
-        Self { allowance: UNSENT_BYTES.start, bytes: 0, waited: Duration::ZERO, full_since: None };
+        Self { allowance: SLOW.start / 2, bytes: 0, waited: Duration::ZERO, full_since: None };
 
     /// The bytes that the kernel should hold unsent.
     pub fn unsent_bytes(&self) -> usize {
-        self.allowance.min(UNSENT_BYTES.end)
+        let least = if self.is_slow() { SLOW.end } else { UNSENT_BYTES.start };
+        self.allowance.clamp(least, UNSENT_BYTES.end)
+    }
+
+    /// Whether the reader is handed a whole piece at a time.
+    pub fn is_slow(&self) -> bool {
+        SLOW.contains(&self.allowance)
     }
 
     /// How much to write at once.
     pub fn write_bytes(&self) -> usize {
-        (WRITE_RATIO * self.allowance).clamp(TURN_BYTES_MIN, TURN_BYTES_MAX)
+        let least = if self.is_slow() { SLOW_PAYLOAD_BYTES } else { TURN_BYTES_MIN };
+        (WRITE_RATIO * self.allowance).clamp(least, TURN_BYTES_MAX)
     }
 
     /// The most that the socket is likely to take now. Lending it more pages would be wasted work.
@@ -66,8 +79,8 @@ impl Pace {
             return;
         }
         let taken = self.bytes as f64 * UNSENT_TIME.div_duration_f64(self.waited);
-        let most = (4 * self.allowance).min(ALLOWANCE_MAX);
-        let allowance = 1 << (taken as usize).clamp(UNSENT_BYTES.start, most).ilog2();
+        let most = (4 * self.allowance.max(UNSENT_BYTES.start)).min(ALLOWANCE_MAX);
+        let allowance = 1 << (taken as usize).clamp(Self::NEW.allowance, most).ilog2();
         *self = Self { allowance, ..Self::NEW };
     }
 }
@@ -92,7 +105,7 @@ mod tests {
     fn what_is_let_ahead_follows_the_reader_up_and_down() {
         let mut pace = Pace::NEW;
         for (megabits, unsent_kib, write_kib) in
-            [(1000.0, 256, 1024), (1.0, 16, 64), (8.0, 64, 256)]
+            [(1000.0, 256, 1024), (0.1, 16, 64), (0.5, 64, 128), (8.0, 64, 256)]
         {
             pace = after(pace, megabits, Duration::ZERO);
             assert_eq!(

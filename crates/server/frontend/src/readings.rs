@@ -14,12 +14,12 @@ use bytes::Bytes;
 use ridgeline_proof::limits::{RUN_BYTES, SEGMENT_BYTES};
 use ridgeline_proof::{Time, lab};
 use ridgeline_relay::limits::READ_AHEAD_BYTES_MAX;
-use ridgeline_relay::{Allowance, Listed, Payload, Reader, Reading, Speed, Worker};
+use ridgeline_relay::{Allowance, Listed, Need, Payload, Reader, Reading, Speed, Worker};
 use ridgeline_wire::{Refusal, Span};
 
 use crate::connection::Connection;
 use crate::limits::{
-    HITS_TO_END_READ_AHEAD, PIECE_BYTES_MIN, READ_AHEAD_BYTES_MEMBER, READ_AHEAD_BYTES_OVERLOADED,
+    HITS_TO_END_READ_AHEAD, READ_AHEAD_BYTES_MEMBER, READ_AHEAD_BYTES_OVERLOADED,
     READ_AHEAD_BYTES_SHORT, READY_BYTES_MAX, SHORT_ASK_SEGMENTS,
 };
 
@@ -77,6 +77,8 @@ struct Piece {
     reading: Reading,
     needs_proof: bool,
     is_last: bool,
+    /// It has given a payload, which took the room that there was.
+    has_begun: bool,
 }
 
 #[derive(Default)]
@@ -107,7 +109,7 @@ impl Readings {
 
     /// Whether nothing is being waited for but the peer itself.
     pub fn awaits_peer(&self) -> bool {
-        self.awaits_room && self.open.is_empty() && self.asks > 0
+        self.awaits_room && self.open.front().is_none_or(|piece| piece.has_begun) && self.asks > 0
     }
 
     /// Adds an ask for segments that the file has. If it `needs_proof` they are within one run.
@@ -144,6 +146,10 @@ impl Readings {
             }
             let is_behind = at > 0 && self.open[at - 1].id == self.open[at].id;
             let piece = &mut self.open[at];
+            if piece.has_begun && to.sender.is_slow() && poll_room(cx, to, 0).is_pending() {
+                self.awaits_room = true;
+                return Poll::Pending;
+            }
             let polled = if is_behind { Poll::Pending } else { piece.poll(cx, now, to, bytes_max) };
             *waiting = Some(at + usize::from(polled.is_pending()));
             let (id, is_done) = (piece.id, piece.reading.is_done());
@@ -208,7 +214,7 @@ impl Readings {
         queued.indexes.start = reading.end();
         let (id, is_last) = (queued.id, queued.indexes.is_empty());
         let needs_proof = std::mem::take(&mut queued.needs_proof);
-        self.open.push_back(Piece { id, reading, needs_proof, is_last });
+        self.open.push_back(Piece { id, reading, needs_proof, is_last, has_begun: false });
         self.queued.pop_front_if(|_| is_last);
     }
 }
@@ -225,6 +231,9 @@ impl Queued {
         let (reader, span) = (&to.intake.reader, Span::starting(self.indexes.clone()));
         // The ask may have waited here for some time.
         to.directory().may_use(now, self.listed.file.key)?;
+        if open == 0 && to.sender.is_slow() {
+            ready!(poll_room(cx, to, open));
+        }
         if let Some(reading) =
             (open == 0).then(|| reader.read_here(now, &self.listed, span)).flatten()
         {
@@ -233,34 +242,40 @@ impl Queued {
         let (allowance, owed) = (allowance(now, to), open + to.intake.unwritten(to.written()));
         let short_max = if to.asker.is_debtor() { SEGMENT_BYTES } else { READ_AHEAD_BYTES_SHORT };
         let is_due = self.is_short && open < short_max;
-        let bytes = if is_due {
-            RUN_BYTES
+        let miss = if is_due {
+            (RUN_BYTES, Need::Later)
         } else if owed < allowance.ahead {
-            allowance.piece
+            (allowance.piece, Need::Later)
         } else if open > 0 && allowance.ahead > 0 {
             return Poll::Pending;
         } else {
-            let room = ready!(to.sender.poll_room(cx));
-            if owed >= room {
-                if open == 0 {
-                    // What it was handed is written next, and then there may be room again.
-                    cx.waker().wake_by_ref();
-                }
-                return Poll::Pending;
-            }
-            let least = if to.is_established() { PIECE_BYTES_MIN } else { 0 };
-            allowance.piece.max(room).max(least)
+            (allowance.piece.max(ready!(poll_room(cx, to, open))), Need::Now)
         };
         let here = (open > 0).then(|| reader.read_here(now, &self.listed, span)).flatten();
         if let Some(reading) = here {
             return Poll::Ready(Ok(reading));
         }
-        let reading = reader.read(now, &self.listed, span, bytes)?;
+        let reading = reader.read(now, &self.listed, span, miss)?;
         if allowance.is_on_trust && !is_due {
             reader.note_trusted(now, reading.bytes_left());
         }
         Poll::Ready(Ok(reading))
     }
+}
+
+/// The bytes that the socket takes now, once that is more than it is owed: the `open` bytes, and
+/// those that it was handed.
+fn poll_room(cx: &mut Context, to: &Connection, open: usize) -> Poll<usize> {
+    let owed = open + to.intake.unwritten(to.written());
+    if owed < to.sender.room() {
+        return to.sender.poll_room(cx).map(|()| to.sender.room());
+    }
+    if open == 0 {
+        // What it was handed is written next, and then there may be room again.
+        ready!(to.sender.poll_room(cx));
+        cx.waker().wake_by_ref();
+    }
+    Poll::Pending
 }
 
 fn allowance(now: Time, to: &Connection) -> Allowance {
@@ -297,14 +312,15 @@ impl Piece {
             self.needs_proof = false;
             return Poll::Ready(Ok(Part::Proof(proof)));
         }
-        let (most, speed) = match self.reading.bytes_left() > SEGMENT_BYTES && !to.asker.is_member()
-        {
+        // One whose socket keeps up is slow only because it waits for turns.
+        let keeps_up = to.sender.write_bytes() == RUN_BYTES || to.asker.is_member();
+        let (most, speed) = match self.reading.bytes_left() > SEGMENT_BYTES && !keeps_up {
             true => to.intake.reader.appetite(now),
             false => (usize::MAX, Speed::Fast),
         };
-        // One that is slow only because it waits for turns takes each turn at once.
-        let most = if most < bytes_max && to.asker.is_in_long_line() { bytes_max } else { most };
+        let most = if to.sender.is_slow() { to.sender.room() } else { most };
         let payload = ready!(self.reading.poll_payload(cx, now, (bytes_max.min(most), speed)))?;
+        self.has_begun = true;
         to.intake.note_handed(now, to.written(), weight(payload.len()));
         Poll::Ready(Ok(Part::Payload(payload)))
     }

@@ -13,6 +13,7 @@ use std::task::{Context, Poll, ready};
 
 use ridgeline_proof::{KeyId, Role, Time};
 use ridgeline_relay::Payload;
+use ridgeline_relay::limits::SLOW_PAYLOAD_BYTES;
 use ridgeline_tcp::{RetransmitFloor, set_retransmit_floor, unacknowledged};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::SockRef;
@@ -21,7 +22,7 @@ use tokio::net::TcpStream;
 
 use crate::connection::Connection;
 use crate::frontend::Protocol;
-use crate::limits::{SPLICE_BYTES_MIN, TURN_BYTES_MAX};
+use crate::limits::{SPLICE_BYTES_MIN, TURN_BYTES_MAX, TURN_BYTES_MIN, UNSENT_BYTES};
 use crate::metrics::Cut;
 use crate::pace::Pace;
 use crate::socket::{fit_to_path, widen_window};
@@ -45,9 +46,13 @@ pub(crate) struct Sender {
     fits_path: bool,
     stream: RefCell<TcpStream>,
     unsent_max: Cell<usize>,
+    /// What the kernel was last told of that. It is raised while a piece is written.
+    kernel_bound: Cell<usize>,
     pace: RefCell<Pace>,
     last_write: Cell<Time>,
     written: Cell<u64>,
+    /// What had been written when it was last seen to have room. Only a write takes that away.
+    had_room_at: Cell<Option<u64>>,
     holds: RefCell<Vec<Hold>>,
     /// Whether payloads reach the socket as they are, so that they need no copy.
     is_plain: bool,
@@ -67,9 +72,11 @@ impl Sender {
             fits_path: fit_to_path(&stream, local.shared.relay.member().role == Role::Edge),
             stream: stream.into(),
             unsent_max: Pace::NEW.unsent_bytes().into(),
+            kernel_bound: Pace::NEW.unsent_bytes().into(),
             pace: Pace::NEW.into(),
             last_write: now.into(),
             written: Cell::new(0),
+            had_room_at: Cell::new(None),
             holds: RefCell::default(),
             is_plain: local.pipe.is_some() && !matches!(protocol, Protocol::Https(_)),
             offered: RefCell::default(),
@@ -119,8 +126,27 @@ impl Sender {
         self.pace.borrow().write_bytes()
     }
 
-    /// Ready once the kernel has less than half of its unsent bytes left, with the bytes that it then takes.
-    pub fn poll_room(&self, cx: &mut Context) -> Poll<usize> {
+    /// Whether it is handed a piece only when the socket takes all of it, so that none waits above.
+    pub fn is_slow(&self) -> bool {
+        self.unsent_max.get() > UNSENT_BYTES.start && self.pace.borrow().is_slow()
+    }
+
+    /// What the socket takes once it has room.
+    pub fn room(&self) -> usize {
+        if self.is_slow() {
+            return SLOW_PAYLOAD_BYTES;
+        }
+        // Each piece costs a trip to the disk, so a new reader's grow as fast as it takes them.
+        let earned = self.written().min(TURN_BYTES_MIN as u64) as usize;
+        earned.max(self.unsent_max.get() / 2)
+    }
+
+    /// Ready once the kernel has less than half of its unsent bytes left.
+    pub fn poll_room(&self, cx: &mut Context) -> Poll<()> {
+        if self.had_room_at.get() == Some(self.written()) {
+            return Poll::Ready(());
+        }
+        self.follow_pace(0);
         let stream = self.stream.borrow();
         // Asking the kernel also has it report the next room. A socket that has failed is ready.
         let has_room = || match poll(&mut [PollFd::new(&*stream, PollFlags::OUT)], Some(&AT_ONCE)) {
@@ -130,7 +156,10 @@ impl Sender {
         while let Poll::Ready(readiness) = stream.poll_write_ready(cx) {
             if readiness.is_err() || stream.try_io(Interest::WRITABLE, has_room).is_ok() {
                 self.pace.borrow_mut().note_room(Time::now());
-                return Poll::Ready(self.unsent_max.get() / 2);
+                // The kernel reports room at half of its bound, and takes bytes up to all of it.
+                self.follow_pace(self.room() - self.unsent_max.get() / 2);
+                self.had_room_at.set(Some(self.written()));
+                return Poll::Ready(());
             }
         }
         self.pace.borrow_mut().note_full(Time::now());
@@ -182,15 +211,23 @@ impl Sender {
     }
 
     /// Counts a write. A peer that has yet to show that it reads is left with the least unsent.
-    fn note_written(&self, now: Time, bytes: usize, is_established: bool) -> io::Result<()> {
+    fn note_written(&self, now: Time, bytes: usize, is_established: bool) {
         self.written.update(|written| written + bytes as u64);
         self.last_write.set(now);
         self.pace.borrow_mut().note_written(now, bytes);
         let unsent = self.pace.borrow().unsent_bytes();
         if is_established && self.unsent_max.replace(unsent) != unsent {
-            SockRef::from(&*self.stream.borrow()).set_tcp_notsent_lowat(unsent as u32)?;
+            self.follow_pace(0);
         }
-        Ok(())
+    }
+
+    /// Has the kernel hold as much unsent as suits the reader, and `extra` bytes.
+    fn follow_pace(&self, extra: usize) {
+        let bound = self.unsent_max.get() + extra;
+        if self.kernel_bound.replace(bound) != bound {
+            // A socket that has failed says so at the next write.
+            let _ = SockRef::from(&*self.stream.borrow()).set_tcp_notsent_lowat(bound as u32);
+        }
     }
 
     fn release_delivered(&self) {
@@ -305,7 +342,7 @@ impl AsyncWrite for Wire {
             connection.sender.pace.borrow_mut().note_full(now);
             return Poll::Pending;
         };
-        connection.sender.note_written(now, count, connection.is_established())?;
+        connection.sender.note_written(now, count, connection.is_established());
         Poll::Ready(connection.wrote(now, count).map(|()| count))
     }
 

@@ -45,7 +45,7 @@ pub use disk::Header as DiskRecord;
 pub use memory::{Cache, Claim, Payload, Run, Speed, Wait};
 pub use metrics::{HotCounter, Metrics};
 pub use reader::{Allowance, Reader};
-pub use reading::Reading;
+pub use reading::{Need, Reading};
 pub use relay::{Parts, Relay};
 pub use roots::{Roots, RunRoots, Unverified};
 pub use settings::Settings;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ridgeline_proof::Role;
-use ridgeline_proof::limits::{LEASE, RUN_BYTES};
+use ridgeline_proof::limits::{LEASE, RUN_BYTES, SEGMENT_BYTES};
 use ridgeline_wire::frame::ALIVE_EVERY;
 
 /// The unit in which memory is taken and evicted: one huge page, or two whole runs.
@@ -77,8 +77,15 @@ pub const PIECE_TIME: Duration = Duration::from_millis(100);
 /// The least that is read of a longer range at once.
 pub const PIECE_SEGMENTS_MIN: usize = 2;
 
-/// What is read at once for a slow reader whose piece was evicted before it had taken all of it.
-pub const REFILL_SEGMENTS: u32 = 4;
+/// The longest piece that passes by the cache, and so the most that a reader who stalls keeps outside
+/// it. It is also what is read at once for a slow reader whose run was evicted under it.
+pub const PASSING_SEGMENTS_MAX: u32 = (SLOW_PAYLOAD_BYTES / SEGMENT_BYTES) as u32;
+
+/// The buffers of passing pieces that are kept for the next: 32 MiB.
+pub const SPARE_BUFFERS_MAX: usize = 256;
+
+/// Passing pieces that can be found by a second reader.
+pub const PASSING_SLOTS: usize = 8192;
 
 /// A reader that takes less than this in [`PIECE_TIME`] is slow, and is handed no more at once.
 pub const SLOW_PAYLOAD_BYTES: usize = 128 << 10;
@@ -101,10 +108,10 @@ pub const FULL_PAUSE: Duration = Duration::from_millis(1);
 /// Readers that are woken after each such pause. One that finds memory wakes the next.
 pub const WAKES_WHEN_FULL: usize = 4;
 
-/// Slow readers get copies of popular content too, once one part in this many of what may be lent is.
-pub const SLOW_LOAN_PARTS: usize = 4;
+/// In a full cache, slow readers get copies of popular content too once one part in this many is on loan.
+pub const SLOW_LOAN_PARTS: usize = 8;
 
-/// The longest payload that is copied for a send: to a slow reader, or once half of the pool is on loan.
+/// The longest payload that is copied for a send: to a slow reader, or once most of the pool is on loan.
 pub const COPY_BYTES_MAX: usize = 64 << 10;
 
 /// Memory for decoded bindings: about 130,000 small files. When full, the coldest go.

@@ -13,7 +13,7 @@ use ridgeline_proof::{BoundFile, Role, Time, lab};
 use ridgeline_wire::Span;
 
 use crate::limits::{NEIGHBOURS, OPENING_RUNS, WALKS_TRACKED};
-use crate::{Listed, Reader, Reading, Worker};
+use crate::{Listed, Need, Reader, Reading, Worker};
 
 /// Catalogue positions that were read lately, and groups of them that were fetched ahead. A new one
 /// overwrites whichever has its slot.
@@ -56,8 +56,10 @@ impl Worker {
         file: &Arc<BoundFile>,
         span: Span,
     ) -> Option<Reading> {
-        let reading =
-            self.begin(now, reader.clone(), file, span).ok().filter(|it| !it.was_hit())?;
+        let reading = self
+            .begin(now, reader.clone(), file, (span, Need::Later))
+            .ok()
+            .filter(|it| !it.was_hit())?;
         self.relay.metrics.read_ahead.inc_by(reading.bytes_left().div_ceil(SEGMENT_BYTES) as u64);
         Some(reading)
     }

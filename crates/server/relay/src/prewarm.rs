@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::limits::{PREWARM_NAMES_MAX, PREWARM_RUNS, TICK};
-use crate::{Listed, Settings, Worker};
+use crate::{Listed, Need, Settings, Worker};
 
 pub(crate) struct Prewarm {
     prefixes: Vec<String>,
@@ -98,7 +98,10 @@ impl Worker {
         let warm = |(file, span): (_, Span)| async move {
             let waits = span.indexes().map(|_| prewarm.rate.lock().reserve(Time::now()));
             sleep(waits.max().unwrap_or_default()).await;
-            let Ok(reading) = this.begin(Time::now(), Weak::new(), &file, span) else { return };
+            let Ok(reading) = this.begin(Time::now(), Weak::new(), &file, (span, Need::Later))
+            else {
+                return;
+            };
             if reading.arrived().await.is_ok() {
                 this.relay.metrics.prewarmed.inc_by(span.indexes().len() as u64);
             }

@@ -8,10 +8,11 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
-use ridgeline_proof::Time;
 use ridgeline_proof::limits::RUN_BYTES;
+use ridgeline_proof::{ProvenRun, Time};
 use tokio::task::{AbortHandle, spawn_local};
 
+use crate::id::RunId;
 use crate::limits::{
     NEW_AGAIN_AFTER, PIECE_TIME, READ_AHEAD_BYTES_MAX, READ_AHEAD_BYTES_MIN, READ_AHEAD_GROWTH,
     READ_AHEAD_TIME_MAX, SLOW_PAYLOAD_BYTES, TRUSTED_BYTES,
@@ -35,6 +36,8 @@ pub struct Reader {
     pub(crate) worker: Rc<Worker>,
     /// The work that was started for it, whether or not it was delivered.
     pub(crate) missed_bytes: Cell<u64>,
+    /// The proof of its latest passing piece, which will also do for the next.
+    pub(crate) proof: Cell<Option<(RunId, ProvenRun)>>,
     guesses: RefCell<Vec<AbortHandle>>,
     pace: Cell<Pace>,
     /// What was missed for it on trust, until it has shown that it is fast.
@@ -44,8 +47,8 @@ pub struct Reader {
 impl Reader {
     /// One that has read nothing.
     pub fn new(worker: Rc<Worker>) -> Rc<Self> {
-        let (missed_bytes, guesses, pace, trusted) = Default::default();
-        Rc::new(Self { worker, missed_bytes, guesses, pace, trusted })
+        let (missed_bytes, proof, guesses, pace, trusted) = Default::default();
+        Rc::new(Self { worker, missed_bytes, proof, guesses, pace, trusted })
     }
 
     /// The bytes that were asked of a parent or the disk for it since the last call. They have taken

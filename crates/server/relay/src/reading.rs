@@ -10,7 +10,8 @@ use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
 use ridgeline_proof::{BoundFile, Time, payload_bytes};
 use ridgeline_wire::{Refusal, Span};
 
-use crate::limits::{PIECE_SEGMENTS_MIN, REFILL_SEGMENTS};
+use crate::id::RunId;
+use crate::limits::{LARGE_BYTES_MIN, PASSING_SEGMENTS_MAX, PIECE_SEGMENTS_MIN};
 use crate::worker::Queued;
 use crate::{Listed, Payload, Reader, Run, Speed, Wait, Worker};
 
@@ -31,8 +32,16 @@ pub struct Reading {
     listed: Option<u64>,
     queued: Option<Rc<Queued>>,
     was_hit: bool,
-    /// The most that it makes room for at once.
-    piece_segments: u32,
+    need: Need,
+}
+
+/// When a reader will send what it misses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Need {
+    /// As soon as it is here, since the socket has room. A short piece may then pass by the cache.
+    Now,
+    /// In its own time. The piece waits in the cache.
+    Later,
 }
 
 impl Reader {
@@ -54,14 +63,16 @@ impl Reader {
         now: Time,
         listed: &Listed,
         span: Span,
-        bytes: usize,
+        (bytes, need): (usize, Need),
     ) -> Result<Reading, Refusal> {
         let Range { start, end } = span.indexes();
         let most = (bytes / SEGMENT_BYTES).clamp(PIECE_SEGMENTS_MIN, RUN_SEGMENTS as usize);
         let piece = 1 << most.ilog2();
         let end = if end - start > piece { (start + 1).next_multiple_of(piece) } else { end };
         let span = Span::starting(start..end);
-        let mut reading = self.worker.begin(now, Rc::downgrade(self), &listed.file, span)?;
+        let need = if piece > PASSING_SEGMENTS_MAX { Need::Later } else { need };
+        let mut reading =
+            self.worker.begin(now, Rc::downgrade(self), &listed.file, (span, need))?;
         if let Some(run) = reading.run.upgrade().filter(|_| !reading.is_done()) {
             reading.rest.end = reading.rest.end.min(run.room().end);
         }
@@ -88,10 +99,10 @@ impl Worker {
         now: Time,
         reader: std::rc::Weak<Reader>,
         file: &Arc<BoundFile>,
-        span: Span,
+        (span, need): (Span, Need),
     ) -> Result<Reading, Refusal> {
         let span = span.within(file.segments()).ok_or(Refusal::PastEnd)?;
-        let mut reading = Reading::new(self, reader, file, span);
+        let mut reading = Reading { need, ..Reading::new(self, reader, file, span) };
         match reading.open(now) {
             // It waits for memory once it is polled.
             Ok(_) | Err(Refusal::Busy) => Ok(reading),
@@ -125,7 +136,7 @@ impl Reading {
             listed: None,
             queued: None,
             was_hit: true,
-            piece_segments: RUN_SEGMENTS,
+            need: Need::Later,
         }
     }
 
@@ -176,6 +187,10 @@ impl Reading {
         };
         let taken = self.poll(cx, now, self.rest.clone(), take);
         taken.map_ok(|(payload, segments, fetched)| {
+            if let Some((reader, run)) = self.reader.upgrade().zip(self.own.as_ref()) {
+                let id = RunId::of(&self.file, self.number);
+                reader.proof.set(run.proof().map(|proof| (id, proof.clone())));
+            }
             let metrics = &self.worker.relay.metrics;
             metrics.hits.inc_by((segments - fetched).into());
             if fetched > 0 {
@@ -227,7 +242,7 @@ impl Reading {
             && !self.run.ptr_eq(&Weak::new())
         {
             // It did not take this before it was evicted, and would not again.
-            self.piece_segments = REFILL_SEGMENTS;
+            self.need = Need::Now;
         }
         let has_next = |run: &Run| self.is_done() || run.room().contains(&self.rest.start);
         run.filter(|run| !run.is_discarded() && has_next(run))
@@ -239,9 +254,15 @@ impl Reading {
         let run = if self.rest.is_empty() {
             let own = || self.own.insert(Run::for_proof(self.file.clone(), self.number)).clone();
             cache.proven(&self.file, self.number).unwrap_or_else(own)
+        } else if self.need == Need::Now && self.file.length > LARGE_BYTES_MIN as u64 {
+            let piece = start..end.min((start + 1).next_multiple_of(PASSING_SEGMENTS_MAX));
+            let proof = self.reader.upgrade().and_then(|reader| reader.proof.take());
+            let proof = proof.filter(|(id, _)| *id == RunId::of(&self.file, self.number));
+            let run = cache.get_or_pass(now, &self.file, piece, proof.map(|(_, proof)| proof))?;
+            self.own = run.is_passing().then(|| run.clone());
+            run
         } else {
-            let piece = start..end.min((start + 1).next_multiple_of(self.piece_segments));
-            cache.get_or_add(now, &self.file, piece).inspect_err(|_| {
+            cache.get_or_add(now, &self.file, start..end).inspect_err(|_| {
                 self.was_hit = false;
                 self.worker.relay.metrics.memory_waits.inc_by(self.queued.is_none().into());
             })?

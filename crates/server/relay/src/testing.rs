@@ -30,8 +30,14 @@ impl Sample {
 
     /// Puts segments of one run into `cache`, as a fetch does.
     pub fn fill(&self, cache: &Cache, indexes: Range<u32>) -> Arc<Run> {
-        let number = indexes.start / 64;
         let run = cache.get_or_add(Time::ZERO, &self.file, indexes.clone()).unwrap();
+        self.complete(&run, indexes);
+        run
+    }
+
+    /// Fills what `run` lacks of these segments.
+    pub fn complete(&self, run: &Arc<Run>, indexes: Range<u32>) {
+        let number = indexes.start / 64;
         while let Some(mut claim) = run.claim(&indexes) {
             claim
                 .prove(&self.signed.roots(number), self.signed.proofs[number as usize].clone())
@@ -42,6 +48,5 @@ impl Sample {
             }
             claim.commit(Time::ZERO, usize::MAX).unwrap();
         }
-        run
     }
 }

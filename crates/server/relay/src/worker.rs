@@ -13,7 +13,6 @@ use tokio::sync::{Mutex, Notify};
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 
-use crate::disk_reads::DiskReads;
 use crate::fetch::{Event, Fetcher, ParentId};
 use crate::limits::{
     EAGER_PARENTS_MAX, FULL_PAUSE, IDLE_TICK, MEMORY_WAIT_MAX, SHED_AFTER, TICK, WAKES_WHEN_FULL,
@@ -34,7 +33,8 @@ pub struct Worker {
     signature_line: Mutex<()>,
     /// Since when some reader has always been waiting for memory.
     short_of_memory_since: Cell<Option<Time>>,
-    pub(crate) disk_reads: DiskReads,
+    /// Reads of the disk cache that were given up, and have not ended.
+    pub(crate) hung_reads: Cell<usize>,
     /// Tells [`Worker::tend`] that it has something to watch.
     stirred: Notify,
     /// Its parts of the gauges of shunned parents, lost parents and lost groups.
@@ -51,7 +51,7 @@ impl Worker {
             waiting_for_memory: RefCell::default(),
             signature_line: Mutex::default(),
             short_of_memory_since: Cell::default(),
-            disk_reads: DiskReads::default(),
+            hung_reads: Cell::default(),
             stirred: Notify::new(),
             counted: Cell::default(),
         });

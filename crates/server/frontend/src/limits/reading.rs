@@ -11,10 +11,6 @@ pub const READ_AHEAD_BYTES_OVERLOADED: usize = 2 << 20;
 /// Short asks are opened this far ahead whatever the player's rate: 64 small files.
 pub const READ_AHEAD_BYTES_SHORT: usize = 1 << 20;
 
-/// The least that is read at once for a slow player who has shown that it reads. Each piece costs a
-/// proof and a trip to the disk.
-pub const PIECE_BYTES_MIN: usize = 64 << 10;
-
 /// With this much arrived and unsent, the reader is what is slow, and nothing more is opened.
 pub const READY_BYTES_MAX: usize = 4 << 20;
 

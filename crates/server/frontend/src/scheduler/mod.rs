@@ -194,11 +194,6 @@ impl<T> Scheduler<T> {
         self.players.waiting() > 0
     }
 
-    /// Whether a queue stands, with most networks in it.
-    pub fn is_crowded(&self) -> bool {
-        self.rate.is_some() && self.players.is_crowded()
-    }
-
     /// When a debtor that waits will be due a turn.
     pub fn wake_at(&mut self) -> Option<Time> {
         Some(self.next_debtor_at()?.min(self.short_until))

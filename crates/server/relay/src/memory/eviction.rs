@@ -6,7 +6,6 @@
 //! only other newcomers. All counts are halved now and then, so that old favourites make way.
 
 use std::collections::{HashMap, HashSet, VecDeque};
-use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -22,9 +21,8 @@ use super::pool::{Block, Pool};
 use super::run::{Extent, Run};
 use crate::id::RunId;
 use crate::limits::{
-    AGE_TURNOVERS, BLOCK_BYTES, BLOCK_RUNS_MAX, DEAR_TOUCH, EARLY_EVICTION_BLOCKS_MIN,
-    EARLY_EVICTION_TRIES, FULL_PAUSE, MOVED_BYTES_MAX, PAGE_BYTES, PROBATION_PARTS, READS_MAX,
-    RUN_OVERHEAD_BYTES,
+    AGE_TURNOVERS, BLOCK_BYTES, BLOCK_RUNS_MAX, EARLY_EVICTION_BLOCKS_MIN, EARLY_EVICTION_TRIES,
+    FULL_PAUSE, MOVED_BYTES_MAX, PAGE_BYTES, PROBATION_PARTS, READS_MAX, RUN_OVERHEAD_BYTES,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -86,14 +84,9 @@ pub(super) struct Blocks {
     open: [[Option<usize>; 2]; 2],
     /// By content, a large run whose bytes another name can use.
     twins: HashMap<u64, RunId, RandomState>,
-    history: History,
-    /// The bytes that have come in since the counts were last halved.
-    added: usize,
+    history: Arc<History>,
     revoked: HashSet<KeyId>,
     full_until: Time,
-    /// Whether runs are also kept on a disk.
-    pub is_backed: bool,
-    hasher: RandomState,
 }
 
 fn overhead(run: &Run) -> usize {
@@ -102,7 +95,7 @@ fn overhead(run: &Run) -> usize {
 }
 
 impl Blocks {
-    pub fn new(pool: Arc<Pool>, bytes_max: usize) -> Self {
+    pub fn new(pool: Arc<Pool>, history: Arc<History>, bytes_max: usize) -> Self {
         Self {
             pool,
             bytes_max,
@@ -111,12 +104,9 @@ impl Blocks {
             queues: Default::default(),
             open: Default::default(),
             twins: HashMap::default(),
-            history: History::new(bytes_max),
-            added: 0,
+            history,
             revoked: HashSet::new(),
             full_until: Time::ZERO,
-            is_backed: false,
-            hasher: RandomState::default(),
         }
     }
 
@@ -132,7 +122,7 @@ impl Blocks {
         let indexes = if twin.is_some() { whole.clone() } else { indexes };
         let proven = index.find(&id, |piece| piece.proof().is_some());
         let proof = proven.and_then(|piece| piece.proof().cloned());
-        let reads = self.history.reads(self.hasher.hash_one((id, indexes.start)));
+        let reads = self.history.reads(self.history.key(&id, indexes.start));
         let length = payload_bytes(file.length, indexes.start, indexes.len() as u32);
         let extent = match twin {
             Some(extent) => extent,
@@ -187,7 +177,7 @@ impl Blocks {
     /// Lowers the limit, and starts again from nothing if more than that is in use.
     pub fn shrink(&mut self, index: &Index, bytes_max: usize) {
         self.bytes_max = bytes_max;
-        if self.pool.usage().0 > self.limit() + 1 {
+        if self.pool.in_use() > self.limit() + 1 {
             self.purge(index, |_| true);
         }
         // Taking a block gives back the memory of the free ones that are over the limit.
@@ -205,9 +195,7 @@ impl Blocks {
     }
 
     fn age(&mut self, added: usize) {
-        self.added += added;
-        if self.added >= self.bytes_max.saturating_mul(AGE_TURNOVERS) {
-            self.added = 0;
+        if self.history.note_missed(added) >= self.bytes_max.saturating_mul(AGE_TURNOVERS) {
             self.history.age();
             self.pool.bar.store((self.bar() / 2).max(1), Relaxed);
             for run in self.queued.values().flat_map(|queued| &queued.runs) {
@@ -275,7 +263,7 @@ impl Blocks {
         if queue == Queue::Probation {
             self.spare_a_touch(search);
         }
-        while self.pool.usage().0 >= self.limit() && search.now >= self.full_until {
+        while self.pool.in_use() >= self.limit() && search.now >= self.full_until {
             let is_long = self.len(Queue::Probation) * PROBATION_PARTS > self.queued.len();
             let evicted = (is_long && self.evict(search, Queue::Probation))
                 || (!self.newcomers_take_half() && self.evict_least_read(search))
@@ -290,11 +278,7 @@ impl Blocks {
     /// once and is on disk gives up its memory instead.
     fn spare_a_touch(&mut self, search: Search) {
         let new = self.len(Queue::Probation);
-        if self.is_backed
-            && new >= EARLY_EVICTION_BLOCKS_MIN
-            && self.pool.touch_time() >= DEAR_TOUCH
-            && !self.pool.usage().1
-        {
+        if new >= EARLY_EVICTION_BLOCKS_MIN && self.pool.should_not_grow() {
             let is_stored = |queued: &Queued| queued.runs.iter().all(|run| run.is_on_disk());
             self.evict_if(search, Queue::Probation, new.min(EARLY_EVICTION_TRIES), is_stored);
         }
@@ -383,7 +367,7 @@ impl Blocks {
             let shape = Shape::of(&run);
             let place = |queue| twin.or_else(|| self.extent(queue, shape, self.limit() + 1));
             let Some(extent) = queue.and_then(place) else {
-                let key = self.hasher.hash_one((id, run.room().start));
+                let key = self.history.key(&id, run.room().start);
                 self.history.remember(key, run.reads.load(Relaxed));
                 continue;
             };

@@ -5,6 +5,7 @@
 mod eviction;
 mod history;
 mod index;
+mod passing;
 mod pool;
 mod run;
 
@@ -31,17 +32,19 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use ridgeline_metrics::Gauge;
 use ridgeline_proof::limits::RUN_SEGMENTS;
-use ridgeline_proof::{BoundFile, KeyId, NameId, Time, payload_bytes};
+use ridgeline_proof::{BoundFile, KeyId, NameId, ProvenRun, Time, payload_bytes};
 use ridgeline_wire::Refusal;
 
 use self::eviction::{Blocks, Newcomer, Search};
+use self::history::History;
 use self::index::Index;
+use self::passing::Passing;
 use self::pool::Pool;
 pub use self::run::{Claim, Payload, Run, Speed, Wait};
 use crate::id::{RunId, content_tag};
 use crate::limits::{
     BLOCK_BYTES, LARGE_BYTES_MIN, MEMORY_BYTES_MIN, READ_AHEAD_PARTS, READ_AHEAD_TIME_MAX,
-    TRUSTED_BYTES,
+    READS_MAX, TRUSTED_BYTES,
 };
 use crate::recent::Recent;
 
@@ -53,6 +56,8 @@ pub struct Cache {
     index: Index,
     blocks: Mutex<Blocks>,
     pool: Arc<Pool>,
+    passing: Passing,
+    history: Arc<History>,
     bytes_max: AtomicUsize,
     /// The room that was lately given out.
     turnover: Mutex<Recent>,
@@ -66,9 +71,11 @@ impl Cache {
     pub fn new(bytes: u64, cached: Gauge) -> io::Result<Self> {
         let bytes_max = usize::try_from(bytes).unwrap_or(usize::MAX).max(MEMORY_BYTES_MIN);
         let pool = Pool::new(bytes_max / BLOCK_BYTES, cached)?;
-        let (index, turnover, trusted) = Default::default();
-        let blocks = Blocks::new(pool.clone(), bytes_max).into();
-        Ok(Self { index, blocks, pool, bytes_max: bytes_max.into(), turnover, trusted })
+        let (index, passing, turnover, trusted) = Default::default();
+        let history = Arc::new(History::new(bytes_max));
+        let blocks = Blocks::new(pool.clone(), history.clone(), bytes_max).into();
+        let bytes_max = bytes_max.into();
+        Ok(Self { index, blocks, pool, passing, history, bytes_max, turnover, trusted })
     }
 
     /// The run or piece that has room for segment `index` of `file`, if it is here.
@@ -106,6 +113,45 @@ impl Cache {
         let mut turnover = self.turnover.lock();
         *turnover = turnover.plus(now, run.own_bytes() as f64);
         Ok(run)
+    }
+
+    /// As [`Cache::get_or_add`], for a reader who will send the piece as soon as it is here. Unless
+    /// the cache has room to spare or the piece is popular, it passes by: the caller must hold it.
+    /// `proof` is the run's, if the caller has that.
+    pub(crate) fn get_or_pass(
+        &self,
+        now: Time,
+        file: &Arc<BoundFile>,
+        mut indexes: Range<u32>,
+        proof: Option<ProvenRun>,
+    ) -> Result<Arc<Run>, Refusal> {
+        let (first, id) = (indexes.start, RunId::of(file, indexes.start / RUN_SEGMENTS));
+        if let Some(run) = self.index.get(&id, first) {
+            return Ok(run);
+        }
+        let key = self.history.key(&id, first);
+        let (reads, passing) = (self.history.reads(key), self.passing.get(key, &id, first));
+        if passing.is_none() && self.admits(reads) {
+            match self.get_or_add(now, file, indexes.clone()) {
+                Err(Refusal::Busy) => {}
+                added => return added,
+            }
+        }
+        self.history.remember(key, READS_MAX.min(reads + 1));
+        Ok(passing.unwrap_or_else(|| {
+            indexes.end = indexes.end.min(self.index.next_start(&id, first).unwrap_or(u32::MAX));
+            let run = Arc::new(Run::passing(file.clone(), indexes).knowing(proof, 0));
+            self.history.note_missed(run.length());
+            self.passing.insert(key, &run);
+            run
+        }))
+    }
+
+    /// Whether a piece that has lately been read this often is worth a place.
+    fn admits(&self, reads: u8) -> bool {
+        // With no disk, whatever passes is fetched again.
+        let bar = if self.pool.is_backed.load(Relaxed) { self.pool.bar.load(Relaxed) } else { 1 };
+        reads >= bar || !(self.pool.is_full() || self.pool.should_not_grow())
     }
 
     /// How far every reader may be read ahead of, for all of that to fit its part of the cache.
@@ -163,7 +209,7 @@ impl Cache {
 
     /// Says that its runs are also kept on a disk, so that they are cheap to get back.
     pub(crate) fn note_backed(&self) {
-        self.blocks.lock().is_backed = true;
+        self.pool.is_backed.store(true, Relaxed);
     }
 
     /// Takes all of its memory now, so that no reader waits for a first touch.

@@ -17,7 +17,7 @@ use ridgeline_metrics::Gauge;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::limits::{
-    BLOCK_BYTES, PAGE_BYTES, RESERVE_BLOCKS_MAX, SLOW_LOAN_PARTS, TOUCH_TIME_PARTS,
+    BLOCK_BYTES, DEAR_TOUCH, PAGE_BYTES, RESERVE_BLOCKS_MAX, SLOW_LOAN_PARTS, TOUCH_TIME_PARTS,
 };
 
 pub(super) struct Pool {
@@ -29,10 +29,13 @@ pub(super) struct Pool {
     taken: Condvar,
     /// Blocks with a [`Loan`].
     on_loan: AtomicUsize,
-    /// Half of the latest limit.
-    loans_max: AtomicUsize,
+    /// The latest limit, and whether it has been reached. Sends read them without the lock.
+    limit: AtomicUsize,
+    is_full: AtomicBool,
     /// Runs that have been read more often than this are popular.
     pub bar: AtomicU8,
+    /// Whether runs are also kept on a disk.
+    pub is_backed: AtomicBool,
     /// Verified bytes in the pool.
     pub cached: Gauge,
 }
@@ -86,28 +89,36 @@ impl Pool {
             state: Mutex::default(),
             taken: Condvar::new(),
             on_loan: AtomicUsize::new(0),
-            loans_max: AtomicUsize::new(0),
+            limit: AtomicUsize::new(0),
+            is_full: false.into(),
             bar: AtomicU8::new(1),
+            is_backed: false.into(),
             cached,
         }))
     }
 
-    /// How many blocks hold content, and whether another is ready without a first touch.
-    pub fn usage(&self) -> (usize, bool) {
-        let state = self.state.lock();
-        (state.in_use, !state.free.is_empty())
+    /// How many blocks hold content.
+    pub fn in_use(&self) -> usize {
+        self.state.lock().in_use
     }
 
-    /// What the first touch of a block has lately cost.
-    pub fn touch_time(&self) -> Duration {
-        self.state.lock().touch_time
+    /// Whether the next block would be one that something has to leave.
+    pub fn is_full(&self) -> bool {
+        self.is_full.load(Relaxed)
+    }
+
+    /// Whether the next block would cost a first touch that is dearer than reading a disk again.
+    pub fn should_not_grow(&self) -> bool {
+        let state = self.state.lock();
+        self.is_backed.load(Relaxed) && state.touch_time >= DEAR_TOUCH && state.free.is_empty()
     }
 
     /// A block, if that leaves at most `limit` in use.
     pub fn take(self: &Arc<Self>, limit: usize) -> Option<Arc<Block>> {
         let mut state = self.state.lock();
         state.limit = limit.min(self.blocks);
-        self.loans_max.store(state.limit / 2, Relaxed);
+        self.limit.store(state.limit, Relaxed);
+        self.is_full.store(state.in_use + 1 >= state.limit, Relaxed);
         while state.in_use + state.free.len() > state.limit
             && let Some(Free { number, .. }) = state.free.pop()
         {
@@ -187,6 +198,10 @@ impl Pool {
         let mut state = self.state.lock();
         state.in_use -= 1;
         state.free.push(free);
+        // Eviction frees a block or two just before it takes one.
+        if state.in_use + 3 < state.limit {
+            self.is_full.store(false, Relaxed);
+        }
     }
 
     fn address(&self, number: usize) -> *mut u8 {
@@ -225,16 +240,18 @@ impl Block {
         self.loans.load(Relaxed) > 0
     }
 
-    /// Whether so little is on loan that a slow reader may keep a whole block for one payload.
+    /// Whether a slow reader may keep the whole block for one payload: nothing has to leave, or
+    /// little is on loan.
     pub fn is_spare(&self) -> bool {
-        self.pool.on_loan.load(Relaxed) * SLOW_LOAN_PARTS < self.pool.loans_max.load(Relaxed)
+        let pool = &self.pool;
+        !pool.is_full() || pool.on_loan.load(Relaxed) * SLOW_LOAN_PARTS < pool.limit.load(Relaxed)
     }
 
-    /// Keeps the block for a send. Slow readers decide how long that takes, so at most half of the
-    /// pool is on loan, and further sends are copied.
+    /// Keeps the block for a send. Slow readers decide how long that takes, so at most three
+    /// quarters of the pool are on loan, and further sends are copied.
     pub fn lend(self: &Arc<Self>) -> Option<Loan> {
         let pool = &self.pool;
-        (self.is_on_loan() || pool.on_loan.load(Relaxed) < pool.loans_max.load(Relaxed))
+        (self.is_on_loan() || pool.on_loan.load(Relaxed) < pool.limit.load(Relaxed) * 3 / 4)
             .then(|| Loan::new(self))
     }
 }

@@ -14,6 +14,7 @@ use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
 use ridgeline_proof::{BoundFile, Invalid, KeyId, ProvenRun, Time, VerifiedRoot, payload_bytes};
 use ridgeline_wire::Refusal;
 
+use super::passing::Buffer;
 use super::pool::{Block, Loan};
 use super::sync::{AtomicU64, Mutex};
 use crate::limits::{COPY_BYTES_MAX, KEEP_FOR_READER, READS_MAX};
@@ -34,8 +35,10 @@ pub struct Run {
     room: Range<u32>,
     /// Names the whole run's bytes, if it is large.
     pub(super) content: Option<u64>,
-    /// `None` if only the proof is wanted.
+    /// `None` if it is in no cache.
     pub(super) extent: Option<Extent>,
+    /// Its memory, if it passes by the cache.
+    buffer: Option<Arc<Buffer>>,
     proof: OnceLock<ProvenRun>,
     /// A bit for each segment, as are `read`, `fetched` and `Claims::claimed`.
     verified: AtomicU64,
@@ -98,6 +101,7 @@ impl Run {
             room,
             content,
             extent,
+            buffer: None,
             proof: OnceLock::new(),
             verified: 0.into(),
             read: 0.into(),
@@ -121,6 +125,18 @@ impl Run {
     pub fn for_proof(file: Arc<BoundFile>, number: u32) -> Arc<Self> {
         let first = number * RUN_SEGMENTS;
         Arc::new(Self::new(file, first..first, None, None))
+    }
+
+    /// A piece with memory of its own.
+    pub(super) fn passing(file: Arc<BoundFile>, room: Range<u32>) -> Self {
+        let mut run = Self::new(file, room, None, None);
+        run.buffer = Some(Arc::new(Buffer::new(run.length())));
+        run
+    }
+
+    /// Whether it has memory of its own, and lasts only while it is held.
+    pub(crate) fn is_passing(&self) -> bool {
+        self.buffer.is_some()
     }
 
     /// The file.
@@ -152,9 +168,9 @@ impl Run {
     /// The bytes of segments that must be [`Run::verified`].
     pub fn bytes(&self, indexes: &Range<u32>) -> &[u8] {
         assert_eq!(&self.verified(indexes), indexes);
-        let Some((extent, at)) = self.locate(indexes) else { return &[] };
-        // SAFETY: the extent keeps the block, and verified segments are never written again.
-        unsafe { std::slice::from_raw_parts(extent.block.address().add(at.start), at.len()) }
+        let Some((memory, at)) = self.locate(indexes) else { return &[] };
+        // SAFETY: the run keeps its memory, and verified segments are never written again.
+        unsafe { std::slice::from_raw_parts(memory.add(at.start), at.len()) }
     }
 
     /// Takes the verified segments at the front of `indexes`, as many as fit `bytes_max` but at
@@ -166,17 +182,23 @@ impl Run {
         speed: Speed,
     ) -> Option<Payload> {
         let mut taken = self.verified(indexes);
-        let block = &self.extent.as_ref().filter(|_| !taken.is_empty())?.block;
-        let may_pin = speed == Speed::Fast
-            || self.content.is_none()
-            || (self.is_popular() && block.is_spare());
-        let loan = may_pin.then(|| block.lend()).flatten();
-        let bytes_max = if loan.is_some() { bytes_max } else { bytes_max.min(COPY_BYTES_MAX) };
+        if taken.is_empty() {
+            return None;
+        }
+        let may_pin = |block: &&Arc<Block>| {
+            speed == Speed::Fast
+                || self.content.is_none()
+                || (self.is_popular() && block.is_spare())
+        };
+        let loan = self.extent.as_ref().map(|at| &at.block).filter(may_pin).and_then(Block::lend);
+        let is_copied = loan.is_none() && !self.is_passing();
+        let bytes_max = if is_copied { bytes_max.min(COPY_BYTES_MAX) } else { bytes_max };
         taken.end = taken.start + taken.len().min((bytes_max / SEGMENT_BYTES).max(1)) as u32;
         indexes.start = taken.end;
-        let bytes = match loan {
-            Some(loan) => Backing::Pool(loan, self.locate(&taken)?.1),
-            None => Backing::Copy(Bytes::copy_from_slice(self.bytes(&taken))),
+        let bytes = match (loan, &self.buffer) {
+            (Some(loan), _) => Backing::Pool(loan, self.locate(&taken)?.1),
+            (None, Some(buffer)) => Backing::Passing(buffer.clone(), self.locate(&taken)?.1),
+            (None, None) => Backing::Copy(Bytes::copy_from_slice(self.bytes(&taken))),
         };
         Some(Payload { bytes, key: self.file.key, is_popular: self.is_popular() })
     }
@@ -221,7 +243,7 @@ impl Run {
         claims.claimed |= bits(&rest);
         claims.count += 1;
         claims.failure = None;
-        let in_place = self.extent.as_ref().is_some_and(|extent| extent.shared);
+        let in_place = self.is_shared();
         Some(Claim { run: self.clone(), first: rest.start, rest, in_place, failure: None })
     }
 
@@ -301,12 +323,12 @@ impl Run {
         let verified = self.verified.load(Acquire);
         let indexes = self.room().map(|index| index..index + 1);
         for segment in indexes.filter(|segment| verified & bits(segment) != 0) {
-            let (extent, at) = moved.locate(&segment).expect("it was given one");
-            if !extent.shared {
-                let (from, block) = (self.bytes(&segment), &extent.block);
+            let (memory, at) = moved.locate(&segment).expect("it was given one");
+            if !moved.is_shared() {
+                let from = self.bytes(&segment);
                 // SAFETY: the extent has the run's length, and nobody else knows of it yet.
-                unsafe { block.address().add(at.start).copy_from(from.as_ptr(), from.len()) };
-                block.pool.cached.inc_by(from.len() as i64);
+                unsafe { memory.add(at.start).copy_from(from.as_ptr(), from.len()) };
+                moved.count_cached(from.len() as i64);
             }
         }
         (moved.verified, moved.fetched) = (verified.into(), self.fetched.load(Relaxed).into());
@@ -315,14 +337,28 @@ impl Run {
         moved
     }
 
-    /// Where in their block these segments of the run are.
-    fn locate(&self, indexes: &Range<u32>) -> Option<(&Extent, Range<usize>)> {
-        let extent = self.extent.as_ref().filter(|_| !indexes.is_empty())?;
+    fn is_shared(&self) -> bool {
+        self.extent.as_ref().is_some_and(|extent| extent.shared)
+    }
+
+    fn count_cached(&self, bytes: i64) {
+        if let Some(extent) = self.extent.as_ref().filter(|extent| !extent.shared) {
+            extent.block.pool.cached.inc_by(bytes);
+        }
+    }
+
+    /// The start of the run's block or buffer, and where in it these segments are.
+    fn locate(&self, indexes: &Range<u32>) -> Option<(*mut u8, Range<usize>)> {
+        let (memory, offset) = match &self.extent {
+            _ if indexes.is_empty() => return None,
+            Some(extent) => (extent.block.address(), extent.offset),
+            None => (self.buffer.as_ref()?.address(), 0),
+        };
         let own = &self.room;
         assert!(own.start <= indexes.start && indexes.end <= own.end);
-        let start = extent.offset + (indexes.start - own.start) as usize * SEGMENT_BYTES;
+        let start = offset + (indexes.start - own.start) as usize * SEGMENT_BYTES;
         let length = payload_bytes(self.file.length, indexes.start, indexes.len() as u32);
-        Some((extent, start..start + length))
+        Some((memory, start..start + length))
     }
 
     fn change(&self, change: impl FnOnce(&mut Claims)) {
@@ -337,11 +373,10 @@ impl Run {
 
 impl Drop for Run {
     fn drop(&mut self) {
-        let Some(extent) = self.extent.as_ref().filter(|extent| !extent.shared) else { return };
         let (verified, indexes) = (self.verified.load(Relaxed), self.room());
         let held = indexes.filter(|index| verified >> (index % RUN_SEGMENTS) & 1 == 1);
         let bytes: usize = held.map(|index| self.file.payload_len(index)).sum();
-        extent.block.pool.cached.dec_by(bytes as i64);
+        self.count_cached(-(bytes as i64));
     }
 }
 
@@ -382,7 +417,11 @@ impl Claim {
 
     /// Whether anyone still waits for it.
     pub fn is_wanted(&self) -> bool {
-        Arc::weak_count(&self.run) > 0 && !self.run.is_discarded()
+        let readers = match self.run.is_passing() {
+            true => Arc::strong_count(&self.run) - 1,
+            false => Arc::weak_count(&self.run),
+        };
+        readers > 0 && !self.run.is_discarded()
     }
 
     /// Whether the payloads are where they belong already, so that only the proof is lacking.
@@ -404,7 +443,7 @@ impl Claim {
 
     /// Whether the payloads are another name's, and so cannot be fetched again into this run.
     pub fn is_shared(&self) -> bool {
-        self.run.extent.as_ref().is_some_and(|extent| extent.shared)
+        self.run.is_shared()
     }
 
     /// Checks a proof against the run's verified roots, and keeps it.
@@ -420,9 +459,9 @@ impl Claim {
     /// Where the payloads of [`Claim::rest`] go.
     pub fn room(&mut self) -> &mut [u8] {
         match self.run.locate(&self.rest) {
-            // SAFETY: the run keeps the block, and nobody else reads or writes claimed segments.
-            Some((extent, at)) if !extent.shared => unsafe {
-                std::slice::from_raw_parts_mut(extent.block.address().add(at.start), at.len())
+            // SAFETY: the run keeps its memory, and nobody else reads or writes claimed segments.
+            Some((memory, at)) if !self.is_shared() => unsafe {
+                std::slice::from_raw_parts_mut(memory.add(at.start), at.len())
             },
             _ => &mut [],
         }
@@ -433,13 +472,12 @@ impl Claim {
     pub fn commit(&mut self, now: Time, bytes: usize) -> Result<usize, Invalid> {
         let (run, first) = (&*self.run, self.rest.start);
         let count = if bytes < self.bytes_left() { bytes / SEGMENT_BYTES } else { self.rest.len() };
-        let Some((extent, at)) = run.locate(&(first..first + count as u32)) else { return Ok(0) };
-        let (proof, block) = (run.proof().ok_or(Invalid::Malformed)?, &extent.block);
+        let Some((memory, at)) = run.locate(&(first..first + count as u32)) else { return Ok(0) };
+        let proof = run.proof().ok_or(Invalid::Malformed)?;
         // SAFETY: as in `room`, which `&mut self` rules out meanwhile. A shared extent is constant.
-        let arrived =
-            unsafe { std::slice::from_raw_parts(block.address().add(at.start), at.len()) };
+        let arrived = unsafe { std::slice::from_raw_parts(memory.add(at.start), at.len()) };
         let verified = proof.admit(first, arrived)?.indexes();
-        block.pool.cached.inc_by(if extent.shared { 0 } else { at.len() as i64 });
+        run.count_cached(at.len() as i64);
         run.filled_at.store(now.as_nanos(), Relaxed);
         run.change(|claims| {
             run.verified.fetch_or(bits(&verified), AcqRel);
@@ -476,6 +514,7 @@ pub struct Payload {
 #[derive(Clone)]
 enum Backing {
     Pool(Loan, Range<usize>),
+    Passing(Arc<Buffer>, Range<usize>),
     Copy(Bytes),
 }
 
@@ -493,7 +532,7 @@ impl Payload {
 
     /// Whether it has memory of its own, outside the cache's size. Hold only one such at a time.
     pub fn is_copy(&self) -> bool {
-        matches!(self.bytes, Backing::Copy(_))
+        !matches!(self.bytes, Backing::Pool(..))
     }
 
     /// Says whether its pages may be passed to the kernel in place of a copy, and if so makes sure
@@ -520,6 +559,10 @@ impl Deref for Payload {
             // SAFETY: the loan keeps the block, and verified segments are never written again.
             Backing::Pool(loan, at) => unsafe {
                 std::slice::from_raw_parts(loan.address().add(at.start), at.len())
+            },
+            // SAFETY: the same, with the buffer.
+            Backing::Passing(buffer, at) => unsafe {
+                std::slice::from_raw_parts(buffer.address().add(at.start), at.len())
             },
             Backing::Copy(bytes) => bytes,
         }

@@ -79,12 +79,12 @@ fn the_size_holds_whatever_the_sizes_of_the_files() {
             read(&cache, &sample);
         }
         let tables = cache.runs().len() * crate::limits::RUN_OVERHEAD_BYTES;
-        assert!(cache.pool.usage().0 * BLOCK_BYTES + tables <= 16 * MIB, "files of {length}");
+        assert!(cache.pool.in_use() * BLOCK_BYTES + tables <= 16 * MIB, "files of {length}");
     }
 }
 
 #[test]
-fn memory_that_is_in_use_is_not_taken_and_at_most_half_is_lent() {
+fn memory_that_is_in_use_is_not_taken_and_not_all_is_lent() {
     let (cache, files) = (cache(16), samples(0..20, MIB));
     let held: Vec<_> = files
         .iter()
@@ -94,7 +94,7 @@ fn memory_that_is_in_use_is_not_taken_and_at_most_half_is_lent() {
     let take =
         |sample: &Sample| sample.fill(&cache, 0..64).take(&mut (0..64), MIB, Speed::Fast).unwrap();
     let payloads: Vec<_> = files[..held.len()].iter().map(take).collect();
-    assert_eq!(payloads.iter().filter(|payload| payload.expose()).count(), 6);
+    assert_eq!(payloads.iter().filter(|payload| payload.expose()).count(), 8);
 
     drop(held);
     let later = Time::ZERO + std::time::Duration::from_secs(1);
@@ -108,18 +108,54 @@ fn memory_that_is_in_use_is_not_taken_and_at_most_half_is_lent() {
 }
 
 #[test]
-fn slow_readers_of_popular_content_pin_an_eighth_of_the_cache() {
+fn slow_readers_of_popular_content_pin_an_eighth_of_a_cache_that_is_full() {
     let (cache, files) = (cache(68), samples(0..40, MIB));
     let take = |sample: &Sample, speed| {
         (0..3).for_each(|_| _ = read(&cache, sample));
         sample.fill(&cache, 0..64).take(&mut (0..64), MIB, speed).unwrap()
     };
-    let payloads = Vec::from_iter(files.iter().map(|it| take(it, Speed::Slow)));
+    let take_all = || Vec::from_iter(files.iter().map(|it| take(it, Speed::Slow)));
+    assert!(take_all().iter().all(|payload| !payload.is_copy()));
+
+    samples(40..70, MIB).iter().for_each(|sample| _ = read(&cache, sample));
+    let payloads = take_all();
     // Two runs fill a block, and the first loan from the fourth block of 32 reaches the limit.
     assert_eq!(payloads.iter().filter(|payload| !payload.is_copy()).count(), 7);
     assert!(!take(&files[39], Speed::Fast).is_copy());
     drop(payloads);
     assert!(!take(&files[39], Speed::Slow).is_copy());
+}
+
+#[test]
+fn a_slow_readers_miss_passes_by_a_full_cache_until_it_is_read_again() {
+    let (cache, sample) = (cache(16), Sample::new(0, 100, MIB));
+    let miss = |indexes| cache.get_or_pass(Time::ZERO, &sample.file, indexes, None).unwrap();
+    assert!(!miss(0..8).is_passing());
+
+    samples(0..20, MIB).iter().for_each(|sample| _ = read(&cache, sample));
+    let before = cache.runs().len();
+    let (first, second) = (miss(8..16), miss(8..16));
+    assert!(first.is_passing() && Arc::ptr_eq(&first, &second) && cache.runs().len() == before);
+    sample.complete(&first, 8..16);
+    let payload = first.take(&mut (9..16), MIB, Speed::Slow).unwrap();
+    drop((first, second));
+    sample.complete(&miss(16..24), 16..24);
+    assert!(*payload == *sample.signed.payloads(9..16) && !payload.expose());
+    assert!(!miss(8..16).is_passing());
+}
+
+#[test]
+fn a_slow_readers_miss_never_waits_for_memory_and_is_given_up_with_its_reader() {
+    let (cache, files) = (cache(16), samples(0..20, MIB));
+    let add = |sample: &Sample| cache.get_or_add(Time::ZERO, &sample.file, 0..64).ok();
+    let _held = Vec::from_iter(files.iter().map_while(add).map(|run| run.claim(&(0..64))));
+    for _ in 0..3 {
+        let run = cache.get_or_pass(Time::ZERO, &files[19].file, 0..8, None).unwrap();
+        let claim = run.claim(&(0..8)).unwrap();
+        assert!(claim.is_wanted());
+        drop(run);
+        assert!(!claim.is_wanted());
+    }
 }
 
 #[test]
@@ -129,7 +165,7 @@ fn a_revocation_empties_one_key_for_good() {
     cache.revoke(&[files[0].file.key].into());
     assert_eq!(cache.get_or_add(Time::ZERO, &files[0].file, 0..64).err(), Some(Refusal::Revoked));
     assert!(read(&cache, &files[1]));
-    assert_eq!((cache.pool.cached.get(), cache.pool.usage().0), (100, 1));
+    assert_eq!((cache.pool.cached.get(), cache.pool.in_use()), (100, 1));
 }
 
 #[test]
