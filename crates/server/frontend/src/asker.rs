@@ -27,7 +27,8 @@ pub(crate) struct Asker {
     content: Cell<u64>,
     /// Whether it has done anything since it was last settled.
     has_run: Cell<bool>,
-    reviewed: Cell<Time>,
+    /// What it was last settled with, and until when there is no need to do that again.
+    settled: Cell<(Progress, Time)>,
     is_ipv6: bool,
 }
 
@@ -47,7 +48,7 @@ impl Asker {
             conduct,
             content,
             has_run,
-            reviewed: now.into(),
+            settled: (Progress::UnderWay, now).into(),
             is_ipv6: peer.is_ipv6(),
         }
     }
@@ -161,6 +162,11 @@ impl Asker {
         self.local.turns.scheduler().neighbours(self.flow)
     }
 
+    /// Whether a sweep can pass it over. One that only waits, or never reads, is settled once a round.
+    pub fn is_settled(&self, now: Time) -> bool {
+        !self.has_run.get() && now < self.settled.get().1
+    }
+
     /// Posts what it has earned or wasted to its payer's accounts, and takes the terms that follow.
     pub fn settle(&self, now: Time, mut progress: Progress) {
         // A kernel takes one short turn for a peer that never reads, so that alone proves nothing.
@@ -171,13 +177,19 @@ impl Asker {
         if self.has_run.get() && !self.can_be_served(now) {
             self.conduct.borrow_mut().excuse();
         }
+        if self.is_debtor() {
+            let answered = self.conduct.borrow().answered();
+            self.local.shared.metrics.serve.excess_asks.inc_by(answered.into());
+        }
         let (amount, payer) =
             (self.conduct.borrow_mut().settle(now, progress), self.terms.get().payer);
         if amount != 0.0 {
             self.local.shared.ledger.lock().post(now, payer, amount);
         }
-        let has_waited = self.credit.is_spent() && now - self.reviewed.get() >= ROUND_TIME;
-        if self.has_run.take() || amount != 0.0 || has_waited {
+        let has_run = self.has_run.take();
+        let is_still = progress == Progress::Taken || !has_run && progress == self.settled.get().0;
+        self.settled.set((progress, if is_still { now + ROUND_TIME } else { now }));
+        if has_run || amount != 0.0 || self.credit.is_spent() {
             self.review(now, payer);
         }
     }
@@ -188,7 +200,6 @@ impl Asker {
 
     fn review(&self, now: Time, payer: Payer) {
         let terms = self.local.terms(now, payer, self.conduct.borrow_mut().standing(now));
-        self.reviewed.set(now);
         let before = self.terms.replace(terms);
         if terms.is_debtor && !before.is_debtor {
             self.credit.forfeit();

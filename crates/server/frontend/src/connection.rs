@@ -16,7 +16,7 @@ use tokio::net::TcpStream;
 use crate::asker::Asker;
 use crate::frontend::{Protocol, Shared};
 use crate::limits::{
-    ESTABLISHED_AFTER_BYTES, FIRST_ANSWER_WITHIN, HTTP_PATIENCE, QUIET_MAX, REQUEST_BYTES,
+    ESTABLISHED_AFTER_BYTES, FIRST_ANSWER_WITHIN, PATIENCE, QUIET_MAX, REQUEST_BYTES, ROUND_TIME,
 };
 use crate::metrics::{Cut, PortMetrics};
 use crate::readings::Intake;
@@ -38,8 +38,8 @@ pub(crate) struct Connection {
     pub is_responding: Cell<bool>,
     /// It speaks plain HTTP, whose clients cannot resume elsewhere.
     pub is_http: Cell<bool>,
-    /// It has made a valid request.
-    pub has_asked: Cell<bool>,
+    /// When it opened, until it has made a valid request or been counted as silent.
+    silent_since: Cell<Option<Time>>,
     metrics: PortMetrics,
     /// The content that the peer is known to have taken.
     taken: Cell<u64>,
@@ -73,7 +73,7 @@ impl Connection {
             is_responding: false.into(),
             seemed_idle: false.into(),
             is_http: (!matches!(protocol, Protocol::Asks)).into(),
-            has_asked: false.into(),
+            silent_since: Some(now).into(),
             metrics,
             taken: Cell::new(0),
             acknowledged: Cell::new(0),
@@ -123,6 +123,17 @@ impl Connection {
         polled
     }
 
+    /// Notes that it has sent something valid.
+    pub fn note_heard(&self) {
+        self.silent_since.set(None);
+    }
+
+    /// Notes an ask or an HTTP request.
+    pub fn note_request(&self) {
+        self.note_heard();
+        self.asker.note_request();
+    }
+
     /// The bytes that it may send before others get a turn.
     pub fn poll_credit(&self, cx: &Context, now: Time) -> Poll<usize> {
         self.asker.poll_credit(cx, now)
@@ -138,7 +149,7 @@ impl Connection {
     pub fn may_begin(&self, _: Time, listed: &Listed, span: Span) -> Result<(), Refusal> {
         let Local { reader, shared, .. } = &*self.local;
         let (patience, is_miss_too_slow) = match self.is_http.get() {
-            true => (HTTP_PATIENCE, reader.backlog() > HTTP_PATIENCE),
+            true => (PATIENCE, reader.backlog() > PATIENCE),
             false => (IN_LINE_FOR, reader.is_overloaded()),
         };
         let must_wait = self.asker.expected_wait() > patience
@@ -172,6 +183,13 @@ impl Connection {
     /// Settles its account. Says whether it holds nothing that is barred, and has sent something lately.
     pub fn sweep(&self, now: Time) -> Result<(), Cut> {
         self.sender.sweep(now)?;
+        if self.asker.is_settled(now) {
+            return Ok(());
+        }
+        if self.silent_since.get().is_some_and(|since| now - since >= ROUND_TIME) {
+            self.silent_since.set(None);
+            self.metrics.silent.inc();
+        }
         self.meter.count(&self.local.served);
         let progress = self.progress();
         if progress != Progress::Stalled {
@@ -238,7 +256,7 @@ impl Drop for Connection {
             self.meter.count(&self.local.served);
         }
         self.metrics.connections.dec();
-        self.metrics.silent.inc_by((!self.has_asked.get()).into());
+        self.metrics.silent.inc_by(self.silent_since.get().is_some().into());
         if let Some(reason) = cut {
             self.metrics.cut(reason);
         }

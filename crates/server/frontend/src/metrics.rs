@@ -47,7 +47,7 @@ metrics! {
     pub(crate) struct PortMetrics {
         /// Connections accepted.
         accepted: Counter,
-        /// Connections that ended without one valid request.
+        /// Connections that made no valid request in their first second.
         silent: Counter,
         /// Connections open.
         connections: Gauge,
@@ -81,6 +81,8 @@ metrics! {
         turned_away: Counter,
         /// Those answers of "busy", "unavailable", 503 and 504 that went to debtors.
         debtor_refusals: HotCounter,
+        /// Debtors' asks and HTTP requests, except those for something that is not there.
+        excess_asks: HotCounter,
         /// Connections whose payer is in debt.
         debtors: Gauge,
         /// Lines that the access log lacks, because its disk was slow or failed.

@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use crate::connection::Connection;
 use crate::door::Door;
 use crate::frontend::{Protocol, Shared};
-use crate::limits::{BACKLOG, EVICTION_SAMPLE, HTTP_PATIENCE, ROUND_TIME, SWEEP_EVERY};
+use crate::limits::{CONNECTIONS_MAX, EVICTION_SAMPLE, PATIENCE, ROUND_TIME, SWEEP_EVERY};
 use crate::metrics::Cut;
 use crate::scheduler::{Payer, Standing, Terms};
 use crate::served::Counts;
@@ -38,7 +38,7 @@ pub(crate) struct Inbox {
 
 impl Inbox {
     pub fn new() -> (Self, mpsc::Receiver<Handed>) {
-        let (handed, receiver) = mpsc::channel(BACKLOG as usize);
+        let (handed, receiver) = mpsc::channel(CONNECTIONS_MAX);
         (Self { handed, connections: 0.into() }, receiver)
     }
 }
@@ -206,7 +206,7 @@ impl Worker {
         let claim = |key: usize| {
             let connection = &*table[key].connection;
             let Connection { asker, sender, .. } = connection;
-            let is_safe = connection.has_downloaded_within(now, HTTP_PATIENCE)
+            let is_safe = connection.has_downloaded_within(now, PATIENCE)
                 && (asker.is_member() || asker.neighbours() <= table.len() / 2);
             (!is_safe).then(|| (asker.content() > 0, sender.last_write(), key))
         };

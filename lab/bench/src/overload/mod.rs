@@ -6,6 +6,7 @@
 mod report;
 
 use std::str::FromStr;
+use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
@@ -184,7 +185,7 @@ fn measure<P: Player>(
     args.limit_links(stage)?;
     step("measuring the capacity")?;
     let trial = Trial { turnover: true, ..trial };
-    let capacity = trial.steady(players, None)?.megabytes_per_second;
+    let capacity = trial.steady(&shuffled(players), None)?.megabytes_per_second;
     ensure!(capacity > 0.0, "players get nothing even without a surge");
     let (full_rate, span) = (capacity * 1e6 / args.file_size as f64, args.seconds as f64);
     let surging = args.players.map_or((args.load - TRICKLE) * full_rate * span, |all| all as f64);
@@ -201,7 +202,7 @@ fn measure<P: Player>(
         (arrivals(trickling, Duration::ZERO, longest), arrivals(surging, BEFORE, span));
     // Every player has a number, and so an address, of its own.
     let (first_late, all) = (early.len(), players.clone());
-    let late_players: Players<P> = std::sync::Arc::new(move |number| all(first_late + number));
+    let late_players: Players<P> = Arc::new(move |number| all(first_late + number));
     let began = Instant::now();
     let trickle = trial.load(Order::OnePopular(0), players, &early)?;
     let surge = trial.load(Order::OnePopular(0), &late_players, &late)?;
@@ -221,6 +222,13 @@ fn measure<P: Player>(
     flood.map(Flood::stop).transpose()?;
     let during = began + BEFORE..began + BEFORE + span;
     Ok(Report::of(Observed { capacity, during, timeline, trickle, surge }))
+}
+
+/// Each newcomer goes to any edge, as those of a surge do. If each kept to the edge of the one before,
+/// quick edges would get more than their part, and the sum would be a rate that no surge can have.
+fn shuffled<P: Player>(players: &Players<P>) -> Players<P> {
+    let players = players.clone();
+    Arc::new(move |number| players(fastrand::Rng::with_seed(number as u64).u32(..) as usize))
 }
 
 fn arrivals(count: f64, from: Duration, span: Duration) -> Vec<Duration> {

@@ -26,7 +26,7 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep, interval_at, sle
 use self::output::Output;
 use crate::access_log::Access;
 use crate::connection::Connection;
-use crate::limits::{CHILD_ALIVE_EVERY, INPUT_BYTES, LOOKUPS_OPEN_MAX, SHORT_ASK_SEGMENTS};
+use crate::limits::{INPUT_BYTES, LOOKUPS_OPEN_MAX, PATIENCE, SHORT_ASK_SEGMENTS};
 use crate::metrics::Cut;
 use crate::readings::Readings;
 use crate::served::AskedFiles;
@@ -71,14 +71,14 @@ pub(crate) async fn serve(
 }
 
 fn keep_open() -> Interval {
-    let mut ticks = interval_at(Instant::now() + CHILD_ALIVE_EVERY, CHILD_ALIVE_EVERY);
+    let mut ticks = interval_at(Instant::now() + PATIENCE, PATIENCE);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     ticks
 }
 
 fn admit(connection: &Connection, credential: Bytes) -> Result<(), Refusal> {
     if !connection.directory().is_ready(Time::now()) {
-        connection.has_asked.set(true);
+        connection.note_heard();
         return Err(Refusal::Unavailable);
     }
     if !connection.asker.show(Time::now(), &credential) {
@@ -188,7 +188,7 @@ impl<'a> Session<'a> {
             && self.connection.poll_credit(cx, now).is_ready()
             && let Some(request) = Request::decode(&mut self.input).or(Err(Cut::Malformed))?
         {
-            self.connection.asker.note_request();
+            self.connection.note_request();
             match request {
                 Request::Ask(id, ask) => self.take_ask(cx, now, id, ask),
                 Request::Level(level) => {
@@ -214,7 +214,6 @@ impl<'a> Session<'a> {
     fn take_ask(&mut self, cx: &mut Context, now: Time, id: u32, ask: Ask) {
         let (connection, directory) = (self.connection, self.connection.directory());
         connection.shared().metrics.serve.asks.inc();
-        connection.has_asked.set(true);
         let Ask::Run { name, span } = ask else {
             let mut record = directory.record(now, ask, connection.asker.priority());
             match record.poll_unpin(cx) {
@@ -326,15 +325,13 @@ impl<'a> Session<'a> {
             self.output.signal(Header::ALIVE);
             return Poll::Ready(());
         }
-        loop {
-            ready!(timer.as_mut().poll(cx));
-            let quiet = now - self.connection.sender.last_write();
-            if quiet >= self.quiet_max {
-                self.output.signal(Header::ALIVE);
-                return Poll::Ready(());
-            }
-            timer.as_mut().reset(Instant::now() + (self.quiet_max - quiet).min(ALIVE_EVERY));
+        let left = self.connection.sender.last_write() + self.quiet_max - now;
+        if left.is_zero() {
+            self.output.signal(Header::ALIVE);
+            return Poll::Ready(());
         }
+        timer.as_mut().reset(Instant::now() + left);
+        timer.poll(cx)
     }
 
     /// Ends a write by saying if the next is far off. To tell each of a crowd five times a second

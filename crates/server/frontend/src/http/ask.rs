@@ -16,7 +16,7 @@ use super::body::{Body, Piece};
 use super::routes::{Response, bare, set};
 use crate::asks::note_refusal;
 use crate::connection::Connection;
-use crate::limits::CONTENT_WAIT_MAX;
+use crate::limits::QUIET_MAX;
 
 pub(super) async fn respond(
     connection: &Rc<Connection>,
@@ -27,7 +27,7 @@ pub(super) async fn respond(
             (CONNECTION, Err(Refusal::Unavailable))
         }
         Request::Ask(id, ask) => {
-            let answer = timeout(CONTENT_WAIT_MAX, answer(connection, id, ask)).await;
+            let answer = timeout(QUIET_MAX, answer(connection, id, ask)).await;
             (id, answer.unwrap_or(Err(Refusal::Unavailable)))
         }
         Request::Level(_) | Request::Cancel(_) => {

@@ -18,7 +18,7 @@ use ridgeline_wire::{Refusal, Span};
 use tokio::time::{Sleep, sleep, timeout};
 
 use crate::connection::Connection;
-use crate::limits::{CLOSED_WAIT_MAX, CONTENT_WAIT_MAX, RETRY_PAUSE};
+use crate::limits::{QUIET_MAX, ROUND_TIME, SWEEP_EVERY};
 use crate::metrics::Cut;
 use crate::readings::{Part, Pass, Readings};
 
@@ -65,7 +65,7 @@ impl Body {
             let span = Span::starting(indexes.clone());
             connection.may_begin(Time::now(), &runs.listed, span)?;
             let first = poll_fn(|cx| runs.poll_take(cx, Time::now(), indexes.clone()));
-            let given_up = pin!(timeout(CONTENT_WAIT_MAX, has_left(&connection)));
+            let given_up = pin!(timeout(QUIET_MAX, has_left(&connection)));
             let Either::Left((first, _)) = select(first, given_up).await else {
                 return Err(Refusal::Unavailable);
             };
@@ -126,10 +126,11 @@ impl hyper::body::Body for Body {
     }
 }
 
-/// Ends once a client that is kept waiting has closed its end.
+/// Ends once a client that is kept waiting has closed its end. Some close after their request and still
+/// read, so each has the time in which everyone gets a turn.
 async fn has_left(connection: &Connection) {
     loop {
-        sleep(CLOSED_WAIT_MAX).await;
+        sleep(ROUND_TIME).await;
         if connection.sender.peer_has_closed() {
             return;
         }
@@ -182,11 +183,11 @@ impl Runs {
                 continue;
             };
             let allowed = self.connection.directory().may_use(now, self.listed.file.key);
-            if allowed.is_err() || now - since > CONTENT_WAIT_MAX {
+            if allowed.is_err() || now - since > QUIET_MAX {
                 self.connection.cut(allowed.map_or_else(Cut::barred, |()| Cut::NoContent));
                 return Poll::Ready(Err(why));
             }
-            self.failing = Some((since, Box::pin(sleep(RETRY_PAUSE))));
+            self.failing = Some((since, Box::pin(sleep(SWEEP_EVERY))));
         };
         self.failing = None;
         let skip = (range.start % SEGMENT_BYTES as u64) as usize;

@@ -25,10 +25,10 @@ const METHODS: &str = "GET, HEAD, OPTIONS";
 pub(crate) type Response = hyper::Response<Body>;
 
 pub(crate) async fn respond(connection: &Rc<Connection>, request: Request<Incoming>) -> Response {
-    connection.has_asked.set(true);
+    connection.note_heard();
     connection.kept_waiting.set(true);
     poll_fn(|cx| connection.poll_credit(cx, Time::now())).await;
-    connection.asker.note_request();
+    connection.note_request();
     let outcome = match (request.method(), request.uri().path()) {
         _ if !names_one_host(&request) => Err(StatusCode::BAD_REQUEST),
         (&Method::GET, ASKS_PATH) => Ok(upgrade(&request)),

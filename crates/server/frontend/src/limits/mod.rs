@@ -56,15 +56,13 @@ pub const SHORT_ASK_SEGMENTS: usize = 4;
 /// so trickling a request gains nothing. Past it, the connection is closed.
 pub const FIRST_ANSWER_WITHIN: Duration = Duration::from_secs(10);
 
-/// How long any other connection may go with nothing sent. Past it, the connection is closed.
+/// How long any other connection may go with nothing sent, be it the peer or the parents that hold it
+/// up. Past it, 503 or the connection is closed.
 pub const QUIET_MAX: Duration = Duration::from_secs(60);
 
-/// How long a plain HTTP client is taken to wait. It does not try elsewhere, so it is refused only if
-/// it would wait longer.
-pub const HTTP_PATIENCE: Duration = QUIET_MAX.checked_div(3).unwrap();
-
-/// How often an idle child is sent a sign of life. If the child has vanished, TCP finds that out.
-pub const CHILD_ALIVE_EVERY: Duration = QUIET_MAX.checked_div(3).unwrap();
+/// How long a peer that cannot go elsewhere is taken to wait. A plain HTTP client is refused only if it
+/// would wait longer, and an idle child is sent a sign of life this often.
+pub const PATIENCE: Duration = QUIET_MAX.checked_div(3).unwrap();
 
 /// How often every connection is settled, and checked for revoked bytes and time-outs.
 pub const SWEEP_EVERY: Duration = Duration::from_millis(200);
