@@ -100,6 +100,11 @@ impl Asker {
         self.local.turns.poll_credit(cx, now, self.flow, &self.credit)
     }
 
+    /// Sets how long the peer may go without a byte.
+    pub fn set_patience(&self, patience: Duration) {
+        self.local.turns.scheduler_mut().set_patience(self.flow, patience);
+    }
+
     /// Uses up part of its turn.
     pub fn spend(&self, bytes: usize) {
         self.credit.spend(bytes);

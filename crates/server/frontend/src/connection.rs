@@ -123,6 +123,13 @@ impl Connection {
         polled
     }
 
+    /// Says whether it speaks plain HTTP from now on.
+    pub fn set_http(&self, is_http: bool) {
+        self.is_http.set(is_http);
+        // Some libraries give up on a response that stalls for half of that time.
+        self.asker.set_patience(if is_http { PATIENCE / 4 } else { IN_LINE_FOR });
+    }
+
     /// Notes that it has sent something valid.
     pub fn note_heard(&self) {
         self.silent_since.set(None);

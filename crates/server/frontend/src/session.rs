@@ -36,6 +36,7 @@ async fn speak_http(
     connection: &Rc<Connection>,
     stream: impl AsyncRead + AsyncWrite + Unpin,
 ) -> Result<(), Cut> {
+    connection.set_http(true);
     let (mut stream, upgraded) = http::serve(connection, stream).await?;
     match upgraded {
         Some(early) => speak_asks(connection, &mut stream, early).await,
@@ -49,7 +50,7 @@ async fn speak_asks(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     early: BytesMut,
 ) -> Result<(), Cut> {
-    connection.is_http.set(false);
+    connection.set_http(false);
     asks::serve(connection, stream, early).await?;
     // Closing with asks unread would reset the connection, and could take a refusal with it.
     if stream.shutdown().await.is_ok() {

@@ -15,9 +15,7 @@ use tokio::sync::Notify;
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
-use crate::limits::{
-    BURST, CONNECTION_COST, CYCLE_BYTES, TURN_BYTES_MAX, TURN_BYTES_MIN, UPLINK_PAYLOAD_PERCENT,
-};
+use crate::limits::{BURST, CONNECTION_COST, CYCLE_BYTES, TURN_BYTES_MIN, UPLINK_PAYLOAD_PERCENT};
 use crate::scheduler::{FlowId, Load, Scheduler, Terms};
 
 /// Keeps what all workers send just under the uplink's rate, so that the queue forms here, where
@@ -82,7 +80,7 @@ impl Credit {
     /// Others wait for credit that is given, so one that fetches small files is given little: it
     /// would take many round trips to use a long turn.
     fn wanted(&self) -> usize {
-        (self.largest.take() * (TURN_BYTES_MAX / TURN_BYTES_MIN) / 2).max(2 * TURN_BYTES_MIN)
+        (8 * self.largest.take()).max(2 * TURN_BYTES_MIN)
     }
 }
 
@@ -130,7 +128,7 @@ impl Turns {
         credit: &Credit,
     ) -> Poll<usize> {
         if credit.is_spent() && credit.waiting.take().is_none() {
-            let wanted = credit.wanted().min(TURN_BYTES_MAX).min(self.uplink.cycle_bytes());
+            let wanted = credit.wanted().min(self.uplink.cycle_bytes());
             self.scheduler_mut().wait(now, flow, wanted);
             self.give_turns(now);
             if credit.is_spent() {

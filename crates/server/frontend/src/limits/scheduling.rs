@@ -4,17 +4,12 @@ use std::time::Duration;
 
 use ridgeline_wire::frame::IN_LINE_FOR;
 
-use super::TURN_BYTES_MAX;
-
-/// The longest wait for a turn, while overdue connections fit their part. It is under the time after
-/// which a player looks for another edge.
-pub const TURN_WAIT_MAX: Duration = IN_LINE_FOR.checked_div(4).unwrap().saturating_mul(3);
-
-/// Turns are as long as lets everyone have one within this time.
+/// Each connection of our own client has a turn in about this time: half of what it waits for one.
 pub const ROUND_TIME: Duration = IN_LINE_FOR.checked_div(2).unwrap();
 
-/// The credit that is given out before the worker looks at its sockets again.
-pub const CYCLE_BYTES: usize = 4 * TURN_BYTES_MAX;
+/// The longest turn, and the credit that is given out before the worker looks at its sockets again.
+/// A socket that has waited is out of the processor's caches, so shorter turns cost more for each byte.
+pub const CYCLE_BYTES: usize = 4 << 20;
 
 /// What may be done at once, as time: sending on the uplink, serving debtors, or accepting. It must
 /// outlast a timer's 1 ms.

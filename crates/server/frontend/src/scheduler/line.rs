@@ -1,7 +1,7 @@
 //! A queue that serves the least served network, the least served address in it, and the least served
 //! connection there. Each level is start-time fair queueing (Goyal, Vin and Cheng, 1996).
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use foldhash::fast::RandomState;
@@ -31,8 +31,9 @@ struct Node {
     place: Option<Place>,
     /// The connections at or under it.
     seats: usize,
-    /// For a connection, its owner's number.
+    /// For a connection, its owner's number, and when it is overdue if it waits.
     flow: usize,
+    due: Time,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,17 +47,17 @@ pub(super) struct Line {
     nodes: Slab<Node>,
     /// Networks and addresses, by their parent.
     children: HashMap<(usize, Payer), usize, RandomState>,
-    /// The connections that wait, oldest first.
-    by_arrival: BTreeMap<u64, (Time, Seat)>,
+    /// The connections that wait, by when they are overdue.
+    by_due: BTreeSet<(Time, usize)>,
     arrivals: u64,
     networks: usize,
 }
 
 impl Default for Line {
     fn default() -> Self {
-        let (children, by_arrival) = Default::default();
+        let (children, by_due) = Default::default();
         let nodes = Slab::from_iter([(ROOT, Node::default())]);
-        Self { nodes, children, by_arrival, arrivals: 0, networks: 0 }
+        Self { nodes, children, by_due, arrivals: 0, networks: 0 }
     }
 }
 
@@ -74,23 +75,25 @@ impl Line {
         Seat(self.nodes.insert(Node { parent, flow, seats: 1, ..Node::default() }))
     }
 
-    /// Gives a seat up. Says since when it had waited, if it did.
-    pub fn leave(&mut self, seat: Seat) -> Option<Time> {
-        let since = self.withdraw(seat);
+    /// Gives a seat up. Says whether it waited.
+    pub fn leave(&mut self, seat: Seat) -> bool {
+        let was_waiting = self.withdraw(seat);
         let [_, address, network] = self.path(seat);
         self.nodes.remove(seat.0);
         self.nodes[address].seats -= 1;
         self.nodes[network].seats -= 1;
         self.networks -= usize::from(self.nodes[network].seats == 0);
-        since
+        was_waiting
     }
 
-    pub fn wait(&mut self, since: Time, seat: Seat) {
+    /// Puts a connection in the queue. It is overdue from `due` on.
+    pub fn wait(&mut self, due: Time, seat: Seat) {
         if self.nodes[seat.0].place.is_some() {
             return;
         }
         self.arrivals += 1;
-        self.by_arrival.insert(self.arrivals, (since, seat));
+        self.nodes[seat.0].due = due;
+        self.by_due.insert((due, seat.0));
         for node in self.path(seat) {
             if self.nodes[node].place.is_none() {
                 self.enqueue(node);
@@ -109,10 +112,10 @@ impl Line {
         (node != ROOT).then(|| self.take(Seat(node)))
     }
 
-    /// The same for the connection that has waited longest, if that is at least `wait`.
-    pub fn take_oldest(&mut self, now: Time, wait: Duration) -> Option<usize> {
-        let (_, &(since, seat)) = self.by_arrival.first_key_value()?;
-        (now - since >= wait).then(|| self.take(seat))
+    /// The same for the connection that is most overdue, if any is.
+    pub fn take_overdue(&mut self, now: Time) -> Option<usize> {
+        let &(due, seat) = self.by_due.first()?;
+        (due <= now).then(|| self.take(Seat(seat)))
     }
 
     /// Counts `cost` against the connection, its address and its network.
@@ -143,7 +146,7 @@ impl Line {
 
     /// The connections that wait.
     pub fn waiting(&self) -> usize {
-        self.by_arrival.len()
+        self.by_due.len()
     }
 
     /// Whether most networks have a connection that waits.
@@ -226,8 +229,10 @@ impl Line {
         self.nodes[parent].waiting.insert(place);
     }
 
-    fn withdraw(&mut self, seat: Seat) -> Option<Time> {
-        let (since, _) = self.by_arrival.remove(&self.nodes[seat.0].place?.arrival)?;
+    fn withdraw(&mut self, seat: Seat) -> bool {
+        if !self.by_due.remove(&(self.nodes[seat.0].due, seat.0)) {
+            return false;
+        }
         for node in self.path(seat) {
             let own = &mut self.nodes[node];
             if let Some(place) = own.place.take_if(|_| own.waiting.is_empty()) {
@@ -235,7 +240,7 @@ impl Line {
                 self.nodes[parent].waiting.remove(&place);
             }
         }
-        Some(since)
+        true
     }
 }
 
@@ -253,7 +258,7 @@ mod tests {
             line.charge(seat, Duration::from_secs(1));
         }
         assert_eq!((line.networks(), line.waiting()), (7, 100));
-        assert!(seats.into_iter().all(|seat| line.leave(seat).is_some()));
+        assert!(seats.into_iter().all(|seat| line.leave(seat)));
         line.forgive_if_idle();
         line.tidy();
         assert_eq!((line.networks(), line.waiting(), line.nodes.len()), (0, 0, 1));

@@ -25,6 +25,7 @@ use std::time::Duration;
 use ridgeline_proof::Time;
 use ridgeline_proof::limits::SEGMENT_BYTES;
 use ridgeline_relay::limits::READ_AHEAD_BYTES_MAX;
+use ridgeline_wire::frame::IN_LINE_FOR;
 use slab::Slab;
 
 pub use self::account::Standing;
@@ -33,8 +34,8 @@ pub use self::ledger::{Admission, Ledger, Ration};
 use self::line::{Line, Seat};
 pub use self::payer::Payer;
 use crate::limits::{
-    BURST, BYTES_PER_NANOSECOND, DEBT_FORGIVEN_IN, FETCHED_BYTE_COST, ROUND_TIME, SMALL_PART,
-    TICKET_WEIGHT, TURN_BYTES_MIN, TURN_WAIT_MAX, WASTE_ALLOWED,
+    BURST, BYTES_PER_NANOSECOND, DEBT_FORGIVEN_IN, FETCHED_BYTE_COST, SMALL_PART, TICKET_WEIGHT,
+    TURN_BYTES_MIN, WASTE_ALLOWED,
 };
 
 /// How a connection is served.
@@ -78,12 +79,19 @@ struct Flow<T> {
     seat: Seat,
     /// The longest turn that it has a use for.
     wanted: usize,
+    /// How long its peer may go without a byte.
+    patience: Duration,
     /// What its turns were expected to cost, and have yet to.
     prepaid: Duration,
     /// Bytes that were read ahead for it, and have yet to be charged.
     ahead: u64,
     /// Its latest turn was given because it was overdue.
     is_out_of_turn: bool,
+}
+
+/// The longest wait for a turn, while overdue connections fit their part.
+fn wait_max(patience: Duration) -> Duration {
+    patience * 3 / 4
 }
 
 /// One worker's turns. Each connection has a `T`, by which the driver knows it.
@@ -141,6 +149,7 @@ impl<T> Scheduler<T> {
             terms,
             seat,
             wanted,
+            patience: IN_LINE_FOR,
             prepaid,
             ahead,
             is_out_of_turn,
@@ -156,16 +165,22 @@ impl<T> Scheduler<T> {
         self.line_mut(terms).leave(seat);
     }
 
+    /// Sets how long a connection's peer may go without a byte. The longer it may, the longer and rarer
+    /// its turns are, which is cheaper.
+    pub fn set_patience(&mut self, id: FlowId, patience: Duration) {
+        self.flows[id.0].patience = patience;
+    }
+
     /// Changes a connection's terms. If it waits, it goes on waiting.
     pub fn set_terms(&mut self, now: Time, id: FlowId, terms: Terms) {
         let flow = &mut self.flows[id.0];
         let (before, seat) = (std::mem::replace(&mut flow.terms, terms), flow.seat);
         if (before.payer, before.is_debtor) != (terms.payer, terms.is_debtor) {
-            let was_waiting = self.line_mut(before).leave(seat).is_some();
+            let was_waiting = self.line_mut(before).leave(seat);
             let seat = self.line_mut(terms).join(terms.payer, id.0);
             self.flows[id.0].seat = seat;
             if was_waiting {
-                self.line_mut(terms).wait(now, seat);
+                self.wait(now, id, self.flows[id.0].wanted);
             }
         }
     }
@@ -173,8 +188,8 @@ impl<T> Scheduler<T> {
     /// Puts a connection in line for a turn of up to `wanted` bytes.
     pub fn wait(&mut self, now: Time, id: FlowId, wanted: usize) {
         self.flows[id.0].wanted = wanted;
-        let Flow { terms, seat, .. } = self.flows[id.0];
-        self.line_mut(terms).wait(now, seat);
+        let Flow { terms, seat, patience, .. } = self.flows[id.0];
+        self.line_mut(terms).wait(now + wait_max(patience), seat);
     }
 
     /// Whose turn it is, and the bytes that it may send.
@@ -282,7 +297,7 @@ impl<T> Scheduler<T> {
         }
         // However many share its address, a download that has begun keeps moving.
         if self.overdue_excess < BURST
-            && let Some(id) = self.players.take_oldest(now, TURN_WAIT_MAX)
+            && let Some(id) = self.players.take_overdue(now)
         {
             self.flows[id].is_out_of_turn = true;
             return Some((id, SEGMENT_BYTES));
@@ -323,10 +338,10 @@ impl<T> Scheduler<T> {
         Some(self.debtors_due.max(self.debtors_paced + pause))
     }
 
-    /// Long turns are cheaper, and short ones keep a long line moving.
+    /// Long turns are cheaper, so they are as long as lets it have one in half of its patience.
     fn turn_bytes(&self, flow: &Flow<T>) -> usize {
-        let fits =
-            |rate: f64| rate * ROUND_TIME.as_secs_f64() / self.players.round(flow.seat) as f64;
+        let seconds = flow.patience.as_secs_f64() / 2.0;
+        let fits = |rate: f64| rate * seconds / self.players.round(flow.seat) as f64;
         self.rate
             .map_or(usize::MAX, |rate| fits(rate) as usize)
             .min(flow.wanted)
@@ -344,12 +359,12 @@ impl<T> Scheduler<T> {
         let Flow { terms, seat, is_out_of_turn, .. } = self.flows[id];
         if terms.is_debtor {
             // No debt stops anyone for long.
-            let room = TURN_WAIT_MAX / self.debtor_stretch();
+            let room = wait_max(IN_LINE_FOR) / self.debtor_stretch();
             let room = room.saturating_sub(self.debtors.lead_of(seat));
             self.debtors.charge(seat, room.min(cost * terms.workers));
             let idle_since = Time::ZERO + (now - Time::ZERO).saturating_sub(BURST);
             let due = self.debtors_due.max(idle_since) + cost * SMALL_PART;
-            self.debtors_due = due.min(now + TURN_WAIT_MAX);
+            self.debtors_due = due.min(now + wait_max(IN_LINE_FOR));
             return;
         }
         let weight = if matches!(terms.payer, Payer::Ticket(_)) { TICKET_WEIGHT } else { 1 };

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv6Addr};
 use proptest::prelude::*;
 
 use super::*;
-use crate::limits::{CONNECTION_COST, SWEEP_EVERY, TURN_BYTES_MAX, WASTE_ALLOWED};
+use crate::limits::{CONNECTION_COST, ROUND_TIME, SWEEP_EVERY, TURN_BYTES_MAX, WASTE_ALLOWED};
 
 /// 1 Gbit/s.
 const UPLINK: f64 = 125e6;
@@ -96,7 +96,7 @@ proptest! {
     ) {
         let own = (0..connections).map(|number| at(0, (number % addresses) as u8));
         let share = Outcome::of(own.chain(players(others))).share(connections as usize);
-        let alive = f64::from(connections) * SEGMENT_BYTES as f64 / TURN_WAIT_MAX.as_secs_f64();
+        let alive = f64::from(connections) * SEGMENT_BYTES as f64 / wait_max(IN_LINE_FOR).as_secs_f64();
         let alive = (alive / UPLINK).min(1.0 / f64::from(SMALL_PART));
         prop_assert!(share < 1.1 * alive.max(1.0 / f64::from(others + 1)), "{share}");
     }
@@ -106,7 +106,7 @@ proptest! {
         let bot = (0..connections).map(|_| at(0, 2));
         let outcome = Outcome::of([at(0, 1)].into_iter().chain(bot).chain(players(others)));
         prop_assert!(outcome.share(1) > 0.05 / f64::from(others + 1), "{}", outcome.share(1));
-        prop_assert!(outcome.longest_wait[0] < 2 * TURN_WAIT_MAX);
+        prop_assert!(outcome.longest_wait[0] < 2 * wait_max(IN_LINE_FOR));
     }
 
     #[test]
