@@ -100,6 +100,12 @@ impl Asker {
         self.local.turns.poll_credit(cx, now, self.flow, &self.credit)
     }
 
+    /// Whether its next ask may be read. A player needs three records, one after the other, before it
+    /// can use any content, and another every few seconds. So a few asks do not wait for a turn.
+    pub fn may_ask(&self, cx: &Context, now: Time) -> bool {
+        !(self.is_debtor() || self.credit.is_overdrawn()) || self.poll_credit(cx, now).is_ready()
+    }
+
     /// Sets how long the peer may go without a byte.
     pub fn set_patience(&self, patience: Duration) {
         self.local.turns.scheduler_mut().set_patience(self.flow, patience);

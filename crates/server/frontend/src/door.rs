@@ -5,6 +5,7 @@
 
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, TcpListener, TcpStream};
+use std::time::Duration;
 
 use ridgeline_proof::Time;
 use socket2::SockRef;
@@ -35,19 +36,26 @@ impl Door {
 
     /// Hands each connection that is let in to `serve`, for ever.
     pub async fn keep(&self, local: &Local, serve: impl Fn(TcpStream, IpAddr)) {
+        let mut time = BURST;
         loop {
-            match self.accept_some(local, &serve).await {
+            match self.accept_for(time, local, &serve).await {
                 // The process has no descriptor or no memory left, until a sweep frees some.
                 Err(error) if error.kind() != ErrorKind::ConnectionAborted => {
                     sleep(SWEEP_EVERY).await;
                 }
-                _ => yield_now().await,
+                _ => {
+                    // With thousands of other tasks to run, it may still have half of the time.
+                    let paused = Time::now();
+                    yield_now().await;
+                    time = BURST.max(Time::now() - paused);
+                }
             }
         }
     }
 
-    async fn accept_some(
+    async fn accept_for(
         &self,
+        time: Duration,
         local: &Local,
         serve: impl Fn(TcpStream, IpAddr),
     ) -> io::Result<()> {
@@ -64,7 +72,7 @@ impl Door {
                     local.shared.metrics.port(&self.protocol).cut(reason);
                 }
             }
-            if now - started > BURST {
+            if now - started > time {
                 break;
             }
         }

@@ -68,6 +68,11 @@ impl Credit {
         self.bytes.get() <= 0
     }
 
+    /// A turn's last write may overdraw it by the shortest turn. As much again is left for asking.
+    pub fn is_overdrawn(&self) -> bool {
+        self.bytes.get() <= -2 * TURN_BYTES_MIN as isize
+    }
+
     pub fn spend(&self, bytes: usize) {
         self.bytes.update(|left| left - bytes as isize);
         self.largest.update(|largest| largest.max(bytes));

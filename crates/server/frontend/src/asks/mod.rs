@@ -185,7 +185,7 @@ impl<'a> Session<'a> {
             && self.open_asks() <= asks_max
             && self.records.len() + self.files.len() <= lookups_max
             && self.output.bytes() < self.connection.sender.write_bytes()
-            && self.connection.poll_credit(cx, now).is_ready()
+            && self.connection.asker.may_ask(cx, now)
             && let Some(request) = Request::decode(&mut self.input).or(Err(Cut::Malformed))?
         {
             self.connection.note_request();
