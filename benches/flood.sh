@@ -1,28 +1,47 @@
 #!/usr/bin/env bash
 # Runs rows of docs/performance/flood.md, and prints a line for each.
-# Usage: benches/flood.sh ROWS [BINARY] [OPTIONS...], as root, with jq, curl and 16 cores or more.
+# Usage: benches/flood.sh ROWS [BINARY] [OPTIONS...], as root, with jq, curl and 16 cores for each lane.
 # ROWS is a pattern for their names, such as 'kind/.*|all'. `list` prints the names, and `soak` runs that.
-# The options go to every `lab bench`, such as --real-players, --via plain-http, --nginx or
-# --set filter.xdp=false. RAMP and WINDOW are the seconds of attack before and during the measurement.
+# The options go to every `lab bench`, such as --set filter.xdp=false.
+#   PLAYERS       any of own (the default), http, real and nginx: each row runs with each that applies
+#   LANES         the rows that run at once, each on cores of its own
+#   RAMP, WINDOW  the seconds of attack before and during the measurement
 set -euo pipefail
 chosen=$1
 ridgeline=$(realpath "${2:-target/release/ridgeline}")
 common=("${@:3}")
+source "$(dirname "$0")/lanes.sh"
 
-# Figures joined by ">" are without and with the attack.
+# Prints: kept, MB/s in peace, p99 and slowest first byte in ms, failures, thousands of attack packets
+# a second, and the percent of the worker's and the receive core's time in peace. ">" joins peace to attack.
+measure() {
+  "$ridgeline" lab bench --json --rig nic --ramp "${RAMP:-3}" --seconds "${WINDOW:-3}" "${@:2}" \
+    "${common[@]}" 2>/dev/null | jq -r --arg name "$1" '
+    def each(f): [.quiet, .flooded | f | if . then round else "never" end] | join(">");
+    "\($name) " + (.error // "\(.percent_kept | round)% \(.quiet.megabytes_per_second | round)"
+      + " \(each(.p99_ms)) \(each(.first_byte_max_ms)) \(each(.failed))"
+      + " \(.flooded.attack_per_second / 100 | round / 10)k"
+      + " \(.quiet | [.server_cores, .receive_cores | . * 100 | round] | join("+"))")
+  ' || true
+}
+
+# A row's name, its number of fast players, and its other options. 400 real ones fill the receive core.
 row() {
   if [ "$chosen" = list ]; then echo "$*" && return; fi
   [[ $1 =~ ^($chosen)$ ]] || return 0
-  printf '%s: ' "$1"
-  "$ridgeline" lab bench --json --rig nic --ramp "${RAMP:-3}" --seconds "${WINDOW:-3}" "${@:2}" \
-    "${common[@]}" 2>/dev/null | jq -r '
-    def each(f): [.quiet, .flooded | values | f | if . then round else "never" end] | join(">");
-    def thousands(f): (.flooded | f) / 100 | round / 10;
-    .error // "\(.percent_kept | round)% kept, \(each(.megabytes_per_second)) MB/s,"
-      + " p99 \(each(.p99_ms)), first byte \(each(.first_byte_max_ms)), failed \(each(.failed)),"
-      + " cpu \(each(.server_cores * 100)) + \(each(.receive_cores * 100)),"
-      + " attack \(thousands(.attack_per_second))k/s, lost \(thousands(.overflowed_per_second))k/s"
-  ' || true
+  for players in ${PLAYERS:-own}; do
+    local options=(--players "$2" "${@:3}")
+    case $players:$1 in
+      own:*) ;;
+      *:kind/dishonest-child | *:uplink/tickets | real:one-address) continue ;;
+      http:*) options+=(--via plain-http) ;;
+      real:*) options=(--real-players --players 400 "${@:3}") ;;
+      nginx:*) [[ " ${connections[*]} " = *" ${1#kind/} "* ]] || continue
+        options+=(--via plain-http --nginx) ;;
+      *) echo "no players are called $players" >&2 && exit 2 ;;
+    esac
+    in_lane measure "${1#kind/},$players" "${options[@]}"
+  done
 }
 
 # Ten minutes of flood on one edge while a player downloads, then a revocation.
@@ -57,12 +76,13 @@ soak() {
 
 if [ "$chosen" = soak ]; then soak && exit; fi
 
-edge=(--turnover --receive-cores 1 --players 256)
+edge=(--turnover --receive-cores 1)
 warm=("${edge[@]}" --files 8)
 uplink=(--uplink 10000 --set serve.uplink_mbit=10000)
 # Nearly every byte crosses a link from the core that is the limit.
-cold=(--turnover --receive-cores 1 --players 32 --files 64 --skew 0 --parent-uplink 4000
-  --set relay.memory_mib=256 --set relay.disk_mib=0)
+cold=("${edge[@]}" --files 64 --skew 0 --parent-uplink 4000 --set relay.memory_mib=256 --set relay.disk_mib=0)
+# Bots can send only as fast as the edge reads, and players need the other cores to fill it.
+few=(--attack-cores 2)
 blind=(replays hellos) bots=(bots turncoats nonces unread)
 connections=(connections handshakes slow-readers missing-urls)
 readers=(mimics spread-mimics one-prefix)
@@ -71,30 +91,31 @@ readers=(mimics spread-mimics one-prefix)
 at() { for kind in "${@:2}"; do echo --attack "$kind=$1"; done; }
 
 # The blind flood on edges that are too small for it. blind-flood.sh has its main rows.
-row flood/64-players --turnover --receive-cores 1
-row flood/one-core-third --turnover --attack fake-roots=666666 --attack missing-names=333333
-row flood/one-core --turnover
+row flood/64-players 64 "${edge[@]}"
+row flood/one-core-third 64 --turnover --attack fake-roots=666666 --attack missing-names=333333
+row flood/one-core 64 --turnover
 
-for kind in "${blind[@]}" "${bots[@]}"; do row "kind/$kind" "${warm[@]}" --attack "$kind=3000000"; done
-for kind in "${connections[@]}"; do row "kind/$kind" "${warm[@]}" --attack "$kind=20000"; done
-for kind in "${readers[@]}"; do row "kind/$kind" "${warm[@]}" --attack "$kind=30000"; done
-row kind/sweep "${edge[@]}" --files 64 --skew 2 --set relay.memory_mib=512 --attack sweep=3000000
-row kind/refetch "${warm[@]}" "${uplink[@]}" --attack refetch=3000
-for kind in drops tiny-ranges; do row "kind/$kind" "${cold[@]}" --attack "$kind=8000"; done
-row kind/small-files --receive-cores 1 --players 256 --files 50000 --file-size 4KB \
-  --set relay.memory_mib=24 --attack small-files=30000
-row kind/dishonest-child --receive-cores 1 --files 8 --target core --attack dishonest-child=2000000
+for kind in "${blind[@]}"; do row "kind/$kind" 256 "${warm[@]}" --attack "$kind=3000000"; done
+row kind/small-files 256 --receive-cores 1 --files 50000 --file-size 4KB --set relay.memory_mib=24 \
+  --attack small-files=30000
+for kind in "${bots[@]}"; do row "kind/$kind" 256 "${warm[@]}" "${few[@]}" --attack "$kind=3000000"; done
+for kind in "${connections[@]}"; do row "kind/$kind" 256 "${warm[@]}" --attack "$kind=20000"; done
+for kind in "${readers[@]}"; do row "kind/$kind" 256 "${warm[@]}" --attack "$kind=30000"; done
+row kind/sweep 256 "${edge[@]}" "${few[@]}" --files 64 --skew 2 --set relay.memory_mib=512 --attack sweep=3000000
+row kind/refetch 256 "${warm[@]}" "${uplink[@]}" --attack refetch=3000
+for kind in drops tiny-ranges; do row "kind/$kind" 32 "${cold[@]}" --attack "$kind=8000"; done
+row kind/dishonest-child 64 --receive-cores 1 --files 8 --target core --attack dishonest-child=2000000
 
 others=(sweep refetch drops tiny-ranges small-files)
 # shellcheck disable=SC2046
 {
   # A third of the files do not fit in memory.
-  row all "${edge[@]}" --files 48 --skew 0 --set relay.memory_mib=512 --set relay.disk_mib=0 \
+  row all 256 "${edge[@]}" --files 48 --skew 0 --set relay.memory_mib=512 --set relay.disk_mib=0 \
     $(at 680000 fake-roots missing-names "${blind[@]}") $(at 50000 "${bots[@]}") \
     $(at 5000 "${connections[@]}") $(at 7500 "${readers[@]}" "${others[@]}")
-  row one-address --turnover --receive-cores 1 --files 8 --players 1000 \
-    --players-per-address 100000 --attack-from-players \
+  row one-address 1000 "${warm[@]}" --players-per-address 100000 --attack-from-players \
     $(at 10000 "${bots[@]}" mimics "${others[@]}") $(at 500 "${connections[@]}")
 }
-row uplink "${warm[@]}" "${uplink[@]}" --attack spread-mimics=30000
-row uplink/tickets "${warm[@]}" "${uplink[@]}" --attack spread-mimics=30000 --tickets
+row uplink 256 "${warm[@]}" "${uplink[@]}" --attack spread-mimics=30000
+row uplink/tickets 256 "${warm[@]}" "${uplink[@]}" --attack spread-mimics=30000 --tickets
+wait
