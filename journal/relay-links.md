@@ -25,7 +25,7 @@ core's work on a cold byte, not the transport, sets the pace. The 99th percentil
 datagrams in all six pairs. The likely cause is that the puller takes only what its window allows
 and leaves the rest in the fair queue, while TCP took 2,048 asks in order; a smaller window might
 close the gap, and we did not try one. This link had no delay. Links with delay and loss are
-compared for players, with the same puller, in [links](../docs/performance/links.md).
+compared for players, with the same puller, in [links](../docs/performance/rig.md#one-player-on-a-bad-link).
 
 Datagrams stay. They lose nothing that we could measure, they need no second server on cores and
 origins, and an idle child costs its parent no connection.

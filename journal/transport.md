@@ -51,7 +51,7 @@ About three fifths of that is the kernel taking in frames of 1,500 bytes, which 
 
 The datagrams of 0.1.0 used 90% of a 300 Mbit/s link with 40 ms and 1% loss, against 77% for its TCP
 fallback and 84% for curl on BBR. That was their real advantage, and the reason for the first choice.
-[Bad links](../docs/performance/links.md) has today's figures and the commands. On the way to them we
+[Bad links](../docs/performance/rig.md#one-player-on-a-bad-link) has today's figures and the commands. On the way to them we
 tried these, as a percentage of the link: medians of two or three runs on a busy machine.
 
 | Option | 300 Mbit/s, 40 ms, 1% | 15 Mbit/s, 220 ms, 3% |

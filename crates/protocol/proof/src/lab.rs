@@ -1,4 +1,26 @@
 //! Switches that plant a bug, make a node dishonest or turn a defence off, for the lab's tests.
+//!
+//! | Planted bug | Is found by `lab check` with | Breaks |
+//! |---|---|---|
+//! | `skip-verification` | `--faults lies` | P1 |
+//! | `ack-one-replica` | `--faults lone-origin` | P2 |
+//! | `origin-healthy-early` | `--faults replace-disks` | P2 |
+//! | `free-shared-bytes` | any run; `sim --origins` | P2 |
+//! | `found-again` | `--aim stale-seeds` | P2 |
+//! | `lease-never-lapses` | `--scenario cut-off` | P4 |
+//! | `count-forgotten-replies` | `--faults forgotten-ack --registries 5` | P4 |
+//! | `never-ages`, `age-from-reply` | `sim --registry` | P4, P6 |
+//! | `stale-not-found` | any run | P6 |
+//! | `trust-preload-by-name` | `--aim one-key` | Releases |
+//!
+//! | Other switch | Effect |
+//! |---|---|
+//! | `alter-payloads`, `invent-roots`, `stall`, `say-not-found` | A relay answers asks dishonestly |
+//! | `replay-bulletins`, `withhold-keys`, `local-for-full` | A core lies in rounds |
+//! | `receipts-outlive-disk` | The registry takes receipts from before an origin's restart |
+//! | `level-0` | A node's control links are those of version 0.2 |
+//! | `slow-sync`, `fail-sync` | A replica's syncs are slow; an origin's fail |
+//! | `no-signature-ration`, `no-root-cache`, `no-shunning`, `no-scan-resistance`, `no-read-ahead` | As named |
 
 use std::sync::LazyLock;
 
