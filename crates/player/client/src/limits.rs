@@ -31,6 +31,13 @@ pub const READ_AHEAD_TIME: Duration = Duration::from_millis(500);
 /// A lost packet holds up all that follows it for a round trip or two, and its repair may be lost.
 pub const READ_AHEAD_ROUND_TRIPS: u32 = 6;
 
+/// A link that has needed a [nudge](NUDGE_AFTER) may be losing its asks to a flood, and stock TCP takes
+/// a quarter of a second for each new try. So readers then ask this many times as far ahead.
+pub const WARY_READ_AHEAD: f64 = 6.0;
+
+/// The time of downloading for which they do.
+pub const WARY_FOR: Duration = Duration::from_secs(60);
+
 /// The asks that one reader keeps open, however short its ranges are.
 pub const READER_ASKS_MAX: usize = 256;
 

@@ -10,7 +10,7 @@ use ridgeline_proof::Time;
 use crate::limits::{
     DEPTH_STEP_MAX, EDGES_AT_ONCE_MAX, LINE_FULL, LINE_GUESS, NARROW_AFTER, RATE_PERIOD,
     RATE_ROUND_TRIPS, READ_AHEAD_FIRST, READ_AHEAD_MAX, READ_AHEAD_MIN, READ_AHEAD_ROUND_TRIPS,
-    READ_AHEAD_TIME, WIDEN_FIRST_AFTER, WIDEN_GAIN, WIDEN_PAUSE_MAX,
+    READ_AHEAD_TIME, WARY_FOR, WARY_READ_AHEAD, WIDEN_FIRST_AFTER, WIDEN_GAIN, WIDEN_PAUSE_MAX,
 };
 
 /// The most bytes a second that the line carries.
@@ -73,6 +73,8 @@ pub(super) struct Line {
     /// What has come in this period of the read-ahead, and the most in an earlier one, fading.
     period: Sample,
     peak: f64,
+    /// How much longer asks count as likely to be lost.
+    wary_for: Duration,
 }
 
 impl Line {
@@ -92,6 +94,7 @@ impl Line {
             flowed: Time::ZERO,
             period: Sample::default(),
             peak: READ_AHEAD_FIRST as f64,
+            wary_for: Duration::ZERO,
         }
     }
 
@@ -99,7 +102,14 @@ impl Line {
     /// is long enough for TCP to repair a few losses and for a cold edge to reach an origin.
     pub fn window(&self) -> usize {
         let least = self.width * READ_AHEAD_MIN;
-        (self.peak.max(self.period.bytes) as usize).clamp(least, READ_AHEAD_MAX)
+        let periods =
+            if self.wary_for.is_zero() || self.is_starved() { 1.0 } else { WARY_READ_AHEAD };
+        ((self.peak.max(self.period.bytes) * periods) as usize).clamp(least, READ_AHEAD_MAX)
+    }
+
+    /// An edge has been silent for so long that it may not have got its asks.
+    pub fn note_nudge(&mut self) {
+        self.wary_for = WARY_FOR;
     }
 
     /// Whether the edges give less than half of what the line is known to carry.
@@ -123,6 +133,7 @@ impl Line {
     /// Counts what came while something was asked for.
     pub fn count(&mut self, arrived: Sample, round_trip: Duration) {
         self.period.add(arrived);
+        self.wary_for = self.wary_for.saturating_sub(arrived.time);
         if self.period.time >= read_ahead_time(round_trip) {
             self.peak = self.period.bytes.max(self.peak * 0.75).min(READ_AHEAD_MAX as f64);
             self.period = Sample::default();

@@ -25,6 +25,8 @@ pub struct Traffic {
     pub queued: u64,
     /// How often `queued` has fallen to zero.
     pub drains: u32,
+    /// How often its silence has called for a nudge.
+    pub nudges: u32,
     /// The bytes of all answers so far.
     pub received: u64,
     /// The bytes that came for asks that had been cancelled.
@@ -115,6 +117,9 @@ impl Choice {
             link.promised = 0;
             let before = std::mem::replace(&mut link.traffic, traffic);
             self.received_twice += traffic.discarded - before.discarded;
+            if traffic.nudges != before.nudges {
+                self.line.note_nudge();
+            }
             if let (None, Some(handshake)) = (before.handshake, traffic.handshake) {
                 self.regions.measure(now, region, handshake, is_idle);
                 self.has_news = true;

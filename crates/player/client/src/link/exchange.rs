@@ -327,6 +327,7 @@ impl Exchange {
         self.silent_for = if longest.is_some() { self.silent_for + TICK } else { Duration::ZERO };
         if self.silent_for == NUDGE_AFTER && !self.is_in_line {
             self.send(Request::Cancel(CONNECTION));
+            self.traffic.nudges = self.traffic.nudges.wrapping_add(1);
         }
         let announced = if self.is_in_line { IN_LINE_FOR } else { Duration::ZERO };
         self.traffic.silent = self.silent_for.saturating_sub(announced);
