@@ -149,9 +149,10 @@ pub(crate) fn note_all(tables: &Tables, slot: &Slot, connections: &[Connection],
     for Connection { local, peer, .. } in connections {
         if slot.has(words(local.ip())) {
             let ports = u64::from(peer.port()) << 16 | u64::from(local.port());
-            tables.memory.trace(slot, words(peer.ip()), ports, now).note_sighting();
+            slot.sightings.note(tables.memory.trace(slot, words(peer.ip()), ports, now).hash);
         }
     }
+    slot.sightings.age();
     slot.census_until.set(now + CENSUS_LIFE);
 }
 

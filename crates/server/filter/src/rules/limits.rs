@@ -52,15 +52,15 @@ pub const HANDSHAKES: usize = 4096;
 /// How long one is remembered: far longer than the kernel takes to make its connection.
 pub const HANDSHAKE_TIME: u64 = SECOND / 10;
 
-/// Places in which connections are marked as existing. The more are marked, the more of a flood is
+/// Places in which a slot's connections are marked as existing. The more are marked, the more of a flood is
 /// looked up: 4% of it with 10,000 connections.
 pub const SIGHTINGS: usize = 1 << 18;
 
-/// A mark lasts to the end of the period after the next.
-pub const SIGHTING_PERIOD: u64 = 1 << 36;
+/// A mark lasts through one census fewer than this, so one that misses a connection does no harm.
+pub const SIGHTING_TABLES: usize = 4;
 
-/// So after a node has marked all its connections, the lack of a mark proves something for this long.
-pub const CENSUS_LIFE: u64 = 2 * SIGHTING_PERIOD;
+/// After a node has marked all its connections, the lack of a mark proves something for this long.
+pub const CENSUS_LIFE: u64 = 150 * SECOND;
 
 /// Connections whose sequence numbers are remembered. A segment of any other is looked up.
 pub const POSITIONS: usize = 1 << 15;

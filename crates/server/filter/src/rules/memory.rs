@@ -4,27 +4,25 @@
 //! worker's cache. The socket is still the truth: whatever is not known here is looked up, so a
 //! collision or a full table costs only time. For the same reason the hash can be a weak one.
 
-use super::limits::{POSITION_PERIOD, POSITIONS, SIGHTING_PERIOD, SIGHTINGS};
+use super::limits::{POSITION_PERIOD, POSITIONS};
 use super::packet::Address;
 use super::tables::Slot;
-use super::word::{AtomicU8, Word, mix};
+use super::word::{Word, mix};
 use super::{Socket, State};
 
-/// The two tables.
+/// The table.
 #[repr(C)]
 pub struct Memory {
-    /// A byte for each place: the low bits of the period in which a connection was last seen there.
-    sightings: [Word<AtomicU8>; SIGHTINGS],
     /// A tag and the numbers of an open [`Socket`], and how far its last acknowledgement reached.
     positions: [[Word; 3]; POSITIONS],
 }
 
-/// One connection's places in the tables, at one moment.
+/// One connection's place in the table, at one moment.
 #[derive(Clone, Copy)]
 pub struct Trace<'a> {
     memory: &'a Memory,
     /// A secret hash of the connection.
-    pub(super) hash: u64,
+    pub hash: u64,
     now: u64,
 }
 
@@ -38,19 +36,6 @@ impl Memory {
 }
 
 impl<'a> Trace<'a> {
-    /// Notes that the connection exists, or is about to.
-    #[inline(always)]
-    pub fn note_sighting(&self) {
-        self.sighting().set_if_changed(self.period());
-    }
-
-    /// Whether it may have been seen in this period or the two before.
-    #[inline(always)]
-    pub(super) fn was_sighted(&self) -> bool {
-        let seen = self.sighting().get();
-        seen != 0 && self.period().wrapping_sub(seen) & 0x7f <= 2
-    }
-
     #[inline(always)]
     pub(super) fn note_position(&self, position: Socket) {
         let ([first, second, _], tag) = self.position_and_tag();
@@ -89,18 +74,7 @@ impl<'a> Trace<'a> {
             let ([first, ..], tag) = Self { now, ..*self }.position_and_tag();
             first.get() >> 32 == tag
         };
-        self.was_sighted() && (is_noted(self.now) || is_noted(self.now - POSITION_PERIOD))
-    }
-
-    /// It is never zero, which is what an unused place holds.
-    #[inline(always)]
-    fn period(&self) -> u8 {
-        (self.now / SIGHTING_PERIOD) as u8 | 0x80
-    }
-
-    #[inline(always)]
-    fn sighting(&self) -> &Word<AtomicU8> {
-        &self.memory.sightings[(self.hash >> 40) as usize % SIGHTINGS]
+        is_noted(self.now) || is_noted(self.now - POSITION_PERIOD)
     }
 
     #[inline(always)]

@@ -12,6 +12,7 @@ mod options;
 pub mod packet;
 pub mod rations;
 mod reply;
+mod sightings;
 pub mod tables;
 mod thinning;
 pub mod trial;
@@ -202,7 +203,7 @@ impl Case<'_> {
             }
         }
         if verdict.passes() && verdict != Verdict::Stray {
-            trace.note_sighting();
+            slot.sightings.note(trace.hash);
         }
         Some(verdict)
     }
@@ -219,7 +220,12 @@ impl Case<'_> {
         is_flooded
             && self.claim.role().listens()
             && now < slot.census_until.get()
-            && !self.trace.was_sighted()
+            && !self.was_sighted()
+    }
+
+    #[inline(always)]
+    fn was_sighted(&self) -> bool {
+        self.slot.sightings.has(self.trace.hash)
     }
 
     /// The verdict, if the numbers that the connection had a moment ago are enough to give it.

@@ -98,7 +98,7 @@ impl Case<'_> {
         if is_own_cookie && cookie::check(slot, packet, now).is_none() {
             // The first two tests spare most of a flood a look at a table that is seldom in cache.
             let follows_one = now < tables.admitting_until.get()
-                && self.trace.was_sighted()
+                && self.was_sighted()
                 && tables.bytes_after_handshake(packet, now).is_some();
             return if follows_one { Verdict::Fits } else { self.stray() };
         }
@@ -142,7 +142,7 @@ impl Case<'_> {
             && !slot.trials.is_running(self.source())
             && tables.rations.standing(slot, packet, now) == Standing::Free
             && slot.strays.take(STRAYS, now);
-        match (may_reset, self.trace.was_open_just_now()) {
+        match (may_reset, self.was_sighted() && self.trace.was_open_just_now()) {
             (true, true) => Verdict::Fits,
             (true, false) => Verdict::Stray,
             (false, true) => Verdict::Closed,

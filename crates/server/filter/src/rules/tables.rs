@@ -14,6 +14,7 @@ use super::limits::{
 use super::memory::Memory;
 use super::packet::{Address, Kind, Packet};
 use super::rations::Rations;
+use super::sightings::Sightings;
 use super::trial::Trials;
 use super::word::{Word, blurred};
 use super::{Host, Verdict};
@@ -60,9 +61,9 @@ pub struct Slot {
     pub flood_until: Word,
     /// Until when some network is rationed.
     pub rations_until: Word,
-    /// The secret of its places in [`Memory`].
+    /// The secret of its places in [`Memory`] and among the sightings.
     pub salt: Word,
-    /// Until when each of its connections is sure to have a sighting there.
+    /// Until when each of its connections is sure to have a sighting.
     pub census_until: Word,
     pub(super) unanswered_syns: Bucket,
     pub(super) repeated_syns: Bucket,
@@ -70,6 +71,8 @@ pub struct Slot {
     pub(super) doubtful: Bucket,
     /// Where its cookies arrive.
     pub trials: Trials,
+    /// The connections that it may have.
+    pub sightings: Sightings,
 }
 
 #[repr(C)]

@@ -1,59 +1,54 @@
 //! A number that the kernel's programs and the nodes may all use at once.
 
-#[cfg(not(target_arch = "bpf"))]
-pub(super) use core::sync::atomic::AtomicU8;
 use core::sync::atomic::AtomicU64;
-
-/// BPF has none. Nothing is needed of it but its address.
-#[cfg(target_arch = "bpf")]
-pub(super) type AtomicU8 = core::cell::Cell<u8>;
-
-// SAFETY: it is only read and written whole.
-#[cfg(target_arch = "bpf")]
-unsafe impl<Atomic> Sync for Word<Atomic> {}
 
 /// Reads and writes are whole, and in no particular order.
 #[repr(transparent)]
-pub struct Word<Atomic = AtomicU64>(pub Atomic);
+pub struct Word(pub AtomicU64);
 
-macro_rules! word {
-    ($atomic:ty, $number:ty) => {
-        impl Word<$atomic> {
-            /// Reads it.
-            #[inline(always)]
-            pub fn get(&self) -> $number {
-                #[cfg(not(target_arch = "bpf"))]
-                return self.0.load(core::sync::atomic::Ordering::Relaxed);
-                // SAFETY: the compiler has no atomic load for BPF, where an aligned one is atomic.
-                #[cfg(target_arch = "bpf")]
-                return unsafe { self.0.as_ptr().read_volatile() };
-            }
+impl Word {
+    /// Reads it.
+    #[inline(always)]
+    pub fn get(&self) -> u64 {
+        #[cfg(not(target_arch = "bpf"))]
+        return self.0.load(core::sync::atomic::Ordering::Relaxed);
+        // SAFETY: the compiler has no atomic load for BPF, where an aligned one is atomic.
+        #[cfg(target_arch = "bpf")]
+        return unsafe { self.0.as_ptr().read_volatile() };
+    }
 
-            /// Writes it.
-            #[inline(always)]
-            pub fn set(&self, value: $number) {
-                #[cfg(not(target_arch = "bpf"))]
-                self.0.store(value, core::sync::atomic::Ordering::Relaxed);
-                // SAFETY: as for a load.
-                #[cfg(target_arch = "bpf")]
-                unsafe {
-                    self.0.as_ptr().write_volatile(value)
-                };
-            }
+    /// Writes it.
+    #[inline(always)]
+    pub fn set(&self, value: u64) {
+        #[cfg(not(target_arch = "bpf"))]
+        self.0.store(value, core::sync::atomic::Ordering::Relaxed);
+        // SAFETY: as for a load.
+        #[cfg(target_arch = "bpf")]
+        unsafe {
+            self.0.as_ptr().write_volatile(value)
+        };
+    }
 
-            /// Writes it only if it differs, since a write takes it from other processors' caches.
-            #[inline(always)]
-            pub fn set_if_changed(&self, value: $number) {
-                if self.get() != value {
-                    self.set(value);
-                }
-            }
+    /// Writes it only if it differs, since a write takes it from other processors' caches.
+    #[inline(always)]
+    pub fn set_if_changed(&self, value: u64) {
+        if self.get() != value {
+            self.set(value);
         }
-    };
-}
+    }
 
-word!(AtomicU8, u8);
-word!(AtomicU64, u64);
+    /// Sets these bits, and loses none that another processor sets meanwhile.
+    #[inline(always)]
+    pub fn set_bits(&self, bits: u64) {
+        #[cfg(not(target_arch = "bpf"))]
+        self.0.fetch_or(bits, core::sync::atomic::Ordering::Relaxed);
+        // SAFETY: it is an atomic operation on an aligned word, which `core` lacks for BPF.
+        #[cfg(target_arch = "bpf")]
+        unsafe {
+            core::arch::asm!("lock *(u64 *)({0} + 0) |= {1}", in(reg) self.0.as_ptr(), in(reg) bits);
+        }
+    }
+}
 
 /// The bits of `number` that are in `mask`, by a way that hides its value from the verifier.
 ///

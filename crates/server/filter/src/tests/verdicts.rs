@@ -170,3 +170,21 @@ fn what_is_left_of_a_cancelled_download_is_not_taken_for_a_forgery() {
         assert_eq!(model.verdict(ack), Stray);
     });
 }
+
+#[test]
+fn a_connection_outlasts_a_census_that_misses_it_and_is_then_forgotten() {
+    in_both_families(&Settings::default(), |model, idle| {
+        model.connections.push((idle, DATA_PORT, OPEN));
+        model.take_census(&model.tables);
+        model.connections.clear();
+        let to = node(idle, DATA_PORT);
+        let late = Segment { from: idle, to, flags: ACK, seq: 5, ack: 0, payload: 9 };
+        for is_looked_up in [true, true, false] {
+            model.take_census(&model.tables);
+            model.flood(idle.is_ipv6());
+            model.lookups.set(0);
+            assert_eq!(model.verdict(late), NoConnection);
+            assert_eq!(model.lookups.get() > 0, is_looked_up);
+        }
+    });
+}
