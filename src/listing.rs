@@ -10,15 +10,17 @@ use ridgeline_release::STATE_FOLDER;
 
 use crate::registry::failed;
 
-/// Visits, in byte order, `path` and every name under it, retired ones included.
+/// Visits, in byte order, `path` and every name under it, retired ones included. It may leave out
+/// those that were gone before the entry at `since`.
 pub async fn visit(
     client: &RegistryClient,
     path: &str,
+    since: u64,
     mut visit: impl FnMut(Known),
 ) -> Result<()> {
     let spans = path.parse().map(Span::One).into_iter().chain([Span::Prefix(format!("{path}/"))]);
     for span in spans {
-        client.survey(span, &mut visit).await.map_err(failed)?;
+        client.survey_between(since..u64::MAX, span, &mut visit).await.map_err(failed)?;
     }
     Ok(())
 }

@@ -149,7 +149,7 @@ async fn absent_files(client: &RegistryClient, release: &Known) -> Result<Vec<Kn
             files.insert(then.binding.name.clone(), Known { life: Life::Gone, ..then });
         }
     };
-    client.survey_before(retired, span.clone(), note).await.map_err(failed)?;
+    client.survey_between(0..retired, span.clone(), note).await.map_err(failed)?;
     let note = |now: Known| {
         if let Some(file) = files.get_mut(&now.binding.name).filter(|it| it.first == now.first) {
             *file = now;

@@ -91,7 +91,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
             false => out.write_all(columns.line(&row.cells()).as_bytes()),
         };
         for tree in &trees {
-            listing::visit(&tree.client, &tree.path, |known| {
+            listing::visit(&tree.client, &tree.path, u64::MAX, |known| {
                 if written.is_ok() && tree.is_shown(&known) {
                     written = print(tree.row(known));
                 }
@@ -129,7 +129,7 @@ impl<'a> Tree<'a> {
             releases: HashMap::new(),
         };
         let mut release_rows = Vec::new();
-        listing::visit(&client, &path, |known| {
+        listing::visit(&client, &path, u64::MAX, |known| {
             if !tree.is_wanted(&known) {
                 return;
             }

@@ -94,7 +94,7 @@ async fn keep_older(
         _ => first_younger = first_younger.min(position),
     };
     let dates = Span::One(dates_log(&path.publisher()));
-    client.log(Log::Channels, dates, note).await.map_err(failed)?;
+    client.log(Log::Channels, dates, 0, note).await.map_err(failed)?;
     let is_older = |it: &Known| has_older && it.first < first_younger;
     let releases = chosen.iter().filter(|it| it.binding.kind == Kind::Release && is_older(it));
     let own_folders: HashSet<_> =
@@ -190,7 +190,7 @@ async fn choose(
 ) -> Result<(Vec<Known>, usize)> {
     let (mut top, mut under, mut releases) = (None, Vec::new(), HashSet::new());
     let mut latest_other = None;
-    listing::visit(client, args.name.as_str(), |known| {
+    listing::visit(client, args.name.as_str(), 0, |known| {
         if known.binding.name == args.name {
             top = Some(known);
             return;

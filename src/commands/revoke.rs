@@ -86,7 +86,7 @@ impl Served {
         let path = grant.folder.map_or(format!("/{}", grant.publisher), |it| it.to_string());
         let mut intact: HashSet<_> = tables.channels.rows().map(|row| &row.release).collect();
         let mut served = Self::default();
-        listing::visit(client, &path, |known| {
+        listing::visit(client, &path, u64::MAX, |known| {
             if known.life == Life::Live && known.binding.key == id {
                 served.names += 1;
                 served.bytes = served.bytes.saturating_add(known.binding.length);

@@ -74,10 +74,13 @@ impl Theft {
     pub async fn assess(&self, client: &RegistryClient) -> Result<Damage> {
         let tables = client.tables().await.map_err(failed)?;
         let mut logs = Vec::new();
-        for log in [Log::Retires, Log::Channels] {
-            let all = Span::Prefix(format!("/{}/", self.publisher));
-            client.log(log, all, |at, entry| logs.push((at, entry))).await.map_err(failed)?;
-        }
+        let all = Span::Prefix(format!("/{}/", self.publisher));
+        let note = |at, entry| logs.push((at, entry));
+        client.log(Log::Channels, all.clone(), 0, note).await.map_err(failed)?;
+        // Years of retired nightlies may lie before that.
+        let since = self.since.earliest(&logs);
+        let note = |at, entry| logs.push((at, entry));
+        client.log(Log::Retires, all, since, note).await.map_err(failed)?;
         let boundary = self.since.place(&logs)?;
         let opening = OpeningPublish::find(client, self.since, &self.keys, &logs).await?;
         let (mut names, mut channels) = (BTreeMap::new(), BTreeMap::new());
@@ -101,7 +104,7 @@ impl Theft {
         }
         let (span, mut older) = (Span::Prefix(self.prefix.clone()), HashMap::new());
         let note = |it: Known| _ = older.insert(it.binding.name.clone(), it.binding);
-        client.survey_before(boundary.older, span.clone(), note).await.map_err(failed)?;
+        client.survey_between(since..boundary.older, span.clone(), note).await.map_err(failed)?;
         let note = |known: Known| {
             let (name, is_live) = (&known.binding.name, known.life == Life::Live);
             let was_live = names.remove(name).and_then(|it| damage.judge(name, it, &is_live));
@@ -115,7 +118,7 @@ impl Theft {
             let older = older.remove(name).filter(|_| age == Age::Older);
             self.sort(&mut damage, age, known, older, was_live);
         };
-        client.survey(span, note).await.map_err(failed)?;
+        client.survey_between(since..u64::MAX, span, note).await.map_err(failed)?;
         damage.keep_releases_whole(client).await?;
         Ok(damage)
     }

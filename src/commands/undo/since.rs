@@ -41,7 +41,18 @@ impl Since {
         ))
     }
 
-    /// `logs` are all of the publisher's entries that have a date.
+    /// A position below which everything is older, by the publisher's channel logs.
+    pub fn earliest(self, moves: &[(u64, Entry)]) -> u64 {
+        let moment = match self {
+            Self::Entry(start) => return start,
+            Self::UnixSeconds(moment) => moment,
+        };
+        let is_older =
+            |entry: &Entry| matches!(entry, Entry::Channel(it) if it.by.unix_seconds < moment);
+        moves.iter().filter(|(_, entry)| is_older(entry)).map(|(at, _)| *at).max().unwrap_or(0)
+    }
+
+    /// `logs` are the publisher's entries that have a date, from [`Since::earliest`] on or earlier.
     pub fn place(self, logs: &[(u64, Entry)]) -> Result<Boundary> {
         let moment = match self {
             Self::Entry(start) => return Ok(Boundary { older: start, start }),

@@ -1,4 +1,4 @@
-//! Relays drop the history of names that are gone.
+//! Relays and origins drop the history of names that are gone.
 
 use std::fs;
 
@@ -21,7 +21,7 @@ impl Overlay {
 }
 
 #[test]
-fn relays_keep_only_what_is_live_or_held_and_everything_still_works() {
+fn relays_and_origins_keep_only_what_is_live_or_held_and_everything_still_works() {
     let mut overlay = start();
     overlay.large_build("one");
     for number in 0..10 {
@@ -35,13 +35,12 @@ fn relays_keep_only_what_is_live_or_held_and_everything_still_works() {
     // One release is live and one held. A rewrite waits until it would drop 512 entries.
     let is_small = |it: &Overlay, node| {
         it.follower(node, "compactions") > 0.0
-            && it.follower(node, "catalogue_kept") < (2 * FILES + 1200) as f64
+            && it.follower(node, "catalogue_kept") < (3 * FILES + 1200) as f64
     };
-    eventually("both relays compact", || {
-        ["core-0", "edge-0"].iter().all(|it| is_small(&overlay, it))
+    eventually("all compact", || {
+        ["origin-0", "core-0", "edge-0"].iter().all(|it| is_small(&overlay, it))
     });
-    let entries = overlay.follower("origin-0", "catalogue_entries");
-    assert!(entries > 7000.0 && overlay.follower("origin-0", "catalogue_kept") == entries);
+    assert!(overlay.follower("origin-0", "catalogue_entries") > 7000.0);
 
     for start in ["as it is", "restarted", "wiped"] {
         if start == "wiped" {
@@ -58,6 +57,19 @@ fn relays_keep_only_what_is_live_or_held_and_everything_still_works() {
     }
     let fetched = |node| overlay.follower(node, "page_bytes");
     assert!(3.0 * fetched("edge-0") < fetched("origin-0"));
+
+    // Each new origin learns from what is left which trees the held release needs.
+    for id in ["origin-0", "origin-1", "origin-2"] {
+        overlay.wipe(id);
+        overlay.revive(id);
+        assert!(overlay.follower(id, "catalogue_kept") < (3 * FILES + 1200) as f64);
+        let is_whole = |it: ridgeline_watch::Metrics| it.sum("under_replicated_trees") == 0.0;
+        eventually("it has its trees", || overlay.metrics(id).is_ok_and(is_whole));
+    }
+    for id in ["core-0", "edge-0"] {
+        overlay.wipe(id);
+        overlay.revive(id);
+    }
 
     overlay.line("retire /studio/3 --undo").succeeds();
     assert_eq!(overlay.line("channel log /studio/stable").succeeds(), log);

@@ -121,7 +121,7 @@ impl RegistryClient {
         span: Span,
         mut visit: impl FnMut(u64, ChannelMove),
     ) -> Result<(), Error> {
-        self.log(Log::Channels, span, |position, entry| match entry {
+        self.log(Log::Channels, span, 0, |position, entry| match entry {
             Entry::Channel(moved) if moved.from != moved.to => visit(position, moved),
             _ => {}
         })
@@ -140,7 +140,7 @@ impl RegistryClient {
             None => None,
         };
         let after = known.map(|known| (channel.clone(), known.first));
-        self.log_after(Log::Channels, Span::One(channel.clone()), after, |position, entry| {
+        self.log_after(Log::Channels, Span::One(channel.clone()), 0, after, |position, entry| {
             if let Entry::Channel(moved) = entry {
                 visit(position, moved);
             }

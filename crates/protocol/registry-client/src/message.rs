@@ -1,6 +1,7 @@
 //! Requests and replies. A link carries one request at a time.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use ridgeline_proof::catalogue::{Act, Entry};
 use ridgeline_proof::{
@@ -37,9 +38,23 @@ impl Request {
     pub fn level(&self) -> u8 {
         match self {
             Self::Change(_, Change::MoveChannelFrom(_) | Change::KeepChannel(_))
-            | Self::Query(Query::SurveyBefore { .. } | Query::Served { .. }) => 1,
+            | Self::Query(
+                Query::SurveyBetween { .. } | Query::Served { .. } | Query::LogSince { .. },
+            ) => 1,
             _ => 0,
         }
+    }
+
+    /// A request of level 0 whose answer has all of this one's, if this is of a higher level.
+    pub(crate) fn stand_in(&self) -> Option<Self> {
+        let Self::Query(query) = self else { return None };
+        Some(Self::Query(match query.clone() {
+            Query::SurveyBetween { entries: Range { end: u64::MAX, .. }, span, after } => {
+                Query::Survey { span, after }
+            }
+            Query::LogSince { log, span, after, .. } => Query::Log { log, span, after },
+            _ => return None,
+        }))
     }
 }
 
@@ -198,10 +213,11 @@ pub enum Query {
         /// The name and the position of the last entry of the page before.
         after: Option<(Name, u64)>,
     },
-    /// Asks for [`Answer::Survey`] of the names as they once were.
-    SurveyBefore {
-        /// The first catalogue entry that does not count.
-        entry: u64,
+    /// Asks for [`Answer::Survey`] of part of the names' past.
+    SurveyBetween {
+        /// The names are as they were before the entry at its end, and those that were gone before
+        /// the one at its start may be left out.
+        entries: Range<u64>,
         /// The names to cover.
         span: Span,
         /// The last name of the page before.
@@ -213,6 +229,17 @@ pub enum Query {
         publisher: Option<Label>,
         /// In seconds since 1970.
         since: u64,
+    },
+    /// Like [`Query::Log`], but entries before `since` may be left out.
+    LogSince {
+        /// A catalogue position.
+        since: u64,
+        /// Which log.
+        log: Log,
+        /// The channels or names to cover.
+        span: Span,
+        /// The name and the position of the last entry of the page before.
+        after: Option<(Name, u64)>,
     },
 }
 

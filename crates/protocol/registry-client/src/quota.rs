@@ -58,7 +58,7 @@ pub struct Balance {
     pub live: Usage,
     /// Its retired names whose trees origins still hold.
     pub held: Usage,
-    /// What it has added to the catalogue, which every node keeps for good.
+    /// What it has added to the catalogue, but for the entries of names that are gone.
     pub history_bytes: u64,
 }
 

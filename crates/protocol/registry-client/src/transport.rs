@@ -126,9 +126,12 @@ impl Transport {
             Some(link) => link,
             None => self.open(way).await?,
         };
-        if link.level() < request.level() {
-            return Ok((Reply::Refused(Refusal::NotUpgraded), link));
-        }
+        let stand_in = (link.level() < request.level()).then(|| request.stand_in());
+        let request = match &stand_in {
+            None => request,
+            Some(Some(older)) => older,
+            Some(None) => return Ok((Reply::Refused(Refusal::NotUpgraded), link)),
+        };
         let address = link.remote();
         match timeout(
             ridgeline_control::patience(*reply_timeout, link.round_trip()),

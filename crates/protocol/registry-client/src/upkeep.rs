@@ -1,5 +1,7 @@
 //! The client's methods for holds, surveys, dry runs and origins.
 
+use std::ops::Range;
+
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{Label, Name, UploadId};
 
@@ -82,14 +84,16 @@ impl RegistryClient {
         self.survey_pages(|after| Query::Survey { span: span.clone(), after }, visit).await
     }
 
-    /// Like [`RegistryClient::survey`], for the names as they were just before a catalogue entry.
-    pub async fn survey_before(
+    /// Like [`RegistryClient::survey`], for the names as they were just before the catalogue entry at
+    /// the end of `entries`. It may leave out those that were gone before the one at their start.
+    pub async fn survey_between(
         &self,
-        entry: u64,
+        entries: Range<u64>,
         span: Span,
         visit: impl FnMut(Known),
     ) -> Result<(), Error> {
-        let query = |after| Query::SurveyBefore { entry, span: span.clone(), after };
+        let query =
+            |after| Query::SurveyBetween { entries: entries.clone(), span: span.clone(), after };
         self.survey_pages(query, visit).await
     }
 
@@ -111,26 +115,29 @@ impl RegistryClient {
         }
     }
 
-    /// Visits a log's entries for `span` with their positions: by name, and then oldest first.
+    /// Visits a log's entries for `span` with their positions: by name, and then oldest first. It
+    /// may leave out those before the position `since`.
     pub async fn log(
         &self,
         log: Log,
         span: Span,
+        since: u64,
         visit: impl FnMut(u64, Entry),
     ) -> Result<(), Error> {
-        self.log_after(log, span, None, visit).await
+        self.log_after(log, span, since, None, visit).await
     }
 
     pub(crate) async fn log_after(
         &self,
         log: Log,
         span: Span,
+        since: u64,
         mut after: Option<(Name, u64)>,
         mut visit: impl FnMut(u64, Entry),
     ) -> Result<(), Error> {
         loop {
             let Answer::Log(page) =
-                self.query(Query::Log { log, span: span.clone(), after }).await?
+                self.query(Query::LogSince { since, log, span: span.clone(), after }).await?
             else {
                 return Err(Error::Unexpected);
             };

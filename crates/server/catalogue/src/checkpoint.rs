@@ -17,7 +17,7 @@ use tempfile::NamedTempFile;
 use crate::index::Index;
 
 /// Names the format, and keys the first frame's hash together with the catalogue's secret.
-const FORMAT: &[u8] = b"ridgeline catalogue checkpoint 2";
+const FORMAT: &[u8] = b"ridgeline catalogue checkpoint 3";
 
 /// Where in the catalogue a checkpoint was taken.
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -6,7 +6,8 @@
 //! | `slots` | For each entry, where it ends (8 bytes, the top bit set if it withdraws its name) and its name's fingerprint or zero (8), little-endian |
 //! | `nodes` | Every complete node of the Merkle tree (32 bytes), in the order of completion |
 //!
-//! None holds anything from inside a gap; [`Layout`] says where the rest is.
+//! None holds anything from inside a gap; [`Layout`] says where the rest is. In an archive, they
+//! have a hole in place of what is packed.
 
 use std::fs::File;
 use std::io;
@@ -18,13 +19,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ridgeline_durable::CachedFile;
 use ridgeline_proof::Hash;
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::Errno;
 
 use crate::index::Fingerprint;
 use crate::layout::Layout;
 use crate::limits::SLOTS_PER_READ;
 
 const SLOT_BYTES: u64 = 16;
-const NODE_BYTES: u64 = 32;
+pub(crate) const NODE_BYTES: u64 = 32;
 const WITHDRAWS: u64 = 1 << 63;
 
 /// What `slots` says of one entry.
@@ -61,15 +64,7 @@ pub(crate) struct Files {
 
 impl Files {
     pub(crate) fn open(folder: &Path, layout: Arc<Layout>, wait: bool) -> io::Result<Self> {
-        let open = |name| {
-            File::options()
-                .read(true)
-                .write(true)
-                .create(true)
-                .truncate(false)
-                .open(folder.join(name))
-                .map(CachedFile::from)
-        };
+        let open = |name| open_file(folder, name).map(CachedFile::from);
         Ok(Self {
             entries: open("entries")?,
             slots: open("slots")?,
@@ -146,6 +141,21 @@ impl Files {
         self.nodes.file().set_len(self.layout.nodes(size) * NODE_BYTES)
     }
 
+    /// Gives back the room of the first `size` entries, where the file system can. The last one's slot
+    /// stays, since it says where the next begins.
+    pub(crate) fn release(&self, size: u64) -> io::Result<()> {
+        let ends = [
+            (&self.entries, self.slots(size..size)?.0),
+            (&self.slots, (self.layout.entries(size) - 1) * SLOT_BYTES),
+            (&self.nodes, self.layout.nodes(size) * NODE_BYTES),
+        ];
+        let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        ends.into_iter().try_for_each(|(all, end)| match fallocate(all.file(), punch, 0, end) {
+            Err(Errno::OPNOTSUPP) => Ok(()),
+            punched => Ok(punched?),
+        })
+    }
+
     pub(crate) fn sync(&self) -> io::Result<()> {
         [&self.entries, &self.slots, &self.nodes].iter().try_for_each(|all| all.file().sync_data())
     }
@@ -154,6 +164,10 @@ impl Files {
         let mut bytes = vec![0; (range.end - range.start) as usize];
         file.read_exact_at(&mut bytes, range.start, self.wait).map(|()| bytes)
     }
+}
+
+pub(crate) fn open_file(folder: &Path, name: &str) -> io::Result<File> {
+    File::options().read(true).write(true).create(true).truncate(false).open(folder.join(name))
 }
 
 fn in_gap() -> io::Error {

@@ -1,4 +1,4 @@
-//! From a name to its latest entry in the log, in about 15 bytes of memory a name. Retired names
+//! From a name to its latest entry in the log, in about 16 bytes of memory a name. Retired names
 //! stay, so that an edge can prove the retire.
 //!
 //! Only 40 bits of a secretly keyed hash are kept, so one probe both rejects a false name and
@@ -31,10 +31,25 @@ impl Fingerprint {
     }
 }
 
+/// The kept bits of a fingerprint (4) and a position (5), little-endian.
 #[derive(Clone, Copy)]
-struct Cell {
-    kept: u32,
-    position: u32,
+struct Cell([u8; 9]);
+
+impl Cell {
+    fn new(kept: u32, position: u64) -> Self {
+        let both = (u128::from(position) << 32 | u128::from(kept)).to_le_bytes();
+        Self(std::array::from_fn(|at| both[at]))
+    }
+
+    fn kept(self) -> u32 {
+        let [a, b, c, d, ..] = self.0;
+        u32::from_le_bytes([a, b, c, d])
+    }
+
+    fn position(self) -> u64 {
+        let [.., a, b, c, d, e] = self.0;
+        u64::from_le_bytes([a, b, c, d, e, 0, 0, 0])
+    }
 }
 
 /// The table picks a bucket by the low bits and a tag by the high ones.
@@ -60,21 +75,21 @@ impl Index {
     /// The positions of the entries that may be for this name. Nearly always none or one.
     pub(crate) fn candidates(&self, name: Fingerprint) -> Vec<u64> {
         let shard = self.shards[name.shard()].read();
-        let cells = shard.iter_hash(spread(name.kept())).filter(|cell| cell.kept == name.kept());
-        cells.map(|cell| cell.position.into()).collect()
+        let cells = shard.iter_hash(spread(name.kept())).filter(|cell| cell.kept() == name.kept());
+        cells.map(|cell| cell.position()).collect()
     }
 
     pub(crate) fn may_contain(&self, name: Fingerprint) -> bool {
         let shard = self.shards[name.shard()].read();
-        shard.find(spread(name.kept()), |cell| cell.kept == name.kept()).is_some()
+        shard.find(spread(name.kept()), |cell| cell.kept() == name.kept()).is_some()
     }
 
     /// Records a name's latest entry, in place of the one at `earlier`.
     pub(crate) fn set(&self, name: Fingerprint, earlier: Option<u64>, position: u64) {
-        let cell = Cell { kept: name.kept(), position: position as u32 };
-        let is_earlier = |cell: &Cell| Some(cell.position.into()) == earlier;
+        let cell = Cell::new(name.kept(), position);
+        let is_earlier = |cell: &Cell| Some(cell.position()) == earlier;
         let mut shard = self.shards[name.shard()].write();
-        shard.entry(spread(cell.kept), is_earlier, |cell| spread(cell.kept)).insert(cell);
+        shard.entry(spread(cell.kept()), is_earlier, |cell| spread(cell.kept())).insert(cell);
     }
 
     /// A check on one slot. These add up to a checksum that can be carried on from any position.
@@ -91,20 +106,17 @@ impl Index {
 
     /// The cells of each shard in turn, as bytes.
     pub(crate) fn dump(&self) -> impl Iterator<Item = Vec<u8>> {
-        let bytes =
-            |cell: &Cell| (u64::from(cell.position) << 32 | u64::from(cell.kept)).to_le_bytes();
-        self.shards.iter().map(move |shard| shard.read().iter().flat_map(bytes).collect())
+        self.shards.iter().map(|shard| shard.read().iter().flat_map(|cell| cell.0).collect())
     }
 
     /// Fills an empty index from what [`Index::dump`] gave.
     pub(crate) fn fill(&self, mut next: impl FnMut() -> io::Result<Vec<u8>>) -> io::Result<()> {
         for shard in &self.shards {
             let (bytes, mut shard) = (next()?, shard.write());
-            let cells = bytes.as_chunks().0.iter().map(|bytes| u64::from_le_bytes(*bytes));
-            shard.reserve(cells.len(), |cell| spread(cell.kept));
-            for cell in cells.map(|both| Cell { kept: both as u32, position: (both >> 32) as u32 })
-            {
-                shard.insert_unique(spread(cell.kept), cell, |cell| spread(cell.kept));
+            let cells = bytes.as_chunks().0.iter().copied().map(Cell);
+            shard.reserve(cells.len(), |cell| spread(cell.kept()));
+            for cell in cells {
+                shard.insert_unique(spread(cell.kept()), cell, |cell| spread(cell.kept()));
             }
         }
         Ok(())

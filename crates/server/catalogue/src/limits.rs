@@ -1,7 +1,7 @@
 //! Bounds on the catalogue.
 
-/// The index keeps positions in 32 bits. An append past this fails.
-pub const ENTRIES_MAX: u64 = u32::MAX as u64;
+/// The index keeps positions in 40 bits. An append past this fails.
+pub const ENTRIES_MAX: u64 = (1 << 40) - 1;
 
 /// A page ends with the entry that takes it to this size, or at the catalogue's head.
 pub const PAGE_BYTES: usize = 1 << 20;
@@ -27,3 +27,15 @@ pub(crate) const GAP_ENTRIES_MIN: u64 = 16;
 
 /// Fewer entries than this are not worth a compaction.
 pub const COMPACTION_ENTRIES_MIN: u64 = 512;
+
+/// A pack ends with the entry that takes it to this size. Reading one entry unpacks them all.
+pub(crate) const PACK_BYTES: usize = 32 << 10;
+
+/// Packs that are kept unpacked. When full, the coldest go.
+pub(crate) const PACKS_CACHED: usize = 64;
+
+/// The lowest nodes that are stored for packed entries, which so takes a byte for each.
+pub(crate) const PACKED_LEVEL: u32 = 6;
+
+/// Fewer entries than this are not worth packing yet.
+pub(crate) const PACKED_ENTRIES_MIN: u64 = 1024;

@@ -13,9 +13,18 @@ use ridgeline_proof::catalogue::compaction::Gap;
 use crate::Catalogue;
 use crate::limits::GAP_ENTRIES_MIN;
 
-/// What a relay loses with an entry.
+/// Where a name's entries that still count are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fate {
+    /// Its last entry.
+    pub latest: u64,
+    /// Its last binding, if it is held. Origins keep that one's trees.
+    pub held_binding: Option<u64>,
+}
+
+/// What a follower loses with an entry.
 enum Worth {
-    /// It is a name's latest binding or hold.
+    /// It is a live or held name's latest binding, or its hold.
     Needed,
     /// Nothing, and keeping it would do no harm.
     Idle,
@@ -39,25 +48,18 @@ impl Scan {
     /// Begins a scan of `catalogue`, which has no gaps itself.
     pub fn new(catalogue: &Catalogue, earlier: &[Gap]) -> Self {
         let earlier = earlier.iter().rev().cloned().collect();
-        // Unlike `size`, the head counts only entries that are in the index.
-        Self { earlier, next: 0, size: catalogue.head().size, gaps: Vec::new(), open: None }
+        Self { earlier, next: 0, size: catalogue.size(), gaps: Vec::new(), open: None }
     }
 
     /// Reads a page. At the end, gives the gaps and the size from which they hold.
     ///
-    /// `last_before` gives the position of a name's last entry below a size. It is called only for
-    /// names that have changed since the scan began.
+    /// `fate` gives that of a name, as it was when the catalogue had a given size.
     pub fn step(
         &mut self,
         catalogue: &Catalogue,
-        last_before: impl Fn(&Name, u64) -> io::Result<Option<u64>>,
+        fate: impl Fn(&Name, u64) -> io::Result<Fate>,
     ) -> io::Result<Option<(u64, Vec<Gap>)>> {
         let (size, end) = (self.size, self.size.saturating_sub(1));
-        let was_latest =
-            |name: &Name, position| match catalogue.was_latest(&name.id(), position, size) {
-                Some(known) => Ok(known),
-                None => last_before(name, size).map(|last| last == Some(position)),
-            };
         if let Some(gap) = self.earlier.pop_if(|gap| gap.start == self.next) {
             self.note(Worth::Stale, gap.end);
         }
@@ -67,10 +69,10 @@ impl Scan {
             return Ok(Some((size, std::mem::take(&mut self.gaps))));
         }
         for entry in catalogue.entries(self.next..until)? {
-            let is_latest = entry.name().map_or(Ok(false), |it| was_latest(it, self.next))?;
-            let worth = match entry {
-                Entry::Bind(_) | Entry::Hold { .. } if is_latest => Worth::Needed,
-                _ if entry.name().is_some() && !is_latest => Worth::Stale,
+            let worth = match entry.name().map(|name| fate(name, size)).transpose()? {
+                Some(fate) if fate.held_binding == Some(self.next) => Worth::Needed,
+                Some(fate) if fate.latest != self.next => Worth::Stale,
+                _ if matches!(entry, Entry::Bind(_) | Entry::Hold { .. }) => Worth::Needed,
                 _ => Worth::Idle,
             };
             self.note(worth, self.next + 1);

@@ -1,9 +1,11 @@
 //! A copy with gaps answers and proves as the whole catalogue does, whatever its source sends.
 
 use std::collections::HashMap;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use bytes::Bytes;
-use ridgeline_catalogue::{Catalogue, Scan};
+use ridgeline_catalogue::{Catalogue, Fate, Scan};
 use ridgeline_proof::catalogue::compaction::{Compaction, Gap, SignedCompaction, SparsePage};
 use ridgeline_proof::catalogue::{Act, Entry};
 use ridgeline_proof::testing::{TestKey, content, member, name, operator, secret};
@@ -38,10 +40,20 @@ type Found = Option<(u64, Vec<Gap>)>;
 
 /// Begins a scan, and gives the function that takes its next step.
 fn begin<'a>(whole: &'a Catalogue, earlier: &[Gap]) -> impl FnMut() -> Found + use<'a> {
-    let last = |name: Name| Some((name.clone(), whole.latest(&name.id(), true).unwrap()?.0));
-    let at_start: HashMap<_, _> = (0..NAMES).map(nth).filter_map(last).collect();
+    let mut at_start = HashMap::<Name, Fate>::new();
+    let mut bindings = HashMap::new();
+    for latest in 0..whole.size() {
+        let entry = whole.entry(latest).unwrap();
+        let (name, mut held_binding) = (entry.name().unwrap().clone(), None);
+        match entry {
+            Entry::Bind(_) => _ = bindings.insert(name.clone(), latest),
+            Entry::Hold { .. } => held_binding = bindings.get(&name).copied(),
+            _ => _ = bindings.remove(&name),
+        }
+        at_start.insert(name, Fate { latest, held_binding });
+    }
     let mut scan = Scan::new(whole, earlier);
-    move || scan.step(whole, |name, _| Ok(at_start.get(name).copied())).unwrap()
+    move || scan.step(whole, |name, _| Ok(at_start[name])).unwrap()
 }
 
 /// Entries keep coming while it scans.
@@ -142,4 +154,49 @@ fn a_parent_can_fill_a_child_by_the_later_of_two_scans_that_overlapped() {
     let child = open("child").successor(Some(&both[1])).unwrap();
     fill(&child, &parent);
     assert_alike(&child, &whole);
+}
+
+#[test]
+fn an_archive_reads_and_proves_as_the_plain_catalogue_does_in_a_fraction_of_the_room() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (folder, open) = (scratch.path().join("archive"), Catalogue::open_archive);
+    let (plain, mut archive) =
+        (Catalogue::open(&scratch.path().join("plain")).unwrap(), open(&folder).unwrap());
+    for round in 0..4 {
+        plain.append(&churn(round, 5001)).unwrap();
+        fill(&archive, &plain);
+        archive.sync().unwrap();
+        archive.pack(archive.size() - round * 100).unwrap();
+        // A crash, after entries that a restart takes back.
+        archive.append(&churn(round + 100, 70)).unwrap();
+        archive.sync().unwrap();
+        archive = open(&folder).unwrap();
+        archive.truncate(plain.size()).unwrap();
+        assert_eq!(archive.head(), plain.head());
+    }
+    for position in (0..plain.size()).step_by(37) {
+        let size = (position * 3 + 1).min(plain.size());
+        let proof = |of: &Catalogue| codec::encode(&of.prove(position, size, true).unwrap());
+        assert_eq!(proof(&archive), proof(&plain));
+    }
+    let compaction = finish(begin(&plain, &[]), &plain);
+    fill(&archive, &plain);
+    let copy = Catalogue::open(&scratch.path().join("copy")).unwrap();
+    let copy = copy.successor(Some(&compaction)).unwrap();
+    fill(&copy, &archive);
+    assert_alike(&copy, &plain);
+    let room = |name| -> u64 {
+        let files = fs::read_dir(scratch.path().join(name)).unwrap();
+        files.map(|file| file.unwrap().metadata().unwrap().blocks()).sum()
+    };
+    assert!(room("archive") * 5 < room("plain"), "{} {}", room("archive"), room("plain"));
+
+    let mut packs = fs::read(folder.join("packs")).unwrap();
+    packs[100] ^= 1;
+    fs::write(folder.join("packs"), packs).unwrap();
+    archive = open(&folder).unwrap();
+    assert!(archive.entry(0).is_err() && archive.is_damaged());
+    archive.truncate(0).unwrap();
+    fill(&archive, &plain);
+    assert_eq!(archive.entry(0).unwrap(), plain.entry(0).unwrap());
 }

@@ -1,17 +1,16 @@
-//! How a relay learns of compactions, and rewrites its catalogue by one.
-//!
-//! Origins take no part: they delete trees by the catalogue, so they keep every entry of it.
+//! How a follower learns of compactions, and rewrites its catalogue by one.
 
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use ridgeline_catalogue::Catalogue;
 use ridgeline_catalogue::limits::COMPACTION_ENTRIES_MIN;
 use ridgeline_control::{LinkError, patience, within};
 use ridgeline_durable::blocking;
+use ridgeline_proof::Time;
 use ridgeline_proof::catalogue::compaction::{Compaction, SparsePage};
-use ridgeline_proof::{Role, Time};
 use ridgeline_wire::follow::{CatalogueRequest, CompactionReply};
 use tokio::time::sleep;
 
@@ -60,7 +59,7 @@ pub(crate) async fn ask(shared: &Arc<Shared>, link: &mut KeptLink, places: usize
     let (view, route) = (shared.views.borrow().clone(), shared.rounds.lock().route().clone());
     let parent = route.in_order().nth(places % route.parents().len().max(1));
     let Some((view, parent)) = view.zip(parent) else { return };
-    if shared.me.role == Role::Origin || view.bulletin.catalogue.size < COMPACTION_ENTRIES_MIN {
+    if view.bulletin.catalogue.size < COMPACTION_ENTRIES_MIN {
         return;
     }
     let after = latest(shared, &view).map_or(0, |it| it.size());
@@ -106,7 +105,7 @@ fn is_valid(compaction: &Compaction, view: &View) -> bool {
     compaction.era() == view.bulletin.era && view.tables.admits(compaction.replica())
 }
 
-/// When a relay takes up a compaction.
+/// When a follower takes up a compaction.
 #[derive(Default)]
 pub(crate) struct Compactor {
     /// The next to be weighed, and when it was first seen. Later ones wait for their turn.
@@ -135,7 +134,8 @@ impl Compactor {
         let work: Box<dyn FnOnce(&Shared) -> _ + Send> = match self.rewrite.take() {
             Some(rewrite) => Box::new(move |shared| rewrite.step(shared)),
             None => {
-                let ripe = self.ripe(&shared, view).filter(|it| it.size() <= catalogue.size());
+                let read = catalogue.size().min(shared.needed_from.load(Ordering::Relaxed));
+                let ripe = self.ripe(&shared, view).filter(|it| it.size() <= read);
                 let Some(compaction) = ripe else { return false };
                 (self.waiting, self.weighed) = (None, compaction.size());
                 if !is_worthwhile(&compaction, &catalogue) {

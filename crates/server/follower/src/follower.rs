@@ -16,7 +16,7 @@ use ridgeline_metrics::Registry;
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::catalogue::compaction::{Compaction, GapProof};
 use ridgeline_proof::{
-    Attestation, Budget, GrantedKey, Hash, KeyId, Label, Member, Tables, Time, random_bytes,
+    Attestation, Budget, GrantedKey, Hash, KeyId, Label, Member, Role, Tables, Time, random_bytes,
 };
 use ridgeline_wire::{Answer, Priority, Refusal, Waiter};
 use tokio::sync::{Notify, oneshot, watch};
@@ -66,6 +66,8 @@ pub(crate) struct Shared {
     /// A copy of `saved.era`, whose lock is held across a sync.
     pub era: AtomicU64,
     pub refilling: AtomicBool,
+    /// See [`Follower::keep_entries_from`].
+    pub needed_from: AtomicU64,
     pub unreported: Unreported,
     pub rounds: Mutex<Rounds<Joined>>,
     /// Tells the driver that `rounds` has something new.
@@ -186,6 +188,7 @@ impl Follower {
             seeds,
             era: AtomicU64::new(saved.era),
             refilling: AtomicBool::new(false),
+            needed_from: AtomicU64::new(if me.role == Role::Origin { 0 } else { u64::MAX }),
             unreported: Unreported::default(),
             saved: Mutex::new(saved),
             catalogue: CatalogueCopy::new(catalogue),
@@ -284,6 +287,12 @@ impl Follower {
     /// The local copy of the catalogue. Trust it only up to [`Follower::applied`].
     pub fn catalogue(&self) -> &CatalogueCopy {
         &self.0.catalogue
+    }
+
+    /// For an origin: says how far it has read the catalogue, so that no compaction drops what it has
+    /// yet to read. One that is far behind still begins again from a compaction.
+    pub fn keep_entries_from(&self, position: u64) {
+        self.0.needed_from.store(position, Ordering::Relaxed);
     }
 
     /// Takes the bytes of each file that an edge has served, to be reported to the registry.

@@ -29,4 +29,5 @@ pub use follower::{Follower, Observer};
 pub use lane::Pace;
 pub use lease::{Lease, Mark, Permits, View};
 pub use parents::{parents_of, rank};
+pub use ridgeline_catalogue::Catalogue;
 pub use rounds::{Action, Attempt, Failure, Finished, Rounds, Scope};

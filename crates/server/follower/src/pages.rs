@@ -170,7 +170,9 @@ impl Pages {
         let compaction = compactions::latest(&self.shared, view)?;
         let size = compaction.size();
         let missing = ours.kept(size).saturating_sub(ours.kept(ours.size()));
-        let is_better = match (self.progress, self.failing_since) {
+        // An origin's parents are the replicas, which have every entry.
+        let failing_since = self.failing_since.filter(|_| self.shared.me.role != Role::Origin);
+        let is_better = match (self.progress, failing_since) {
             (Progress::Following, since) => {
                 since.is_some_and(|it| Time::now() - it >= COMPACTION_DELAY)
             }

@@ -71,7 +71,7 @@ pub async fn run(replica: &Replica) -> Infallible {
 }
 
 async fn pass(replica: &Replica, view: &Arc<View>) -> io::Result<()> {
-    let mut after = None;
+    let (mut after, era) = (None, view.bulletin.era);
     // An index that is being rebuilt, or is far behind, may not yet know that a tree is live.
     while replica.has_compared() && replica.indexed().size >= view.bulletin.catalogue.size {
         let (batch, began) =
@@ -86,10 +86,33 @@ async fn pass(replica: &Replica, view: &Arc<View>) -> io::Result<()> {
             replica.metrics.origin_trees_collected.inc_by(deleted);
         }
         sleep(COLLECT_REST_FACTOR * (Time::now() - began)).await;
-        for (publisher, uploads) in uploads {
-            let (registry, uploads) = (replica.registry()?, Vec::from_iter(uploads));
-            registry.abort_all(&publisher, &uploads).await.map_err(io::Error::other)?;
+        if !uploads.is_empty() {
+            abort(replica, era, uploads).await?;
         }
+    }
+    Ok(())
+}
+
+/// An upload that was aborted long ago gets no new entry, and a compaction may have dropped the old
+/// one. But once the index has caught up, it has seen all that came before that entry too.
+async fn abort(replica: &Replica, era: u64, uploads: Uploads) -> io::Result<()> {
+    let mut aborted = Vec::new();
+    for (publisher, uploads) in uploads {
+        let (registry, uploads) = (replica.registry()?, Vec::from_iter(uploads));
+        registry.abort_all(&publisher, &uploads).await.map_err(io::Error::other)?;
+        aborted.extend(uploads);
+    }
+    let generation = replica.store.summary().generation;
+    replica.catch_up().await.map_err(io::Error::other)?;
+    let cursor = replica.indexed();
+    // A restore of the registry may have undone the aborts. One that comes later rewinds the index.
+    let is_same_era = replica.follower.view().is_some_and(|view| view.bulletin.era == era);
+    let note = move |edit: &mut Edit| match edit.cursor()? == cursor {
+        true => aborted.iter().try_for_each(|upload| edit.abort(upload)),
+        false => Ok(()),
+    };
+    if is_same_era && replica.store.summary().generation == generation {
+        replica.blocking(|replica| replica.store.change(note)).await?;
     }
     Ok(())
 }

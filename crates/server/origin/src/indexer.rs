@@ -6,7 +6,7 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
-use ridgeline_follower::View;
+use ridgeline_follower::{Catalogue, View};
 use ridgeline_proof::catalogue::{self, Entry, Head};
 use ridgeline_proof::merkle::Frontier;
 use ridgeline_proof::{Binding, Hash, Label, Name, UploadId, codec, lab};
@@ -21,6 +21,7 @@ pub async fn run(replica: &Replica) -> Infallible {
     if lab::planted("origin-healthy-early") {
         take_as_long_as_a_large_catalogue(replica).await;
     }
+    let mut begun_under = 0;
     loop {
         if replica.store.awaits_salvage() {
             salvage(replica).await;
@@ -28,9 +29,16 @@ pub async fn run(replica: &Replica) -> Infallible {
         let view = replica.follower.view();
         let is_level = view.as_ref().is_none_or(|it| it.bulletin.catalogue == replica.indexed());
         let stepped = match view.filter(|_| !is_level) {
-            Some(view) => replica.blocking(move |replica| step(replica, &view)).await,
+            Some(view) => {
+                let catalogue = replica.follower.catalogue().current();
+                if replica.indexed().size == 0 {
+                    begun_under = catalogue.compacted_size();
+                }
+                replica.blocking(move |replica| step(replica, &view, &catalogue, begun_under)).await
+            }
             None => Ok(false),
         };
+        replica.follower.keep_entries_from(replica.indexed().size);
         replica.update_gauges();
         match stepped {
             Ok(true) => {}
@@ -89,16 +97,27 @@ impl Replica {
     }
 }
 
-/// Indexes one batch of entries. Returns whether it did anything.
-fn step(replica: &Replica, view: &View) -> io::Result<bool> {
+/// Indexes one batch of entries. Returns whether it did anything. `begun_under` is the size of the
+/// catalogue's compaction when this process began the index from nothing, or zero.
+fn step(
+    replica: &Replica,
+    view: &View,
+    catalogue: &Catalogue,
+    begun_under: u64,
+) -> io::Result<bool> {
     let (from, size) = (replica.indexed(), view.bulletin.catalogue.size);
     // Never past the view, whose tables say which group stores each name.
-    let end = replica.follower.applied().min(size);
+    let end = replica.follower.applied().min(size).min(catalogue.size());
+    let compacted = catalogue.compacted_size();
     // A tree that salvage found after its retire had been indexed would pass for an upload.
-    if end < from.size.min(size) || replica.store.awaits_salvage() {
+    if end < from.size.min(size).max(compacted) || replica.store.awaits_salvage() {
         return Ok(false);
     }
-    let catalogue = replica.follower.catalogue().current();
+    // The gaps may hide the end of names that the index has.
+    if from.size < compacted && begun_under != compacted {
+        tracing::warn!("entries that the index lacks were compacted away; indexing the rest again");
+        return replica.store.change(|edit| edit.rewind()).map(|()| true);
+    }
     let mut frontier = catalogue.frontier(from.size.min(size))?;
     if Head::of(&frontier) != from {
         tracing::warn!("the registry was restored from a backup; indexing the catalogue again");
@@ -106,9 +125,13 @@ fn step(replica: &Replica, view: &View) -> io::Result<bool> {
     }
     let (mut batch, mut bytes) = (Batch::default(), 0);
     while frontier.size() < end && bytes < INDEX_BATCH_BYTES {
-        let (position, encoded) = (frontier.size(), catalogue.encoded(frontier.size())?);
+        let position = catalogue.next_kept(frontier.size());
+        if position > frontier.size() {
+            frontier = catalogue.frontier(position)?;
+        }
+        let encoded = catalogue.encoded(position)?;
         let entry = codec::decode(&encoded).map_err(io::Error::other)?;
-        let Some(earlier_bytes) = batch.take(replica, view, position, entry)? else {
+        let Some(earlier_bytes) = batch.take((replica, catalogue), view, position, entry)? else {
             tracing::warn!("the index disagrees with the catalogue; indexing it again");
             return replica.store.change(|edit| edit.rewind()).map(|()| true);
         };
@@ -143,7 +166,7 @@ impl Batch {
     /// is not where the index says.
     fn take(
         &mut self,
-        replica: &Replica,
+        sources @ (replica, _): (&Replica, &Catalogue),
         view: &View,
         position: u64,
         entry: Entry,
@@ -156,12 +179,12 @@ impl Batch {
                 }
                 let place = NamePlace { binding: position, hold: None };
                 self.count(&binding, place, 1);
-                self.move_name(replica, binding.name, |_| Some(place))
+                self.move_name(sources, binding.name, |_| Some(place))
             }
-            Entry::Hold { name, .. } => self.move_name(replica, name, |earlier| {
+            Entry::Hold { name, .. } => self.move_name(sources, name, |earlier| {
                 earlier.map(|place| NamePlace { hold: Some(position), ..place })
             }),
-            Entry::Retire(name) => self.move_name(replica, name, |_| None),
+            Entry::Retire(name) => self.move_name(sources, name, |_| None),
             Entry::Abort(upload) => {
                 self.aborted.push(upload);
                 Ok(Some(0))
@@ -173,7 +196,7 @@ impl Batch {
     /// Moves a name, and the counts of the binding that it had.
     fn move_name(
         &mut self,
-        replica: &Replica,
+        (replica, catalogue): (&Replica, &Catalogue),
         name: Name,
         to: impl FnOnce(Option<NamePlace>) -> Option<NamePlace>,
     ) -> io::Result<Option<usize>> {
@@ -181,10 +204,10 @@ impl Batch {
             Some(in_this_batch) => *in_this_batch,
             None => replica.store.read(|index| index.name(&name))?,
         };
-        let (now, catalogue) = (to(earlier), replica.follower.catalogue().current());
+        let now = to(earlier);
         self.names.insert(name.clone(), now);
         let Some(earlier) = earlier else { return Ok(Some(0)) };
-        if earlier.binding >= catalogue.size() {
+        if earlier.binding >= catalogue.size() || !catalogue.keeps(earlier.binding) {
             return Ok(None);
         }
         let encoded = catalogue.encoded(earlier.binding)?;

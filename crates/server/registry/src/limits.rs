@@ -52,7 +52,10 @@ pub const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How long a replica may take to install a snapshot that it has received.
-pub const INSTALL_TIMEOUT: Duration = Duration::from_secs(600);
+pub const fn install_timeout(entries: u64) -> Duration {
+    const ENTRIES_PER_SECOND_MIN: u64 = 20_000;
+    Duration::from_secs(600 + entries / ENTRIES_PER_SECOND_MIN)
+}
 
 /// Links kept open to each other replica: for reads, heartbeats, entries, votes and probes. Any more
 /// are closed.
@@ -83,6 +86,15 @@ pub const APPEND_BYTES: usize = 1 << 20;
 
 /// Snapshots and backups travel in pieces of this size.
 pub const CHUNK_BYTES: usize = 1 << 20;
+
+/// An empty replica that takes in an image packs its catalogue after so many entries.
+pub const UNPACKED_ENTRIES_MAX: u64 = 1 << 19;
+
+/// A sheet of the index is split at this size. Each look-up reads one.
+pub const SHEET_BYTES: usize = 1000;
+
+/// Sheets of names that are gone which one page of a query passes over. Changes wait meanwhile.
+pub const SHEETS_SKIPPED_MAX: usize = 8192;
 
 /// redb's cache for the index of names. The rest is left to the kernel's.
 pub const INDEX_CACHE_BYTES: usize = 32 << 20;

@@ -161,7 +161,17 @@ fn registry_requests() -> Vec<Vec<u8>> {
     let queries = [
         Query::LookUp(vec![name("/a/b")]),
         Query::List { prefix: "/a/".into(), after: None },
-        Query::SurveyBefore { entry: 9, span: registry::Span::One(name("/a/b")), after: None },
+        Query::SurveyBetween {
+            entries: 3..9,
+            span: registry::Span::One(name("/a/b")),
+            after: None,
+        },
+        Query::LogSince {
+            since: 9,
+            log: registry::Log::Retires,
+            span: registry::Span::One(name("/a/b")),
+            after: None,
+        },
     ];
     let changes = changes.map(|change| registry::Request::Change(ChangeId([1; 16]), change));
     encode_each(changes.into_iter().chain(queries.map(registry::Request::Query)))

@@ -21,7 +21,7 @@ pub const GAPS_MAX: usize = 1 << 18;
 pub type Gap = Range<u64>;
 
 /// What a replica signs. In a catalogue of `size` entries or more, no entry in a gap is the latest
-/// binding or hold of a name. And wherever an entry outside the gaps is overtaken, its name's latest is
+/// binding or hold of a name that is live or held. And wherever an entry outside the gaps is overtaken, its name's latest is
 /// outside them too.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Statement {

@@ -1,5 +1,6 @@
 //! The log: appending, reading, proving, and coming back after a crash.
 
+mod archive;
 mod pages;
 mod successor;
 
@@ -10,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::Cache;
 use ridgeline_durable::{folder_of, replace, state_file};
 use ridgeline_proof::catalogue::compaction::SignedCompaction;
@@ -26,6 +27,7 @@ use crate::files::{Files, Slot};
 use crate::index::{Fingerprint, Index};
 use crate::layout::Layout;
 use crate::limits::{ENTRIES_MAX, NAMES_PER_REREAD, PROOF_NODES, REREADS_MIN};
+use crate::packs::Packs;
 
 /// The format of the folder as a whole.
 const FORMAT: u8 = 2;
@@ -80,6 +82,8 @@ pub struct Catalogue {
     files: Files,
     /// The same files, for threads that may not wait for the disk.
     at_hand: Files,
+    /// Only an archive has these.
+    packs: Option<RwLock<Packs>>,
     /// Nodes that proofs have lately needed, by [`Self::truncations`], level and index.
     proof_nodes: Cache<(u64, u32, u64), Hash>,
     truncations: AtomicU64,
@@ -96,6 +100,10 @@ impl Catalogue {
     /// [`ErrorKind::InvalidData`]: remove the folder and fetch the entries again.
     pub fn open(folder: &Path) -> io::Result<Self> {
         std::fs::create_dir_all(folder)?;
+        Self::open_with(folder, None)
+    }
+
+    fn open_with(folder: &Path, packs: Option<RwLock<Packs>>) -> io::Result<Self> {
         let synced_path = folder.join("synced");
         successor::tidy(folder)?;
         let compaction = successor::read(folder)?;
@@ -115,6 +123,7 @@ impl Catalogue {
             secret: synced.secret,
             files,
             at_hand: Files::open(folder, layout.clone(), false)?,
+            packs,
             compaction,
             compacted_size,
             layout,
@@ -127,9 +136,10 @@ impl Catalogue {
             tail: Mutex::default(),
             synced_size: Mutex::new(synced.head.size),
         };
-        let tail =
-            catalogue.load(synced.head.size).map_err(|error| catalogue.short_is_damaged(error))?;
-        if (Head::of(&tail.frontier), tail.slots) != (synced.head, synced.slots) {
+        catalogue.fit_packs(synced.head.size)?;
+        let tail = catalogue.load(synced.head.size, synced.slots);
+        let tail = tail.map_err(|error| catalogue.note_damage(error))?;
+        if Head::of(&tail.frontier) != synced.head {
             return Err(catalogue.damage());
         }
         catalogue.files.truncate(synced.head.size, tail.entries_end)?;
@@ -152,6 +162,12 @@ impl Catalogue {
         self.layout.has(&(position..position.saturating_add(1)))
     }
 
+    /// The first position from this one on that is outside the gaps.
+    pub fn next_kept(&self, position: u64) -> u64 {
+        let gap = self.layout.gaps_from(position).next();
+        gap.filter(|gap| gap.start <= position).map_or(position, |gap| gap.end)
+    }
+
     /// What its gaps are from.
     pub fn compaction(&self) -> Option<&SignedCompaction> {
         self.compaction.as_ref()
@@ -170,7 +186,7 @@ impl Catalogue {
     /// The frontier of the first `size` entries.
     pub fn frontier(&self, size: u64) -> io::Result<Frontier> {
         self.check_within(0..size)?;
-        Frontier::load(size, |level, index| self.files.node(level, index))
+        Frontier::load(size, |level, index| self.node(level, index, true))
     }
 
     /// Whether a read has met damage. [`Catalogue::truncate`] to zero clears it.
@@ -191,6 +207,7 @@ impl Catalogue {
 
     /// The same, also if that entry withdraws the name.
     pub fn latest(&self, name: &NameId, wait: bool) -> io::Result<Option<(u64, Entry)>> {
+        debug_assert!(self.packs.is_none(), "an archive has no index");
         for position in self.index.candidates(self.index.fingerprint(name)) {
             let entry = decode(&self.read_one(position, wait)?)?;
             if name_of(&entry) == Some(*name) {
@@ -198,14 +215,6 @@ impl Catalogue {
             }
         }
         Ok(None)
-    }
-
-    /// Whether the name's entry at `position` was its latest when there were `size` entries. `None`
-    /// if a later one has replaced the index's word on that.
-    pub(crate) fn was_latest(&self, name: &NameId, position: u64, size: u64) -> Option<bool> {
-        let candidates = self.index.candidates(self.index.fingerprint(name));
-        let is_latest = candidates.contains(&position);
-        (is_latest || candidates.iter().all(|it| *it < size)).then_some(is_latest)
     }
 
     /// One entry.
@@ -225,7 +234,7 @@ impl Catalogue {
         self.check_within(position.saturating_add(1)..size)?;
         let path = merkle::stored_path(position, size, |level, index| {
             let key = (truncations, level, index);
-            let read = || self.files(wait).node(level, index);
+            let read = || self.node(level, index, wait);
             let remember = |node: &Hash| self.proof_nodes.insert(key, *node);
             self.proof_nodes.get(&key).map_or_else(|| read().inspect(remember), Ok)
         })?;
@@ -280,6 +289,9 @@ impl Catalogue {
         if size >= tail.frontier.size() {
             return Ok(());
         }
+        if size > 0 {
+            self.fit_packs(size)?;
+        }
         // Opening may have checked only the slots after a checkpoint that is now of no use.
         let expected = match size {
             0 => 0,
@@ -292,14 +304,12 @@ impl Catalogue {
         self.size.store(size, Ordering::Release);
         self.truncations.fetch_add(1, Ordering::Release);
         self.index.clear();
-        *tail = self.load(size)?;
-        if tail.slots != expected {
-            return Err(self.damage());
-        }
+        *tail = self.load(size, expected)?;
         self.damaged.fetch_and(size > 0, Ordering::Relaxed);
         self.files.sync()?;
         state_file::write(&self.synced_path, FORMAT, &self.describe(&tail))?;
         *synced_size = size;
+        self.fit_packs(size)?;
         self.files.truncate(size, tail.entries_end)
     }
 
@@ -338,9 +348,16 @@ impl Catalogue {
         Synced { secret: self.secret, head: Head::of(&tail.frontier), slots: tail.slots }
     }
 
-    /// Fills the index for the first `size` entries: from the checkpoint, and the slots after it.
-    fn load(&self, size: u64) -> io::Result<Tail> {
+    /// Fills the index for the first `size` entries: from the checkpoint, and the slots after it, whose
+    /// checksum must come to `slots`.
+    fn load(&self, size: u64, slots: u64) -> io::Result<Tail> {
         let mut tail = Tail { frontier: self.frontier(size)?, ..Tail::default() };
+        if self.packs.is_some() {
+            let last = self.files.slots(size..size)?.0;
+            // A wrong end would cut entries off.
+            size.checked_sub(1).map(|last| self.read_one(last, true)).transpose()?;
+            return Ok(Tail { entries_end: last, slots, ..tail });
+        }
         let fits = |head: &Head| self.frontier(head.size).is_ok_and(|it| Head::of(&it) == *head);
         let (path, mut start) = (self.synced_path.with_file_name(CHECKPOINT), 0);
         if let Some(mark) = checkpoint::read(&path, &self.secret, fits, &self.index) {
@@ -348,7 +365,7 @@ impl Catalogue {
         }
         self.files
             .visit_slots(start..size, |first, slots| self.index_slots(&mut tail, first, slots))?;
-        Ok(tail)
+        if tail.slots == slots { Ok(tail) } else { Err(self.damage()) }
     }
 
     fn index_slots(&self, tail: &mut Tail, first: u64, slots: &[Slot]) -> io::Result<()> {
@@ -357,7 +374,7 @@ impl Catalogue {
             tail.entries_end = slot.end;
         }
         for (position, slot) in (first..).zip(slots) {
-            let Some(name) = slot.name else { continue };
+            let Some(name) = slot.name.filter(|_| self.packs.is_none()) else { continue };
             let earlier = self.earlier_entry(name, position)?;
             tail.rereads += usize::from(earlier.is_some());
             self.index.set(name, earlier, position);
@@ -385,8 +402,7 @@ impl Catalogue {
         Ok(self.read(position..position + 1, usize::MAX, wait)?.swap_remove(0))
     }
 
-    /// Reads and checks entries, stopping after the one that reaches `bytes_wanted`.
-    fn read(
+    fn read_unpacked(
         &self,
         positions: Range<u64>,
         bytes_wanted: usize,
@@ -412,7 +428,7 @@ impl Catalogue {
             let intact = entries.iter().map(|entry| leaf(entry)).eq(leaves);
             if intact { Ok(entries) } else { Err(self.damage()) }
         };
-        read().map_err(|error| self.short_is_damaged(error))
+        read().map_err(|error| self.note_damage(error))
     }
 
     fn check_within(&self, range: Range<u64>) -> io::Result<()> {
@@ -422,8 +438,11 @@ impl Catalogue {
         Err(io::Error::new(ErrorKind::InvalidInput, "the catalogue has no such entry"))
     }
 
-    fn short_is_damaged(&self, error: io::Error) -> io::Error {
-        if error.kind() == ErrorKind::UnexpectedEof { self.damage() } else { error }
+    fn note_damage(&self, error: io::Error) -> io::Error {
+        match error.kind() {
+            ErrorKind::UnexpectedEof | ErrorKind::InvalidData => self.damage(),
+            _ => error,
+        }
     }
 
     fn damage(&self) -> io::Error {

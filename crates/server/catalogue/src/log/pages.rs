@@ -35,7 +35,7 @@ impl Catalogue {
         while next < positions.end && room > 0 {
             if let Some(gap) = gaps.next_if(|gap| gap.start == next) {
                 for (level, first) in subtrees(gap) {
-                    hashes.push(self.files.node(level, first >> level)?);
+                    hashes.push(self.node(level, first >> level, true)?);
                 }
                 next = gap.end;
             }
@@ -46,7 +46,7 @@ impl Catalogue {
                 next += 1;
             }
         }
-        let node = |level, index| self.files.node(level, index);
+        let node = |level, index| self.node(level, index, true);
         let page = Page { entries, path: merkle::stored_path(next - 1, size, node)? };
         Ok(SparsePage { page, subtrees: hashes })
     }
@@ -105,7 +105,7 @@ impl Catalogue {
         Ok(())
     }
 
-    /// The first of these entries, to [`PAGE_BYTES`].
+    /// The first of these entries: at most a page, and at least one.
     pub(crate) fn entries(&self, positions: Range<u64>) -> io::Result<Vec<Entry>> {
         self.check_within(positions.clone())?;
         let positions = positions.start..positions.end.min(positions.start + SLOTS_PER_READ);

@@ -28,7 +28,7 @@ pub(crate) use self::log::Log;
 use self::machine::Machine;
 pub(crate) use self::memory::Memory;
 pub(crate) use self::network::Peers;
-use crate::limits::{ENTRIES_KEPT, HEARTBEAT, INSTALL_TIMEOUT, RAFT_LEASE, UNSAVED_ENTRIES_MAX};
+use crate::limits::{ENTRIES_KEPT, HEARTBEAT, RAFT_LEASE, UNSAVED_ENTRIES_MAX, install_timeout};
 use crate::node::Node;
 use crate::state::{Encoded, Ledger, Outcome};
 
@@ -59,7 +59,7 @@ async fn start(node: &Node) -> io::Result<Raft> {
         enable_relaxed_read: Some(true),
         snapshot_policy: SnapshotPolicy::LogsSinceLast(UNSAVED_ENTRIES_MAX),
         max_in_snapshot_log_to_keep: ENTRIES_KEPT,
-        install_snapshot_timeout: INSTALL_TIMEOUT.as_millis() as u64,
+        install_snapshot_timeout: install_timeout(0).as_millis() as u64,
         backoff: Some("20ms 40ms ...200ms".to_owned()),
         ..Config::default()
     };

@@ -26,7 +26,7 @@ use super::restarts::{Answer, Incarnation, Verdict};
 use super::startup::Progress;
 use super::{LogId, Types, Vote};
 use crate::directory::Directory;
-use crate::limits::{CALL_TIMEOUT, IDLE_LINKS_MAX, INSTALL_TIMEOUT, TRANSFER_TIMEOUT};
+use crate::limits::{CALL_TIMEOUT, IDLE_LINKS_MAX, TRANSFER_TIMEOUT, install_timeout};
 use crate::serve::send_image;
 use crate::state::{ImageWriter, State};
 
@@ -277,9 +277,10 @@ impl Caller {
         let mut link = self.peers.dial(&self.peer).await?;
         let request = self.request(Call::Snapshot(vote, snapshot.meta));
         let have = within(TRANSFER_TIMEOUT, link.call(&self.peers.enclose(&request))).await?;
+        let limit = install_timeout(ledger.catalogue.size.saturating_sub(have));
         send_image(&mut link, &self.peers.state, ImageWriter::new(ledger, have)).await?;
         // A snapshot holds only what is committed, so this reply decides nothing.
-        Ok(self.peers.open(within(INSTALL_TIMEOUT, link.recv()).await?).1)
+        Ok(self.peers.open(within(limit, link.recv()).await?).1)
     }
 }
 

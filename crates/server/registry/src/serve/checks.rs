@@ -54,7 +54,8 @@ impl Checker<'_> {
             }
             Query::List { prefix, .. } => self.may_read(prefix),
             Query::Survey { span, .. }
-            | Query::SurveyBefore { span, .. }
+            | Query::SurveyBetween { span, .. }
+            | Query::LogSince { span, .. }
             | Query::Log { span, .. } => match span {
                 Span::One(name) => self.may_read(name.as_str()),
                 Span::Prefix(prefix) => self.may_read(prefix),

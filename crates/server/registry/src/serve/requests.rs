@@ -189,13 +189,16 @@ fn read(ledger: &Ledger, names: &Names, query: &Query) -> Result<Answer, Failure
     Ok(match query {
         Query::LookUp(wanted) => Answer::Names(names.look_up(wanted)?),
         Query::List { prefix, after } => Answer::Listing(names.list(prefix, after.as_ref())?),
-        Query::Survey { span, after } => Answer::Survey(names.survey(span, after.as_ref())?),
-        Query::SurveyBefore { entry, span, after } => {
-            Answer::Survey(names.survey_before(*entry, span, after.as_ref())?)
+        Query::Survey { span, after } => {
+            Answer::Survey(names.survey(span, 0..u64::MAX, after.as_ref())?)
         }
-        Query::Log { log, span, after } => {
+        Query::SurveyBetween { entries, span, after } => {
+            Answer::Survey(names.survey(span, entries.clone(), after.as_ref())?)
+        }
+        Query::Log { log, span, after } | Query::LogSince { log, span, after, .. } => {
+            let since = if let Query::LogSince { since, .. } = query { *since } else { 0 };
             let after = after.as_ref().map(|(channel, position)| (channel, *position));
-            Answer::Log(names.log(*log, span, after)?)
+            Answer::Log(names.log(*log, (span, since), after)?)
         }
         Query::CheckNames(wanted) => {
             check_names(ledger, names, wanted)?;

@@ -36,7 +36,7 @@ pub(super) async fn take(
             for (publisher, item, _) in &mut rows {
                 if let Item::Release(name) | Item::File(name) = &item
                     && (name.publisher() != *publisher
-                        || !node.state.catalogue().may_contain(&name.id()))
+                        || !node.state.read(|_, names| names.mentions(name))?)
                 {
                     *item = Item::Other;
                 }

@@ -6,17 +6,21 @@
 use std::io::{self, ErrorKind, Read};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use ridgeline_catalogue::Catalogue;
+use ridgeline_catalogue::limits::PAGE_BYTES;
 use ridgeline_proof::catalogue::{Entry, Page};
+use ridgeline_proof::limits::ENTRY_BYTES_MAX;
 use ridgeline_proof::{Hash, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{Ledger, LedgerV1};
+use crate::limits::UNPACKED_ENTRIES_MAX;
 
 const MAGIC: &[u8] = b"ridgeline registry image 2\n";
-/// Its first frame ends with the level, which is above 0.
-const MAGIC_RAISED: &[u8] = b"ridgeline registry image 3\n";
+/// Its first frame ends with the level, which is above 0, and its pages are in zstd.
+const MAGIC_RAISED: &[u8] = b"ridgeline registry image 4\n";
 const MAGIC_V1: &[u8] = b"ridgeline registry image 1\n";
 
 /// Makes an image piece by piece.
@@ -44,7 +48,10 @@ impl ImageWriter {
         }
         let page = catalogue.page(self.next, self.ledger.catalogue.size)?;
         self.next += page.entries.len() as u64;
-        Ok(Some(frame(&page)))
+        Ok(Some(match self.ledger.level {
+            0 => frame(&page),
+            _ => frame(&Bytes::from(zstd::bulk::compress(&codec::encode(&page), 1)?)),
+        }))
     }
 }
 
@@ -70,16 +77,30 @@ pub(super) fn read(
             ));
         }
     };
+    // After a crash, the catalogue must be cut back to where it is now.
+    let may_pack = ledger.level >= 1 && catalogue.size() == 0;
     while position < ledger.catalogue.size {
-        let (mut page, size): (Page, _) = (read_frame(&mut from)?, catalogue.size());
+        let (mut page, size) = (read_page(&mut from, ledger.level)?, catalogue.size());
         let known = size.checked_sub(position).ok_or_else(damaged)? as usize;
         position += page.entries.len() as u64;
         if known < page.entries.len() {
             page.entries.drain(..known);
             appended(size, catalogue.append_page(&page, &ledger.catalogue)?.or(Err(damaged()))?)?;
         }
+        if may_pack && catalogue.size() / UNPACKED_ENTRIES_MAX > size / UNPACKED_ENTRIES_MAX {
+            catalogue.sync().and_then(|()| catalogue.pack(catalogue.size()))?;
+        }
     }
     Ok(ledger)
+}
+
+fn read_page(from: &mut impl Read, level: u8) -> io::Result<Page> {
+    if level == 0 {
+        return read_frame(from);
+    }
+    let packed: Bytes = read_frame(from)?;
+    let bytes = zstd::bulk::decompress(&packed, 2 * (PAGE_BYTES + ENTRY_BYTES_MAX));
+    bytes.ok().and_then(|bytes| codec::decode(&bytes).ok()).ok_or_else(damaged)
 }
 
 fn frame(value: &impl Serialize) -> Vec<u8> {

@@ -17,6 +17,7 @@ mod quotas;
 mod recent;
 pub(crate) mod rules;
 mod served;
+mod sheets;
 #[cfg(test)]
 mod tests;
 
@@ -100,7 +101,7 @@ impl State {
     fn open_with_index(folder: &Path, trial_index: Option<TempPath>) -> io::Result<Self> {
         let (ledger, is_current) = read_ledger(&folder.join("ledger"))?;
         let ledger = Arc::new(ledger);
-        let catalogue = Catalogue::open(&folder.join("catalogue"))?;
+        let catalogue = Catalogue::open_archive(&folder.join("catalogue"))?;
         catalogue.truncate(ledger.catalogue.size)?;
         check_head(&catalogue, &ledger.catalogue)?;
         let path = index_path(folder, &trial_index);
@@ -214,6 +215,9 @@ impl State {
             }
             self.saved.store(ledger.clone());
             self.sync_index(&ledger.catalogue)?;
+            if ledger.level >= 1 {
+                self.catalogue.pack(ledger.catalogue.size)?;
+            }
         }
         Ok(())
     }

@@ -1,14 +1,16 @@
 //! Reading the state of names from the catalogue and its index.
 
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 
-use ridgeline_catalogue::Catalogue;
+use ridgeline_catalogue::{Catalogue, Fate};
 use ridgeline_proof::catalogue::{ChannelMove, Entry};
 use ridgeline_proof::{Binding, KeyId, Name};
 use ridgeline_registry_client::limits::{NAMES_MAX, Room};
 use ridgeline_registry_client::{Known, Life, Listing, Log, NameState, Span, Survey};
 
 use super::index::{Index, Rows};
+use super::sheets::{Effect, Mention};
 use crate::limits::LOG_PAGE_ENTRIES;
 
 /// The catalogue and its index, while nothing is being appended.
@@ -38,44 +40,57 @@ impl<'a> Names<'a> {
 
     pub(crate) fn list(&self, prefix: &str, after: Option<&Name>) -> io::Result<Listing> {
         let span = Span::Prefix(prefix.to_owned());
-        let (bindings, next) = self.page(&span, after, |name| self.live(name), |it| it)?;
+        let (bindings, next) =
+            self.page((&span, u64::MAX), after, |name| self.live(name), |it| it)?;
         Ok(Listing { bindings, next })
     }
 
-    pub(crate) fn survey(&self, span: &Span, after: Option<&Name>) -> io::Result<Survey> {
-        self.survey_before(u64::MAX, span, after)
-    }
-
-    /// The names as they were just before the entry at `end`.
-    pub(crate) fn survey_before(
+    /// The names as they were just before the entry at `entries.end`, but for those that were gone
+    /// before the one at `entries.start`.
+    pub(crate) fn survey(
         &self,
-        end: u64,
         span: &Span,
+        entries: Range<u64>,
         after: Option<&Name>,
     ) -> io::Result<Survey> {
-        let end = end.min(self.catalogue.size());
         let known = |name: &Name| {
-            let Some((binding, life)) = self.find_before(name, end)? else { return Ok(None) };
-            let first = self.bindings(name, end)?.pop().ok_or_else(mismatch)?;
-            Ok(Some(Known { binding, first, life }))
+            let history = self.history(name, entries.end)?;
+            let is_left_out = |it: &Mention| !it.effect.keeps() && it.position < entries.start;
+            let first = history.last().map(|first| first.position);
+            let found = match history.first().is_some_and(is_left_out) {
+                true => None,
+                false => self.read(name, &history)?,
+            };
+            Ok(found.zip(first).map(|((binding, life), first)| Known { binding, first, life }))
         };
-        let (names, next) = self.page(span, after, known, |it| &it.binding)?;
+        let since = entries.start.min(entries.end);
+        let (names, next) = self.page((span, since), after, known, |it| &it.binding)?;
         Ok(Survey { names, next })
     }
 
+    /// Entries below `since` may be left out.
     pub(crate) fn log(
         &self,
         log: Log,
-        span: &Span,
+        (span, since): (&Span, u64),
         after: Option<(&Name, u64)>,
     ) -> io::Result<Vec<(u64, Entry)>> {
         let read = |position| Ok((position, self.catalogue.entry(position)?));
-        self.rows.log(log, span, after, LOG_PAGE_ENTRIES)?.into_iter().map(read).collect()
+        self.rows.log(log, (span, since), after, LOG_PAGE_ENTRIES)?.into_iter().map(read).collect()
     }
 
-    /// The position of the last entry about a name that comes before `end`.
-    pub(crate) fn last_before(&self, name: &Name, end: u64) -> io::Result<Option<u64>> {
-        Ok(self.rows.history(name, end)?.next().transpose()?.map(|mention| mention.position))
+    /// Whether the catalogue has any entry about the name.
+    pub(crate) fn mentions(&self, name: &Name) -> io::Result<bool> {
+        Ok(!self.rows.history(name, u64::MAX, |_| true)?.is_empty())
+    }
+
+    /// That of a name which has an entry before `end`, as it was then.
+    pub(crate) fn fate(&self, name: &Name, end: u64) -> io::Result<Fate> {
+        match self.rows.history(name, end, |it| it.effect != Effect::Holds)?[..] {
+            [only] => Ok(Fate { latest: only.position, held_binding: None }),
+            [hold, bound] => Ok(Fate { latest: hold.position, held_binding: Some(bound.position) }),
+            _ => Err(mismatch()),
+        }
     }
 
     /// The last `count` entries of a channel's log, newest first.
@@ -94,14 +109,13 @@ impl<'a> Names<'a> {
     /// As much of `span` as fits one reply, and the name to go on from.
     fn page<T>(
         &self,
-        span: &Span,
+        span: (&Span, u64),
         after: Option<&Name>,
         read: impl Fn(&Name) -> io::Result<Option<T>>,
         binding: impl Fn(&T) -> &Binding,
     ) -> io::Result<(Vec<T>, Option<Name>)> {
-        let names = self.rows.names(span, after, NAMES_MAX)?;
+        let (names, is_last) = self.rows.names(span, after, NAMES_MAX)?;
         let (mut items, mut next, mut room) = (Vec::new(), None, Room::default());
-        let is_last = names.len() < NAMES_MAX;
         for name in names {
             match read(&name)? {
                 Some(item) if !room.take(binding(&item)) => return Ok((items, next)),
@@ -114,70 +128,72 @@ impl<'a> Names<'a> {
 
     /// The binding of a name that is not retired.
     pub(super) fn live(&self, name: &Name) -> io::Result<Option<Binding>> {
-        Ok(match self.catalogue.lookup(&name.id(), true)? {
-            Some((_, Entry::Bind(binding))) => Some(binding),
-            _ => None,
-        })
+        let latest = self.rows.history(name, u64::MAX, |_| true)?.pop();
+        latest.filter(is_binding).map(|it| self.binding(name, it.position)).transpose()
     }
 
     /// A name's latest binding, unless it has none or has been freed.
     pub(super) fn find(&self, name: &Name) -> io::Result<Option<(Binding, Life)>> {
-        self.find_before(name, self.catalogue.size())
+        let is_last = |it: Mention| matches!(it.effect, Effect::Binds | Effect::Frees);
+        self.read(name, &self.rows.history(name, u64::MAX, is_last)?)
     }
 
-    fn find_before(&self, name: &Name, end: u64) -> io::Result<Option<(Binding, Life)>> {
-        let is_past = end < self.catalogue.size();
-        if !is_past && let Some(binding) = self.live(name)? {
-            return Ok(Some((binding, Life::Live)));
-        }
-        let mut life = None;
-        for mention in self.rows.history(name, end)? {
-            let position = mention?.position;
-            match (self.entry_of(name, position)?, life) {
-                (Entry::Free(_), _) => return Ok(None),
-                (Entry::Bind(binding), Some(life)) => return Ok(Some((binding, life))),
-                (Entry::Bind(binding), None) if is_past => return Ok(Some((binding, Life::Live))),
-                (Entry::Hold { by, .. }, None) => life = Some(Life::Held { position, by }),
-                (Entry::Retire(_), None) => life = Some(Life::Gone),
-                (_, Some(_)) => {}
-                (_, None) => return Err(mismatch()),
-            }
-        }
-        life.map_or(Ok(None), |_| Err(mismatch()))
+    /// What a name stands for after these entries, which are newest first.
+    fn read(&self, name: &Name, history: &[Mention]) -> io::Result<Option<(Binding, Life)>> {
+        let Some(&Mention { position, effect }) = history.first() else { return Ok(None) };
+        let life = match effect {
+            Effect::Binds => Life::Live,
+            Effect::Holds => match self.entry_of(name, position)? {
+                Entry::Hold { by, .. } => Life::Held { position, by },
+                _ => return Err(mismatch()),
+            },
+            Effect::Retires => Life::Gone,
+            Effect::Frees | Effect::None => return Ok(None),
+        };
+        let bound = history.iter().find(|it| is_binding(it)).ok_or_else(mismatch)?;
+        Ok(Some((self.binding(name, bound.position)?, life)))
     }
 
     /// Where a name that [`Names::find`] finds was first bound to its content.
     pub(super) fn first(&self, name: &Name) -> io::Result<u64> {
-        self.bindings(name, self.catalogue.size())?.pop().ok_or_else(mismatch)
+        Ok(self.history(name, u64::MAX)?.pop().ok_or_else(mismatch)?.position)
     }
 
     /// The keys that have signed a name since it was last freed.
     pub(super) fn signers(&self, name: &Name) -> io::Result<Vec<KeyId>> {
-        let signer = |position| match self.entry_of(name, position)? {
-            Entry::Bind(binding) => Ok(binding.key),
-            _ => Err(mismatch()),
-        };
-        self.bindings(name, self.catalogue.size())?.into_iter().map(signer).collect()
+        let bindings = self.history(name, u64::MAX)?.into_iter().filter(is_binding);
+        bindings.map(|it| Ok(self.binding(name, it.position)?.key)).collect()
     }
 
-    /// The positions of a name's bindings before `end` and since it was last freed, newest first.
-    fn bindings(&self, name: &Name, end: u64) -> io::Result<Vec<u64>> {
-        let mut positions = Vec::new();
-        for mention in self.rows.history(name, end)? {
-            let mention = mention?;
-            if mention.is_binding {
-                positions.push(mention.position);
-            } else if matches!(self.entry_of(name, mention.position)?, Entry::Free(_)) {
-                break;
-            }
+    /// The length of a name's bindings and holds since it was last gone.
+    pub(super) fn history_bytes(&self, name: &Name) -> io::Result<u64> {
+        let history = self.rows.history(name, u64::MAX, |it| !it.effect.keeps())?;
+        let kept = history.into_iter().filter(|it| it.effect.keeps());
+        kept.map(|it| Ok(self.catalogue.encoded(it.position)?.len() as u64)).sum()
+    }
+
+    /// A name's entries before `end` and since it was last freed, newest first.
+    fn history(&self, name: &Name, end: u64) -> io::Result<Vec<Mention>> {
+        let mut history = self.rows.history(name, end, |it| it.effect == Effect::Frees)?;
+        history.pop_if(|it| it.effect == Effect::Frees);
+        Ok(history)
+    }
+
+    fn binding(&self, name: &Name, position: u64) -> io::Result<Binding> {
+        match self.entry_of(name, position)? {
+            Entry::Bind(binding) => Ok(binding),
+            _ => Err(mismatch()),
         }
-        Ok(positions)
     }
 
     fn entry_of(&self, name: &Name, position: u64) -> io::Result<Entry> {
         let entry = self.catalogue.entry(position)?;
         (entry.name() == Some(name)).then_some(entry).ok_or_else(mismatch)
     }
+}
+
+fn is_binding(mention: &Mention) -> bool {
+    mention.effect == Effect::Binds
 }
 
 fn mismatch() -> io::Error {

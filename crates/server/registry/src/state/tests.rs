@@ -6,6 +6,8 @@ use std::path::Path;
 use std::process::Command;
 
 use openraft::LogIdOptionExt;
+use ridgeline_catalogue::Fate;
+use ridgeline_proof::catalogue::Entry;
 use ridgeline_registry_client::Span;
 
 use super::State;
@@ -39,21 +41,22 @@ fn replay(archive: &Path) {
     }
     let summary = |state: &State| {
         let (ledger, all) = (state.ledger(), Span::Prefix("/".to_owned()));
-        let names = state.read(|_, names| names.survey(&all, None)).unwrap().names;
+        let names = state.read(|_, names| names.survey(&all, 0..u64::MAX, None)).unwrap().names;
         (ledger.applied.clone(), ledger.tables.head(), ledger.catalogue, ledger.digest(), names)
     };
     assert_eq!(summary(&crashed), summary(&saved), "{}", archive.display());
     assert_history_is_known(&crashed);
 }
 
-/// A scan for gaps relies on it for the names that change meanwhile.
+/// A scan for gaps relies on it.
 fn assert_history_is_known(state: &State) {
     let mut last = HashMap::new();
-    for position in 0..state.catalogue().size() {
-        let Some(name) = state.catalogue().entry(position).unwrap().name().cloned() else {
-            continue;
-        };
-        let found = state.read(|_, names| names.last_before(&name, position)).unwrap();
-        assert_eq!(found, last.insert(name, position));
+    for latest in 0..state.catalogue().size() {
+        let entry = state.catalogue().entry(latest).unwrap();
+        let Some(name) = entry.name() else { continue };
+        let held_binding =
+            last.insert(name.clone(), latest).filter(|_| matches!(entry, Entry::Hold { .. }));
+        let found = state.read(|_, names| names.fate(name, latest + 1)).unwrap();
+        assert_eq!(found, Fate { latest, held_binding });
     }
 }

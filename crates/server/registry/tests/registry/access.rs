@@ -141,7 +141,7 @@ async fn an_open_link_ends_when_its_key_is_replaced() {
 
 #[tokio::test]
 async fn the_control_port_is_for_replicas_origins_and_cores() {
-    let group = Group::start(1).await;
+    let group = Group::start(3).await;
     let address = group.replica_record(0).addresses.control;
     let mut edge = group.member("edge-0");
     assert!(dial(&identity(&edge), address, Purpose::Rounds).await.is_err());

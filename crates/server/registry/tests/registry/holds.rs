@@ -136,12 +136,19 @@ async fn publishing_and_retiring_in_a_loop_runs_into_the_quota_and_can_be_undone
     let full = Refusal::HistoryFull { publisher: label("studio"), allowance: 2_000_000 };
     assert_eq!(refused, full);
     let entries = group.folder(0).join("catalogue/entries").metadata().unwrap().len();
-    assert_eq!(balance(&group).await.history_bytes, entries);
+    let dates = entries - balance(&group).await.history_bytes;
+    assert!(dates <= 60 * (round + 1), "{dates}");
     assert_eq!(refusal(thief.restore(&ours).await), full);
     assert_eq!(refusal(thief.abort(UploadId([9; 16])).await), full);
 
     group.revoke(&group.key).await;
     group.publisher(&group.grant("studio", 1).await).restore(&ours).await.unwrap();
+
+    let before = balance(&group).await.history_bytes;
+    let junk = (0..round).flat_map(|it| files(&group.key, &format!("/studio/junk-{it}"), 1000));
+    group.operator().purge(&Vec::from_iter(junk.map(|it| it.name))).await.unwrap();
+    let left = balance(&group).await.history_bytes;
+    assert!(before > 2_000_000 && left < 500, "names that are gone still take {left}");
 }
 
 #[tokio::test]

@@ -77,12 +77,13 @@ async fn a_flipped_bit_hides_no_name_and_frees_none() {
     let bindings = files(&group.key, "/studio/r", 2000);
     group.commit(&group.key, &bindings).await.unwrap();
     group.operator().retire(&[name("/studio/r/001500")]).await.unwrap();
-    rot_index(&mut group, 0, b"/studio/r/000700");
+    // The index has only the end of a name in which it differs from the one before, with its length.
+    rot_index(&mut group, 0, b"\x03700");
     let listed = group.operator().list("/studio/", None).await.unwrap().bindings;
     assert!(listed[..1500] == bindings[..1500] && listed.len() == 1999);
     rebuilt(&group, 0, "index_damaged").await;
 
-    rot_index(&mut group, 0, b"/studio/r/001500");
+    rot_index(&mut group, 0, b"\x03500");
     let other = [file(&group.key, "/studio/r/001500", b"other")];
     assert!(matches!(refusal(group.commit(&group.key, &other).await), Refusal::Conflict(_)));
     group.operator().abort(UPLOAD).await.unwrap();

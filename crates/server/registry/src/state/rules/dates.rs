@@ -4,6 +4,7 @@
 //! the log of a channel that never exists: a name was bound at the time of the last entry before it.
 
 use ridgeline_proof::Label;
+use ridgeline_proof::catalogue::{ChannelMove, Entry};
 use ridgeline_registry_client::dates_log;
 
 use super::{Draft, Failure};
@@ -14,7 +15,9 @@ impl Draft<'_> {
         let log = dates_log(publisher);
         let last = self.names.last_moves(&log, 1)?.pop();
         if last.is_none_or(|(_, last)| last.by.unix_seconds != self.by.unix_seconds) {
-            self.log(log, None, None);
+            // It is no part of the allowance, which live video would use up for good.
+            let date = ChannelMove { channel: log, from: None, to: None, by: self.by };
+            self.entries.push(Entry::Channel(date));
         }
         Ok(())
     }

@@ -56,7 +56,7 @@ impl Draft<'_> {
             match (how, life) {
                 (Withdrawal::Hold, Life::Live) => self.hold(&binding),
                 (Withdrawal::Hold, _) | (_, Life::Gone) => {}
-                _ => self.purge(&binding, life),
+                _ => self.purge(&binding, life)?,
             }
             if how == Withdrawal::Free {
                 let mut signers = self.names.signers(&name)?.into_iter();
@@ -113,7 +113,7 @@ impl Draft<'_> {
                     self.names.find(&name)?
                 && position == wanted
             {
-                self.purge(&binding, life);
+                self.purge(&binding, life)?;
             }
         }
         Ok(())
@@ -126,12 +126,18 @@ impl Draft<'_> {
         self.append(&publisher, Entry::Hold { name: binding.name.clone(), by: self.by });
     }
 
-    fn purge(&mut self, binding: &Binding, life: Life) {
+    fn purge(&mut self, binding: &Binding, life: Life) -> io::Result<()> {
         let publisher = binding.name.publisher();
         let balance = self.ledger.balance_mut(&publisher);
         let counted = if life == Life::Live { &mut balance.live } else { &mut balance.held };
         *counted = *counted - Usage::of(binding);
-        self.append(&publisher, Entry::Retire(binding.name.clone()));
+        let length = self.append(&publisher, Entry::Retire(binding.name.clone()));
+        // Only replicas keep a name that is gone, in about a tenth of the room. And since a hold takes
+        // days, nobody can go through the allowance faster than that.
+        if self.ledger.level >= 1 {
+            self.refund(&publisher, length + self.names.history_bytes(&binding.name)?);
+        }
+        Ok(())
     }
 
     /// Refuses a file that a release above it may need. The registry reads no manifest, but a

@@ -123,6 +123,12 @@ impl<'a> Draft<'a> {
         length
     }
 
+    fn refund(&mut self, publisher: &Label, bytes: u64) {
+        let balance = self.ledger.balance_mut(publisher);
+        // Version 0.1 counted none.
+        balance.history_bytes = balance.history_bytes.saturating_sub(bytes);
+    }
+
     /// The operator is bound by no allowance, so that a thief who has filled one can be undone.
     fn check_history(&self, publisher: &Label) -> Result<(), Refusal> {
         if self.by.key.is_none() {
