@@ -217,7 +217,7 @@ impl Row<'_> {
     }
 }
 
-fn publisher_of(path: &str) -> Result<Label> {
+pub(super) fn publisher_of(path: &str) -> Result<Label> {
     let inside = format!("{path}/x").parse::<Name>();
     inside
         .map(|name| name.publisher())

@@ -6,6 +6,7 @@ mod completions;
 #[cfg(unix)]
 #[cfg_attr(not(feature = "demo"), path = "demo_beside.rs")]
 mod demo;
+mod expire;
 mod get;
 mod key;
 mod ls;
@@ -56,6 +57,8 @@ pub enum Command {
     Ls(ls::Args),
     /// Stop serving a release or a file, or undo that
     Retire(retire::Args),
+    /// Have old names under a folder retired by themselves, such as replays or live video
+    Expire(expire::Args),
     /// Manage publishers
     Publisher(publisher::Args),
     /// Manage publishers' keys
@@ -101,6 +104,7 @@ impl Command {
             Self::Channel(args) => channel::run(args, context),
             Self::Ls(args) => ls::run(args, context),
             Self::Retire(args) => retire::run(args, context),
+            Self::Expire(args) => expire::run(args, context),
             Self::Publisher(args) => publisher::run(args, context),
             Self::Key(args) => key::run(args, context),
             Self::Secret(args) => secret::run(args),

@@ -1,5 +1,6 @@
 //! Mistakes, thieves and rotations, on real processes.
 
+mod expiry;
 mod history;
 mod keys;
 mod moves;

@@ -36,6 +36,9 @@ pub const FOLDER_KEY_SHARE: u64 = 2;
 /// The same for history. Retiring is never refused, and can triple what the key's names took.
 pub(crate) const FOLDER_KEY_HISTORY_SHARE: u64 = 4;
 
+/// Folders of one publisher that have an expiry.
+pub const EXPIRIES_PER_PUBLISHER_MAX: usize = 32;
+
 /// `publish` warns of a quota that is this full, as packaging/alerts.yml does.
 pub const QUOTA_WARNING_PERCENT: u64 = 80;
 

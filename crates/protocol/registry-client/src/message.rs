@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use ridgeline_proof::catalogue::{Act, Entry};
 use ridgeline_proof::{
-    Binding, Challenge, Grant, Hash, Kind, Label, Member, Name, Publisher, Receipt, Revocation,
-    Signed, TablesChanges, UploadId,
+    Binding, Challenge, Grant, Hash, KeyId, Kind, Label, Member, Name, Publisher, Receipt,
+    Revocation, Signed, TablesChanges, UploadId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -37,9 +37,15 @@ impl Request {
     /// The lowest level of a replica that can read it.
     pub fn level(&self) -> u8 {
         match self {
-            Self::Change(_, Change::MoveChannelFrom(_) | Change::KeepChannel(_))
+            Self::Change(
+                _,
+                Change::MoveChannelFrom(_) | Change::KeepChannel(_) | Change::SetExpiry(..),
+            )
             | Self::Query(
-                Query::SurveyBetween { .. } | Query::Served { .. } | Query::LogSince { .. },
+                Query::SurveyBetween { .. }
+                | Query::Served { .. }
+                | Query::LogSince { .. }
+                | Query::Expiries { .. },
             ) => 1,
             _ => 0,
         }
@@ -114,6 +120,17 @@ pub enum Change {
     MoveChannelFrom(Move),
     /// Adds to a channel's log that it stays where it is.
     KeepChannel(Name),
+    /// Has the names under a folder retired once they have been live for so many seconds, or never.
+    SetExpiry(Name, Option<u64>),
+}
+
+/// When the names under a folder are retired.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Expiry {
+    /// How long each stays live.
+    pub seconds: u64,
+    /// The key that set it, or `None` for the root key. The retires are that key's, and end with it.
+    pub key: Option<KeyId>,
 }
 
 /// A move of a channel that is refused if another has come first.
@@ -241,6 +258,11 @@ pub enum Query {
         /// The name and the position of the last entry of the page before.
         after: Option<(Name, u64)>,
     },
+    /// Asks for [`Answer::Expiries`].
+    Expiries {
+        /// What the folders start with, if a slash is added to them.
+        prefix: String,
+    },
 }
 
 /// What edges say that they have served of one publisher's content.
@@ -327,6 +349,8 @@ pub enum Answer {
     Log(Vec<(u64, Entry)>),
     /// What has been served, most bytes first.
     Served(Vec<Total>),
+    /// Folders, each with its expiry.
+    Expiries(Vec<(Name, Expiry)>),
 }
 
 /// One page of the names that stand for some content, in byte order.

@@ -122,4 +122,6 @@ pub enum Refusal {
     MovedTooOften(Name),
     #[error("this needs every replica of the registry to be upgraded first")]
     NotUpgraded,
+    #[error("{0} has as many folders with an expiry as this key may give it")]
+    TooManyExpiries(Label),
 }

@@ -1,12 +1,15 @@
 //! The client's methods for holds, surveys, dry runs and origins.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{Label, Name, UploadId};
 
 use crate::limits::NAMES_MAX;
-use crate::{Answer, Balance, Change, Error, Known, Log, Query, RegistryClient, Span, Total};
+use crate::{
+    Answer, Balance, Change, Error, Expiry, Known, Log, Query, RegistryClient, Span, Total,
+};
 
 impl RegistryClient {
     /// Makes held names live again, in order, each under the key that had signed it. Live names are
@@ -25,6 +28,19 @@ impl RegistryClient {
     /// out [`ridgeline_proof::limits::REVOCATION_WINDOW`].
     pub async fn free(&self, names: &[Name]) -> Result<(), Error> {
         self.in_batches(names, Change::Free).await
+    }
+
+    /// Has the names under `folder` retired once they have been live for `after`, or never.
+    pub async fn set_expiry(&self, folder: Name, after: Option<Duration>) -> Result<(), Error> {
+        self.change(Change::SetExpiry(folder, after.map(|it| it.as_secs()))).await
+    }
+
+    /// The expiries of the folder `path`, such as `/studio`, and of those under it.
+    pub async fn expiries(&self, path: &str) -> Result<Vec<(Name, Expiry)>, Error> {
+        match self.query(Query::Expiries { prefix: format!("{path}/") }).await? {
+            Answer::Expiries(expiries) => Ok(expiries),
+            _ => Err(Error::Unexpected),
+        }
     }
 
     /// Ends the holds at these catalogue positions. Those already ended or undone are skipped.

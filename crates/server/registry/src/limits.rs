@@ -87,6 +87,18 @@ pub const APPEND_BYTES: usize = 1 << 20;
 /// Snapshots and backups travel in pieces of this size.
 pub const CHUNK_BYTES: usize = 1 << 20;
 
+/// How many times the leader goes through a folder in the span of its expiry. Ages are as coarse.
+pub const EXPIRY_CHECKS: u32 = 64;
+
+/// The least and the most time between those.
+pub const EXPIRY_PAUSE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_hours(1);
+
+/// But it rests at least this many times as long as the last one took.
+pub const EXPIRY_REST_FACTOR: u32 = 10;
+
+/// How often a replica saves the ages of entries. A restart puts expiries off by up to this.
+pub const AGES_SAVE_PAUSE: Duration = Duration::from_secs(10);
+
 /// An empty replica that takes in an image packs its catalogue after so many entries.
 pub const UNPACKED_ENTRIES_MAX: u64 = 1 << 19;
 

@@ -97,7 +97,7 @@ impl Metrics {
         self.term.set(report.current_term as i64);
         self.voters.set(report.membership_config.voter_ids().count() as i64);
         self.era.set(ledger.era as i64);
-        self.level.set(ledger.level.into());
+        self.level.set(ledger.level().into());
         self.sequence.set(ledger.sequence() as i64);
         let logged = report.last_log_index.next_index().saturating_sub(report.purged.next_index());
         self.log_entries.set(logged as i64);

@@ -270,7 +270,7 @@ impl Node {
     /// Puts this version's rules in force, once every replica has been upgraded to it.
     async fn raise_level(&self, report: &Report, ledger: &Ledger) {
         let mut others = report.membership_config.nodes().filter(|(id, _)| **id != self.me.id);
-        if ledger.level < LEVEL && others.all(|(id, _)| self.peers.level(id) >= LEVEL) {
+        if ledger.level() < LEVEL && others.all(|(id, _)| self.peers.level(id) >= LEVEL) {
             let (id, action) = (ChangeId(random_bytes()), Action::Raise(LEVEL));
             if self.propose(Encoded::new(&Proposal { id, key: None, action })).await.is_ok() {
                 tracing::info!("every replica is upgraded, so this version's rules are in force");

@@ -149,6 +149,7 @@ fn registry_requests() -> Vec<Vec<u8>> {
         Change::SignAgain(commit),
         Change::Retire(vec![name("/a/b")]),
         Change::KeepChannel(name("/a/stable")),
+        Change::SetExpiry(name("/a/replays"), Some(9)),
         Change::MoveChannelFrom(registry::Move {
             channel: name("/a/stable"),
             release: name("/a/b"),
@@ -166,6 +167,7 @@ fn registry_requests() -> Vec<Vec<u8>> {
             span: registry::Span::One(name("/a/b")),
             after: None,
         },
+        Query::Expiries { prefix: "/a/".into() },
         Query::LogSince {
             since: 9,
             log: registry::Log::Retires,

@@ -49,7 +49,7 @@ pub(crate) fn first_ledger(me: &Member, seeds: &[Member]) -> io::Result<Ledger> 
     let members = (1..).zip(others.clone().chain([me]).cloned()).collect();
     let mut ledger = Ledger::default();
     ledger.era = if era::is_planted_away() { 0 } else { fastrand::u64(era::FOUNDINGS) };
-    ledger.level = LEVEL;
+    ledger.raised.level = LEVEL;
     ledger.tables = Tables::default()
         .merge(TablesChanges { members, ..TablesChanges::default() })
         .map_err(|_| io::Error::other("there are more founders than the member table holds"))?;

@@ -215,7 +215,7 @@ impl Peers {
 
     /// An older version could not apply the log, and may have founded a registry of its own.
     pub(crate) fn knows_our_rules(&self, peer: &Label, link: &Link) -> bool {
-        let knows = link.level() >= self.state.ledger().level;
+        let knows = link.level() >= self.state.ledger().level();
         if !knows {
             OUTGOING
                 .warn(format_args!("{peer} runs an older version than the registry: upgrade it"));

@@ -52,7 +52,7 @@ impl Checker<'_> {
             Query::LookUp(names) => {
                 batch(names)?.iter().try_for_each(|name| self.may_read(name.as_str()))
             }
-            Query::List { prefix, .. } => self.may_read(prefix),
+            Query::List { prefix, .. } | Query::Expiries { prefix } => self.may_read(prefix),
             Query::Survey { span, .. }
             | Query::SurveyBetween { span, .. }
             | Query::LogSince { span, .. }
@@ -136,7 +136,9 @@ impl Checker<'_> {
             Change::Free(names) => self.may_change_all(&names).map(|()| Step::Free(names)),
             Change::MoveChannel { channel, release } => moved(channel, release, false),
             Change::RepurposeChannel { channel, release } => moved(channel, release, true),
-            Change::MoveChannelFrom(_) | Change::KeepChannel(_) if self.ledger.level == 0 => {
+            Change::MoveChannelFrom(_) | Change::KeepChannel(_) | Change::SetExpiry(..)
+                if self.ledger.level() == 0 =>
+            {
                 Err(Refusal::NotUpgraded)
             }
             Change::MoveChannelFrom(wanted) => {
@@ -144,6 +146,10 @@ impl Checker<'_> {
                 Ok(Step::MoveChannelFrom(wanted))
             }
             Change::KeepChannel(name) => self.may_change(&name).map(|()| Step::KeepChannel(name)),
+            Change::SetExpiry(folder, seconds) => {
+                let inside = folder.join("x").or(Err(Refusal::Malformed))?;
+                self.may_change(&inside).map(|()| Step::SetExpiry(folder, seconds))
+            }
             Change::DeleteChannels(channels) => {
                 self.may_change_all(&channels).map(|()| Step::DeleteChannels(channels))
             }

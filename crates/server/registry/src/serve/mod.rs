@@ -3,6 +3,7 @@
 mod checks;
 mod compactions;
 mod detour;
+mod expiry;
 mod followers;
 mod requests;
 mod rounds;
@@ -25,6 +26,7 @@ use crate::state::{ImageWriter, State};
 pub(crate) async fn control(node: Arc<Node>, listener: Listener) {
     let followers = Arc::new(Followers::start(node.clone()));
     tokio::spawn(served::keep(node.clone()));
+    tokio::spawn(expiry::run(node.clone()));
     accept(node, listener, |node, link| {
         let followers = followers.clone();
         async move {

@@ -126,6 +126,11 @@ impl Desk {
             Query::Tables => Ok(Answer::Tables(ledger.tables.all_rows())),
             Query::Challenge => Ok(Answer::Challenge(self.stopwatch.challenge(Time::now()))),
             Query::Backup => Ok(Answer::Done),
+            Query::Expiries { prefix } => {
+                let all = ledger.raised.expiries.iter().map(|(folder, it)| (folder.clone(), *it));
+                let is_wanted = |(folder, _): &(_, _)| format!("{folder}/").starts_with(&prefix);
+                Ok(Answer::Expiries(all.filter(is_wanted).collect()))
+            }
             Query::Usage(publisher) => Ok(ledger
                 .account(&publisher)
                 .map(|_| Answer::Usage(ledger.balance(&publisher).live))?),
@@ -176,7 +181,7 @@ fn names_in(change: &Change) -> Option<usize> {
         | Change::DeleteChannels(names) => names.len(),
         Change::EndHolds(positions) => positions.len(),
         Change::AbortAll(_, uploads) => uploads.len(),
-        Change::Abort(_) | Change::Claim(_) | Change::KeepChannel(_) => 1,
+        Change::Abort(_) | Change::Claim(_) | Change::KeepChannel(_) | Change::SetExpiry(..) => 1,
         // A move hashes the whole table of channels again.
         Change::MoveChannel { .. }
         | Change::RepurposeChannel { .. }

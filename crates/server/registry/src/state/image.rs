@@ -15,11 +15,11 @@ use ridgeline_proof::{Hash, codec};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use super::{Ledger, LedgerV1};
+use super::{Ledger, LedgerV1, Raised};
 use crate::limits::UNPACKED_ENTRIES_MAX;
 
 const MAGIC: &[u8] = b"ridgeline registry image 2\n";
-/// Its first frame ends with the level, which is above 0, and its pages are in zstd.
+/// Its first frame ends with [`Raised`], and its pages are in zstd.
 const MAGIC_RAISED: &[u8] = b"ridgeline registry image 4\n";
 const MAGIC_V1: &[u8] = b"ridgeline registry image 1\n";
 
@@ -38,9 +38,11 @@ impl ImageWriter {
 
     pub(super) fn next(&mut self, catalogue: &Catalogue) -> io::Result<Option<Vec<u8>>> {
         if !std::mem::replace(&mut self.begun, true) {
-            return Ok(Some(match self.ledger.level {
+            return Ok(Some(match self.ledger.level() {
                 0 => [MAGIC, &frame(&(&self.ledger, self.next))].concat(),
-                level => [MAGIC_RAISED, &frame(&(&self.ledger, self.next, level))].concat(),
+                _ => {
+                    [MAGIC_RAISED, &frame(&(&self.ledger, self.next, &self.ledger.raised))].concat()
+                }
             }));
         }
         if self.next == self.ledger.catalogue.size {
@@ -48,7 +50,7 @@ impl ImageWriter {
         }
         let page = catalogue.page(self.next, self.ledger.catalogue.size)?;
         self.next += page.entries.len() as u64;
-        Ok(Some(match self.ledger.level {
+        Ok(Some(match self.ledger.level() {
             0 => frame(&page),
             _ => frame(&Bytes::from(zstd::bulk::compress(&codec::encode(&page), 1)?)),
         }))
@@ -66,8 +68,8 @@ pub(super) fn read(
     {
         Ok(MAGIC) => read_frame(&mut from)?,
         Ok(MAGIC_RAISED) => {
-            let (ledger, position, level): (Ledger, _, _) = read_frame(&mut from)?;
-            (ledger.raised_to(level)?, position)
+            let (ledger, position, raised): (Ledger, _, Raised) = read_frame(&mut from)?;
+            (ledger.with(raised)?, position)
         }
         Ok(MAGIC_V1) => read_frame(&mut from).map(|(old, at): (LedgerV1, _)| (old.into(), at))?,
         _ => {
@@ -78,9 +80,9 @@ pub(super) fn read(
         }
     };
     // After a crash, the catalogue must be cut back to where it is now.
-    let may_pack = ledger.level >= 1 && catalogue.size() == 0;
+    let may_pack = ledger.level() >= 1 && catalogue.size() == 0;
     while position < ledger.catalogue.size {
-        let (mut page, size) = (read_page(&mut from, ledger.level)?, catalogue.size());
+        let (mut page, size) = (read_page(&mut from, ledger.level())?, catalogue.size());
         let known = size.checked_sub(position).ok_or_else(damaged)? as usize;
         position += page.entries.len() as u64;
         if known < page.entries.len() {

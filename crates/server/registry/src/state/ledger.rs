@@ -7,10 +7,10 @@ use std::sync::Arc;
 use ridgeline_proof::catalogue::Head;
 use ridgeline_proof::merkle::Frontier;
 use ridgeline_proof::{
-    Bulletin, Hash, KeyId, KeyRow, Label, Member, Publisher, Revocation, Role, Row, Signed,
+    Bulletin, Hash, KeyId, KeyRow, Label, Member, Name, Publisher, Revocation, Role, Row, Signed,
     Standing, Table, Tables, TablesChanges, UploadId, codec,
 };
-use ridgeline_registry_client::{Balance, ChangeId, Refusal, Usage};
+use ridgeline_registry_client::{Balance, ChangeId, Expiry, Refusal, Usage};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::LEVEL;
@@ -34,10 +34,18 @@ pub(crate) struct Ledger {
     incarnations: Arc<BTreeMap<Label, u64>>,
     pub(super) claims: Arc<BTreeMap<UploadId, Reservation>>,
     pub(super) recent: Recent,
-    /// Which rules are in force: see [`super::LEVEL`]. It is stored beside the rest, and only once
-    /// it is raised, so that until then a replica of version 0.2 can read the state.
     #[serde(skip)]
+    pub(crate) raised: Raised,
+}
+
+/// What version 0.2 does not know. It is stored beside the rest, and only once the level is above 0,
+/// so that until then a replica of that version can read the state.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Raised {
+    /// Which rules are in force: see [`super::LEVEL`].
     pub(crate) level: u8,
+    /// By folder.
+    pub(crate) expiries: Arc<BTreeMap<Name, Expiry>>,
 }
 
 /// A ledger as version 0.1 stored it.
@@ -75,7 +83,7 @@ impl Default for Ledger {
             incarnations: Arc::default(),
             claims: Arc::default(),
             recent: Recent::default(),
-            level: 0,
+            raised: Raised::default(),
         }
     }
 }
@@ -83,11 +91,15 @@ impl Default for Ledger {
 impl Ledger {
     /// Fails if this program does not know the rules of `level`, since it would decide otherwise
     /// than the replicas that do.
-    pub(super) fn raised_to(self, level: u8) -> io::Result<Self> {
-        if level > LEVEL {
+    pub(super) fn with(self, raised: Raised) -> io::Result<Self> {
+        if raised.level > LEVEL {
             return Err(io::Error::other("the registry follows the rules of a later version"));
         }
-        Ok(Self { level: level.max(self.level), ..self })
+        Ok(Self { raised, ..self })
+    }
+
+    pub(crate) fn level(&self) -> u8 {
+        self.raised.level
     }
 
     pub(crate) fn sequence(&self) -> u64 {
@@ -103,7 +115,9 @@ impl Ledger {
     pub(super) fn digest(&self) -> Hash {
         let Self { tables, catalogue, balances, incarnations, claims, .. } = self;
         let mut bytes = codec::encode(&(tables.head(), catalogue, balances, incarnations, claims));
-        bytes.extend((self.level > 0).then_some(self.level));
+        if self.level() > 0 {
+            bytes.extend(codec::encode(&self.raised));
+        }
         Hash::of(&bytes)
     }
 

@@ -40,6 +40,7 @@ use tempfile::TempPath;
 pub(crate) use self::image::ImageWriter;
 use self::index::Index;
 pub(crate) use self::index::try_redb;
+use self::ledger::Raised;
 pub(crate) use self::ledger::{Ledger, LedgerV1};
 pub(crate) use self::names::Names;
 pub(crate) use self::proposal::{Action, Encoded, Proposal, Step, Stored};
@@ -55,8 +56,8 @@ pub(crate) const LEVEL: u8 = 1;
 
 /// The format of `ledger` at level 0.
 const FORMAT: u8 = 2;
-/// The same, followed by the level.
-const FORMAT_RAISED: u8 = 3;
+/// The same, followed by [`Raised`].
+const FORMAT_RAISED: u8 = 4;
 const INDEX: &str = "names.redb";
 
 /// What became of a change.
@@ -178,6 +179,14 @@ impl State {
         })
     }
 
+    /// The entries that a change would append now.
+    pub(crate) fn foresee(&self, proposal: &Encoded) -> io::Result<Vec<Entry>> {
+        self.read(|ledger, names| {
+            let draft = Failure::split(Draft::decide(names, ledger.clone(), proposal.decode()?))?;
+            Ok(draft.map(|draft| draft.entries).unwrap_or_default())
+        })
+    }
+
     /// Applies the next entry of the log. Its effect can be read once this returns.
     pub(crate) fn apply(&self, entry: LogEntry) -> io::Result<Outcome> {
         self.mending(|| {
@@ -209,13 +218,13 @@ impl State {
             self.unsaved_bytes.store(0, Ordering::Relaxed);
             self.catalogue.sync()?;
             let path = self.folder.join("ledger");
-            match ledger.level {
+            match ledger.level() {
                 0 => state_file::write(&path, FORMAT, &ledger)?,
-                level => state_file::write(&path, FORMAT_RAISED, &(&ledger, level))?,
+                _ => state_file::write(&path, FORMAT_RAISED, &(&ledger, &ledger.raised))?,
             }
             self.saved.store(ledger.clone());
             self.sync_index(&ledger.catalogue)?;
-            if ledger.level >= 1 {
+            if ledger.level() >= 1 {
                 self.catalogue.pack(ledger.catalogue.size)?;
             }
         }
@@ -334,8 +343,8 @@ pub(crate) fn set_aside(folder: &Path) -> io::Result<PathBuf> {
 /// Also says whether an index beside the file is of the current format.
 fn read_ledger(path: &Path) -> io::Result<(Ledger, bool)> {
     let is_other = |error: &io::Error| error.kind() == ErrorKind::Unsupported;
-    match state_file::read::<(Ledger, u8)>(path, FORMAT_RAISED) {
-        Ok(Some((ledger, level))) => return Ok((ledger.raised_to(level)?, true)),
+    match state_file::read::<(Ledger, Raised)>(path, FORMAT_RAISED) {
+        Ok(Some((ledger, raised))) => return Ok((ledger.with(raised)?, true)),
         Err(error) if !is_other(&error) => return Err(error),
         _ => {}
     }

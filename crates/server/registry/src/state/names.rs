@@ -154,6 +154,24 @@ impl<'a> Names<'a> {
         Ok(Some((self.binding(name, bound.position)?, life)))
     }
 
+    /// Where a live name was published or last brought back. Signing it again does not count.
+    pub(super) fn live_since(&self, name: &Name) -> io::Result<Option<u64>> {
+        let history = self.rows.history(name, u64::MAX, |it| !is_binding(&it))?;
+        Ok(history.into_iter().take_while(is_binding).last().map(|it| it.position))
+    }
+
+    /// A page of the names under a folder that may be live, and the name to go on from.
+    pub(crate) fn under(
+        &self,
+        folder: &Name,
+        after: Option<&Name>,
+    ) -> io::Result<(Vec<Name>, Option<Name>)> {
+        let span = Span::Prefix(format!("{folder}/"));
+        let (names, is_last) = self.rows.names((&span, u64::MAX), after, NAMES_MAX)?;
+        let next = names.last().filter(|_| !is_last).cloned();
+        Ok((names, next))
+    }
+
     /// Where a name that [`Names::find`] finds was first bound to its content.
     pub(super) fn first(&self, name: &Name) -> io::Result<u64> {
         Ok(self.history(name, u64::MAX)?.pop().ok_or_else(mismatch)?.position)

@@ -7,7 +7,7 @@ use ridgeline_proof::{
     Binding, ChannelRow, KeyId, KeyRow, Label, Member, Name, Publisher, Revocation, Signed,
     UploadId, codec,
 };
-use ridgeline_registry_client::{ChangeId, Claim, Move};
+use ridgeline_registry_client::{ChangeId, Claim, Expiry, Move};
 use serde::{Deserialize, Serialize};
 
 /// A change on its way through the log. Whatever depends on the order of changes is checked again
@@ -58,6 +58,8 @@ pub(crate) enum Step {
     DeleteChannels(Vec<Name>),
     MoveChannelFrom(Move),
     KeepChannel(Name),
+    SetExpiry(Name, Option<u64>),
+    Expire { of: (Name, Expiry), before: u64, names: Vec<Name> },
 }
 
 /// Distinct names of one publisher, and the origins that gave good receipts for them, each with

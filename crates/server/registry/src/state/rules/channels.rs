@@ -154,7 +154,7 @@ pub(crate) fn check_channel(
     }
     // One page, so that a folder of millions of retired names holds up no other change. What a
     // revoked key left there must not keep the channel from being put back.
-    let counts = |it: &Binding| ledger.level == 0 || !ledger.tables.is_revoked(it.key);
+    let counts = |it: &Binding| ledger.level() == 0 || !ledger.tables.is_revoked(it.key);
     if has_files(row, kind)
         && let Some(under) =
             names.list(&format!("{channel}/"), None)?.bindings.into_iter().find(counts)

@@ -19,7 +19,7 @@ impl Draft<'_> {
         self.check_receipts(&publisher, upload, &origins)?;
         let (before, count) = (self.ledger.balance(&publisher), bindings.len() as u64);
         let (mut added, mut unheld, mut history) = (Usage::default(), Usage::default(), 0);
-        let mut is_dated = self.ledger.level == 0;
+        let mut is_dated = self.ledger.level() == 0;
         for mut binding in bindings {
             match self.names.find(&binding.name)? {
                 None | Some((_, Life::Held { .. } | Life::Gone)) if only_live => continue,
@@ -65,7 +65,7 @@ impl Draft<'_> {
     fn may_replace(&self, new: &Binding, old: &Binding) -> bool {
         let tables = &self.ledger.tables;
         tables.outranks(new.key, old.key)
-            && (self.ledger.level == 0 || tables.is_revoked(old.key) || new.same_trees(old))
+            && (self.ledger.level() == 0 || tables.is_revoked(old.key) || new.same_trees(old))
     }
 
     /// Other keys may pass their limit by one change, but a folder key's must fit whole.

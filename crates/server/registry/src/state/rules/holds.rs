@@ -24,7 +24,7 @@ pub(super) enum Withdrawal {
 }
 
 /// What the name of a folder stands for.
-enum Folder {
+pub(super) enum Folder {
     Plain,
     RetiredRelease,
     /// With the position at which it was first bound.
@@ -32,7 +32,7 @@ enum Folder {
 }
 
 /// The folders that one change has looked at or retired.
-type Folders = HashMap<Name, Folder>;
+pub(super) type Folders = HashMap<Name, Folder>;
 
 impl Draft<'_> {
     pub(super) fn withdraw(&mut self, names: Vec<Name>, how: Withdrawal) -> Result<(), Failure> {
@@ -48,10 +48,7 @@ impl Draft<'_> {
                 if let Some(&channel) = targets.get(&name) {
                     return Err(Refusal::InUse { name, channel: channel.clone() }.into());
                 }
-                match binding.kind {
-                    Kind::File => self.check_not_in_release(&binding, &mut folders)?,
-                    Kind::Release => _ = folders.insert(name.clone(), Folder::RetiredRelease),
-                }
+                self.check_unneeded(&binding, &mut folders)?;
             }
             match (how, life) {
                 (Withdrawal::Hold, Life::Live) => self.hold(&binding),
@@ -94,7 +91,7 @@ impl Draft<'_> {
         if let Some((publisher, before)) = limited.zip(before).filter(|_| added.names > 0) {
             let quota = self.quota(&publisher)?;
             // Nor may a thief, by filling the quota, keep the owner from undoing a retire.
-            if may_repeat || self.ledger.level == 0 || self.is_folder_key() {
+            if may_repeat || self.ledger.level() == 0 || self.is_folder_key() {
                 before.check_names(&quota, added)?;
             }
             // A revoked key retires nothing more, so undoing its work cannot go on for ever.
@@ -119,7 +116,7 @@ impl Draft<'_> {
         Ok(())
     }
 
-    fn hold(&mut self, binding: &Binding) {
+    pub(super) fn hold(&mut self, binding: &Binding) {
         let (publisher, usage) = (binding.name.publisher(), Usage::of(binding));
         let balance = self.ledger.balance_mut(&publisher);
         (balance.live, balance.held) = (balance.live - usage, balance.held + usage);
@@ -134,8 +131,21 @@ impl Draft<'_> {
         let length = self.append(&publisher, Entry::Retire(binding.name.clone()));
         // Only replicas keep a name that is gone, in about a tenth of the room. And since a hold takes
         // days, nobody can go through the allowance faster than that.
-        if self.ledger.level >= 1 {
+        if self.ledger.level() >= 1 {
             self.refund(&publisher, length + self.names.history_bytes(&binding.name)?);
+        }
+        Ok(())
+    }
+
+    /// Refuses a live name that a release needs. One that it allows must then be withdrawn.
+    pub(super) fn check_unneeded(
+        &self,
+        live: &Binding,
+        folders: &mut Folders,
+    ) -> Result<(), Failure> {
+        match live.kind {
+            Kind::File => self.check_not_in_release(live, folders)?,
+            Kind::Release => _ = folders.insert(live.name.clone(), Folder::RetiredRelease),
         }
         Ok(())
     }
@@ -143,7 +153,7 @@ impl Draft<'_> {
     /// Refuses a file that a release above it may need. The registry reads no manifest, but a
     /// release's files are bound before it is, and are served under a valid key if it is.
     fn check_not_in_release(&self, file: &Binding, folders: &mut Folders) -> Result<(), Failure> {
-        let only_nearest = self.ledger.level == 0;
+        let only_nearest = self.ledger.level() == 0;
         for folder in file.name.folders() {
             if !folders.contains_key(&folder) {
                 folders.insert(folder.clone(), self.folder(&folder)?);

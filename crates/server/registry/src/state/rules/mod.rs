@@ -9,6 +9,7 @@ mod channels;
 mod claims;
 mod commits;
 mod dates;
+mod expiry;
 mod first_version;
 mod holds;
 
@@ -21,7 +22,7 @@ use ridgeline_registry_client::{Quota, Refusal};
 pub(crate) use self::channels::{check_channel, check_names};
 pub(super) use self::claims::Reservation;
 use self::holds::Withdrawal;
-use super::ledger::Ledger;
+use super::ledger::{Ledger, Raised};
 use super::names::Names;
 use super::proposal::{Action, Proposal, Step};
 
@@ -88,7 +89,9 @@ impl<'a> Draft<'a> {
                 self.step(step)
             }
             Action::Raise(level) => {
-                self.ledger = self.ledger.clone().raised_to(level)?;
+                let raised =
+                    Raised { level: level.max(self.ledger.level()), ..self.ledger.raised.clone() };
+                self.ledger = self.ledger.clone().with(raised)?;
                 Ok(())
             }
         }
@@ -111,6 +114,8 @@ impl<'a> Draft<'a> {
             }
             Step::MoveChannelFrom(wanted) => self.move_channel_from(wanted),
             Step::KeepChannel(channel) => self.keep_channel(channel),
+            Step::SetExpiry(folder, seconds) => self.set_expiry(folder, seconds),
+            Step::Expire { of, before, names } => self.expire(of, before, names),
             Step::DeleteChannels(channels) => self.delete_channels(channels),
         }
     }
@@ -147,6 +152,6 @@ impl<'a> Draft<'a> {
     fn is_folder_key(&self) -> bool {
         let row = self.by.key.and_then(|key| self.ledger.tables.keys.get(&key));
         let grant = row.and_then(|row| row.grant.peek_unverified().ok());
-        self.ledger.level >= 1 && grant.is_some_and(|grant| grant.folder.is_some())
+        self.ledger.level() >= 1 && grant.is_some_and(|grant| grant.folder.is_some())
     }
 }

@@ -1,0 +1,163 @@
+//! Retires the names whose folder's expiry has come, while this replica leads.
+//!
+//! Ages are in the replica's own running time, as holds are in an origin's. So no change of the date,
+//! no restart and no other disk can bring an expiry forward. Each can only put it off.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use parking_lot::Mutex;
+use ridgeline_durable::{blocking, state_file};
+use ridgeline_proof::{Name, Time, random_bytes};
+use ridgeline_registry_client::{ChangeId, Expiry};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use crate::limits::{AGES_SAVE_PAUSE, EXPIRY_CHECKS, EXPIRY_PAUSE, EXPIRY_REST_FACTOR};
+use crate::node::Node;
+use crate::state::{Action, Encoded, Proposal, Step};
+
+/// It is in the catalogue's folder, so it is set aside with that.
+const FILE: &str = "catalogue/ages";
+const FORMAT: u8 = 1;
+
+/// How long ago the catalogue had each size.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Ages {
+    era: u64,
+    /// The replica's running time.
+    now: Duration,
+    /// A running time, and a size that the catalogue had by then. Both rise.
+    marks: Vec<(Duration, u64)>,
+}
+
+impl Ages {
+    fn advance(&mut self, by: Duration, era: u64, size: u64) {
+        if self.era != era {
+            *self = Self { era, ..Self::default() };
+        }
+        self.now += by;
+        if self.marks.last().is_none_or(|&(_, last)| last < size) {
+            self.marks.push((self.now, size));
+        }
+    }
+
+    /// Drops the marks without which no entry would seem much younger. A few thousand are left.
+    fn thin(&mut self) {
+        let mut kept = Vec::<(Duration, u64)>::new();
+        for mark @ (time, _) in std::mem::take(&mut self.marks) {
+            if matches!(kept[..], [.., (before, _), _] if time - before <= (self.now - time) / EXPIRY_CHECKS)
+            {
+                kept.pop();
+            }
+            kept.push(mark);
+        }
+        self.marks = kept;
+    }
+
+    /// Every entry before this position is at least so old.
+    fn older_than(&self, age: Duration) -> u64 {
+        let older = self.marks.partition_point(|&(time, _)| self.now - time >= age);
+        self.marks[..older].last().map_or(0, |&(_, size)| size)
+    }
+}
+
+pub(super) async fn run(node: Arc<Node>) {
+    let path = node.state.folder().join(FILE);
+    let saved = blocking(move || state_file::read(&path, FORMAT)).await;
+    let ages = Mutex::new(saved.ok().flatten().unwrap_or_default());
+    tokio::select! {
+        biased;
+        () = keep_ages(&node, &ages) => {}
+        Err(error) = expire_all(&node, &ages) => node.fail(error),
+    }
+}
+
+async fn keep_ages(node: &Node, ages: &Mutex<Ages>) {
+    let mut saved_at = node.now();
+    loop {
+        sleep(*EXPIRY_PAUSE.start()).await;
+        let ledger = node.state.ledger();
+        ages.lock().advance(*EXPIRY_PAUSE.start(), ledger.era, ledger.catalogue.size);
+        if node.now() - saved_at >= AGES_SAVE_PAUSE {
+            ages.lock().thin();
+            let (path, ages) = (node.state.folder().join(FILE), ages.lock().clone());
+            // Without it, names expire later after a restart.
+            let _ = blocking(move || state_file::write(&path, FORMAT, &ages)).await;
+            saved_at = node.now();
+        }
+    }
+}
+
+async fn expire_all(node: &Node, ages: &Mutex<Ages>) -> io::Result<()> {
+    let mut due = HashMap::<(Name, Expiry), Time>::new();
+    loop {
+        sleep(*EXPIRY_PAUSE.start()).await;
+        let (ledger, earlier) = (node.state.ledger(), std::mem::take(&mut due));
+        let leads = node.joined().is_some_and(|it| it.report().state.is_leader());
+        if !leads || node.health().is_err() || ages.lock().era != ledger.era {
+            continue;
+        }
+        for (folder, &expiry) in ledger.raised.expiries.iter() {
+            let (of, began) = ((folder.clone(), expiry), node.now());
+            let mut next = earlier.get(&of).copied().unwrap_or(began);
+            if next <= began {
+                let age = Duration::from_secs(expiry.seconds);
+                let before = ages.lock().older_than(age);
+                expire(node, &of, before).await?;
+                let pause = (age / EXPIRY_CHECKS).min(*EXPIRY_PAUSE.end());
+                next = node.now() + pause.max((node.now() - began) * EXPIRY_REST_FACTOR);
+            }
+            due.insert(of, next);
+        }
+    }
+}
+
+/// Goes through a folder once. Only what is due goes into the log.
+async fn expire(node: &Node, of: &(Name, Expiry), before: u64) -> io::Result<()> {
+    let change = |names| {
+        let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let action = Action::Dated(unix_seconds, Step::Expire { of: of.clone(), before, names });
+        Encoded::new(&Proposal { id: ChangeId(random_bytes()), key: of.1.key, action })
+    };
+    let mut after = None;
+    loop {
+        let (state, folder, last) = (node.state.clone(), of.0.clone(), after.take());
+        let page = blocking(move || state.read(|_, it| it.under(&folder, last.as_ref())));
+        let names;
+        (names, after) = page.await?;
+        let (state, all) = (node.state.clone(), change(names));
+        let entries = blocking(move || state.foresee(&all)).await?;
+        let names = Vec::from_iter(entries.iter().filter_map(|entry| entry.name().cloned()));
+        let has_lost_lead = !names.is_empty() && node.propose(change(names)).await.is_err();
+        if has_lost_lead || after.is_none() {
+            return Ok(());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_year_of_marks_stays_small_and_makes_no_entry_seem_older_or_much_younger() {
+        const MINUTES: u64 = 365 * 24 * 60;
+        let mut ages = Ages::default();
+        for size in 1..=MINUTES {
+            ages.advance(Duration::from_mins(1), 1, size);
+            if size.is_multiple_of(100) {
+                ages.thin();
+            }
+        }
+        assert!(ages.marks.len() < 2000, "{}", ages.marks.len());
+        for minutes in (0..MINUTES * 9 / 10).step_by(997) {
+            let youngest = MINUTES - ages.older_than(Duration::from_mins(minutes));
+            assert!((minutes..=minutes + minutes / 30).contains(&youngest), "{minutes} {youngest}");
+        }
+        ages.advance(Duration::from_mins(1), 2, 5);
+        assert_eq!(ages.older_than(Duration::from_secs(1)), 0, "a restore begins anew");
+    }
+}

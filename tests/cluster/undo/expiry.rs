@@ -1,0 +1,63 @@
+//! Names that are retired by themselves.
+
+use serde_json::json;
+
+use super::start;
+use crate::common::{Overlay, eventually};
+
+fn names(overlay: &Overlay, options: &str) -> Vec<String> {
+    let listed = overlay.line(format!("ls /studio {options}").trim_end()).succeeds();
+    let rows = listed["names"].as_array().unwrap();
+    rows.iter().map(|row| row["name"].as_str().unwrap().to_owned()).collect()
+}
+
+#[test]
+fn only_old_names_under_the_folder_expire_and_none_that_is_in_use() {
+    let mut overlay = start();
+    overlay.export("studio");
+    overlay.build("one");
+    for name in ["clips/1", "clips-kept/1", "slow/1"] {
+        overlay.publish(&format!("/studio/{name}"), b"clip");
+    }
+    for release in ["old", "new"] {
+        overlay
+            .line(&format!("publish one /studio/clips/{release} --channel /studio/c"))
+            .succeeds();
+    }
+    overlay.on("studio", "expire /studio/slow --after 1h").succeeds();
+    overlay.on("studio", "expire /studio/clips/ --after 1s").succeeds();
+    overlay.on("studio", "expire /studio --after 1s").fails_with(2);
+    overlay.line("publisher add rival").succeeds();
+    overlay.on("studio", "expire /rival/clips --after 1s").fails_with(1);
+    overlay.revive("registry-0");
+
+    let left = ["/studio/clips-kept/1", "/studio/clips/new", "/studio/slow/1"];
+    eventually("the old ones are retired", || names(&overlay, "") == left);
+    assert_eq!(names(&overlay, "--held"), ["/studio/clips/1", "/studio/clips/old"]);
+    eventually("the edge has heard", || overlay.get("/studio/clips/1", &[]) == Err(3));
+    assert_eq!(overlay.installed("/studio/c"), "one");
+
+    let listed = overlay.on("studio", "expire /studio/clips --never").succeeds();
+    assert_eq!(listed, json!({"expiries": []}));
+    overlay.line("retire /studio/clips/1 --undo").succeeds();
+    assert_eq!(overlay.get("/studio/clips/1", &[]).unwrap(), b"clip");
+}
+
+#[test]
+fn a_stolen_keys_expiry_ends_with_the_key_and_is_undone_with_its_other_retires() {
+    let overlay = start();
+    overlay.publish("/studio/clips/1", b"clip");
+    overlay.export("thief");
+    overlay.on("thief", "expire /studio/clips --after 1s").succeeds();
+    eventually("it is retired", || overlay.get("/studio/clips/1", &[]) == Err(3));
+    let entry = &overlay.line("ls /studio --held").succeeds()["names"][0]["retired"]["entry"];
+
+    overlay.revoke_key();
+    overlay.add_key("");
+    overlay.line(&format!("key undo {} --since {entry}", overlay.key)).succeeds();
+    assert_eq!(overlay.line("expire /studio").succeeds()["expiries"][0]["stopped"], true);
+    // This one is younger, so the other has had its turn once it has gone.
+    overlay.publish("/studio/other/1", b"clip");
+    overlay.line("expire /studio/other --after 1s").succeeds();
+    eventually("only that is retired", || names(&overlay, "") == ["/studio/clips/1"]);
+}
