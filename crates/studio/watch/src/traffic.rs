@@ -53,7 +53,7 @@ impl Traffic {
             ("connections", unopened + silent + cuts(&["rationed", "not_admitted"])),
             ("false names", refusals(&["not_found", "past_end"])),
             ("false URLs", responses(&["404", "405", "416", "426"])),
-            ("excess asks", to_debtors + refusals(&["unknown_ask"])),
+            ("excess asks", metrics.sum("serve_excess_asks") + refusals(&["unknown_ask"])),
         ];
         Self {
             content_bytes: metrics.sum("serve_content_bytes"),
