@@ -5,10 +5,11 @@ use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::net::IpAddr;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::path::Path;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::time::{Duration, SystemTime};
 
+use parking_lot::Mutex;
 use ridgeline_metrics::Counter;
 use ridgeline_proof::Name;
 use serde::Serialize;
@@ -18,6 +19,9 @@ const QUEUE_LINES: usize = 32_768;
 
 /// The writer sleeps between batches, so that no worker ever has to wake it.
 const WRITE_EVERY: Duration = Duration::from_millis(100);
+
+/// How long a process that ends waits for the last batch. The disk may hang.
+const LAST_WRITE_WITHIN: Duration = Duration::from_secs(2);
 
 /// A longer path is cut, since it is no name.
 pub(crate) const PATH_BYTES_MAX: usize = 3 * ridgeline_proof::limits::NAME_BYTES_MAX;
@@ -51,6 +55,16 @@ struct Line {
 pub(crate) struct AccessLog {
     queue: SyncSender<Line>,
     dropped: Counter,
+    /// Dropping it has the writer finish. Nothing is sent on either.
+    stop: Option<SyncSender<()>>,
+    stopped: Mutex<Receiver<()>>,
+}
+
+impl Drop for AccessLog {
+    fn drop(&mut self) {
+        self.stop = None;
+        let _ = self.stopped.lock().recv_timeout(LAST_WRITE_WITHIN);
+    }
 }
 
 impl AccessLog {
@@ -59,10 +73,12 @@ impl AccessLog {
         open(path)?;
         let ((queue, lines), path, lost) =
             (sync_channel(QUEUE_LINES), path.to_owned(), dropped.clone());
-        std::thread::Builder::new()
-            .name("access-log".into())
-            .spawn(move || write(path, &lines, &lost))?;
-        Ok(Self { queue, dropped })
+        let ((stop, stopping), (running, stopped)) = (sync_channel(0), sync_channel(0));
+        std::thread::Builder::new().name("access-log".into()).spawn(move || {
+            write(&path, &lines, &stopping, &lost);
+            drop(running);
+        })?;
+        Ok(Self { queue, dropped, stop: Some(stop), stopped: Mutex::new(stopped) })
     }
 
     pub fn note(&self, address: IpAddr, access: Access) {
@@ -79,19 +95,15 @@ fn open(path: &Path) -> io::Result<File> {
 }
 
 /// Each batch opens the file anew, so it can be rotated by renaming it.
-fn write(path: PathBuf, lines: &Receiver<Line>, dropped: &Counter) {
-    let mut was_failing = false;
-    loop {
-        std::thread::sleep(WRITE_EVERY);
-        let mut batch: Vec<_> = lines.try_iter().take(QUEUE_LINES).collect();
-        match lines.try_recv() {
-            Err(std::sync::mpsc::TryRecvError::Disconnected) if batch.is_empty() => return,
-            next => batch.extend(next),
-        }
+fn write(path: &Path, lines: &Receiver<Line>, stopping: &Receiver<()>, dropped: &Counter) {
+    let (mut was_failing, mut is_last) = (false, false);
+    while !is_last {
+        is_last = stopping.recv_timeout(WRITE_EVERY) != Err(RecvTimeoutError::Timeout);
+        let batch: Vec<_> = lines.try_iter().take(QUEUE_LINES).collect();
         if batch.is_empty() {
             continue;
         }
-        let written = append(&path, &batch);
+        let written = append(path, &batch);
         if let Err(error) = &written {
             dropped.inc_by(batch.len() as u64);
             if !was_failing {
