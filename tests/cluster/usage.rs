@@ -1,6 +1,8 @@
 //! `usage` and the access log, beside what players counted.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 
 use ridgeline_overlay::local::Tweak;
 use serde_json::{Value, json};
@@ -69,11 +71,47 @@ fn usage_is_what_players_counted_also_after_an_edge_and_a_replica_are_lost() {
     overlay.line("usage nobody").fails_with(3);
 }
 
+/// A player who reads 100 kB of a file and then stalls.
+fn stalled_player(overlay: &Overlay, name: &str) -> (TcpStream, usize) {
+    let mut stream = TcpStream::connect(overlay.node("edge-0").unwrap().http.unwrap()).unwrap();
+    let mut start = vec![0; 100_000];
+    write!(stream, "GET {name} HTTP/1.1\r\nHost: edge\r\n\r\n").unwrap();
+    stream.read_exact(&mut start).unwrap();
+    let body = start.windows(4).position(|it| it == b"\r\n\r\n").unwrap() + 4;
+    (stream, start.len() - body)
+}
+
+#[test]
+fn what_is_left_in_an_edges_sockets_is_not_counted() {
+    let mut overlay = Overlay::start_with(|it| (it.registries, it.cores, it.edges) = (1, 1, 1));
+    for (name, is_edge_killed) in [("/studio/left", false), ("/studio/killed", true)] {
+        overlay.publish(name, &noise(1, 8 << 20));
+        let mut players = Vec::from_iter((0..10).map(|_| stalled_player(&overlay, name)));
+        let is_right = |overlay: &Overlay, players: &[(TcpStream, usize)]| {
+            let unread = |stream: &TcpStream| stream.peek(&mut vec![0; 8 << 20]).unwrap();
+            let received: usize = players.iter().map(|(stream, read)| read + unread(stream)).sum();
+            (of(&usage(overlay, "")[0], name).0 / received as f64 - 1.0).abs() < 0.01
+        };
+        eventually("the figure is what they have received", || is_right(&overlay, &players));
+        let before = of(&usage(&overlay, "")[0], name).0;
+        match is_edge_killed {
+            true => overlay.revive("edge-0"),
+            false => players.clear(),
+        }
+        // Its figure comes after any that the others' end has caused.
+        let mark = format!("{name}-mark");
+        overlay.publish(&mark, b"mark");
+        overlay.get(&mark, &[]).unwrap();
+        eventually("a later figure has come", || of(&usage(&overlay, "")[0], &mark).0 > 0.0);
+        assert!((of(&usage(&overlay, "")[0], name).0 / before - 1.0).abs() < 0.01, "{name}");
+    }
+}
+
 #[test]
 fn the_access_log_has_a_line_for_each_request_and_counts_what_it_drops() {
     let folder = tempfile::tempdir().unwrap();
     let log = folder.path().join("access");
-    let overlay = Overlay::start_with(|plan| {
+    let mut overlay = Overlay::start_with(|plan| {
         (plan.registries, plan.origins, plan.cores, plan.edges) = (1, 1, 1, 1);
         plan.tweaks.push(Tweak::settings("edge", &format!("serve.access_log = {log:?}")));
     });
@@ -92,6 +130,13 @@ fn the_access_log_has_a_line_for_each_request_and_counts_what_it_drops() {
         json!(["/studio/%22%0Anone", 404, "127.0.0.1"])
     );
     assert_eq!(fields(2, ["protocol", "name", "length"]), json!(["asks", "/studio/file", 5]));
+
+    for count in 4..8 {
+        overlay.curl("edge-0", "/studio/file", &[]);
+        overlay.stop("edge-0").unwrap();
+        assert_eq!(fs::read_to_string(&log).unwrap().lines().count(), count, "the last is lost");
+        overlay.revive("edge-0");
+    }
 
     drop(folder);
     assert_eq!(overlay.curl("edge-0", "/studio/file", &[]).0, 200);

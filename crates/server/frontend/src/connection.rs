@@ -169,9 +169,9 @@ impl Connection {
     }
 
     /// Records that `bytes` of `payload` are about to be handed to this connection.
-    pub fn hold(&self, _: Time, payload: &Payload, bytes: usize) {
+    pub fn hold(&self, now: Time, payload: &Payload, bytes: usize) {
         self.asker.note_content(bytes);
-        self.meter.add(bytes);
+        self.meter.add(now, bytes, self.written());
         self.shared().metrics.serve.content_bytes.inc_by(bytes as u64);
         self.sender.hold(payload, bytes);
     }
@@ -190,6 +190,9 @@ impl Connection {
     /// Settles its account. Says whether it holds nothing that is barred, and has sent something lately.
     pub fn sweep(&self, now: Time) -> Result<(), Cut> {
         self.sender.sweep(now)?;
+        if self.meter.is_due(now) {
+            self.count_served(now);
+        }
         if self.asker.is_settled(now) {
             return Ok(());
         }
@@ -197,7 +200,6 @@ impl Connection {
             self.silent_since.set(None);
             self.metrics.silent.inc();
         }
-        self.meter.count(&self.local.served);
         let progress = self.progress();
         if progress != Progress::Stalled {
             self.downloading_at.set(Some(now));
@@ -208,6 +210,11 @@ impl Connection {
         let limit = if self.written() == 0 { FIRST_ANSWER_WITHIN } else { QUIET_MAX };
         let alive = now - self.sender.last_write() <= limit || self.kept_waiting.get();
         alive.then_some(()).ok_or(Cut::TimedOut)
+    }
+
+    /// Adds the content that its peer has acknowledged to the worker's counts.
+    pub fn count_served(&self, now: Time) {
+        self.meter.count(now, || self.sender.acknowledged(), &self.local.served);
     }
 
     /// Whether it has taken content, or been kept waiting for some, within `time`.
@@ -258,10 +265,7 @@ impl Drop for Connection {
             self.asker.settle(now, self.progress());
             self.asker.settle(now, Progress::Stalled);
         }
-        if self.asker.content() > 0 {
-            self.meter.take_back(self.asker.content().saturating_sub(self.sender.acknowledged()));
-            self.meter.count(&self.local.served);
-        }
+        self.count_served(now);
         self.metrics.connections.dec();
         self.metrics.silent.inc_by(self.silent_since.get().is_some().into());
         if let Some(reason) = cut {

@@ -1,14 +1,21 @@
-//! Counting the content that an edge serves, by file. A send costs one addition: the counts move on
-//! only when a connection turns to another file, and at each sweep.
+//! Counting the content that players' hosts have acknowledged, by file. A send costs a few additions,
+//! and a connection with content under way asks the kernel once a second.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use foldhash::fast::RandomState;
-use ridgeline_proof::BoundFile;
+use ridgeline_proof::{BoundFile, Time};
 
-/// A file, and its bytes. They are negative where more was taken back than served.
+/// An edge that is killed loses what it has served since then.
+const COUNT_EVERY: Duration = Duration::from_secs(1);
+
+/// Stretches of one connection that wait to be acknowledged. The oldest then counts as if it were.
+const STRETCHES_MAX: usize = 256;
+
+/// A file, and its bytes.
 type Counted = (Arc<BoundFile>, i64);
 
 /// A worker's counts since its last sweep, by the address of each file's binding.
@@ -20,46 +27,74 @@ impl Counts {
         self.0.borrow_mut().drain().map(|(_, counted)| counted).collect()
     }
 
-    fn add(&self, file: &Arc<BoundFile>, bytes: i64) {
-        self.0.borrow_mut().entry(Arc::as_ptr(file)).or_insert_with(|| (file.clone(), 0)).1 +=
-            bytes;
+    fn add(&self, file: &Arc<BoundFile>, bytes: u64) {
+        if bytes > 0 {
+            let mut counts = self.0.borrow_mut();
+            counts.entry(Arc::as_ptr(file)).or_insert_with(|| (file.clone(), 0)).1 += bytes as i64;
+        }
     }
 }
 
-/// What one connection has been handed of its latest file.
+/// Bytes of one file that a connection has been handed in a row, and that are not counted yet.
+struct Stretch {
+    file: Arc<BoundFile>,
+    bytes: u64,
+    /// Where they end in the connection's stream, but for headers that were not written by then.
+    end: u64,
+}
+
+/// What one connection has been handed.
 #[derive(Default)]
 pub(crate) struct Meter {
-    file: RefCell<Option<Arc<BoundFile>>>,
-    bytes: Cell<u64>,
-    /// How many of them are in the worker's counts.
-    counted: Cell<u64>,
+    /// Oldest first. The last one stays, for the bytes that follow.
+    stretches: RefCell<VecDeque<Stretch>>,
+    /// When to count next. `None` while everything is counted.
+    due: Cell<Option<Time>>,
 }
 
 impl Meter {
     /// The bytes that follow are of `file`.
     pub fn turn_to(&self, file: &Arc<BoundFile>, counts: &Counts) {
-        if !self.file.borrow().as_ref().is_some_and(|ours| Arc::ptr_eq(ours, file)) {
-            self.count(counts);
-            self.file.replace(Some(file.clone()));
-            self.bytes.set(0);
-            self.counted.set(0);
+        let mut stretches = self.stretches.borrow_mut();
+        let end = match stretches.back() {
+            Some(last) if Arc::ptr_eq(&last.file, file) => return,
+            last => last.map_or(0, |last| last.end),
+        };
+        let is_full = stretches.len() == STRETCHES_MAX;
+        if let Some(oldest) = stretches.pop_front_if(|it| is_full || it.bytes == 0) {
+            counts.add(&oldest.file, oldest.bytes);
+        }
+        stretches.push_back(Stretch { file: file.clone(), bytes: 0, end });
+    }
+
+    /// Takes bytes that will follow the `written` ones in the stream.
+    pub fn add(&self, now: Time, bytes: usize, written: u64) {
+        if let Some(last) = self.stretches.borrow_mut().back_mut() {
+            last.bytes += bytes as u64;
+            last.end = last.end.max(written) + bytes as u64;
+            self.due.set(self.due.get().or(Some(now + COUNT_EVERY)));
         }
     }
 
-    pub fn add(&self, bytes: usize) {
-        self.bytes.update(|before| before + bytes as u64);
+    pub fn is_due(&self, now: Time) -> bool {
+        self.due.get().is_some_and(|due| due <= now)
     }
 
-    /// Takes back bytes that never reached the peer, as far as they were of this file.
-    pub fn take_back(&self, bytes: u64) {
-        self.bytes.update(|before| before.saturating_sub(bytes));
-    }
-
-    /// Brings the worker's counts up to date.
-    pub fn count(&self, counts: &Counts) {
-        let change = self.bytes.get() as i64 - self.counted.replace(self.bytes.get()) as i64;
-        if let Some(file) = self.file.borrow().as_ref().filter(|_| change != 0) {
-            counts.add(file, change);
+    /// Counts what lies in the part of the stream that is `acknowledged`.
+    pub fn count(&self, now: Time, acknowledged: impl FnOnce() -> u64, counts: &Counts) {
+        if self.due.take().is_none() {
+            return;
+        }
+        let (mut stretches, acknowledged) = (self.stretches.borrow_mut(), acknowledged());
+        loop {
+            let is_last = stretches.len() == 1;
+            let Some(first) = stretches.front_mut() else { return };
+            let left = first.bytes.min(first.end.saturating_sub(acknowledged));
+            counts.add(&first.file, std::mem::replace(&mut first.bytes, left) - left);
+            if left > 0 || is_last {
+                return self.due.set((left > 0).then_some(now + COUNT_EVERY));
+            }
+            stretches.pop_front();
         }
     }
 }
@@ -85,5 +120,34 @@ impl AskedFiles {
     /// A peer may have used one id for many asks, and they all end.
     pub fn cancel(&mut self, id: u32) {
         self.0.retain(|(open, _)| *open != id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ridgeline_proof::testing::TestKey;
+
+    use super::*;
+
+    #[test]
+    fn only_what_is_acknowledged_counts_and_for_its_own_file() {
+        let key = TestKey::new("studio", 0);
+        let files = ["/studio/a", "/studio/b"].map(|it| Arc::new(key.sign_file(it, b"").file));
+        let (meter, counts) = (Meter::default(), Counts::default());
+        // Each response has a header of 100 bytes.
+        for (file, written) in files.iter().cycle().zip([100, 1200, 2300]) {
+            meter.turn_to(file, &counts);
+            meter.add(Time::ZERO, 1000, written);
+        }
+        let counted = |acknowledged| {
+            meter.count(Time::ZERO, || acknowledged, &counts);
+            let taken = counts.take();
+            let of = |file| taken.iter().find(|it| Arc::ptr_eq(&it.0, file)).map_or(0, |it| it.1);
+            [of(&files[0]), of(&files[1])]
+        };
+        assert_eq!(counted(1500), [1000, 300]);
+        assert_eq!(counted(1500), [0, 0]);
+        assert_eq!(counted(3300), [1000, 700]);
+        assert!(!meter.is_due(Time::ZERO + 9 * COUNT_EVERY));
     }
 }

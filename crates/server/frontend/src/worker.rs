@@ -128,7 +128,7 @@ impl Worker {
         self.local.is_closing.set(true);
         self.drain(deadline, |_| true).await;
         for Entry { connection, task } in self.table.take().drain() {
-            connection.meter.count(&self.local.served);
+            connection.count_served(Time::now());
             task.abort();
         }
         self.local.report_served();
