@@ -257,13 +257,19 @@ mod tests {
 
         for name in names.iter().map(String::as_bytes) {
             let (end, mut found) = (random.u64(..25_000), Vec::new());
-            let keep = |it| ControlFlow::Continue(found.push(it));
+            let keep = |it| {
+                found.push(it);
+                ControlFlow::Continue(())
+            };
             sheets.visit_back((name, end), keep).unwrap();
             assert!(found.iter().eq(model.range((name, 0)..(name, end)).rev().map(|it| it.1)));
         }
         let visited = |folder: &[u8], since| {
             let mut found = Vec::new();
-            let keep = |_: &[u8], it| ControlFlow::Continue(found.push(it));
+            let keep = |_: &[u8], it| {
+                found.push(it);
+                ControlFlow::Continue(())
+            };
             assert!(
                 sheets.visit_from((folder, 0), |it| it.starts_with(folder), since, keep).unwrap()
             );
