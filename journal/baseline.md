@@ -1,5 +1,7 @@
 # The baseline
 
+> This records 0.1.0 and the build before it. [Performance](../docs/performance/README.md) has today's figures.
+
 The baseline is commit `7e63c28`: the first build in which
 every role was a real process and a download was verified at every hop. It had one plain socket for
 each worker and no defence in the kernel.

@@ -41,3 +41,10 @@ bulletin, wait for a round, and all who arrive together share it.
 A refusal is not signed, because a log cannot prove absence. A sorted tree could, at the price of
 rehashing a path for every insert on every relay. We left that out: a dishonest edge can equally
 just stay silent, so the client asks a second edge before it believes a denial.
+
+## A huge file's binding
+
+A binding has a signed root for each 16 MiB, so a 70 GiB file's is 460 KB, in 28 pages. A player asked for them one after
+another: 28 round trips before its first byte. It now reads the length from the first page and asks for the rest at once,
+which takes two, plus TCP's slow start. The bytes remain. Proving a slice of an entry through BLAKE3's own tree would need no new
+stored format, but a new ask and a binding that is filled lazily in every check of a run, to save 0.0006% of the file.

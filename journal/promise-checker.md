@@ -1,5 +1,7 @@
 # Checking the promises
 
+> Overtaken in part: its runs' "loss" was a pause in the sender. `--loss` now [drops packets](node-file-2.md).
+
 ## The problem
 
 The promises are about what clients see while machines fail, and most ways of breaking them are

@@ -1,5 +1,7 @@
 # Replication: receipts from a majority, then one commit
 
+> Overtaken in part: [what a receipt promises](receipts.md) has grown, and a retired name is [held](undoing.md) first.
+
 ## The problem
 
 An acknowledged segment must outlive any minority of origins, including ones that come back with an

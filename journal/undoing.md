@@ -1,5 +1,7 @@
 # Undoing a mistake or a theft
 
+> Overtaken in part: relays no longer keep the history that this bounds. See [compaction](compaction.md).
+
 ## The problem
 
 A retire deleted content within four seconds, a channel kept no record of where it had pointed, and a
