@@ -36,7 +36,7 @@ row() {
       *:kind/dishonest-child | *:uplink/tickets | real:one-address) continue ;;
       http:*) options+=(--via plain-http) ;;
       real:*) options=(--real-players --players 400 "${@:3}") ;;
-      nginx:*) [[ " ${connections[*]} " = *" ${1#kind/} "* ]] || continue
+      nginx:*) [[ " ${connections[*]} scattered " = *" ${1#kind/} "* ]] || continue
         options+=(--via plain-http --nginx) ;;
       *) echo "no players are called $players" >&2 && exit 2 ;;
     esac
@@ -100,6 +100,7 @@ row kind/small-files 256 --receive-cores 1 --files 50000 --file-size 4KB --set r
   --attack small-files=30000
 for kind in "${bots[@]}"; do row "kind/$kind" 256 "${warm[@]}" "${few[@]}" --attack "$kind=3000000"; done
 for kind in "${connections[@]}"; do row "kind/$kind" 256 "${warm[@]}" --attack "$kind=20000"; done
+row kind/scattered 256 "${warm[@]}" --attack scattered=20000
 for kind in "${readers[@]}"; do row "kind/$kind" 256 "${warm[@]}" --attack "$kind=30000"; done
 row kind/sweep 256 "${edge[@]}" "${few[@]}" --files 64 --skew 2 --set relay.memory_mib=512 --attack sweep=3000000
 row kind/refetch 256 "${warm[@]}" "${uplink[@]}" --attack refetch=3000

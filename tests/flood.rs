@@ -4,12 +4,14 @@
 mod common;
 
 use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
 use common::{Overlay, eventually, noise, text};
 use ridgeline_overlay::local::Tweak;
 use ridgeline_traffic::attack::{Flood, Kind, Plan, Stream};
+use ridgeline_wire::frame::{self, Header};
+use socket2::{Domain, Socket, Type};
 
 const PATCH: &str = "/studio/patch";
 const NEXT: &str = "/studio/next";
@@ -24,8 +26,8 @@ fn start() -> (Overlay, Vec<u8>) {
     (overlay, patch)
 }
 
-fn flood(overlay: &Overlay, target: &str, kinds: &[Kind]) -> Flood {
-    let flood = Flood::start(&Plan {
+fn plan(overlay: &Overlay, target: &str, kinds: &[Kind]) -> Plan {
+    Plan {
         config: overlay.config_path().into(),
         target: target.into(),
         streams: kinds.iter().map(|&kind| Stream { kind, rate: 6000 }).collect(),
@@ -33,8 +35,11 @@ fn flood(overlay: &Overlay, target: &str, kinds: &[Kind]) -> Flood {
         unserved: vec![NEXT.parse().unwrap()],
         threads: 1,
         duration: Duration::from_secs(120),
-    })
-    .unwrap();
+    }
+}
+
+fn flood(overlay: &Overlay, target: &str, kinds: &[Kind]) -> Flood {
+    let flood = Flood::start(&plan(overlay, target, kinds)).unwrap();
     eventually("the flood is under way", || flood.sent() > 3000);
     flood
 }
@@ -50,11 +55,10 @@ fn fakes_and_false_names_cause_no_signature_check_and_no_fetch() {
     let before = work();
     let kinds = [Kind::FakeRoots, Kind::Replays, Kind::MissingNames, Kind::Hellos, Kind::Bots];
     let _flood = flood(&overlay, "edge-0", &kinds);
-    eventually("false names are refused, forgers are in debt, and junk dies in the kernel", || {
+    eventually("false names are refused, forgers are cut off, and junk dies in the kernel", || {
         let metrics = overlay.metrics("edge-0").unwrap();
         metrics.sum_where("relay_refusals", "reason", "not_found") > 1000.0
             && metrics.sum_where("data_cuts", "reason", "malformed") > 0.0
-            && metrics.sum("serve_debtors") > 0.0
             && metrics.sum_where("filter_drops", "reason", "datagram") > 1000.0
     });
     assert_eq!(overlay.get(PATCH, &EDGE).unwrap(), patch);
@@ -93,6 +97,53 @@ fn an_address_that_sends_junk_is_never_shut_out() {
     }
     assert_eq!(overlay.curl("edge-0", PATCH, &[]), (200, patch.clone()));
     assert_eq!(overlay.get(PATCH, &EDGE).unwrap(), patch);
+}
+
+#[test]
+fn every_forger_is_in_debt_and_nobody_else_is() {
+    const FORGERS: u8 = 20;
+    let (overlay, _) = start();
+    let edge = overlay.node("edge-0").unwrap().udp.unwrap();
+    let metric = |name| overlay.metrics("edge-0").unwrap().sum(name);
+    let dial = |network, host| {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.bind(&SocketAddr::from(([127, 67, network, host], 0)).into()).unwrap();
+        socket.connect(&edge.into()).unwrap();
+        TcpStream::from(socket)
+    };
+    // An answer, which no client sends.
+    let mut forgery = Vec::new();
+    frame::encode_hello(&[], &mut forgery);
+    forgery.extend(Header { id: 1, kind: frame::Kind::Data, length: 64, last: true }.encode());
+    forgery.extend([0xff; 64]);
+    for network in (0..FORGERS).cycle().take(50 * usize::from(FORGERS)) {
+        let mut forger = dial(network, 1);
+        let _ = forger.write_all(&forgery).and_then(|()| forger.read_to_end(&mut Vec::new()));
+    }
+    eventually("the forgers have gone", || metric("data_connections") == 0.0);
+    let (silent, count) = (metric("data_silent"), f64::from(FORGERS));
+    let _neighbours = Vec::from_iter((0..FORGERS).map(|network| dial(network, 2)));
+    eventually("their neighbours are in", || metric("data_connections") == count);
+    assert_eq!(metric("serve_debtors"), 0.0);
+    let _forgers = Vec::from_iter((0..FORGERS).map(|network| dial(network, 1)));
+    eventually("each forger is in debt", || metric("serve_debtors") == count);
+
+    eventually("all are counted as silent", || metric("data_silent") == silent + 2.0 * count);
+    assert_eq!(metric("data_connections"), 2.0 * count);
+}
+
+#[test]
+fn a_flood_of_nonces_is_counted() {
+    let (overlay, _) = start();
+    let _flood = flood(&overlay, "edge-0", &[Kind::Nonces]);
+    let counts = || {
+        let metrics = overlay.metrics("edge-0").unwrap();
+        (metrics.sum("serve_excess_asks"), metrics.sum("serve_asks"))
+    };
+    eventually(
+        "nearly all of them are",
+        || matches!(counts(), (excess, all) if excess > 0.8 * all),
+    );
 }
 
 #[test]
@@ -141,6 +192,7 @@ fn an_edge_accepts_the_tickets_that_the_command_mints() {
 mod behind_a_card {
     use std::process::Command;
 
+    use ridgeline_traffic::attack::Sources;
     use ridgeline_traffic::cores::{Layout, Needs};
     use ridgeline_traffic::rig::{self, Options, Rig};
 
@@ -172,10 +224,15 @@ mod behind_a_card {
         String::from_utf8(rig.inside(show).unwrap().unwrap().stdout).unwrap().contains("xdp")
     }
 
-    /// What `counted` rises by, as a share of the forged frames that the link delivered.
+    /// What `counted` rises by, as a share of the forged frames that the link delivered. The first
+    /// few thousand SYNs might be a crowd's, so it is measured straight after an earlier flood.
     fn share_counted(rig: &Rig, overlay: &Overlay, kind: Kind, counted: impl Fn() -> f64) -> f64 {
+        let (first, idle) = (flood(overlay, "edge-0", &[kind]), counted());
+        let next = Flood::aim(&plan(overlay, "edge-0", &[kind]), Sources::Botnet).unwrap();
+        eventually("it is seen as a flood", || counted() > idle + 1000.0);
+        first.stop().unwrap();
         let (before, lost_before) = (counted(), rig.arrivals().unwrap().dropped);
-        let flood = flood(overlay, "edge-0", &[kind]);
+        let flood = next.start().unwrap();
         eventually("enough has been sent", || flood.sent() > 8000);
         let sent = flood.stop().unwrap();
         (counted() - before) / (sent - (rig.arrivals().unwrap().dropped - lost_before)) as f64
@@ -186,10 +243,7 @@ mod behind_a_card {
         let (rig, overlay, _) = start(&[]);
         let metric = |name| overlay.metrics("edge-0").unwrap().sum(name);
         for kind in BLIND {
-            // The kernel gets the first few thousand SYNs, which might be a crowd's.
-            let syns =
-                || overlay.metrics("edge-0").unwrap().sum_where("filter_passed", "kind", "syn");
-            let share = share_counted(&rig, &overlay, kind, || metric("filter_drops") + syns());
+            let share = share_counted(&rig, &overlay, kind, || metric("filter_drops"));
             assert!((0.9..1.1).contains(&share), "{kind:?}: {share}");
         }
         let _flood = flood(&overlay, "edge-0", &BLIND);

@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use ridgeline_frontend::limits::{
-    BURST, CONNECTION_COST, FIRST_ANSWER_WITHIN, REQUEST_BYTES, SWEEP_EVERY, TURN_BYTES_MAX,
+    BURST, CONNECTION_COST, FIRST_ANSWER_WITHIN, REQUEST_BYTES, SWEEP_EVERY,
 };
 use ridgeline_frontend::scheduler::{
     Conduct, Cost, FlowId, Ledger, Load, Payer, Progress, Scheduler,
 };
 use ridgeline_proof::Time;
+use ridgeline_proof::limits::RUN_BYTES;
 use ridgeline_wire::frame::IN_LINE_FOR;
 
 use crate::Run;
@@ -166,7 +167,7 @@ impl Edge<'_> {
         let mut cost = Cost { time, ..Cost::default() };
         match kind {
             Kind::Silent => return,
-            Kind::Dropper => cost.fetched_bytes = 4 * TURN_BYTES_MAX as u64,
+            Kind::Dropper => cost.fetched_bytes = 4 * RUN_BYTES as u64,
             Kind::FalseNames => (0..bytes / REQUEST_BYTES).for_each(|_| {
                 conduct.note_request();
                 conduct.note_refusal();
@@ -184,7 +185,7 @@ impl Edge<'_> {
             self.close(id);
             self.arriving.push(kind);
         } else {
-            self.scheduler.wait(self.now, flow, TURN_BYTES_MAX);
+            self.scheduler.wait(self.now, flow, RUN_BYTES);
         }
     }
 

@@ -11,7 +11,7 @@ use ridgeline_proof::{Role, Time};
 use ridgeline_wire::Priority;
 
 use crate::limits::{
-    CONNECTION_COST, ESTABLISHED_AFTER_BYTES, REQUEST_BYTES, ROUND_TIME, WASTE_ALLOWED,
+    CONNECTION_COST, ESTABLISHED_AFTER_BYTES, LAP_TIME, REQUEST_BYTES, WASTE_ALLOWED,
 };
 use crate::scheduler::{Conduct, Cost, FlowId, Payer, Progress, Standing, Terms};
 use crate::turns::Credit;
@@ -173,7 +173,7 @@ impl Asker {
         self.local.turns.scheduler().neighbours(self.flow)
     }
 
-    /// Whether a sweep can pass it over. One that only waits, or never reads, is settled once a round.
+    /// Whether a sweep can pass it over. One that only waits, or never reads, is settled once a lap.
     pub fn is_settled(&self, now: Time) -> bool {
         !self.has_run.get() && now < self.settled.get().1
     }
@@ -199,7 +199,7 @@ impl Asker {
         }
         let has_run = self.has_run.take();
         let is_still = progress == Progress::Taken || !has_run && progress == self.settled.get().0;
-        self.settled.set((progress, if is_still { now + ROUND_TIME } else { now }));
+        self.settled.set((progress, if is_still { now + LAP_TIME } else { now }));
         if has_run || amount != 0.0 || self.credit.is_spent() {
             self.review(now, payer);
         }

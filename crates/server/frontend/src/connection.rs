@@ -16,7 +16,7 @@ use tokio::net::TcpStream;
 use crate::asker::Asker;
 use crate::frontend::{Protocol, Shared};
 use crate::limits::{
-    ESTABLISHED_AFTER_BYTES, FIRST_ANSWER_WITHIN, PATIENCE, QUIET_MAX, REQUEST_BYTES, ROUND_TIME,
+    ESTABLISHED_AFTER_BYTES, FIRST_ANSWER_WITHIN, LAP_TIME, PATIENCE, QUIET_MAX, REQUEST_BYTES,
 };
 use crate::metrics::{Cut, PortMetrics};
 use crate::readings::Intake;
@@ -196,7 +196,7 @@ impl Connection {
         if self.asker.is_settled(now) {
             return Ok(());
         }
-        if self.silent_since.get().is_some_and(|since| now - since >= ROUND_TIME) {
+        if self.silent_since.get().is_some_and(|since| now - since >= LAP_TIME) {
             self.silent_since.set(None);
             self.metrics.silent.inc();
         }

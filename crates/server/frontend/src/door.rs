@@ -15,7 +15,7 @@ use tokio::task::yield_now;
 use tokio::time::sleep;
 
 use crate::frontend::Protocol;
-use crate::limits::{BURST, CONNECTION_COST, ROUND_TIME, SWEEP_EVERY};
+use crate::limits::{BURST, CONNECTION_COST, LAP_TIME, SWEEP_EVERY};
 use crate::metrics::Cut;
 use crate::scheduler::{Payer, Ration};
 use crate::worker::Local;
@@ -86,7 +86,7 @@ fn admit(local: &Local, now: Time, peer: IpAddr) -> Result<(), Cut> {
         let admission = shared.ledger.lock().admit(now, payer);
         if let Some(Ration { network, prefix_len, per_second }) = admission.ration {
             // Each connection that the filter lets through renews this, until the debt is gone.
-            shared.filter.ration(network, prefix_len, per_second, 3 * ROUND_TIME);
+            shared.filter.ration(network, prefix_len, per_second, 3 * LAP_TIME);
         }
         if !admission.is_admitted {
             return Err(Cut::Rationed);

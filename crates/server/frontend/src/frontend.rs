@@ -23,7 +23,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::access_log::AccessLog;
 use crate::door::Door;
-use crate::limits::ROUND_WAITERS_MAX;
+use crate::limits::SMALL_PART;
 use crate::metrics::Metrics;
 use crate::scheduler::Ledger;
 use crate::tls::Certificate;
@@ -180,7 +180,7 @@ impl Frontend {
             uplink: Arc::new(Uplink::new(serve.uplink_mbit)),
             inboxes,
             capacity: connections_max(serve).div_ceil(workers),
-            round_waiters: Semaphore::new(ROUND_WAITERS_MAX),
+            round_waiters: Semaphore::new(connections_max(serve).div_ceil(SMALL_PART as usize)),
             hasher: RandomState::default(),
             has_successor: false.into(),
             metrics,

@@ -7,12 +7,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use ridgeline_proof::Time;
+use ridgeline_proof::limits::RUN_BYTES;
 use ridgeline_relay::limits::SLOW_PAYLOAD_BYTES;
 
-use crate::limits::{TURN_BYTES_MAX, TURN_BYTES_MIN, UNSENT_BYTES, UNSENT_TIME};
+use crate::limits::{TURN_BYTES_MIN, UNSENT_BYTES, UNSENT_TIME};
 
 /// The allowance of a reader who waits for little but the worker, and whose socket may take anything.
-const ALLOWANCE_MAX: usize = 4 * TURN_BYTES_MAX;
+const ALLOWANCE_MAX: usize = 4 * RUN_BYTES;
 
 /// The allowances of slow readers, who are handed a whole piece whenever their socket runs low. With
 /// less, that would last over three seconds.
@@ -50,7 +51,7 @@ impl Pace {
     /// How much to write at once.
     pub fn write_bytes(&self) -> usize {
         let least = if self.is_slow() { SLOW_PAYLOAD_BYTES } else { TURN_BYTES_MIN };
-        (WRITE_RATIO * self.allowance).clamp(least, TURN_BYTES_MAX)
+        (WRITE_RATIO * self.allowance).clamp(least, RUN_BYTES)
     }
 
     /// The most that the socket is likely to take now. Lending it more pages would be wasted work.
@@ -117,6 +118,6 @@ mod tests {
 
     #[test]
     fn the_writers_own_pauses_do_not_make_a_reader_slow() {
-        assert_eq!(after(Pace::NEW, 100.0, Duration::from_secs(1)).write_bytes(), TURN_BYTES_MAX);
+        assert_eq!(after(Pace::NEW, 100.0, Duration::from_secs(1)).write_bytes(), RUN_BYTES);
     }
 }

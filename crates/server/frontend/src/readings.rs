@@ -19,8 +19,8 @@ use ridgeline_wire::{Refusal, Span};
 
 use crate::connection::Connection;
 use crate::limits::{
-    HITS_TO_END_READ_AHEAD, READ_AHEAD_BYTES_MEMBER, READ_AHEAD_BYTES_OVERLOADED,
-    READ_AHEAD_BYTES_SHORT, READY_BYTES_MAX, SHORT_ASK_SEGMENTS,
+    HITS_TO_END_READ_AHEAD, READ_AHEAD_BYTES_MEMBER, READ_AHEAD_BYTES_OVERLOADED, TURN_BYTES_MAX,
+    TURN_BYTES_MIN,
 };
 
 /// A connection as the relay's reader.
@@ -97,6 +97,11 @@ pub(crate) struct Readings {
 #[derive(Default)]
 pub(crate) struct Pass(Option<usize>);
 
+/// Whether an ask for these segments fits the shortest turn.
+pub(crate) fn is_short(indexes: &Range<u32>) -> bool {
+    indexes.len() * SEGMENT_BYTES <= TURN_BYTES_MIN
+}
+
 /// A small file has a cost beside its bytes.
 fn weight(bytes: usize) -> usize {
     bytes.max(SEGMENT_BYTES)
@@ -114,7 +119,7 @@ impl Readings {
 
     /// Adds an ask for segments that the file has. If it `needs_proof` they are within one run.
     pub fn push(&mut self, id: u32, listed: Listed, indexes: Range<u32>, needs_proof: bool) {
-        let is_short = indexes.len() <= SHORT_ASK_SEGMENTS;
+        let is_short = is_short(&indexes);
         self.queued.push_back(Queued { id, listed, indexes, needs_proof, is_short });
         self.asks += 1;
     }
@@ -199,10 +204,10 @@ impl Readings {
         self.open.is_empty() || self.hits_to_go > 0
     }
 
-    /// Whether so much has arrived unsent that the peer is what is slow.
+    /// Whether more has arrived unsent than a turn can send, so that the peer is what is slow.
     fn has_enough_ready(&self) -> bool {
         let ready = self.open.iter().take_while(|piece| piece.reading.has_arrived());
-        ready.map(|piece| weight(piece.reading.bytes_left())).sum::<usize>() >= READY_BYTES_MAX
+        ready.map(|piece| weight(piece.reading.bytes_left())).sum::<usize>() >= TURN_BYTES_MAX
     }
 
     /// Takes `reading` off the front of the oldest queued ask.
@@ -240,7 +245,8 @@ impl Queued {
             return Poll::Ready(Ok(reading));
         }
         let (allowance, owed) = (allowance(now, to), open + to.intake.unwritten(to.written()));
-        let short_max = if to.asker.is_debtor() { SEGMENT_BYTES } else { READ_AHEAD_BYTES_SHORT };
+        // A run's worth of small files is opened whatever the player's rate.
+        let short_max = if to.asker.is_debtor() { SEGMENT_BYTES } else { RUN_BYTES };
         let is_due = self.is_short && open < short_max;
         let miss = if is_due {
             (RUN_BYTES, Need::Later)

@@ -11,6 +11,7 @@ use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 
+use ridgeline_proof::limits::RUN_BYTES;
 use ridgeline_proof::{KeyId, Role, Time};
 use ridgeline_relay::Payload;
 use ridgeline_relay::limits::SLOW_PAYLOAD_BYTES;
@@ -22,7 +23,7 @@ use tokio::net::TcpStream;
 
 use crate::connection::Connection;
 use crate::frontend::Protocol;
-use crate::limits::{SPLICE_BYTES_MIN, TURN_BYTES_MAX, TURN_BYTES_MIN, UNSENT_BYTES};
+use crate::limits::{SPLICE_BYTES_MIN, TURN_BYTES_MIN, UNSENT_BYTES};
 use crate::metrics::Cut;
 use crate::pace::Pace;
 use crate::socket::{fit_to_path, widen_window};
@@ -31,7 +32,7 @@ use crate::worker::Local;
 const AT_ONCE: Timespec = Timespec { tv_sec: 0, tv_nsec: 0 };
 
 /// Large payloads that are remembered as about to be written. Past it, the oldest is copied.
-const OFFERED_MAX: usize = TURN_BYTES_MAX / SPLICE_BYTES_MIN + 2;
+const OFFERED_MAX: usize = RUN_BYTES / SPLICE_BYTES_MIN + 2;
 
 /// Bytes under one key that may not have reached the peer.
 struct Hold {

@@ -11,7 +11,7 @@ use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::congestion;
 use crate::limits::{
-    BACKLOG, LONG_PATH, LONG_PATH_SEND_BYTES, RECEIVE_BYTES, RECEIVE_BYTES_NEW, UNSENT_BYTES,
+    CONNECTIONS_MAX, INPUT_BYTES, LONG_PATH, LONG_PATH_SEND_BYTES, RECEIVE_BYTES, UNSENT_BYTES,
 };
 
 /// Accepted sockets inherit the listener's options, which saves several calls for each.
@@ -22,7 +22,7 @@ pub(crate) fn listen(address: SocketAddr, is_edge: bool) -> io::Result<TcpListen
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_notsent_lowat(UNSENT_BYTES.start as u32)?;
     if is_edge {
-        socket.set_recv_buffer_size(RECEIVE_BYTES_NEW)?;
+        socket.set_recv_buffer_size(INPUT_BYTES)?;
     }
     // Closing resets unless `Connection` says otherwise. So even a killed process leaves no
     // bytes in the kernel for a slow reader to collect after a revocation.
@@ -33,7 +33,7 @@ pub(crate) fn listen(address: SocketAddr, is_edge: bool) -> io::Result<TcpListen
         set_retransmit_floor(&socket, RetransmitFloor::Short);
     }
     socket.bind(&address.into())?;
-    socket.listen(BACKLOG)?;
+    socket.listen(CONNECTIONS_MAX as i32)?;
     Ok(socket.into())
 }
 

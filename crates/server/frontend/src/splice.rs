@@ -4,11 +4,10 @@ use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 
+use ridgeline_proof::limits::RUN_BYTES;
 use rustix::pipe::{
     IoSliceRaw, PipeFlags, SpliceFlags, fcntl_setpipe_size, pipe_with, splice, vmsplice,
 };
-
-use crate::limits::TURN_BYTES_MAX;
 
 /// One worker's pipe. It is empty between calls.
 pub(crate) struct Pipe {
@@ -22,7 +21,7 @@ impl Pipe {
     pub fn new() -> io::Result<Self> {
         let (output, input) = pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK)?;
         // A smaller pipe only means more calls.
-        let _ = fcntl_setpipe_size(&input, TURN_BYTES_MAX);
+        let _ = fcntl_setpipe_size(&input, RUN_BYTES);
         let pipe = Self { output, input, null: File::options().write(true).open("/dev/null")? };
         pipe.send(b"test", &pipe.null)?;
         Ok(pipe)

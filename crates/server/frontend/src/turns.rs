@@ -15,7 +15,9 @@ use tokio::sync::Notify;
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
-use crate::limits::{BURST, CONNECTION_COST, CYCLE_BYTES, TURN_BYTES_MIN, UPLINK_PAYLOAD_PERCENT};
+use crate::limits::{
+    BURST, CONNECTION_COST, TURN_BYTES_MAX, TURN_BYTES_MIN, UPLINK_PAYLOAD_PERCENT,
+};
 use crate::scheduler::{FlowId, Load, Scheduler, Terms};
 
 /// Keeps what all workers send just under the uplink's rate, so that the queue forms here, where
@@ -47,8 +49,8 @@ impl Uplink {
     }
 
     fn cycle_bytes(&self) -> usize {
-        let burst = |rate: f64| CYCLE_BYTES.min((rate * BURST.as_secs_f64()) as usize);
-        self.bytes_per_second.map_or(CYCLE_BYTES, burst).max(TURN_BYTES_MIN)
+        let burst = |rate: f64| TURN_BYTES_MAX.min((rate * BURST.as_secs_f64()) as usize);
+        self.bytes_per_second.map_or(TURN_BYTES_MAX, burst).max(TURN_BYTES_MIN)
     }
 }
 

@@ -18,7 +18,7 @@ use tokio::time::sleep;
 use crate::connection::Connection;
 use crate::door::Door;
 use crate::frontend::{Protocol, Shared};
-use crate::limits::{CONNECTIONS_MAX, EVICTION_SAMPLE, PATIENCE, ROUND_TIME, SWEEP_EVERY};
+use crate::limits::{CONNECTIONS_MAX, EVICTION_SAMPLE, LAP_TIME, PATIENCE, SWEEP_EVERY};
 use crate::metrics::Cut;
 use crate::scheduler::{Payer, Standing, Terms};
 use crate::served::Counts;
@@ -140,7 +140,7 @@ impl Worker {
         while Some(Time::now()) < deadline && any_left() {
             sleep(SWEEP_EVERY).await;
             let now = Time::now();
-            self.retain(|it| match is_awaited(it) && it.is_idle_for(now, ROUND_TIME) {
+            self.retain(|it| match is_awaited(it) && it.is_idle_for(now, LAP_TIME) {
                 true => Err(Cut::TimedOut),
                 false => Ok(()),
             });

@@ -74,7 +74,7 @@ impl Connections {
         half_hello.truncate(256);
         let unfinished = Opening::Fixed(b"GET / HTTP/1.1\r\nHost: ".into());
         let ports: Vec<_> = match kind {
-            Kind::Handshakes => tls(<[u8]>::len)
+            Kind::Handshakes | Kind::Scattered => tls(<[u8]>::len)
                 .chain(http(unfinished))
                 .chain(data(Opening::Fixed(half_hello)))
                 .collect(),
@@ -94,6 +94,7 @@ impl Connections {
                 .collect(),
         };
         let checked = ports.into_iter().map(|(port, opening)| Ok((own(port)?, opening)));
+        let sources = if kind == Kind::Scattered { Sources::Scattered } else { sources };
         Ok(Self(checked.collect::<anyhow::Result<_>>()?, sources))
     }
 

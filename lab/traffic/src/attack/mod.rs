@@ -80,6 +80,8 @@ pub enum Kind {
     Connections,
     /// Connections that start a hello, a TLS handshake or an HTTP request, and never finish it.
     Handshakes,
+    /// The same, from one address in each of 16,384 /24s.
+    Scattered,
     /// Requests for real files that are never read, and half a hello on the TLS ports.
     SlowReaders,
     /// HTTP requests for names that never repeat.
@@ -88,7 +90,8 @@ pub enum Kind {
 
 impl Kind {
     fn is_tcp(self) -> bool {
-        matches!(self, Self::Connections | Self::Handshakes | Self::SlowReaders | Self::MissingUrls)
+        use Kind::{Connections, Handshakes, MissingUrls, Scattered, SlowReaders};
+        matches!(self, Connections | Handshakes | Scattered | SlowReaders | MissingUrls)
     }
 
     /// Whether its senders hold real connections.
@@ -108,6 +111,8 @@ impl Kind {
 pub enum Sources {
     /// On addresses of their own.
     Botnet,
+    /// Each in a /24 of its own.
+    Scattered,
     /// At the first player's address, one bot of each kind.
     FirstPlayer,
 }
@@ -118,6 +123,7 @@ impl Sources {
         let target = IpAddr::from(*target.ip());
         match self {
             Self::Botnet => rig::source(target, SOURCE_BLOCK, number.into()).into(),
+            Self::Scattered => rig::source(target, 128, u32::from(number >> 2) << 8 | 1).into(),
             Self::FirstPlayer => rig::player_address(target, 0),
         }
     }

@@ -36,8 +36,8 @@ use crate::options::within;
 
 /// The server's address.
 pub const SERVER: Ipv4Addr = Ipv4Addr::new(10, 20, 0, 2);
-/// The address of every other node. Attackers, in 10.66.0.0/16, and players, in 10.80.0.0/12, are
-/// on that side too.
+/// The address of every other node. Attackers, in 10.66.0.0/16 and 10.128.0.0/10, and players, in
+/// 10.80.0.0/12, are on that side too.
 pub const WORLD: Ipv4Addr = Ipv4Addr::new(10, 20, 0, 1);
 /// The hardware address of the server's end of the link.
 pub const SERVER_MAC: [u8; 6] = [2, 0, 0, 0, 0, 2];
@@ -219,6 +219,7 @@ impl Rig {
             ip neighbour add {SERVER} lladdr {server_mac} dev {outlet}
             ip route add {SERVER} dev {outlet} table local src {WORLD} congctl cubic
             ip route add local 10.66.0.0/16 dev lo congctl cubic
+            ip route add local 10.128.0.0/10 dev lo congctl cubic
             ip route add local 10.80.0.0/12 dev lo congctl cubic
             ip route replace local {WORLD} dev lo src {WORLD} congctl cubic"
         ))?;

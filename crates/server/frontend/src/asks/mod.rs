@@ -26,9 +26,9 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep, interval_at, sle
 use self::output::Output;
 use crate::access_log::Access;
 use crate::connection::Connection;
-use crate::limits::{INPUT_BYTES, LOOKUPS_OPEN_MAX, PATIENCE, SHORT_ASK_SEGMENTS};
+use crate::limits::{INPUT_BYTES, LOOKUPS_OPEN_MAX, PATIENCE};
 use crate::metrics::Cut;
-use crate::readings::Readings;
+use crate::readings::{Readings, is_short};
 use crate::served::AskedFiles;
 
 /// Serves until the asker closes. `input` is what has been read already.
@@ -283,7 +283,7 @@ impl<'a> Session<'a> {
             log.note(connection.peer, Access::Asks { name, offset, length });
         }
         // A child's asks keep their order, since it races them to find a stalled parent.
-        let is_short = span.indexes().len() <= SHORT_ASK_SEGMENTS && !connection.asker.is_member();
+        let is_short = is_short(&span.indexes()) && !connection.asker.is_member();
         if is_short { &mut self.short } else { &mut self.long }.push(
             id,
             listed,

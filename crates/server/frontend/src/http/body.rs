@@ -18,7 +18,7 @@ use ridgeline_wire::{Refusal, Span};
 use tokio::time::{Sleep, sleep, timeout};
 
 use crate::connection::Connection;
-use crate::limits::{QUIET_MAX, ROUND_TIME, SWEEP_EVERY};
+use crate::limits::{LAP_TIME, QUIET_MAX, SWEEP_EVERY};
 use crate::metrics::Cut;
 use crate::readings::{Part, Pass, Readings};
 
@@ -130,7 +130,7 @@ impl hyper::body::Body for Body {
 /// read, so each has the time in which everyone gets a turn.
 async fn has_left(connection: &Connection) {
     loop {
-        sleep(ROUND_TIME).await;
+        sleep(LAP_TIME).await;
         if connection.sender.peer_has_closed() {
             return;
         }

@@ -3,13 +3,14 @@
 use std::cell::Cell;
 
 use hyper::StatusCode;
+use ridgeline_proof::limits::LEASE;
 use ridgeline_proof::{Name, Time};
 use ridgeline_relay::{Directory, Listed};
 use ridgeline_wire::Refusal;
 
 use super::routes::status_of;
 use crate::frontend::Shared;
-use crate::limits::{CHANNEL_PARTS_MAX, ROUND_WAIT_MAX};
+use crate::limits::CHANNEL_PARTS_MAX;
 
 /// The file bound to `name`, or else the one that `name` reaches through a channel.
 pub(crate) async fn file(shared: &Shared, name: &Name) -> Result<Listed, StatusCode> {
@@ -71,7 +72,8 @@ async fn settle<T>(
             }
         }
     };
-    tokio::time::timeout(ROUND_WAIT_MAX, rounds).await.unwrap_or(Err(StatusCode::GATEWAY_TIMEOUT))
+    // With no round in that time, the edge has no lease either.
+    tokio::time::timeout(LEASE, rounds).await.unwrap_or(Err(StatusCode::GATEWAY_TIMEOUT))
 }
 
 /// Replaces the longest leading part of `name` that is a channel with what it points to.

@@ -22,10 +22,6 @@ pub const CONNECTIONS_MAX: usize = 32_768;
 /// keeps a newcomer out once in 65,000 tries.
 pub const EVICTION_SAMPLE: usize = 16;
 
-/// Connections that the kernel holds until they are accepted. Past it, it answers with SYN cookies
-/// or drops, and clients try again.
-pub const BACKLOG: i32 = CONNECTIONS_MAX as i32 / 2;
-
 /// Bytes sent before a connection counts as established: more than a peer takes without reading.
 pub const ESTABLISHED_AFTER_BYTES: u64 = 256 * 1024;
 
@@ -35,22 +31,13 @@ pub const HEAD_BYTES_MAX: usize = 16 * 1024;
 /// Ranges in one request. With more, the header is ignored and the whole file sent.
 pub const RANGES_MAX: usize = 32;
 
-/// Requests that wait for a round before a negative answer. Past it, 503 and the
-/// connection closes. It is well under [`CONNECTIONS_MAX`], so false names cannot hold them all.
-pub const ROUND_WAITERS_MAX: usize = 1024;
-
-/// How long a request waits for that round. Past it, 504.
-pub const ROUND_WAIT_MAX: Duration = FIRST_ANSWER_WITHIN.checked_div(2).unwrap();
-
-/// Unparsed asks that a connection buffers. With more, it stops reading.
-pub const INPUT_BYTES: usize = 4096;
+/// Unparsed asks that a connection buffers, and until it is established its socket too. With more, it
+/// stops reading. The kernel takes in this much, at microseconds a packet, from a bot that is not read.
+pub const INPUT_BYTES: usize = 8 << 10;
 
 /// A player's asks that may wait for the catalogue on disk or for a round, and all the asks that may be
 /// open until it is established. At the bound, its further asks are not read.
 pub const LOOKUPS_OPEN_MAX: usize = 64;
-
-/// A player's ask for at most this many segments goes ahead of its longer ones.
-pub const SHORT_ASK_SEGMENTS: usize = 4;
 
 /// How long a new connection may go before anything is sent on it. Bytes received do not count,
 /// so trickling a request gains nothing. Past it, the connection is closed.

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use ridgeline_wire::frame::IN_LINE_FOR;
 
-/// Each connection of our own client has a turn in about this time: half of what it waits for one.
-pub const ROUND_TIME: Duration = IN_LINE_FOR.checked_div(2).unwrap();
+/// A lap of the line, in which everyone has a turn, takes about this long at most: half of what our own
+/// client waits for one.
+pub const LAP_TIME: Duration = IN_LINE_FOR.checked_div(2).unwrap();
 
 /// The longest turn, and the credit that is given out before the worker looks at its sockets again.
 /// A socket that has waited is out of the processor's caches, so shorter turns cost more for each byte.
-pub const CYCLE_BYTES: usize = 4 << 20;
+pub const TURN_BYTES_MAX: usize = 4 << 20;
 
 /// What may be done at once, as time: sending on the uplink, serving debtors, or accepting. It must
 /// outlast a timer's 1 ms.
@@ -44,7 +45,8 @@ pub const DEBT_FORGIVEN_IN: Duration = Duration::from_secs(10);
 pub const WASTE_EARNED: f64 = 4.0;
 
 /// While the edge is short of something, debtors get one part in this many between them. Connections
-/// that are overdue get as much out of turn, which is the most that a payer can gain by opening more.
+/// that are overdue get as much out of turn, which is the most that a payer can gain by opening more. And as
+/// many of all connections may wait for the registry to deny a name: past that, 503.
 pub const SMALL_PART: u32 = 16;
 
 /// A ticket's share, against a network's.

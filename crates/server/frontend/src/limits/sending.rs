@@ -3,11 +3,6 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use ridgeline_proof::limits::RUN_BYTES;
-
-/// The longest turn: one whole run.
-pub const TURN_BYTES_MAX: usize = RUN_BYTES;
-
 /// The shortest turn, and the least that is written at once: one offloaded packet.
 pub const TURN_BYTES_MIN: usize = 64 << 10;
 
@@ -28,9 +23,6 @@ pub const UNSENT_TIME: Duration = Duration::from_millis(100);
 /// wastes little.
 pub const UNSENT_BYTES: Range<usize> = 16 << 10..256 << 10;
 
-/// An edge's receive buffer for a connection that is not established. The kernel takes in this much,
-/// at microseconds a packet, from a bot that the worker has stopped reading.
-pub const RECEIVE_BYTES_NEW: usize = 8 << 10;
-
-/// The same once it is established: room for nearly all the asks that it may have open.
+/// An edge's receive buffer for an established connection: room for nearly all the asks that it may
+/// have open.
 pub const RECEIVE_BYTES: usize = 32 << 10;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ridgeline_proof::Time;
 
-use crate::limits::{DEBT_FORGIVEN_IN, ROUND_TIME, WASTE_ALLOWED};
+use crate::limits::{DEBT_FORGIVEN_IN, LAP_TIME, WASTE_ALLOWED};
 
 /// What an account says of its holder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,17 +55,17 @@ impl Account {
 
     /// What it has lately earned in a second.
     pub fn income(&self) -> Duration {
-        Duration::from_secs_f64(self.earned / ROUND_TIME.as_secs_f64())
+        Duration::from_secs_f64(self.earned / LAP_TIME.as_secs_f64())
     }
 
     fn allowance(&self) -> f64 {
         WASTE_ALLOWED.as_secs_f64() * if self.is_network { 2.0 } else { 1.0 }
     }
 
-    /// Credit fades within a few rounds, so that a good name cannot be saved up for an attack.
+    /// Credit fades within a few laps, so that a good name cannot be saved up for an attack.
     fn age(&mut self, now: Time) {
         let elapsed = now - self.at;
-        let kept = (-elapsed.div_duration_f64(ROUND_TIME)).exp();
+        let kept = (-elapsed.div_duration_f64(LAP_TIME)).exp();
         let forgiven = WASTE_ALLOWED.as_secs_f64() * elapsed.div_duration_f64(DEBT_FORGIVEN_IN);
         self.at = self.at.max(now);
         self.earned *= kept;

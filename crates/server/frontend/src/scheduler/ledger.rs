@@ -8,7 +8,7 @@ use ridgeline_proof::Time;
 
 use super::account::{Account, Standing};
 use super::{Payer, Terms};
-use crate::limits::{ACCOUNTS_MAX, CONNECTION_COST, QUIET_MAX, ROUND_TIME};
+use crate::limits::{ACCOUNTS_MAX, CONNECTION_COST, LAP_TIME, QUIET_MAX};
 
 /// Data, HTTP and HTTPS.
 const PORTS: u32 = 3;
@@ -40,9 +40,9 @@ struct Entry {
     rationed_until: Time,
     /// When the filter was last told its ration, and what.
     announced: Option<(Time, u32)>,
-    /// The workers that have served it in this round, and in the one before, as bits.
+    /// The workers that have served it in this lap, and in the one before, as bits.
     workers: [u64; 2],
-    round: u64,
+    lap: u64,
 }
 
 /// When it is full, the account that has been used least is forgotten.
@@ -65,14 +65,14 @@ impl Ledger {
 
     /// The terms on which `worker` serves a connection whose own record says `own`.
     pub fn terms(&mut self, now: Time, payer: Payer, own: Standing, worker: usize) -> Terms {
-        let round = now.as_nanos() / ROUND_TIME.as_nanos() as u64;
+        let lap = now.as_nanos() / LAP_TIME.as_nanos() as u64;
         let workers = self.with(payer.network(), |entry| {
-            entry.workers = match round.saturating_sub(entry.round) {
+            entry.workers = match lap.saturating_sub(entry.lap) {
                 0 => entry.workers,
                 1 => [0, entry.workers[0]],
                 _ => [0, 0],
             };
-            entry.round = entry.round.max(round);
+            entry.lap = entry.lap.max(lap);
             entry.workers[0] |= 1 << (worker % 64);
             (entry.workers[0] | entry.workers[1]).count_ones()
         });
@@ -100,7 +100,7 @@ impl Ledger {
             }
             let is_news = entry
                 .announced
-                .is_none_or(|(at, told)| now - at >= ROUND_TIME || per_second / 2 > told);
+                .is_none_or(|(at, told)| now - at >= LAP_TIME || per_second / 2 > told);
             if is_news {
                 entry.announced = Some((now, per_second));
             }

@@ -166,7 +166,7 @@ impl Line {
     }
 
     /// About how many turns are given from one of `seat`'s to its next.
-    pub fn round(&self, seat: Seat) -> usize {
+    pub fn lap(&self, seat: Seat) -> usize {
         let rivals = |node: usize| {
             let Node { parent, place, .. } = self.nodes[node];
             self.nodes[parent].waiting.len() + usize::from(place.is_none())

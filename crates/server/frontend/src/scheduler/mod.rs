@@ -215,7 +215,7 @@ impl<T> Scheduler<T> {
     }
 
     /// Charges a connection's payer. What is read ahead is charged as it is sent, since all of it at
-    /// once would stall a download for many rounds.
+    /// once would stall a download for many laps.
     pub fn charge(&mut self, now: Time, id: FlowId, cost: Cost) {
         let Flow { terms, ahead, .. } = &mut self.flows[id.0];
         // A small miss costs as much as a segment.
@@ -268,8 +268,8 @@ impl<T> Scheduler<T> {
         let Flow { terms, seat, .. } = self.flows[id.0];
         let Some(rate) = self.rate else { return Duration::ZERO };
         // Debt must not be a way in for one who would be turned away.
-        let round = if terms.is_debtor { self.players.waiting() } else { self.players.round(seat) };
-        let in_turn = round.saturating_mul(TURN_BYTES_MIN);
+        let lap = if terms.is_debtor { self.players.waiting() } else { self.players.lap(seat) };
+        let in_turn = lap.saturating_mul(TURN_BYTES_MIN);
         let overdue = self.players.waiting() * SMALL_PART as usize * SEGMENT_BYTES;
         Duration::from_secs_f64(in_turn.min(overdue) as f64 / rate)
     }
@@ -277,8 +277,8 @@ impl<T> Scheduler<T> {
     /// Whether a connection's next turn may be more than `wait` away.
     pub fn may_wait_over(&self, id: FlowId, wait: Duration) -> bool {
         let Flow { terms, seat, wanted, .. } = self.flows[id.0];
-        let round_bytes = || self.players.round(seat).saturating_mul(wanted) as f64;
-        terms.is_debtor || self.rate.is_some_and(|rate| round_bytes() > rate * wait.as_secs_f64())
+        let lap_bytes = || self.players.lap(seat).saturating_mul(wanted) as f64;
+        terms.is_debtor || self.rate.is_some_and(|rate| lap_bytes() > rate * wait.as_secs_f64())
     }
 
     /// The connections that this one's network has here, of those with its standing.
@@ -341,7 +341,7 @@ impl<T> Scheduler<T> {
     /// Long turns are cheaper, so they are as long as lets it have one in half of its patience.
     fn turn_bytes(&self, flow: &Flow<T>) -> usize {
         let seconds = flow.patience.as_secs_f64() / 2.0;
-        let fits = |rate: f64| rate * seconds / self.players.round(flow.seat) as f64;
+        let fits = |rate: f64| rate * seconds / self.players.lap(flow.seat) as f64;
         self.rate
             .map_or(usize::MAX, |rate| fits(rate) as usize)
             .min(flow.wanted)

@@ -3,9 +3,10 @@
 use std::net::{IpAddr, Ipv6Addr};
 
 use proptest::prelude::*;
+use ridgeline_proof::limits::RUN_BYTES;
 
 use super::*;
-use crate::limits::{CONNECTION_COST, ROUND_TIME, SWEEP_EVERY, TURN_BYTES_MAX, WASTE_ALLOWED};
+use crate::limits::{CONNECTION_COST, LAP_TIME, SWEEP_EVERY, WASTE_ALLOWED};
 
 /// 1 Gbit/s.
 const UPLINK: f64 = 125e6;
@@ -38,7 +39,7 @@ impl Outcome {
         let mut flows: Vec<_> = connections.into_iter().enumerate().map(open).collect();
         let (mut bytes, mut longest_wait) =
             (vec![0; flows.len()], vec![Duration::ZERO; flows.len()]);
-        let (settled, end) = (Time::ZERO + 5 * ROUND_TIME, Time::ZERO + 35 * ROUND_TIME);
+        let (settled, end) = (Time::ZERO + 5 * LAP_TIME, Time::ZERO + 35 * LAP_TIME);
         while now < end {
             let Some((&number, turn)) = scheduler.next_turn(now, Load::Idle) else {
                 now += BURST;
@@ -51,7 +52,7 @@ impl Outcome {
             }
             now += Duration::from_secs_f64(turn as f64 / UPLINK);
             scheduler.charge(now, flow, Cost { sent_bytes: turn as u64, ..Cost::default() });
-            scheduler.wait(now, flow, TURN_BYTES_MAX);
+            scheduler.wait(now, flow, RUN_BYTES);
             flows[number].1 = now;
             if now >= next_tick {
                 scheduler.tick(now, false);
@@ -142,14 +143,14 @@ fn a_newcomer_goes_ahead_of_those_who_have_been_served() {
     let mut scheduler = Scheduler::new(Time::ZERO, None);
     let flows: Vec<_> = players(100).map(|terms| scheduler.open(terms, "old")).collect();
     for _ in 0..2 {
-        flows.iter().for_each(|&flow| scheduler.wait(Time::ZERO, flow, TURN_BYTES_MAX));
+        flows.iter().for_each(|&flow| scheduler.wait(Time::ZERO, flow, RUN_BYTES));
         while scheduler.next_turn(Time::ZERO, Load::Idle).is_some() {}
         let cost = Cost { time: BURST, ..Cost::default() };
         flows.iter().for_each(|&flow| scheduler.charge(Time::ZERO, flow, cost));
     }
     let new = scheduler.open(at(0, 1), "new");
-    flows.iter().chain([&new]).for_each(|&flow| scheduler.wait(Time::ZERO, flow, TURN_BYTES_MAX));
-    assert_eq!(scheduler.next_turn(Time::ZERO, Load::Idle), Some((&"new", TURN_BYTES_MAX)));
+    flows.iter().chain([&new]).for_each(|&flow| scheduler.wait(Time::ZERO, flow, RUN_BYTES));
+    assert_eq!(scheduler.next_turn(Time::ZERO, Load::Idle), Some((&"new", RUN_BYTES)));
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Paths, channels and negative answers (P6).
 
-use ridgeline_frontend::limits::ROUND_WAITERS_MAX;
+use ridgeline_frontend::ServeSettings;
+use ridgeline_frontend::limits::SMALL_PART;
 
 use crate::harness::{Edge, eventually};
 
@@ -99,7 +100,10 @@ fn a_channel_never_stands_in_for_a_fresh_name() {
 
 #[test]
 fn false_names_wait_in_a_bounded_pool_and_block_no_hit() {
-    let edge = Edge::start();
+    const WAITERS: usize = 64;
+    let connections_max = WAITERS * SMALL_PART as usize;
+    let edge =
+        Edge::start_with("127.0.0.1:0", &ServeSettings { connections_max, ..Default::default() });
     edge.publish("/studio/real", 10);
     edge.shelf.state().rounds_hang = true;
     let ask = |number| {
@@ -107,8 +111,8 @@ fn false_names_wait_in_a_bounded_pool_and_block_no_hit() {
         client.send("GET", &format!("/studio/false-{number}"), &[]);
         client
     };
-    let mut waiting: Vec<_> = (0..ROUND_WAITERS_MAX).map(ask).collect();
-    eventually(|| edge.shelf.state().rounds == ROUND_WAITERS_MAX);
+    let mut waiting: Vec<_> = (0..WAITERS).map(ask).collect();
+    eventually(|| edge.shelf.state().rounds == WAITERS);
     let refused = edge.get("/studio/one-more", &[]);
     assert_eq!((refused.status, refused.header("connection")), (503, "close"));
     assert_eq!(edge.get("/studio/real", &[]).status, 200);
