@@ -4,14 +4,14 @@
 mod common;
 
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::TcpStream;
 use std::time::Duration;
 
 use common::{Overlay, eventually, noise, text};
 use ridgeline_overlay::local::Tweak;
 use ridgeline_traffic::attack::{Flood, Kind, Plan, Stream};
 use ridgeline_wire::frame::{self, Header};
-use socket2::{Domain, Socket, Type};
+use tokio::net::TcpSocket;
 
 const PATCH: &str = "/studio/patch";
 const NEXT: &str = "/studio/next";
@@ -105,11 +105,12 @@ fn every_forger_is_in_debt_and_nobody_else_is() {
     let (overlay, _) = start();
     let edge = overlay.node("edge-0").unwrap().udp.unwrap();
     let metric = |name| overlay.metrics("edge-0").unwrap().sum(name);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
     let dial = |network, host| {
-        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-        socket.bind(&SocketAddr::from(([127, 67, network, host], 0)).into()).unwrap();
-        socket.connect(&edge.into()).unwrap();
-        TcpStream::from(socket)
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 67, network, host], 0).into()).unwrap();
+        let stream = runtime.block_on(async { socket.connect(edge).await?.into_std() }).unwrap();
+        stream.set_nonblocking(false).map(|()| stream).unwrap()
     };
     // An answer, which no client sends.
     let mut forgery = Vec::new();

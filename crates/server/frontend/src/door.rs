@@ -15,7 +15,7 @@ use tokio::task::yield_now;
 use tokio::time::sleep;
 
 use crate::frontend::Protocol;
-use crate::limits::{BURST, CONNECTION_COST, LAP_TIME, SWEEP_EVERY};
+use crate::limits::{BURST, CONNECTION_COST, SWEEP_EVERY};
 use crate::metrics::Cut;
 use crate::scheduler::{Payer, Ration};
 use crate::worker::Local;
@@ -84,9 +84,8 @@ fn admit(local: &Local, now: Time, peer: IpAddr) -> Result<(), Cut> {
     let (shared, payer) = (&local.shared, Payer::at(peer));
     if local.turns.scheduler().is_short(now) {
         let admission = shared.ledger.lock().admit(now, payer);
-        if let Some(Ration { network, prefix_len, per_second }) = admission.ration {
-            // Each connection that the filter lets through renews this, until the debt is gone.
-            shared.filter.ration(network, prefix_len, per_second, 3 * LAP_TIME);
+        if let Some(Ration { network, prefix_len, per_second, lasts }) = admission.ration {
+            shared.filter.ration(network, prefix_len, per_second, lasts);
         }
         if !admission.is_admitted {
             return Err(Cut::Rationed);

@@ -21,7 +21,7 @@ pub(crate) enum Cut {
     Evicted,
     /// The table was full of downloads when it arrived.
     NoRoom,
-    /// Its address or network is in debt, and has opened all the connections that it may for now.
+    /// Its address or network has been wasteful, and has opened all the connections that it may for now.
     Rationed,
     /// This port serves only members.
     NotAdmitted,

@@ -32,14 +32,14 @@ pub(super) enum Standing {
 }
 
 impl Rations {
-    /// Rations the network of `bits` that `address` is in.
+    /// Rations the network of `bits` that `address` is in. With a ration of 0, it waits `until` then.
     pub fn set(&self, slot: &Slot, address: Address, bits: u8, per_second: u32, until: u64) {
         let (leading, prefixes) = leading_bits(address);
         let network = network(slot, leading, prefixes, bits);
         let debt = self.debt(network);
         debt.until.set(0);
         debt.network.set(network);
-        debt.interval.set(SECOND / u64::from(per_second.max(1)));
+        debt.interval.set(SECOND.checked_div(per_second.into()).unwrap_or(u64::MAX / 2));
         debt.until.set(until);
         slot.rations_until.set(slot.rations_until.get().max(until));
     }

@@ -255,6 +255,8 @@ fn a_debtor_is_rationed_at_each_port_and_its_neighbours_are_not() {
         model.now += 10 * SECOND;
         model.flood(debtor.is_ipv6());
         assert_eq!(model.opened(debtor, DATA_PORT), 100);
+        model.ration(debtor, 0, 0);
+        assert_eq!(model.opened(debtor, HTTP_PORT), 0);
     });
 }
 

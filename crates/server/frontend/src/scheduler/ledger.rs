@@ -8,7 +8,9 @@ use ridgeline_proof::Time;
 
 use super::account::{Account, Standing};
 use super::{Payer, Terms};
-use crate::limits::{ACCOUNTS_MAX, CONNECTION_COST, LAP_TIME, QUIET_MAX};
+use crate::limits::{
+    ACCOUNTS_MAX, CONNECTION_COST, DEBT_FORGIVEN_IN, LAP_TIME, QUIET_MAX, SMALL_PART,
+};
 
 /// Data, HTTP and HTTPS.
 const PORTS: u32 = 3;
@@ -22,6 +24,8 @@ pub struct Ration {
     pub prefix_len: u8,
     /// Connections a second, to each port.
     pub per_second: u32,
+    /// How long it holds.
+    pub lasts: Duration,
 }
 
 /// What to do with a new connection.
@@ -36,6 +40,8 @@ pub struct Admission {
 #[derive(Default)]
 struct Entry {
     account: Account,
+    /// Until when its latest waste counts against it, unless it takes content first.
+    doubted_until: Time,
     /// When the connections that it has opened in debt will be within its ration.
     rationed_until: Time,
     /// When the filter was last told its ration, and what.
@@ -46,18 +52,25 @@ struct Entry {
 }
 
 /// When it is full, the account that has been used least is forgotten.
-pub struct Ledger(Cache<Payer, Entry>);
+pub struct Ledger {
+    entries: Cache<Payer, Entry>,
+    /// When the connections of all who are in doubt will have cost no more than their part.
+    doubted_due: Time,
+}
 
 impl Default for Ledger {
     fn default() -> Self {
-        Self(Cache::new(ACCOUNTS_MAX))
+        Self { entries: Cache::new(ACCOUNTS_MAX), doubted_due: Time::ZERO }
     }
 }
 
 impl Ledger {
     /// Adds what [`Conduct::settle`](super::Conduct::settle) gave to a payer's accounts.
     pub fn post(&mut self, now: Time, payer: Payer, amount: f64) {
-        let counted = self.with(payer, |entry| entry.account.post(now, amount));
+        let counted = self.with(payer, |entry| {
+            entry.doubted_until = if amount < 0.0 { now + 2 * DEBT_FORGIVEN_IN } else { now };
+            entry.account.post(now, amount)
+        });
         if payer.network() != payer {
             self.with(payer.network(), |entry| entry.account.post(now, counted));
         }
@@ -83,13 +96,22 @@ impl Ledger {
         Terms { payer, is_debtor, workers }
     }
 
-    /// Decides on a connection that comes while the edge is short of something. A debtor may open as
-    /// many as its players' downloads pay for, and one more, each second and on each port.
+    /// Decides on a connection that comes while the edge is short of something.
     pub fn admit(&mut self, now: Time, payer: Payer) -> Admission {
+        let admission = self.decide(now, payer);
+        if !admission.is_admitted {
+            self.post(now, payer, -CONNECTION_COST.as_secs_f64());
+        }
+        admission
+    }
+
+    /// A debtor may open as many connections as its players' downloads pay for, and one more, each
+    /// second and on each port.
+    fn decide(&mut self, now: Time, payer: Payer) -> Admission {
         let Some(debtor @ Payer::Prefix(network, prefix_len)) = self.debtor(now, payer) else {
-            return Admission { is_admitted: true, ration: None };
+            return self.decide_without_debt(now, payer);
         };
-        let admission = self.with(debtor, |entry| {
+        self.with(debtor, |entry| {
             let paid_for = entry.account.income().div_duration_f64(CONNECTION_COST) as u32;
             let per_second = paid_for.saturating_add(1);
             let until = entry.rationed_until.max(now) + Duration::from_secs(1) / per_second / PORTS;
@@ -104,19 +126,38 @@ impl Ledger {
             if is_news {
                 entry.announced = Some((now, per_second));
             }
-            let ration = is_news.then_some(Ration { network, prefix_len, per_second });
+            // Each connection that the filter lets through renews it, until the debt is gone.
+            let lasts = 3 * LAP_TIME;
+            let ration = is_news.then_some(Ration { network, prefix_len, per_second, lasts });
             Admission { is_admitted, ration }
+        })
+    }
+
+    /// Thousands of addresses can each waste too little to be in debt. So those who have lately done
+    /// nothing but waste are in doubt, and their connections get a small part between them. Even
+    /// closing one is dear, so one who finds that part used up has to wait before it tries again.
+    fn decide_without_debt(&mut self, now: Time, payer: Payer) -> Admission {
+        let is_in_doubt = self.entries.get_mut(&payer).is_some_and(|mut entry| {
+            now < entry.doubted_until && entry.account.standing(now) != Standing::Good
         });
-        if !admission.is_admitted {
-            self.post(now, payer, -CONNECTION_COST.as_secs_f64());
+        if let Payer::Prefix(network, prefix_len) = payer
+            && is_in_doubt
+        {
+            if self.doubted_due - now > LAP_TIME {
+                let ration = Ration { network, prefix_len, per_second: 0, lasts: DEBT_FORGIVEN_IN };
+                return Admission { is_admitted: false, ration: Some(ration) };
+            }
+            self.doubted_due = self.doubted_due.max(now) + CONNECTION_COST * SMALL_PART;
         }
-        admission
+        Admission { is_admitted: true, ration: None }
     }
 
     /// The prefix whose debt a stranger at `payer` shares. An address in good standing shares none.
     fn debtor(&mut self, now: Time, payer: Payer) -> Option<Payer> {
         let mut standing = |payer| {
-            self.0.get_mut(&payer).map_or(Standing::Unknown, |mut it| it.account.standing(now))
+            self.entries
+                .get_mut(&payer)
+                .map_or(Standing::Unknown, |mut it| it.account.standing(now))
         };
         match (standing(payer), standing(payer.network())) {
             (Standing::Good, _) => None,
@@ -127,7 +168,7 @@ impl Ledger {
     }
 
     fn with<T>(&mut self, payer: Payer, change: impl FnOnce(&mut Entry) -> T) -> T {
-        if let Some(mut entry) = self.0.get_mut(&payer) {
+        if let Some(mut entry) = self.entries.get_mut(&payer) {
             return change(&mut entry);
         }
         let mut entry = Entry::default();
@@ -135,7 +176,7 @@ impl Ledger {
             entry.account = Account::of_network();
         }
         let result = change(&mut entry);
-        self.0.insert(payer, entry);
+        self.entries.insert(payer, entry);
         result
     }
 }

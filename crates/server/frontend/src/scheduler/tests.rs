@@ -253,6 +253,23 @@ fn a_debtor_may_open_as_many_connections_as_its_players_pay_for() {
 }
 
 #[test]
+fn addresses_that_each_waste_a_little_share_a_small_part_and_keep_no_stranger_out() {
+    let (mut ledger, mut admitted) = (Ledger::default(), 0);
+    // Each of 20,000 networks connects once a second, for ten seconds.
+    for number in 0..200_000 {
+        let (now, bot) = (Time::ZERO + number * Duration::from_micros(50), at(number % 20_000, 1));
+        if ledger.admit(now, bot.payer).is_admitted {
+            waste(&mut ledger, now, bot, 1);
+            admitted += u32::from(number >= 100_000);
+        }
+        assert!(!is_debtor(&mut ledger, now, bot));
+        assert!(ledger.admit(now, at(number % 20_000, 2).payer).is_admitted);
+    }
+    let share = (admitted * CONNECTION_COST).as_secs_f64() / 5.0;
+    assert!((0.99..1.01).contains(&(share * f64::from(SMALL_PART))), "{share}");
+}
+
+#[test]
 fn what_is_fetched_and_dropped_is_waste_and_what_is_taken_late_is_not() {
     let fetched = || {
         let mut conduct = Conduct::default();
