@@ -10,7 +10,7 @@ use std::time::Duration;
 use common::{Overlay, eventually, noise, text};
 use ridgeline_overlay::local::Tweak;
 use ridgeline_traffic::attack::{Flood, Kind, Plan, Stream};
-use ridgeline_wire::frame::{self, Header};
+use ridgeline_wire::frame::{self, Request};
 use tokio::net::TcpSocket;
 
 const PATCH: &str = "/studio/patch";
@@ -112,11 +112,9 @@ fn every_forger_is_in_debt_and_nobody_else_is() {
         let stream = runtime.block_on(async { socket.connect(edge).await?.into_std() }).unwrap();
         stream.set_nonblocking(false).map(|()| stream).unwrap()
     };
-    // An answer, which no client sends.
     let mut forgery = Vec::new();
     frame::encode_hello(&[], &mut forgery);
-    forgery.extend(Header { id: 1, kind: frame::Kind::Data, length: 64, last: true }.encode());
-    forgery.extend([0xff; 64]);
+    forgery.extend([0; Request::ENCODED_BYTES_MAX]);
     for network in (0..FORGERS).cycle().take(50 * usize::from(FORGERS)) {
         let mut forger = dial(network, 1);
         let _ = forger.write_all(&forgery).and_then(|()| forger.read_to_end(&mut Vec::new()));
@@ -225,13 +223,15 @@ mod behind_a_card {
         String::from_utf8(rig.inside(show).unwrap().unwrap().stdout).unwrap().contains("xdp")
     }
 
-    /// What `counted` rises by, as a share of the forged frames that the link delivered. The first
-    /// few thousand SYNs might be a crowd's, so it is measured straight after an earlier flood.
-    fn share_counted(rig: &Rig, overlay: &Overlay, kind: Kind, counted: impl Fn() -> f64) -> f64 {
-        let (first, idle) = (flood(overlay, "edge-0", &[kind]), counted());
+    /// What `counted` rises by, as a share of the forged frames that the link delivered. They follow
+    /// an `earlier` flood without a pause.
+    fn share_counted(
+        (rig, overlay): (&Rig, &Overlay),
+        (earlier, kind): (Option<Flood>, Kind),
+        counted: impl Fn() -> f64,
+    ) -> f64 {
         let next = Flood::aim(&plan(overlay, "edge-0", &[kind]), Sources::Botnet).unwrap();
-        eventually("it is seen as a flood", || counted() > idle + 1000.0);
-        first.stop().unwrap();
+        earlier.map(Flood::stop).transpose().unwrap();
         let (before, lost_before) = (counted(), rig.arrivals().unwrap().dropped);
         let flood = next.start().unwrap();
         eventually("enough has been sent", || flood.sent() > 8000);
@@ -244,7 +244,12 @@ mod behind_a_card {
         let (rig, overlay, _) = start(&[]);
         let metric = |name| overlay.metrics("edge-0").unwrap().sum(name);
         for kind in BLIND {
-            let share = share_counted(&rig, &overlay, kind, || metric("filter_drops"));
+            // The kernel gets the first few thousand SYNs, which might be a crowd's.
+            let cookies =
+                || overlay.metrics("edge-0").unwrap().sum_where("filter_drops", "reason", "syn");
+            let (before, earlier) = (cookies(), Some(flood(&overlay, "edge-0", &[Kind::Hellos])));
+            eventually("the filter answers SYNs", || cookies() > before + 1000.0);
+            let share = share_counted((&rig, &overlay), (earlier, kind), || metric("filter_drops"));
             assert!((0.9..1.1).contains(&share), "{kind:?}: {share}");
         }
         let _flood = flood(&overlay, "edge-0", &BLIND);
@@ -287,7 +292,7 @@ mod behind_a_card {
             metrics.sum("filter_drops") + metrics.sum_where("filter_host_tcp", "event", "segment")
         };
         for kind in BLIND {
-            let share = share_counted(&rig, &overlay, kind, counted);
+            let share = share_counted((&rig, &overlay), (None, kind), counted);
             assert!((0.9..1.1).contains(&share), "{kind:?}: {share}");
         }
         let _flood = flood(&overlay, "edge-0", &BLIND);

@@ -278,27 +278,27 @@ fn an_edge_whose_cores_are_all_gone_fetches_through_another_region() {
 fn a_crowd_behind_a_slow_origin_is_served_in_full() {
     let overlay = start(|plan| {
         plan.origins = 1;
-        plan.tweaks.push(Tweak::settings("origin", "serve.uplink_mbit = 50"));
+        plan.tweaks.push(Tweak::settings("origin", "serve.uplink_mbit = 200"));
     });
     let folder = overlay.path("many");
     std::fs::create_dir(&folder).unwrap();
-    for number in 0..100 {
-        std::fs::write(folder.join(number.to_string()), noise(number, MIB / 2)).unwrap();
+    for number in 0..250 {
+        std::fs::write(folder.join(number.to_string()), noise(number, MIB)).unwrap();
     }
     overlay.ridgeline(&["publish", "many", "/studio/many"]).succeeds();
     let is_served =
         |number: u64| match overlay.curl("edge-0", &format!("/studio/many/{number}"), &[]) {
             (503, _) => false,
             got => {
-                assert!(got == (200, noise(number, MIB / 2)), "{number} got {}", got.0);
+                assert!(got == (200, noise(number, MIB)), "{number} got {}", got.0);
                 true
             }
         };
     let served = std::thread::scope(|scope| {
-        let crowd: Vec<_> = (0..100).map(|number| scope.spawn(move || is_served(number))).collect();
+        let crowd: Vec<_> = (0..250).map(|number| scope.spawn(move || is_served(number))).collect();
         crowd.into_iter().filter_map(|player| player.join().unwrap().then_some(())).count()
     });
-    assert_eq!((served, count(&overlay, "edge-0", "relay_fetches_failed")), (100, 0));
+    assert_eq!((served, count(&overlay, "edge-0", "relay_fetches_failed")), (250, 0));
 }
 
 #[test]

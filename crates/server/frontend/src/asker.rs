@@ -121,6 +121,13 @@ impl Asker {
         self.conduct.borrow_mut().note_request();
     }
 
+    /// Notes that a request was for something that is there, or may be.
+    pub fn note_found(&self) {
+        if self.is_debtor() {
+            self.local.shared.metrics.serve.excess_asks.inc();
+        }
+    }
+
     /// Notes that a request was for something that is not there.
     pub fn note_refusal(&self) {
         self.conduct.borrow_mut().note_refusal();
@@ -129,6 +136,7 @@ impl Asker {
     /// Notes that the node could not answer a request just now. With no lease, or no parent that
     /// delivers, that is its own fault.
     pub fn note_failure(&self) {
+        self.note_found();
         let mut conduct = self.conduct.borrow_mut();
         if conduct.awaits_fetch() || !self.can_be_served(Time::now()) {
             conduct.excuse();
@@ -187,10 +195,6 @@ impl Asker {
         }
         if self.has_run.get() && !self.can_be_served(now) {
             self.conduct.borrow_mut().excuse();
-        }
-        if self.is_debtor() {
-            let answered = self.conduct.borrow().answered();
-            self.local.shared.metrics.serve.excess_asks.inc_by(answered.into());
         }
         let (amount, payer) =
             (self.conduct.borrow_mut().settle(now, progress), self.terms.get().payer);

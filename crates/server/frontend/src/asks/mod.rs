@@ -253,6 +253,7 @@ impl<'a> Session<'a> {
     fn answer(&mut self, id: u32, record: Result<Bytes, Refusal>) {
         match record {
             Ok(record) => {
+                self.connection.asker.note_found();
                 self.connection.asker.spend(record.len());
                 self.output.frame(id, Kind::Record, &record, true);
             }
@@ -274,6 +275,7 @@ impl<'a> Session<'a> {
             Err(why) => return refuse(connection, &mut self.output, id, why),
         };
         self.has_begun = true;
+        connection.asker.note_found();
         self.asked.open(id, listed.file.clone());
         if let Some(log) = &connection.shared().access_log {
             let (file, indexes) = (&listed.file, span.indexes());

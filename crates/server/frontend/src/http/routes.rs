@@ -44,7 +44,7 @@ pub(crate) async fn respond(connection: &Rc<Connection>, request: Request<Incomi
     match outcome {
         Err(status) if status.is_server_error() => connection.asker.note_failure(),
         Err(_) => connection.asker.note_refusal(),
-        Ok(_) => {}
+        Ok(_) => connection.asker.note_found(),
     }
     let mut response = outcome.unwrap_or_else(failure);
     set(&mut response, header::ACCESS_CONTROL_ALLOW_ORIGIN, "*");

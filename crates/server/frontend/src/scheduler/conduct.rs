@@ -84,11 +84,6 @@ impl Conduct {
         self.refusals = self.refusals.saturating_add(1);
     }
 
-    /// The requests since it was last settled that were for something that is there.
-    pub fn answered(&self) -> u32 {
-        self.requests.saturating_sub(self.refusals)
-    }
-
     /// Whether bytes were fetched for it that it has yet to be sent.
     pub fn awaits_fetch(&self) -> bool {
         self.ahead > 0
