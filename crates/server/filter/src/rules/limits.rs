@@ -17,7 +17,7 @@ pub const CLAIMS_PER_PORT: usize = 8;
 pub const PROCESSORS: usize = 256;
 
 /// Places for networks that are in debt.
-pub const DEBTS: usize = 1 << 16;
+pub const DEBTS: usize = 1 << 18;
 
 /// The lengths of the IPv4 prefixes that can be rationed. The last stands for all of IPv4.
 pub const PREFIXES_V4: [u8; 4] = [32, 24, 16, 0];
