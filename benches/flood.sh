@@ -15,14 +15,13 @@ source "$(dirname "$0")/lanes.sh"
 # Prints: kept, MB/s in peace, p99 and slowest first byte in ms, failures, thousands of attack packets
 # a second, and the percent of the worker's and the receive core's time in peace. ">" joins peace to attack.
 measure() {
-  "$ridgeline" lab bench --json --rig nic --ramp "${RAMP:-3}" --seconds "${WINDOW:-3}" "${@:2}" \
-    "${common[@]}" 2>/dev/null | jq -r --arg name "$1" '
+  report "$1" bench --ramp "${RAMP:-3}" --seconds "${WINDOW:-3}" "${@:2}" "${common[@]}" <<'JQ'
     def each(f): [.quiet, .flooded | f | if . then round else "never" end] | join(">");
-    "\($name) " + (.error // "\(.percent_kept | round)% \(.quiet.megabytes_per_second | round)"
+    "\(.percent_kept | round)% \(.quiet.megabytes_per_second | round)"
       + " \(each(.p99_ms)) \(each(.first_byte_max_ms)) \(each(.failed))"
       + " \(.flooded.attack_per_second / 100 | round / 10)k"
-      + " \(.quiet | [.server_cores, .receive_cores | . * 100 | round] | join("+"))")
-  ' || true
+      + " \(.quiet | [.server_cores, .receive_cores | . * 100 | round] | join("+"))"
+JQ
 }
 
 # A row's name, its number of fast players, and its other options. 400 real ones fill the receive core.

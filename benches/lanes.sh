@@ -18,3 +18,13 @@ in_lane() {
   ) &
   lanes[lane]=$!
 }
+
+# Runs `lab COMMAND OPTIONS...` on the rig for at most $LIMIT seconds. Prints NAME, and then the error, or
+# what the jq program on its input makes of the figures. Usage: report NAME COMMAND OPTIONS...
+report() {
+  local figures program
+  program=$(cat)
+  # shellcheck disable=SC2154
+  figures=$(timeout "${LIMIT:-600}" "$ridgeline" lab "${@:2}" --json --rig nic 2>/dev/null) || true
+  echo "$1 $(jq -rs "first // {error: \"no result\"} | .error // ($program)" <<<"$figures")"
+}

@@ -12,12 +12,12 @@ source "$(dirname "$0")/lanes.sh"
 # Prints: goodput as a share of capacity, that in MB/s, the downloads that were finished, refused, never
 # begun, broken and unfinished, the slowest first byte and longest stall in ms, and the seconds until normal.
 measure() {
-  "$ridgeline" lab overload --json --rig nic "${@:2}" "${common[@]}" 2>/dev/null | jq -r --arg name "$1" '
-    "\($name) " + (.error // "\(.percent_of_capacity | round)% \(.capacity_megabytes_per_second | round)"
+  report "$1" overload "${@:2}" "${common[@]}" <<'JQ'
+    "\(.percent_of_capacity | round)% \(.capacity_megabytes_per_second | round)"
       + " \([.finished, .refused, .never_begun, .broken, .unfinished] | join("/"))"
       + " \(.first_byte_max_ms | round) \(.stall_max_ms | round) \(.normal_after_seconds * 10 | round / 10)s"
-      + (.failures | to_entries | max_by(.value) | if . then " (\(.key[:80]))" else "" end))
-  ' || true
+      + (.failures | to_entries | max_by(.value) | if . then " (\(.key[:80]))" else "" end)
+JQ
 }
 
 surge() {
