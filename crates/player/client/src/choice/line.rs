@@ -220,3 +220,23 @@ impl Line {
 fn read_ahead_time(round_trip: Duration) -> Duration {
     READ_AHEAD_TIME + READ_AHEAD_ROUND_TRIPS * round_trip
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_nudge_has_readers_ask_further_ahead_for_a_while() {
+        let mut line = Line::new(Capacity::Unknown);
+        let download = |line: &mut Line, time: Duration| {
+            for _ in 0..time.div_duration_f64(READ_AHEAD_TIME) as usize {
+                line.count(Sample { time: READ_AHEAD_TIME, bytes: 1e6 }, Duration::ZERO);
+            }
+            line.window()
+        };
+        assert_eq!(download(&mut line, WARY_FOR), 1_000_000);
+        line.note_nudge();
+        assert_eq!(download(&mut line, WARY_FOR / 2), 6_000_000);
+        assert_eq!(download(&mut line, WARY_FOR / 2), 1_000_000);
+    }
+}
