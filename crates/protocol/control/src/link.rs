@@ -221,7 +221,7 @@ pub async fn dial(
 /// Nodes admit each other by address, so a host with several must call from one in its record.
 /// Behind NAT none of those is local, and the kernel chooses unless the node has a bind address.
 pub async fn connect(identity: &Identity, to: SocketAddr) -> io::Result<TcpStream> {
-    let socket = socket_for(to)?;
+    let socket = socket_for(to, identity.member().is_some())?;
     for from in identity.sources().filter(|from| from.is_ipv4() == to.is_ipv4()) {
         if from == to.ip() || socket.bind((from, 0).into()).is_ok() {
             break;
@@ -230,11 +230,16 @@ pub async fn connect(identity: &Identity, to: SocketAddr) -> io::Result<TcpStrea
     socket.connect(to).await
 }
 
-pub(crate) fn socket_for(address: SocketAddr) -> io::Result<TcpSocket> {
+pub(crate) fn socket_for(address: SocketAddr, is_node: bool) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
     // Every new player at a flooded edge waits for a round, and its lease depends on them.
     #[cfg(target_os = "linux")]
     ridgeline_tcp::retransmit_promptly(&socket);
+    // A publisher's uplink may queue for longer than a second.
+    if is_node {
+        #[cfg(target_os = "linux")]
+        ridgeline_tcp::retransmit_every_second(&socket);
+    }
     Ok(socket)
 }
 

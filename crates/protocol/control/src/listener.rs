@@ -159,7 +159,7 @@ impl Drop for Listener {
 }
 
 fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = link::socket_for(address)?;
+    let socket = link::socket_for(address, true)?;
     socket.set_reuseaddr(true)?;
     socket.bind(address).map_err(|error| {
         io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))

@@ -10,6 +10,7 @@ use std::time::Duration;
 use libc::{IPPROTO_TCP, c_int, socklen_t};
 
 /// From `linux/tcp.h`, since Linux 6.15.
+const TCP_RTO_MAX_MS: c_int = 44;
 const TCP_RTO_MIN_US: c_int = 45;
 
 /// The least that a sender waits, beyond a round trip, before it sends a packet again.
@@ -34,6 +35,13 @@ pub fn set_retransmit_floor(socket: &impl AsFd, floor: RetransmitFloor) {
 pub fn retransmit_promptly(socket: &impl AsFd) {
     set_retransmit_floor(socket, RetransmitFloor::Short);
     let _ = set(socket, libc::TCP_THIN_LINEAR_TIMEOUTS, 1);
+}
+
+/// For a node's sockets, before they connect or listen. However often a packet is lost, it is sent
+/// again within a second, the least that Linux takes. Where a flood loses half of all packets, the
+/// usual doubling soon outlasts a lease. A peer that stays silent is given up after about 15 s.
+pub fn retransmit_every_second(socket: &impl AsFd) {
+    let _ = set(socket, TCP_RTO_MAX_MS, 1000);
 }
 
 /// Sets the largest receive window (`TCP_WINDOW_CLAMP` in tcp(7)).
@@ -94,6 +102,20 @@ mod tests {
             assert!(round_trip(&player).is_some());
             assert_eq!(round_trip(&listener.accept().unwrap().0).is_none(), is_ack_dropped);
         }
+    }
+
+    #[test]
+    fn an_accepted_connection_retransmits_every_second_if_the_kernel_can() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let is_known = set(&listener, TCP_RTO_MAX_MS, 120_000).is_ok();
+        retransmit_every_second(&listener);
+        let _child = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let accepted = listener.accept().unwrap().0;
+        let (mut most, mut length): (c_int, socklen_t) = (0, 4);
+        let (socket, into) = (accepted.as_raw_fd(), (&raw mut most).cast());
+        // SAFETY: the kernel writes at most `length` bytes, which is the size of `most`.
+        unsafe { libc::getsockopt(socket, IPPROTO_TCP, TCP_RTO_MAX_MS, into, &raw mut length) };
+        assert_eq!(most, if is_known { 1000 } else { 0 });
     }
 
     #[test]

@@ -6,7 +6,9 @@ use std::os::fd::AsFd;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use ridgeline_tcp::{RetransmitFloor, round_trip, set_retransmit_floor, set_window_clamp};
+use ridgeline_tcp::{
+    RetransmitFloor, retransmit_every_second, round_trip, set_retransmit_floor, set_window_clamp,
+};
 use socket2::{Domain, SockRef, Socket, Type};
 
 use crate::congestion;
@@ -31,6 +33,7 @@ pub(crate) fn listen(address: SocketAddr, is_edge: bool) -> io::Result<TcpListen
     // A player may hold back an acknowledgement for longer than the short floor. A child does not.
     if !is_edge {
         set_retransmit_floor(&socket, RetransmitFloor::Short);
+        retransmit_every_second(&socket);
     }
     socket.bind(&address.into())?;
     socket.listen(CONNECTIONS_MAX as i32)?;
