@@ -321,21 +321,14 @@ impl<T> Scheduler<T> {
         }
     }
 
-    /// The time in which a debtor may cost one second. It gets a small part of a player's share, so
-    /// that debt is never the better place, however few are in it.
-    fn debtor_stretch(&self) -> u32 {
-        SMALL_PART.saturating_mul(self.players.networks().max(1) as u32)
-    }
-
+    /// The debtors' line keeps real time, and each is charged the pause that it has earned.
     fn pace_debtors(&mut self, now: Time) {
-        let earned = (now - self.debtors_paced) / self.debtor_stretch();
-        self.debtors.advance(earned);
-        self.debtors_paced += earned * self.debtor_stretch();
+        self.debtors.advance(now - self.debtors_paced);
+        self.debtors_paced = self.debtors_paced.max(now);
     }
 
     fn next_debtor_at(&mut self) -> Option<Time> {
-        let pause = self.debtors.lead()?.saturating_mul(self.debtor_stretch());
-        Some(self.debtors_due.max(self.debtors_paced + pause))
+        Some(self.debtors_due.max(self.debtors_paced + self.debtors.lead()?))
     }
 
     /// Long turns are cheaper, so they are as long as lets it have one in half of its patience.
@@ -358,10 +351,11 @@ impl<T> Scheduler<T> {
     fn bill(&mut self, now: Time, id: usize, cost: Duration) {
         let Flow { terms, seat, is_out_of_turn, .. } = self.flows[id];
         if terms.is_debtor {
-            // No debt stops anyone for long.
-            let room = wait_max(IN_LINE_FOR) / self.debtor_stretch();
-            let room = room.saturating_sub(self.debtors.lead_of(seat));
-            self.debtors.charge(seat, room.min(cost * terms.workers));
+            // It gets a small part of a player's share, so that debt is never the better place,
+            // however few are in it. But no debt stops anyone for long.
+            let pause = cost * terms.workers * SMALL_PART * self.players.networks().max(1) as u32;
+            let room = wait_max(IN_LINE_FOR).saturating_sub(self.debtors.lead_of(seat));
+            self.debtors.charge(seat, pause.min(room));
             let idle_since = Time::ZERO + (now - Time::ZERO).saturating_sub(BURST);
             let due = self.debtors_due.max(idle_since) + cost * SMALL_PART;
             self.debtors_due = due.min(now + wait_max(IN_LINE_FOR));

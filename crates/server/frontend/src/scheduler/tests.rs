@@ -202,6 +202,17 @@ fn a_debtor_is_not_held_back_while_nothing_is_short() {
     assert!(scheduler.next_turn(due, Load::Idle).is_some());
 }
 
+#[test]
+fn a_crowd_that_arrives_does_not_lengthen_a_debtor_s_pause() {
+    let (now, mut scheduler) = (Time::ZERO, Scheduler::new(Time::ZERO, None));
+    let debtor = scheduler.open(Terms { is_debtor: true, ..at(0, 1) }, ());
+    scheduler.tick(now, true);
+    scheduler.charge(now, debtor, Cost { time: BURST, ..Cost::default() });
+    scheduler.wait(now, debtor, 0);
+    let _crowd: Vec<_> = players(4000).map(|terms| scheduler.open(terms, ())).collect();
+    assert!(scheduler.next_turn(now + wait_max(IN_LINE_FOR), Load::Busy).is_some());
+}
+
 /// Posts `count` connections that did nothing.
 fn waste(ledger: &mut Ledger, now: Time, terms: Terms, count: usize) {
     for _ in 0..count {
