@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Measures the brief's flood of forged packets against an edge or the registry, for
+# Measures the brief's flood of forged packets against a node, for
 # docs/performance/flood.md, and prints a line for each row.
 # Usage: benches/blind-flood.sh [ROW...] [-- OPTIONS...], as root, with jq and 32 cores.
 #
 # A row is TARGET[,TRAIT...]. With none given, it runs each target warm and cold.
-#   targets: two-queues, one-queue (an edge's worker and its receive cores), four-cores, core, registry
+#   targets: two-queues, one-queue (an edge's worker and its receive cores), four-cores, core, origin, registry
 #   traits:  cold, real (players on lines of their own), http (plain HTTP), no-xdp,
 #            private (parents on a link of their own)
 # The options go to every `lab bench`. $RIDGELINE names the program.
@@ -24,7 +24,7 @@ target() {
     two-queues) echo --receive-cores 2 ;;
     one-queue) echo --receive-cores 1 ;;
     four-cores) echo --workers 4 ;;
-    core) echo --target core --receive-cores 1 ;;
+    core | origin) echo --target "${row%%,*}" --receive-cores 1 ;;
     registry) echo --target registry --receive-cores 3 ;;
     *) echo "no target is called ${row%%,*}" >&2 && exit 2 ;;
   esac

@@ -107,6 +107,8 @@ enum Target {
     Edge,
     /// A core, behind edges that cache next to nothing
     Core,
+    /// The only origin, behind relays that cache next to nothing
+    Origin,
     /// Every registry replica, beside an edge in peace that is measured
     Registry,
 }
@@ -153,7 +155,8 @@ impl fmt::Display for Report {
 pub fn run(args: &Args, step: Steps<'_>) -> Result<Report> {
     ensure!((0.0..=10.0).contains(&args.skew), "--skew must be from 0 to 10");
     let plain = matches!(args.via, Via::PlainHttp | Via::PlainHttps);
-    ensure!(!plain || args.target != Target::Core, "a core serves no ordinary HTTP");
+    let is_upper = matches!(args.target, Target::Core | Target::Origin);
+    ensure!(!plain || !is_upper, "only an edge serves ordinary HTTP");
     ensure!(plain || !args.nginx, "--nginx needs --via plain-http or plain-https");
     let needed = if args.no_flood { 0 } else { attack::cores_for(&args.streams) };
     let attackers = args.attack_cores.unwrap_or(needed);
@@ -169,6 +172,7 @@ pub fn run(args: &Args, step: Steps<'_>) -> Result<Report> {
     let role = match args.target {
         Target::Edge => Role::Edge,
         Target::Core => Role::Core,
+        Target::Origin => Role::Origin,
         Target::Registry => Role::Registry,
     };
     let ticket_keys = format!("serve.ticket_keys = [\"{}\"]", native::login_key().public());

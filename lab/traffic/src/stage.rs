@@ -21,7 +21,7 @@ use crate::rig::{self, Rig};
 use crate::scratch::Scratch;
 use crate::trial::Trial;
 
-/// Edges in front of a measured core keep so little that nearly every ask reaches it.
+/// Relays in front of a measured core or origin keep so little that nearly every ask reaches it.
 const FORGETFUL: &str = "relay = { memory_mib = 16, disk_mib = 0 }";
 
 /// The cluster and its files. Dropping it stops the one and deletes the other.
@@ -134,6 +134,10 @@ impl Stage {
             _ => {
                 plan.edges = layout.players.len().div_ceil(2);
                 plan.tweaks.push(Tweak::settings("edge", FORGETFUL));
+                if target == Role::Origin {
+                    (plan.origins, plan.cores) = (1, plan.edges);
+                    plan.tweaks.push(Tweak::settings("core", FORGETFUL));
+                }
             }
         }
         plan.tweaks.extend(settings.iter().map(|line| Tweak::settings(id, line)));
