@@ -18,7 +18,7 @@ use crate::error::Fault;
 use crate::limits::{
     OTHER_EDGE_WITHIN, PAUSE_FIRST, PAUSE_MAX, REVIEW_EVERY, STALE_ANSWERS_MAX, TIMEOUTS_IN_A_CROWD,
 };
-use crate::link::{Asked, Link};
+use crate::link::{Asked, EdgeLink};
 
 #[derive(Debug)]
 pub(crate) struct Effort<'a> {
@@ -85,7 +85,7 @@ impl<'a> Effort<'a> {
     }
 
     /// The link to ask on next.
-    pub async fn link(&self) -> Result<Arc<Link>, Error> {
+    pub async fn link(&self) -> Result<Arc<EdgeLink>, Error> {
         let avoided = if Time::now() < self.avoided_until { &self.avoided[..] } else { &[] };
         self.bounded(self.shared.edges.find_link(self.want, avoided)).await
     }
@@ -94,9 +94,9 @@ impl<'a> Effort<'a> {
     /// place in its edge's queue. Returns the first outcome, unless that is a fault of one of two.
     pub async fn race<T, Work: Future<Output = Result<T, Fault>>>(
         &self,
-        mut work: impl FnMut(Arc<Link>) -> Work,
-    ) -> Result<(Arc<Link>, Result<T, Fault>), Error> {
-        let mut start = |link: Arc<Link>| (link.clone(), Box::pin(work(link)));
+        mut work: impl FnMut(Arc<EdgeLink>) -> Work,
+    ) -> Result<(Arc<EdgeLink>, Result<T, Fault>), Error> {
+        let mut start = |link: Arc<EdgeLink>| (link.clone(), Box::pin(work(link)));
         let (edges, mut runners) = (&self.shared.edges, vec![start(self.link().await?)]);
         let mut review = pin!(sleep(REVIEW_EVERY));
         poll_fn(|context| {
@@ -128,7 +128,7 @@ impl<'a> Effort<'a> {
     }
 
     /// Takes note of a fault, and waits as long as is polite before the next try.
-    pub async fn setback(&mut self, link: &Arc<Link>, fault: Fault) -> Result<(), Error> {
+    pub async fn setback(&mut self, link: &Arc<EdgeLink>, fault: Fault) -> Result<(), Error> {
         let troubled_since = *self.first_setback.get_or_insert_with(Time::now);
         if fault == Fault::Refused(Refusal::Stale) && self.stale_answers < STALE_ANSWERS_MAX {
             self.stale_answers += 1;
@@ -151,7 +151,7 @@ impl<'a> Effort<'a> {
     }
 
     /// Turns to other edges for a while.
-    pub fn avoid(&mut self, link: &Link) {
+    pub fn avoid(&mut self, link: &EdgeLink) {
         self.avoided.push(link.edge);
         self.avoided_until = Time::now() + OTHER_EDGE_WITHIN;
     }

@@ -17,7 +17,7 @@ use crate::edges::fetch_members;
 use crate::effort::Effort;
 use crate::error::Fault;
 use crate::limits::{DENIALS_NEEDED, PAGES_AT_ONCE};
-use crate::link::{Asked, Link};
+use crate::link::{Asked, EdgeLink};
 use crate::withdrawals::{self, Rebuttal};
 
 /// Reads the clock that nonces, leases and every `since` are on. It counts a virtual machine's
@@ -55,7 +55,7 @@ impl Question<'_> {
     /// Fetches the whole answer as of `bulletin`.
     async fn put(
         self,
-        link: Arc<Link>,
+        link: Arc<EdgeLink>,
         bulletin: &Bulletin,
         early: Option<(Ask, Asked)>,
     ) -> Result<Bytes, Fault> {

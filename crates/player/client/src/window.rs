@@ -13,7 +13,7 @@ use crate::choice::{Condition, Piece, Want, Winner};
 use crate::edges::Edges;
 use crate::error::Fault;
 use crate::limits::EARLY_RETRIES_MAX;
-use crate::link::{Asked, Link};
+use crate::link::{Asked, EdgeLink};
 
 /// An ask for segments of one run.
 #[derive(Debug)]
@@ -42,7 +42,7 @@ impl Pending {
         Self { asked, want, began, segments, proved, arrived, skipped: 0, rival, retries: 0 }
     }
 
-    pub fn ask(link: &Arc<Link>, name: NameId, want: Want, segments: Range<u32>) -> Self {
+    pub fn ask(link: &Arc<EdgeLink>, name: NameId, want: Want, segments: Range<u32>) -> Self {
         let asked = link.ask(Ask::Run { name, span: Span::starting(segments.clone()) });
         Self::new(asked, want, segments)
     }
@@ -61,7 +61,7 @@ impl Pending {
         self.retries < EARLY_RETRIES_MAX
     }
 
-    fn is_on(&self, link: &Arc<Link>) -> bool {
+    fn is_on(&self, link: &Arc<EdgeLink>) -> bool {
         Arc::ptr_eq(&self.asked.link, link)
     }
 }
@@ -82,7 +82,7 @@ impl Window {
     pub fn review(&mut self, now: Time, edges: &Edges) {
         let has_room = edges.has_room(now);
         // Each link that was met, and the bytes that it has to bring first.
-        let mut queues = Vec::<(Arc<Link>, u64)>::new();
+        let mut queues = Vec::<(Arc<EdgeLink>, u64)>::new();
         let mut place = 0;
         while place < self.pending.len() {
             self.settle(now, place, edges);
@@ -182,7 +182,7 @@ impl Window {
     }
 
     /// Drops all that came on `link`, since some of it is false.
-    pub fn distrust(&mut self, link: &Arc<Link>) {
+    pub fn distrust(&mut self, link: &Arc<EdgeLink>) {
         for pending in &mut self.pending {
             pending.rival.take_if(|rival| rival.is_on(link));
             if pending.is_on(link) {

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use crate::client::Shared;
 use crate::limits::{OTHER_EDGE_WITHIN, WITHDRAWALS_MAX};
-use crate::link::Link;
+use crate::link::EdgeLink;
 
 /// An entry's era, and its position in that era's catalogue.
 pub(crate) type Place = (u64, u64);
@@ -52,7 +52,7 @@ pub(crate) enum Rebuttal {
 /// Asks an edge that has denied a name with no proof about the binding that another edge has `shown`.
 pub(crate) async fn rebut(
     shared: &Shared,
-    denier: &Arc<Link>,
+    denier: &Arc<EdgeLink>,
     name: &Name,
     shown: &[u8],
     confirmed: &Confirmed,

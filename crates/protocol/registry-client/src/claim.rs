@@ -3,7 +3,7 @@
 use ridgeline_proof::catalogue::{Act, Entry};
 use ridgeline_proof::{Binding, FileId, Hash, Name, UploadId, codec};
 
-use crate::{Change, Claim, Error, NameState, Refusal, RegistryClient, Usage};
+use crate::{Change, Error, NameState, Refusal, RegistryClient, UploadClaim, Usage};
 
 impl RegistryClient {
     /// Reserves the folder of `bindings` and their share of the quota for `upload`, and checks that
@@ -12,7 +12,7 @@ impl RegistryClient {
     pub async fn claim(&self, upload: UploadId, bindings: &[Binding]) -> Result<(), Error> {
         let names: Vec<_> = bindings.iter().map(|binding| binding.name.clone()).collect();
         let files: Vec<_> = bindings.iter().map(FileId::of).collect();
-        let claim = Claim {
+        let claim = UploadClaim {
             upload,
             folder: common_folder(&names).to_owned(),
             content: Hash::of(&codec::encode(&files)),

@@ -17,8 +17,8 @@ pub use channels::Sighting;
 pub use client::RegistryClient;
 pub use limits::commit_batches;
 pub use message::{
-    Answer, Change, ChangeId, Claim, Commit, Expiry, Known, Life, Listing, Log, Move, NameState,
-    Query, Reply, Request, Span, Survey, Total, dates_log,
+    Answer, Change, ChangeId, Commit, Expiry, Known, Life, Listing, Log, Move, NameState, Query,
+    Reply, Request, Span, Survey, Total, UploadClaim, dates_log,
 };
 pub use quota::{Balance, Quota, Usage};
 pub use refusal::{Error, Refusal};

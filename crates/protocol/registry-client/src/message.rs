@@ -115,7 +115,7 @@ pub enum Change {
     /// Deletes those of these channels that exist. Their logs stay.
     DeleteChannels(Vec<Name>),
     /// Reserves a folder and room in the quota for the commits of one upload.
-    Claim(Claim),
+    Claim(UploadClaim),
     /// Like [`Change::MoveChannel`], but only from where the mover saw the channel.
     MoveChannelFrom(Move),
     /// Adds to a channel's log that it stays where it is.
@@ -150,7 +150,7 @@ pub struct Move {
 
 /// What a publish of many commits is about to bind.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Claim {
+pub struct UploadClaim {
     /// The upload.
     pub upload: UploadId,
     /// Every name is this, or is under it.

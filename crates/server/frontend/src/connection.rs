@@ -1,11 +1,10 @@
-//! One TCP connection: who is at its other end, and what it may still do.
+//! One TCP connection: it ties its asker's account to what its sender does.
 
 use std::cell::Cell;
 use std::io;
 use std::net::IpAddr;
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use ridgeline_proof::Time;
 use ridgeline_relay::{Directory, Listed, Payload};
@@ -13,6 +12,7 @@ use ridgeline_wire::frame::{ALIVE_EVERY, IN_LINE_FOR};
 use ridgeline_wire::{Refusal, Span};
 use tokio::net::TcpStream;
 
+use crate::activity::{Activity, Handed};
 use crate::asker::Asker;
 use crate::frontend::{Protocol, Shared};
 use crate::limits::{
@@ -32,23 +32,13 @@ pub(crate) struct Connection {
     pub sender: Sender,
     pub intake: Intake,
     pub meter: Meter,
-    /// It has asked for content, and waits for a turn or for the relay to get it.
-    pub kept_waiting: Cell<bool>,
-    /// An HTTP response has more of its file to take.
-    pub is_responding: Cell<bool>,
+    pub activity: Activity,
     /// It speaks plain HTTP, whose clients cannot resume elsewhere.
     pub is_http: Cell<bool>,
     /// When it opened, until it has made a valid request or been counted as silent.
     silent_since: Cell<Option<Time>>,
     metrics: PortMetrics,
-    /// The content that the peer is known to have taken.
-    taken: Cell<u64>,
-    /// The bytes that it had acknowledged at the last sweep, until it is established.
-    acknowledged: Cell<u64>,
-    /// When it last took content or waited for some.
-    downloading_at: Cell<Option<Time>>,
     has_had_turn: Cell<bool>,
-    seemed_idle: Cell<bool>,
     cut: Cell<Option<Cut>>,
 }
 
@@ -69,15 +59,10 @@ impl Connection {
             sender: Sender::new(local.clone(), stream, protocol, now),
             intake: Intake::new(local.reader.clone()),
             meter: Meter::default(),
-            kept_waiting: false.into(),
-            is_responding: false.into(),
-            seemed_idle: false.into(),
+            activity: Activity::default(),
             is_http: (!matches!(protocol, Protocol::Asks)).into(),
             silent_since: Some(now).into(),
             metrics,
-            taken: Cell::new(0),
-            acknowledged: Cell::new(0),
-            downloading_at: Cell::new(None),
             has_had_turn: false.into(),
             cut: Cell::new(None),
             local,
@@ -169,11 +154,11 @@ impl Connection {
     }
 
     /// Records that `bytes` of `payload` are about to be handed to this connection.
-    pub fn hold(&self, now: Time, payload: &Payload, bytes: usize) {
+    pub fn hand(&self, now: Time, payload: &Payload, bytes: usize) {
         self.asker.note_content(bytes);
         self.meter.add(now, bytes, self.written());
         self.shared().metrics.serve.content_bytes.inc_by(bytes as u64);
-        self.sender.hold(payload, bytes);
+        self.sender.note_payload(payload, bytes);
     }
 
     /// Counts `bytes` that the sender has just written.
@@ -200,15 +185,12 @@ impl Connection {
             self.silent_since.set(None);
             self.metrics.silent.inc();
         }
-        let progress = self.progress();
-        if progress != Progress::Stalled {
-            self.downloading_at.set(Some(now));
-        }
+        let progress = self.activity.progress(now, self.handed());
         // An established reader that pauses has earned what was fetched ahead of it.
         let has_paused = progress == Progress::Stalled && self.is_established();
         self.asker.settle(now, if has_paused { Progress::Paused } else { progress });
         let limit = if self.written() == 0 { FIRST_ANSWER_WITHIN } else { QUIET_MAX };
-        let alive = now - self.sender.last_write() <= limit || self.kept_waiting.get();
+        let alive = now - self.sender.last_write() <= limit || self.activity.kept_waiting.get();
         alive.then_some(()).ok_or(Cut::TimedOut)
     }
 
@@ -217,42 +199,14 @@ impl Connection {
         self.meter.count(now, || self.sender.acknowledged(), &self.local.served);
     }
 
-    /// Whether it has taken content, or been kept waiting for some, within `time`.
-    pub fn has_downloaded_within(&self, now: Time, time: Duration) -> bool {
-        self.downloading_at.get().is_some_and(|at| now - at <= time)
-            || (self.asker.content() > self.taken.get() && self.is_established())
-    }
-
-    /// Whether nothing that it has asked for is still on its way, and it has been so for `time`.
-    /// It must seem so at two calls in a row, since its task may be about to write the last bytes.
-    pub fn is_idle_for(&self, now: Time, time: Duration) -> bool {
-        let is_busy = self.kept_waiting.get() || self.is_responding.get();
-        let is_idle = now - self.sender.last_write() > time && !is_busy && self.sender.delivered();
-        self.seemed_idle.replace(is_idle) && is_idle
+    pub fn handed(&self) -> Handed<'_> {
+        let (content, is_established) = (self.asker.content(), self.is_established());
+        Handed { content, sender: &self.sender, is_established }
     }
 
     /// Records why the connection ends. The first reason stands.
     pub fn cut(&self, reason: Cut) {
         self.cut.set(self.cut.get().or(Some(reason)));
-    }
-
-    /// What has become of its content since the last call. The kernel takes the first bytes whether
-    /// or not the peer reads, so until it is established only acknowledgements count.
-    fn progress(&self) -> Progress {
-        if self.asker.content() > self.taken.get() {
-            let acknowledged =
-                if self.is_established() { self.written() } else { self.sender.acknowledged() };
-            let before = self.acknowledged.replace(acknowledged);
-            if acknowledged == self.written() {
-                self.taken.set(self.asker.content());
-                return Progress::Taken;
-            } else if acknowledged > before {
-                return Progress::UnderWay;
-            }
-        } else if self.kept_waiting.get() {
-            return Progress::UnderWay;
-        }
-        Progress::Stalled
     }
 }
 
@@ -262,7 +216,7 @@ impl Drop for Connection {
         if cut == Some(Cut::Malformed) {
             self.asker.settle(now, Progress::Forfeited);
         } else {
-            self.asker.settle(now, self.progress());
+            self.asker.settle(now, self.activity.progress(now, self.handed()));
             self.asker.settle(now, Progress::Stalled);
         }
         self.count_served(now);

@@ -9,6 +9,7 @@
 //! which `turns` runs, decides who goes next. Every byte leaves through `sender`, which is where a revocation stops it.
 
 mod access_log;
+mod activity;
 mod asker;
 mod asks;
 mod congestion;

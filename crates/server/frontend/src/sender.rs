@@ -35,7 +35,7 @@ const AT_ONCE: Timespec = Timespec { tv_sec: 0, tv_nsec: 0 };
 const OFFERED_MAX: usize = RUN_BYTES / SPLICE_BYTES_MIN + 2;
 
 /// Bytes under one key that may not have reached the peer.
-struct Hold {
+struct Undelivered {
     key: KeyId,
     /// Where in the stream they end. Unknown while some are still above the kernel.
     end: Option<u64>,
@@ -54,7 +54,7 @@ pub(crate) struct Sender {
     written: Cell<u64>,
     /// What had been written when it was last seen to have room. Only a write takes that away.
     had_room_at: Cell<Option<u64>>,
-    holds: RefCell<Vec<Hold>>,
+    undelivered: RefCell<Vec<Undelivered>>,
     /// Whether payloads reach the socket as they are, so that they need no copy.
     is_plain: bool,
     /// Large payloads that are about to be written.
@@ -78,7 +78,7 @@ impl Sender {
             last_write: now.into(),
             written: Cell::new(0),
             had_room_at: Cell::new(None),
-            holds: RefCell::default(),
+            undelivered: RefCell::default(),
             is_plain: local.pipe.is_some() && !matches!(protocol, Protocol::Https(_)),
             offered: RefCell::default(),
             spliced: RefCell::default(),
@@ -95,7 +95,7 @@ impl Sender {
     }
 
     /// Records that `bytes` of `payload` are about to be written.
-    pub fn hold(&self, payload: &Payload, bytes: usize) {
+    pub fn note_payload(&self, payload: &Payload, bytes: usize) {
         if self.is_plain && bytes >= SPLICE_BYTES_MIN && payload.is_worth_exposing() {
             let mut offered = self.offered.borrow_mut();
             let is_full = offered.len() >= OFFERED_MAX;
@@ -103,12 +103,14 @@ impl Sender {
             offered.push_back(payload.clone());
         }
         let key = payload.key();
-        if let Some(hold) = self.holds.borrow_mut().iter_mut().find(|hold| hold.key == key) {
-            hold.end = None;
+        if let Some(stretch) =
+            self.undelivered.borrow_mut().iter_mut().find(|stretch| stretch.key == key)
+        {
+            stretch.end = None;
             return;
         }
         self.release_delivered();
-        self.holds.borrow_mut().push(Hold { key, end: None });
+        self.undelivered.borrow_mut().push(Undelivered { key, end: None });
     }
 
     /// Gives the socket the room that a download needs, once the peer has shown that it reads.
@@ -202,8 +204,12 @@ impl Sender {
 
     fn may_send(&self, now: Time) -> Result<(), Cut> {
         let directory = self.local.shared.relay.directory();
-        let check =
-            || self.holds.borrow().iter().try_for_each(|hold| directory.may_use(now, hold.key));
+        let check = || {
+            self.undelivered
+                .borrow()
+                .iter()
+                .try_for_each(|stretch| directory.may_use(now, stretch.key))
+        };
         let verdict = check().or_else(|_| {
             self.release_delivered();
             check()
@@ -232,10 +238,10 @@ impl Sender {
     }
 
     fn release_delivered(&self) {
-        let mut holds = self.holds.borrow_mut();
-        if !holds.is_empty() {
+        let mut undelivered = self.undelivered.borrow_mut();
+        if !undelivered.is_empty() {
             let acknowledged = self.acknowledged();
-            holds.retain(|hold| hold.end.is_none_or(|end| end > acknowledged));
+            undelivered.retain(|stretch| stretch.end.is_none_or(|end| end > acknowledged));
             self.spliced.borrow_mut().retain(|(end, _)| *end > acknowledged);
         }
     }
@@ -354,8 +360,8 @@ impl AsyncWrite for Wire {
     /// Callers, hyper and rustls among them, flush only once they have written all that they hold.
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
         self.0.sender.offered.borrow_mut().clear();
-        for hold in self.0.sender.holds.borrow_mut().iter_mut() {
-            hold.end.get_or_insert(self.0.written());
+        for stretch in self.0.sender.undelivered.borrow_mut().iter_mut() {
+            stretch.end.get_or_insert(self.0.written());
         }
         Poll::Ready(Ok(()))
     }

@@ -140,9 +140,11 @@ impl Worker {
         while Some(Time::now()) < deadline && any_left() {
             sleep(SWEEP_EVERY).await;
             let now = Time::now();
-            self.retain(|it| match is_awaited(it) && it.is_idle_for(now, LAP_TIME) {
-                true => Err(Cut::TimedOut),
-                false => Ok(()),
+            self.retain(|it| {
+                match is_awaited(it) && it.activity.is_idle_for(now, LAP_TIME, &it.sender) {
+                    true => Err(Cut::TimedOut),
+                    false => Ok(()),
+                }
             });
         }
     }
@@ -206,8 +208,9 @@ impl Worker {
         let claim = |key: usize| {
             let connection = &*table[key].connection;
             let Connection { asker, sender, .. } = connection;
-            let is_safe = connection.has_downloaded_within(now, PATIENCE)
-                && (asker.is_member() || asker.neighbours() <= table.len() / 2);
+            let is_safe =
+                connection.activity.has_downloaded_within(now, PATIENCE, connection.handed())
+                    && (asker.is_member() || asker.neighbours() <= table.len() / 2);
             (!is_safe).then(|| (asker.content() > 0, sender.last_write(), key))
         };
         let debtor = sample.clone().find(|&key| table[key].connection.asker.is_debtor());

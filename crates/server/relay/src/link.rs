@@ -20,13 +20,13 @@ use crate::{Worker, credential};
 
 /// Wakes the task that keeps one parent's connection.
 #[derive(Default)]
-pub(crate) struct Link {
+pub(crate) struct ParentLink {
     waker: Cell<Option<Waker>>,
     /// Stay connected while idle, so that a miss waits for no handshake.
     pub eager: Cell<bool>,
 }
 
-impl Link {
+impl ParentLink {
     pub fn wake(&self) {
         self.waker.take().into_iter().for_each(Waker::wake);
     }

@@ -17,7 +17,7 @@ use crate::fetch::{Event, Fetcher, ParentId};
 use crate::limits::{
     EAGER_PARENTS_MAX, FULL_PAUSE, IDLE_TICK, MEMORY_WAIT_MAX, SHED_AFTER, TICK, WAKES_WHEN_FULL,
 };
-use crate::link::Link;
+use crate::link::ParentLink;
 use crate::{Claim, Relay, RunRoots, Unverified};
 
 /// A reader that waits for memory.
@@ -27,7 +27,7 @@ pub(crate) type Queued = Cell<Option<Waker>>;
 pub struct Worker {
     pub(crate) relay: Arc<Relay>,
     pub(crate) fetcher: RefCell<Fetcher>,
-    links: RefCell<HashMap<ParentId, Rc<Link>>>,
+    links: RefCell<HashMap<ParentId, Rc<ParentLink>>>,
     waiting_for_memory: RefCell<VecDeque<Weak<Queued>>>,
     /// Held by the first in line for the ration of signature checks.
     signature_line: Mutex<()>,
@@ -170,9 +170,9 @@ impl Worker {
         }
     }
 
-    fn link(self: &Rc<Self>, id: ParentId) -> Rc<Link> {
+    fn link(self: &Rc<Self>, id: ParentId) -> Rc<ParentLink> {
         let start = || {
-            let (link, worker) = (Rc::<Link>::default(), self.clone());
+            let (link, worker) = (Rc::<ParentLink>::default(), self.clone());
             let kept = link.clone().keep(self.clone(), id);
             spawn_local(async move {
                 kept.await;

@@ -72,7 +72,7 @@ pub struct Args {
     cores: usize,
     /// Limit what each other node of a role sends, on the rig; may be repeated
     #[arg(long = "link", value_name = "ROLE=MBIT/S")]
-    links: Vec<Link>,
+    links: Vec<Bottleneck>,
     /// Give these tiers caches of 64 MiB, so that the load reaches the tier above
     #[arg(long, value_enum, value_name = "TIER", value_delimiter = ',')]
     small_cache: Vec<Tier>,
@@ -106,12 +106,12 @@ enum Tier {
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Link {
+struct Bottleneck {
     tier: Tier,
     megabits: usize,
 }
 
-impl FromStr for Link {
+impl FromStr for Bottleneck {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {

@@ -22,7 +22,7 @@ use crate::effort::Effort;
 use crate::error::Fault;
 use crate::inquiry::Question;
 use crate::limits::{LEARN_EVERY, LEARN_WAIT_MAX, MEMBER_PAGES_AHEAD};
-use crate::link::Link;
+use crate::link::EdgeLink;
 
 /// The format of the file that holds the table's rows.
 const FORMAT: u8 = 1;
@@ -111,7 +111,7 @@ fn table_beside(edge_cache: &Path) -> PathBuf {
 
 /// All rows of the table at `head`. The first pages hold its latest changes, and usually suffice.
 pub(crate) async fn fetch_members(
-    link: &Arc<Link>,
+    link: &Arc<EdgeLink>,
     known: &Table<Member>,
     head: TableHead,
 ) -> Result<TableChanges<Member>, Fault> {

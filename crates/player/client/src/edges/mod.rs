@@ -20,7 +20,7 @@ use self::roster::Roster;
 use crate::choice::{Choice, Condition, Piece, ReadAhead, Setback, Want};
 use crate::error::Fault;
 use crate::limits::{OBSERVE_EVERY, REMEMBER_EVERY, REVIEW_EVERY};
-use crate::link::{Dialler, Link, Plan, Throttle, Transport};
+use crate::link::{Dialler, EdgeLink, Plan, Throttle, Transport};
 use crate::{Config, Error};
 
 #[derive(Debug)]
@@ -54,7 +54,7 @@ struct State {
 
 #[derive(Debug)]
 struct Held {
-    link: Arc<Link>,
+    link: Arc<EdgeLink>,
     /// The transport that it tries first, until it has opened.
     expected: Option<Transport>,
 }
@@ -119,7 +119,7 @@ impl Edges {
     }
 
     /// The link to ask on. At a first start it waits for the nearest region to answer.
-    pub async fn find_link(&self, want: Want, avoided: &[usize]) -> Arc<Link> {
+    pub async fn find_link(&self, want: Want, avoided: &[usize]) -> Arc<EdgeLink> {
         while self.is_searching(want) {
             let mut news = pin!(self.news.notified());
             news.as_mut().enable();
@@ -138,7 +138,7 @@ impl Edges {
     }
 
     /// The link to ask on, which may still be opening.
-    pub fn link(&self, now: Time, want: Want, avoided: &[usize]) -> Arc<Link> {
+    pub fn link(&self, now: Time, want: Want, avoided: &[usize]) -> Arc<EdgeLink> {
         let state = &mut *self.current(now);
         state.drop_ended(now);
         state.survey(now, want);
@@ -147,7 +147,12 @@ impl Edges {
     }
 
     /// Another link to ask on as well, if all that are `trying` are late.
-    pub fn relieve(&self, now: Time, want: Want, trying: &[&Arc<Link>]) -> Option<Arc<Link>> {
+    pub fn relieve(
+        &self,
+        now: Time,
+        want: Want,
+        trying: &[&Arc<EdgeLink>],
+    ) -> Option<Arc<EdgeLink>> {
         let state = &mut *self.current(now);
         let traffic = Vec::from_iter(trying.iter().map(|link| (link.edge, link.traffic(now))));
         let edge = state.choice.relieve(now, want, &traffic)?;
@@ -169,13 +174,13 @@ impl Edges {
     }
 
     /// A link that would bring the piece much sooner.
-    pub fn outrun(&self, now: Time, want: Want, piece: Piece) -> Option<Arc<Link>> {
+    pub fn outrun(&self, now: Time, want: Want, piece: Piece) -> Option<Arc<EdgeLink>> {
         let state = &mut *self.current(now);
         let edge = state.choice.outrun(now, want, piece)?;
         Some(state.link(now, edge))
     }
 
-    pub fn condition(&self, now: Time, link: &Link) -> Condition {
+    pub fn condition(&self, now: Time, link: &EdgeLink) -> Condition {
         self.state.lock().choice.condition(now, link.edge, &link.traffic(now))
     }
 
@@ -184,12 +189,12 @@ impl Edges {
     }
 
     /// Takes note of a fault, and closes the link if it is of no more use.
-    pub fn blame(&self, link: &Arc<Link>, fault: Fault) {
+    pub fn blame(&self, link: &Arc<EdgeLink>, fault: Fault) {
         self.state.lock().blame(Time::now(), link, fault);
     }
 
     /// Keeps a fault for the message of a call that times out, and does nothing more about it.
-    pub fn note(&self, link: &Link, fault: Fault) {
+    pub fn note(&self, link: &EdgeLink, fault: Fault) {
         self.state.lock().note(Time::now(), link.edge, fault);
     }
 
@@ -245,7 +250,7 @@ impl State {
         }
     }
 
-    fn drop_link(&mut self, link: &Arc<Link>) {
+    fn drop_link(&mut self, link: &Arc<EdgeLink>) {
         if let Some(place) = self.links.iter().position(|held| Arc::ptr_eq(&held.link, link)) {
             self.links.swap_remove(place);
             self.choice.forget_link(link.edge);
@@ -258,7 +263,7 @@ impl State {
         }
     }
 
-    fn link(&mut self, now: Time, edge: usize) -> Arc<Link> {
+    fn link(&mut self, now: Time, edge: usize) -> Arc<EdgeLink> {
         if let Some(held) = self.links.iter().find(|held| held.link.edge == edge) {
             return held.link.clone();
         }
@@ -277,13 +282,13 @@ impl State {
             tally: self.roster.tally(edge),
             news: self.news.clone(),
         };
-        let link = Arc::new(Link::open(&self.config, plan));
+        let link = Arc::new(EdgeLink::open(&self.config, plan));
         self.links.push(Held { link: link.clone(), expected });
         self.connections += 1;
         link
     }
 
-    fn blame(&mut self, now: Time, link: &Arc<Link>, fault: Fault) {
+    fn blame(&mut self, now: Time, link: &Arc<EdgeLink>, fault: Fault) {
         let setback = match fault {
             Fault::Left => return,
             Fault::Refused(Refusal::Busy) | Fault::TurnedAway(Refusal::Busy) => Setback::Busy,

@@ -72,7 +72,7 @@ struct Answer {
     reader: Option<Waker>,
 }
 
-impl super::Link {
+impl super::EdgeLink {
     /// The edge's level, once it has answered anything.
     pub fn level(&self) -> u32 {
         self.exchange.lock().level

@@ -48,7 +48,7 @@ pub(crate) struct Plan {
 }
 
 #[derive(Debug)]
-pub(crate) struct Link {
+pub(crate) struct EdgeLink {
     /// The edge's place in the roster.
     pub edge: usize,
     dialled: Time,
@@ -69,7 +69,7 @@ impl Drop for Ending {
     }
 }
 
-impl Link {
+impl EdgeLink {
     /// Begins to connect. Asks can be made at once, and travel with the hello.
     pub fn open(config: &Config, plan: Plan) -> Self {
         let Plan { edge, pause, ways, dialler, throttle, tally, news } = plan;
@@ -134,7 +134,7 @@ impl Link {
     }
 }
 
-impl Drop for Link {
+impl Drop for EdgeLink {
     fn drop(&mut self) {
         self.task.abort();
     }
@@ -143,7 +143,7 @@ impl Drop for Link {
 /// An ask that was made. Dropping it cancels what is left of it.
 #[derive(Debug)]
 pub(crate) struct Asked {
-    pub link: Arc<Link>,
+    pub link: Arc<EdgeLink>,
     id: u32,
 }
 

@@ -157,7 +157,7 @@ impl<'a> Session<'a> {
             // Until the asker has made room, it needs no sign of life.
             let awaits_peer = self.short.awaits_peer() || self.long.awaits_peer();
             let has_runs = self.short.len() + self.long.len() > 0 && !awaits_peer;
-            self.connection.kept_waiting.set(has_runs && self.output.bytes() == 0);
+            self.connection.activity.kept_waiting.set(has_runs && self.output.bytes() == 0);
             if self.output.bytes() == 0 && !has_read {
                 if awaits_peer {
                     return Poll::Pending;

@@ -51,7 +51,7 @@ fn add(
         Part::Payload(payload) => {
             // A refusal is kinder than the reset that holding these bytes would bring.
             to.directory().may_use(now, payload.key())?;
-            to.hold(now, &payload, payload.len());
+            to.hand(now, &payload, payload.len());
             match dishonest::payload(&payload) {
                 Some(altered) => output.frame(id, Kind::Data, &altered, last),
                 None => output.data(id, payload, last),

@@ -157,7 +157,7 @@ struct Runs {
 
 impl Runs {
     fn new(connection: Rc<Connection>, listed: Listed) -> Self {
-        connection.is_responding.set(true);
+        connection.activity.is_responding.set(true);
         connection.meter.turn_to(&listed.file, &connection.local.served);
         Self { connection, listed, readings: Readings::default(), first: None, failing: None }
     }
@@ -192,7 +192,7 @@ impl Runs {
         self.failing = None;
         let skip = (range.start % SEGMENT_BYTES as u64) as usize;
         let length = (range.end - range.start).min((payload.len() - skip) as u64);
-        self.connection.hold(now, &payload, length as usize);
+        self.connection.hand(now, &payload, length as usize);
         range.start += length;
         Poll::Ready(Ok(Bytes::from_owner(payload).slice(skip..skip + length as usize)))
     }
@@ -215,17 +215,17 @@ impl Runs {
 
     fn poll_part(&mut self, cx: &mut Context, now: Time) -> Poll<Result<Part, Refusal>> {
         let connection = &*self.connection;
-        connection.kept_waiting.set(true);
+        connection.activity.kept_waiting.set(true);
         let credit = ready!(connection.poll_credit(cx, now));
         let next = self.readings.poll_next(cx, (now, connection), &mut Pass::default(), credit);
-        connection.kept_waiting.set(next.is_pending() && !self.readings.awaits_peer());
+        connection.activity.kept_waiting.set(next.is_pending() && !self.readings.awaits_peer());
         next.map(|(_, next)| next.map(|(part, _)| part))
     }
 }
 
 impl Drop for Runs {
     fn drop(&mut self) {
-        self.connection.kept_waiting.set(false);
-        self.connection.is_responding.set(false);
+        self.connection.activity.kept_waiting.set(false);
+        self.connection.activity.is_responding.set(false);
     }
 }

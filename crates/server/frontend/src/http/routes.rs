@@ -26,7 +26,7 @@ pub(crate) type Response = hyper::Response<Body>;
 
 pub(crate) async fn respond(connection: &Rc<Connection>, request: Request<Incoming>) -> Response {
     connection.note_heard();
-    connection.kept_waiting.set(true);
+    connection.activity.kept_waiting.set(true);
     poll_fn(|cx| connection.poll_credit(cx, Time::now())).await;
     connection.note_request();
     let outcome = match (request.method(), request.uri().path()) {
@@ -40,7 +40,7 @@ pub(crate) async fn respond(connection: &Rc<Connection>, request: Request<Incomi
         (&Method::OPTIONS, _) => Ok(preflight()),
         _ => Err(StatusCode::METHOD_NOT_ALLOWED),
     };
-    connection.kept_waiting.set(false);
+    connection.activity.kept_waiting.set(false);
     match outcome {
         Err(status) if status.is_server_error() => connection.asker.note_failure(),
         Err(_) => connection.asker.note_refusal(),

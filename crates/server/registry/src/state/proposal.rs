@@ -7,7 +7,7 @@ use ridgeline_proof::{
     Binding, ChannelRow, KeyId, KeyRow, Label, Member, Name, Publisher, Revocation, Signed,
     UploadId, codec,
 };
-use ridgeline_registry_client::{ChangeId, Claim, Expiry, Move};
+use ridgeline_registry_client::{ChangeId, Expiry, Move, UploadClaim};
 use serde::{Deserialize, Serialize};
 
 /// A change on its way through the log. Whatever depends on the order of changes is checked again
@@ -46,7 +46,7 @@ pub(crate) enum Action {
 pub(crate) enum Step {
     Commit(Stored),
     SignAgain(Stored),
-    Claim(Label, Claim),
+    Claim(Label, UploadClaim),
     Abort(Option<Label>, Vec<UploadId>),
     Incarnate(Label, u64),
     Hold(Vec<Name>),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use ridgeline_proof::catalogue::Act;
 use ridgeline_proof::{Hash, Label, Name, UploadId};
 use ridgeline_registry_client::limits::FOLDER_KEY_SHARE;
-use ridgeline_registry_client::{Balance, Claim, Refusal, Usage};
+use ridgeline_registry_client::{Balance, Refusal, UploadClaim, Usage};
 use serde::{Deserialize, Serialize};
 
 use super::{Draft, Failure};
@@ -19,20 +19,20 @@ use crate::limits::{CLAIM_IDLE_SECONDS, CLAIMS_PER_PUBLISHER_MAX};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(in crate::state) struct Reservation {
     publisher: Label,
-    claim: Claim,
+    claim: UploadClaim,
     /// The claim, or its latest commit.
     last: Act,
 }
 
 impl Draft<'_> {
-    pub(super) fn claim(&mut self, publisher: Label, claim: Claim) -> Result<(), Failure> {
+    pub(super) fn claim(&mut self, publisher: Label, claim: UploadClaim) -> Result<(), Failure> {
         let others = self.claims().filter(|it| it.claim.upload != claim.upload);
         let standing = others.map(|it| (it.claim.upload, it.clone())).collect();
         self.ledger.claims = Arc::new(standing);
         let own = || self.claims().filter(|it| it.publisher == publisher);
         // A rerun, or a second machine with the same build, is no rival.
         let is_rival =
-            |it: &&Claim| it.content != claim.content && overlap(&it.folder, &claim.folder);
+            |it: &&UploadClaim| it.content != claim.content && overlap(&it.folder, &claim.folder);
         let rival = own().map(|it| &it.claim).find(is_rival);
         let share = if self.is_folder_key() { FOLDER_KEY_SHARE as usize } else { 1 };
         let last = CLAIMS_PER_PUBLISHER_MAX / share - 1;
@@ -78,7 +78,7 @@ impl Draft<'_> {
     ) -> bool {
         let is_ours = |it: &&Reservation| it.claim.upload == upload && it.publisher == *publisher;
         let Some(mut left) = self.claims().find(is_ours).cloned() else { return false };
-        let Claim { content, .. } = left.claim;
+        let UploadClaim { content, .. } = left.claim;
         let covers = added.fits(left.claim.added) && history_bytes <= left.claim.history_bytes;
         let claims = Arc::make_mut(&mut self.ledger.claims);
         if covers && names < left.claim.names {
