@@ -1,5 +1,7 @@
 # One account for each payer
 
+> Overtaken in part: [long lines](long-lines.md) has the length of turns, and botnets that span thousands of networks.
+
 ## The problem
 
 The defence against bots with real connections had grown one patch at a time: four classes with fixed
