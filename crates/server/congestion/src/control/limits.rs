@@ -37,8 +37,15 @@ pub const BURST_TIME: u32 = 16_000;
 /// The least that is sent at once.
 pub const BURST_MIN: u32 = 2;
 
-/// The same for a line so slow that [`BURST_TIME`] is less, unless its queue overflows.
+/// The same for a line so slow that [`BURST_TIME`] is less, unless its queue overflows. That is 3 Mbit/s.
 pub const BURST_SLOW: u32 = 4;
+
+/// The same where such a line has no rivals.
+pub const BURST_VERY_SLOW: u32 = 6;
+
+/// The packets that are left in its queue when the next burst leaves: they outlast a delayed
+/// acknowledgement.
+pub const QUEUE_VERY_SLOW: u32 = 4;
 
 /// The most: full packets in the 64 KiB that a card cuts up at once.
 pub const BURST_MAX: u32 = 45;

@@ -107,7 +107,8 @@ impl Control {
     /// The packets to send at once.
     #[inline(always)]
     pub fn burst(&self) -> u32 {
-        self.path.rate().packets_in(BURST_TIME).max(BURST_SLOW).min(self.burst_max)
+        let least = if self.is_unpaced() { BURST_VERY_SLOW } else { BURST_SLOW };
+        self.path.rate().packets_in(BURST_TIME).max(least).min(self.burst_max)
     }
 
     /// Nothing was acknowledged for a whole time-out.
@@ -122,7 +123,7 @@ impl Control {
             (self.phase, self.epoch) = (Phase::Dipping, 0);
         }
         self.path.learn(ack);
-        if self.phase == Phase::Starting {
+        if self.phase == Phase::Starting || self.is_unpaced() {
             self.path.note_rate(ack);
         }
         if let Some(epoch) = self.path.end_epoch(ack) {
@@ -135,7 +136,11 @@ impl Control {
         let mut order = self.paced(ack.in_flight, peer);
         let released = self.gate.release(ack, &order, self.burst(), self.path.mean);
         let more_will_come = ack.in_flight > self.path.pipe() / 2 + BURST_MIN;
-        if let Some(allowed) = released
+        if self.is_unpaced() && peer == Peer::Player {
+            let is_low = ack.in_flight <= self.path.pipe() + QUEUE_VERY_SLOW;
+            let wanted = ack.in_flight + if is_low { self.burst() } else { 0 };
+            (order.window, order.needs_timer) = (wanted.max(WINDOW_MIN).min(order.window), false);
+        } else if let Some(allowed) = released
             && more_will_come
         {
             (order.window, order.needs_timer) = (ack.in_flight + allowed, false);
@@ -200,10 +205,23 @@ impl Control {
         }
     }
 
+    /// Whether acknowledgements are too few to keep time, or to measure the rate from one an epoch.
+    #[inline(always)]
+    fn is_very_slow(&self) -> bool {
+        self.path.rate().packets_in(BURST_TIME) < BURST_SLOW
+    }
+
+    /// Alone on such a line, it sends a burst whenever the queue runs low.
+    #[inline(always)]
+    fn is_unpaced(&self) -> bool {
+        self.is_very_slow() && self.phase == Phase::Cruising && !self.rivals.are_there()
+    }
+
     /// The average queue that its own bursts make, and on a slow line its smallest window.
     #[inline(always)]
     fn own_queue(&self) -> u32 {
-        self.path.rate().time_for(self.burst() / 2 + WINDOW_MIN)
+        let spare = if self.is_very_slow() { 2 * QUEUE_VERY_SLOW } else { WINDOW_MIN };
+        self.path.rate().time_for(self.burst() / 2 + spare)
     }
 
     /// Whether the queue is longer than flows of this kind could make it.
@@ -241,7 +259,8 @@ impl Control {
             }
             _ => scale(empty, WINDOW_GAIN),
         };
-        let wanted = scale(rate.packets_in(time), self.boost) + self.burst() + BURST_MIN;
+        let spare = if self.is_unpaced() { QUEUE_VERY_SLOW } else { BURST_MIN };
+        let wanted = scale(rate.packets_in(time), self.boost) + self.burst() + spare;
         if self.phase == Phase::Starting { wanted.max(WINDOW_FIRST) } else { wanted }
     }
 }

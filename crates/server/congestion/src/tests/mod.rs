@@ -22,13 +22,16 @@ fn a_download_fills_its_line_in_large_sends_with_few_timers_and_a_short_queue() 
 
 #[test]
 fn a_very_slow_line_is_filled_with_a_few_packets_of_queue() {
-    for (megabits, round_trip_ms) in [(0.5, 20), (0.75, 50), (1.0, 80), (2.0, 40)] {
+    for (megabits, round_trip_ms) in
+        [(0.5, 20), (0.7, 50), (0.75, 50), (1.0, 20), (1.0, 80), (2.0, 20), (2.0, 40)]
+    {
         let packet_ms = 12.0 / megabits;
         let queue_ms = 16 * packet_ms as u32;
         let outcome = Line { megabits, round_trip_ms, queue_ms, ..HOME }.run(&[PLAYER]);
         let flow = &outcome.flows[0];
         assert!(flow.percent > 95.0 && flow.lost < flow.sent / 200, "{outcome:?}");
         assert!(outcome.mean_queue_ms < 8.0 * packet_ms, "{outcome:?}");
+        assert!(flow.sent > 5 * flow.sends && flow.timers < flow.sends / 5, "{outcome:?}");
     }
 }
 
