@@ -21,9 +21,9 @@ relay() {
     + (del(.name) | to_entries | map("\(.key) \((.value // 0) * 10 | round / 10)") | join(", ")))'
 }
 
-# The work, and the servers. The ratio is that of the first to the last.
+# The work, the servers and other options. The ratio is that of the first to the last.
 peers() {
-  "$ridgeline" lab peers --rig nic --repeats 1 --seconds 5 --work "$1" --servers "$2" "${common[@]}" |
+  "$ridgeline" lab peers --rig nic --repeats 1 --seconds 5 --work "$1" --servers "$2" "${@:3}" "${common[@]}" |
     awk -F ' *\\| *' '$4 ~ /\/.*s$/ {
       line = line $3 " " $4 " (failed " $7 ", cores " $8 ($9 ? ", " $9 : "") "); "
       last = $4 + 0; if (!first) first = last
@@ -47,6 +47,7 @@ row crowd/http relay crowd --workers 8 --seconds 8 --plain-http
 row hung-disk relay hung-disk --seconds 3
 row beyond-memory peers beyond-memory-disk ridgeline,nginx
 row cold-large peers cold-large-disk ridgeline,nginx
+row cold-large/joined peers cold-large-disk ridgeline,nginx --private-link --joined-frames
 row cold-small peers cold-small ridgeline,nginx
 row four-workers peers cold-large ridgeline,four-workers
 row idle idle

@@ -40,6 +40,7 @@ row real/lossy ridgeline,nginx "${real[@]}" --line-loss 1
 row real/shallow ridgeline,nginx "${real[@]}" --line-queue 5
 row real/busy ridgeline,nginx "${real[@]}" --players 240
 row real/spread ridgeline,nginx "${real[@]}" --players 240 --line-players 3
+row real/edges ridgeline "${real[@]}" --edges 3
 row real/slow ridgeline,nginx "${real[@]}" --players 3000 --line-rate 0.5-1
 row large ridgeline,nginx,four-workers --work large
 row https https,nginx-https --work large

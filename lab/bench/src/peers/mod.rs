@@ -35,6 +35,9 @@ pub struct Args {
     /// Players at once for each worker [default: as many as the work calls for]
     #[arg(long, value_name = "N", value_parser = within(1, 100_000))]
     players: Option<usize>,
+    /// Edges that share the server's cores. Our client knows them all, and others ask the first
+    #[arg(long, value_name = "N", value_parser = within(1, 8), default_value_t = 1)]
+    edges: usize,
     /// Only these kinds of work [default: all that the rig allows]
     #[arg(long, value_enum, value_delimiter = ',')]
     work: Vec<Work>,

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::net::SocketAddr;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -25,6 +26,7 @@ pub(super) struct Round {
     work: Work,
     machine: Machine,
     shrink: usize,
+    edges: usize,
     trial: Trial,
     /// For cold work, other files that fill the caches first.
     filler: Option<Trial>,
@@ -55,6 +57,13 @@ impl Round {
         let stage = Stage::start_shaped(venue, Role::Edge, &settings, |plan| {
             let upstream = ["core", "origin"].iter().filter(|_| work.is_cold());
             plan.tweaks.extend(upstream.map(|role| Tweak::settings(role, &settings[0])));
+            plan.edges = args.edges;
+            let first = plan.tweaks.iter().filter(|tweak| tweak.target == "edge-0");
+            let like_first = first.cloned().flat_map(|tweak| {
+                (1..args.edges)
+                    .map(move |at| Tweak { target: format!("edge-{at}"), ..tweak.clone() })
+            });
+            plan.tweaks.extend(Vec::from_iter(like_first));
         })?;
         let library = work.library("files", workers, shrink);
         let window = Duration::from_secs(args.seconds as u64);
@@ -70,7 +79,18 @@ impl Round {
         }
         let filler = work.is_cold().then(|| work.library("filler", workers, 2 * shrink));
         let filler = filler.map(|files| stage.publish(files, trial.players, window)).transpose()?;
-        Ok(Self { work, machine, shrink, stage, trial, filler, spoilt: false, replaced: false })
+        let edges = args.edges;
+        Ok(Self {
+            work,
+            machine,
+            shrink,
+            edges,
+            stage,
+            trial,
+            filler,
+            spoilt: false,
+            replaced: false,
+        })
     }
 
     /// Ridgeline's servers must come first, since the others take the edge's place.
@@ -99,12 +119,23 @@ impl Round {
                 let players = native::players(stage, Habits::default())?;
                 self.run(trial, &pipelined::one_for_each_thread(players), None)
             }
-            _ => self.run(trial, &native::players(stage, Habits::default())?, None),
+            _ => self.run(trial, &self.players_of_all_edges()?, None),
         }?;
         let after = self.cache_writes()?;
         let [fetched, skipped] = [0, 1].map(|at| after[at] - before[at]);
         let writes_skipped_percent = (fetched > 0.0).then(|| 100.0 * skipped / fetched);
         Ok(Run { figures, writes_skipped_percent })
+    }
+
+    /// Any edge may be asked for any file, so where there are several, each is given all of them.
+    fn players_of_all_edges(&self) -> Result<Players<impl Player + use<>>> {
+        let of_one = native::players(&self.stage, Habits::default())?;
+        for edge in (0..self.edges).filter(|_| self.edges > 1) {
+            let (of_one, edges) = (of_one.clone(), self.edges);
+            self.trial
+                .warm(&(Arc::new(move |number| of_one(number * edges + edge)) as Players<_>))?;
+        }
+        native::players(&self.stage, Habits { all_edges: true, ..Habits::default() })
     }
 
     /// The segments that the edge has fetched, and those that it did not write to its disk cache.

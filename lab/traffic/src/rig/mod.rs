@@ -79,6 +79,9 @@ pub struct Options {
     /// Give the other nodes a link to the server that no player or attacker can reach
     #[arg(long)]
     pub private_link: bool,
+    /// Hand the server that link's frames joined and checksummed, as the best card would
+    #[arg(long, requires = "private_link")]
+    pub joined_frames: bool,
     /// Limit what the server sends
     #[arg(long, value_name = "MBIT/S", value_parser = within(1, 1_000_000))]
     pub uplink: Option<usize>,
@@ -195,7 +198,11 @@ impl Rig {
             rig.server.run(&format!("ethtool -K {nic} tx-udp-segmentation off"))?;
         }
         if options.private_link {
-            rig.add_private_link(&End { name: format!("own{unique}"), cores: receivers.clone() })?;
+            let end = End { name: format!("own{unique}"), cores: receivers.clone() };
+            rig.add_private_link(&end)?;
+            if options.joined_frames {
+                rig.join_private_frames(&end, &layout.parent)?;
+            }
         }
         if let Some(megabits) = options.uplink {
             shaping::limit_all(&rig.server, nic, megabits)?;

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 
+use super::namespace::core_mask;
 use super::{End, Rig, SERVER, WORLD};
 
 impl Rig {
@@ -31,5 +32,13 @@ impl Rig {
             self.home.run(&format!("taskset -pc {core} {thread}\nchrt --fifo -p 2 {thread}"))?;
         }
         Ok(())
+    }
+
+    /// Lets a send of up to 64 KiB cross that link whole. Each side's cores still do their own TCP.
+    pub(super) fn join_private_frames(&self, end: &End, parents: &[usize]) -> Result<()> {
+        self.server.run(&format!("ethtool -K {} gro off", end.name))?;
+        self.world.run("ethtool -K private tso on")?;
+        self.server.set(&end.name, "queues/rx-0/rps_cpus", core_mask(&end.cores))?;
+        self.world.set("private", "queues/rx-0/rps_cpus", core_mask(parents))
     }
 }
