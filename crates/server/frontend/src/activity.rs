@@ -71,7 +71,7 @@ impl Activity {
             self.taken.set(content);
             Progress::Taken
         } else if acknowledged > before {
-            Progress::UnderWay
+            Progress::Moving
         } else {
             Progress::Stalled
         }

@@ -214,8 +214,9 @@ pub const RECEIVE_BYTES: usize = 256 << 10;
 /// The buffer for all else: frames of small files come many to a read.
 pub const RECEIVE_BUFFER_BYTES: usize = 64 << 10;
 
-/// Reads from one parent before the worker's other tasks get a turn.
-pub const READS_PER_TURN: usize = 16;
+/// What is read from one parent before the worker's other tasks get a turn. It is in bytes, since a
+/// crowd's pieces take a read each, and all of that crowd waits for this one task.
+pub const RECEIVE_BYTES_PER_TURN: usize = 16 * RECEIVE_BYTES;
 
 /// Segments that a worker reads from the page cache before it hashes them.
 pub const READ_SEGMENTS: u32 = 16;

@@ -15,7 +15,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use crate::fetch::ParentId;
-use crate::limits::{DIAL_PAUSE, READS_PER_TURN, REDIAL_EVERY};
+use crate::limits::{DIAL_PAUSE, RECEIVE_BYTES_PER_TURN, REDIAL_EVERY};
 use crate::{Worker, credential};
 
 /// Wakes the task that keeps one parent's connection.
@@ -107,9 +107,12 @@ impl ParentLink {
         stream: &TcpStream,
         now: Time,
     ) -> Poll<io::Result<()>> {
-        for _ in 0..READS_PER_TURN {
+        let mut bytes = 0;
+        while bytes < RECEIVE_BYTES_PER_TURN {
             ready!(stream.poll_read_ready(cx))?;
-            let read = |into: &mut [io::IoSliceMut]| Ok(rustix::io::readv(stream, into)?);
+            let read = |into: &mut [io::IoSliceMut]| {
+                Ok(rustix::io::readv(stream, into).inspect(|count| bytes += count)?)
+            };
             // A short read has emptied the socket, so no second call is needed to learn that.
             let received = stream.try_io(Interest::READABLE, || {
                 let more = worker.drive(|fetcher| fetcher.receive(now, id, read))?;

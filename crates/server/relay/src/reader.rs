@@ -70,7 +70,11 @@ impl Reader {
     pub fn allowance(&self, now: Time) -> Allowance {
         let (cache, pace) = (&self.worker.relay.cache, self.pace.get());
         let earned = pace.allowance(now, cache.read_ahead_time(now).as_secs_f64());
-        if earned.ahead < TRUSTED_BYTES && pace.is_new(now) && cache.may_trust(now) {
+        if earned.ahead < TRUSTED_BYTES
+            && pace.is_new(now)
+            && self.worker.backlog().is_zero()
+            && cache.may_trust(now)
+        {
             return Allowance { ahead: TRUSTED_BYTES, piece: RUN_BYTES, is_on_trust: true };
         }
         earned

@@ -209,6 +209,15 @@ impl Reading {
     ) -> Poll<Result<T, Refusal>> {
         loop {
             let run = match self.current(now).map_or_else(|| self.open(now), Ok) {
+                // Its long piece was read on trust, and a short one will do.
+                Err(Refusal::Busy)
+                    if self.rest.len() > PASSING_SEGMENTS_MAX as usize
+                        && self.need == Need::Later
+                        && self.is_slow(now) =>
+                {
+                    self.need = Need::Now;
+                    continue;
+                }
                 Err(Refusal::Busy) => {
                     self.worker.wait_for_memory(self.queued.get_or_insert_default(), cx.waker());
                     return Poll::Pending;
@@ -233,14 +242,14 @@ impl Reading {
         }
     }
 
+    fn is_slow(&self, now: Time) -> bool {
+        self.reader.upgrade().is_some_and(|reader| reader.appetite(now).1 == Speed::Slow)
+    }
+
     /// The piece that it was reading, if that is still here and has its next segment.
     fn current(&mut self, now: Time) -> Option<Arc<Run>> {
         let run = self.run.upgrade();
-        let is_slow = |reader: Rc<Reader>| reader.appetite(now).1 == Speed::Slow;
-        if run.is_none()
-            && self.reader.upgrade().is_some_and(is_slow)
-            && !self.run.ptr_eq(&Weak::new())
-        {
+        if run.is_none() && !self.run.ptr_eq(&Weak::new()) && self.is_slow(now) {
             // It did not take this before it was evicted, and would not again.
             self.need = Need::Now;
         }

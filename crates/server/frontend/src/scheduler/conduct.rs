@@ -15,6 +15,8 @@ use crate::limits::{CONNECTION_COST, FETCHED_BYTE_COST, WASTE_EARNED};
 pub enum Progress {
     /// The peer took it.
     Taken,
+    /// The peer has acknowledged more of it, so an earlier stall was only its line's.
+    Moving,
     /// It is on its way, or the peer is kept waiting for it.
     UnderWay,
     /// The peer has taken some before, and may go on.
@@ -106,6 +108,7 @@ impl Conduct {
         let unused = self.unproven + self.ahead as f64 * FETCHED_BYTE_COST.as_secs_f64();
         let (earned, doubted) = match progress {
             Progress::Taken => (std::mem::take(&mut self.unproven), 0.0),
+            Progress::Moving => (0.0, 0.0),
             Progress::UnderWay => (0.0, self.doubted.min(unused)),
             Progress::Paused => (0.0, self.unproven),
             Progress::Stalled => (0.0, unused),

@@ -295,6 +295,13 @@ fn what_is_fetched_and_dropped_is_waste_and_what_is_taken_late_is_not() {
     assert_eq!(conduct.standing(Time::ZERO), Standing::Debtor);
     assert!(doubted + conduct.settle(Time::ZERO, Progress::Taken) > 0.0);
     assert_eq!(conduct.standing(Time::ZERO), Standing::Good);
+
+    // A slow line seldom has everything acknowledged at once.
+    let (mut conduct, _) = fetched();
+    conduct.settle(Time::ZERO, Progress::Moving);
+    assert_ne!(conduct.standing(Time::ZERO), Standing::Debtor);
+    conduct.settle(Time::ZERO, Progress::Stalled);
+    assert_eq!(conduct.standing(Time::ZERO), Standing::Debtor);
 }
 
 #[test]

@@ -333,9 +333,11 @@ impl Blocks {
                     oldest.runs.iter().filter(|run| is_so(run)).map(|run| Shape::of(run).room);
                 rooms.sum::<usize>() > oldest.used * 3 / 4
             };
-            if is_mostly(&|run| run.is_popular()) {
+            let is_in_use = oldest.is_in_use(search.now);
+            // Most blocks of a cache that is short are being filled, which is quick to see.
+            if (!is_in_use || oldest.block.is_on_loan()) && is_mostly(&|run| run.is_popular()) {
                 self.queues[Queue::Main as usize].push_back(number);
-            } else if oldest.is_in_use(search.now)
+            } else if is_in_use
                 || is_mostly(&|run| search.place_for(run).is_some())
                 || !may_go(oldest)
             {
