@@ -145,10 +145,14 @@ impl Clients {
             for standing in [Standing::Draining, Standing::Active] {
                 sleep(Duration::from_millis(fastrand::u64(..5000))).await;
                 (replicas[at].standing, replicas[at].serial) = (standing, replicas[at].serial + 1);
-                while self.operator.set_member(operator().sign(&replicas[at])).await.is_err() {}
-                self.record.lock().operations.add("change of voters", 1);
+                self.clone().set_member(replicas[at].clone()).await;
             }
         }
+    }
+
+    pub async fn set_member(self, replica: Member) {
+        while self.operator.set_member(operator().sign(&replica)).await.is_err() {}
+        self.record.lock().operations.add("change of voters", 1);
     }
 
     /// Asks one replica for bulletins, for ever.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::hosts::{Cut, millis};
 
 /// More than a heartbeat, and less than an entry that holds a name.
-const NARROW_BYTES: usize = 800;
+pub const NARROW_BYTES: usize = 800;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Step {

@@ -3,6 +3,8 @@
 
 mod clients;
 mod faults;
+#[cfg(test)]
+mod stories;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -39,6 +41,7 @@ pub fn simulate_registry(seed: u64, trace: Option<&mut dyn FnMut(String)>) -> Ru
     let isolation = Isolation::begin(seed);
     let (replicas, is_far) = (if seed.is_multiple_of(2) { 3 } else { 5 }, seed >= FAR_SEEDS);
     let mut world = World::new(replicas, is_far, isolation.disks(), trace);
+    world.start_clients(fastrand::u8(..3) == 0);
     let violation = world.run(if is_far { FAR_TROUBLE } else { TROUBLE }).err();
     let at = world.now.as_secs_f64();
     let (events, operations) =
@@ -81,18 +84,22 @@ impl<'a> World<'a> {
             &members[replicas],
             is_far,
         );
-        let (users, core) = (hosts::runtime(), &members[replicas + 1]);
+        let (users, (now, steps, drawn, states, faults)) = (hosts::runtime(), Default::default());
+        Self { now, members, hosts, wires, clients, users, steps, drawn, states, faults, trace }
+    }
+
+    fn start_clients(&self, changes_voters: bool) {
+        let (Self { users, clients, .. }, replicas) = (self, &self.members[..self.hosts.len()]);
         (0..3).for_each(|writer| drop(users.spawn(clients.clone().write(writer))));
-        if fastrand::u8(..3) == 0 {
-            users.spawn(clients.clone().change_voters(members[..replicas].to_vec()));
+        if changes_voters {
+            users.spawn(clients.clone().change_voters(replicas.to_vec()));
         }
         for purpose in [Purpose::Rounds, Purpose::LocalRounds] {
-            for replica in addresses() {
-                users.spawn(clients.clone().follow(core.clone(), replica.control, purpose));
+            for replica in replicas {
+                let core = self.members[replicas.len() + 1].clone();
+                users.spawn(clients.clone().follow(core, replica.addresses.control, purpose));
             }
         }
-        let (now, steps, drawn, states, faults) = Default::default();
-        Self { now, members, hosts, wires, clients, users, steps, drawn, states, faults, trace }
     }
 
     fn run(&mut self, trouble: Range<Duration>) -> Verdict {

@@ -5,7 +5,6 @@ use ridgeline_proof::Tables;
 use ridgeline_proof::catalogue::leaf;
 use ridgeline_proof::merkle::Frontier;
 use ridgeline_proof::testing::operator;
-use ridgeline_registry::limits::RAFT_LEASE;
 use ridgeline_registry_client::commit_batches;
 use ridgeline_wire::follow::{CatalogueRequest, RoundReply, SparseReply, SparseRequest};
 
@@ -50,13 +49,6 @@ async fn every_replica_signs_bulletins_that_hold_the_latest_change() {
         let (_, tables) = eventually(async || group.round(number as usize % 3).await).await;
         assert!(is_revoked(&tables, &key));
     }
-}
-
-#[tokio::test]
-async fn a_single_replica_is_healthy_and_leads_when_idle() {
-    let group = Group::start(1).await;
-    tokio::time::sleep(2 * RAFT_LEASE).await;
-    assert_eq!((group.replica(0).health(), group.metric(0, "leader")), (Ok(()), 1));
 }
 
 #[tokio::test]
