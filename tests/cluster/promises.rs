@@ -83,6 +83,14 @@ fn the_checker_catches_a_registry_that_is_founded_again() {
     assert_caught("--plant found-again --aim stale-seeds --faults pause", "P2");
 }
 
+/// Distance needs root, and only replicas that are apart sign local bulletins.
+#[cfg(all(feature = "planted-bugs", feature = "program-tests"))]
+#[test]
+fn the_checker_catches_a_lone_replica_whose_state_never_ages() {
+    let far = "--apart 30 --regions 3 --registries 3";
+    assert_caught(&format!("--plant never-ages --aim lone-replica --faults pause {far}"), "P4");
+}
+
 #[test]
 fn the_stories_that_catch_those_two_pass_without_them() {
     let aimed = "check --seed 0 --runs 2 --jobs 2 --aim one-key,stale-seeds --faults pause";

@@ -84,6 +84,7 @@ async fn play(
         theft.begin_downloads().await;
         rig.perform(&script.before).await?;
         theft.revoke().await?;
+        rig.audit_bulletins(theft.owner.key).await?;
         rig.perform(&script.after).await?;
         scan_relays(rig, &load).await;
         theft.resign().await?;

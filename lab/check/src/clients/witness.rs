@@ -29,19 +29,12 @@ impl Witness {
         Ok(Arc::new(Self { scene: scene.clone(), node: edge.id.clone(), role: Role::Edge, line }))
     }
 
-    /// Asks as a child relay does, calling from `host`, which must be a member's. The child is in
-    /// no member table, so nobody picks it as a parent.
+    /// Asks as [`child_of`] the node does.
     pub async fn of(scene: &Arc<Scene>, node: &Member, host: IpAddr) -> Result<Arc<Self>> {
         if let Some(edge) = Edge::of(node) {
             return Self::of_edge(scene, &edge).await;
         }
-        let role = if node.role == Role::Origin { Role::Core } else { Role::Edge };
-        let addresses = Addresses { control: (host, 1).into(), ..node.addresses.clone() };
-        let secret = SecretKey::generate();
-        let (id, key) = ("witness".parse()?, secret.public());
-        let child = Member { id, role, key, group: None, addresses, ..node.clone() };
-        let credential = Credential::Node(scene.config.root_key()?.sign(&child));
-        let identity = Identity::new(scene.config.anchor, secret, credential)?;
+        let identity = child_of(scene, node, host)?;
         let udp = node.addresses.udp.context("a registry has no data port")?;
         let line = Line::new(udp, Some((identity, node.clone())), scene.ask_patience);
         Ok(Arc::new(Self { scene: scene.clone(), node: node.id.clone(), role: node.role, line }))
@@ -75,4 +68,16 @@ impl Witness {
     pub async fn segment(&self, name: &Name, index: u32) -> Reply {
         self.ask(Ask::Run { name: name.id(), span: Span::starting(index..index + 1) }).await
     }
+}
+
+/// A child relay of `node` that calls from `host`, which must be a member's. It is in no member table,
+/// so nobody picks it as a parent.
+pub fn child_of(scene: &Scene, node: &Member, host: IpAddr) -> Result<Identity> {
+    let role = if node.role == Role::Core { Role::Edge } else { Role::Core };
+    let addresses = Addresses { control: (host, 1).into(), ..node.addresses.clone() };
+    let secret = SecretKey::generate();
+    let (id, key) = ("witness".parse()?, secret.public());
+    let child = Member { id, role, key, group: None, addresses, ..node.clone() };
+    let credential = Credential::Node(scene.config.root_key()?.sign(&child));
+    Ok(Identity::new(scene.config.anchor, secret, credential)?)
 }

@@ -1,6 +1,7 @@
 //! A local cluster in which any node can be killed, frozen, cut off, robbed of its disk or made to
 //! lie, with no privilege and no help from the node.
 
+mod bulletins;
 pub mod clock;
 mod disk;
 mod forgetting;
