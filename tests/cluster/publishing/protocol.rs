@@ -186,22 +186,39 @@ fn an_origin_closes_the_links_that_a_key_had_open_when_it_was_revoked() {
     });
 }
 
+/// Gets receipts for `name`, replaces the disks that gave them, and commits.
+fn commit_after_disks_are_lost(
+    overlay: &mut Overlay,
+    name: &str,
+    is_rolled_back: bool,
+) -> Result<(), Error> {
+    let mut old_disks = Vec::new();
+    for id in ORIGINS[..2].iter().filter(|_| is_rolled_back) {
+        old_disks.push(overlay.copy_disk(id));
+    }
+    let (upload, binding, receipts) = block_on(hold_receipts(overlay, name));
+    for (number, id) in ORIGINS[..2].iter().enumerate() {
+        overlay.replace_disk(id, old_disks.get(number).map(AsRef::as_ref));
+    }
+    block_on(async {
+        studio(overlay).await.registry().commit(upload, vec![binding], receipts).await
+    })
+}
+
+#[cfg(feature = "planted-bugs")]
+#[test]
+fn a_receipt_that_outlived_its_disk_would_lose_an_acknowledged_name() {
+    let mut overlay = start(&[Tweak::env("registry", "RIDGELINE_LAB", "receipts-outlive-disk")]);
+    commit_after_disks_are_lost(&mut overlay, "/studio/lost", false).unwrap();
+    let missing = |id| overlay.metrics(id).unwrap().sum("under_replicated_trees");
+    crate::common::eventually("no origin has its tree", || ORIGINS.map(missing) == [1.0; 3]);
+}
+
 #[test]
 fn a_receipt_dies_with_the_disk_that_gave_it() {
     let mut overlay = start(&[]);
     for (name, is_rolled_back) in [("/studio/emptied", false), ("/studio/rolled-back", true)] {
-        let mut old_disks = Vec::new();
-        for id in ORIGINS[..2].iter().filter(|_| is_rolled_back) {
-            old_disks.push(overlay.copy_disk(id));
-        }
-        let (upload, binding, receipts) = block_on(hold_receipts(&overlay, name));
-        for (number, id) in ORIGINS[..2].iter().enumerate() {
-            overlay.replace_disk(id, old_disks.get(number).map(AsRef::as_ref));
-        }
-        let commit = async {
-            studio(&overlay).await.registry().commit(upload, vec![binding], receipts).await
-        };
-        let refused = block_on(commit);
+        let refused = commit_after_disks_are_lost(&mut overlay, name, is_rolled_back);
         assert!(matches!(refused, Err(Error::Refused(Refusal::StaleReceipts))), "{refused:?}");
         assert_eq!(overlay.get(name, &[]), Err(3));
     }
