@@ -153,6 +153,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} is asked for {{ $value | humanize }} names a second that do not exist"
 
+      - alert: RidgelineBots
+        expr: rate(ridgeline_serve_excess_asks_total[30s]) > 1000 or ridgeline_serve_debtors > 1000
+        for: 30s
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} holds back bots that ask for what they do not use"
+
       - alert: RidgelineFetchesFailing
         expr: sum by (node, reason) (rate(ridgeline_relay_drops_total[1m])) > 10
         for: 2m

@@ -7,14 +7,14 @@ use serde_json::Value;
 use super::{Running, kill_the_followers, small_overlay};
 use crate::common::{Overlay, eventually};
 
-struct Prometheus {
+pub(super) struct Prometheus {
     _processes: [Running; 2],
     port: u16,
 }
 
 impl Prometheus {
     /// Returns once it has read every node, and no alert is firing or pending.
-    fn start(overlay: &mut Overlay) -> Self {
+    pub(super) fn start(overlay: &mut Overlay) -> Self {
         let (watcher, url) = overlay.start_watcher();
         let config = serde_json::json!({
             "rule_files": [concat!(env!("CARGO_MANIFEST_DIR"), "/packaging/alerts.yml")],
@@ -43,13 +43,18 @@ impl Prometheus {
         prometheus
     }
 
-    fn finds(&self, query: &str) -> bool {
+    pub(super) fn finds(&self, query: &str) -> bool {
+        self.value(query).is_some()
+    }
+
+    /// That of the first series which a query finds.
+    pub(super) fn value(&self, query: &str) -> Option<f64> {
         let url = format!("http://127.0.0.1:{}/api/v1/query", self.port);
         let mut curl = Command::new("curl");
         curl.args(["-s", "--noproxy", "*", &url, "--data-urlencode", &format!("query={query}")]);
         let answer: Value =
             serde_json::from_slice(&curl.output().unwrap().stdout).unwrap_or_default();
-        answer["data"]["result"][0].is_object()
+        answer["data"]["result"][0]["value"][1].as_str()?.parse().ok()
     }
 
     fn fires(&self, alert: &str) -> bool {
@@ -79,18 +84,4 @@ fn dead_origins_page_for_the_cause_and_for_the_failed_requests() {
         prometheus.fires("OnlyCachedFiles") && prometheus.fires("RequestsFailing")
     });
     assert!(!prometheus.fires("NoLeader") && !prometheus.fires("NoEdgeServes"));
-}
-
-#[test]
-fn prometheus_follows_edges_that_come_and_go() {
-    let mut overlay = small_overlay();
-    let prometheus = Prometheus::start(&mut overlay);
-    let mut layout = overlay.layout();
-    layout.retain(|line| !line.contains("edge-0"));
-    layout.push(overlay.new_line("edge-new", "edge"));
-    overlay.apply(&layout, &["--yes"]).succeeds();
-    overlay.start_issued("edge-new");
-    eventually("the new edge is read", || prometheus.finds(r#"up{node="edge-new"} == 1"#));
-    overlay.apply(&layout, &["--yes"]).succeeds();
-    eventually("the old one is not", || !prometheus.finds(r#"up{node="edge-0"}"#));
 }

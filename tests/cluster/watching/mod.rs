@@ -6,6 +6,8 @@ mod alerts;
 mod browser;
 mod fleet;
 #[cfg(feature = "program-tests")]
+mod floods;
+#[cfg(feature = "program-tests")]
 mod page;
 
 use std::process::{Child, Command};

@@ -1,9 +1,7 @@
 //! The words and figures of the live page, in Chromium.
 
 use std::process::Stdio;
-use std::time::Duration;
 
-use ridgeline_traffic::attack::{Flood, Kind, Plan, Stream};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Deserializer, Value};
 
@@ -12,7 +10,7 @@ use super::{Running, kill_the_followers, small_overlay};
 use crate::common::{Overlay, eventually};
 
 /// Starts `ridgeline watch`, and opens its page.
-fn watch(overlay: &Overlay) -> (Running, Tab) {
+pub(super) fn watch(overlay: &Overlay) -> (Running, Tab) {
     let mut command = overlay.command();
     command.args(["watch", "--listen", "127.0.0.1:0", "--json"]).stdout(Stdio::piped());
     let mut watch = Running(command.spawn().unwrap());
@@ -55,29 +53,4 @@ fn the_page_follows_an_outage_and_says_when_it_is_itself_out_of_date() {
     tab.shows("#verdict", &["These figures are ", " s old"]);
     kill_process(Pid::from_child(&watch.0), Signal::CONT).unwrap();
     tab.shows("#verdict", &["Players are not being served"]);
-}
-
-#[test]
-fn the_page_names_each_kind_of_flood() {
-    let overlay = small_overlay();
-    let (_watch, mut tab) = watch(&overlay);
-    for (kind, rate, name) in [
-        (Kind::FakeRoots, 4000, "datagrams"),
-        (Kind::Bots, 4000, "false names"),
-        (Kind::MissingUrls, 500, "false URLs"),
-        (Kind::Connections, 1000, "connections"),
-    ] {
-        let _flood = Flood::start(&Plan {
-            config: overlay.config_path().into(),
-            target: "edge-0".into(),
-            streams: vec![Stream { kind, rate }],
-            names: vec!["/studio/warm".parse().unwrap()],
-            unserved: Vec::new(),
-            threads: 1,
-            duration: Duration::from_secs(60),
-        })
-        .unwrap();
-        tab.shows("#verdict", &["Players are being served, under a flood of ", name, " at edge-0"]);
-        tab.shows("#attack p", &[name]);
-    }
 }

@@ -155,10 +155,11 @@ function drawTopology() {
   layout.painters.forEach((paint) => paint());
 }
 
-/** Shows the chosen node, or else the one that gets the most junk. */
+/** Shows the chosen node, or else the one that is flooded most. */
 function drawDetails() {
+  const flood = (node) => (node.flooded ? node.figures.held_back : 0) + junkOf(node);
   const node = state.nodes.find((node) => node.id === chosen)
-    ?? state.nodes.reduce((worst, node) => (junkOf(node) >= junkOf(worst) ? node : worst));
+    ?? state.nodes.reduce((worst, node) => (flood(node) >= flood(worst) ? node : worst));
   const { figures, rates } = node;
   const asks = rates.hits + rates.misses;
   const facts = {
@@ -170,6 +171,7 @@ function drawDetails() {
     "Hit ratio": percent(asks ? rates.hits / asks : null),
     Failing: perSecond(rates.failed),
     Junk: perSecond(junkOf(node)),
+    "Connections held back": figures?.held_back,
     "Lease age": figures?.lease_age_seconds?.toFixed(1).concat(" s"),
     Memory: figures && scaled(figures.resident_bytes, "B"),
   };

@@ -29,5 +29,10 @@ pub const FRESH_LEASE_SECONDS_MAX: f64 = 2.5;
 /// Junk a second at one node above which it counts as flooded. Honest players cause a little.
 pub const FLOOD_RATE_MIN: f64 = 200.0;
 
+/// A node also counts as flooded if it holds back this many connections, and more than this share of all.
+/// It reads little of what those send, so they show in no rate.
+pub const HELD_BACK_MIN: u64 = 50;
+pub(crate) const HELD_BACK_SHARE_MIN: f64 = 0.05;
+
 /// The things that one host is shown to lack. A node in other hands may list any number.
 pub const HOST_LACKS_MAX: usize = 8;

@@ -8,7 +8,10 @@ use std::time::Instant;
 use ridgeline_proof::{Member, Role};
 use serde::Serialize;
 
-use crate::limits::{FAILURES_SHOWN_FOR, FLOOD_RATE_MIN, GLANCE_TIME, HISTORY_POINTS_MAX};
+use crate::limits::{
+    FAILURES_SHOWN_FOR, FLOOD_RATE_MIN, GLANCE_TIME, HELD_BACK_MIN, HELD_BACK_SHARE_MIN,
+    HISTORY_POINTS_MAX,
+};
 use crate::survey::survey;
 use crate::traffic::{Junk, Traffic};
 use crate::{Reading, Verdict};
@@ -97,13 +100,20 @@ impl Node {
         };
         Self {
             trouble: reading.trouble(),
-            flooded: rates.junk.total() > FLOOD_RATE_MIN,
+            flooded: rates.junk.total() > FLOOD_RATE_MIN || holds_many_back(&reading),
             failed_at: lately(rates.failed, |node| node.failed_at),
             turned_away_at: lately(rates.turned_away, |node| node.turned_away_at),
             rates,
             reading,
         }
     }
+}
+
+fn holds_many_back(reading: &Reading) -> bool {
+    reading.figures.as_ref().zip(reading.metrics.as_ref()).is_some_and(|(figures, metrics)| {
+        let all = metrics.sum("data_connections") + metrics.sum("http_connections");
+        figures.held_back >= HELD_BACK_MIN && figures.held_back as f64 > all * HELD_BACK_SHARE_MIN
+    })
 }
 
 impl Overview {

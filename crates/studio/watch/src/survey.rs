@@ -64,6 +64,8 @@ pub struct Figures {
     pub failed: u64,
     /// Packets, connections and requests that were junk, forged or for false names.
     pub rejected: u64,
+    /// Open connections that have wasted more than they may, and are served last.
+    pub held_back: u64,
     /// How long it has been degraded or unhealthy.
     pub unwell_seconds: f64,
     /// Whether it reaches no core, or no origin of some group.
@@ -98,6 +100,7 @@ impl Figures {
             content_bytes: traffic.content_bytes as u64,
             failed: traffic.failed as u64,
             rejected: traffic.junk.total() as u64,
+            held_back: count("serve_debtors"),
             unwell_seconds: metrics.sum("unhealthy_seconds").max(metrics.sum("degraded_seconds")),
             cut_off: count("relay_lost_groups") > 0,
             xdp: count("filter_xdp") > 0,

@@ -233,7 +233,7 @@ fn flood(nodes: &[Node]) -> Option<String> {
     let kinds = flooded.0.iter().flat_map(|node| node.rates.junk.kinds());
     let large = kinds.filter(|(_, rate)| *rate > FLOOD_RATE_MIN / 4.0).map(|(kind, _)| kind);
     let kinds = match &Vec::from_iter(large.collect::<BTreeSet<_>>())[..] {
-        [] => return None,
+        [] => flooded.any().then(|| "wasteful connections".to_owned())?,
         [only] => only.to_string(),
         [others @ .., last] => format!("{} and {last}", others.join(", ")),
     };

@@ -170,6 +170,7 @@ impl Squad {
                 thread::sleep(Duration::from_micros(100));
             }
             progress.sent.fetch_add(sent, Ordering::Relaxed);
+            progress.junk_asks.fetch_add(std::mem::take(&mut forge.junk_asks), Ordering::Relaxed);
         }
         Ok(())
     }
@@ -223,8 +224,10 @@ impl Squad {
         let is_polite = kind.asks_kept_open().is_some() || bot.is_earning();
         let forges = number.is_multiple_of(FORGERS_ONE_IN);
         let Some(line) = &mut bot.line else { return Ok(0) };
+        let mut has_forged = false;
         for sent in 0..BURST {
             packet.clear();
+            let junk_before = forge.junk_asks;
             match (kind, forge.rng.u8(..4)) {
                 _ if is_polite && line.open_asks >= kind.asks_kept_open().unwrap_or(1) => {
                     return Ok(sent);
@@ -245,11 +248,18 @@ impl Squad {
                 (Kind::Unread, _) | (Kind::DishonestChild, 0) => {
                     forge.asks(&mut packet, Forge::hot_run)
                 }
-                (Kind::Bots | Kind::Turncoats, 0) if forges => forge.replay(&mut packet),
-                (Kind::Bots | Kind::Turncoats, 1) if forges => forge.fake_root(&mut packet),
+                (Kind::Bots | Kind::Turncoats, which @ (0 | 1)) if forges => {
+                    [Forge::replay, Forge::fake_root][usize::from(which)](forge, &mut packet);
+                    has_forged = true;
+                }
                 _ => forge.asks(&mut packet, Forge::false_name),
             }
-            match line.write(&packet) {
+            let written = line.write(&packet);
+            // A forgery ends the connection, so nothing after it is read.
+            if has_forged || !matches!(written, Ok(true)) {
+                forge.junk_asks = junk_before;
+            }
+            match written {
                 Ok(true) => line.open_asks += usize::from(is_polite),
                 Ok(false) => return Ok(sent),
                 Err(_) => {

@@ -235,6 +235,7 @@ type Shared = (Plan, Intel, Progress);
 #[derive(Debug, Default)]
 struct Progress {
     sent: AtomicU64,
+    junk_asks: AtomicU64,
     /// Open TCP connections.
     held: AtomicUsize,
     stop: AtomicBool,
@@ -314,6 +315,11 @@ impl Flood {
     /// Packets and connections that the kernel has taken so far.
     pub fn sent(&self) -> u64 {
         self.shared.2.sent.load(Ordering::Relaxed)
+    }
+
+    /// The false names and nonces in those packets that went over real connections.
+    pub fn junk_asks(&self) -> u64 {
+        self.shared.2.junk_asks.load(Ordering::Relaxed)
     }
 
     /// Ends the attack now, and returns what it sent.

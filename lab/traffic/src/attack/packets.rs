@@ -21,6 +21,8 @@ const PROOF_BYTES: usize = PROOF_HEADER_BYTES + size_of::<Hash>();
 pub(super) struct Forge<'a> {
     pub intel: &'a Intel,
     pub rng: Rng,
+    /// The false names and nonces that it has made.
+    pub junk_asks: u64,
     last_id: u32,
     /// How far the walk over every name has got, in runs.
     swept: u64,
@@ -28,7 +30,7 @@ pub(super) struct Forge<'a> {
 
 impl<'a> Forge<'a> {
     pub fn new(intel: &'a Intel) -> Self {
-        Self { intel, rng: Rng::new(), last_id: 0, swept: fastrand::u32(..).into() }
+        Self { intel, rng: Rng::new(), junk_asks: 0, last_id: 0, swept: fastrand::u32(..).into() }
     }
 
     /// A whole answer, the proof and data of a short file, under a root that has never been seen.
@@ -79,6 +81,7 @@ impl<'a> Forge<'a> {
 
     /// Mostly a name that never repeats; otherwise a run past the end, or an unserved name.
     pub fn false_name(&mut self) -> Ask {
+        self.junk_asks += 1;
         let Intel { names, unserved, .. } = self.intel;
         match (self.rng.u8(..8), self.rng.choice(names), self.rng.choice(unserved)) {
             (0, Some(&name), _) => run(name, self.rng.u32(1 << 24..1 << 25), RUN_SEGMENTS),
@@ -89,6 +92,7 @@ impl<'a> Forge<'a> {
     }
 
     pub fn nonce(&mut self) -> Ask {
+        self.junk_asks += 1;
         Ask::Bulletin { nonce: Hash(self.random()) }
     }
 

@@ -233,7 +233,7 @@ impl Cluster {
             self.apply(index, tweak)?;
         }
         self.listed.nodes[index].pid = self.processes[index].spawn(&self.lifeline.0)?;
-        Ok(())
+        Ok(self.listed.save_beside(self.config_path())?)
     }
 
     fn apply(&mut self, index: usize, tweak: &Tweak) -> Result<()> {
