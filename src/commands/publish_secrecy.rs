@@ -5,9 +5,9 @@
 use std::collections::{HashMap, HashSet};
 
 use anyhow::{Result, anyhow};
-use ridgeline_proof::catalogue::ChannelMove;
+use ridgeline_proof::catalogue::{ChannelMove, Entry};
 use ridgeline_proof::{Kind, Name};
-use ridgeline_registry_client::{Known, NameState, RegistryClient, Span};
+use ridgeline_registry_client::{Error, Known, Log, NameState, Refusal, RegistryClient, Span};
 use ridgeline_release::{STATE_FOLDER, delta_name, secret_mark_name};
 
 use crate::registry;
@@ -25,16 +25,40 @@ pub async fn check(registry: &RegistryClient, name: &Name, channel: Option<&Name
         NameState::Bound(binding) if binding.kind == Kind::Release => Some(binding.name),
         _ => None,
     });
-    let spans = match &release {
-        Some(release) => vec![Span::One(release.clone()), Span::Prefix(format!("{release}/"))],
-        None => vec![Span::Prefix(format!("/{}/", name.publisher()))],
+    let (spans, since) = match &release {
+        Some(release) => (vec![Span::One(release.clone()), Span::Prefix(format!("{release}/"))], 0),
+        None => {
+            let all = Span::Prefix(format!("/{}/", name.publisher()));
+            // Years of nightlies may be gone, and among those it looks only at the marked ones.
+            match marked(registry, all.clone()).await {
+                Ok(marked) => ([marked, vec![all]].concat(), u64::MAX),
+                Err(Error::Refused(Refusal::NotUpgraded)) => (vec![all], 0),
+                Err(error) => return Err(registry::failed(error)),
+            }
+        }
     };
     let mut releases = Releases::default();
     for span in spans {
-        registry.survey(span, |known| releases.see(&known)).await.map_err(registry::failed)?;
+        let since = if matches!(span, Span::One(_)) { 0 } else { since };
+        let surveyed = registry.survey_between(since..u64::MAX, span, |known| releases.see(&known));
+        surveyed.await.map_err(registry::failed)?;
+        if releases.0.values().any(|it| it.has_mark) && release.is_none() {
+            break;
+        }
     }
     let mut secret = releases.secret().filter(|it| release.as_ref().is_none_or(|one| one == *it));
     secret.next().map_or(Ok(()), |secret| Err(would_disclose(secret)))
+}
+
+/// Each mark of a secret release that was ever bound, after the name of its release.
+async fn marked(registry: &RegistryClient, span: Span) -> Result<Vec<Span>, Error> {
+    let mut spans = Vec::new();
+    let note = |_, entry: Entry| {
+        let Some(mark) = entry.name() else { return };
+        let release = mark.folders().find(|it| secret_mark_name(it).is_ok_and(|it| it == *mark));
+        spans.extend(release.into_iter().chain([mark.clone()]).map(Span::One));
+    };
+    registry.log(Log::Secrets, span, 0, note).await.map(|()| spans)
 }
 
 /// Where a channel points, unless it was rolled back there: what it left may have been secret, and

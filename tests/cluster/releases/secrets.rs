@@ -146,6 +146,8 @@ fn a_publisher_who_has_a_secret_build_must_confirm_a_public_one() {
     overlay.line("retire /studio/1").succeeds();
     overlay.kill("edge-0").unwrap();
     assert_refused(&overlay, "");
+    overlay.line("retire /studio/1 --recursive --now").succeeds();
+    assert_refused(&overlay, "");
 }
 
 #[test]

@@ -58,6 +58,7 @@ impl Request {
             Query::SurveyBetween { entries: Range { end: u64::MAX, .. }, span, after } => {
                 Query::Survey { span, after }
             }
+            Query::LogSince { log: Log::Secrets, .. } => return None,
             Query::LogSince { log, span, after, .. } => Query::Log { log, span, after },
             _ => return None,
         }))
@@ -284,13 +285,15 @@ pub fn dates_log(publisher: &Label) -> Name {
     format!("/{publisher}/.ridgeline/dates").parse().expect("a label can begin a name")
 }
 
-/// The entries of the catalogue that say who did something.
+/// Entries of the catalogue that can be listed without going through every name.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Log {
     /// [`Entry::Channel`]. One that goes to where it comes from moves nothing.
     Channels,
     /// [`Entry::Hold`] and [`Entry::Revive`].
     Retires,
+    /// Each [`Entry::Bind`] of the name that marks a secret release. Since level 1.
+    Secrets,
 }
 
 impl Log {
@@ -299,6 +302,9 @@ impl Log {
         match entry {
             Entry::Channel(moved) => Some((Self::Channels, &moved.channel)),
             Entry::Hold { name, .. } | Entry::Revive { name, .. } => Some((Self::Retires, name)),
+            Entry::Bind(Binding { name, .. }) if name.as_str().ends_with("/.ridgeline/secret") => {
+                Some((Self::Secrets, name))
+            }
             _ => None,
         }
     }

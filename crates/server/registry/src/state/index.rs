@@ -26,8 +26,11 @@ use crate::limits::INDEX_CACHE_BYTES;
 
 const NAMES: TableDefinition<Key, Value> = TableDefinition::new("names/3");
 /// One for each [`Log`].
-const LOGS: [TableDefinition<Key, Value>; 2] =
-    [TableDefinition::new("moves/2"), TableDefinition::new("retires/2")];
+const LOGS: [TableDefinition<Key, Value>; 3] = [
+    TableDefinition::new("moves/2"),
+    TableDefinition::new("retires/2"),
+    TableDefinition::new("secrets/1"),
+];
 const ABORTS: TableDefinition<[u8; 16], u64> = TableDefinition::new("aborts/1");
 const SIZE: TableDefinition<(), u64> = TableDefinition::new("size/1");
 /// The catalogue's head at the last sync, which shows that the index is of this catalogue.
@@ -80,7 +83,7 @@ impl Index {
 
     /// Covers entries from position `first` on. They are durable only after [`Index::sync`].
     pub(super) fn add(&self, first: u64, entries: &[Entry]) -> io::Result<()> {
-        let (mut names, mut logs) = (Vec::new(), [Vec::new(), Vec::new()]);
+        let (mut names, mut logs) = (Vec::new(), LOGS.map(|_| Vec::new()));
         for (position, entry) in (first..).zip(entries) {
             let mention = |effect| Mention { position, effect };
             let effect = match entry {
