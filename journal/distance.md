@@ -57,3 +57,18 @@ A new `get` process, on one busy machine with packets delayed through a TUN devi
 | East America | 659, 925 | 124, 168 | 1,211, 581 |
 
 The leader began in Asia, 160 ms from a majority, and moved to East America, 80 ms from one.
+
+## Leases when a far leader fails
+
+`far_failover` kills or freezes the leader of five replicas at 400 ms and 2% loss, and notes how old three edges'
+leases get. They lapse at 8 s. The machine was busy, and each row adds the change to the one above.
+
+| Change | Faults | Median of the oldest lease: before; after, s | Faults in which one lapsed |
+|---|--:|--:|--:|
+| None | 25 | 3.6; 6.3 | 4 |
+| Slow rounds start every 500 ms, not every second | 16 | 3.1; 6.4 | 2 |
+| **A replica waits out the whole election before it refuses a nonce** | 54 | 3.0; 5.7 | 7 |
+| While rounds fail, the last parent that answered is asked too. Not kept | 36 | 3.1; 5.7 | 6 |
+
+The margin grew, and the tail did not shrink. We guessed that an edge leaves a good parent for a cold one just as the
+registry recovers, but the last row says otherwise. The cause of the tail was not found.

@@ -12,7 +12,7 @@ use crate::limits::{
     EDGE_ROUND_INTERVAL, EDGE_ROUND_LATE, FLIGHT_TIME_MAX, FLIGHTS_MAX, HOMING_INTERVAL,
     LOCAL_HOMING_INTERVAL, LOCAL_ROUND_INTERVAL, LOCAL_ROUNDS_PER_SECOND_MAX,
     NONCES_PER_SECOND_MAX, ROUND_INTERVAL, ROUND_LATE, ROUND_LATE_MAX, ROUNDS_PER_SECOND_MAX,
-    SLOW_ROUND_INTERVAL, URGENT_ROUND_LATE_MIN,
+    URGENT_ROUND_LATE_MIN,
 };
 use crate::parents::Route;
 use crate::{Action, Attempt, Finished, Scope, View};
@@ -208,9 +208,7 @@ impl<W> Lane<W> {
             _ if self.flights.len() >= FLIGHTS_MAX => return None,
             _ if self.urgent => now,
             None => self.due?,
-            Some(last) if self.idle_latency > SLOW_ROUND_INTERVAL => {
-                last.nonce.drawn + SLOW_ROUND_INTERVAL
-            }
+            Some(last) if self.idle_latency > ROUND_LATE => last.nonce.drawn + ROUND_INTERVAL,
             Some(_) => return None,
         };
         Some(wanted.max(now + self.budget.wait(now)).max(self.rested))

@@ -7,7 +7,9 @@ use ridgeline_wire::Priority;
 
 use crate::Scope;
 
-/// From the start of a core's or an origin's round to the next, when nobody is waiting.
+/// From the start of a core's or an origin's round to the next, when nobody is waiting. Where
+/// rounds usually take longer than [`ROUND_LATE`], every node starts one this often, so that they
+/// overlap and its lease stays long.
 pub const ROUND_INTERVAL: Duration = Duration::from_millis(500);
 
 /// After this, such a round also goes to the next replica, unless rounds usually take as long.
@@ -25,9 +27,6 @@ pub const URGENT_ROUND_LATE_MIN: Duration = Duration::from_millis(250);
 
 /// The longest that any round waits for one parent, however slow the last one was.
 pub const ROUND_LATE_MAX: Duration = Duration::from_secs(3);
-
-/// Where rounds take longer than this, one starts this often, so that the lease stays long.
-pub const SLOW_ROUND_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The most full rounds a second that a node starts, whoever is waiting.
 pub const ROUNDS_PER_SECOND_MAX: u32 = 20;

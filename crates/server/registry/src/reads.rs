@@ -46,7 +46,9 @@ impl Node {
 
     async fn read_through_any_leader(&self) -> Result<Arc<Ledger>, NotLeading> {
         let joined = self.joined().ok_or(NotLeading)?;
-        let patience = self.patience(CALL_TIMEOUT);
+        // The round trips of the silence and the election, and then those of the read. An asker who is
+        // refused before that would open a link to another replica, only to wait there.
+        let patience = self.patience(self.patience(CALL_TIMEOUT));
         if joined.report().last_leader_contact.is_some_and(|heard| heard.elapsed() > patience) {
             return Err(NotLeading);
         }
