@@ -1,5 +1,7 @@
 # Compacting the catalogue
 
+Origins now compact too, and replicas compress: see [old history](old-history.md).
+
 ## The problem
 
 Fifty nightlies of an 18,600-file game added 240 MB to every node, retiring them added 115 MB more, and a
@@ -52,7 +54,13 @@ known gaps would only move the fault to whoever heard the other first. Signing o
 starve under steady retires. So a scan now judges every entry as of the size at its start, and asks the
 replica's history of a name that has changed since.
 
-## What is left
+A second review found that an idle run could keep a name's old hold after the later entries had gone. An edge
+proved that hold, so the player never asked about the gap, and a liar's later binding won. Now every overtaken
+entry goes.
 
-Replicas and origins still keep everything, about 10 MB a nightly each, and the history quota still counts
-it. Figures are in [the registry's](../docs/performance/scale.md#history).
+## Edges of 0.2
+
+They know no gaps, so one that missed a compaction was stuck under upgraded cores, and served retired names.
+Compacting only once every member is upgraded needs the registry to know each edge's version, and one dead edge
+would stop it for good. Refusing such an edge its lease is safe, but is an outage. So a core fetches the dropped
+entries from a replica for it, one page at a time.

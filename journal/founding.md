@@ -25,6 +25,12 @@ A replica with no state now learns of the others when they call it, so old seeds
 A disk from when the replica was alone is the same fault without a founding. So a replica that has no seal
 and knows of no other listens for 2.3 s before it carries on alone.
 
+No wait can be long enough. Its disk, its seeds and the silence are the same as after a lone replica's reboot, so
+it could be sure only by asking someone else. Origins and cores may have been away since before the registry grew.
+An operator's word at every reboot would stop each trial in a container. So it starts, and stays open to callers:
+a replica that it has never heard of, but that has state of its era, proves that its disk is old. It then sets
+its state aside. What it acknowledged meanwhile is lost.
+
 ## The identity
 
 The plan was a second signed record beside each bulletin, since launchers of 0.2 refuse new fields. But a
@@ -43,7 +49,8 @@ Existing registries keep era 0, which no founding draws now. Moving them to a ra
 old relay fetch its catalogue again at the same moment. That leaves one way to forge their identity: to run
 0.2 on a wiped replica. Two further rules cover it. Replicas refuse a link of an older level once the group is
 upgraded, and followers refuse a bulletin whose sequence or catalogue is behind one that they have seen. The
-second also catches a lone replica's old disk, until that has overtaken what it lost.
+second also catches a lone replica's old disk, until that has overtaken what it lost, and a running
+follower also sees that it lacks members.
 
 ## A mistake
 
