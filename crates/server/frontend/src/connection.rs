@@ -38,7 +38,8 @@ pub(crate) struct Connection {
     /// When it opened, until it has made a valid request or been counted as silent.
     silent_since: Cell<Option<Time>>,
     metrics: PortMetrics,
-    has_had_turn: Cell<bool>,
+    /// Whether its session may run without a turn.
+    may_start: Cell<bool>,
     cut: Cell<Option<Cut>>,
 }
 
@@ -63,7 +64,7 @@ impl Connection {
             is_http: (!matches!(protocol, Protocol::Asks)).into(),
             silent_since: Some(now).into(),
             metrics,
-            has_had_turn: false.into(),
+            may_start: matches!(protocol, Protocol::Asks).into(),
             cut: Cell::new(None),
             local,
         }
@@ -86,17 +87,18 @@ impl Connection {
         self.written() >= ESTABLISHED_AFTER_BYTES || self.asker.is_member()
     }
 
-    /// Polls the connection's `session`, and charges for it. Nothing is read before its first turn,
-    /// so no handshake is made, and a debtor does nothing at all between turns.
+    /// Polls the connection's `session`, and charges for it. No HTTP is read before its first turn,
+    /// so no handshake is made, and a debtor does nothing at all between turns. A hello costs less
+    /// than the connection did, and a player that is not greeted would only open another.
     pub fn poll_charged(
         &self,
         cx: &mut Context,
         session: impl FnOnce(&mut Context) -> Poll<()>,
     ) -> Poll<()> {
         let (started, written) = (Time::now(), self.written());
-        if self.asker.is_debtor() || !self.has_had_turn.get() {
+        if self.asker.is_debtor() || !self.may_start.get() {
             ready!(self.poll_credit(cx, started));
-            self.has_had_turn.set(true);
+            self.may_start.set(true);
         }
         let polled = session(cx);
         if self.asker.is_debtor() {
