@@ -4,7 +4,8 @@
 # Usage: benches/blind-flood.sh [ROW...] [-- OPTIONS...], as root, with jq and 32 cores.
 #
 # A row is TARGET[,TRAIT...]. With none given, it runs each target warm and cold.
-#   targets: two-queues, one-queue (an edge's worker and its receive cores), four-cores, core, origin, registry
+#   targets: two-queues, one-queue (an edge's worker and its receive cores), four-cores (four workers
+#            that also receive), two-and-two (two workers and two receive cores), core, origin, registry
 #   traits:  cold, real (players on lines of their own), http (plain HTTP), no-xdp,
 #            private (parents on a link of their own)
 # The options go to every `lab bench`. $RIDGELINE names the program.
@@ -15,7 +16,7 @@ export TMPDIR=${TMPDIR:-/dev/shm}
 rows=()
 while [ $# -gt 0 ] && [ "$1" != -- ]; do rows+=("$1") && shift; done
 [ $# = 0 ] || shift
-[ ${#rows[@]} -gt 0 ] || rows=({two-queues,one-queue,four-cores}{,\,cold} registry)
+[ ${#rows[@]} -gt 0 ] || rows=({two-queues,one-queue,four-cores,two-and-two}{,\,cold} registry)
 
 has() { [[ ,$row, == *,$1,* ]]; }
 
@@ -24,6 +25,7 @@ target() {
     two-queues) echo --receive-cores 2 ;;
     one-queue) echo --receive-cores 1 ;;
     four-cores) echo --workers 4 ;;
+    two-and-two) echo --workers 2 --receive-cores 2 ;;
     core | origin) echo --target "${row%%,*}" --receive-cores 1 ;;
     registry) echo --target registry --receive-cores 3 ;;
     *) echo "no target is called ${row%%,*}" >&2 && exit 2 ;;
@@ -32,6 +34,7 @@ target() {
 
 # Enough players to fill the edge. Cold fast ones fetch each file once.
 players() {
+  local row=${row/two-and-two/four-cores}
   if has four-cores && has real; then
     echo --real-players --players 10000 --line-rate 0.5-1 --files 128 --skew 0
   elif has real; then
