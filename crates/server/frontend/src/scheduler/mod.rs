@@ -108,7 +108,7 @@ pub struct Scheduler<T> {
     /// What overdue connections have cost beyond their part.
     overdue_excess: Duration,
     short_until: Time,
-    /// Bytes a second, while a queue stands. Each counts once for each worker that it is charged for.
+    /// Bytes a second, while a queue stands.
     rate: Option<f64>,
     period: Period,
 }
@@ -200,7 +200,7 @@ impl<T> Scheduler<T> {
         let expected = self.total(Cost { time, sent_bytes: bytes as u64, fetched_bytes: 0 });
         let unused = std::mem::replace(&mut self.flows[id].prepaid, expected);
         self.bill(now, id, expected.saturating_sub(unused));
-        self.period.given_bytes += bytes * self.flows[id].terms.workers as usize;
+        self.period.given_bytes += bytes;
         Some((&self.flows[id].owner, bytes))
     }
 
@@ -266,7 +266,7 @@ impl<T> Scheduler<T> {
     /// How long a connection would wait between turns, if they were the shortest.
     pub fn expected_wait(&self, id: FlowId) -> Duration {
         let Flow { terms, seat, .. } = self.flows[id.0];
-        let Some(rate) = self.rate_for(terms) else { return Duration::ZERO };
+        let Some(rate) = self.rate else { return Duration::ZERO };
         // Debt must not be a way in for one who would be turned away.
         let lap = if terms.is_debtor { self.players.waiting() } else { self.players.lap(seat) };
         let in_turn = lap.saturating_mul(TURN_BYTES_MIN);
@@ -278,8 +278,7 @@ impl<T> Scheduler<T> {
     pub fn may_wait_over(&self, id: FlowId, wait: Duration) -> bool {
         let Flow { terms, seat, wanted, .. } = self.flows[id.0];
         let lap_bytes = || self.players.lap(seat).saturating_mul(wanted) as f64;
-        terms.is_debtor
-            || self.rate_for(terms).is_some_and(|rate| lap_bytes() > rate * wait.as_secs_f64())
+        terms.is_debtor || self.rate.is_some_and(|rate| lap_bytes() > rate * wait.as_secs_f64())
     }
 
     /// The connections that this one's network has here, of those with its standing.
@@ -336,15 +335,10 @@ impl<T> Scheduler<T> {
     fn turn_bytes(&self, flow: &Flow<T>) -> usize {
         let seconds = flow.patience.as_secs_f64() / 2.0;
         let fits = |rate: f64| rate * seconds / self.players.lap(flow.seat) as f64;
-        self.rate_for(flow.terms)
+        self.rate
             .map_or(usize::MAX, |rate| fits(rate) as usize)
             .min(flow.wanted)
             .max(TURN_BYTES_MIN)
-    }
-
-    /// The line's rate as these terms see it. A network that more workers serve waits longer at each.
-    fn rate_for(&self, terms: Terms) -> Option<f64> {
-        Some(self.rate? / f64::from(terms.workers))
     }
 
     /// All costs are times, so whichever resource is scarce weighs the most.

@@ -133,13 +133,6 @@ fn a_ticket_has_its_weight_however_few_have_one() {
 }
 
 #[test]
-fn a_network_on_four_workers_has_shorter_turns_and_is_never_overdue() {
-    let spread = (0..10).map(|network| Terms { workers: 4, ..at(network, 1) });
-    let waits = Outcome::of(spread.chain(players(200))).longest_wait;
-    assert!(waits.iter().all(|wait| *wait < wait_max(IN_LINE_FOR)), "{:?}", &waits[..10]);
-}
-
-#[test]
 fn a_network_on_four_workers_gets_a_quarter_share_from_each() {
     let share = Outcome::of([Terms { workers: 4, ..at(0, 1) }, at(1, 1)]).share(1);
     assert!((0.19..0.21).contains(&share), "{share}");
