@@ -49,8 +49,9 @@ Existing registries keep era 0, which no founding draws now. Moving them to a ra
 old relay fetch its catalogue again at the same moment. That leaves one way to forge their identity: to run
 0.2 on a wiped replica. Two further rules cover it. Replicas refuse a link of an older level once the group is
 upgraded, and followers refuse a bulletin whose sequence or catalogue is behind one that they have seen. The
-second also catches a lone replica's old disk, until that has overtaken what it lost, and a running
-follower also sees that it lacks members.
+second also catches a lone replica's old disk, and once that has overtaken what it lost, its table
+still has fewer replicas. A follower that knew only the lone one takes any bulletin with more, however far behind. Our first
+fix lacked that, and such a follower refused the true registry for good.
 
 ## A mistake
 

@@ -268,6 +268,9 @@ fn such_a_replica_that_has_started_alone_gives_way_once_another_calls() {
     for number in 0..30 {
         overlay.line(&format!("publisher add zombie-{number}")).succeeds();
     }
+    // A core that knows no better follows it, and must come back too.
+    overlay.wipe("core-0");
+    overlay.revive("core-0");
     REPLICAS[1..].iter().for_each(|id| overlay.restart(id).unwrap());
     eventually("it is one of three", || voters(&overlay, "registry-0") == 3.0);
     assert_the_first_replica_rejoins(overlay);

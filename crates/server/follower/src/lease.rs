@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use ridgeline_proof::limits::LEASE;
-use ridgeline_proof::{Bulletin, Confirmed, GrantedKey, KeyId, PublicKey, Tables, Time, era, lab};
+use ridgeline_proof::{
+    Bulletin, Confirmed, GrantedKey, KeyId, PublicKey, Role, Tables, Time, era, lab,
+};
 use ridgeline_wire::Refusal;
 use serde::{Deserialize, Serialize};
 
@@ -30,18 +32,27 @@ pub struct Mark {
     pub(crate) era: u64,
     pub(crate) sequence: u64,
     pub(crate) catalogue_size: u64,
+    /// How many were ever admitted, or 0 if that is not known.
+    pub(crate) replicas: usize,
 }
 
 impl Mark {
-    pub(crate) fn of(bulletin: &Bulletin) -> Self {
+    pub(crate) fn of(bulletin: &Bulletin, tables: &Tables) -> Self {
         let Bulletin { era, sequence, catalogue, .. } = *bulletin;
-        Self { era, sequence, catalogue_size: catalogue.size }
+        let replicas = tables.members.rows().filter(|it| it.role == Role::Registry).count();
+        Self { era, sequence, catalogue_size: catalogue.size, replicas }
     }
 
     /// Whether `next` is at least as far on, or why it is not the registry's.
     fn is_reached_by(self, next: Self) -> Result<bool, Failure> {
         if next.era == self.era {
-            Ok(next.sequence >= self.sequence && next.catalogue_size >= self.catalogue_size)
+            // A replica may run alone from a disk that predates the others. However far it gets, it
+            // never beats them, and they always beat it.
+            let has_grown = self.replicas == 1 && next.replicas > 1;
+            Ok(has_grown
+                || next.sequence >= self.sequence
+                    && next.catalogue_size >= self.catalogue_size
+                    && next.replicas >= self.replicas)
         } else if era::replaces(next.era, self.era) {
             Ok(true)
         } else if era::are_rivals(next.era, self.era) {
@@ -155,10 +166,8 @@ impl Lease {
             return Err(Failure::FormerRegistry);
         }
         let known = self.mark.filter(|_| !era::is_planted_away());
-        // A replica that runs alone from an old disk can outgrow the mark, but lacks later members.
-        let is_latest = known.map_or(Ok(true), |it| it.is_reached_by(Mark::of(&bulletin)))?
-            && in_era
-                .is_none_or(|it| it.bulletin.tables.members.rows <= tables.members.head().rows);
+        let is_latest =
+            known.map_or(Ok(true), |it| it.is_reached_by(Mark::of(&bulletin, tables)))?;
         // A local bulletin rests on a replica's clock. It may bring news, but never time.
         let drawn = match in_era {
             _ if !confirmed.is_local() => drawn,
@@ -173,7 +182,7 @@ impl Lease {
         };
         // The later state is as fresh as the later nonce.
         next.drawn = in_era.map_or(drawn, |view| drawn.max(view.drawn));
-        let mark = Some(Mark::of(&next.bulletin));
+        let mark = Some(Mark::of(&next.bulletin, &next.tables));
         if mark != self.mark {
             (self.mark, self.marked) = (mark, now);
         }

@@ -48,8 +48,12 @@ impl Saved {
         let mut saved = saved.unwrap_or_else(blank);
         // The file is written now and then, or is of format 1. Each entry was in some bulletin.
         if catalogue.size() > 0 {
-            let mark =
-                saved.mark.get_or_insert(Mark { era: saved.era, sequence: 0, catalogue_size: 0 });
+            let mark = saved.mark.get_or_insert(Mark {
+                era: saved.era,
+                sequence: 0,
+                catalogue_size: 0,
+                replicas: 0,
+            });
             if mark.era == saved.era {
                 mark.catalogue_size = mark.catalogue_size.max(catalogue.size());
             }
