@@ -1,5 +1,7 @@
 # A cold edge in a flood
 
+[overrun](overrun.md) explains the limit that this entry ran into.
+
 ## The problem
 
 A cold edge kept 1-12% under the full flood. The flood overruns its receive queue, and its parent's CUBIC
