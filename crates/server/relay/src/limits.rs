@@ -240,6 +240,9 @@ pub const DISK_PASSED_OVER: Duration = Duration::from_secs(2);
 /// Past it, they stay in memory only.
 pub const UNWRITTEN_BYTES_MAX: usize = 64 << 20;
 
+/// The writer gets a quarter of a core that it shares with a busy worker: enough for a real disk.
+pub const WRITER_NICENESS: i32 = 5;
+
 /// The payloads that are worth waking the writer for.
 pub const WRITE_BYTES_MIN: usize = 1 << 20;
 

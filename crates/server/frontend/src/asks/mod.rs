@@ -298,8 +298,7 @@ impl<'a> Session<'a> {
         if self.short.len() + self.long.len() > 0
             && let Poll::Ready(credit) = self.connection.poll_credit(cx, now)
         {
-            // Frames' headers and proofs must not cut the last segment off a run that would fit.
-            let bytes_max = credit.min(self.connection.sender.write_bytes()) + SEGMENT_BYTES / 2;
+            let bytes_max = credit.min(self.connection.sender.write_bytes());
             for runs in [&mut self.short, &mut self.long] {
                 runs::gather(
                     (runs, &mut self.asked),

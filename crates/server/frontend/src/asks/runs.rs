@@ -3,6 +3,7 @@
 use std::task::{Context, Poll};
 
 use ridgeline_proof::Time;
+use ridgeline_proof::limits::SEGMENT_BYTES;
 use ridgeline_wire::Refusal;
 use ridgeline_wire::frame::Kind;
 
@@ -11,6 +12,10 @@ use super::{dishonest, refuse};
 use crate::connection::Connection;
 use crate::readings::{Part, Pass, Readings};
 use crate::served::AskedFiles;
+
+/// Frames' headers and proofs must not cut the last segment off a run that would fit. Nor may what
+/// they leave of this begin the next run, since one segment is too short to be sent without a copy.
+const SLACK: usize = SEGMENT_BYTES / 2;
 
 /// Adds frames until `output` has `bytes_max`, or nothing more has arrived.
 pub(super) fn gather(
@@ -21,7 +26,8 @@ pub(super) fn gather(
     bytes_max: usize,
 ) {
     let mut pass = Pass::default();
-    while let room @ 1.. = output.room(bytes_max)
+    while let room = output.room(bytes_max + SLACK)
+        && room > SLACK
         && let Poll::Ready((id, next)) = runs.poll_next(cx, (now, to), &mut pass, room)
     {
         if let (Ok((_, last)), Some(file)) = (&next, asked.get(id)) {

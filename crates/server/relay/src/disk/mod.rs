@@ -25,6 +25,8 @@ use ridgeline_durable::if_present;
 use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
 use ridgeline_proof::{BoundFile, KeyId};
 use ridgeline_wire::Span;
+use rustix::process::setpriority_process;
+use rustix::thread::gettid;
 
 use self::index::{Index, Place};
 use self::log_file::LogFile;
@@ -35,7 +37,9 @@ use self::record::{LogId, Scratch};
 use self::upkeep::Condition;
 use self::writer::Writer;
 use crate::id::{RunId, content_tag};
-use crate::limits::{OPEN_LOGS_MAX, RUN_OVERHEAD_BYTES, UNWRITTEN_BYTES_MAX, WRITE_BYTES_MIN};
+use crate::limits::{
+    OPEN_LOGS_MAX, RUN_OVERHEAD_BYTES, UNWRITTEN_BYTES_MAX, WRITE_BYTES_MIN, WRITER_NICENESS,
+};
 use crate::{Metrics, Run, Store};
 
 /// A run's proof and some of its payloads, which stay in the memory cache until they are written.
@@ -119,6 +123,8 @@ impl Disk {
 
     /// Reads the folder, then writes what is offered until [`Disk::close`].
     pub fn run(&self, names: &dyn Names) {
+        // On a busy core, sending comes first. Without this the two only share the core equally.
+        let _ = setpriority_process(Some(gettid()), WRITER_NICENESS);
         match Scratch::new() {
             Ok(scratch) => Writer::load(self).run(scratch, names),
             Err(error) => tracing::error!(%error, "the disk cache is not in use"),
