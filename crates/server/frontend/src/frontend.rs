@@ -16,7 +16,6 @@ use ridgeline_proof::Time;
 use ridgeline_relay::Relay;
 use ridgeline_ticket::{KeyError, Keys};
 use rustix::process::{Resource, getrlimit};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use rustls::pki_types::pem;
 use tokio::sync::{Semaphore, watch};
 use tokio_rustls::TlsAcceptor;
@@ -25,6 +24,7 @@ use crate::access_log::AccessLog;
 use crate::door::Door;
 use crate::limits::SMALL_PART;
 use crate::metrics::Metrics;
+use crate::placement::Placement;
 use crate::scheduler::Ledger;
 use crate::tls::Certificate;
 use crate::turns::Uplink;
@@ -104,6 +104,7 @@ pub(crate) struct Shared {
     pub ledger: Mutex<Ledger>,
     pub uplink: Arc<Uplink>,
     pub inboxes: Vec<Inbox>,
+    pub placement: Placement,
     /// The connections that one worker may have.
     pub capacity: usize,
     pub round_waiters: Semaphore,
@@ -179,6 +180,7 @@ impl Frontend {
             ledger: Mutex::default(),
             uplink: Arc::new(Uplink::new(serve.uplink_mbit)),
             inboxes,
+            placement: Placement::new(workers),
             capacity: connections_max(serve).div_ceil(workers),
             round_waiters: Semaphore::new(connections_max(serve).div_ceil(SMALL_PART as usize)),
             hasher: RandomState::default(),
@@ -207,7 +209,7 @@ impl Frontend {
             let own = own.collect::<io::Result<_>>()?;
             let (shared, stop_by) = (frontend.shared.clone(), frontend.stop_by.subscribe());
             let thread = thread::Builder::new().name(format!("worker-{number}")).spawn(move || {
-                keep_to_own_core(number, workers);
+                shared.placement.settle(number);
                 let work = async { Worker::new(shared, number).run(own, handed, stop_by).await };
                 tokio::task::LocalSet::new().block_on(&runtime, work);
                 // A read that hangs on a bad disk must not hang the shutdown.
@@ -270,17 +272,4 @@ fn connections_max(settings: &ServeSettings) -> usize {
         .connections_max
         .min(getrlimit(Resource::Nofile).current.map_or(usize::MAX, spare))
         .max(1)
-}
-
-/// Where there is a worker for every core, none can gain by moving, and a scheduler that puts two on
-/// one core leaves another idle.
-fn keep_to_own_core(number: usize, workers: usize) {
-    let Ok(allowed) = sched_getaffinity(None) else { return };
-    let cores = Vec::from_iter((0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)));
-    if cores.len() == workers {
-        let mut own = CpuSet::new();
-        own.set(cores[number]);
-        // Without it the worker only runs wherever it is put.
-        let _ = sched_setaffinity(None, &own);
-    }
 }

@@ -20,6 +20,7 @@ mod http;
 pub mod limits;
 mod metrics;
 mod pace;
+mod placement;
 mod readings;
 pub mod scheduler;
 mod sender;

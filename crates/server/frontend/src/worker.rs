@@ -20,6 +20,7 @@ use crate::door::Door;
 use crate::frontend::{Protocol, Shared};
 use crate::limits::{CONNECTIONS_MAX, EVICTION_SAMPLE, LAP_TIME, PATIENCE, SWEEP_EVERY};
 use crate::metrics::Cut;
+use crate::placement;
 use crate::scheduler::{Payer, Standing, Terms};
 use crate::served::Counts;
 use crate::session;
@@ -154,11 +155,13 @@ impl Worker {
         door.keep(&self.local, hand_over).await;
     }
 
-    /// Whichever worker is awake accepts, and the one with the fewest connections serves.
+    /// Whichever worker is awake accepts, and may pass the connection to another.
     fn hand_over(self: &Rc<Self>, handed: Handed) {
         let (inboxes, own) = (&self.local.shared.inboxes, self.local.number);
-        let load = |number: &usize| (inboxes[*number].connections.load(Relaxed), *number != own);
-        let other = (0..inboxes.len()).min_by_key(load).filter(|number| *number != own);
+        let connections = |number: usize| inboxes[number].connections.load(Relaxed);
+        let receiver = self.local.shared.placement.receiver(&handed.0);
+        let chosen = placement::choose(connections, inboxes.len(), receiver, own);
+        let other = Some(chosen).filter(|number| *number != own);
         let place = |number: usize| Some((number, inboxes[number].handed.try_reserve().ok()?));
         let (number, place) = other.and_then(place).unzip();
         inboxes[number.unwrap_or(own)].connections.fetch_add(1, Relaxed);
