@@ -1,5 +1,6 @@
 # Pieces: memory for slow readers
 
+[Passing pieces](passing.md) overtakes what it says of private buffers and of what was still open.
 It overtakes what [runs](runs.md) says of read-ahead and of S3-FIFO.
 
 ## The problem

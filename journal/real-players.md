@@ -65,12 +65,28 @@ several edges is exactly that case.
 Wrong guesses: that the timers were most of the cost, when acknowledgements were; and that a loss beside
 a queue is always an overflow, when our own probing makes a queue every eighth round.
 
+## Very slow lines
+
+Under 3 Mbit/s a round trip has one burst or two. The one rate sample of an epoch then often comes from a burst's first
+packet and is too low, and the pace follows it down: to 44% of 1 Mbit/s at 20 ms (simulated). Three sends in four needed a timer.
+Single runs of 1,250 players at 0.5-1 Mbit/s on the rig, all hits:
+
+| Sender | Of the lines' rate; 5th percentile | Median queue | Simulated |
+|---|--:|--:|---|
+| Before | 95.5%; 76% | 51 ms | 44% on its worst line |
+| Bursts of six | 98.7%; 92% | 73 ms | 25% on its worst line |
+| No pace: six packets whenever the queue is down to two; three; four (chosen) | 92.9%; 96.3%; 98.3% | 54; 72; 83 ms | 98% or more on all, with a timer for one send in ten |
+| nginx with BBR | 99.8%; 99% | 111 ms | |
+
+Beside a simulated CUBIC at 2 Mbit/s, in a queue of 100 ms, the rival now keeps 32% where it kept 69%.
+
 ## Left as it is
 
 - Three of our flows on one line with a short queue take each other for rivals that do not give way, and
   9-15% of their packets overflow, where BBR loses 5%. Giving way three times in a row, not once, cut that to about 1%
   (simulated). But it left us 13% beside BBR, where we get 43%, and cost jittery lines 2%. The two cases
-  look alike from inside one flow. A player's client could tell them apart.
+  look alike from inside one flow. A player's client could tell them apart. Opening a full window only by whole bursts
+  gave 5-21 packets a send on three simulated lines of five, but left one flow 7%, and changed nothing on the two that lose a tenth.
 - Beside CUBIC in a queue of half a round trip, the simulated rival keeps 28-30%, which is under a third.
 - On a saturated core a tenth of the time goes to pacing timers again. Tolerating gaps of 16 ms gave no
   gain that could be measured (1.17 and 1.24 s/GB), and jittery lines did worse, so it was taken out.
