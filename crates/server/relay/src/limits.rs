@@ -81,8 +81,8 @@ pub const PIECE_SEGMENTS_MIN: usize = 2;
 /// it. It is also what is read at once for a slow reader whose run was evicted under it.
 pub const PASSING_SEGMENTS_MAX: u32 = (SLOW_PAYLOAD_BYTES / SEGMENT_BYTES) as u32;
 
-/// The buffers of passing pieces that are kept for the next: 32 MiB.
-pub const SPARE_BUFFERS_MAX: usize = 256;
+/// The buffers of each length that are kept for the next passing pieces: 80 MB at most.
+pub const SPARE_BUFFERS_MAX: usize = 128;
 
 /// Passing pieces that can be found by a second reader.
 pub const PASSING_SLOTS: usize = 8192;

@@ -8,10 +8,11 @@ use std::cell::UnsafeCell;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use ridgeline_proof::limits::SEGMENT_BYTES;
 
 use super::Run;
 use crate::id::RunId;
-use crate::limits::{PAGE_BYTES, PASSING_SLOTS, SLOW_PAYLOAD_BYTES, SPARE_BUFFERS_MAX};
+use crate::limits::{PAGE_BYTES, PASSING_SEGMENTS_MAX, PASSING_SLOTS, SPARE_BUFFERS_MAX};
 
 /// The pieces that are passing, so that readers who come together share one fetch. A new one takes
 /// the slot of whichever had it.
@@ -45,19 +46,21 @@ pub(super) struct Buffer(Memory);
 
 type Memory = Box<[UnsafeCell<u8>]>;
 
-/// Buffers of the usual size, the latest first: fresh memory would be zeroed, and perhaps touched
-/// for the first time. Nobody waits for this lock.
-static SPARE: Mutex<Vec<Memory>> = Mutex::new(Vec::new());
+/// Buffers by their count of segments, the latest first: fresh memory would be zeroed, and perhaps
+/// touched for the first time. Nobody waits for these locks.
+static SPARE: [Mutex<Vec<Memory>>; PASSING_SEGMENTS_MAX as usize] =
+    [const { Mutex::new(Vec::new()) }; _];
 
 // SAFETY: its run orders all access to it.
 unsafe impl Sync for Buffer {}
 
 impl Buffer {
     pub fn new(length: usize) -> Self {
-        let spare = (length == SLOW_PAYLOAD_BYTES).then(|| SPARE.try_lock()?.pop()).flatten();
+        let segments = length.div_ceil(SEGMENT_BYTES).max(1);
+        let spare = SPARE[segments - 1].try_lock().and_then(|mut spare| spare.pop());
+        let bytes = segments * SEGMENT_BYTES + PAGE_BYTES;
         // SAFETY: zero is a valid byte.
-        let fresh = || unsafe { Box::new_zeroed_slice(length + PAGE_BYTES).assume_init() };
-        Self(spare.unwrap_or_else(fresh))
+        Self(spare.unwrap_or_else(|| unsafe { Box::new_zeroed_slice(bytes).assume_init() }))
     }
 
     pub fn address(&self) -> *mut u8 {
@@ -67,8 +70,7 @@ impl Buffer {
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        if self.0.len() == SLOW_PAYLOAD_BYTES + PAGE_BYTES
-            && let Some(mut spare) = SPARE.try_lock()
+        if let Some(mut spare) = SPARE[self.0.len() / SEGMENT_BYTES - 1].try_lock()
             && spare.len() < SPARE_BUFFERS_MAX
         {
             spare.push(std::mem::take(&mut self.0));
