@@ -8,10 +8,13 @@
 #            that also receive), two-and-two (two workers and two receive cores), core, origin, registry
 #   traits:  cold, real (players on lines of their own), http (plain HTTP), no-xdp,
 #            private (parents on a link of their own)
+# A line has: kept, MB/s in peace, the median, p99 and slowest first byte in ms, failures, and packets
+# a second that were sent and that found the receive queue full. ">" joins peace to flood.
 # The options go to every `lab bench`. $RIDGELINE names the program.
 set -euo pipefail
 ridgeline=${RIDGELINE:-target/release/ridgeline}
 export TMPDIR=${TMPDIR:-/dev/shm}
+source "$(dirname "$0")/lanes.sh"
 
 rows=()
 while [ $# -gt 0 ] && [ "$1" != -- ]; do rows+=("$1") && shift; done
@@ -56,15 +59,12 @@ for row in "${rows[@]}"; do
   ! has http || words+=" --via plain-http"
   ! has private || words+=" --private-link"
   ! has no-xdp || words+=" --set filter.xdp=false"
-  printf '%s: ' "$row"
-  # Figures joined by ">" are without and with the flood.
   # shellcheck disable=SC2086
-  "$ridgeline" lab bench --json --rig nic $words "$@" 2>/dev/null | jq -r '
+  report "$row" bench $words "$@" <<'JQ'
     def each(f): [.quiet, .flooded | f | if . then round else "never" end] | join(">");
-    def millions(f): (.flooded | f) / 10000 | round / 100;
-    .error // "\(.percent_kept | round)% kept, \(each(.megabytes_per_second)) MB/s,"
-      + " p50 \(each(.p50_ms)), p99 \(each(.p99_ms)), first byte \(each(.first_byte_max_ms)),"
-      + " failed \(each(.failed)), cpu \(each(.server_cores * 100))+\(each(.receive_cores * 100)),"
-      + " sent \(millions(.attack_per_second))M, lost \(millions(.overflowed_per_second))M"
-  ' || true
+    def millions(f): (.flooded | f) / 100000 | round / 10;
+    "\(.percent_kept | round)% \(.quiet.megabytes_per_second | round) \(each(.p50_ms)) \(each(.p99_ms))"
+      + " \(each(.first_byte_max_ms)) \(each(.failed)) \(millions(.attack_per_second))M"
+      + " \(millions(.overflowed_per_second))M"
+JQ
 done
