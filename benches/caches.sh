@@ -44,6 +44,7 @@ idle() {
 row crowd relay crowd --workers 8 --seconds 8
 row crowd/touched relay crowd --workers 8 --seconds 8 --set relay.touch_memory=true
 row crowd/http relay crowd --workers 8 --seconds 8 --plain-http
+row crowd/half relay crowd --workers 8 --seconds 8 --plain-http --players 5000 --memory-mib 512
 row hung-disk relay hung-disk --seconds 3
 row beyond-memory peers beyond-memory-disk ridgeline,nginx
 row cold-large peers cold-large-disk ridgeline,nginx
