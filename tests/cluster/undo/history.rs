@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use ridgeline_overlay::local::Tweak;
+
 use super::start;
 use crate::common::{Overlay, eventually};
 
@@ -81,11 +83,41 @@ fn relays_and_origins_keep_only_what_is_live_or_held_and_everything_still_works(
     assert_eq!(overlay.get("/studio/4/game", &[]).unwrap(), b"one");
 }
 
+#[test]
+fn an_origin_that_missed_a_compaction_deletes_what_went_meanwhile_and_keeps_the_rest() {
+    let mut overlay = start();
+    overlay.tweak(&Tweak::settings("origin", "origin.abandon_after_seconds = 4")).unwrap();
+    for name in ["live", "held", "gone"] {
+        overlay.publish(&format!("/studio/{name}"), name.as_bytes());
+    }
+    let stored = |it: &Overlay| it.metrics("origin-0").unwrap().sum("origin_bytes");
+    eventually("it has all three", || stored(&overlay) == 12.0);
+    overlay.stop("origin-0").unwrap();
+
+    overlay.line("retire /studio/held").succeeds();
+    overlay.line("retire /studio/gone --now").succeeds();
+    overlay.large_build("one");
+    for number in 0..3 {
+        overlay.line(&format!("publish one /studio/{number}")).succeeds();
+        overlay.line(&format!("retire /studio/{number} --recursive --now")).succeeds();
+    }
+    eventually("another compacts", || overlay.follower("origin-1", "catalogue_kept") < 1000.0);
+    overlay.revive("origin-0");
+    assert!(overlay.follower("origin-0", "catalogue_kept") < 1000.0);
+    let collected = |it: &Overlay| it.metrics("origin-0").unwrap().sum("origin_trees_collected");
+    eventually("one tree goes", || collected(&overlay) == 1.0 && stored(&overlay) == 8.0);
+
+    overlay.line("retire /studio/held --undo").succeeds();
+    ["origin-1", "origin-2"].iter().for_each(|id| overlay.kill(id).unwrap());
+    for name in ["live", "held"] {
+        assert_eq!(overlay.get(&format!("/studio/{name}"), &[]).unwrap(), name.as_bytes());
+    }
+}
+
 /// Such an edge knows no gaps, so it needs the entries that its core has dropped.
 #[cfg(feature = "planted-bugs")]
 #[test]
 fn an_edge_of_the_last_version_catches_up_after_its_core_has_compacted() {
-    use ridgeline_overlay::local::Tweak;
     let mut overlay = start();
     overlay.tweak(&Tweak::env("edge", "RIDGELINE_LAB", "level-0")).unwrap();
     overlay.revive("edge-0");
