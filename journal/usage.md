@@ -12,7 +12,7 @@ option was built: the others fail one of those needs, whatever their speed.
 | In Raft's log | Tens of entries a second for ever, in the log that revocations wait behind |
 | **On every replica, outside the log** | A core sends each replica the same reports. `usage` takes the largest answer, so one lost disk loses nothing. Sums are not copied between replicas, so replacing all of them in turn does |
 
-A send adds to a counter of its connection. Workers pass the counts on five times a second, and another
+A send adds to a counter of its connection. Workers pass the counts on, and another
 thread finds each file's release, since that may read the disk.
 
 ## Downloads
@@ -24,7 +24,14 @@ It now passes the first copy on.
 
 ## What it gets wrong
 
-Bytes that a closed connection never had acknowledged are taken back. Those that the player's kernel took
-and its program never read cannot be seen: twenty slow curls on loopback that were all cut off had read
-653 MB, and 699 MB were counted. Twenty whole downloads of 60 MB, on an edge killed 1.5 s later, were
-counted to the byte.
+Bytes were first counted when handed to the kernel, and taken back at the close. A killed edge never gets there, so
+now only acknowledged bytes count, once a second. Twenty curls of 60 MB, one run each:
+
+| Players | `usage` against their own count |
+|---|--:|
+| Leave in mid-transfer, on a line of 400 Mbit/s | +0.001% |
+| Lose their edge there | 0.8 s of traffic short |
+| Read at 3 MB/s from loopback, and leave | +5 to 7% |
+
+The last row is what the player's kernel took and its program never read. The window that it offers does not say how
+much that is, since its buffer grows unseen.

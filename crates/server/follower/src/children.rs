@@ -19,7 +19,7 @@ use crate::Scope;
 use crate::follower::{Joined, Shared, lease_now};
 use crate::limits::{
     CHILD_PAGES_PER_SECOND, CHILD_REPORTS_PER_SECOND, FLIGHT_TIME_MAX, LINK_REQUESTS_MAX,
-    PAGE_HOLD_MAX, PAGE_TIME_MAX, child_rounds_per_second,
+    PAGE_TIME_MAX, PAGE_WAIT_MAX, child_rounds_per_second,
 };
 use crate::pages::link_to;
 
@@ -133,7 +133,7 @@ async fn pages(shared: &Arc<Shared>, child: &Member, mut link: Link) -> Result<(
 }
 
 async fn page(shared: &Shared, request: SparseRequest, level: u8) -> SparseReply {
-    let held = timeout(PAGE_HOLD_MAX, shared.until_applied(request.size)).await;
+    let held = timeout(PAGE_WAIT_MAX, shared.until_applied(request.size)).await;
     held.map_err(|_| Elsewhere::default())?;
     let (catalogue, SparseRequest { positions, gaps, size }) =
         (shared.catalogue.current(), request.clone());

@@ -101,7 +101,7 @@ pub const fn child_rounds_per_second(scope: Scope) -> u32 {
 pub const CHILD_PAGES_PER_SECOND: u32 = 100;
 
 /// How long a core holds a request for entries that it is still fetching itself.
-pub const PAGE_HOLD_MAX: Duration = Duration::from_secs(1);
+pub const PAGE_WAIT_MAX: Duration = Duration::from_secs(1);
 
 /// How long a page may take, beside the round trips, before the next parent is asked. It doubles
 /// with each failure in a row.
