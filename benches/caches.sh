@@ -4,15 +4,12 @@
 # ROWS is a pattern for their names, such as 'crowd|idle' or '.*'. `list` prints the names. The crowds
 # need 32 cores, and our client over 20,000 descriptors. The options go to the lab, such as --relay-program FILE.
 set -euo pipefail
-chosen=$1
-ridgeline=$(realpath "${2:-target/release/ridgeline}")
-common=("${@:3}")
+source "$(dirname "$0")/rows.sh"
 export TMPDIR=/var/tmp
 ulimit -n 100000 2>/dev/null || true
 
 row() {
-  if [ "$chosen" = list ]; then echo "$1" && return; fi
-  [[ $1 =~ ^($chosen)$ ]] || return 0
+  is_chosen "$1" || return 0
   { "${@:2}" 2>/dev/null || true; } | sed "s|^|$1: |"
 }
 

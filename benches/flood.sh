@@ -7,9 +7,7 @@
 #   LANES         the rows that run at once, each on cores of its own
 #   RAMP, WINDOW  the seconds of attack before and during the measurement
 set -euo pipefail
-chosen=$1
-ridgeline=$(realpath "${2:-target/release/ridgeline}")
-common=("${@:3}")
+source "$(dirname "$0")/rows.sh"
 source "$(dirname "$0")/lanes.sh"
 
 # Prints: kept, MB/s in peace, p99 and slowest first byte in ms, failures, thousands of attack packets
@@ -26,8 +24,7 @@ JQ
 
 # A row's name, its number of fast players, and its other options. 400 real ones fill the receive core.
 row() {
-  if [ "$chosen" = list ]; then echo "$*" && return; fi
-  [[ $1 =~ ^($chosen)$ ]] || return 0
+  is_chosen "$@" || return 0
   for players in ${PLAYERS:-own}; do
     local options=(--players "$2" "${@:3}")
     case $players:$1 in

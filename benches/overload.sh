@@ -6,7 +6,7 @@
 #   PLAYERS  own (the default), http or both: each row runs with each
 #   LANES    the rows that run at once, each on cores of its own
 set -euo pipefail
-chosen=$1 ridgeline=$(realpath "${2:-target/release/ridgeline}") common=("${@:3}")
+source "$(dirname "$0")/rows.sh"
 source "$(dirname "$0")/lanes.sh"
 
 # Prints: goodput as a share of capacity, that in MB/s, the downloads that were finished, refused, never
@@ -21,8 +21,7 @@ JQ
 }
 
 surge() {
-  if [ "$chosen" = list ]; then echo "$*" && return; fi
-  [[ $1 =~ ^($chosen)$ ]] || return 0
+  is_chosen "$@" || return 0
   for players in ${PLAYERS:-own}; do
     local options=("${@:2}")
     [ "$players" = own ] || options+=(--plain-http)

@@ -5,14 +5,11 @@
 # The options go to every `lab peers`, such as --repeats 3, or --relay-program OLD --servers ridgeline.
 # WINDOW is the seconds that each server is measured for.
 set -euo pipefail
-chosen=$1
-ridgeline=$(realpath "${2:-target/release/ridgeline}")
-common=("${@:3}")
+source "$(dirname "$0")/rows.sh"
 
 # A row is its name, its servers and its other options.
 row() {
-  if [ "$chosen" = list ]; then echo "$*" && return; fi
-  [[ $1 =~ ^($chosen)$ ]] || return 0
+  is_chosen "$@" || return 0
   local defaults=()
   [[ ${common[*]} = *--servers* ]] || defaults+=(--servers "$2")
   [[ ${common[*]} = *--repeats* ]] || defaults+=(--repeats 1)
