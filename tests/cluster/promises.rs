@@ -18,7 +18,7 @@ fn count(report: &Value, tally: &str, kind: &str) -> u64 {
 #[test]
 fn real_processes_keep_the_promises() {
     // A paused edge, and one that restarts from an old disk. A failed run keeps its folder.
-    let report = Outcome::of(&mut lab("check --seed 2 --runs 2 --jobs 2")).succeeds();
+    let report = Outcome::of(&mut lab("check --seed 2 --runs 2")).succeeds();
     let files = ["publish ok", "read ok", "read revoked", "probe ok", "resolve ok", "scan ok"];
     for kind in files.into_iter().chain(["ship ok", "install ok", "install patched"]) {
         assert!(count(&report, "operations", kind) > 0, "no {kind} in {report}");
@@ -93,7 +93,7 @@ fn the_checker_catches_a_lone_replica_whose_state_never_ages() {
 
 #[test]
 fn the_stories_that_catch_those_two_pass_without_them() {
-    let aimed = "check --seed 0 --runs 2 --jobs 2 --aim one-key,stale-seeds --faults pause";
+    let aimed = "check --seed 0 --runs 2 --aim one-key,stale-seeds --faults pause";
     let report = Outcome::of(&mut lab(aimed)).succeeds();
     assert_eq!(["theft", "stale-seeds"].map(|kind| count(&report, "faults", kind)), [1, 1]);
 }
