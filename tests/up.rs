@@ -36,7 +36,10 @@ fn up(folder: &Path) -> (Running, ClusterFile) {
     let running = Running(ridgeline(folder, &["up"]).stdout(Stdio::null()).spawn().unwrap());
     let listed = || ClusterFile::load_beside(&folder.join(".ridgeline/ridgeline.toml"));
     eventually("cluster.json appears", || listed().is_ok());
-    (running, listed().unwrap())
+    let cluster = listed().unwrap();
+    assert_eq!(cluster.nodes.len(), 10);
+    assert!(!cluster.nodes.iter().any(is_down), "it appeared before the cluster could serve");
+    (running, cluster)
 }
 
 fn is_down(node: &ClusterNode) -> bool {

@@ -66,7 +66,7 @@ impl Cluster {
         };
         let members = cluster.operator.members()?;
         for member in members.iter().filter(|member| !member.is_expelled()) {
-            cluster.adopt(member)?;
+            cluster.spawn(member)?;
         }
         Ok(cluster)
     }
@@ -196,6 +196,12 @@ impl Cluster {
 
     /// Starts a node that the operator has issued, and lists it.
     pub fn adopt(&mut self, member: &Member) -> Result<()> {
+        self.spawn(member)?;
+        Ok(self.listed.save_beside(self.config_path())?)
+    }
+
+    /// It leaves `cluster.json` alone, since scripts take that file to mean that the cluster can serve.
+    fn spawn(&mut self, member: &Member) -> Result<()> {
         let Member { id, role, addresses, .. } = member.clone();
         let file = self.operator.node_file(&id);
         let tweaks = self.plan.tweaks.iter().filter(|tweak| tweak.applies_to(member));
@@ -233,7 +239,7 @@ impl Cluster {
             self.apply(index, tweak)?;
         }
         self.listed.nodes[index].pid = self.processes[index].spawn(&self.lifeline.0)?;
-        Ok(self.listed.save_beside(self.config_path())?)
+        Ok(())
     }
 
     fn apply(&mut self, index: usize, tweak: &Tweak) -> Result<()> {
