@@ -260,6 +260,25 @@ fn a_replica_whose_disk_and_seeds_are_from_when_it_was_alone_rejoins() {
 }
 
 #[test]
+fn relays_that_took_entries_from_such_a_replica_come_back_to_a_longer_catalogue() {
+    let mut overlay = lose_the_first_replicas_disk(true);
+    (0..5).for_each(|number| overlay.publish(&format!("/studio/true-{number}"), b"true"));
+    REPLICAS[1..].iter().for_each(|id| overlay.kill(id).unwrap());
+    overlay.revive("registry-0");
+    for id in ["origin-0", "core-0", "edge-0"] {
+        overlay.wipe(id);
+        overlay.revive(id);
+    }
+    overlay.publish("/studio/lost", b"lost");
+    assert_eq!(overlay.get("/studio/lost", &[]).unwrap(), b"lost");
+    REPLICAS[1..].iter().for_each(|id| overlay.restart(id).unwrap());
+    eventually("it is one of three", || voters(&overlay, "registry-0") == 3.0);
+    eventually("the edge has heard", || overlay.curl("edge-0", "/studio/lost", &[]).0 == 404);
+    overlay.publish("/studio/later", b"later");
+    assert_eq!(overlay.get("/studio/later", &[]).unwrap(), b"later");
+}
+
+#[test]
 fn such_a_replica_that_has_started_alone_gives_way_once_another_calls() {
     let mut overlay = lose_the_first_replicas_disk(true);
     REPLICAS[1..].iter().for_each(|id| overlay.kill(id).unwrap());

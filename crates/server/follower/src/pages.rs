@@ -28,11 +28,12 @@ use crate::limits::{
 use crate::parents::{Route, leader_address};
 use crate::saved::Saved;
 use crate::sources::Sources;
-use crate::{Observer, View};
+use crate::{Mark, Observer, View};
 
 pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) {
     let (shared, observer) = (shared.clone(), observer.clone());
     let mut views = shared.views.subscribe();
+    let was_lone = shared.rounds.lock().lease.mark().is_some_and(|mark| mark.replicas == 1);
     let mut pages = Pages {
         shared,
         observer,
@@ -42,6 +43,7 @@ pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) {
         link: None,
         progress: Progress::Unasked,
         failing_since: None,
+        was_lone,
         compactor: Compactor::default(),
     };
     loop {
@@ -108,6 +110,9 @@ struct Pages {
     progress: Progress,
     /// Since when no request has given a full page.
     failing_since: Option<Time>,
+    /// Whether the registry had one replica when the catalogue was last level. If that one ran from
+    /// an old disk, the others' catalogue does not continue ours.
+    was_lone: bool,
     compactor: Compactor,
 }
 
@@ -127,7 +132,11 @@ impl Pages {
         let Bulletin { era, catalogue: head, .. } = view.bulletin;
         let catalogue = self.shared.catalogue.current();
         let ours = catalogue.head();
-        let diverged = ours.size >= head.size && ours != head;
+        let is_lone = Mark::of(&view.bulletin, &view.tables).replicas == 1;
+        let diverged = match ours.size >= head.size {
+            true => ours != head,
+            false => self.was_lone && !is_lone && self.has_long_failed(),
+        };
         let restored = era != self.shared.era.load(Ordering::Acquire);
         if diverged || restored || catalogue.is_damaged() {
             if ours.size > 0 {
@@ -135,7 +144,7 @@ impl Pages {
                     "the catalogue is damaged or from before a restore; fetching it again"
                 );
             }
-            self.progress = Progress::Unasked;
+            (self.progress, self.was_lone) = (Progress::Unasked, is_lone);
             return self.start_over(era, None).await;
         }
         // A bulletin of a new era may have come meanwhile, and has then set this to zero.
@@ -148,6 +157,7 @@ impl Pages {
             self.shared.refilling.store(false, Ordering::Release);
             (self.sources, self.progress) = (Some(Sources::default()), Progress::Following);
             (self.home, self.failing_since) = (Some(Home::default()), None);
+            self.was_lone = is_lone;
             return Ok(!self.compactor.step(&self.shared, view).await);
         }
         if self.progress == Progress::Unasked {
@@ -171,14 +181,16 @@ impl Pages {
         let size = compaction.size();
         let missing = ours.kept(size).saturating_sub(ours.kept(ours.size()));
         // An origin's parents are the replicas, which have every entry.
-        let failing_since = self.failing_since.filter(|_| self.shared.me.role != Role::Origin);
-        let is_better = match (self.progress, failing_since) {
-            (Progress::Following, since) => {
-                since.is_some_and(|it| Time::now() - it >= COMPACTION_DELAY)
-            }
-            (_, since) => since.is_some() || size - compaction.dropped() < missing,
+        let is_failing = self.failing_since.is_some() && self.shared.me.role != Role::Origin;
+        let is_better = match self.progress {
+            Progress::Following => is_failing && self.has_long_failed(),
+            _ => is_failing || size - compaction.dropped() < missing,
         };
         (is_better && size > ours.size().max(ours.compacted_size())).then_some(compaction)
+    }
+
+    fn has_long_failed(&self) -> bool {
+        self.failing_since.is_some_and(|since| Time::now() - since >= COMPACTION_DELAY)
     }
 
     fn note_page(&mut self, is_full: bool) {
