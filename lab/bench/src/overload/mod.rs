@@ -131,7 +131,8 @@ pub fn run(args: &Args, step: Steps<'_>) -> Result<Report> {
     let needs = Needs { server: 1, attackers, cached: args.small_cache.is_empty() };
     step("starting a cluster")?;
     let venue = Venue::open(&args.network, needs)?;
-    let mut stage = Stage::start_shaped(venue, Role::Edge, &[], |plan| args.shape(plan))?;
+    let shared = venue.layout.players.clone();
+    let mut stage = Stage::start_shaped(venue, Role::Edge, &[], |plan| args.shape(plan, shared))?;
     args.kill.iter().chain(&args.freeze).try_for_each(|id| stage.cluster.node(id).map(drop))?;
     step("publishing")?;
     let library = Library::new("launch", args.files, &[args.file_size], 1.0);
@@ -151,8 +152,13 @@ pub fn run(args: &Args, step: Steps<'_>) -> Result<Report> {
 }
 
 impl Args {
-    fn shape(&self, plan: &mut Plan) {
+    /// `shared` are the processors of the players and of all edges but the first.
+    fn shape(&self, plan: &mut Plan, shared: Vec<usize>) {
         (plan.edges, plan.cores) = (self.edges, self.cores);
+        // Cores otherwise have one processor, on which a hundred cannot even renew their leases.
+        if self.cores > shared.len() {
+            plan.tweaks.push(Tweak::cpus("core", shared));
+        }
         let small = |tier: &Tier| Tweak::settings(&tier.to_string(), SMALL_CACHE);
         plan.tweaks.extend(self.small_cache.iter().map(small));
         plan.tweaks.extend(self.settings.iter().map(|line| Tweak::settings("edge", line)));
