@@ -134,16 +134,14 @@ impl Control {
         }
         self.window = (self.window + ack.acked).min(self.window_wanted()).max(WINDOW_MIN);
         let mut order = self.paced(ack.in_flight, peer);
-        let released = self.gate.release(ack, &order, self.burst(), self.path.mean);
+        let released = self.gate.release(ack, &order, self.burst());
         let more_will_come = ack.in_flight > self.path.pipe() / 2 + BURST_MIN;
         if self.is_unpaced() && peer == Peer::Player {
             let is_low = ack.in_flight <= self.path.pipe() + QUEUE_VERY_SLOW;
             let wanted = ack.in_flight + if is_low { self.burst() } else { 0 };
             (order.window, order.needs_timer) = (wanted.max(WINDOW_MIN).min(order.window), false);
-        } else if let Some(allowed) = released
-            && more_will_come
-        {
-            (order.window, order.needs_timer) = (ack.in_flight + allowed, false);
+        } else if more_will_come && self.gate.keeps_time(self.path.mean) {
+            (order.window, order.needs_timer) = (ack.in_flight + released, false);
         }
         order
     }
