@@ -164,7 +164,9 @@ fn a_core_stops_before_its_next_process_starts_and_a_bad_file_restarts_nothing()
         Overlay::start_with(|it| (it.registries, it.origins, it.cores, it.edges) = (1, 1, 1, 1));
     let mut supervisor = Supervisor::of(&mut overlay, "core-0");
     supervisor.restart(&overlay, "core-0", 2);
-    assert_eq!(logged(&overlay, "core-0", "has stopped"), 1);
+    assert_eq!(logged(&overlay, "core-0", "no longer serving"), 1);
+    // It stays until it hears that the next has started.
+    eventually("the first has ended", || logged(&overlay, "core-0", "has stopped") == 1);
 
     std::fs::write(overlay.path("cluster/nodes/core-0/node.toml"), "nonsense").unwrap();
     supervisor.restart(&overlay, "core-0", 2);

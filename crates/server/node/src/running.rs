@@ -128,6 +128,7 @@ impl Running {
             let listeners = job.make_way()?;
             if listeners.is_none() {
                 job.stop(Duration::ZERO);
+                tracing::info!("no longer serving, so that a new process can start");
             }
             io::Result::Ok((listeners.is_some().then_some(job), listeners.unwrap_or_default()))
         };
