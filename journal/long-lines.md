@@ -61,3 +61,17 @@ until they have cost a connection. A token for returning players would protect o
 Some runs fall to a third of their rate with the worker half idle, in peace too. We suspected the scheduler. It is
 the rig: once the core that receives for the players is full, handshakes take 17 ms, the edge takes its players for
 distant ones and paces them in small sends, and those keep that core full. Rows need 16 cores, which give it two.
+
+## What is still short
+
+On an idle machine most floods of bots or connections leave 75 to 95%, against a goal of 85. Under `nonces` and
+`missing-urls` the calls that send to players still have 75 to 76% of the worker's samples, as they do under
+`one-prefix`, which costs next to nothing. We tried charging a debtor four times its measured time: their share became 73 and 76%,
+so we left it. What remains is spread over accepting, closing, allocating and the receive core, none above 2%.
+
+With real players on a full uplink, `refetch` left 69%, and its one address got about 400 MB/s. Such players spend their turns
+outside the line, so the bots take what looks like spare room. This was seen last, and no remedy was tried.
+
+With 1,000 relays the lab pinned all 100 cores to one processor, and their leases lapsed on an idle Zen 3. With 200
+relays, rounds took a quarter of that processor, and in 0.2.0 under a sixth. The cores are now spread. The capacity
+that is then measured, 48 MB/s, is a tenth of what the surge got, so that row needs a longer warm-up.
