@@ -1,5 +1,5 @@
 //! An *archive*: the catalogue of one who keeps every entry for good. It packs the older ones, and has
-//! no index of names, so neither its memory nor its start grows with them.
+//! no index of names, so it opens at once whatever its size.
 
 use std::fs;
 use std::io;
