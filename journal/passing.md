@@ -61,3 +61,16 @@ The edge is short of processor time, and the machine decides by how much: one bu
 
 That the disk was too slow. That pinning alone would do: it moved 50% to 46-62%, because the workers then slept on the lock.
 That the failures under overload were all the debtors': most were the parent's task.
+
+## The other rows
+
+Each was profiled on one core. The trials ran on a loaded machine whose speed jumped by half between runs, so they rule out only large gains.
+
+| Work | Where the core's time goes | Tried |
+|---|---|---|
+| Large hits | 80% is the kernel's work on each 64 KiB, as for nginx. The profile of 0.2.0 has the same shape | It was no regression: side by side on an idle machine, three runs gave 0.92-0.97 of nginx, and 0.2.0's relay 0.77-0.78. The old 1.09 was from another machine. What proofs left of a write took one segment of the next run, which was copied: fixed |
+| 16 KiB hits | 62% is the kernel's, of which the copy is 11%. No function of ours has over 2% | Lending the pages: 17-19 thousand a second, against 13-19. Not kept |
+| Ten times the memory | Hashing 24%, and copying what is not popular 18%. nginx does neither | Lending every page: 1,056-1,099 MB/s, against 1,125-1,307. Not kept |
+| Cold small files | Sending 11%, receiving 28%, the disk's writer 10%, look-ups 6%, and a long tail | Never writing them to disk: 4,754 files a second against 3,637, in one pair. That is short of the goal too, and costs the parent |
+| Real players | The core is idle in 70% of samples. Of the rest, a third is switching threads and timers for the rig's interrupt | Fewer acknowledgements through the filter, on slow lines only: no gain |
+| Memory of a fast player | 169 KB unsent, since its socket holds 256 KiB | Nothing. Half of that doubles its wake-ups, in the row that matters most |
