@@ -74,3 +74,11 @@ Each was profiled on one core. The trials ran on a loaded machine whose speed ju
 | Cold small files | Sending 11%, receiving 28%, the disk's writer 10%, look-ups 6%, and a long tail | Never writing them to disk: 4,754 files a second against 3,637, in one pair. That is short of the goal too, and costs the parent |
 | Real players | The core is idle in 70% of samples. Of the rest, a third is switching threads and timers for the rig's interrupt | Fewer acknowledgements through the filter, on slow lines only: no gain |
 | Memory of a fast player | 169 KB unsent, since its socket holds 256 KiB | Nothing. Half of that doubles its wake-ups, in the row that matters most |
+
+## At full size
+
+The goal is missed, and by how much is not known. Both sets of runs on the idle machine (the last at 126c8ae) had a congestion
+control that Linux 6.12's verifier refuses, which was found afterwards. We infer that the edge fell back to BBR there: its real players cost
+3.8-4.9 s/GB and overflowed as 0.2.0's do, while the same build behaved well on Linux 7. With that, 10,000 players filled eight cores at
+230-340 MB/s and thousands failed, which is worse than the 29-43% and 0-153 failures that we began with. A benchmark should refuse to run
+when the edge says that its host lacks something.
