@@ -4,8 +4,10 @@
 //! quicker than calling each far parent in turn and then taking whole pages across an ocean.
 
 use std::collections::VecDeque;
+use std::io::ErrorKind;
 use std::net::SocketAddr;
 
+use ridgeline_control::LinkError;
 use ridgeline_proof::{Member, Role, Tables, Time};
 
 use crate::limits::{HOME_ENTRIES_MIN, HOME_PATIENCE};
@@ -58,11 +60,33 @@ impl Home {
     }
 }
 
+/// Whether a core that failed in this way may only lack its first bulletin. Until then it knows no
+/// member's address, and closes every link.
+pub(crate) fn may_be_starting(error: &LinkError) -> bool {
+    match error {
+        LinkError::Closed => true,
+        LinkError::Io(error) => {
+            matches!(error.kind(), ErrorKind::ConnectionReset | ErrorKind::UnexpectedEof)
+        }
+        _ => false,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use ridgeline_proof::testing::{label, member};
 
     use super::*;
+
+    #[test]
+    fn a_core_that_closes_the_link_may_be_starting_and_a_dead_or_frozen_one_is_not() {
+        let failure =
+            |kind: ErrorKind| LinkError::Io(ridgeline_control::explain_reset(kind.into()));
+        let starting = [ErrorKind::ConnectionReset, ErrorKind::UnexpectedEof].map(failure);
+        assert!(starting.iter().all(may_be_starting));
+        let gone = [failure(ErrorKind::ConnectionRefused), LinkError::TimedOut];
+        assert!(!gone.iter().any(may_be_starting));
+    }
 
     #[test]
     fn an_edge_waits_for_its_regions_cores_until_they_fail_or_time_is_up() {

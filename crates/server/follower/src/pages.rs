@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::compactions::{self, Compactor};
 use crate::follower::Shared;
-use crate::home::Home;
+use crate::home::{Home, may_be_starting};
 use crate::limits::{
     COMPACTION_DELAY, DISK_RETRY_PAUSE, HOME_PATIENCE, HOMING_INTERVAL, PAGE_TIME_MAX,
     PAGE_TIME_MIN, RETRY_PAUSE_MAX, SYNC_INTERVAL,
@@ -241,7 +241,10 @@ impl Pages {
         };
         let (full, is_filling) = match reply {
             Ok(Ok(page)) => (self.append(page, head).await?, false),
-            reply => (false, reply.is_ok() && self.shared.me.role == Role::Edge),
+            reply => {
+                let is_alive = reply.err().is_none_or(|error| may_be_starting(&error));
+                (false, is_alive && self.shared.me.role == Role::Edge)
+            }
         };
         self.note_page(full);
         if is_filling {
