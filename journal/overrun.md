@@ -27,8 +27,8 @@ costs about 2 µs. If the flood sends *F* a second and the parent *S*, the share
   second. So a connection takes 0.8 s on average, and 256 players cannot fetch more than 57% of what they do in peace.
 - **All kinds at once** has a third of its bytes cold, and so has the first bound.
 
-A control: with the flood aimed at the registry, an edge that received none of it kept 72% on a busy host. Sixteen
-attacking cores slow their neighbours, so part of every row's loss is the machine's.
+A control: with the flood aimed at the registry, an edge that received none of it kept 63-78%, with its worker still
+full in the one run that we looked at. We take it that sixteen attacking cores slow their neighbours, so part of every row's loss is the machine's.
 
 ## What we changed
 

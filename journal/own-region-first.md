@@ -20,3 +20,10 @@ and 11 was read after 4-5 s, and without them, at the same time, after 12-14 s. 
 changes were not measured apart, and the load of the failed runs was not made again.
 
 Outside a start's first 8 s, a page is still given up when the rounds change parent.
+
+## A near core that is still starting
+
+One check at 350 ms with 1% loss left a wiped edge unavailable for 28 s after a blackout. Its log shows the near cores closing
+its links, and later a page from a far core timing out. A core closes every link until its first bulletin, and the edge gave up
+on any core whose link failed. It now asks such a core again, within the same 8 s. The same two seeds then passed. They had
+also passed once before, so the cause is inferred from the log, and not proved.

@@ -77,8 +77,11 @@ Each was profiled on one core. The trials ran on a loaded machine whose speed ju
 
 ## At full size
 
-The goal is missed, and by how much is not known. Both sets of runs on the idle machine (the last at 126c8ae) had a congestion
+Both sets of runs on the idle Zen 3 (the last at 126c8ae) had a congestion
 control that Linux 6.12's verifier refuses, which was found afterwards. We infer that the edge fell back to BBR there: its real players cost
 3.8-4.9 s/GB and overflowed as 0.2.0's do, while the same build behaved well on Linux 7. With that, 10,000 players filled eight cores at
 230-340 MB/s and thousands failed, which is worse than the 29-43% and 0-153 failures that we began with. A benchmark should refuse to run
 when the edge says that its host lacks something.
+
+With the control mended, an idle Zen 5 gave 10,000 HTTP players 99% of their rate on four cores' time, in two runs of three. The first
+gave 74% and 84%, and 125 failed. Another row was as bad in the same minutes, so we suspect the host, but did not show it.
