@@ -76,11 +76,12 @@ impl World {
     }
 
     /// Puts players and publishers in this region, for the connections that they open from now on.
+    /// The route gives every connection CUBIC, as most hosts do, whatever this host's default is.
     pub fn call_from(&self, region: usize) -> Result<()> {
         let users = Ipv4Addr::new(198, 18, region as u8, USERS);
         shell(&format!(
             "ip address replace {users}/32 dev lo
-             ip route replace 198.18.0.0/16 dev world src {users} table 100"
+             ip route replace 198.18.0.0/16 dev world src {users} table 100 congctl cubic"
         ))
     }
 
