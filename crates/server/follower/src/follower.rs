@@ -15,6 +15,7 @@ use ridgeline_control::{Admission, Identity, Link, Purpose};
 use ridgeline_metrics::Registry;
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::catalogue::compaction::{Compaction, GapProof};
+use ridgeline_proof::limits::LEASE;
 use ridgeline_proof::{
     Attestation, Budget, GrantedKey, Hash, KeyId, Label, Member, Role, Tables, Time, random_bytes,
 };
@@ -22,6 +23,7 @@ use ridgeline_wire::{Answer, Priority, Refusal, Waiter};
 use tokio::sync::{Notify, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
+use crate::completeness::Completeness;
 use crate::limits::{FLIGHT_TIME_MAX, nonces_max};
 use crate::metrics::{self, Metrics};
 use crate::saved::Saved;
@@ -91,7 +93,10 @@ pub(crate) struct Shared {
     pub leaving: CancellationToken,
     /// Whether the folder is another process's. Whoever writes there holds it shared.
     has_left: RwLock<bool>,
+    completeness: Mutex<Completeness>,
+    /// Copies of what `completeness` says, for readers that take no lock. Zero is no time.
     applied: AtomicU64,
+    complete_as_of: AtomicU64,
     applied_changed: Notify,
     thread: Mutex<Option<JoinHandle<()>>>,
 }
@@ -114,6 +119,14 @@ impl Shared {
     }
 
     pub fn set_applied(&self, size: u64) {
+        self.update_completeness(|it| it.set_applied(size));
+    }
+
+    pub fn update_completeness(&self, update: impl FnOnce(&mut Completeness)) {
+        let mut completeness = self.completeness.lock();
+        update(&mut completeness);
+        let (size, as_of) = (completeness.applied(), completeness.as_of());
+        self.complete_as_of.store(as_of.map_or(0, Time::as_nanos), Ordering::Release);
         if self.applied.swap(size, Ordering::AcqRel) != size {
             self.applied_changed.notify_waiters();
         }
@@ -207,7 +220,9 @@ impl Follower {
             stopping: CancellationToken::new(),
             leaving: CancellationToken::new(),
             has_left: RwLock::default(),
+            completeness: Mutex::default(),
             applied: AtomicU64::new(0),
+            complete_as_of: AtomicU64::new(0),
             applied_changed: Notify::new(),
             thread: Mutex::default(),
         })))
@@ -311,6 +326,20 @@ impl Follower {
     /// before and after the look-up.
     pub fn applied(&self) -> u64 {
         self.0.applied()
+    }
+
+    /// The catalogue has every entry that was acknowledged before this time, which is on the clock of
+    /// [`Time::counting_pauses`]. `None` until it catches up after a start, or after it was emptied.
+    /// Takes no lock.
+    pub fn complete_as_of(&self) -> Option<Time> {
+        let nanos = self.0.complete_as_of.load(Ordering::Acquire);
+        (nanos > 0).then(|| Time::from_nanos(nanos))
+    }
+
+    /// Whether that time is less than a [`LEASE`] before `now`, a recent [`Time::now`]. If so, the
+    /// catalogue lists no name that was retired longer ago.
+    pub fn is_current(&self, now: Time) -> bool {
+        self.complete_as_of().is_some_and(|then| now.counting_pauses() < then + LEASE)
     }
 
     /// Whether the catalogue has been emptied and has yet to catch up, so that it may lack names
