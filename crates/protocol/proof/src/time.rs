@@ -5,10 +5,14 @@ use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::sync::{LazyLock, Mutex};
 use std::time::{Duration, SystemTime};
 
-use crate::limits::LEASE;
+use crate::limits::{LEASE, REVOCATION_WINDOW};
 
 /// The wall clock may move this far against the monotonic one before it counts as a step.
 const STEP_MIN_NANOS: u64 = 100_000_000;
+
+/// A longer step counts as this, which already ends every lease. A dozen steps of decades would
+/// otherwise take the clock to the end of its range.
+const STEP_MAX_NANOS: i64 = REVOCATION_WINDOW.as_nanos() as i64;
 
 /// A moment on this process's monotonic clock. Protocol logic takes it as an argument.
 ///
@@ -47,7 +51,8 @@ impl Time {
     }
 
     /// Turns a reading just taken into one of the clock for leases, which also counts every forward
-    /// step of the wall clock. Compare the result only with others of its kind.
+    /// step of the wall clock, up to more than a lease. Compare the result only with others of its
+    /// kind.
     ///
     /// While a virtual machine is paused its monotonic clock stands still, and the step of its wall
     /// clock is the only sign. A false step ends a lease early, and none can make one longer.
@@ -106,7 +111,8 @@ impl Steps {
                 }
             };
             if has_moved(found) {
-                let step = found.saturating_sub(self.offset.load(Ordering::Relaxed)).max(0) as u64;
+                let step = found.wrapping_sub(self.offset.load(Ordering::Relaxed));
+                let step = step.clamp(0, STEP_MAX_NANOS) as u64;
                 let step = if std::mem::replace(&mut *measured, true) { step } else { 0 };
                 self.total.fetch_add(step, Ordering::Relaxed);
                 self.offset.store(found, Ordering::Release);
@@ -154,9 +160,24 @@ mod tests {
         assert_eq!(total(2, 2, 5002), 0);
         // The caller's reading is old, and the clocks agree.
         assert_eq!(total(2, 9, 5009), 0);
-        assert_eq!(total(10, 10, 5040), 30);
-        assert_eq!(total(11, 11, 1000), 30);
+        assert_eq!(total(10, 10, 5013), 3);
+        assert_eq!(total(11, 11, 1000), 3);
         // A step back does not hide the next pause.
-        assert_eq!(total(12, 12, 1021), 50);
+        assert_eq!(total(12, 12, 1006), 8);
+        assert_eq!(total(13, 13, 9000), 8 + REVOCATION_WINDOW.as_secs());
+    }
+
+    #[test]
+    fn the_clock_for_leases_goes_on_however_often_the_date_jumps_by_decades() {
+        let (steps, mut before) = (Steps::new(), Time::ZERO);
+        for second in 1..100_000 {
+            let now = Time::ZERO + Duration::from_secs(second);
+            let wall = Duration::from_secs(second % 2 * 1_800_000_000);
+            let reading = now + steps.total(now, || wall, || now);
+            let is_jump_ahead = second % 2 == 1 && second > 1;
+            let least = if is_jump_ahead { LEASE } else { Duration::from_secs(1) };
+            assert!(reading - before >= least, "after {second} jumps");
+            before = reading;
+        }
     }
 }
