@@ -12,6 +12,7 @@ mod identity;
 pub mod limits;
 mod link;
 mod listener;
+mod meter;
 #[cfg(feature = "testing")]
 pub mod simulated;
 mod tls;
@@ -20,6 +21,7 @@ mod warnings;
 pub use identity::{Credential, Identity, IdentityError, Peer};
 pub use link::{Link, LinkError, LinkReader, LinkWriter, Purpose, connect, dial, patience, within};
 pub use listener::{Admission, Listener, local_address};
+pub use meter::Meter;
 pub use warnings::{OUTGOING, Warnings, explain_reset, warn_refused};
 
 /// How much of the control protocol this build knows. Version 0.2 is level 0, and each level only

@@ -19,6 +19,13 @@ pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
 /// The longest round trip that time-outs make room for.
 pub const ROUND_TRIP_MAX: Duration = Duration::from_millis(600);
 
+/// A transfer that stays below this rate is given up, so that a peer cannot hold it open with a
+/// trickle. It is a quarter of what CUBIC gets over 400 ms with 2% loss.
+pub const TRANSFER_BYTES_PER_SECOND_MIN: u32 = 8 << 10;
+
+/// How often a transfer's progress is looked at, in the time for which it may stall.
+pub const METER_LOOKS: u32 = 8;
+
 /// Handshakes under way, for familiar addresses and again for strangers. The oldest makes way,
 /// because an honest handshake is over in a few round trips and a stalling one never is.
 pub const HANDSHAKES_MAX: usize = 512;

@@ -67,6 +67,11 @@ pub fn unacknowledged(socket: &impl AsFd) -> u64 {
     if status == 0 { bytes as u64 } else { u64::MAX }
 }
 
+/// Bytes that the peer has acknowledged since the connection began.
+pub fn acknowledged(socket: &impl AsFd) -> u64 {
+    info(socket).map_or(0, |info| info.tcpi_bytes_acked)
+}
+
 fn set(socket: &impl AsFd, option: c_int, value: c_int) -> io::Result<()> {
     let (socket, length) = (socket.as_fd().as_raw_fd(), size_of_val(&value) as socklen_t);
     // SAFETY: the kernel reads `length` bytes, which is the size of `value`.

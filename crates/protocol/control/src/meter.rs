@@ -1,0 +1,138 @@
+//! Counts the bytes that cross a link, so that a transfer is given up only when they stop.
+
+use std::io;
+use std::pin::{Pin, pin};
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, timeout_at};
+use tokio_rustls::TlsStream;
+
+use crate::limits::{METER_LOOKS, TRANSFER_BYTES_PER_SECOND_MIN};
+use crate::{LinkError, within};
+
+/// Watches one link, both ways, and does not keep it open.
+#[derive(Clone, Debug, Default)]
+pub struct Meter(Weak<Mutex<Counted>>);
+
+impl Meter {
+    /// The bytes that have been received, and those that the peer has acknowledged. It is `None` if
+    /// the link is gone or has no socket.
+    pub fn bytes(&self) -> Option<u64> {
+        let stream = self.0.upgrade()?;
+        let stream = stream.lock();
+        Some(stream.received + stream.delivered())
+    }
+
+    /// Runs a transfer on the link, for as long as its bytes move. It fails with
+    /// [`LinkError::TimedOut`] once they have stopped for `stall`, or have fallen that far behind
+    /// [`TRANSFER_BYTES_PER_SECOND_MIN`]. For a short message this is [`within`].
+    pub async fn while_moving<T>(
+        &self,
+        stall: Duration,
+        transfer: impl Future<Output = Result<T, LinkError>>,
+    ) -> Result<T, LinkError> {
+        let Some(mut counted) = self.bytes() else { return within(stall, transfer).await };
+        let (mut transfer, mut deadline) = (pin!(transfer), Instant::now() + stall);
+        loop {
+            let look = deadline.min(Instant::now() + stall / METER_LOOKS);
+            if let Ok(outcome) = timeout_at(look, &mut transfer).await {
+                return outcome;
+            }
+            let (now, bytes) = (Instant::now(), self.bytes().unwrap_or(counted));
+            let earned = Duration::from_secs(bytes.saturating_sub(counted));
+            deadline = (deadline + earned / TRANSFER_BYTES_PER_SECOND_MIN).min(now + stall);
+            counted = bytes;
+            if deadline <= now {
+                return Err(LinkError::TimedOut);
+            }
+        }
+    }
+}
+
+#[derive(Debug)]
+struct Counted {
+    tls: TlsStream<TcpStream>,
+    /// Counted after TLS, so that padding is no progress.
+    received: u64,
+    written: u64,
+}
+
+impl Counted {
+    /// The kernel takes megabytes at once, long before they have crossed a slow path.
+    #[cfg(target_os = "linux")]
+    fn delivered(&self) -> u64 {
+        ridgeline_tcp::acknowledged(self.tls.get_ref().0)
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn delivered(&self) -> u64 {
+        self.written
+    }
+}
+
+/// A link's connection, which its two halves share.
+#[derive(Clone, Debug)]
+pub(crate) struct Stream(Arc<Mutex<Counted>>);
+
+impl Stream {
+    pub(crate) fn new(tls: TlsStream<TcpStream>) -> Self {
+        Self(Arc::new(Mutex::new(Counted { tls, received: 0, written: 0 })))
+    }
+
+    pub(crate) fn meter(&self) -> Meter {
+        Meter(Arc::downgrade(&self.0))
+    }
+}
+
+impl AsyncRead for Stream {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        into: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let (mut stream, before) = (self.0.lock(), into.filled().len());
+        let outcome = Pin::new(&mut stream.tls).poll_read(context, into);
+        stream.received += (into.filled().len() - before) as u64;
+        outcome
+    }
+}
+
+impl AsyncWrite for Stream {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[io::IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        parts: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let mut stream = self.0.lock();
+        let outcome = Pin::new(&mut stream.tls).poll_write_vectored(context, parts);
+        if let Poll::Ready(Ok(bytes)) = outcome {
+            stream.written += bytes as u64;
+        }
+        outcome
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0.lock().tls).poll_flush(context)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0.lock().tls).poll_shutdown(context)
+    }
+}
