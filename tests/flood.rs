@@ -123,6 +123,8 @@ fn every_forger_is_in_debt_and_nobody_else_is() {
     let (silent, count) = (metric("data_silent"), f64::from(FORGERS));
     let _neighbours = Vec::from_iter((0..FORGERS).map(|network| dial(network, 2)));
     eventually("their neighbours are in", || metric("data_connections") == count);
+    // By then each has been charged for saying nothing.
+    eventually("they are counted as silent", || metric("data_silent") == silent + count);
     assert_eq!(metric("serve_debtors"), 0.0);
     let _forgers = Vec::from_iter((0..FORGERS).map(|network| dial(network, 1)));
     eventually("each forger is in debt", || metric("serve_debtors") == count);

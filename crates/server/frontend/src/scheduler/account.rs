@@ -24,8 +24,8 @@ pub(super) struct Account {
     /// What it has earned, fading as credit does.
     earned: f64,
     at: Time,
-    /// A network may waste twice as much as an address, whose debt stops at just that. So one bot
-    /// cannot put its neighbours in debt.
+    /// An address's debt stops at twice its allowance, and a network may waste three times that
+    /// allowance. So one bot leaves its neighbours as much as an address has.
     is_network: bool,
 }
 
@@ -47,7 +47,7 @@ impl Account {
         self.age(now);
         match self.balance {
             balance if balance > 0.0 => Standing::Good,
-            // Rounding must not tip a network whose one bot owes all that it can.
+            // Rounding must not tip one that has wasted just what it may.
             balance if balance < -1.001 * self.allowance() => Standing::Debtor,
             _ => Standing::Unknown,
         }
@@ -59,14 +59,14 @@ impl Account {
     }
 
     fn allowance(&self) -> f64 {
-        WASTE_ALLOWED.as_secs_f64() * if self.is_network { 2.0 } else { 1.0 }
+        WASTE_ALLOWED.as_secs_f64() * if self.is_network { 3.0 } else { 1.0 }
     }
 
     /// Credit fades within a few laps, so that a good name cannot be saved up for an attack.
     fn age(&mut self, now: Time) {
         let elapsed = now - self.at;
         let kept = (-elapsed.div_duration_f64(LAP_TIME)).exp();
-        let forgiven = WASTE_ALLOWED.as_secs_f64() * elapsed.div_duration_f64(DEBT_FORGIVEN_IN);
+        let forgiven = self.allowance() * elapsed.div_duration_f64(DEBT_FORGIVEN_IN);
         self.at = self.at.max(now);
         self.earned *= kept;
         self.balance = match self.balance {

@@ -248,6 +248,22 @@ fn one_bot_does_not_put_its_network_in_debt_and_many_do() {
 }
 
 #[test]
+fn a_bot_leaves_its_neighbour_all_that_an_address_may_waste() {
+    let (mut ledger, mut now) = (Ledger::default(), Time::ZERO);
+    let (bot, neighbour) = (at(0, 1), at(0, 2));
+    for _ in 0..100 {
+        for _ in 0..50 {
+            now += DEBT_FORGIVEN_IN / 50;
+            waste(&mut ledger, now, bot, 100);
+        }
+        waste(&mut ledger, now, neighbour, 19);
+        assert!(is_debtor(&mut ledger, now, bot) && !is_debtor(&mut ledger, now, neighbour));
+    }
+    waste(&mut ledger, now, neighbour, 100);
+    assert!(is_debtor(&mut ledger, now, at(0, 3)), "two bots put their network in debt");
+}
+
+#[test]
 fn a_debtor_may_open_as_many_connections_as_its_players_pay_for() {
     let admitted_in_a_second = |income: Duration| {
         let (mut ledger, terms, mut admitted) = (Ledger::default(), at(0, 1), 0);

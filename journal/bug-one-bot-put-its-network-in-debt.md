@@ -1,0 +1,16 @@
+# One bot put its whole network in debt
+
+**How it showed.** Beside one address that had sent junk, a neighbour in its /24 became a debtor with its first idle
+connection. `every_forger_is_in_debt_and_nobody_else_is` failed now and then: it passed only if it read the gauge
+before the sweep that charges that connection.
+
+**Cause.** An address's debt stops at twice its allowance, and a network's allowance was exactly that. A network was
+also forgiven no faster than one address, so a bot that kept on used all of the forgiveness too.
+
+**Fix.** A network may waste three allowances, and is forgiven its own allowance in 10 s. One bot so leaves a whole
+allowance to the others, and two still put the network in debt.
+
+**Tests.** `a_bot_leaves_its_neighbour_all_that_an_address_may_waste`. The test in `tests/flood.rs` now waits until the
+neighbours have been charged, and so fails every time without the fix.
+
+**Cost.** A network of three or more bots may waste six connections a second without debt, where it was two.
