@@ -8,7 +8,8 @@ before the sweep that charges that connection.
 also forgiven no faster than one address, so a bot that kept on used all of the forgiveness too.
 
 **Fix.** A network may waste three allowances, and is forgiven its own allowance in 10 s. One bot so leaves a whole
-allowance to the others, and two still put the network in debt.
+allowance to the others, and two new ones still put the network in debt. Two that keep on are each in debt, and
+their network comes out of it.
 
 **Tests.** `a_bot_leaves_its_neighbour_all_that_an_address_may_waste`. The test in `tests/flood.rs` now waits until the
 neighbours have been charged, and so fails every time without the fix.

@@ -259,8 +259,8 @@ fn a_bot_leaves_its_neighbour_all_that_an_address_may_waste() {
         waste(&mut ledger, now, neighbour, 19);
         assert!(is_debtor(&mut ledger, now, bot) && !is_debtor(&mut ledger, now, neighbour));
     }
-    waste(&mut ledger, now, neighbour, 100);
-    assert!(is_debtor(&mut ledger, now, at(0, 3)), "two bots put their network in debt");
+    [3, 4].into_iter().for_each(|host| waste(&mut ledger, now, at(0, host), 100));
+    assert!(is_debtor(&mut ledger, now, at(0, 5)), "two more bots put their network in debt");
 }
 
 #[test]
