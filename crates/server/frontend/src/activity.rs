@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use ridgeline_proof::Time;
+use ridgeline_proof::limits::SEGMENT_BYTES;
 
 use crate::scheduler::Progress;
 use crate::sender::Sender;
@@ -27,8 +28,10 @@ pub(crate) struct Activity {
     taken: Cell<u64>,
     /// The bytes that it had acknowledged at the last sweep, until it is established.
     acknowledged: Cell<u64>,
-    /// When it last took content or waited for some.
+    /// When it last took a segment's worth of content, or waited for some.
     downloading_at: Cell<Option<Time>>,
+    /// The content that it had been handed by then.
+    downloaded: Cell<u64>,
     seemed_idle: Cell<bool>,
 }
 
@@ -42,16 +45,24 @@ impl Activity {
         } else {
             Progress::Stalled
         };
-        if progress != Progress::Stalled {
+        if progress == Progress::UnderWay
+            || (progress != Progress::Stalled && self.has_more(handed))
+        {
             self.downloading_at.set(Some(now));
+            self.downloaded.set(handed.content);
         }
         progress
     }
 
-    /// Whether it has taken content, or been kept waiting for some, within `time`.
+    /// Whether it has taken a segment's worth of content, or been kept waiting for some, within `time`.
     pub fn has_downloaded_within(&self, now: Time, time: Duration, handed: Handed) -> bool {
         self.downloading_at.get().is_some_and(|at| now - at <= time)
-            || (handed.content > self.taken.get() && handed.is_established)
+            || (self.has_more(handed) && handed.is_established)
+    }
+
+    /// A byte now and then is no download.
+    fn has_more(&self, handed: Handed) -> bool {
+        handed.content >= self.downloaded.get() + SEGMENT_BYTES as u64
     }
 
     /// Whether nothing that it has asked for is still on its way, and it has been so for `time`.

@@ -72,6 +72,10 @@ impl Asker {
         true
     }
 
+    pub fn payer(&self) -> Payer {
+        self.terms.get().payer
+    }
+
     pub fn is_member(&self) -> bool {
         matches!(self.terms.get().payer, Payer::Child(_))
     }

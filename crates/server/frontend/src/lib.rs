@@ -15,6 +15,7 @@ mod asks;
 mod congestion;
 mod connection;
 mod door;
+mod eviction;
 mod frontend;
 mod http;
 pub mod limits;

@@ -17,6 +17,7 @@ use tokio::time::sleep;
 
 use crate::connection::Connection;
 use crate::door::Door;
+use crate::eviction::{self, Claim, Holder};
 use crate::frontend::{Protocol, Shared};
 use crate::limits::{CONNECTIONS_MAX, EVICTION_SAMPLE, LAP_TIME, PATIENCE, SWEEP_EVERY};
 use crate::metrics::Cut;
@@ -183,7 +184,8 @@ impl Worker {
 
     fn serve(self: &Rc<Self>, (stream, peer, protocol): Handed) {
         let (now, shared) = (Time::now(), &self.local.shared);
-        let has_room = self.table.borrow().len() < shared.capacity || self.evict(now);
+        let has_room =
+            self.table.borrow().len() < shared.capacity || self.evict(now, Payer::at(peer));
         let Some(Ok(stream)) = has_room.then(|| tokio::net::TcpStream::from_std(stream)) else {
             self.count().fetch_sub(1, Relaxed);
             return shared.metrics.port(&protocol).cut(Cut::NoRoom);
@@ -201,23 +203,24 @@ impl Worker {
         slot.insert(Entry { connection, task: task.abort_handle() });
     }
 
-    /// Refusing every newcomer would let a flood lock everyone out by holding the table. So a debtor
-    /// goes, or one that is not downloading, or one whose network holds most of the table.
-    fn evict(&self, now: Time) -> bool {
+    /// Closes a connection to make room for one from `payer`, if one of a sample yields to it.
+    fn evict(&self, now: Time, payer: Payer) -> bool {
         let mut table = self.table.borrow_mut();
+        let holder = |payer| Holder { payer, places: self.local.turns.scheduler().places(payer) };
+        let claim = |connection: &Connection| {
+            let Connection { asker, sender, activity, .. } = connection;
+            Claim {
+                holder: holder(asker.payer()),
+                is_debtor: asker.is_debtor(),
+                is_downloading: activity.has_downloaded_within(now, PATIENCE, connection.handed()),
+                has_had_content: asker.content() > 0,
+                quiet_for: now - sender.last_write(),
+            }
+        };
         // The table is full, so its keys have no gaps.
         let sample = std::iter::repeat_with(|| fastrand::usize(..table.len()));
-        let sample = sample.take(EVICTION_SAMPLE);
-        let claim = |key: usize| {
-            let connection = &*table[key].connection;
-            let Connection { asker, sender, .. } = connection;
-            let is_safe =
-                connection.activity.has_downloaded_within(now, PATIENCE, connection.handed())
-                    && (asker.is_member() || asker.neighbours() <= table.len() / 2);
-            (!is_safe).then(|| (asker.content() > 0, sender.last_write(), key))
-        };
-        let debtor = sample.clone().find(|&key| table[key].connection.asker.is_debtor());
-        let weakest = debtor.or_else(|| Some(sample.filter_map(claim).min()?.2));
+        let claims = sample.take(EVICTION_SAMPLE).map(|key| (key, claim(&table[key].connection)));
+        let weakest = eviction::choose(holder(payer), claims);
         weakest.map(|key| self.cut(&table.remove(key), Cut::Evicted)).is_some()
     }
 

@@ -14,6 +14,15 @@ use super::Payer;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Seat(usize);
 
+/// The connections that are open under a payer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Places {
+    /// Its whole network's.
+    pub network: usize,
+    /// Its own.
+    pub address: usize,
+}
+
 const ROOT: usize = 0;
 
 /// The root, a network, an address or a connection. What it has been served is in nanoseconds, which
@@ -163,6 +172,14 @@ impl Line {
     pub fn neighbours(&self, seat: Seat) -> usize {
         let [.., network] = self.path(seat);
         self.nodes[network].seats
+    }
+
+    /// The connections of `payer` and of its network.
+    pub fn places(&self, payer: Payer) -> Places {
+        let network = self.children.get(&(ROOT, payer.network()));
+        let address = network.and_then(|network| self.children.get(&(*network, payer)));
+        let seats = |node: Option<&usize>| node.map_or(0, |node| self.nodes[*node].seats);
+        Places { network: seats(network), address: seats(address) }
     }
 
     /// About how many turns are given from one of `seat`'s to its next.

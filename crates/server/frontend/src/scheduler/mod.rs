@@ -31,6 +31,7 @@ use slab::Slab;
 pub use self::account::Standing;
 pub use self::conduct::{Conduct, Progress};
 pub use self::ledger::{Admission, Ledger, Ration};
+pub use self::line::Places;
 use self::line::{Line, Seat};
 pub use self::payer::Payer;
 use crate::limits::{
@@ -285,6 +286,12 @@ impl<T> Scheduler<T> {
     pub fn neighbours(&self, id: FlowId) -> usize {
         let Flow { terms, seat, .. } = self.flows[id.0];
         if terms.is_debtor { &self.debtors } else { &self.players }.neighbours(seat)
+    }
+
+    /// The connections that `payer` and its network have here, of any standing.
+    pub fn places(&self, payer: Payer) -> Places {
+        let (own, owing) = (self.players.places(payer), self.debtors.places(payer));
+        Places { network: own.network + owing.network, address: own.address + owing.address }
     }
 
     fn choose(&mut self, now: Time, load: Load) -> Option<(usize, usize)> {

@@ -3,6 +3,7 @@
 mod asks;
 mod connections;
 mod files;
+mod full_table;
 mod harness;
 mod memory;
 mod names;

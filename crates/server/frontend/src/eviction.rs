@@ -1,0 +1,108 @@
+//! Which connection gives its place to a newcomer, when a worker's table is full.
+//!
+//! Refusing every newcomer would let a flood lock everyone out by holding the table. So a debtor goes,
+//! or one that is not downloading, or a download of whoever holds far more places than the newcomer.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use crate::limits::LAP_TIME;
+use crate::scheduler::{Payer, Places};
+
+/// Whose a connection is, and the places that they hold without the newcomer.
+#[derive(Clone, Copy)]
+pub(crate) struct Holder {
+    pub payer: Payer,
+    pub places: Places,
+}
+
+impl Holder {
+    /// Whether it would still hold over twice as much, had `other` one more. Within one network it is
+    /// addresses that are compared.
+    fn far_outweighs(self, other: Self) -> bool {
+        let is_neighbour = self.payer.network() == other.payer.network();
+        let held = |it: Self| if is_neighbour { it.places.address } else { it.places.network };
+        held(self) > 2 * (held(other) + 1)
+    }
+}
+
+/// What an open connection has to show for its place.
+#[derive(Clone, Copy)]
+pub(crate) struct Claim {
+    pub holder: Holder,
+    pub is_debtor: bool,
+    pub is_downloading: bool,
+    pub has_had_content: bool,
+    /// Since it was last sent anything, or opened.
+    pub quiet_for: Duration,
+}
+
+impl Claim {
+    fn yields_to(&self, newcomer: Holder) -> bool {
+        // Bots that come back each time that they are closed must not push out a player whose request
+        // is still on its way.
+        let is_spared = self.quiet_for < 2 * LAP_TIME && newcomer.far_outweighs(self.holder);
+        self.is_debtor || self.holder.far_outweighs(newcomer) || !(self.is_downloading || is_spared)
+    }
+
+    fn strength(&self) -> impl Ord + use<> {
+        let Self { holder: Holder { places, .. }, is_debtor, is_downloading, .. } = *self;
+        let share = Reverse((places.network, places.address));
+        (!is_debtor, is_downloading, share, self.has_had_content, Reverse(self.quiet_for))
+    }
+}
+
+/// The key of the weakest claim that yields to `newcomer`, if any does.
+pub(crate) fn choose(
+    newcomer: Holder,
+    claims: impl Iterator<Item = (usize, Claim)>,
+) -> Option<usize> {
+    let yielding = claims.filter(|(_, claim)| claim.yields_to(newcomer));
+    yielding.min_by_key(|(_, claim)| claim.strength()).map(|(key, _)| key)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The only address of its network.
+    fn holder(network: u8, held: usize) -> Holder {
+        let places = Places { network: held, address: held };
+        Holder { payer: Payer::at([10, 0, network, 1].into()), places }
+    }
+
+    fn download(holder: Holder) -> Claim {
+        let quiet_for = Duration::ZERO;
+        Claim { holder, is_debtor: false, is_downloading: true, has_had_content: true, quiet_for }
+    }
+
+    fn silent(holder: Holder, quiet_for: Duration) -> Claim {
+        Claim { is_downloading: false, has_had_content: false, quiet_for, ..download(holder) }
+    }
+
+    fn chosen<const N: usize>(newcomer: Holder, claims: [Claim; N]) -> Option<usize> {
+        choose(newcomer, claims.into_iter().enumerate())
+    }
+
+    #[test]
+    fn a_download_yields_only_to_one_who_holds_far_less_and_the_largest_holder_first() {
+        let claims = [(1, 2), (2, 900), (3, 100)].map(|(at, held)| download(holder(at, held)));
+        assert_eq!(chosen(holder(9, 0), claims), Some(1));
+        assert_eq!(chosen(holder(9, 500), claims), None);
+        assert_eq!(chosen(holder(2, 900), claims), None);
+        assert_eq!(chosen(holder(9, 0), [claims[0]]), None);
+    }
+
+    #[test]
+    fn no_download_is_closed_while_an_idle_connection_can_be() {
+        let claims = [download(holder(1, 900)), silent(holder(2, 1), Duration::ZERO)];
+        assert_eq!(chosen(holder(9, 0), claims), Some(1));
+    }
+
+    #[test]
+    fn a_bot_that_comes_back_pushes_out_no_player_who_has_just_come() {
+        let (bot, player) = (holder(1, 900), holder(2, 1));
+        assert_eq!(chosen(bot, [download(bot), silent(player, LAP_TIME)]), None);
+        assert_eq!(chosen(bot, [download(bot), silent(player, 3 * LAP_TIME)]), Some(1));
+    }
+}
