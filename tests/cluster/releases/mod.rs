@@ -5,6 +5,7 @@ mod deltas;
 #[cfg(feature = "program-tests")]
 mod disks;
 mod player;
+mod secret_files;
 mod secrets;
 mod stored;
 

@@ -7,6 +7,7 @@ use std::process::Stdio;
 use ridgeline_release::Secret;
 
 use super::deltas::{program, prose};
+use super::secret_files::part_of;
 use super::{MIB, Thing, downloaded, file, listing, make, rot, small};
 use crate::common::{Overlay, noise};
 
@@ -261,8 +262,7 @@ fn one_file_of_a_secret_release_or_a_secret_file_is_fetched_whole_by_range_and_r
         assert!(fs::read(overlay.path("part")).unwrap() == pack[70_001..=1_070_000]);
         assert!(downloaded(&got) < 1_100_000, "{got}");
 
-        fs::write(overlay.path("whole.ridgeline-partial"), [&pack[..MIB], b"torn"].concat())
-            .unwrap();
+        fs::write(part_of(&overlay, "whole"), [&pack[..MIB], b"torn"].concat()).unwrap();
         let got = overlay.line(&format!("get {name} -o whole --secret one")).succeeds();
         assert!(
             fs::read(overlay.path("whole")).unwrap() == pack && downloaded(&got) < MIB + MIB / 8

@@ -74,6 +74,12 @@ impl File {
         self.read(..)?.save(path, progress).await
     }
 
+    /// Waits until its key is proven to be valid, or another valid one to have signed the same
+    /// bytes. Call it before releasing bytes that were read a while ago.
+    pub async fn check_key(&self) -> Result<(), Error> {
+        self.clone().permit(&mut Effort::new(&self.shared)).await
+    }
+
     /// Proves a name's binding under a bulletin drawn at or after `since`. Its key may be revoked,
     /// unless we knew that already.
     pub(crate) async fn find(

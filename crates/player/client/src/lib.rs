@@ -17,7 +17,7 @@
 //!
 //! Calls need a Tokio runtime. To cancel one, drop its future or its [`Reader`].
 //!
-//! `reader` and `save` turn segments into bytes and files, `inquiry` and `keys` hold what is proven,
+//! `reader`, `save` and `part` turn segments into bytes and files, `inquiry` and `keys` hold what is proven,
 //! `choice` decides whom to ask, `effort` and `window` race records and segments among edges, `edges`
 //! holds the links, and `link` carries asks.
 
@@ -32,6 +32,7 @@ mod inquiry;
 mod keys;
 pub mod limits;
 mod link;
+mod part;
 mod reader;
 mod resume;
 mod save;
@@ -44,6 +45,7 @@ pub use config::{Config, Via};
 pub use edges::Memory;
 pub use error::Error;
 pub use file::File;
+pub use part::Part;
 pub use reader::{Chunk, Reader};
 pub use ridgeline_config::{Edge, Host};
 pub use ridgeline_proof::{Binding, Kind, Label, Member, Name, PublicKey};

@@ -20,7 +20,7 @@ pub(crate) struct Kept {
 impl Kept {
     /// Hashes the partial file, tree by tree. A tree that begins with another file's leaves is
     /// left out, since it cannot be rebuilt.
-    pub fn survey(part: &mut fs::File, file: &BoundFile) -> io::Result<Vec<Self>> {
+    pub fn survey(mut part: &fs::File, file: &BoundFile) -> io::Result<Vec<Self>> {
         let length = part.metadata()?.len();
         let count = match length >= file.length {
             true => file.segments(),

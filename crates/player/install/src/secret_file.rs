@@ -1,24 +1,22 @@
 //! Reading one file of a secret release, which has no name of its own in the overlay.
 
 use std::collections::VecDeque;
-use std::fs;
-use std::io::{self, Seek, SeekFrom, Write};
+use std::io::{BufReader, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use ridgeline_client::Client;
+use ridgeline_client::Error::{NotFound, Revoked};
+use ridgeline_client::{Client, File, Part, Status};
+use ridgeline_durable::blocking;
 use ridgeline_proof::{Hash, KeyId, Kind, Name};
 use ridgeline_release::limits::MANIFEST_BYTES_MAX;
-use ridgeline_release::{
-    ChunkReader, Content, Header, Node, Packing, Run, Secret, Slot, placed, route,
-};
+use ridgeline_release::{Content, Header, Node, Packing, Run, Secret, Slot, route, split};
 
 use crate::download::{Job, Source};
 use crate::error::{Error, at};
 use crate::fetch::{Fetcher, Stream};
 use crate::release::Release;
-use crate::wanted::open_to_write;
 
 /// A file of a secret release, or a single file that was published with a secret.
 #[derive(Clone, Debug)]
@@ -30,7 +28,7 @@ pub struct SecretFile {
 
 impl SecretFile {
     /// Finds `name` and downloads its release's manifest. `None` if the name is not secret, or is a
-    /// whole release. No edge is asked for a name within a secret release.
+    /// whole release. No edge is asked for a path of a release that `secret` opens.
     pub async fn find(
         client: &Client,
         name: &Name,
@@ -39,31 +37,54 @@ impl SecretFile {
         let fetcher = Fetcher::new(client.clone(), Default::default());
         let mut candidates: Vec<_> = name.folders().chain([name.clone()]).collect();
         candidates.sort_by_key(|candidate| candidate.as_str().len());
+        // Why the nearest release above the name did not give it. Names may be published under one.
+        let mut failure = None;
         for candidate in candidates {
             let file = match fetcher.open(&candidate).await {
-                Ok(file) if file.binding().kind == Kind::Release => file,
-                Ok(_) | Err(Error::Download(ridgeline_client::Error::NotFound(_))) => continue,
+                Ok(file) => file,
+                Err(Error::Download(NotFound(_))) => continue,
+                Err(error @ Error::Download(Revoked(_))) => {
+                    failure = Some(error);
+                    continue;
+                }
                 Err(error) => return Err(error),
             };
-            let start = fetcher.read_header(&file, file.len().min(MANIFEST_BYTES_MAX)).await?;
-            if Header::decode(&start)?.admit(Some(secret))?.is_none() {
-                continue;
+            match Self::find_in(&fetcher, file, name, secret).await {
+                Ok(None) if candidate != *name => {}
+                Err(error @ (Error::Manifest(_) | Error::Download(NotFound(_)))) => {
+                    failure = Some(error);
+                }
+                outcome => return outcome,
             }
-            let release =
-                Release::fetch(fetcher.clone(), file, Some(secret), &Arc::default()).await?;
-            let (layout, entries) = (release.manifest().layout(), release.manifest().entries());
-            let path = name.as_str()[candidate.as_str().len()..].strip_prefix('/');
-            if !layout.secret || (path.is_none() && !layout.single_file) {
-                continue;
-            }
-            let found = entries.iter().position(|entry| {
-                matches!(entry.node, Node::File { .. })
-                    && path.is_none_or(|path| path == entry.path)
-            });
-            let entry = found.ok_or_else(|| ridgeline_client::Error::NotFound(name.clone()))?;
-            return Ok(Some(Self { release, name: name.clone(), entry }));
         }
-        Ok(None)
+        failure.map_or(Ok(None), Err)
+    }
+
+    /// Looks in `file`, which is published at or above `name`.
+    async fn find_in(
+        fetcher: &Fetcher,
+        file: File,
+        name: &Name,
+        secret: &Secret,
+    ) -> Result<Option<Self>, Error> {
+        if file.binding().kind != Kind::Release {
+            return Ok(None);
+        }
+        let start = fetcher.read_header(&file, file.len().min(MANIFEST_BYTES_MAX)).await?;
+        if Header::decode(&start)?.admit(Some(secret))?.is_none() {
+            return Ok(None);
+        }
+        let path = name.as_str()[file.binding().name.as_str().len()..].strip_prefix('/');
+        let release = Release::fetch(fetcher.clone(), file, Some(secret), &Arc::default()).await?;
+        let (layout, entries) = (release.manifest().layout(), release.manifest().entries());
+        if !layout.secret || (path.is_none() && !layout.single_file) {
+            return Ok(None);
+        }
+        let found = entries.iter().position(|entry| {
+            matches!(entry.node, Node::File { .. }) && path.is_none_or(|path| path == entry.path)
+        });
+        let entry = found.ok_or_else(|| NotFound(name.clone()))?;
+        Ok(Some(Self { release, name: name.clone(), entry }))
     }
 
     /// The name that it was found by.
@@ -109,36 +130,70 @@ impl SecretFile {
     /// and of their total.
     pub async fn save(
         &self,
+        range: Range<u64>,
+        path: &Path,
+        progress: impl FnMut(u64, u64),
+    ) -> Result<(), Error> {
+        let (target, is_whole) = (path.to_owned(), self.is_whole(&range));
+        let part = Arc::new(blocking(move || Part::open(&target)).await.map_err(at(path))?);
+        match self.fill(&part, range, path, progress).await {
+            Ok(length) => blocking(move || part.commit(length)).await.map_err(at(path)),
+            Err(error) => {
+                let may_pass =
+                    matches!(error, Error::Disk { .. }) || error.status() == Status::Unavailable;
+                part.abandon(is_whole && may_pass);
+                Err(error)
+            }
+        }
+    }
+
+    fn is_whole(&self, range: &Range<u64>) -> bool {
+        *range == (0..self.content().length())
+    }
+
+    /// Returns the length of `range`, once `part` holds it and may be released.
+    async fn fill(
+        &self,
+        part: &Arc<Part>,
         mut range: Range<u64>,
         path: &Path,
         mut progress: impl FnMut(u64, u64),
-    ) -> Result<(), Error> {
-        let (content, partial) = (self.content(), path.with_added_extension("ridgeline-partial"));
-        let (is_whole, total) =
-            (range == (0..content.length()), range.end.saturating_sub(range.start));
-        let (mut kept, mut hasher) = (ChunkReader::default(), blake3::Hasher::new());
-        for (offset, chunk) in placed(&content.chunks).filter(|_| is_whole) {
-            let Some(bytes) = kept.read(&partial, offset, chunk) else { break };
-            range.start = hasher.update(bytes).count();
+    ) -> Result<u64, Error> {
+        let (is_whole, total) = (self.is_whole(&range), range.end.saturating_sub(range.start));
+        let mut hasher = blake3::Hasher::new();
+        if is_whole {
+            let (this, part) = (self.clone(), part.clone());
+            hasher = blocking(move || this.sound_start(&part)).await;
+            range.start = hasher.count();
         }
-        drop(kept);
-        let reopen = || -> io::Result<_> {
-            let mut file = open_to_write(&partial)?;
-            file.set_len(hasher.count())?;
-            file.seek(SeekFrom::End(0)).map(|_| file)
-        };
-        let (mut reader, mut file) = (self.read(range)?, reopen().map_err(at(&partial))?);
+        let (mut reader, mut file) = (self.read(range)?, part.file());
+        file.set_len(hasher.count())
+            .and_then(|()| file.seek(SeekFrom::End(0)))
+            .map_err(at(path))?;
         while let Some(bytes) = reader.next().await? {
-            file.write_all(&bytes).map_err(at(&partial))?;
+            file.write_all(&bytes).map_err(at(path))?;
             progress(hasher.update(&bytes).count(), total);
         }
-        file.sync_all().map_err(at(&partial))?;
-        drop(file);
-        if is_whole && Hash::from(hasher.finalize()) != content.digest {
-            fs::remove_file(&partial).map_err(at(&partial))?;
+        if is_whole && Hash::from(hasher.finalize()) != self.content().digest {
             return Err(Error::Inconsistent(self.name.clone()));
         }
-        fs::rename(&partial, path).map_err(at(path))
+        // What was kept, or written a while ago, is released by the commit.
+        self.release.bound.file().check_key().await?;
+        Ok(total)
+    }
+
+    /// Hashes the first chunks of the file, as far as `part` holds them.
+    fn sound_start(&self, part: &Part) -> blake3::Hasher {
+        let (mut kept, mut bytes) = (BufReader::new(part.file()), Vec::new());
+        let mut hasher = blake3::Hasher::new();
+        for chunk in &self.content().chunks {
+            bytes.resize(chunk.length.into(), 0);
+            if kept.read_exact(&mut bytes).is_err() || !chunk.is(&bytes) {
+                break;
+            }
+            hasher.update(&bytes);
+        }
+        hasher
     }
 }
 
@@ -159,7 +214,10 @@ impl SecretReader<'_> {
                 && let Some(Job { purpose: run, .. }) = jobs.next()
             {
                 let stored = stream.take(run.stored_bytes(), |_| {}).await?;
-                let bytes = run.unpack(stored, release.secret());
+                // A part's name may have been freed since the manifest was read.
+                let bytes = run
+                    .unpack(stored, release.secret())
+                    .filter(|all| split(&run.chunks, all).all(|(chunk, bytes)| chunk.is(bytes)));
                 let mut bytes = bytes.ok_or_else(|| Error::Inconsistent(self.file.name.clone()))?;
                 bytes.truncate((self.range.end - run.start.1).min(bytes.len() as u64) as usize);
                 bytes.drain(..self.range.start.saturating_sub(run.start.1) as usize);

@@ -10,4 +10,6 @@ mod overload;
 mod proxy;
 mod reading;
 mod region;
+#[cfg(unix)]
+mod replacing;
 mod saving;

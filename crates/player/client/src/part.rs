@@ -1,0 +1,127 @@
+//! The hidden file in which a download gathers, and which takes the real name only when complete.
+
+use std::fs::{self, TryLockError};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use ridgeline_durable::{folder_of, if_present, sync_folder};
+use ridgeline_proof::{Hash, Time};
+use same_file::Handle;
+
+use crate::limits::LOCK_WAIT_MAX;
+
+/// A download's hidden file, locked against other downloads to the same place. Its calls block.
+///
+/// Dropping it leaves the file for the next attempt, which must check whatever it keeps.
+#[derive(Debug)]
+pub struct Part {
+    handle: Handle,
+    path: PathBuf,
+    target: PathBuf,
+}
+
+impl Part {
+    /// Opens the hidden file beside `target`, with what an earlier attempt left in it. A link is
+    /// written through, as any other program would.
+    pub fn open(target: &Path) -> io::Result<Self> {
+        let target = follow(target)?;
+        if target.to_string_lossy().ends_with(std::path::is_separator) || target.is_dir() {
+            return Err(io::Error::other("it names a folder, not a file"));
+        }
+        let name = target.file_name().filter(|_| !target.exists() || target.is_file());
+        let name = name.ok_or_else(|| io::Error::other("it is not a regular file"))?;
+        // A hash, because the name itself may be as long as the disk allows.
+        let path = target
+            .with_file_name(format!(".ridgeline-{:.16}.part", Hash::of(name.as_encoded_bytes())));
+        if path.is_symlink() {
+            fs::remove_file(&path)?;
+        }
+        // A download that was just cancelled may still be finishing a write.
+        let (began, mut options) = (Time::now(), fs::File::options());
+        options.read(true).write(true).create(true).truncate(false);
+        loop {
+            let handle = Handle::from_file(options.open(&path)?)?;
+            let part = Self { handle, path: path.clone(), target: target.clone() };
+            // On a disk that has no locks, there is no telling.
+            let is_taken = matches!(part.file().try_lock(), Err(TryLockError::WouldBlock));
+            if !is_taken && part.is_in_place()? {
+                // Its owner must be able to open it again.
+                return part.inherit(0o600).map(|()| part);
+            }
+            if Time::now() - began > LOCK_WAIT_MAX {
+                return Err(io::Error::other("another download is writing it"));
+            }
+            std::thread::sleep(LOCK_WAIT_MAX / 100);
+        }
+    }
+
+    /// The file, for reading and writing.
+    pub fn file(&self) -> &fs::File {
+        self.handle.as_file()
+    }
+
+    /// Makes its first `length` bytes the target, also after a power cut.
+    pub fn commit(&self, length: u64) -> io::Result<()> {
+        self.file().set_len(length)?;
+        self.file().sync_all()?;
+        if !self.is_in_place()? {
+            return Err(io::Error::other("its partial file was deleted during the download"));
+        }
+        self.inherit(0)?;
+        fs::rename(&self.path, &self.target)?;
+        sync_folder(folder_of(&self.target)).or_else(|error| match error.kind() {
+            // The folder may only be written to, or its disk cannot sync one.
+            ErrorKind::PermissionDenied | ErrorKind::InvalidInput | ErrorKind::Unsupported => {
+                Ok(())
+            }
+            _ => Err(error),
+        })
+    }
+
+    /// Deletes it after a failure, unless it holds something and another attempt `can_resume`.
+    pub fn abandon(&self, can_resume: bool) {
+        let is_useful = can_resume && !self.file().metadata().is_ok_and(|it| it.len() == 0);
+        if !is_useful && self.is_in_place().unwrap_or(false) {
+            // The download's failure is the one to report.
+            let _ = fs::remove_file(&self.path);
+        }
+    }
+
+    /// Whether its name still leads to it. The lock's last holder may have renamed or deleted it.
+    fn is_in_place(&self) -> io::Result<bool> {
+        Ok(if_present(Handle::from_path(&self.path))?.is_some_and(|named| named == self.handle))
+    }
+
+    /// Takes the owner and mode of the file that it replaces, and the `extra` bits. New content is
+    /// never set-user-ID.
+    #[cfg(unix)]
+    fn inherit(&self, extra: u32) -> io::Result<()> {
+        use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+
+        let Some(old) = if_present(self.target.metadata())? else { return Ok(()) };
+        let (file, mode) = (self.file(), old.mode() & 0o777 | extra);
+        // Only root can give a file away, and only a member can give it to a group.
+        let _ = fchown(file, None, Some(old.gid()));
+        let _ = fchown(file, Some(old.uid()), None);
+        // Disks that have no modes show the same for all files, and refuse any change.
+        let has_mode = [mode, old.mode() & 0o777].contains(&(file.metadata()?.mode() & 0o777));
+        let changed = file.set_permissions(fs::Permissions::from_mode(mode));
+        if has_mode { Ok(()) } else { changed }
+    }
+
+    #[cfg(not(unix))]
+    fn inherit(&self, _: u32) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Where a link leads, though nothing may be there yet. A circle of links fails in `try_exists`.
+fn follow(path: &Path) -> io::Result<PathBuf> {
+    if !path.is_symlink() {
+        return std::path::absolute(path);
+    }
+    if path.try_exists()? {
+        return fs::canonicalize(path);
+    }
+    follow(&folder_of(path).join(path.read_link()?))
+}
