@@ -108,7 +108,7 @@ impl Server {
             return Health::Unhealthy("catching up with the catalogue".to_owned());
         }
         let health = match &self.origin {
-            Some(origin) => match (origin.health(), origin.has_room()) {
+            Some(origin) => match (origin.health(), origin.has_room().and(origin.can_be_whole())) {
                 (Ok(()), Err(why)) => Health::Degraded(why),
                 (health, _) => health.into(),
             },

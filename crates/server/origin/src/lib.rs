@@ -154,6 +154,14 @@ impl Origin {
         let room = self.0.store.check_room(TREE_BYTES_MAX as u64);
         room.map_err(|_| "its disk is full, so it takes no uploads or repairs".to_owned())
     }
+
+    /// Whether its peers can give it every tree that it lacks.
+    pub fn can_be_whole(&self) -> Result<(), String> {
+        match self.0.metrics.origin_trees_unobtainable.get() {
+            0 => Ok(()),
+            count => Err(format!("it lacks {count} trees that no other origin gives it")),
+        }
+    }
 }
 
 impl Deref for Replica {

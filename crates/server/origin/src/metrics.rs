@@ -21,6 +21,8 @@ metrics! {
         origin_entries_behind: Gauge,
         /// Live or held trees with no good copy here.
         under_replicated_trees: Gauge,
+        /// Those of them that no peer could give in the last pass of repair.
+        origin_trees_unobtainable: Gauge,
         /// Payload bytes from publishers.
         origin_bytes_uploaded: Counter,
         /// Payload bytes that publishers did not have to send.

@@ -65,9 +65,11 @@ async fn pass(replica: &Replica) -> bool {
         after = Some(*batch.last()?);
         Some(batch)
     });
-    let batches = stream::iter(batches.enumerate());
-    batches.for_each_concurrent(REPAIR_LINKS, |(turn, roots)| pass.mend(turn, roots)).await;
-    pass.has_failed(&replica.me)
+    let mended = stream::iter(batches.enumerate()).map(|(turn, roots)| pass.mend(turn, roots));
+    let left = mended.buffer_unordered(REPAIR_LINKS).fold(0, async |sum, left| sum + left).await;
+    let disk_failed = pass.has_failed(&replica.me);
+    replica.metrics.origin_trees_unobtainable.set(if disk_failed { 0 } else { left as i64 });
+    disk_failed
 }
 
 enum Failure {
@@ -82,7 +84,8 @@ impl From<LinkError> for Failure {
 }
 
 impl Pass<'_> {
-    async fn mend(&self, turn: usize, mut roots: Vec<Hash>) {
+    /// Returns how many of `roots` are still missing after every peer has been tried.
+    async fn mend(&self, turn: usize, mut roots: Vec<Hash>) -> usize {
         let me = &self.replica.me;
         for peer in self.peers.iter().cycle().skip(turn).take(self.peers.len()) {
             let summary = || self.replica.store.summary();
@@ -102,6 +105,8 @@ impl Pass<'_> {
                 }
             }
         }
+        let summary = self.replica.store.summary();
+        roots.iter().filter(|root| summary.missing.contains(root)).count()
     }
 
     fn has_failed(&self, node: &Member) -> bool {
@@ -166,6 +171,8 @@ impl Pass<'_> {
                 Ok(commit) => {
                     commit.done().await.map_err(Failure::Disk)?;
                     self.replica.metrics.origin_trees_repaired.inc();
+                    // A peer is back, and the pass that counts again may be long.
+                    self.replica.metrics.origin_trees_unobtainable.set(0);
                 }
                 Err(wanted) => again.push(*wanted),
             }

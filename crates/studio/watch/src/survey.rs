@@ -78,6 +78,8 @@ pub struct Figures {
     pub shunned_parents: u64,
     /// Live trees that an origin lacks.
     pub missing_trees: u64,
+    /// Those of them that no peer could give it.
+    pub unobtainable_trees: u64,
     /// Its memory.
     pub resident_bytes: u64,
 }
@@ -107,6 +109,7 @@ impl Figures {
             host_lacks: host_lacks.take(HOST_LACKS_MAX).collect(),
             shunned_parents: count("relay_shunned_parents"),
             missing_trees: count("under_replicated_trees"),
+            unobtainable_trees: count("origin_trees_unobtainable"),
             resident_bytes: count("resident_bytes"),
         }
     }
@@ -129,7 +132,7 @@ impl Reading {
     }
 
     /// Whether a player who asks it is served.
-    pub(crate) fn serves(&self) -> bool {
+    pub fn serves(&self) -> bool {
         matches!(self.health, Health::Healthy | Health::Degraded(_))
     }
 
@@ -137,7 +140,8 @@ impl Reading {
     pub fn is_whole(&self) -> bool {
         let lacks =
             |it: &Metrics| it.sum("under_replicated_trees") + it.sum("origin_entries_behind");
-        self.health == Health::Healthy && self.metrics.as_ref().is_some_and(|it| lacks(it) == 0.0)
+        let has_all = self.metrics.as_ref().is_some_and(|it| lacks(it) == 0.0);
+        self.health == Health::Healthy && (self.role != Role::Origin || has_all)
     }
 
     /// Whether its latest bulletin is recent, so that it knows what the registry knows.

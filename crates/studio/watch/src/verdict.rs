@@ -142,6 +142,14 @@ fn is_degraded(node: &Node) -> bool {
     matches!(node.reading.health, Health::Degraded(_))
 }
 
+fn is_unread(node: &Node) -> bool {
+    node.reading.figures.is_none()
+}
+
+fn lacks_content(node: &Node) -> bool {
+    node.reading.figures.as_ref().is_some_and(|figures| figures.unobtainable_trees > 0)
+}
+
 fn is_cut_off(node: &Node) -> bool {
     let is_lost = node.reading.figures.as_ref().is_some_and(|figures| figures.cut_off);
     is_lost && node.reading.health != Health::Healthy
@@ -160,13 +168,15 @@ fn worst_fault(nodes: &[Node]) -> Option<Fault> {
         return fault(Unknown, effect, "no node answers".into(), &all);
     }
 
-    // Fresh leases prove a leader, even one that the watcher cannot reach.
+    // Fresh leases prove a leader, even one that the watcher cannot reach. A node whose metrics
+    // are closed has only its health to show, which it soon loses with no leader.
+    let is_led = |node: &Node| node.reading.is_current() || (is_unread(node) && serves(node));
     let leads = |node: &Node| node.reading.figures.as_ref().is_some_and(|figures| figures.leader);
-    let no_leader = (!all.with(|node| leads(node) || node.reading.is_current()).any()).then(|| {
+    let no_leader = (!all.with(|node| leads(node) || is_led(node)).any()).then(|| {
         let (answering, of) = (replicas.with(|node| !is_down(node)).0.len(), replicas.0.len());
         format!("the registry has no leader, with {answering} of {of} replicas answering")
     });
-    let no_core = cores.all(is_down).then(|| "no core answers".to_owned());
+    let no_core = (!cores.with(|node| !is_down(node)).any()).then(|| "no core answers".to_owned());
     let has_lease = |node: &Node| {
         node.reading.metrics.as_ref().is_some_and(|metrics| metrics.sum("follower_leased") > 0.0)
     };
@@ -180,23 +190,30 @@ fn worst_fault(nodes: &[Node]) -> Option<Fault> {
     }
 
     let cached_only = "Players get only files that are cached";
-    if !edges.with(serves).any() {
+    if !edges.with(serves).any() || !cores.any() {
         let cause = no_core.unwrap_or_else(|| "the edges reach no core".into());
         return fault(Impaired, cached_only, cause, &edges);
     }
-    if origins.all(is_down) {
+    if !origins.with(|node| !is_down(node)).any() {
         return fault(Impaired, cached_only, "no origin answers".into(), &cores);
     }
     let cached_only = "Some publishers' players get only files that are cached";
     let groups: BTreeSet<_> = origins.0.iter().flat_map(|node| &node.reading.group).collect();
     for group in groups {
-        if origins.with(|node| node.reading.group.as_ref() == Some(group)).all(is_down) {
+        let answering = origins.with(|it| it.reading.group.as_ref() == Some(group) && !is_down(it));
+        if !answering.any() {
             return fault(
                 Impaired,
                 cached_only,
                 format!("no origin of group {group} answers"),
                 &cores,
             );
+        } else if answering.all(lacks_content) {
+            let cause = format!("no origin of group {group} that answers has their content");
+            return fault(Impaired, "Some files cannot be served", cause, &answering);
+        } else if answering.all(|node| is_unread(node) && is_degraded(node)) {
+            let effect = "It is not known whether every file can be served";
+            return fault(Unknown, effect, answering.complaint(), &answering);
         }
     }
     if cores.with(serves).all(is_cut_off) {
@@ -268,6 +285,22 @@ mod tests {
     #[test]
     fn a_registry_that_only_the_watcher_cannot_reach_is_no_fault() {
         assert_eq!(sentence("", &["registry-0"]), "Players are being served.");
+    }
+
+    #[test]
+    fn closed_metrics_do_not_mean_that_there_is_no_leader() {
+        let closed = |node| Reading { figures: None, metrics: None, ..node };
+        let overview = overview_of([survey("", &[]).into_iter().map(closed).collect()]);
+        assert_eq!(overview.verdict().sentence, "Players are being served.");
+    }
+
+    #[test]
+    fn an_overlay_with_no_origin_or_no_core_left_does_not_serve_everything() {
+        for role in [Role::Origin, Role::Core] {
+            let mut nodes = survey("", &[]);
+            nodes.retain(|node| node.role != role);
+            assert_eq!(overview_of([nodes]).verdict().state, Delivery::Impaired, "{role}");
+        }
     }
 
     #[test]
