@@ -2,24 +2,35 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ridgeline_config::file::{self, Access};
 use ridgeline_config::{Config, KeyFolder, PublisherKey};
-use ridgeline_proof::Label;
+use ridgeline_proof::{Label, Role, Standing};
 use ridgeline_watch::prometheus_targets;
 
 use crate::Operator;
 use crate::operator::EDGE_LIST;
 
+const KEYS: &str = "keys";
+
+/// Far more than a key takes. The records of what was signed, which lie beside keys, can be large.
+const KEY_FILE_BYTES_MAX: u64 = 64 << 10;
+
 /// Each method writes a `ridgeline.toml` in `folder`, and returns its path. Exporting again brings
-/// the folder up to date.
+/// the folder up to date, and keeps what was added to its settings by hand. A folder that holds a
+/// private key which is not for its user is refused.
 impl Operator {
     /// The anchor and the edge list. Nothing in it is secret.
     pub fn export_launcher(&self, folder: &Path, region: Option<Label>) -> Result<PathBuf> {
-        let mut config = self.begin_export(folder)?;
+        let mut config = self.begin_export(folder, |_| false)?;
         if let Some(region) = &region {
-            let known = self.members()?.iter().any(|member| member.region == *region);
-            ensure!(known, "the overlay has no region {region}");
+            let mut members = self.members()?;
+            members.retain(|member| member.region == *region);
+            ensure!(!members.is_empty(), "the overlay has no region {region}");
+            ensure!(
+                members.iter().any(|it| (it.role, it.standing) == (Role::Edge, Standing::Active)),
+                "the region {region} has no edge in use"
+            );
         }
         config.region = region;
         self.finish_export(config, "A launcher's settings.")
@@ -29,7 +40,10 @@ impl Operator {
     pub fn export_publisher(&self, folder: &Path, publisher: &Label) -> Result<PathBuf> {
         let ours = self.config().key_folder()?;
         ours.newest(publisher)?;
-        self.export_keys(folder, publisher, &ours.keys(publisher)?)
+        let is_theirs = |key: &PublisherKey| {
+            key.grant.peek_unverified().is_ok_and(|grant| grant.publisher == *publisher)
+        };
+        self.add_keys(self.begin_export(folder, is_theirs)?, publisher, &ours.keys(publisher)?)
     }
 
     /// Like [`Operator::export_publisher`], but with only these keys, best first.
@@ -39,22 +53,31 @@ impl Operator {
         publisher: &Label,
         keys: &[PublisherKey],
     ) -> Result<PathBuf> {
-        let (mut config, theirs) =
-            (self.begin_export(folder)?, KeyFolder::new(folder.join("keys")));
+        let is_named = |key: &PublisherKey| keys.iter().any(|named| named.id() == key.id());
+        self.add_keys(self.begin_export(folder, is_named)?, publisher, keys)
+    }
+
+    fn add_keys(
+        &self,
+        mut config: Config,
+        publisher: &Label,
+        keys: &[PublisherKey],
+    ) -> Result<PathBuf> {
+        let theirs = KeyFolder::new(file::beside(config.path(), Path::new(KEYS)));
         for key in keys.iter().rev() {
             if theirs.find(key.id())?.is_none() {
                 theirs.save(publisher, key)?;
             }
         }
         config.registries = self.config().registries()?.to_vec();
-        config.keys = Some("keys".into());
+        config.keys = Some(KEYS.into());
         self.finish_export(config, &format!("The settings of the publisher {publisher}."))
     }
 
     /// A launcher's settings and every node's record, which is what `status` reads, and the same
     /// nodes as targets for Prometheus.
     pub fn export_watcher(&self, folder: &Path) -> Result<PathBuf> {
-        let config = self.begin_export(folder)?;
+        let config = self.begin_export(folder, |_| false)?;
         let members = self.members()?;
         for member in &members {
             config.save_member(&member.id, &self.sign(member))?;
@@ -64,14 +87,28 @@ impl Operator {
         self.finish_export(config, "Settings for watching an overlay.")
     }
 
-    fn begin_export(&self, folder: &Path) -> Result<Config> {
+    /// Writes nothing. A key that may not stay is not deleted, since it may be the only copy.
+    fn begin_export(
+        &self,
+        folder: &Path,
+        may_stay: impl Fn(&PublisherKey) -> bool,
+    ) -> Result<Config> {
         let (path, anchor) = (folder.join(Self::CONFIG), self.config().anchor);
-        if path.exists() {
-            let old = Config::load(&path)?;
-            let replaceable = old.anchor == anchor && old.root_key.is_none();
-            ensure!(replaceable, "{} is an operator's, or another overlay's", path.display());
+        let mut config = if path.exists() { file::read_toml(&path)? } else { Config::new(anchor) };
+        let replaceable = config.anchor == anchor && config.root_key.is_none();
+        ensure!(replaceable, "{} is an operator's, or another overlay's", path.display());
+        let named = config.keys.take().filter(|keys| keys.is_relative() && !keys.starts_with(".."));
+        for keys in named.into_iter().chain([KEYS.into()]).map(|keys| folder.join(keys)) {
+            if let Some(stray) = find_key(&keys, &|key| !may_stay(key))? {
+                bail!(
+                    "{} is a private key that this export must not include: export to a new \
+                     folder, or move that key out",
+                    stray.display()
+                );
+            }
         }
-        Ok(Config::new(anchor).at(&path))
+        config.registries.clear();
+        Ok(config.at(&path))
     }
 
     fn finish_export(&self, mut config: Config, comment: &str) -> Result<PathBuf> {
@@ -82,4 +119,24 @@ impl Operator {
         config.save(config.path(), comment)?;
         Ok(config.path().to_owned())
     }
+}
+
+/// Searches a folder and those in it for such a key, whatever its file is called.
+fn find_key(folder: &Path, is_sought: &dyn Fn(&PublisherKey) -> bool) -> Result<Option<PathBuf>> {
+    for path in file::list(folder)? {
+        if path.is_dir() {
+            if let Some(found) = find_key(&path, is_sought)? {
+                return Ok(Some(found));
+            }
+        } else if path.metadata().is_ok_and(|it| it.is_file() && it.len() <= KEY_FILE_BYTES_MAX) {
+            let bytes =
+                std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+            if PublisherKey::parse(&String::from_utf8_lossy(&bytes))
+                .is_some_and(|it| is_sought(&it))
+            {
+                return Ok(Some(path));
+            }
+        }
+    }
+    Ok(None)
 }
