@@ -2,7 +2,7 @@
 //! those that the overlay itself proves.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -21,7 +21,14 @@ pub struct Fleet {
     config: Config,
     /// `None` if the settings lead to no edge.
     client: Option<Client>,
-    known: Arc<Mutex<HashMap<Label, Member>>>,
+    known: Arc<Mutex<Known>>,
+}
+
+#[derive(Default)]
+struct Known {
+    latest: HashMap<Label, Member>,
+    /// Those that the overlay admitted when it was last asked.
+    admitted: HashMap<Label, Member>,
 }
 
 impl Fleet {
@@ -45,20 +52,43 @@ impl Fleet {
         if let Some(client) = &self.client
             && let Ok(Ok(members)) = tokio::time::timeout(LEARN_TIME_MAX, client.members()).await
         {
+            let admitted = members.iter().filter(|member| !member.is_expelled());
+            self.known().admitted = admitted.map(|it| (it.id.clone(), it.clone())).collect();
             self.add(members);
         }
     }
 
-    /// The latest record of each node.
+    /// The nodes that the operator has expelled, but that the overlay still admits.
+    pub fn unexpelled(&self) -> Vec<Label> {
+        let known = self.known();
+        let expelled = known.latest.values().filter(|it| it.is_expelled()).map(|it| it.id.clone());
+        let mut ids = Vec::from_iter(expelled.filter(|id| known.admitted.contains_key(id)));
+        ids.sort();
+        ids
+    }
+
+    /// The latest record of each node, but for an expulsion that is not in force.
     pub fn members(&self) -> Vec<Member> {
-        let known = self.known.lock().expect("nothing panics while it is held");
-        let mut members = Vec::from_iter(known.values().cloned());
+        let known = self.known();
+        let in_force = |latest: &Member| {
+            known
+                .admitted
+                .get(&latest.id)
+                .filter(|_| latest.is_expelled())
+                .unwrap_or(latest)
+                .clone()
+        };
+        let mut members = Vec::from_iter(known.latest.values().map(in_force));
         members.sort_by_key(listing_order);
         members
     }
 
+    fn known(&self) -> MutexGuard<'_, Known> {
+        self.known.lock().expect("nothing panics while it is held")
+    }
+
     fn add(&self, members: Vec<Member>) {
-        let mut known = self.known.lock().expect("nothing panics while it is held");
+        let known = &mut self.known().latest;
         for member in members {
             if known.get(&member.id).is_none_or(|old| old.serial < member.serial) {
                 known.insert(member.id.clone(), member);

@@ -1,16 +1,22 @@
 //! `ridgeline overlay`: creating an overlay on real hosts, and changing its nodes.
 
 mod apply;
+mod guard;
+mod roster;
 
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, anyhow};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use ridgeline_overlay::{FIRST_PORT_DEFAULT, Hosts, NodeSpec, Operator, Ports, read_layout};
+use ridgeline_overlay::{
+    Departure, FIRST_PORT_DEFAULT, Hosts, NodeSpec, Operator, Ports, read_layout,
+};
 use ridgeline_proof::{Label, Member, Role, Standing};
 use serde_json::json;
 
+use self::guard::Leaving;
+use self::roster::Roster;
 use crate::context::Context;
 use crate::exit::Exit;
 use crate::output::Report;
@@ -42,14 +48,14 @@ enum Action {
     /// Issue one more node, and admit it
     Add(NewNode),
     /// Have others stop choosing a node, which keeps serving whoever still asks
-    Drain { id: Label },
+    Drain(Leaving),
     /// Put a draining node back in use
     Resume { id: Label },
     /// Remove a node for good: its credential opens no link again
     #[command(visible_alias = "remove")]
-    Expel { id: Label },
+    Expel(Leaving),
     /// Give a node a new key, and end the old one
-    Rotate { id: Label },
+    Rotate(Leaving),
     /// Change the further addresses that a node may call other nodes from
     Readdress {
         id: Label,
@@ -144,10 +150,10 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         Action::Create { layout, dir, data } => create(&layout, &dir, &data),
         Action::Apply(args) => apply::run(args, context),
         Action::Add(node) => add(node, context),
-        Action::Drain { id } => set_standing(&id, Standing::Draining, context),
-        Action::Resume { id } => set_standing(&id, Standing::Active, context),
-        Action::Expel { id } => set_standing(&id, Standing::Expelled, context),
-        Action::Rotate { id } => rotate(&id, context),
+        Action::Drain(node) => drain(&node, context),
+        Action::Resume { id } => resume(&id, context),
+        Action::Expel(node) => expel(&node, context),
+        Action::Rotate(node) => rotate(&node, context),
         Action::Readdress { id, outgoing } => readdress(&id, outgoing, context),
         Action::Sync => sync(context),
         #[cfg(unix)]
@@ -181,14 +187,16 @@ fn add(node: NewNode, context: &Context) -> Result<Report> {
     report_issued(&operator, &operator.add(&spec, &data)?, context)
 }
 
-fn rotate(id: &Label, context: &Context) -> Result<Report> {
-    let operator = open(context)?;
-    report_issued(&operator, &operator.rotate(&find(&operator, id)?)?, context)
+fn rotate(node: &Leaving, context: &Context) -> Result<Report> {
+    let (operator, roster) = open_with_roster(context)?;
+    let member = roster.current(&node.id)?;
+    node.check(Departure::Rotate, &roster, context)?;
+    report_issued(&operator, &operator.rotate(&member)?, context)
 }
 
 fn readdress(id: &Label, outgoing: Vec<IpAddr>, context: &Context) -> Result<Report> {
-    let operator = open(context)?;
-    let member = operator.with_outgoing(&find(&operator, id)?, outgoing)?;
+    let (operator, roster) = open_with_roster(context)?;
+    let member = operator.with_outgoing(&roster.current(id)?, outgoing)?;
     operator.reissue(&member)?;
     report_issued(&operator, &member, context)
 }
@@ -215,15 +223,46 @@ fn seeds_advice(changed: &Member) -> &'static str {
     }
 }
 
-fn set_standing(id: &Label, standing: Standing, context: &Context) -> Result<Report> {
-    let operator = open(context)?;
-    let member = operator.with_standing(&find(&operator, id)?, standing)?;
-    let outcome = announce(&operator, [&member], context);
+fn drain(node: &Leaving, context: &Context) -> Result<Report> {
+    let (operator, roster) = open_with_roster(context)?;
+    let member = operator.with_standing(&roster.current(&node.id)?, Standing::Draining)?;
+    node.check(Departure::Drain, &roster, context)?;
+    set_standing(&operator, member, context)
+}
+
+fn resume(id: &Label, context: &Context) -> Result<Report> {
+    let (operator, roster) = open_with_roster(context)?;
+    set_standing(
+        &operator,
+        operator.with_standing(&roster.current(id)?, Standing::Active)?,
+        context,
+    )
+}
+
+fn expel(node: &Leaving, context: &Context) -> Result<Report> {
+    let (operator, roster) = open_with_roster(context)?;
+    let member = match (roster.latest(&node.id)?, roster.record(&node.id)) {
+        (latest, Some(record)) if latest == *record => {
+            operator.with_standing(record, Standing::Expelled)?
+        }
+        (row, record) => operator.expulsion_past(&row, record)?,
+    };
+    node.check(Departure::Expel, &roster, context)?;
+    set_standing(&operator, member, context)
+}
+
+fn set_standing(operator: &Operator, member: Member, context: &Context) -> Result<Report> {
+    let (id, standing) = (&member.id, member.standing);
+    let outcome = announce(operator, [&member], context);
     // After a time-out the record may be in force, so its serial must not be used again.
     if outcome.as_ref().err().is_none_or(|error| Exit::of(error) == Exit::Unavailable) {
         operator.keep(&member)?;
     }
-    let delivery = outcome?;
+    let delivery = outcome.map_err(|error| match Exit::of(&error) {
+        Exit::Unavailable => error
+            .context(format!("{id} may not be {standing} yet; run this again, or `overlay sync`")),
+        _ => error,
+    })?;
     warn_of_weak_points(&operator.members()?);
     let text = format!("{id} is {standing}.\n{}{delivery}", seeds_advice(&member));
     Ok(Report::new(text, json!({"member": member, "parcel": delivery.parcel})))
@@ -232,33 +271,16 @@ fn set_standing(id: &Label, standing: Standing, context: &Context) -> Result<Rep
 fn sync(context: &Context) -> Result<Report> {
     let operator = open(context)?;
     let members = operator.members()?;
+    operator.refresh()?;
     let delivery = announce(&operator, &members, context)?;
     let text = format!("Sent {} records.\n{delivery}", members.len());
     Ok(Report::new(text, json!({"records": members.len(), "parcel": delivery.parcel})))
 }
 
-/// A file that is refused does not hold back the later ones, which may be revocations.
 #[cfg(unix)]
 fn deliver(files: &[PathBuf], node: &Path, context: &Context) -> Result<Report> {
     let identity = ridgeline_node::NodeFile::load(node)?.identity()?;
-    let deliver_one = |path: &Path| {
-        let parcel: submit::Parcel = ridgeline_config::file::read_toml(path)?;
-        let delivered = context.block_on(parcel.deliver(identity.clone()));
-        delivered.with_context(|| format!("cannot deliver {}", path.display()))
-    };
-    let (mut changes, mut refused) = (0, Vec::new());
-    for path in files {
-        match deliver_one(path) {
-            Ok(count) => changes += count,
-            Err(error) if Exit::of(&error) == Exit::Unavailable => return Err(error),
-            Err(error) => refused.push(error),
-        }
-    }
-    if let Some(first) = refused.first() {
-        let causes: String = refused.iter().map(|error| format!("{error:#}\n")).collect();
-        let cause = anyhow!("{causes}Committed {changes} changes from the other files.");
-        return Err(Exit::of(first).because(cause));
-    }
+    let changes = context.block_on(submit::outbox::deliver(files, &identity))?;
     Ok(Report::new(format!("Committed {changes} changes."), json!({"changes": changes})))
 }
 
@@ -287,9 +309,10 @@ fn open(context: &Context) -> Result<Operator> {
     Operator::open(context.config()?.clone())
 }
 
-fn find(operator: &Operator, id: &Label) -> Result<Member> {
-    let found = operator.members()?.into_iter().find(|member| member.id == *id);
-    found.ok_or_else(|| Exit::NotFound.because(anyhow!("the overlay has no node {id}")))
+fn open_with_roster(context: &Context) -> Result<(Operator, Roster)> {
+    let operator = open(context)?;
+    let roster = Roster::read(&operator, context)?;
+    Ok((operator, roster))
 }
 
 fn announce<'a>(

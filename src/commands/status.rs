@@ -37,21 +37,32 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     let nodes: Vec<_> = overview.readings().cloned().collect();
     let healthy = count_healthy(&nodes);
     let rows = if args.all { by_node(&nodes) } else { by_region(&nodes) };
-    let text =
-        [verdict.sentence.clone(), summary(&nodes, spread), rows, troubles(&nodes)].join("\n");
+    let unexpelled = fleet.unexpelled();
+    let mut troubles = troubles(&nodes);
+    for id in &unexpelled {
+        troubles += &format!("{id}: its expulsion has not reached the registry\n");
+    }
+    let text = [verdict.sentence.clone(), summary(&nodes, spread), rows, troubles].join("\n");
     let json = json!({
         "delivery": verdict,
         "healthy": healthy,
         "total": nodes.len(),
         "revocation": spread,
         "replicas_safe_to_reboot": safe_to_reboot(&nodes),
+        "expulsions_not_in_force": unexpelled,
         "nodes": nodes,
     });
+    let roles = [Role::Registry, Role::Origin, Role::Core, Role::Edge];
+    let unfilled = roles.into_iter().find(|role| nodes.iter().all(|node| node.role != *role));
     context.output().report(&Report::new(text, json))?;
     if nodes.iter().all(|node| matches!(node.health, Health::Down(_))) {
         Err(Exit::Unavailable.because(anyhow!("no node answers")))
     } else if args.check && healthy < nodes.len() {
         Err(Exit::Unavailable.because(anyhow!("not every node is healthy")))
+    } else if let Some(role) = unfilled.filter(|_| args.check) {
+        Err(Exit::Unavailable.because(anyhow!("the overlay has no {role}")))
+    } else if let Some(id) = unexpelled.first().filter(|_| args.check) {
+        Err(Exit::Unavailable.because(anyhow!("{id} is still admitted: expel it again")))
     } else {
         Ok(Report::silent())
     }
@@ -74,12 +85,13 @@ fn safe_to_reboot(nodes: &[Reading]) -> Vec<&str> {
 fn summary(nodes: &[Reading], spread: &Spread) -> String {
     let figures = || nodes.iter().filter_map(|node| Some((&node.id, node.figures.as_ref()?)));
     let leader = figures().find(|(_, figures)| figures.leader).map(|(id, _)| id.as_str());
+    let may_lead = |it: &Reading| it.role == Role::Registry && it.figures.is_none() && it.serves();
     let versions: BTreeSet<_> = figures().map(|(_, figures)| figures.version.as_str()).collect();
     let mut text = format!(
         "{} of {} nodes are healthy. Registry leader: {}.",
         count_healthy(nodes),
         nodes.len(),
-        leader.unwrap_or("none")
+        leader.unwrap_or(if nodes.iter().any(may_lead) { "not known" } else { "none" })
     );
     let safe = safe_to_reboot(nodes);
     text += &match safe.len() {

@@ -53,8 +53,10 @@ fn a_refused_change_leaves_the_operators_records_alone() {
     let stale = fs::read(&record).unwrap();
     operate(&overlay, "drain edge-0").succeeds();
     fs::write(&record, &stale).unwrap();
-    assert!(operate(&overlay, "expel edge-0").fails_with(1).contains("higher serial"));
-    assert_eq!(fs::read(&record).unwrap(), stale);
+    for change in ["drain edge-0", "rotate edge-0", "readdress edge-0 --outgoing 127.0.0.9"] {
+        assert!(operate(&overlay, change).fails_with(1).contains("higher serial"));
+        assert_eq!(fs::read(&record).unwrap(), stale);
+    }
 }
 
 #[test]

@@ -12,6 +12,7 @@ mod end_to_end;
 mod get;
 mod launcher;
 mod networks;
+mod operating;
 #[cfg(feature = "lab")]
 mod partitions;
 #[cfg(feature = "lab")]

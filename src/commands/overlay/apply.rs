@@ -2,13 +2,13 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
-use ridgeline_overlay::{Operator, Step, difference, pace, read_layout};
+use anyhow::{Result, bail};
+use ridgeline_overlay::{Condition, Operator, Step, difference, pace, read_layout};
 use ridgeline_proof::{Member, Standing};
-use ridgeline_watch::Reading;
 use serde_json::json;
 
-use super::{DATA_ROOT, announce, seeds_advice, warn_of_weak_points};
+use super::guard::Seen;
+use super::{DATA_ROOT, announce, open_with_roster, seeds_advice, warn_of_weak_points};
 use crate::context::Context;
 use crate::output::Report;
 
@@ -22,10 +22,28 @@ pub struct Args {
 }
 
 pub fn run(args: Args, context: &Context) -> Result<Report> {
-    let operator = Operator::open(context.config()?.clone())?;
-    let members = operator.members()?;
+    let (operator, roster) = open_with_roster(context)?;
+    // The folder's other records may be as far behind, so no step that is planned from them is safe.
+    if let Some(Member { id, .. }) = roster.unrecorded().find(|row| {
+        !row.is_expelled() || roster.record(&row.id).is_some_and(|it| !it.is_expelled())
+    }) {
+        bail!(
+            "the registry has a record of {id} that this folder lacks: use the latest folder, or \
+             `overlay expel {id}` and give its successor a new id"
+        );
+    }
+    let members = roster.records.clone();
     let steps = difference(&members, &read_layout(&args.layout)?)?;
-    let plan = pace(steps, &members, |member| Reading::of(member).is_whole());
+    let plan_by = |is_whole: &dyn Fn(&Member) -> bool| pace(steps.clone(), &members, is_whole);
+    let plan_as = |seen: &Seen| plan_by(&|member| seen.of(member) == Condition::Whole);
+    let count_due = |plan: Vec<(Step, Option<String>)>| {
+        plan.iter().filter(|(_, obstacle)| obstacle.is_none()).count()
+    };
+    let is_concerned =
+        |it: &&Member| !it.is_expelled() && steps.iter().any(|step| step.role() == it.role);
+    let (concerned, most) =
+        (Vec::from_iter(members.iter().filter(is_concerned)), count_due(plan_by(&|_| true)));
+    let plan = plan_as(&Seen::until(&concerned, |seen| count_due(plan_as(seen)) == most, context)?);
     let (mut text, mut due, mut later) = (String::new(), Vec::new(), Vec::new());
     for (step, obstacle) in plan {
         match obstacle {
@@ -36,6 +54,11 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
             Some(why) => later.push(format!("{step} ({why})")),
         }
     }
+    let unsent =
+        Vec::from_iter(roster.unsent().map(|Member { id, standing, .. }| {
+            format!("tell the registry that {id} is {standing}")
+        }));
+    unsent.iter().for_each(|step| text += &format!("{step}\n"));
     later.iter().for_each(|step| text += &format!("later: {step}\n"));
     let mut after = members.clone();
     due.iter().for_each(|step| step.foresee(&mut after));
@@ -46,18 +69,23 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         for step in &due {
             text += &carry_out(&operator, step)?;
         }
+        operator.refresh()?;
         // Every record, so that running it again also delivers what an earlier run only issued.
         let delivery = announce(&operator, &operator.members()?, context)?;
         text += &delivery.to_string();
         parcel = delivery.parcel;
     }
-    text += match (due.is_empty(), later.is_empty(), args.yes) {
+    text += match (due.is_empty() && unsent.is_empty(), later.is_empty(), args.yes) {
+        (_, true, true) if parcel.is_some() => "\nThe folder has the layout's nodes.",
+        (true, true, false) if !roster.is_confirmed() => {
+            "The folder has the layout's nodes. The registry may not have heard of every change."
+        }
         (true, true, _) => "The overlay matches the layout.",
         (false, _, false) => "Nothing was changed. Add --yes to do this.",
         (false, true, true) => "The overlay now matches the layout.",
         _ => "Run this again for the rest, once the nodes are healthy.",
     };
-    let due = Vec::from_iter(due.iter().map(Step::to_string));
+    let due = Vec::from_iter(due.iter().map(Step::to_string).chain(unsent));
     Ok(Report::new(text, json!({"steps": due, "later": later, "done": args.yes, "parcel": parcel})))
 }
 

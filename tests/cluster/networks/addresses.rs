@@ -62,7 +62,7 @@ fn overlay_add_takes_any_ports_and_warns_of_a_node_that_cannot_call_its_parents(
 #[test]
 fn a_node_with_a_replaced_key_is_told_so_at_both_ends() {
     let overlay = Overlay::start_with(smallest);
-    overlay.line("overlay rotate edge-0").succeeds();
+    overlay.line("overlay rotate edge-0 --force").succeeds();
     logs(&overlay, "core-0", "refused edge-0 on the control port: it is expelled, or has a newer");
     logs(&overlay, "edge-0", "this node is expelled or has a newer key");
 }

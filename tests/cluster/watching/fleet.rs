@@ -16,7 +16,7 @@ impl Overlay {
     }
 
     /// The overlay as lines of a layout file.
-    pub(super) fn layout(&self) -> Vec<String> {
+    pub(crate) fn layout(&self) -> Vec<String> {
         let line = |Member { id, role, region, addresses, .. }: Member| {
             let (host, port) = (addresses.control.ip(), addresses.control.port());
             format!(
@@ -33,7 +33,7 @@ impl Overlay {
         )
     }
 
-    pub(super) fn apply(&self, layout: &[String], options: &[&str]) -> crate::common::Outcome {
+    pub(crate) fn apply(&self, layout: &[String], options: &[&str]) -> crate::common::Outcome {
         let nodes: String = layout.iter().map(|line| format!("{{ {line} }},\n")).collect();
         fs::write(self.path("layout.toml"), format!("nodes = [\n{nodes}]")).unwrap();
         self.ridgeline(&[&["overlay", "apply", "layout.toml"], options].concat())

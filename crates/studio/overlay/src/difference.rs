@@ -79,12 +79,17 @@ pub fn difference(members: &[Member], layout: &[NodeSpec]) -> Result<Vec<Step>> 
 ///
 /// A new replica or origin counts toward majorities before it has any data. So each quorum changes
 /// by one node at a time, and only while the nodes that stay in it are whole. Nor does a relay go
-/// before those that stay in its region are serving.
+/// before those that stay in its region are serving, or if none stays there, those elsewhere.
 pub fn pace(
-    steps: Vec<Step>,
+    mut steps: Vec<Step>,
     members: &[Member],
     is_whole: impl Fn(&Member) -> bool,
 ) -> Vec<(Step, Option<String>)> {
+    // A node that is unwell goes before one that a majority may still need.
+    steps.sort_by_key(|step| match step {
+        Step::Expel(member) => Some(is_whole(member)),
+        _ => None,
+    });
     let leaves = |member: &Member| {
         steps.iter().any(|step| matches!(step, Step::Expel(gone) if gone.id == member.id))
     };
@@ -96,8 +101,8 @@ pub fn pace(
             Step::Readdress(..) => return None,
         };
         let present = members.iter().filter(|it| !it.is_expelled() && Team::of(it) == team);
-        let mut staying =
-            present.clone().filter(|it| it.standing == Standing::Active && !leaves(it));
+        let stays = |it: &&Member| it.standing == Standing::Active && !leaves(it);
+        let mut staying = present.clone().filter(stays);
         if is_new && (!team.is_quorum() || present.count() == 0) {
             changed.insert(team.clone());
             return None;
@@ -107,9 +112,16 @@ pub fn pace(
             changed.insert(team.clone());
             if !is_new && staying.clone().count() == 0 {
                 return Some(
-                    "no other node would have its data; `overlay expel` allows that".into(),
+                    "no other node would have its data; `overlay expel --force` allows that".into(),
                 );
             }
+        } else if let Team::Relays(role, _) = team
+            && staying.clone().count() == 0
+        {
+            let is_added = |step: &Step| matches!(step, Step::Add(spec) if spec.role == role);
+            let mut elsewhere = members.iter().filter(stays).filter(|it| it.role == role);
+            let is_replaced = !steps.iter().any(is_added) && elsewhere.any(&is_whole);
+            return (!is_replaced).then(|| format!("another {role} must be serving first"));
         }
         staying.find(|peer| !is_whole(peer)).map(|peer| format!("{} must be healthy", peer.id))
     };
@@ -117,6 +129,14 @@ pub fn pace(
 }
 
 impl Step {
+    /// The role of the node that it changes.
+    pub fn role(&self) -> Role {
+        match self {
+            Self::Add(spec) => spec.role,
+            Self::Readdress(member, _) | Self::Expel(member) => member.role,
+        }
+    }
+
     /// Makes `members` what they will be after it, but for a new node's key.
     pub fn foresee(&self, members: &mut Vec<Member>) {
         match self {
@@ -148,11 +168,13 @@ impl fmt::Display for Step {
 mod tests {
     use super::*;
 
-    /// Each id begins with its role, and ends in a digit of its own.
+    /// Each id begins with its role, and ends in a digit of its own. `@REGION` may follow.
     fn specs(ids: &str) -> Vec<NodeSpec> {
         let spec = |id: &str| {
+            let (id, region) = id.split_once('@').unwrap_or((id, "r"));
             let (role, host) = id.split_once('-').unwrap();
-            let text = format!("id='{id}'\nrole='{role}'\nregion='r'\nhost='192.0.2.{host}'");
+            let text =
+                format!("id='{id}'\nrole='{role}'\nregion='{region}'\nhost='192.0.2.{host}'");
             toml::from_str(&text).unwrap()
         };
         ids.split(' ').map(spec).collect()
@@ -183,6 +205,20 @@ mod tests {
             ["add registry-4"]
         );
         assert_eq!(due("edge-1", "edge-1 origin-2 origin-3 origin-4", "").len(), 3);
+    }
+
+    #[test]
+    fn a_dead_replica_goes_before_a_live_one() {
+        let three = "registry-1 registry-2 registry-3";
+        assert_eq!(due(three, "registry-1", "registry-3"), ["expel registry-3"]);
+    }
+
+    #[test]
+    fn a_region_is_given_up_only_once_another_serves() {
+        let (old, new) = ("core-1 edge-2", "core-3@new edge-4@new");
+        assert_eq!(due(old, new, ""), ["add core-3", "add edge-4"]);
+        assert_eq!(due(&format!("{old} {new}"), new, "edge-4"), ["expel core-1"]);
+        assert_eq!(due(&format!("{old} {new}"), new, ""), ["expel core-1", "expel edge-2"]);
     }
 
     #[test]

@@ -6,6 +6,7 @@
 
 mod difference;
 mod export;
+mod hazard;
 #[cfg(unix)]
 pub mod local;
 mod operator;
@@ -14,6 +15,7 @@ mod redundancy;
 mod spec;
 
 pub use difference::{Step, difference, pace};
+pub use hazard::{Condition, Departure, stand_ins};
 pub use operator::Operator;
 pub use place::{Hosts, Ports};
 pub use redundancy::weak_points;

@@ -24,6 +24,10 @@ use crate::spec::check_addresses;
 /// Parents in a relay's seeds. It needs only one that is alive, and then learns the rest.
 const SEEDS_MAX: usize = 16;
 
+/// How many changes of one node a folder from a backup may have missed. Serials add up to the edge
+/// list's, which a stolen replica must not be able to exhaust.
+const SERIAL_LEAD_MAX: u64 = 1 << 20;
+
 pub(crate) const EDGE_LIST: &str = "edges.toml";
 
 /// The holder of the root key.
@@ -114,8 +118,13 @@ impl Operator {
 
     /// Where the nodes keep their state, going by the first whose file is still in the folder.
     pub fn data_root(&self) -> Result<Option<PathBuf>> {
-        Ok(self.members()?.iter().find_map(|member| {
-            let settings: Table = file::read_toml(&self.node_file(&member.id)).ok()?;
+        Ok(self.data_roots()?.next())
+    }
+
+    pub(crate) fn data_roots(&self) -> Result<impl Iterator<Item = PathBuf>> {
+        Ok(self.members()?.into_iter().filter_map(|member| {
+            let settings: Table =
+                ridgeline_config::read_node_file(&self.node_file(&member.id)).ok()?;
             let section: NodeSection = settings.get("node")?.clone().try_into().ok()?;
             section.data_dir.parent().map(Path::to_owned)
         }))
@@ -163,6 +172,19 @@ impl Operator {
         Ok(Member { standing, ..successor(member)? })
     }
 
+    /// The record that expels a node whose `row` in the registry is ahead of our `record`. The row
+    /// is not signed, so the key that it names is never vouched for.
+    pub fn expulsion_past(&self, row: &Member, record: Option<&Member>) -> Result<Member> {
+        let (id, known) = (&row.id, record.map_or(0, |record| record.serial));
+        ensure!(
+            row.serial.saturating_sub(known) <= SERIAL_LEAD_MAX,
+            "a replica claims that {id} has changed {} times: stop that replica, and try again",
+            row.serial
+        );
+        let key = record.map_or_else(|| SecretKey::generate().public(), |record| record.key);
+        Ok(Member { key, standing: Standing::Expelled, serial: row.serial + 1, ..row.clone() })
+    }
+
     /// The record that replaces a node's outgoing addresses, for [`Operator::reissue`].
     pub fn with_outgoing(&self, member: &Member, outgoing: Vec<IpAddr>) -> Result<Member> {
         let mut member = successor(member)?;
@@ -185,6 +207,15 @@ impl Operator {
             // A draining node is still a seed.
             Standing::Active | Standing::Draining => self.update_lists(),
         }
+    }
+
+    /// Writes again all that follows from the records, which a change that was cut short leaves
+    /// out of date: the seeds, the edge list and the registry's addresses.
+    pub fn refresh(&self) -> Result<()> {
+        let members = self.members()?;
+        let mut present = members.iter().filter(|member| !member.is_expelled());
+        present.try_for_each(|member| self.write_seeds(member, &members))?;
+        self.update_lists()
     }
 
     /// Lays a node's file over the TOML of `defaults`, and that of `settings` over both: tables are

@@ -17,7 +17,7 @@ use rustix::process::Signal;
 
 use super::ports::Ports;
 use super::process::Process;
-use super::{Plan, Tweak};
+use super::{Plan, Tweak, folder};
 use crate::Operator;
 
 const POLL: Duration = Duration::from_millis(20);
@@ -51,6 +51,7 @@ impl Cluster {
     /// The first half of [`Cluster::start`]: it returns once every process exists.
     pub fn launch(mut plan: Plan) -> Result<Self> {
         plan.dir = std::path::absolute(&plan.dir)?;
+        folder::refuse_foreign(&plan.dir)?;
         let lock = lock(&plan.dir)?;
         let mut ports = Ports::default();
         let operator = provision(&plan, &mut ports)?;
@@ -312,12 +313,10 @@ fn lock(dir: &Path) -> Result<File> {
 fn provision(plan: &Plan, ports: &mut Ports) -> Result<Operator> {
     let path = plan.dir.join(Operator::CONFIG);
     if !path.exists() {
-        // Relative to the node's file, so that the folder can be moved.
-        Operator::create(&plan.dir, &plan.specs(ports)?, Path::new("../../data"))?;
+        Operator::create(&plan.dir, &plan.specs(ports)?, Path::new(folder::DATA_ROOT))?;
     }
     let mut config: Config = ridgeline_config::file::read_toml(&path)?;
     let members = Config::load(&path)?.members()?;
-    ensure!(!members.is_empty(), "{} is not a local cluster's", path.display());
     members.iter().for_each(|member| ports.reclaim(member.addresses.control.port()));
     let present = members.iter().filter(|member| !member.is_expelled());
     // Written out, so that a reader sees the addresses and a test can change them.

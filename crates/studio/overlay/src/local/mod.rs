@@ -6,6 +6,7 @@
 //! ```
 
 mod cluster;
+mod folder;
 mod plan;
 mod ports;
 mod process;

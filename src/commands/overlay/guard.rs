@@ -1,0 +1,161 @@
+//! Looks at the nodes that would stay, before a change takes one out of service.
+
+use std::collections::{HashMap, HashSet};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use futures_util::future::join_all;
+use ridgeline_control::{Identity, Purpose, dial};
+use ridgeline_overlay::{Condition, Departure, stand_ins};
+use ridgeline_proof::{Label, Member, Role};
+use ridgeline_watch::probe::Health;
+use ridgeline_watch::{Reading, in_parallel};
+
+use super::roster::Roster;
+use crate::context::Context;
+
+/// How long nodes have to show that they can stand in. It is longer than a lease, so every node
+/// that is healthy by then has heard from the registry meanwhile.
+const LOOK_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// The pause between looks. It is longer than an origin takes to bring its gauges up to date.
+const LOOK_PAUSE: Duration = Duration::from_millis(250);
+
+/// How long after its key has ended a node may begin a round that is still answered, by a parent
+/// that learns of the change from that very round.
+const LAST_ROUND_TIME: Duration = Duration::from_secs(1);
+
+/// How long a replica has to show its key.
+const DIAL_TIME_MAX: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub struct Leaving {
+    pub id: Label,
+    /// Do it even if that stops delivery or loses content, as for a stolen node
+    #[arg(long)]
+    force: bool,
+}
+
+impl Leaving {
+    /// Refuses a departure that leaves no majority, no whole copy or no serving relay.
+    pub fn check(&self, departure: Departure, roster: &Roster, context: &Context) -> Result<()> {
+        let (node, members) = (roster.latest(&self.id)?, roster.members());
+        let id = &node.id;
+        let at_best = |own| {
+            departure.hazard(
+                &node,
+                &members,
+                |it| if it.id == *id { own } else { Condition::Whole },
+            )
+        };
+        let at_worst = departure.hazard(&node, &members, |it| {
+            if it.id == *id { Condition::Whole } else { Condition::Absent }
+        });
+        if self.force || at_worst.is_none() || roster.stores_nothing(&node) {
+            return Ok(());
+        } else if context.config()?.outbox.is_some() {
+            match at_best(Condition::Whole) {
+                Some(hazard) => tracing::warn!("without {id}, {hazard}"),
+                None => tracing::warn!("submit this only if `status` finds all but {id} healthy"),
+            }
+            return Ok(());
+        }
+        let look_at_it = || match Reading::of(&node).serves() {
+            true => Condition::Serving,
+            false => Condition::Absent,
+        };
+        let own = look_at_it();
+        let hazard = |own, seen: &Seen| {
+            departure.hazard(&node, &members, |it| if it.id == *id { own } else { seen.of(it) })
+        };
+        let mut found = at_best(own);
+        if found.is_none() {
+            let others = stand_ins(&node, &members);
+            let seen = Seen::until(&others, |seen| hazard(own, seen).is_none(), context)?;
+            // What kept the others from serving may have stopped this one meanwhile.
+            found = hazard(own, &seen).and_then(|_| hazard(look_at_it(), &seen));
+        }
+        if let Some(hazard) = found {
+            bail!(
+                "nothing was changed: without {id}, {hazard}. Mend, add or expel others first, as \
+                 `status` shows. If {id} is stolen, or you accept that, add --force"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// The best that each node has shown since the look began.
+///
+/// A node calls itself healthy for some seconds after its key has ended, and an origin calls itself
+/// whole until it hears of a commit. So only a lease that was drawn during the look counts.
+#[derive(Default)]
+pub struct Seen {
+    conditions: HashMap<Label, Condition>,
+    /// Those that had such a lease at an earlier look, so that their gauges have followed it.
+    informed: HashSet<Label>,
+}
+
+impl Seen {
+    /// Looks at `nodes` until `is_enough`, all are whole, or the time is up.
+    pub fn until(
+        nodes: &[&Member],
+        is_enough: impl Fn(&Self) -> bool,
+        context: &Context,
+    ) -> Result<Self> {
+        let identity = Identity::operator(context.config()?.root_key()?);
+        let (began, mut seen) = (Instant::now(), Self::default());
+        loop {
+            let open = Vec::from_iter(nodes.iter().filter(|it| seen.of(it) < Condition::Whole));
+            let waited = began.elapsed();
+            let readings = in_parallel(&open, |node| Reading::of(node));
+            let keys = open.iter().map(|node| replica_has_its_key(&identity, node));
+            let keys = context.block_on(async { Ok(join_all(keys).await) })?;
+            for (reading, has_its_key) in readings.iter().zip(keys) {
+                seen.note(reading, has_its_key, waited);
+            }
+            let are_whole = nodes.iter().all(|it| seen.of(it) == Condition::Whole);
+            if are_whole || is_enough(&seen) || waited > LOOK_TIME_MAX {
+                return Ok(seen);
+            }
+            std::thread::sleep(LOOK_PAUSE);
+        }
+    }
+
+    pub fn of(&self, node: &Member) -> Condition {
+        self.conditions.get(&node.id).copied().unwrap_or_default()
+    }
+
+    fn note(&mut self, reading: &Reading, has_its_key: bool, waited: Duration) {
+        let lease_age = reading.figures.as_ref().and_then(|it| it.lease_age_seconds);
+        let is_fresh =
+            lease_age.is_none_or(|age| age + LAST_ROUND_TIME.as_secs_f64() <= waited.as_secs_f64());
+        let was_informed = self.informed.contains(&reading.id);
+        let condition = match reading.role {
+            // Its admin port may be out of the operator's reach, but its publish port is not.
+            Role::Registry if has_its_key && !matches!(reading.health, Health::Unhealthy(_)) => {
+                Condition::Whole
+            }
+            Role::Registry => Condition::Absent,
+            _ if !reading.serves() || !is_fresh => Condition::Absent,
+            Role::Origin if !was_informed => Condition::Serving,
+            _ if reading.is_whole() => Condition::Whole,
+            _ => Condition::Serving,
+        };
+        if is_fresh && lease_age.is_some() {
+            self.informed.insert(reading.id.clone());
+        }
+        let best = self.conditions.entry(reading.id.clone()).or_default();
+        *best = condition.max(*best);
+    }
+}
+
+/// Whether `node` is a replica that runs with the key in its record.
+async fn replica_has_its_key(identity: &Identity, node: &Member) -> bool {
+    let Some(address) = node.addresses.publish.filter(|_| node.role == Role::Registry) else {
+        return false;
+    };
+    let link =
+        tokio::time::timeout(DIAL_TIME_MAX, dial(identity, address, Purpose::Registry)).await;
+    matches!(link, Ok(Ok(link)) if link.peer().member().is_some_and(|it| it.key == node.key))
+}

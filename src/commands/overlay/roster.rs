@@ -1,0 +1,100 @@
+//! The operator's records beside the registry's table. Either may be ahead: a change may not have
+//! been delivered, and the folder may come from a backup.
+
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use ridgeline_overlay::Operator;
+use ridgeline_proof::{Label, Member, Tables};
+
+use crate::context::Context;
+use crate::exit::Exit;
+
+/// How long the registry has to give its table: an election and a far call. The folder's records
+/// then stand in, so that an expulsion can still be signed.
+const TABLE_TIME_MAX: Duration = Duration::from_secs(6);
+
+/// The rows are not signed, and a stolen replica may have chosen them. So the root key signs
+/// nothing from them but an expulsion.
+pub struct Roster {
+    /// The folder's records.
+    pub records: Vec<Member>,
+    /// `None` if the root key is offline, or the registry did not answer.
+    tables: Option<Tables>,
+}
+
+impl Roster {
+    pub fn read(operator: &Operator, context: &Context) -> Result<Self> {
+        let (config, mut tables) = (operator.config(), None);
+        if config.outbox.is_none() {
+            let client = crate::registry::as_operator(config)?.with_patience(TABLE_TIME_MAX);
+            match context.block_on(async { Ok(client.tables().await) })? {
+                Ok(read) => tables = Some(read),
+                Err(error) => tracing::warn!("going by the folder's records alone: {error}"),
+            }
+        }
+        Ok(Self { records: operator.members()?, tables })
+    }
+
+    /// Whether the registry answered.
+    pub fn is_confirmed(&self) -> bool {
+        self.tables.is_some()
+    }
+
+    fn row(&self, id: &Label) -> Option<&Member> {
+        self.tables.as_ref()?.members.get(id)
+    }
+
+    /// The folder's record of a node.
+    pub fn record(&self, id: &Label) -> Option<&Member> {
+        self.records.iter().find(|record| record.id == *id)
+    }
+
+    /// The registry's rows that the folder has not caught up with.
+    pub fn unrecorded(&self) -> impl Iterator<Item = &Member> {
+        let rows = self.tables.iter().flat_map(|tables| tables.members.rows());
+        rows.filter(|row| {
+            self.record(&row.id).is_none_or(|it| it != *row && it.serial <= row.serial)
+        })
+    }
+
+    /// The folder's records that have not reached the registry.
+    pub fn unsent(&self) -> impl Iterator<Item = &Member> {
+        self.records.iter().filter(|record| {
+            self.is_confirmed() && self.row(&record.id).is_none_or(|row| row.serial < record.serial)
+        })
+    }
+
+    /// The members that there will be once every record is delivered.
+    pub fn members(&self) -> Vec<Member> {
+        let mut members = Vec::from_iter(self.unrecorded().cloned());
+        let is_latest = |record: &&Member| members.iter().all(|row| row.id != record.id);
+        let latest = Vec::from_iter(self.records.iter().filter(is_latest).cloned());
+        members.extend(latest);
+        members
+    }
+
+    /// Whether `node` is an origin of a group that no publisher uses.
+    pub fn stores_nothing(&self, node: &Member) -> bool {
+        let (Some(tables), Some(group)) = (&self.tables, &node.group) else { return false };
+        tables.publishers.rows().all(|account| account.group != *group)
+    }
+
+    /// A node's latest record or row.
+    pub fn latest(&self, id: &Label) -> Result<Member> {
+        let found = self.members().into_iter().find(|member| member.id == *id);
+        found.ok_or_else(|| Exit::NotFound.because(anyhow!("the overlay has no node {id}")))
+    }
+
+    /// A node's record, to make the next from.
+    pub fn current(&self, id: &Label) -> Result<Member> {
+        let latest = self.latest(id)?;
+        ensure!(
+            self.record(id) == Some(&latest),
+            "the registry has a record of {id} with serial {} that this folder lacks, and a new one \
+             needs a higher serial: use the latest folder, or expel {id} and add a node with a new id",
+            latest.serial
+        );
+        Ok(latest)
+    }
+}

@@ -1,0 +1,105 @@
+//! Changes of members are judged by the overlay that they leave, and shown only once in force.
+
+use std::fs;
+
+use super::start;
+use crate::common::{eventually, noise};
+
+#[test]
+fn the_last_copy_is_expelled_only_by_force() {
+    let (mut overlay, bytes) = (start([1, 3, 1, 1]), noise(1, 100_000));
+    overlay.kill("origin-2").unwrap();
+    overlay.publish("/studio/replay", &bytes);
+    overlay.kill("origin-1").unwrap();
+    overlay.line("overlay expel origin-1").succeeds();
+    // The only copy is out of reach, and the origin that answers is healthy but empty.
+    overlay.kill("origin-0").unwrap();
+    overlay.revive("origin-2");
+    let refusal = overlay.line("overlay expel origin-0").fails_with(1);
+    assert!(refusal.contains("every tree") && refusal.contains("--force"), "{refusal}");
+
+    overlay.revive("origin-0");
+    eventually("it is copied", || overlay.line("overlay expel origin-0").code == 0);
+    overlay.kill("origin-0").unwrap();
+    assert!(overlay.get("/studio/replay", &[]) == Ok(bytes));
+    overlay.line("overlay expel origin-2").fails_with(1);
+    overlay.line("overlay expel origin-2 --force").succeeds();
+    assert!(overlay.line("status --check").fails_with(5).contains("has no origin"));
+}
+
+#[test]
+fn a_live_replica_is_not_expelled_before_a_dead_one() {
+    let mut overlay = start([3, 1, 1, 1]);
+    overlay.kill("registry-2").unwrap();
+    let refusal = overlay.line("overlay expel registry-1").fails_with(1);
+    assert!(refusal.contains("only 1 of 2 replicas"), "{refusal}");
+    let mut layout = overlay.layout();
+    layout.retain(|line| !line.contains("registry-1") && !line.contains("registry-2"));
+    let steps = overlay.apply(&layout, &["--yes"]).succeeds()["steps"].take();
+    assert_eq!(steps, serde_json::json!(["expel registry-2, for good"]));
+}
+
+#[test]
+fn a_second_node_is_not_rotated_before_the_first_has_its_key() {
+    let mut overlay = start([3, 1, 2, 1]);
+    for [first, second] in [["registry-1", "registry-2"], ["core-0", "core-1"]] {
+        overlay.line(&format!("overlay rotate {first}")).succeeds();
+        let refusal = overlay.line(&format!("overlay rotate {second}")).fails_with(1);
+        assert!(refusal.contains("delivery would stop"), "{refusal}");
+        overlay.revive(first);
+        overlay.line(&format!("overlay rotate {second}")).succeeds();
+        overlay.revive(second);
+    }
+}
+
+#[test]
+fn an_expulsion_that_timed_out_is_shown_until_it_is_delivered() {
+    let mut overlay = start([3, 1, 1, 2]);
+    let replicas = ["registry-0", "registry-1", "registry-2"];
+    replicas.iter().for_each(|id| overlay.kill(id).unwrap());
+    overlay.line("overlay expel edge-1").fails_with(5);
+    replicas.iter().for_each(|id| overlay.restart(id).unwrap());
+    eventually("status names it", || overlay.line("status --check").stderr.contains("edge-1"));
+    let plan = overlay.apply(&overlay.layout(), &[]).succeeds();
+    assert_eq!(plan["steps"][0], "tell the registry that edge-1 is expelled");
+
+    overlay.line("overlay sync").succeeds();
+    eventually("it is gone", || overlay.line("status --check").code == 0);
+    assert!(!overlay.line("status").succeeds().to_string().contains("edge-1"));
+}
+
+#[test]
+fn a_folder_from_a_backup_expels_nodes_that_have_changed_since() {
+    let mut overlay = start([1, 1, 2, 1]);
+    let record = overlay.path("cluster/members/core-0.toml");
+    let backup = fs::read(&record).unwrap();
+    overlay.line("overlay drain core-0").succeeds();
+    overlay.line("overlay resume core-0").succeeds();
+    overlay.add_node("edge-1", "--role edge --region region-0");
+    fs::write(record, backup).unwrap();
+    fs::remove_file(overlay.path("cluster/members/edge-1.toml")).unwrap();
+
+    for id in ["core-0", "edge-1"] {
+        overlay.line(&format!("overlay expel {id}")).succeeds();
+    }
+    for id in ["core-0", "edge-1"] {
+        let is_leased = || overlay.metrics(id).unwrap().sum("follower_leased") > 0.0;
+        eventually("its lease lapses", || !is_leased());
+    }
+    overlay.line("overlay sync").succeeds();
+}
+
+#[test]
+fn status_says_when_no_origin_has_a_file() {
+    let (mut overlay, origins) = (start([1, 3, 1, 1]), ["origin-0", "origin-1", "origin-2"]);
+    overlay.publish("/studio/a", b"a");
+    origins.iter().for_each(|id| overlay.wipe(id));
+    origins.iter().for_each(|id| overlay.revive(id));
+    eventually("status says so", || {
+        let status = overlay.line("status").succeeds();
+        status["delivery"]["sentence"].as_str().unwrap().starts_with("Some files cannot be served")
+    });
+    overlay.line("status --check").fails_with(5);
+    overlay.line("retire /studio/a --now").succeeds();
+    eventually("nothing is missed", || overlay.line("status --check").code == 0);
+}

@@ -1,0 +1,49 @@
+//! Submitting a whole outbox, of which most has been delivered before.
+
+use std::fs;
+
+use ridgeline_config::file;
+
+use super::start;
+use crate::common::{Outcome, Overlay, eventually, text};
+
+fn submit_all(overlay: &Overlay) -> Outcome {
+    let files = file::list(&overlay.path("cluster/outbox")).unwrap();
+    let mut words = vec!["overlay", "submit", "--as", "cluster/nodes/core-0/node.toml"];
+    words.extend(files.iter().map(|path| text(path)));
+    overlay.ridgeline(&words)
+}
+
+#[test]
+fn a_revocation_is_delivered_behind_a_file_whose_replicas_are_gone() {
+    let mut overlay = start([1, 1, 1, 1]);
+    overlay.publish("/studio/a", b"a");
+    let (present, gone) = (overlay.config().registries[0], overlay.claim_ports().unwrap() + 1);
+    overlay.take_the_root_key_offline();
+    overlay.line("key add studio").succeeds();
+    let oldest = overlay.path("cluster/outbox/000001.toml");
+    let parcel = fs::read_to_string(&oldest).unwrap();
+    assert!(parcel.contains(&present.to_string()));
+    fs::write(oldest, parcel.replace(&present.to_string(), &format!("127.0.0.1:{gone}"))).unwrap();
+
+    overlay.revoke_key();
+    assert_eq!(submit_all(&overlay).succeeds()["changes"], 2);
+    eventually("the key is refused", || overlay.curl("edge-0", "/studio/a", &[]).0 == 410);
+}
+
+#[test]
+fn changes_that_later_ones_replaced_can_be_submitted_again() {
+    let overlay = start([1, 1, 1, 2]);
+    overlay.take_the_root_key_offline();
+    let key = overlay.line("key add studio").succeeds()["key_id"].take();
+    let revoke = format!("key revoke {}", key.as_str().unwrap());
+    for change in ["overlay drain edge-0", "overlay resume edge-0", &revoke] {
+        overlay.line(change).succeeds();
+    }
+    submit_all(&overlay).succeeds();
+    submit_all(&overlay).succeeds();
+
+    // Without the file that replaced it, it cannot be told from a change that never took effect.
+    fs::remove_file(overlay.path("cluster/outbox/000003.toml")).unwrap();
+    assert!(submit_all(&overlay).fails_with(1).contains("higher serial"));
+}
