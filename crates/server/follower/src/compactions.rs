@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 
 use ridgeline_catalogue::Catalogue;
 use ridgeline_catalogue::limits::COMPACTION_ENTRIES_MIN;
-use ridgeline_control::{LinkError, patience, within};
+use ridgeline_control::{LinkError, patience};
 use ridgeline_durable::blocking;
 use ridgeline_proof::Time;
 use ridgeline_proof::catalogue::compaction::{Compaction, SparsePage};
@@ -89,8 +89,9 @@ async fn call(
     let mut link = link_to(shared, kept, parent).await?;
     let mut reply = None;
     if link.level() >= 1 {
-        let limit = patience(PAGE_TIME_MAX, link.round_trip());
-        reply = within(limit, link.call(&CatalogueRequest::Compaction { after })).await?;
+        let (meter, stall) = (link.meter(), patience(PAGE_TIME_MAX, link.round_trip()));
+        reply =
+            meter.while_moving(stall, link.call(&CatalogueRequest::Compaction { after })).await?;
         *kept = Some((parent, link));
     }
     Ok(reply)

@@ -20,11 +20,11 @@ use ridgeline_proof::{
     Attestation, Budget, GrantedKey, Hash, KeyId, Label, Member, Role, Tables, Time, random_bytes,
 };
 use ridgeline_wire::{Answer, Priority, Refusal, Waiter};
-use tokio::sync::{Notify, oneshot, watch};
+use tokio::sync::{Notify, Semaphore, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::completeness::Completeness;
-use crate::limits::{FLIGHT_TIME_MAX, nonces_max};
+use crate::limits::{FLIGHT_TIME_MAX, LATE_REPLIES_MAX, nonces_max};
 use crate::metrics::{self, Metrics};
 use crate::saved::Saved;
 use crate::served::Unreported;
@@ -74,6 +74,8 @@ pub(crate) struct Shared {
     pub rounds: Mutex<Rounds<Joined>>,
     /// Tells the driver that `rounds` has something new.
     pub poke: Notify,
+    /// See [`LATE_REPLIES_MAX`].
+    pub late_replies: Semaphore,
     pub permits: ArcSwap<Permits>,
     pub views: watch::Sender<Option<Arc<View>>>,
     /// Follows each change of `views`. It wakes its waiters in order, as a simulation needs.
@@ -209,6 +211,7 @@ impl Follower {
             permits: ArcSwap::from_pointee(rounds.lease.permits().clone()),
             rounds: Mutex::new(rounds),
             poke: Notify::new(),
+            late_replies: Semaphore::new(LATE_REPLIES_MAX),
             views: watch::Sender::default(),
             viewed: Notify::new(),
             recent: ArcSwap::default(),

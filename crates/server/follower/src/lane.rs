@@ -144,13 +144,13 @@ impl<W> Lane<W> {
         !mem::replace(&mut self.urgent, true)
     }
 
-    /// The nonce and the request of an attempt that has had its reply, unless its round is over.
-    /// Call [`Lane::failed`] or [`Lane::answered`] next.
-    pub fn take(&mut self, attempt: Attempt) -> Option<(Nonce, Asked)> {
+    /// The request of an attempt that has had its reply, unless its round is over. Call
+    /// [`Lane::failed`] or [`Lane::answered`] next.
+    pub fn take(&mut self, attempt: Attempt) -> Option<Asked> {
         let at = self.flight_of(attempt)?;
-        let Flight { nonce, asked, .. } = &mut self.flights[at];
+        let asked = &mut self.flights[at].asked;
         let index = asked.iter().position(|asked| asked.parent == attempt.parent)?;
-        Some((*nonce, asked.swap_remove(index)))
+        Some(asked.swap_remove(index))
     }
 
     pub fn failed(&mut self, now: Time, attempt: Attempt, leader: Option<SocketAddr>) {
@@ -264,8 +264,8 @@ impl<W> Lane<W> {
         let Flight { round, nonce, asked, .. } = &mut self.flights[at];
         let request = RoundRequest { nonce: nonce.value, have: base.head(), urgent };
         asked.push(Asked { parent, base: base.clone(), at: now, hurried: urgent });
-        self.actions
-            .push_back(Action::Send(Attempt { round: *round, parent, scope: self.scope }, request));
+        let attempt = Attempt { round: *round, nonce: *nonce, parent, scope: self.scope };
+        self.actions.push_back(Action::Send(attempt, request));
     }
 
     fn finish(&mut self, at: usize, outcome: Option<(Attestation, View)>) {

@@ -71,6 +71,10 @@ pub const PARENTS_MAX: usize = 64;
 /// A link to a parent that is no longer asked is closed after this.
 pub const LINK_IDLE_MAX: Duration = Duration::from_secs(10);
 
+/// Links on which a round's reply may go on arriving after the round is given up, since it carries
+/// large tables. One parent may lie, and more links would only share the line.
+pub const LATE_REPLIES_MAX: usize = 2;
+
 /// Unanswered requests on one link. A child stops being read; a parent counts as failed.
 pub const LINK_REQUESTS_MAX: usize = 2 * FLIGHTS_MAX;
 
@@ -103,12 +107,26 @@ pub const CHILD_PAGES_PER_SECOND: u32 = 100;
 /// How long a core holds a request for entries that it is still fetching itself.
 pub const PAGE_WAIT_MAX: Duration = Duration::from_secs(1);
 
-/// How long a page may take, beside the round trips, before the next parent is asked. It doubles
-/// with each failure in a row.
+/// How long a page's bytes may stop, beside the round trips, before its parent is given up. It
+/// doubles with each failure in a row.
 pub const PAGE_TIME_MIN: Duration = Duration::from_secs(2);
 
-/// The longest that a page may take: the largest one at 1 Mbit/s.
+/// The most that it doubles to.
 pub const PAGE_TIME_MAX: Duration = Duration::from_secs(32);
+
+/// After this and two round trips, a page is asked of a second parent too.
+pub const PAGE_LATE: Duration = Duration::from_millis(500);
+
+/// If the second parent loses, none is asked for this many times as long as the race took. So on a
+/// slow line races take at most a sixth of the bytes.
+pub const PAGE_RACE_REST: u32 = 2;
+
+/// How often pages try a preferred parent that gives rounds again. One that withholds them delays a
+/// page by [`PAGE_LATE`] this often.
+pub const PAGE_HOMING_INTERVAL: Duration = Duration::from_secs(30);
+
+/// Idle links that are kept for pages, since a far one takes over a second to open.
+pub const PAGE_LINKS_KEPT: usize = 2;
 
 /// A node that starts this many entries behind asks its own region's parents first. Fewer entries
 /// cross any distance in a few round trips.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ridgeline_catalogue::Catalogue;
 use ridgeline_catalogue::limits::{COMPACTION_ENTRIES_MIN, PAGE_BYTES};
-use ridgeline_control::{Link, LinkError, OUTGOING, Purpose, dial, patience, within};
+use ridgeline_control::{Link, LinkError, Purpose, dial, patience, within};
 use ridgeline_durable::blocking;
 use ridgeline_proof::catalogue::Head;
 use ridgeline_proof::catalogue::compaction::{Compaction, SparsePage};
@@ -22,10 +22,11 @@ use crate::compactions::{self, Compactor};
 use crate::follower::Shared;
 use crate::home::{Home, may_be_starting};
 use crate::limits::{
-    COMPACTION_DELAY, DISK_RETRY_PAUSE, HOME_PATIENCE, HOMING_INTERVAL, PAGE_TIME_MAX,
-    PAGE_TIME_MIN, RETRY_PAUSE_MAX, SYNC_INTERVAL,
+    COMPACTION_DELAY, DISK_RETRY_PAUSE, HOME_PATIENCE, PAGE_TIME_MIN, RETRY_PAUSE_MAX,
+    SYNC_INTERVAL,
 };
-use crate::parents::{Route, leader_address};
+use crate::parents::leader_address;
+use crate::race::{Suppliers, warn_if_late};
 use crate::saved::Saved;
 use crate::sources::Sources;
 use crate::{Mark, Observer, View};
@@ -37,7 +38,7 @@ pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) {
     let mut pages = Pages {
         shared,
         observer,
-        route: None,
+        suppliers: Suppliers::default(),
         sources: None,
         home: None,
         link: None,
@@ -99,13 +100,12 @@ fn update_saved(shared: &Shared, update: impl FnOnce(Saved) -> Saved) -> io::Res
 struct Pages {
     shared: Arc<Shared>,
     observer: Arc<dyn Observer>,
-    /// Pages come from the parent that gives rounds, unless that one has lately failed to give
-    /// pages. So this holds the route, the rounds' parent that it began at, and when.
-    route: Option<(Route, Option<SocketAddr>, Time)>,
+    suppliers: Suppliers,
     /// Chosen at the first page after a start or a rewind, and emptied once the catalogue is level.
     sources: Option<Sources>,
     /// The same, for the parents that come after those.
     home: Option<Home>,
+    /// For those two, and for asking for a compaction.
     link: KeptLink,
     progress: Progress,
     /// Since when no request has given a full page.
@@ -202,7 +202,8 @@ impl Pages {
         if from.is_some() {
             self.progress = Progress::CatchingUp;
         }
-        self.blocking(move |shared, observer| rewind(shared, observer, era, from.as_deref()))
+        let observer = self.observer.clone();
+        in_folder(&self.shared, move |shared| rewind(shared, &observer, era, from.as_deref()))
             .await?;
         Ok(false)
     }
@@ -240,7 +241,7 @@ impl Pages {
             Err(error) => Err(error),
         };
         let (full, is_filling) = match reply {
-            Ok(Ok(page)) => (self.append(page, head).await?, false),
+            Ok(Ok(page)) => (append(&self.shared, &self.observer, page, head).await?, false),
             reply => {
                 let is_alive = reply.err().is_none_or(|error| may_be_starting(&error));
                 (false, is_alive && self.shared.me.role == Role::Edge)
@@ -264,7 +265,7 @@ impl Pages {
         head: Head,
     ) -> io::Result<()> {
         let (full, answered) = match self.ask(core, head.size, PAGE_TIME_MIN).await {
-            Ok(Ok(page)) => (self.append(page, head).await?, false),
+            Ok(Ok(page)) => (append(&self.shared, &self.observer, page, head).await?, false),
             reply => (false, reply.is_ok()),
         };
         self.note_page(full);
@@ -280,48 +281,37 @@ impl Pages {
     }
 
     async fn fetch_from_parent(&mut self, view: &View) -> io::Result<()> {
-        let (head, shared) = (view.bulletin.catalogue, self.shared.clone());
-        let of_rounds = shared.rounds.lock().route().clone();
-        let kept = self.route.take().filter(|(route, began_at, began)| {
-            *began_at == of_rounds.current()
-                && (route.is_failing() || Time::now() - *began < HOMING_INTERVAL)
-        });
-        let (mut route, began_at, began) =
-            kept.unwrap_or_else(|| (of_rounds.clone(), of_rounds.current(), Time::now()));
-        route.set_parents(of_rounds.parents().to_vec());
-        let parent = route.current().expect("a parent gave the view");
-        let limit = route.doubled(PAGE_TIME_MIN, PAGE_TIME_MAX);
-        // Rounds notice a frozen parent long before a page's time is up.
-        let mut views = shared.views.subscribe();
-        let left = async {
-            while shared.rounds.lock().route().current() == began_at {
-                views.changed().await.expect("`shared` holds the sender");
-            }
-        };
-        let asking = self.ask(parent, head.size, limit);
-        let reply = tokio::select! {
-            biased;
-            reply = asking => reply,
-            () = left, if Some(parent) == began_at => return Ok(()),
-        };
-        let (full, leader) = match reply {
-            Ok(Ok(page)) => (self.append(page, head).await?, None),
-            Ok(Err(elsewhere)) => (false, leader_address(&view.tables, elsewhere.leader)),
-            _ => (false, None),
-        };
-        self.note_page(full);
-        if full {
-            route.answered(parent);
-        } else {
-            self.shared.metrics.page_failures.inc();
-            sleep(route.failed(parent, leader)).await;
+        let (head, shared) = (view.bulletin.catalogue, &self.shared);
+        if let Some(kept) = self.link.take() {
+            self.suppliers.keep_link(kept);
         }
-        self.route = Some((route, began_at, began));
+        let (of_rounds, catalogue) =
+            (shared.rounds.lock().route().clone(), shared.catalogue.current());
+        let (positions, gaps) = catalogue.next_page(head.size);
+        let request = SparseRequest { positions, gaps, size: head.size };
+        let mut race = self.suppliers.race(shared, &of_rounds, request);
+        let mut pause = Duration::ZERO;
+        while let Some((parent, reply)) = race.next().await {
+            let mut leader = None;
+            match reply {
+                // Taking a short page would spoil the one that is on its way.
+                Some(Ok(page)) if !race.is_contested() || is_full(&catalogue, &page, &head) => {
+                    if append(shared, &self.observer, page, head).await? {
+                        race.won(parent);
+                        self.note_page(true);
+                        return Ok(());
+                    }
+                }
+                Some(Err(elsewhere)) => leader = leader_address(&view.tables, elsewhere.leader),
+                _ => {}
+            }
+            shared.metrics.page_failures.inc();
+            pause = race.failed(parent, leader);
+        }
+        drop(race);
+        self.note_page(false);
+        sleep(pause).await;
         Ok(())
-    }
-
-    async fn append(&mut self, page: SparsePage, head: Head) -> io::Result<bool> {
-        self.blocking(move |shared, observer| append(shared, observer, &page, &head)).await
     }
 
     async fn ask(
@@ -334,23 +324,20 @@ impl Pages {
         let (positions, gaps) = self.shared.catalogue.current().next_page(size);
         let limit = patience(limit, link.round_trip());
         let reply = within(limit, call(&mut link, SparseRequest { positions, gaps, size })).await;
-        let reply = reply.inspect_err(|error| {
-            if matches!(error, LinkError::TimedOut) {
-                OUTGOING.warn(format_args!("no page of the catalogue from {to}: {error}"));
-            }
-        })?;
+        let reply = reply.inspect_err(|error| warn_if_late(to, error))?;
         self.link = Some((to, link));
         Ok(reply)
     }
+}
 
-    async fn blocking<T: Send + 'static>(
-        &mut self,
-        work: impl FnOnce(&Shared, &Arc<dyn Observer>) -> io::Result<T> + Send + 'static,
-    ) -> io::Result<T> {
-        let (shared, observer) = (self.shared.clone(), self.observer.clone());
-        let left = || Err(io::Error::other("the folder has been left to another process"));
-        blocking(move || shared.write(|| work(&shared, &observer)).unwrap_or_else(left)).await
-    }
+/// Does work that writes to the data folder, on a thread that may block.
+async fn in_folder<T: Send + 'static>(
+    shared: &Arc<Shared>,
+    work: impl FnOnce(&Shared) -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    let shared = shared.clone();
+    let left = || Err(io::Error::other("the folder has been left to another process"));
+    blocking(move || shared.write(|| work(&shared)).unwrap_or_else(left)).await
 }
 
 /// A catalogue link that is kept for the next request, and where it leads.
@@ -407,21 +394,35 @@ fn rewind(
     Ok(())
 }
 
-/// Appends the page if it is true. Returns whether it was also as long as an honest one, so that a
-/// parent cannot hold us back with an entry at a time.
-fn append(
-    shared: &Shared,
+/// Appends the page if it is true. Returns whether it was also full.
+async fn append(
+    shared: &Arc<Shared>,
     observer: &Arc<dyn Observer>,
-    SparsePage { page, subtrees }: &SparsePage,
-    head: &Head,
+    sparse: SparsePage,
+    head: Head,
 ) -> io::Result<bool> {
-    let catalogue = shared.catalogue.current();
+    let observer = observer.clone();
+    let work = move |shared: &Shared| {
+        let (catalogue, SparsePage { page, subtrees }) = (shared.catalogue.current(), &sparse);
+        let is_full = is_full(&catalogue, &sparse, &head);
+        let Ok(entries) = catalogue.append_sparse(page, subtrees, &head)? else { return Ok(false) };
+        observer.appended(&entries);
+        shared.metrics.pages.inc();
+        let hashes = size_of_val(&subtrees[..]) + size_of_val(&page.path[..]);
+        shared.metrics.page_bytes.inc_by((entry_bytes(&sparse) + hashes) as u64);
+        Ok(is_full)
+    };
+    in_folder(shared, work).await
+}
+
+/// Whether the next page is as long as an honest one, so that a parent cannot hold us back with an
+/// entry at a time.
+fn is_full(catalogue: &Catalogue, sparse: &SparsePage, head: &Head) -> bool {
     let (wanted, _) = catalogue.next_page(head.size);
-    let Ok(entries) = catalogue.append_sparse(page, subtrees, head)? else { return Ok(false) };
-    observer.appended(&entries);
-    let bytes: usize = page.entries.iter().map(|encoded| encoded.len()).sum();
-    shared.metrics.pages.inc();
-    let hashes = size_of_val(&subtrees[..]) + size_of_val(&page.path[..]);
-    shared.metrics.page_bytes.inc_by((bytes + hashes) as u64);
-    Ok(bytes >= PAGE_BYTES || catalogue.size() >= wanted.end)
+    let entries = catalogue.kept(wanted.end) - catalogue.kept(wanted.start);
+    sparse.page.entries.len() as u64 >= entries || entry_bytes(sparse) >= PAGE_BYTES
+}
+
+fn entry_bytes(sparse: &SparsePage) -> usize {
+    sparse.page.entries.iter().map(|encoded| encoded.len()).sum()
 }

@@ -22,6 +22,7 @@ pub enum Scope {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Attempt {
     pub(crate) round: u64,
+    pub(crate) nonce: Nonce,
     /// The parent.
     pub parent: SocketAddr,
     /// Which of the two links to that parent it takes.
@@ -140,9 +141,14 @@ impl<W> Rounds<W> {
         reply: Option<RoundReply>,
     ) -> Result<(), Failure> {
         let lane = attempt.scope as usize;
-        let Some((nonce, asked)) = self.lanes[lane].take(attempt) else { return Ok(()) };
+        let Some(asked) = self.lanes[lane].take(attempt) else {
+            if let Some(Ok(round)) = reply {
+                self.salvage(now, attempt, round);
+            }
+            return Ok(());
+        };
         let (outcome, leader) = match reply {
-            Some(Ok(round)) => (self.accept(now, attempt.scope, nonce, &asked.base, round), None),
+            Some(Ok(round)) => (self.accept(now, attempt, &asked.base, round), None),
             Some(Err(elsewhere)) => (Err(Failure::Elsewhere), elsewhere.leader),
             None => (Err(Failure::Unreachable), None),
         };
@@ -156,7 +162,7 @@ impl<W> Rounds<W> {
 
     /// The next thing to do.
     pub fn poll_action(&mut self, now: Time) -> Option<Action<W>> {
-        let base = if self.resync { Tables::default() } else { self.tables() };
+        let base = self.base();
         self.lanes.iter_mut().find_map(|lane| lane.poll_action(now, &base))
     }
 
@@ -166,11 +172,21 @@ impl<W> Rounds<W> {
         lanes.min().expect("a full round is under way or due")
     }
 
+    /// Takes a reply that came after its round was given up, if nothing newer is known. It gives
+    /// little or no lease, but the next round need not wait for the same tables again.
+    fn salvage(&mut self, now: Time, attempt: Attempt, round: Round) {
+        let is_news = self.lease.view().is_none_or(|view| view.drawn < attempt.nonce.drawn);
+        if attempt.scope == Scope::Full && is_news {
+            // It may have been asked from other tables, so its failure shows nothing.
+            let (base, resync) = (self.base(), self.resync);
+            self.resync = self.accept(now, attempt, &base, round).is_err() && resync;
+        }
+    }
+
     fn accept(
         &mut self,
         now: Time,
-        scope: Scope,
-        nonce: Nonce,
+        Attempt { scope, nonce, .. }: Attempt,
         base: &Tables,
         Round { attestation, changes }: Round,
     ) -> Result<(Attestation, View), Failure> {
@@ -186,6 +202,11 @@ impl<W> Rounds<W> {
         let tables = tables.map_err(|_| Failure::BadTables)?;
         self.lease.install(now, &confirmed, &tables)?;
         Ok((attestation, View { tables, bulletin, drawn: confirmed.drawn() }))
+    }
+
+    /// The tables to tell a parent of.
+    fn base(&self) -> Tables {
+        if self.resync { Tables::default() } else { self.tables() }
     }
 
     fn tables(&self) -> Tables {

@@ -1,0 +1,286 @@
+//! A registry's state, parents that pass it on as well as they are told to, and their child.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use parking_lot::{Mutex, MutexGuard};
+use ridgeline_control::{Admission, Credential, Identity, Link, LinkError, Listener, Purpose};
+use ridgeline_follower::{Catalogue, Follower, Observer};
+use ridgeline_proof::catalogue::Entry;
+use ridgeline_proof::catalogue::compaction::SignedCompaction;
+use ridgeline_proof::testing::{TestKey, bulletin, member, name, operator, secret};
+use ridgeline_proof::{
+    Attestation, Binding, Bulletin, KeyId, Member, NoncePath, Role, Tables, codec,
+};
+use ridgeline_wire::follow::{
+    CatalogueRequest, Elsewhere, Round, RoundReply, RoundRequest, SparseReply,
+};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{Instant, sleep};
+
+const ANY_PORT: SocketAddr =
+    SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 0);
+const TICK: Duration = Duration::from_millis(50);
+
+/// What one replica says.
+pub struct State {
+    pub signer: Member,
+    pub era: u64,
+    pub sequence: u64,
+    pub tables: Tables,
+    pub catalogue: Catalogue,
+    pub compaction: Option<SignedCompaction>,
+    _folder: TempDir,
+}
+
+#[derive(Clone)]
+pub struct Registry(Arc<Mutex<State>>);
+
+impl Registry {
+    pub fn new() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let mut tables = Tables::default();
+        tables.keys = tables.keys.with(key().row).unwrap();
+        Self(Arc::new(Mutex::new(State {
+            signer: member("registry-0", Role::Registry, ANY_PORT),
+            era: 1,
+            sequence: 0,
+            tables,
+            catalogue: Catalogue::open(&folder.path().join("catalogue")).unwrap(),
+            compaction: None,
+            _folder: folder,
+        })))
+    }
+
+    /// The state, for a change.
+    pub fn change(&self) -> MutexGuard<'_, State> {
+        let mut state = self.0.lock();
+        state.sequence += 1;
+        state
+    }
+
+    pub fn list(&self, member: &Member) {
+        let tables = &mut self.change().tables;
+        tables.members = tables.members.with(member.clone()).unwrap();
+    }
+
+    /// Binds the names with these numbers, at about 200 bytes each. Gives the catalogue's size.
+    pub fn publish(&self, numbers: Range<u64>) -> u64 {
+        let model = key().sign_file("/fern/model", b"bytes").file;
+        let bind =
+            |n| Entry::Bind(Binding { name: name(&format!("/fern/{n}")), ..(*model).clone() });
+        let entries = Vec::from_iter(numbers.map(|number| codec::encode(&bind(number)).into()));
+        let state = self.change();
+        state.catalogue.append(&entries).unwrap();
+        state.catalogue.size()
+    }
+
+    fn round(&self, RoundRequest { nonce, have, .. }: RoundRequest) -> Round {
+        let State { signer, era, sequence, tables, catalogue, .. } = &*self.0.lock();
+        let (era, catalogue) = (*era, catalogue.head());
+        let bulletin = Bulletin { era, catalogue, ..bulletin(nonce, *sequence, tables) };
+        let attestation = Attestation {
+            bulletin: secret(signer.id.as_str()).sign(&bulletin),
+            replica: operator().sign(signer),
+            path: NoncePath::default(),
+        };
+        Round { attestation, changes: tables.changes_since(&have) }
+    }
+}
+
+pub fn key() -> TestKey {
+    TestKey::new("fern", 0)
+}
+
+/// How a parent behaves. The default is honest and near.
+#[derive(Clone, Copy, Default)]
+pub struct Conduct {
+    pub refuses_rounds: bool,
+    /// How long it keeps each request for a page.
+    pub page_delay: Duration,
+    /// Bytes a second on each link from it.
+    pub rate: Option<u32>,
+}
+
+#[derive(Clone)]
+pub struct Parent {
+    pub member: Member,
+    registry: Arc<Mutex<Registry>>,
+    conduct: Arc<Mutex<Conduct>>,
+    pages_asked: Arc<AtomicU32>,
+}
+
+impl Parent {
+    /// Starts a parent, and puts it in the table of members.
+    pub async fn start(id: &str, role: Role, registry: &Registry) -> Self {
+        let path = TcpListener::bind(ANY_PORT).await.unwrap();
+        let parent = Self {
+            member: member(id, role, path.local_addr().unwrap()),
+            registry: Arc::new(Mutex::new(registry.clone())),
+            conduct: Arc::default(),
+            pages_asked: Arc::default(),
+        };
+        registry.list(&parent.member);
+        let (everyone, metrics) = (Admission::members(|_| true), &mut Default::default());
+        let listener = Listener::bind(ANY_PORT, identity(&parent.member), everyone, metrics).await;
+        let (mut listener, server) = (listener.unwrap(), parent.clone());
+        tokio::spawn(async move {
+            loop {
+                tokio::select! {
+                    link = listener.accept() => drop(tokio::spawn(server.clone().answer(link))),
+                    Ok((child, _)) = path.accept() => {
+                        tokio::spawn(server.clone().carry(child, listener.local_addr()));
+                    }
+                }
+            }
+        });
+        parent
+    }
+
+    pub fn conduct(&self) -> MutexGuard<'_, Conduct> {
+        self.conduct.lock()
+    }
+
+    pub fn pages_asked(&self) -> u32 {
+        self.pages_asked.load(Ordering::Relaxed)
+    }
+
+    async fn carry(self, mut child: TcpStream, port: SocketAddr) -> std::io::Result<()> {
+        let mut parent = TcpStream::connect(port).await?;
+        child.set_nodelay(true).and(parent.set_nodelay(true))?;
+        let ((mut asks, mut down), (mut answers, mut up)) = (child.split(), parent.split());
+        let answer = async {
+            let mut buffer = vec![0; 64 << 10];
+            while let length @ 1.. = answers.read(&mut buffer).await? {
+                let rate = self.conduct().rate;
+                for piece in buffer[..length].chunks(2048) {
+                    down.write_all(piece).await?;
+                    if let Some(rate) = rate {
+                        sleep(Duration::from_secs(piece.len() as u64) / rate).await;
+                    }
+                }
+            }
+            Ok(())
+        };
+        tokio::select! {
+            ended = answer => ended,
+            ended = tokio::io::copy(&mut asks, &mut up) => ended.map(drop),
+        }
+    }
+
+    async fn answer(self, mut link: Link) -> Result<(), LinkError> {
+        loop {
+            let request = link.recv_bytes().await?;
+            let (conduct, registry) = (*self.conduct(), self.registry.lock().clone());
+            let reply = match link.purpose() {
+                Purpose::Catalogue => match codec::decode(&request)? {
+                    CatalogueRequest::Page(it) => {
+                        self.pages_asked.fetch_add(1, Ordering::Relaxed);
+                        sleep(conduct.page_delay).await;
+                        let catalogue = &registry.0.lock().catalogue;
+                        let page = catalogue.sparse_page(it.positions, &it.gaps, it.size);
+                        codec::encode::<SparseReply>(&page.or(Err(Elsewhere::default())))
+                    }
+                    CatalogueRequest::Compaction { .. } => {
+                        codec::encode(&registry.0.lock().compaction)
+                    }
+                },
+                _ if conduct.refuses_rounds => {
+                    codec::encode::<RoundReply>(&Err(Elsewhere::default()))
+                }
+                _ => codec::encode::<RoundReply>(&Ok(registry.round(codec::decode(&request)?))),
+            };
+            link.send_bytes(&reply).await?;
+        }
+    }
+}
+
+pub fn identity(member: &Member) -> Identity {
+    let credential = Credential::Node(operator().sign(member));
+    Identity::new(operator().public(), secret(member.id.as_str()), credential).unwrap()
+}
+
+/// Two cores of one registry, in the order in which [`Child::edge`] prefers them.
+pub async fn two_cores(registry: &Registry) -> [Parent; 2] {
+    let mut cores = [
+        Parent::start("core-0", Role::Core, registry).await,
+        Parent::start("core-1", Role::Core, registry).await,
+    ];
+    let first = ridgeline_follower::rank(b"edge-0", cores.iter().map(|it| &it.member))[0].clone();
+    cores.sort_by_key(|core| core.member != first);
+    cores
+}
+
+/// The follower under test. It stops when it is dropped.
+pub struct Child {
+    follower: Follower,
+    _folder: Option<TempDir>,
+}
+
+impl Child {
+    pub fn start<'a>(
+        me: &Member,
+        folder: &Path,
+        seeds: impl IntoIterator<Item = &'a Parent>,
+    ) -> Self {
+        let seeds = seeds.into_iter().map(|it| it.member.addresses.control).collect();
+        let follower = Follower::open(identity(me), folder, seeds, &mut Default::default());
+        let follower = follower.unwrap();
+        follower.start(Arc::new(NoCache)).unwrap();
+        Self { follower, _folder: None }
+    }
+
+    /// An edge with an empty disk.
+    pub fn edge<'a>(seeds: impl IntoIterator<Item = &'a Parent>) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let mut child = Self::start(&edge(), folder.path(), seeds);
+        child._folder = Some(folder);
+        child
+    }
+}
+
+pub fn edge() -> Member {
+    member("edge-0", Role::Edge, ANY_PORT)
+}
+
+impl std::ops::Deref for Child {
+    type Target = Follower;
+
+    fn deref(&self) -> &Follower {
+        &self.follower
+    }
+}
+
+impl Drop for Child {
+    fn drop(&mut self) {
+        self.follower.stop();
+    }
+}
+
+struct NoCache;
+
+impl Observer for NoCache {
+    fn revoked(&self, _: &[KeyId]) {}
+
+    fn appended(&self, _: &[Entry]) {}
+
+    fn rewound(&self) {}
+}
+
+/// Whether `condition` comes to hold within so many seconds.
+pub async fn within(seconds: u64, mut condition: impl FnMut() -> bool) -> bool {
+    let deadline = Instant::now() + Duration::from_secs(seconds);
+    while !condition() {
+        if Instant::now() > deadline {
+            return false;
+        }
+        sleep(TICK).await;
+    }
+    true
+}
