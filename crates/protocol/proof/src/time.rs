@@ -10,9 +10,9 @@ use crate::limits::{LEASE, REVOCATION_WINDOW};
 /// The wall clock may move this far against the monotonic one before it counts as a step.
 const STEP_MIN_NANOS: u64 = 100_000_000;
 
-/// A longer step counts as this, which already ends every lease. A dozen steps of decades would
-/// otherwise take the clock to the end of its range.
-const STEP_MAX_NANOS: i64 = REVOCATION_WINDOW.as_nanos() as i64;
+/// Once steps add up to this century, each counts for no more than ends every lease. A dozen steps
+/// of decades would otherwise take the clock to the end of its range.
+const STEPS_COUNTED_WHOLE: Duration = Duration::from_hours(100 * 365 * 24);
 
 /// A moment on this process's monotonic clock. Protocol logic takes it as an argument.
 ///
@@ -51,8 +51,7 @@ impl Time {
     }
 
     /// Turns a reading just taken into one of the clock for leases, which also counts every forward
-    /// step of the wall clock, up to more than a lease. Compare the result only with others of its
-    /// kind.
+    /// step of the wall clock. Compare the result only with others of its kind.
     ///
     /// While a virtual machine is paused its monotonic clock stands still, and the step of its wall
     /// clock is the only sign. A false step ends a lease early, and none can make one longer.
@@ -112,7 +111,9 @@ impl Steps {
             };
             if has_moved(found) {
                 let step = found.wrapping_sub(self.offset.load(Ordering::Relaxed));
-                let step = step.clamp(0, STEP_MAX_NANOS) as u64;
+                let total = Duration::from_nanos(self.total.load(Ordering::Relaxed));
+                let room = STEPS_COUNTED_WHOLE.saturating_sub(total).max(REVOCATION_WINDOW);
+                let step = step.clamp(0, room.as_nanos() as i64) as u64;
                 let step = if std::mem::replace(&mut *measured, true) { step } else { 0 };
                 self.total.fetch_add(step, Ordering::Relaxed);
                 self.offset.store(found, Ordering::Release);
@@ -160,11 +161,10 @@ mod tests {
         assert_eq!(total(2, 2, 5002), 0);
         // The caller's reading is old, and the clocks agree.
         assert_eq!(total(2, 9, 5009), 0);
-        assert_eq!(total(10, 10, 5013), 3);
-        assert_eq!(total(11, 11, 1000), 3);
+        assert_eq!(total(10, 10, 5040), 30);
+        assert_eq!(total(11, 11, 1000), 30);
         // A step back does not hide the next pause.
-        assert_eq!(total(12, 12, 1006), 8);
-        assert_eq!(total(13, 13, 9000), 8 + REVOCATION_WINDOW.as_secs());
+        assert_eq!(total(12, 12, 1021), 50);
     }
 
     #[test]
