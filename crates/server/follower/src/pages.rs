@@ -292,18 +292,18 @@ impl Pages {
         let mut race = self.suppliers.race(shared, &of_rounds, request);
         let mut pause = Duration::ZERO;
         while let Some((parent, reply)) = race.next().await {
-            let mut leader = None;
-            match reply {
-                // Taking a short page would spoil the one that is on its way.
-                Some(Ok(page)) if !race.is_contested() || is_full(&catalogue, &page, &head) => {
-                    if append(shared, &self.observer, page, head).await? {
-                        race.won(parent);
-                        self.note_page(true);
-                        return Ok(());
-                    }
-                }
-                Some(Err(elsewhere)) => leader = leader_address(&view.tables, elsewhere.leader),
-                _ => {}
+            let (page, leader) = match reply {
+                Some(Err(elsewhere)) => (None, leader_address(&view.tables, elsewhere.leader)),
+                reply => (reply.and_then(Result::ok), None),
+            };
+            // Taking a short page would spoil the one that is on its way.
+            if let Some(page) = page
+                && (!race.is_contested() || is_full(&catalogue, &page, &head))
+                && append(shared, &self.observer, page, head).await?
+            {
+                race.won(parent);
+                self.note_page(true);
+                return Ok(());
             }
             shared.metrics.page_failures.inc();
             pause = race.failed(parent, leader);

@@ -22,6 +22,8 @@ use crate::limits::{
 use crate::pages::{KeptLink, call, link_to};
 use crate::parents::Route;
 
+type Outcome = Result<(Link, SparseReply), LinkError>;
+
 /// What one page's race leaves for the next.
 #[derive(Default)]
 pub(crate) struct Suppliers {
@@ -96,7 +98,7 @@ pub(crate) struct Race<'a> {
     /// The parent of the rounds, which is known to be up.
     proven: Option<SocketAddr>,
     unasked: VecDeque<SocketAddr>,
-    asking: JoinSet<(SocketAddr, Result<(Link, SparseReply), LinkError>)>,
+    asking: JoinSet<(SocketAddr, Outcome)>,
     next_at: Time,
     contested_since: Option<Time>,
 }
