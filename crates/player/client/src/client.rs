@@ -7,7 +7,7 @@ use ridgeline_proof::{ChannelRow, KeyId, Kind, Label, Member, Name, RowProof, Ta
 use ridgeline_wire::frame::CREDENTIAL_BYTES_MAX;
 use ridgeline_wire::{Ask, Span};
 
-use crate::choice::{Stripe, Want};
+use crate::choice::{Claim, Stripe, Want};
 use crate::edges::Edges;
 use crate::effort::Effort;
 use crate::inquiry::{Bulletins, Question, lease_clock};
@@ -99,14 +99,42 @@ impl Client {
     }
 
     /// Proves what a name stands for and that its key is valid, and fetches none of its content.
-    /// While a lease holds, this takes one round trip.
+    /// While a lease holds, this takes one round trip for a file.
     pub async fn open(&self, name: &Name) -> Result<File, Error> {
+        self.open_with(&mut Effort::new(&self.0), name).await
+    }
+
+    /// Opens a name that the caller can do without. A busy edge is not waited for to confirm another's
+    /// denial, so [`Error::NotFound`] and [`Error::Revoked`] may be one edge's word.
+    pub async fn open_optional(&self, name: &Name) -> Result<File, Error> {
         let effort = &mut Effort::new(&self.0);
+        effort.denial = Claim::HarmlessDenial;
+        self.open_with(effort, name).await
+    }
+
+    async fn open_with(&self, effort: &mut Effort<'_>, name: &Name) -> Result<File, Error> {
         effort.want = Want::Record(Some(Stripe::of(&name.id(), 0)));
-        let mut file = self.find(effort, name).await?;
-        file.permit(effort).await?;
+        let file = loop {
+            let mut file = self.find(effort, name).await?;
+            // An edge may have shown a binding from before the name was freed. Now that its key is
+            // known to be revoked, it will not be taken again.
+            match Self::admit(&mut file, effort).await {
+                Err(Error::Revoked(_)) if file.key.is_revoked() => {}
+                outcome => break outcome.map(|()| file)?,
+            }
+        };
         self.0.learn_edges().finish().await;
         Ok(file)
+    }
+
+    /// Waits for the lease. An empty file, or a release that is preloaded, is used with no content
+    /// fetched, so these get their witness now.
+    async fn admit(file: &mut File, effort: &mut Effort<'_>) -> Result<(), Error> {
+        file.permit(effort).await?;
+        if file.is_empty() || file.binding().kind == Kind::Release {
+            file.witness(None).await?;
+        }
+        Ok(())
     }
 
     /// Starts reading a whole file. It saves round trips over [`Client::open`] and [`File::read`],
@@ -129,16 +157,22 @@ impl Client {
             effort.early = ask.map(|ask| (ask, link.ask(ask)));
         }
         let file = self.find(effort, name).await?;
-        Reader::whole(file, early, effort).await
+        let key = file.key.clone();
+        let reader = match Reader::whole(file, early, effort).await {
+            Err(Error::Revoked(_)) if key.is_revoked() => {
+                Box::pin(self.open_with(effort, name)).await?.read(..)?
+            }
+            reader => reader?,
+        };
+        Box::pin(Self::admit(&mut reader.file().clone(), effort)).await?;
+        Ok(reader)
     }
 
-    /// A release is never opened on a local bulletin, which may be from before its retire.
+    /// A release is opened only under a full bulletin that was drawn after the call, since any other
+    /// may be from before its retire.
     async fn find(&self, effort: &mut Effort<'_>, name: &Name) -> Result<File, Error> {
-        let held = self.0.bulletins.latest(Time::ZERO).filter(|bulletin| !bulletin.is_local());
         let file = File::find(effort, name, Time::ZERO).await?;
-        let latest = self.0.bulletins.latest(Time::ZERO);
-        let was_full = held.zip(latest).is_some_and(|(held, latest)| Arc::ptr_eq(&held, &latest));
-        if file.binding().kind == Kind::File || was_full {
+        if file.binding().kind == Kind::File {
             return Ok(file);
         }
         File::find(effort, name, effort.called).await

@@ -12,12 +12,10 @@ use ridgeline_wire::{Ask, Refusal};
 use tokio::time::{Instant, sleep};
 
 use crate::Error;
-use crate::choice::Want;
+use crate::choice::{Claim, Want};
 use crate::client::Shared;
 use crate::error::Fault;
-use crate::limits::{
-    OTHER_EDGE_WITHIN, PAUSE_FIRST, PAUSE_MAX, REVIEW_EVERY, STALE_ANSWERS_MAX, TIMEOUTS_IN_A_CROWD,
-};
+use crate::limits::{PAUSE_FIRST, PAUSE_MAX, REVIEW_EVERY, STALE_ANSWERS_MAX, TIMEOUTS_IN_A_CROWD};
 use crate::link::{Asked, EdgeLink};
 
 #[derive(Debug)]
@@ -28,16 +26,40 @@ pub(crate) struct Effort<'a> {
     began: Time,
     /// The same moment on the [clock for leases](crate::inquiry::lease_clock).
     pub called: Time,
-    /// Edges that have denied this call a name, and until when it tries to hear others instead.
-    avoided: Vec<usize>,
-    avoided_until: Time,
+    /// How much a denial matters to the caller.
+    pub denial: Claim,
+    /// The edge whose answer was accepted last.
+    pub answered_by: Option<usize>,
+    /// It may be queued behind all the segments that its reader has asked for.
+    pub awaits_content: bool,
     stale_answers: u32,
-    pause: Duration,
+    pause: Pause,
     first_setback: Option<Time>,
     /// It has been told "busy".
     is_crowded: bool,
     /// An ask that was sent before it was needed, to save a round trip.
     pub early: Option<(Ask, Asked)>,
+}
+
+/// When a race takes in another edge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Timing {
+    /// Only when the link is late. This suits a bulletin, for which every edge waits alike.
+    ByLink,
+    /// Also when the whole answer is, however busily its parts come.
+    FromStart,
+}
+
+/// The wait before the next try, which grows with each.
+#[derive(Debug, Default)]
+pub(crate) struct Pause(Duration);
+
+impl Pause {
+    /// From half of the pause to one and a half times it, so that a crowd does not act in step.
+    pub fn take(&mut self) -> Duration {
+        self.0 = (2 * self.0).clamp(PAUSE_FIRST, PAUSE_MAX);
+        self.0.mul_f32(0.5 + fastrand::f32())
+    }
 }
 
 impl<'a> Effort<'a> {
@@ -48,10 +70,11 @@ impl<'a> Effort<'a> {
             want: Want::Record(None),
             began,
             called: began.counting_pauses(),
-            avoided: Vec::new(),
-            avoided_until: Time::ZERO,
+            denial: Claim::Denial,
+            answered_by: None,
+            awaits_content: false,
             stale_answers: 0,
-            pause: PAUSE_FIRST,
+            pause: Pause::default(),
             first_setback: None,
             is_crowded: false,
             early: None,
@@ -78,34 +101,47 @@ impl<'a> Effort<'a> {
         let timeout = self.shared.config.timeout;
         let mut left = timeout.saturating_sub(now - self.began);
         if left.is_zero() {
-            let heard = self.shared.progressed().max(self.shared.edges.attended());
-            left = timeout.saturating_sub(now - heard);
+            let progressed = self.shared.progressed().max(self.began);
+            left = timeout.saturating_sub(now - progressed.max(self.shared.edges.attended()));
+            // What an edge says, or sends unverified, puts off the end only so far.
+            if !self.awaits_content {
+                left = left.min(self.crowd_timeout().saturating_sub(now - progressed));
+            }
         }
         if left.is_zero() { Err(self.timed_out()) } else { Ok(left) }
     }
 
+    /// Fails if it has `waited` for longer than even a crowd explains, whatever other calls have got.
+    pub fn outlasts_a_crowd(&self, waited: Duration) -> Result<(), Error> {
+        if waited >= self.crowd_timeout() { Err(self.timed_out()) } else { Ok(()) }
+    }
+
+    fn crowd_timeout(&self) -> Duration {
+        self.shared.config.timeout.saturating_mul(TIMEOUTS_IN_A_CROWD)
+    }
+
     /// The link to ask on next.
     pub async fn link(&self) -> Result<Arc<EdgeLink>, Error> {
-        let avoided = if Time::now() < self.avoided_until { &self.avoided[..] } else { &[] };
-        self.bounded(self.shared.edges.find_link(self.want, avoided)).await
+        self.bounded(self.shared.edges.find_link(self.want)).await
     }
 
     /// Does `work` on the best link, and on another too while that is late. The first link keeps its
     /// place in its edge's queue. Returns the first outcome, unless that is a fault of one of two.
     pub async fn race<T, Work: Future<Output = Result<T, Fault>>>(
         &self,
+        timing: Timing,
         mut work: impl FnMut(Arc<EdgeLink>) -> Work,
     ) -> Result<(Arc<EdgeLink>, Result<T, Fault>), Error> {
-        let mut start = |link: Arc<EdgeLink>| (link.clone(), Box::pin(work(link)));
+        let mut start = |link: Arc<EdgeLink>| (link.clone(), Time::now(), Box::pin(work(link)));
         let (edges, mut runners) = (&self.shared.edges, vec![start(self.link().await?)]);
         let mut review = pin!(sleep(REVIEW_EVERY));
         poll_fn(|context| {
             loop {
-                let polled = runners.iter_mut().map(|(_, work)| work.poll_unpin(context));
+                let polled = runners.iter_mut().map(|(.., work)| work.poll_unpin(context));
                 if let Some((place, Poll::Ready(outcome))) =
                     polled.enumerate().find(|(_, outcome)| outcome.is_ready())
                 {
-                    let (link, _) = runners.remove(place);
+                    let (link, ..) = runners.remove(place);
                     match outcome {
                         Err(fault) if !runners.is_empty() && !fault.is_answer() => {
                             edges.blame(&link, fault);
@@ -118,7 +154,13 @@ impl<'a> Effort<'a> {
                 review.as_mut().reset(Instant::now() + REVIEW_EVERY);
                 let (now, trying) = (Time::now(), Vec::from_iter(runners.iter().map(|it| &it.0)));
                 self.time_left(now)?;
-                if let Some(link) = edges.relieve(now, self.want, &trying) {
+                let other = edges.relieve(now, self.want, &trying).or_else(|| match &runners[..] {
+                    [(link, asked, _)] if timing == Timing::FromStart => {
+                        edges.overtake(now, self.want, link, now - *asked)
+                    }
+                    _ => None,
+                });
+                if let Some(link) = other {
                     runners.truncate(1);
                     runners.push(start(link));
                 }
@@ -136,24 +178,15 @@ impl<'a> Effort<'a> {
         } else {
             self.shared.edges.blame(link, fault);
         }
-        // From half of the pause to one and a half times it, so that a crowd does not act in step.
-        sleep(self.pause.mul_f32(0.5 + fastrand::f32())).await;
-        self.pause = (2 * self.pause).min(PAUSE_MAX);
+        sleep(self.pause.take()).await;
         // Neither other calls nor unverified bytes keep alive one that only ever fails.
-        self.is_crowded |=
-            matches!(fault, Fault::Refused(Refusal::Busy) | Fault::TurnedAway(Refusal::Busy));
-        let timeouts = if self.is_crowded { TIMEOUTS_IN_A_CROWD } else { 1 };
+        self.is_crowded |= fault.is_busy();
+        let most = if self.is_crowded { self.crowd_timeout() } else { self.shared.config.timeout };
         let now = Time::now();
-        if now - troubled_since >= self.shared.config.timeout.saturating_mul(timeouts) {
+        if now - troubled_since >= most {
             return Err(self.timed_out());
         }
         self.time_left(now).map(drop)
-    }
-
-    /// Turns to other edges for a while.
-    pub fn avoid(&mut self, link: &EdgeLink) {
-        self.avoided.push(link.edge);
-        self.avoided_until = Time::now() + OTHER_EDGE_WITHIN;
     }
 
     fn timed_out(&self) -> Error {

@@ -84,6 +84,8 @@ pub(crate) enum Fault {
     Withheld,
     #[error("another edge is faster")]
     Slow,
+    #[error("it shows a binding that a later one has replaced")]
+    Superseded,
     #[error("it sent false data: {0}")]
     Lied(#[from] Invalid),
 }
@@ -98,6 +100,10 @@ impl Fault {
     /// Whether it says something of the name or the ask, and not only of the edge.
     pub(crate) fn is_answer(self) -> bool {
         self.refusal().is_some_and(|why| !matches!(why, Refusal::Busy | Refusal::Unavailable))
+    }
+
+    pub(crate) fn is_busy(self) -> bool {
+        matches!(self, Self::Refused(Refusal::Busy) | Self::TurnedAway(Refusal::Busy))
     }
 
     pub(crate) fn refusal(self) -> Option<Refusal> {

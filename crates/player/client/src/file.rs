@@ -3,16 +3,20 @@
 use std::ops::{Bound, Range, RangeBounds};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use ridgeline_proof::catalogue::EntryProof;
-use ridgeline_proof::{Binding, BoundFile, Bulletin, Name, Time, codec};
+use ridgeline_proof::{Binding, BoundFile, Bulletin, Confirmed, Name, Time, codec};
 use ridgeline_wire::Refusal;
 
+use crate::choice::Claim;
 use crate::client::Shared;
 use crate::effort::Effort;
 use crate::error::Fault;
+use crate::hearing::Hearing;
 use crate::inquiry::{Question, lease_clock};
 use crate::keys::Key;
+use crate::withdrawals::Place;
 use crate::{Error, Reader};
 
 /// An open file. It holds no content and no connection, and is cheap to clone.
@@ -21,6 +25,11 @@ pub struct File {
     pub(crate) shared: Arc<Shared>,
     pub(crate) bound: Arc<BoundFile>,
     pub(crate) key: Arc<Key>,
+    /// Where its binding is in the catalogue.
+    place: Place,
+    /// The edge that showed the binding, and whether another has had its chance to deny the name.
+    voucher: Option<usize>,
+    is_witnessed: Arc<AtomicBool>,
 }
 
 impl File {
@@ -89,25 +98,58 @@ impl File {
     ) -> Result<Self, Error> {
         let shared = effort.shared;
         let found = effort.inquire(Question::Binding(name), since, |bytes, bulletin| {
-            let proof: EntryProof = codec::decode(bytes)?;
-            let Bulletin { era, catalogue, .. } = bulletin.bulletin();
-            let (bound, place) = (proof.check_any(&name.id(), catalogue)?, (*era, proof.position));
-            // Of two entries for a name the later holds, whichever edge shows it.
-            if bound.is_none() {
-                shared.withdrawals.note(name.id(), place);
-            }
-            let overtaken = shared.withdrawals.overtake(&name.id(), place);
-            let bound = bound.filter(|_| !overtaken).ok_or(Fault::Refused(Refusal::NotFound))?;
-            let bound = Arc::new(bound);
-            let key = shared.keys.get(bound.key);
-            // No proof shows that a binding is the latest, so this is only the edge's word.
-            if key.is_revoked() {
-                return Err(Fault::Refused(Refusal::Revoked));
-            }
+            let file = Self::prove(shared, name, bytes, bulletin, None)?;
             shared.progress(Time::now(), bytes.len());
-            Ok(Self { shared: shared.clone(), bound, key })
+            Ok(file)
         });
-        found.await
+        let found = found.await?;
+        Ok(Self { voucher: effort.answered_by, ..found })
+    }
+
+    /// Checks an edge's answer for `name`, which may not come before the entry that is `known`.
+    fn prove(
+        shared: &Arc<Shared>,
+        name: &Name,
+        bytes: &[u8],
+        bulletin: &Confirmed,
+        known: Option<Place>,
+    ) -> Result<Self, Fault> {
+        let proof: EntryProof = codec::decode(bytes)?;
+        let Bulletin { era, catalogue, .. } = bulletin.bulletin();
+        let (bound, place) = (proof.check_any(&name.id(), catalogue)?, (*era, proof.position));
+        // Of two entries for a name the later holds, whichever edge shows it.
+        if known.is_some_and(|known| known.0 == *era && known > place) {
+            return Err(Fault::Superseded);
+        }
+        if bound.is_none() {
+            shared.withdrawals.note(name.id(), place);
+        }
+        let overtaken = shared.withdrawals.overtake(&name.id(), place);
+        let bound = bound.filter(|_| !overtaken).ok_or(Fault::Refused(Refusal::NotFound))?;
+        let key = shared.keys.get(bound.key);
+        // No proof shows that a binding is the latest, so this is only the edge's word.
+        if key.is_revoked() {
+            return Err(Fault::Refused(Refusal::Revoked));
+        }
+        let (shared, bound, is_witnessed) = (shared.clone(), Arc::new(bound), Arc::default());
+        Ok(Self { shared, bound, key, place, voucher: None, is_witnessed })
+    }
+
+    pub(crate) fn is_witnessed(&self) -> bool {
+        self.is_witnessed.load(Ordering::Relaxed)
+    }
+
+    /// Lets a second edge deny the name, since one alone could show the binding of a retired one.
+    /// Another edge that is the `server` of its content has passed up that chance already.
+    pub(crate) async fn witness(&self, server: Option<usize>) -> Result<(), Error> {
+        let voucher = self.voucher.filter(|&it| server.is_none_or(|server| server == it));
+        if let Some(voucher) = voucher.filter(|_| !self.is_witnessed()) {
+            let hearing = Hearing::new(Claim::Binding, voucher, Ok(self.clone()));
+            let effort = &mut Effort::new(&self.shared);
+            Box::pin(self.latest(effort, Some(hearing), Time::ZERO)).await?;
+        }
+        self.is_witnessed.store(true, Ordering::Relaxed);
+        Ok(())
     }
 
     /// Waits until the file's key is leased. If it is revoked, takes the binding that replaced it.
@@ -121,21 +163,34 @@ impl File {
         Ok(())
     }
 
-    /// Takes the name's latest binding, unless the operator has freed the name after a revocation
-    /// and it now stands for other bytes.
+    /// Takes the name's latest binding.
     pub(crate) async fn find_again(
         &mut self,
         effort: &mut Effort<'_>,
         since: Time,
     ) -> Result<(), Error> {
-        let found = match Self::find(effort, &self.bound.name, since).await {
-            Err(_) if self.key.is_revoked() => return Err(Error::Revoked(self.bound.name.clone())),
-            found => found?,
-        };
-        if !found.bound.same_content(&self.bound) {
-            return Err(Error::Revoked(self.bound.name.clone()));
-        }
-        *self = found;
+        let found = self.latest(effort, None, since).await?;
+        *self = Self { voucher: effort.answered_by, ..found };
         Ok(())
+    }
+
+    /// The name's latest binding, unless the operator has freed the name after a revocation and it
+    /// now stands for other bytes. It is no progress, since an edge can show it any number of times.
+    async fn latest(
+        &self,
+        effort: &mut Effort<'_>,
+        hearing: Option<Hearing<Self>>,
+        since: Time,
+    ) -> Result<Self, Error> {
+        let name = &self.bound.name;
+        let found = effort.pursue(hearing, Question::Binding(name), since, |bytes, bulletin| {
+            Self::prove(&self.shared, name, bytes, bulletin, Some(self.place))
+        });
+        match found.await {
+            Ok(found) if found.bound.same_content(&self.bound) => Ok(found),
+            Ok(_) => Err(Error::Revoked(name.clone())),
+            Err(Error::NotFound(_)) if self.key.is_revoked() => Err(Error::Revoked(name.clone())),
+            Err(error) => Err(error),
+        }
     }
 }

@@ -14,9 +14,10 @@ use ridgeline_wire::{Ask, BINDING_PAGE_BYTES, Refusal};
 
 use crate::Error;
 use crate::edges::fetch_members;
-use crate::effort::Effort;
+use crate::effort::{Effort, Timing};
 use crate::error::Fault;
-use crate::limits::{DENIALS_NEEDED, PAGES_AT_ONCE};
+use crate::hearing::Hearing;
+use crate::limits::PAGES_AT_ONCE;
 use crate::link::{Asked, EdgeLink};
 use crate::withdrawals::{self, Rebuttal};
 
@@ -117,7 +118,7 @@ impl Effort<'_> {
             let check =
                 if since == Time::ZERO { Attestation::check_local } else { Attestation::check };
             let (link, answer) =
-                self.race(|link| async move { link.ask(ask).part().await }).await?;
+                self.race(Timing::ByLink, |link| async move { link.ask(ask).part().await }).await?;
             let confirmed =
                 answer.and_then(|bytes| Ok(check(&codec::decode(&bytes)?, anchor, &nonce)?));
             match confirmed {
@@ -132,19 +133,42 @@ impl Effort<'_> {
 
     /// Asks until `check` accepts an answer, under a bulletin drawn at or after `since`.
     ///
-    /// A denial counts only under a bulletin drawn after this call began (promise P6).
+    /// A denial counts only under a bulletin drawn after this call began (promise P6), and only once
+    /// a second edge has joined it or none can answer.
     pub async fn inquire<T>(
         &mut self,
+        question: Question<'_>,
+        since: Time,
+        check: impl Fn(&[u8], &Confirmed) -> Result<T, Fault>,
+    ) -> Result<T, Error> {
+        self.pursue(None, question, since, check).await
+    }
+
+    /// The same, where one edge may have been heard already.
+    pub async fn pursue<T>(
+        &mut self,
+        mut hearing: Option<Hearing<T>>,
         question: Question<'_>,
         mut since: Time,
         check: impl Fn(&[u8], &Confirmed) -> Result<T, Fault>,
     ) -> Result<T, Error> {
-        let (mut denials, mut unproven) = (0, None);
+        let mut unproven = None;
         loop {
+            let began = Time::now();
             let bulletin = self.bulletin(since).await?;
             let mut early = self.early.take_if(|_| matches!(question, Question::Key(_)));
             let put = |link| question.put(link, bulletin.bulletin(), early.take());
-            let (link, answer) = self.race(put).await?;
+            let (link, answer) = match hearing.take() {
+                None => self.race(Timing::FromStart, put).await?,
+                Some(mut open) => {
+                    open.excuse(Time::now() - began);
+                    let Some(heard) = Box::pin(open.next(self, put)).await? else {
+                        return open.verdict;
+                    };
+                    hearing = Some(open);
+                    heard
+                }
+            };
             match (question, &answer, &unproven) {
                 (Question::Binding(_), Err(Fault::Refused(Refusal::NotFound)), _) => {
                     unproven = Some(link.clone());
@@ -159,19 +183,20 @@ impl Effort<'_> {
                 _ => {}
             }
             let fault = match answer.and_then(|bytes| check(&bytes, &bulletin)) {
-                Ok(proven) => return Ok(proven),
+                Ok(proven) => {
+                    self.answered_by = Some(link.edge);
+                    return Ok(proven);
+                }
                 Err(fault) => fault,
             };
             match question.denial(fault) {
                 Some(_) if bulletin.drawn() < self.called => since = self.called,
-                Some(error) => {
-                    denials += 1;
-                    if denials == DENIALS_NEEDED || self.shared.edges.count() == 1 {
-                        return Err(error);
-                    }
-                    self.avoid(&link);
+                Some(error) if hearing.as_ref().is_some_and(|it| it.verdict.is_err()) => {
+                    return Err(error);
                 }
+                Some(error) => hearing = Some(Hearing::new(self.denial, link.edge, Err(error))),
                 None => {
+                    hearing.iter_mut().for_each(|hearing| hearing.note(&link, fault));
                     if fault.refusal() == Some(Refusal::Stale) {
                         since = lease_clock();
                     }

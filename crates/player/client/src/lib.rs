@@ -18,8 +18,8 @@
 //! Calls need a Tokio runtime. To cancel one, drop its future or its [`Reader`].
 //!
 //! `reader`, `save` and `part` turn segments into bytes and files, `inquiry` and `keys` hold what is proven,
-//! `choice` decides whom to ask, `effort` and `window` race records and segments among edges, `edges`
-//! holds the links, and `link` carries asks.
+//! `choice` decides whom to ask, `effort` and `window` race records and segments among edges,
+//! `hearing` tests one edge's word against others, `edges` holds the links, and `link` carries asks.
 
 pub mod choice;
 mod client;
@@ -28,6 +28,7 @@ mod edges;
 mod effort;
 mod error;
 mod file;
+mod hearing;
 mod inquiry;
 mod keys;
 pub mod limits;

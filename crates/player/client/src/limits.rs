@@ -8,7 +8,7 @@ use ridgeline_proof::limits::LEASE;
 pub const TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The time-outs for which a call keeps trying once it has been told "busy" or has changed edges.
-/// Past them, its next setback ends it.
+/// Past them, its next setback ends it. Bytes that cannot be verified keep a look-up going no longer.
 pub const TIMEOUTS_IN_A_CROWD: u32 = 3;
 
 /// A lease is renewed at this age, which leaves time to find another edge if the first fails.
@@ -54,9 +54,16 @@ pub const BLOCKS_KEPT_MAX: usize = 32;
 /// signature check each to get back.
 pub const ROOTS_MAX: usize = 4096;
 
-/// Edges that must deny a name before that is believed, because a refusal carries no signature.
-/// If no other edge answers, one edge's word is final.
-pub const DENIALS_NEEDED: usize = 2;
+/// How long one edge's denial waits for another edge that gives no sign of working on the question,
+/// and at most half the time-out. It allows for a SYN that is lost twice. Then the denial stands.
+pub const DENIAL_WAIT: Duration = Duration::from_secs(3);
+
+/// How long a second edge may take over such a question before a third is asked too.
+pub const NEXT_WITNESS_AFTER: Duration = Duration::from_millis(250);
+
+/// How long an edge that was late with a record is passed over for records. Trying it again then
+/// costs a tenth of the time.
+pub const TARDY_FOR: Duration = OTHER_EDGE_WITHIN.saturating_mul(10);
 
 /// Proofs of retires that are kept. When full they are forgotten, and honest edges show them again.
 pub const WITHDRAWALS_MAX: usize = 4096;
@@ -122,7 +129,8 @@ pub const STRIKES_FORGOTTEN: Duration = Duration::from_secs(120);
 /// They also go when one link has brought this much.
 pub const STRIKES_CLEARED_BY_BYTES: u64 = 4 << 20;
 
-/// How long a call keeps away from an edge that refused it, to hear another.
+/// How long an edge may take over a record, besides round trips, before the call looks elsewhere or
+/// does without its second opinion.
 pub const OTHER_EDGE_WITHIN: Duration = Duration::from_secs(1);
 
 /// The pause after a call's first setback. It doubles with each further one, up to [`PAUSE_MAX`].

@@ -181,6 +181,7 @@ impl Reader {
         // Most segments came with the one before. A failure here is met again below.
         if !self.holds(index)
             && !self.is_running_low()
+            && self.file.is_witnessed()
             && !self.window.pending[0].arrived.is_empty()
             && let Ok(now) = self.admit()
             && self.file.key.is_leased(now.counting_pauses(), &self.file.shared)
@@ -189,6 +190,7 @@ impl Reader {
         }
         let shared = self.file.shared.clone();
         let effort = &mut Effort::new(&shared);
+        effort.awaits_content = true;
         let mut now = effort.called;
         loop {
             let leased = self.file.key.is_leased(now, &shared);
@@ -229,6 +231,9 @@ impl Reader {
                 Some(Err(fault)) => return Ok(Err(fault)),
             }
         }
+        if !self.file.is_witnessed() {
+            self.file.witness(Some(self.window.pending[0].asked.link.edge)).await?;
+        }
         Ok(self.admit().map(drop).map_err(Fault::Lied))
     }
 
@@ -254,7 +259,7 @@ impl Reader {
     }
 
     fn prove(&mut self, encoded: &[u8]) -> Result<(), Invalid> {
-        let (File { bound, key, shared }, first) = (&self.file, &mut self.window.pending[0]);
+        let (File { bound, key, shared, .. }, first) = (&self.file, &mut self.window.pending[0]);
         if !self.proof.as_ref().is_some_and(|run| run.indexes().contains(&first.segments.start)) {
             let run = Span::starting(first.segments.clone()).run();
             let root = |stretch: Stretch| key.root(stretch.tree);

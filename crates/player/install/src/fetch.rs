@@ -82,8 +82,15 @@ impl Fetcher {
     }
 
     pub async fn open(&self, name: &Name) -> Result<File, Error> {
+        self.open_by(self.client.open(name)).await
+    }
+
+    async fn open_by(
+        &self,
+        look_up: impl Future<Output = Result<File, ridgeline_client::Error>>,
+    ) -> Result<File, Error> {
         self.pay(LOOK_UP_BYTES).await;
-        let file = self.client.open(name).await?;
+        let file = look_up.await?;
         if let Some(preload) = self.keeper() {
             let file = file.clone();
             blocking(preload, move |it| it.note_part(file.binding())).await?;
@@ -93,7 +100,7 @@ impl Fetcher {
 
     /// Opens a name that an update can do without. `None` if it is absent or revoked.
     pub async fn open_optional(&self, name: &Name) -> Result<Option<File>, Error> {
-        optional(self.open(name).await)
+        optional(self.open_by(self.client.open_optional(name)).await)
     }
 
     /// Reads `ranges` in order.

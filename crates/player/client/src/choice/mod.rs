@@ -16,6 +16,7 @@ mod line;
 mod links;
 mod order;
 mod regions;
+mod witnesses;
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -31,6 +32,7 @@ pub use self::links::{Condition, Traffic};
 pub use self::order::{Candidate, Stripe};
 use self::regions::Regions;
 pub use self::regions::{FIRST_REGION, FORMER, HOSTS};
+pub(crate) use self::witnesses::Claim;
 use crate::limits::{
     ALARMS_FADE_EVERY, ALARMS_FREE, ALARMS_PER_STALL, BUSY_REST, EDGES_AT_ONCE_MAX,
     HELPER_QUEUE_MAX, LIE_STRIKES, LINKS_MAX, NEAR, OUTRUN_GAIN, PATIENCE_DOUBLINGS_MAX,
@@ -44,8 +46,8 @@ use crate::limits::{
 pub enum Want {
     /// Segments of this stripe, of which so many bytes are known to be wanted in all.
     Content(Stripe, u64),
-    /// A record, from another edge than the one that this stripe comes from. Then one dishonest edge
-    /// cannot both vouch for a retired name and serve it.
+    /// A record, from another edge than the one that this stripe comes from. An edge that has both
+    /// vouched for a name and served it needs a witness, which costs a round trip.
     Record(Option<Stripe>),
     /// A record that this edge has reason to know.
     RecordFrom(usize),
@@ -116,6 +118,8 @@ struct Edge {
     struck: Time,
     /// Until then it is asked only if every edge rests.
     rests_until: Time,
+    /// Until then other edges are preferred for records.
+    tardy_until: Time,
 }
 
 type Walk = ((usize, Stripe), Vec<usize>);
@@ -166,10 +170,16 @@ impl Choice {
     /// Takes all edges. Those of an earlier call keep their places, and there is at least one.
     pub fn set_edges(&mut self, candidates: &[Candidate]) {
         for (place, &candidate) in candidates.iter().enumerate() {
-            let (struck, rests_until) = (Time::ZERO, Time::ZERO);
+            let [struck, rests_until, tardy_until] = [Time::ZERO; 3];
             match self.edges.get_mut(place) {
                 Some(edge) => edge.candidate = candidate,
-                None => self.edges.push(Edge { candidate, strikes: 0, struck, rests_until }),
+                None => self.edges.push(Edge {
+                    candidate,
+                    strikes: 0,
+                    struck,
+                    rests_until,
+                    tardy_until,
+                }),
             }
         }
         self.walks.take();
@@ -407,7 +417,13 @@ impl Choice {
         let candidates = self.candidates_at(now, Stripe(self.salt), skipped, 0).into_iter();
         candidates.min_by_key(|&edge| {
             let is_late = self.link(edge).is_some() && !self.is_prompt(edge);
-            (is_late, Some(edge) == server, !self.is_prompt(edge), Some(edge) != self.recorder)
+            (
+                is_late,
+                self.is_tardy(now, edge),
+                Some(edge) == server,
+                !self.is_prompt(edge),
+                Some(edge) != self.recorder,
+            )
         })
     }
 

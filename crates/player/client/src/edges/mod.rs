@@ -7,17 +7,17 @@ mod roster;
 use std::fmt::Display;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use ridgeline_proof::{Hash, Label, Time};
-use ridgeline_wire::Refusal;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
 pub(crate) use self::learn::{Lesson, fetch_members};
 pub use self::memory::Memory;
 use self::roster::Roster;
-use crate::choice::{Choice, Condition, Piece, ReadAhead, Setback, Want};
+use crate::choice::{Choice, Claim, Condition, Piece, ReadAhead, Setback, Want};
 use crate::error::Fault;
 use crate::limits::{OBSERVE_EVERY, REMEMBER_EVERY, REVIEW_EVERY};
 use crate::link::{Dialler, EdgeLink, Plan, Throttle, Transport};
@@ -97,11 +97,6 @@ impl Edges {
         state.choice.recall(state.roster.region(region), &[], expiry);
     }
 
-    /// How many edges are current.
-    pub fn count(&self) -> usize {
-        self.state.lock().roster.count()
-    }
-
     /// The payload bytes from each edge, and how many links were opened.
     pub fn usage(&self) -> (Vec<(String, u64)>, u64) {
         let state = self.state.lock();
@@ -119,7 +114,7 @@ impl Edges {
     }
 
     /// The link to ask on. At a first start it waits for the nearest region to answer.
-    pub async fn find_link(&self, want: Want, avoided: &[usize]) -> Arc<EdgeLink> {
+    pub async fn find_link(&self, want: Want) -> Arc<EdgeLink> {
         while self.is_searching(want) {
             let mut news = pin!(self.news.notified());
             news.as_mut().enable();
@@ -128,7 +123,7 @@ impl Edges {
                 let _ = timeout(REVIEW_EVERY, news).await;
             }
         }
-        self.link(Time::now(), want, avoided)
+        self.link(Time::now(), want, &[])
     }
 
     fn is_searching(&self, want: Want) -> bool {
@@ -166,6 +161,37 @@ impl Edges {
         let link = state.link(now, edge);
         state.survey(now, want);
         Some(link)
+    }
+
+    /// Another link to ask on as well, if a question has `waited` too long on this one.
+    pub fn overtake(
+        &self,
+        now: Time,
+        want: Want,
+        link: &EdgeLink,
+        waited: Duration,
+    ) -> Option<Arc<EdgeLink>> {
+        let state = &mut *self.current(now);
+        let edge = state.choice.overtake(now, want, (link.edge, link.traffic(now)), waited)?;
+        Some(state.link(now, edge))
+    }
+
+    /// A link on which to test a claim, and how long its answer may take.
+    pub fn witness(
+        &self,
+        now: Time,
+        claim: Claim,
+        claimant: usize,
+        skipped: &[usize],
+    ) -> Option<(Arc<EdgeLink>, Duration)> {
+        let state = &mut *self.current(now);
+        state.drop_ended(now);
+        let (edge, wait) = state.choice.witness(now, claim, claimant, skipped)?;
+        Some((state.link(now, edge), wait))
+    }
+
+    pub fn note_tardy(&self, now: Time, edge: usize) {
+        self.state.lock().choice.note_tardy(now, edge);
     }
 
     /// Whether the line has room for another edge.
@@ -291,8 +317,10 @@ impl State {
     fn blame(&mut self, now: Time, link: &Arc<EdgeLink>, fault: Fault) {
         let setback = match fault {
             Fault::Left => return,
-            Fault::Refused(Refusal::Busy) | Fault::TurnedAway(Refusal::Busy) => Setback::Busy,
-            Fault::Refused(_) | Fault::Withheld | Fault::Slow => Setback::Unhelpful,
+            _ if fault.is_busy() => Setback::Busy,
+            Fault::Refused(_) | Fault::Withheld | Fault::Slow | Fault::Superseded => {
+                Setback::Unhelpful
+            }
             Fault::TurnedAway(_) | Fault::Closed | Fault::Broken(_) | Fault::Silent => {
                 Setback::Failed
             }
@@ -305,7 +333,7 @@ impl State {
         if setback == Setback::Busy {
             self.attended = now;
         }
-        if !matches!(fault, Fault::Refused(_) | Fault::Withheld | Fault::Slow) {
+        if !matches!(fault, Fault::Refused(_) | Fault::Withheld | Fault::Slow | Fault::Superseded) {
             self.drop_link(link);
             if !link.close() {
                 return;

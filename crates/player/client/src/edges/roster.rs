@@ -100,11 +100,6 @@ impl Roster {
         &self.regions[region - FIRST_REGION]
     }
 
-    /// How many edges are current.
-    pub fn count(&self) -> usize {
-        self.entries.iter().filter(|entry| entry.current).count()
-    }
-
     pub fn name(&self, edge: usize) -> String {
         match &self.entries[edge].place {
             Place::Edge(edge) => edge.id.to_string(),

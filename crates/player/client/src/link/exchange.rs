@@ -271,7 +271,7 @@ impl Exchange {
             return Ok(());
         };
         self.traffic.received += body.len() as u64;
-        if answer.waited >= self.traffic.stalled {
+        if !body.is_empty() && answer.waited >= self.traffic.stalled {
             self.traffic.stalled = Duration::ZERO;
         }
         match frame.kind {
@@ -281,7 +281,10 @@ impl Exchange {
             Kind::Data => {
                 let segments = body.len().next_multiple_of(SEGMENT_BYTES);
                 answer.allowance = answer.allowance.checked_sub(segments).ok_or(MALFORMED)?;
-                self.received += body.len() as u64;
+                // Only a file's last segment is short.
+                if frame.last || segments == body.len() {
+                    self.received += body.len() as u64;
+                }
                 self.traffic.queued -= segments as u64;
                 answer.segments += (segments / SEGMENT_BYTES) as u32;
                 answer.push(body);
@@ -379,6 +382,27 @@ mod tests {
         assert!(exchange.output.is_empty());
         hear(&mut exchange, Header::ALIVE);
         assert_eq!(time_until_silent(&mut exchange), SILENCE);
+    }
+
+    /// Gives a frame of so many bytes to the ask of [`waiting`].
+    fn answer(exchange: &mut Exchange, kind: Kind, length: usize) {
+        let header = Header { id: exchange.next_id - 1, kind, length, last: false };
+        let frame = [&header.encode()[..], &vec![0; length]].concat();
+        exchange.handle_input(&mut frame[..].into()).unwrap();
+    }
+
+    #[test]
+    fn an_empty_frame_does_not_end_a_stall_and_a_stray_byte_is_no_flow() {
+        let mut exchange = waiting();
+        answer(&mut exchange, Kind::Proof, 100);
+        exchange.handle_tick(Time::ZERO);
+        answer(&mut exchange, Kind::Data, 0);
+        assert_eq!(exchange.traffic.stalled, TICK);
+        for (length, flowed) in [(1, Time::ZERO), (SEGMENT_BYTES, Time::ZERO + TICK)] {
+            answer(&mut exchange, Kind::Data, length);
+            exchange.handle_tick(Time::ZERO + TICK);
+            assert_eq!(exchange.flowed, flowed);
+        }
     }
 
     #[test]

@@ -36,6 +36,10 @@ pub struct State {
     pub turn_away: bool,
     /// Sends nothing at all, as if it were stopped.
     pub frozen: bool,
+    /// The pause before a connection's greeting.
+    pub greets_after: Duration,
+    /// The signs of life that it sends, 100 ms apart, before each record. Those then go in order.
+    pub dawdles: u32,
     /// The pause before each segment.
     pub pause: Duration,
     /// Bytes to slip in before the next segment. With none, the connection is cut there.
@@ -218,12 +222,22 @@ impl Relay {
             let refusal = Header::refused(CONNECTION, Refusal::Unavailable);
             return self.send(&mut stream, refusal, &[]).await;
         }
+        let greets_after = self.state.lock().greets_after;
+        if !greets_after.is_zero() {
+            sleep(greets_after).await;
+        }
         self.send(&mut stream, Header::ALIVE, &[]).await?;
         loop {
             while let Some(request) = Request::decode(&mut input).unwrap() {
                 self.handle(request, &mut queue);
             }
             if let Some((header, body)) = queue.pop_front() {
+                let dawdles =
+                    if header.kind == Kind::Record { self.state.lock().dawdles } else { 0 };
+                for _ in 0..dawdles {
+                    sleep(Duration::from_millis(100)).await;
+                    self.send(&mut stream, Header::ALIVE, &[]).await?;
+                }
                 self.send(&mut stream, header, &body).await?;
                 read(&mut stream, &mut input).now_or_never().transpose()?;
                 continue;
@@ -251,6 +265,9 @@ impl Relay {
         match (self.conduct.lock())(&self.overlay, &ask) {
             None => {}
             Some(Err(why)) => queue.push_front(refusal(why)),
+            Some(Ok(Answer::Record(record))) if self.state.lock().dawdles > 0 => {
+                queue.push_back(frame(Kind::Record, record, true));
+            }
             Some(Ok(Answer::Record(record))) => queue.push_front(frame(Kind::Record, record, true)),
             Some(Ok(Answer::Run { proof, mut payloads, end })) => {
                 queue.push_back(frame(Kind::Proof, proof, false));

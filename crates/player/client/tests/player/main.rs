@@ -13,3 +13,5 @@ mod region;
 #[cfg(unix)]
 mod replacing;
 mod saving;
+mod stalling;
+mod witnesses;

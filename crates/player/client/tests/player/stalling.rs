@@ -1,0 +1,84 @@
+//! An edge that keeps answering, and never with anything that brings the download nearer its end.
+
+use std::time::Duration;
+
+use ridgeline_client::{Client, Error};
+use ridgeline_proof::codec;
+use ridgeline_wire::{Ask, BINDING_PAGE_BYTES, Refusal};
+use tokio::time::timeout;
+
+use crate::edge::{TestEdge, client, config, fetch, honestly, impatient};
+use crate::overlay::{Answer, Overlay};
+use crate::region::region;
+
+/// Far more than any call here needs.
+const HANG: Duration = Duration::from_secs(30);
+
+#[tokio::test]
+async fn two_true_bindings_in_turn_do_not_hang_a_download() {
+    let overlay = Overlay::default();
+    let (liar, honest) = (TestEdge::start(&overlay, "a"), TestEdge::start(&overlay, "b"));
+    let (name, bytes) = overlay.publish("/studio/f", 100);
+    overlay.sign("/studio/f", &bytes, 2);
+    let mut shown = 0;
+    liar.behave(move |overlay, ask| match ask {
+        Ask::Run { .. } => Some(Err(Refusal::NotFound)),
+        Ask::Entry { catalogue_size, .. } => {
+            shown = 1 - shown;
+            Some(overlay.entry(shown, *catalogue_size))
+        }
+        _ => honestly(overlay, ask),
+    });
+    let beside = timeout(HANG, fetch(&client(&[&liar, &honest]), &name)).await;
+    assert_eq!(beside.expect("it hangs").unwrap(), bytes);
+    let alone = timeout(HANG, fetch(&impatient(&[&liar]), &name)).await;
+    assert!(matches!(alone, Ok(Err(Error::Unavailable { .. }))), "{alone:?}");
+}
+
+#[tokio::test]
+async fn an_endless_binding_does_not_keep_a_download_from_another_edge() {
+    let overlay = Overlay::default();
+    let (liar, honest) = (TestEdge::start(&overlay, "a"), TestEdge::start(&overlay, "b"));
+    let (name, bytes) = overlay.publish("/studio/f", 100);
+    // A position, an empty path, and the length of the entry.
+    let mut page = codec::encode(&(0_u64, 0_u64, 2_u64 << 20));
+    page.resize(BINDING_PAGE_BYTES, 0);
+    liar.behave(move |overlay, ask| match ask {
+        Ask::Entry { .. } => Some(Ok(Answer::Record(page.clone().into()))),
+        _ => honestly(overlay, ask),
+    });
+    liar.state().dawdles = 3;
+    assert_eq!(fetch(&client(&[&liar, &honest]), &name).await.unwrap(), bytes);
+}
+
+#[tokio::test]
+async fn an_edge_that_is_slow_over_each_record_is_asked_for_few() {
+    let overlay = Overlay::default();
+    let (edges, config) = region(&overlay, 2);
+    let files = Vec::from_iter((0..40).map(|it| overlay.publish(&format!("/studio/{it}"), 100)));
+    let client = Client::new(config).unwrap();
+    fetch(&client, &files[0].0).await.unwrap();
+    edges[0].take_asks();
+    edges[0].state().dawdles = 12;
+    for (name, bytes) in files {
+        assert_eq!(fetch(&client, &name).await.unwrap(), bytes);
+    }
+    let asks = edges[0].take_asks();
+    let look_ups = asks.iter().filter(|ask| matches!(ask, Ask::Entry { .. })).count();
+    assert!(look_ups < 8, "{look_ups}");
+}
+
+#[tokio::test]
+async fn content_that_cannot_be_checked_does_not_put_off_the_time_out_for_long() {
+    let overlay = Overlay::default();
+    let (edge, (name, _)) = (TestEdge::start(&overlay, "a"), overlay.publish("/studio/f", 1 << 20));
+    edge.behave(|overlay, ask| {
+        honestly(overlay, ask).filter(|_| !matches!(ask, Ask::Entry { .. }))
+    });
+    edge.state().pause = Duration::from_millis(350);
+    let mut config = config(&[&edge]);
+    config.timeout = Duration::from_secs(1);
+    let client = Client::new(config).unwrap();
+    let outcome = timeout(Duration::from_secs(10), fetch(&client, &name)).await;
+    assert!(matches!(outcome, Ok(Err(Error::Unavailable { .. }))), "{outcome:?}");
+}
