@@ -56,7 +56,7 @@ fn last_move(seen: &Sighting) -> String {
 }
 
 /// The move that ends a publish. It is made only if nobody has moved the channel since the publish
-/// began, and a rerun began when its name was first bound.
+/// began, and a rerun began when the first of its names was bound.
 pub struct Announcement {
     release: Name,
     at_start: Sighting,
@@ -65,20 +65,23 @@ pub struct Announcement {
 }
 
 impl Announcement {
-    /// Looks at the channel, before anything is read or sent.
+    /// Looks at the channel, before anything is read or sent. `has_file` says whether the build has
+    /// a file at a relative path.
     pub async fn begin(
         client: &RegistryClient,
         channel: &Name,
         release: &Name,
         if_at: Option<&Name>,
+        has_file: impl Fn(&str) -> bool,
     ) -> Result<Self> {
-        let both = tokio::try_join!(client.see_channel(channel), client.known(release));
-        let (at_start, earlier_run) = both.map_err(failed)?;
+        let at_start = async { client.see_channel(channel).await.map_err(failed) };
+        let (at_start, earlier_run) =
+            tokio::try_join!(at_start, first_trace(client, release, has_file))?;
         if at_start.release.as_ref() != Some(release) {
             check_at(&at_start, if_at)?;
         }
         let is_stale = if_at.is_none()
-            && earlier_run.is_some_and(|run| at_start.last_entry > Some(run.first))
+            && earlier_run.is_some_and(|run| at_start.last_entry > Some(run))
             && at_start.release.as_ref() != Some(release);
         Ok(Self { release: release.clone(), at_start, is_stale })
     }
@@ -114,6 +117,26 @@ impl Announcement {
         }
         Ok(())
     }
+}
+
+/// The entry at which an earlier run first bound a name. It may have died before the manifest's.
+async fn first_trace(
+    client: &RegistryClient,
+    release: &Name,
+    has_file: impl Fn(&str) -> bool,
+) -> Result<Option<u64>> {
+    let (folder, mut first) = (format!("{release}/"), None);
+    listing::visit(client, release.as_str(), 0, |known| {
+        let name = &known.binding.name;
+        if first.is_none_or(|first| known.first < first)
+            && (listing::is_internal(release, name)
+                || name.as_str().strip_prefix(&folder).is_none_or(&has_file))
+        {
+            first = Some(known.first);
+        }
+    })
+    .await?;
+    Ok(first)
 }
 
 #[derive(Debug)]

@@ -8,12 +8,14 @@ use anyhow::{Context as _, Result, anyhow};
 use indicatif::{DecimalBytes, ProgressBar};
 use ridgeline_config::Config;
 use ridgeline_proof::Name;
-use ridgeline_publisher::{Build, Error, Item, Progress, Published, Publisher, Stage};
+use ridgeline_publisher::{Build, Error, Item, Progress, Published, Publisher, Stage, guard_file};
+use ridgeline_registry_client::Refusal;
 use serde_json::json;
 use tempfile::TempDir;
 
 use super::publish_checks::CheckArgs;
-use super::publish_release::{Job, Prepared, ReleaseArgs, Summary};
+use super::publish_release::{Job, Making, Prepared, ReleaseArgs, Summary};
+use super::publish_secrecy;
 use crate::context::Context;
 use crate::exit::Exit;
 use crate::moving::Announcement;
@@ -73,12 +75,14 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
     let mut announcement = None;
     if let Some(channel) = &args.channel {
         let (client, if_at) = (publisher.registry(), args.if_at.as_ref());
-        announcement = Some(Announcement::begin(client, channel, &args.name, if_at).await?);
+        let has_file = |path: &str| args.path.join(path).is_file();
+        announcement =
+            Some(Announcement::begin(client, channel, &args.name, if_at, has_file).await?);
     }
     let checked =
         args.checks.check(&publisher, &args.path, &args.name, args.channel.as_ref(), &args.release);
     let build = checked.await?;
-    let sending = send(args, config, build.as_ref(), publisher.clone());
+    let sending = send_or_mend(args, config, build.as_ref(), &publisher);
     let (published, summary) = beside(sending, warn_of_quotas(&publisher)).await?;
     match announcement {
         Some(it) if args.dry_run => it.foresee()?,
@@ -114,12 +118,43 @@ async fn until(holds: impl Fn() -> bool) {
     }
 }
 
+/// A rerun makes no delta again, and copies what it can. If origins turn out to have lost some of the
+/// release, it is made once more, as it was at first.
+async fn send_or_mend(
+    args: &Args,
+    config: &Config,
+    build: Option<&Arc<Build>>,
+    publisher: &Publisher,
+) -> Result<(Published, Option<Summary>)> {
+    let mut sent = send(args, config, build, publisher.clone(), Making::WhatIsNew).await?;
+    let is_release = build.is_some() || args.release.secret.is_some();
+    if is_release && sent.as_ref().is_err_and(Error::is_for_lack_of_bytes) {
+        tracing::warn!("origins lack some stored bytes, so all of the release is made again");
+        match send(args, config, build, publisher.clone(), Making::Everything).await? {
+            // A delta came out otherwise than the one that has its name.
+            Err(error) if matches!(error.refusal(), Some(Refusal::Conflict(_))) => {}
+            again => sent = again,
+        }
+    }
+    sent.map_err(|error| match error {
+        Error::Unstored { is_lost: true, .. } => anyhow!(
+            "{error}, and this publish cannot make the same trees again. Give the --channel and \
+             --delta-from with which {name} got its deltas, and mend their bases first. Or use \
+             another name, or run `retire {name} --now` and publish it afresh",
+            name = args.name
+        ),
+        error => failed(error),
+    })
+}
+
+/// The outer error is one of making the release.
 async fn send(
     args: &Args,
     config: &Config,
     build: Option<&Arc<Build>>,
     publisher: Publisher,
-) -> Result<(Published, Option<Summary>)> {
+    making: Making,
+) -> Result<Result<(Published, Option<Summary>), Error>> {
     let bar = progress_bar("");
     let listing = match build {
         Some(build) => Some(build.listing().clone()),
@@ -136,8 +171,9 @@ async fn send(
                 patience,
                 name,
                 channel,
-                listing,
+                listing: listing.clone(),
                 single_file,
+                making,
             };
             let prepared =
                 args.release.prepare(job, move |label, done, total| show(&bar, label, done, total));
@@ -145,11 +181,17 @@ async fn send(
             // The manifest is the last item, so the release appears only once all of its files have.
             parts.push(match build {
                 Some(build) => build.guard(manifest),
-                None => manifest,
+                None => guard_file(listing, manifest),
             });
             (parts, Some(summary), Some(draft))
         }
-        None => (vec![Item::path(args.name.clone(), &args.path)], None, None),
+        None => {
+            if !args.release.public {
+                let (client, channel) = (publisher.registry(), args.channel.as_ref());
+                publish_secrecy::check_file(client, &args.name, channel).await?;
+            }
+            (vec![Item::path(args.name.clone(), &args.path)], None, None)
+        }
     };
     let publisher = publisher.with_progress(move |Progress { stage, done, total }| {
         show(&bar, if stage == Stage::Hashing { "hashing" } else { "uploading" }, done, total);
@@ -158,7 +200,7 @@ async fn send(
         true => publisher.dry_run(items).await,
         false => publisher.publish(items).await,
     };
-    Ok((published.map_err(failed)?, summary))
+    Ok(published.map(|published| (published, summary)))
 }
 
 fn show(bar: &ProgressBar, label: &'static str, done: u64, total: u64) {
@@ -213,9 +255,9 @@ fn report(
 /// Gives the publisher's error its exit code.
 pub fn failed(error: Error) -> anyhow::Error {
     match error {
-        Error::Registry(error) => registry::failed(error),
         Error::Revoked(_) | Error::Untrusted(_) => Exit::Revoked.because(error),
         error if error.is_temporary() => Exit::Unavailable.because(error),
+        Error::Registry(error) => registry::failed(error),
         error => error.into(),
     }
 }

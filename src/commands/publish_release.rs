@@ -9,9 +9,10 @@ use indicatif::DecimalBytes;
 use ridgeline_config::Config;
 use ridgeline_draft::{Bytes, Draft, Options, Part, Stage};
 use ridgeline_install::{Error, Release};
+use ridgeline_proof::catalogue::ChannelMove;
 use ridgeline_proof::{Kind, Name};
 use ridgeline_publisher::{Item, Publisher};
-use ridgeline_registry_client::NameState;
+use ridgeline_registry_client::{NameState, Span};
 use ridgeline_release::{Listing, ManifestError, Secret, ancestors_name, delta_name};
 use serde::Serialize;
 
@@ -31,9 +32,9 @@ pub struct ReleaseArgs {
     /// Encrypt content and file names with the secret in this file (see `secret new`)
     #[arg(long, value_name = "FILE")]
     pub secret: Option<PathBuf>,
-    /// Confirm a public release from a publisher who has a secret one
+    /// Confirm a public release or file that follows a secret one
     #[arg(long, conflicts_with = "secret")]
-    public: bool,
+    pub public: bool,
     /// The secret of a release to make a delta from, if it has another. May be repeated
     #[arg(long, value_name = "FILE")]
     previous_secret: Vec<PathBuf>,
@@ -48,6 +49,16 @@ pub struct Job<'a> {
     pub channel: Option<&'a Name>,
     pub listing: Listing,
     pub single_file: bool,
+    pub making: Making,
+}
+
+/// How much of a release to make from its sources.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Making {
+    /// What is not published yet, under this name or another.
+    WhatIsNew,
+    /// All that its first publish made, so that lost trees can be sent again.
+    Everything,
 }
 
 /// A release's items. They last as long as the draft.
@@ -139,7 +150,7 @@ impl ReleaseArgs {
             previous.iter().chain(&others).find(|it| it.key() == job.publisher.key()).cloned();
         let (mut bases, previous) = (Vec::new(), previous.filter(|it| it.name() != job.name));
         for base in previous.iter().chain(&others) {
-            if job.is_new(delta_name(job.name, Some(base.name()))?).await? {
+            if job.is_due(delta_name(job.name, Some(base.name()))?).await? {
                 bases.push(base.clone());
             }
         }
@@ -155,7 +166,7 @@ impl ReleaseArgs {
             }
         }
         if let Some(base) = previous.iter().chain(&others).next()
-            && job.is_new(ancestors_name(job.name)?).await?
+            && job.is_due(ancestors_name(job.name)?).await?
         {
             let earlier = base.ancestors().await.unwrap_or_default();
             draft.add_ancestors(&[vec![base.name().clone()], earlier].concat())?;
@@ -183,8 +194,27 @@ impl Job<'_> {
         Ok(tables.channels.get(&channel.id()).map(|row| row.release.clone()))
     }
 
-    async fn is_new(&self, name: Name) -> Result<bool> {
-        Ok(matches!(self.states(&[name]).await?[..], [NameState::Unknown]))
+    /// Where the channel was before it first pointed to this release, or else where it is.
+    async fn first_base(&self) -> Result<Option<Name>> {
+        let Some(channel) = self.channel else { return Ok(None) };
+        let mut base = None;
+        let note = |_, moved: ChannelMove| {
+            if moved.to.as_ref() == Some(self.name) {
+                base.get_or_insert(moved.from);
+            }
+        };
+        let log = self.publisher.registry().channel_log(Span::One(channel.clone()), note);
+        log.await.map_err(registry::failed)?;
+        match base {
+            Some(base) => Ok(base),
+            None => self.channels_release().await,
+        }
+    }
+
+    /// Whether to make the part that has this name.
+    async fn is_due(&self, name: Name) -> Result<bool> {
+        Ok(self.making == Making::Everything
+            || matches!(self.states(&[name]).await?[..], [NameState::Unknown]))
     }
 
     /// What is published already under another name is copied by the origins, and not read here.
@@ -196,7 +226,7 @@ impl Job<'_> {
             let state = bytes.original().and_then(|_| states.next());
             Ok(match (bytes, state) {
                 (Bytes::Build { digest, .. }, Some(NameState::Bound(original)))
-                    if original.digest == digest =>
+                    if original.digest == digest && self.making == Making::WhatIsNew =>
                 {
                     Item::copy(name, original)
                 }
@@ -236,8 +266,21 @@ impl Bases<'_> {
     /// The release that the channel points to. One that cannot be downloaded, such as a thief's
     /// whose key is revoked, must not stop the publish that replaces it.
     async fn of_channel(&mut self, is_confirmed_public: bool) -> Result<Option<Release>> {
-        let Some(name) = self.job.channels_release().await? else { return Ok(None) };
-        match self.open(&name).await {
+        let name = match self.job.making {
+            Making::WhatIsNew => self.job.channels_release().await?,
+            Making::Everything => self.job.first_base().await?,
+        };
+        let Some(mut name) = name else { return Ok(None) };
+        let mut opened = self.open(&name).await;
+        // A rerun gets the same blocks only from the release itself, or from its first base.
+        if name == *self.job.name
+            && matches!(&opened, Ok(Err(error)) if !matches!(error, Error::Manifest(_)))
+            && let Some(base) = self.job.first_base().await?
+        {
+            opened = self.open(&base).await;
+            name = base;
+        }
+        match opened {
             Ok(Ok(release)) => return Ok(Some(release)),
             Ok(Err(Error::NotARelease(_))) => {}
             Ok(Err(Error::Manifest(ManifestError::NoSecret))) if is_confirmed_public => {

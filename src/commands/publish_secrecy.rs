@@ -2,15 +2,15 @@
 //!
 //! It asks only the registry, since an edge may be out of reach and a revoked release unreadable.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use ridgeline_proof::catalogue::{ChannelMove, Entry};
 use ridgeline_proof::{Kind, Name};
 use ridgeline_registry_client::{Error, Known, Log, NameState, Refusal, RegistryClient, Span};
 use ridgeline_release::{STATE_FOLDER, delta_name, secret_mark_name};
 
-use crate::registry;
+use crate::{listing, registry};
 
 /// Fails unless the release `name` may be public without `--public`.
 pub async fn check(registry: &RegistryClient, name: &Name, channel: Option<&Name>) -> Result<()> {
@@ -25,54 +25,101 @@ pub async fn check(registry: &RegistryClient, name: &Name, channel: Option<&Name
         NameState::Bound(binding) if binding.kind == Kind::Release => Some(binding.name),
         _ => None,
     });
-    let (spans, since) = match &release {
-        Some(release) => (vec![Span::One(release.clone()), Span::Prefix(format!("{release}/"))], 0),
-        None => {
-            let all = Span::Prefix(format!("/{}/", name.publisher()));
-            // Years of nightlies may be gone, and among those it looks only at the marked ones.
-            match marked(registry, all.clone()).await {
-                Ok(marked) => ([marked, vec![all]].concat(), u64::MAX),
-                Err(Error::Refused(Refusal::NotUpgraded)) => (vec![all], 0),
-                Err(error) => return Err(registry::failed(error)),
-            }
-        }
+    if let Some(release) = release {
+        return check_public(registry, &release).await;
+    }
+    let (all, mut releases) = (format!("/{}/", name.publisher()), Releases::default());
+    // The marks are quick to find. Only a publisher who has none needs all of its names read.
+    for marked in marked(registry, all.clone()).await? {
+        check_public(registry, &marked).await?;
+    }
+    registry.survey(Span::Prefix(all), |it| releases.see(&it)).await.map_err(registry::failed)?;
+    releases.secret().next().map_or(Ok(()), |secret| Err(would_disclose(secret)))
+}
+
+/// Fails if the single file `name` follows a secret release, in its folder or on its channel.
+pub async fn check_file(
+    registry: &RegistryClient,
+    name: &Name,
+    channel: Option<&Name>,
+) -> Result<()> {
+    let folder = |name: &Name| name.as_str().rsplit_once('/').map(|it| format!("{}/", it.0));
+    let beside = async {
+        let marked = marked(registry, folder(name).unwrap_or_default()).await?;
+        Ok(Vec::from_iter(marked.into_iter().filter(|it| folder(it) == folder(name))))
     };
-    let mut releases = Releases::default();
-    for span in spans {
-        let since = if matches!(span, Span::One(_)) { 0 } else { since };
-        let surveyed = registry.survey_between(since..u64::MAX, span, |known| releases.see(&known));
-        surveyed.await.map_err(registry::failed)?;
-        if releases.0.values().any(|it| it.has_mark) && release.is_none() {
-            break;
+    let (beside, before) = tokio::try_join!(beside, releases_before(registry, channel))?;
+    let earlier = [beside, before].concat();
+    if earlier.is_empty() {
+        return Ok(());
+    }
+    let state = registry.look_up(std::slice::from_ref(name)).await.map_err(registry::failed)?;
+    for release in earlier.iter().filter(|_| !matches!(state[..], [NameState::Bound(_)])) {
+        check_public(registry, release).await?;
+    }
+    Ok(())
+}
+
+/// The release that a channel points to, and the one that it was rolled back from.
+async fn releases_before(registry: &RegistryClient, channel: Option<&Name>) -> Result<Vec<Name>> {
+    let Some(channel) = channel else { return Ok(Vec::new()) };
+    let seen = registry.see_channel(channel).await.map_err(registry::failed)?;
+    let left = seen.last_move.and_then(|(_, moved)| moved.from);
+    let (mut releases, mut newest) = (Vec::new(), 0);
+    for name in seen.release.iter().chain(&left) {
+        if let Some(known) = registry.known(name).await.map_err(registry::failed)?
+            && known.first >= newest
+        {
+            newest = known.first;
+            releases.extend((known.binding.kind == Kind::Release).then(|| name.clone()));
         }
     }
-    let mut secret = releases.secret().filter(|it| release.as_ref().is_none_or(|one| one == *it));
-    secret.next().map_or(Ok(()), |secret| Err(would_disclose(secret)))
+    Ok(releases)
 }
 
-/// Each mark of a secret release that was ever bound, after the name of its release.
-async fn marked(registry: &RegistryClient, span: Span) -> Result<Vec<Span>, Error> {
-    let mut spans = Vec::new();
+/// Fails if `release` is a secret one, in any state.
+async fn check_public(registry: &RegistryClient, release: &Name) -> Result<()> {
+    let mut releases = Releases::default();
+    listing::visit(registry, release.as_str(), 0, |known| releases.see(&known)).await?;
+    ensure!(releases.secret().all(|it| it != release), would_disclose(release));
+    Ok(())
+}
+
+/// The releases that were ever bound with a secret's mark, and whose names start with `prefix`.
+async fn marked(registry: &RegistryClient, prefix: String) -> Result<Vec<Name>> {
+    let mut releases = Vec::new();
     let note = |_, entry: Entry| {
         let Some(mark) = entry.name() else { return };
-        let release = mark.folders().find(|it| secret_mark_name(it).is_ok_and(|it| it == *mark));
-        spans.extend(release.into_iter().chain([mark.clone()]).map(Span::One));
+        releases.extend(mark.folders().find(|it| secret_mark_name(it).is_ok_and(|it| it == *mark)));
     };
-    registry.log(Log::Secrets, span, 0, note).await.map(|()| spans)
+    match registry.log(Log::Secrets, Span::Prefix(prefix), 0, note).await {
+        Ok(()) | Err(Error::Refused(Refusal::NotUpgraded)) => Ok(releases),
+        Err(error) => Err(registry::failed(error)),
+    }
 }
 
-/// Where a channel points, unless it was rolled back there: what it left may have been secret, and
-/// the next build would then be so too.
+/// Where a channel points, unless it was rolled back: to what it had held before, or from something
+/// that was published later. What it left may have been secret, and the next build would be so too.
 async fn newest_in_place(registry: &RegistryClient, channel: &Name) -> Result<Option<Name>> {
-    let (mut held, mut newest, mut current) = (HashSet::new(), None, None);
-    let visit = |_, ChannelMove { to, .. }| {
-        if to.is_some() && held.insert(to.clone()) {
-            newest = to.clone();
-        }
-        current = to;
+    let (mut held, mut current) = (HashMap::new(), None);
+    let visit = |entry, ChannelMove { from, to, .. }| {
+        current = to.clone().filter(|to| !held.contains_key(to));
+        held.extend(from.into_iter().chain(to).map(|name| (name, entry)));
     };
     registry.channel_log(Span::One(channel.clone()), visit).await.map_err(registry::failed)?;
-    Ok(current.filter(|current| newest.as_ref() == Some(current)))
+    let first = async |name| {
+        Ok::<_, anyhow::Error>(
+            registry.known(name).await.map_err(registry::failed)?.map(|it| it.first),
+        )
+    };
+    let Some(name) = &current else { return Ok(None) };
+    let published = first(name).await?;
+    for (other, _) in held.iter().filter(|(_, entry)| Some(**entry) > published) {
+        if first(other).await? > published {
+            return Ok(None);
+        }
+    }
+    Ok(current.clone())
 }
 
 /// The refusal, on account of the release `secret`.

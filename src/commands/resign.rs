@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use ridgeline_config::Config;
 use ridgeline_proof::{KeyId, Label};
 use ridgeline_publisher::{Error, Publisher, Resigned, Scope};
@@ -37,15 +37,21 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         let (mut text, mut total) = (String::new(), Resigned::default());
         for publisher in connect(context.config()?, args.publisher).await? {
             check_replaces(&publisher, scope, &args.trust).await?;
-            let Resigned { names, unvouched, still_needed } =
+            let Resigned { names, unvouched, still_needed, unstored } =
                 publisher.resign_trusting(scope, &args.trust).await.map_err(failed)?;
             let (label, key) = (publisher.label(), publisher.key());
             writeln!(text, "{label}: signed {names} names again with key {key}")?;
             total.names += names;
             total.unvouched.extend(unvouched);
             total.still_needed.extend(still_needed);
+            total.unstored.extend(unstored);
         }
         let left = total.unvouched.len();
+        text += &excerpt(
+            "These stay under their old keys, since too few origins have their bytes. Publish them \
+             again from their sources, or retire them:",
+            &total.unstored,
+        );
         if let Some(first) = total.still_needed.first() {
             let keys: Vec<_> = total.still_needed.iter().map(KeyId::to_string).collect();
             bail!(
@@ -61,6 +67,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
              are yours again from their sources, and retire the rest:"
         );
         text += &excerpt(heading, &total.unvouched);
+        ensure!(total.unstored.is_empty(), "{}", text.trim_end());
         Ok(Report::new(text, json!({"resigned": total.names, "skipped": total.unvouched})))
     })
 }

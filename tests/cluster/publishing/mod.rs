@@ -5,6 +5,7 @@ mod commands;
 mod disks;
 mod groups;
 mod holds;
+mod mending;
 mod overload;
 mod protocol;
 mod refusals;

@@ -245,9 +245,9 @@ fn an_install_that_has_no_delta_is_preloaded_without_the_secret_too() {
 #[test]
 fn one_file_of_a_secret_release_or_a_secret_file_is_fetched_whole_by_range_and_resumed() {
     let overlay = start();
+    overlay.publish("/studio/news", b"plain");
     overlay.line("publish 1 /studio/1 --secret one").succeeds();
     overlay.line("publish 1/spoilers/pack /studio/replay --secret one").succeeds();
-    overlay.publish("/studio/news", b"plain");
     assert_eq!(overlay.get("/studio/news", &["--secret", "one"]).unwrap(), b"plain");
     assert_eq!(overlay.get("/studio/1/absent", &["--secret", "one"]), Err(3));
 

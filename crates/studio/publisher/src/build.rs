@@ -113,6 +113,18 @@ impl Build {
     }
 }
 
+/// Like [`Build::guard`], for a release of the one file that `listing` has.
+pub fn guard_file(listing: Listing, manifest: Item) -> Item {
+    let release = manifest.name.clone();
+    manifest.provided(move || {
+        let is_same = |(path, _)| {
+            let now = Listing::of_file(&listing.folder().join::<&str>(path));
+            now.is_ok_and(|now| listing.first_change(&now).is_none())
+        };
+        listing.files().all(is_same).then_some(()).ok_or_else(|| Error::Changed(release.clone()))
+    })
+}
+
 /// A pattern as typed in a shell, as a line of a `.gitignore` file.
 fn as_line(pattern: &str) -> String {
     let pattern = pattern.trim_end().replace(std::path::MAIN_SEPARATOR, "/");

@@ -43,6 +43,14 @@ pub enum Error {
     NoOrigins(Label),
     #[error("{needed} of the group's {origins} origins are needed, but {}", list(.faults))]
     NoMajority { needed: usize, origins: usize, faults: Vec<(Label, Fault)> },
+    #[error(
+        "{} a good copy of {}",
+        if *.is_lost { "no origin has" } else { "too few origins have" },
+        first_few(.names)
+    )]
+    Unstored { names: Vec<Name>, is_lost: bool },
+    #[error("{0} was retired during the publish")]
+    Withdrawn(Name),
     #[error(transparent)]
     Registry(RegistryError),
 }
@@ -53,10 +61,21 @@ impl Error {
         match self {
             Self::NoMajority { faults, .. } => faults.iter().all(|(_, fault)| !fault.is_ours()),
             Self::Registry(RegistryError::Unavailable { .. }) => true,
+            Self::Unstored { is_lost, .. } => !is_lost,
             _ => matches!(
                 self.refusal(),
                 Some(Refusal::StaleReceipts | Refusal::Aborted | Refusal::Claimed(_))
             ),
+        }
+    }
+
+    /// Whether origins lack bytes that were stored once, and that the call had no source for.
+    pub fn is_for_lack_of_bytes(&self) -> bool {
+        match self {
+            Self::NoMajority { faults, .. } => {
+                faults.iter().any(|(_, fault)| matches!(fault, Fault::Refused(Refused::Lacking(_))))
+            }
+            other => matches!(other, Self::Unstored { .. }),
         }
     }
 
@@ -149,6 +168,15 @@ impl Fault {
     /// Whether trying this origin again within the same publish is pointless.
     pub(crate) fn is_lasting(&self) -> bool {
         self.is_ours() || matches!(self, Self::Refused(Refused::Disk(_)))
+    }
+}
+
+fn first_few(names: &[Name]) -> String {
+    const SHOWN_MAX: usize = 5;
+    let shown = Vec::from_iter(names.iter().take(SHOWN_MAX).map(Name::as_str)).join(", ");
+    match names.len().saturating_sub(SHOWN_MAX) {
+        0 => shown,
+        more => format!("{shown} and {more} more"),
     }
 }
 

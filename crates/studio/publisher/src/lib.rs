@@ -15,12 +15,15 @@
 
 mod batch;
 mod build;
+mod census;
 mod error;
+mod footprint;
 mod foresee;
 mod item;
 mod ledger;
 mod limits;
 mod line;
+mod mend;
 mod plan;
 mod private_keys;
 mod progress;
@@ -31,8 +34,9 @@ mod resign;
 mod stored;
 mod upload;
 
-pub use build::{Build, BuildError, Rules};
+pub use build::{Build, BuildError, Rules, guard_file};
 pub use error::{Error, Fault};
+pub use footprint::published_with;
 pub use foresee::Intent;
 pub use item::Item;
 pub use ledger::Vouched;

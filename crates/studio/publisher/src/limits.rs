@@ -11,6 +11,9 @@ pub const PATIENCE: Duration = Duration::from_secs(20);
 /// publishers that were turned away together do not come back together.
 pub const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
+/// The pause before origins are asked again whether they have repaired a tree.
+pub const CENSUS_PAUSE: Duration = Duration::from_millis(500);
+
 /// The most segments of a file that shares a tree with others. A larger one has trees of its own,
 /// so shared trees are at least three quarters full and retiring it frees its space at once.
 pub const SHARED_SEGMENTS_MAX: u32 = TREE_LEAVES_MAX / 4;

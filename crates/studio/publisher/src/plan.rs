@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use ridgeline_proof::limits::{SEGMENT_BYTES, TREE_LEAVES_MAX};
 use ridgeline_proof::{
-    Binding, Digester, Hash, KeyId, PayloadHash, SecretKey, SignedRoot, payload_bytes,
+    Binding, Digester, Hash, KeyId, Name, PayloadHash, SecretKey, SignedRoot, payload_bytes,
     segment_count,
 };
 use ridgeline_upload::limits::PIECE_BYTES;
@@ -50,6 +50,8 @@ pub(crate) struct Plan {
     /// In the order of their commit.
     pub(crate) bindings: Vec<Binding>,
     pub(crate) trees: Vec<PlannedTree>,
+    /// The names that are live already, and that a release among `bindings` may need.
+    pub(crate) standing: Vec<Name>,
     /// Held while runs are cut into chunks.
     pub(crate) cutting: Mutex<()>,
 }
@@ -61,7 +63,7 @@ impl Plan {
     }
 
     pub(crate) fn new(bindings: Vec<Binding>, trees: Vec<PlannedTree>) -> Self {
-        Self { bindings, trees, cutting: Mutex::new(()) }
+        Self { bindings, trees, standing: Vec::new(), cutting: Mutex::new(()) }
     }
 
     /// The length of all payloads.

@@ -106,15 +106,19 @@ impl Publisher {
         keys: Vec<PublisherKey>,
         patience: Duration,
     ) -> Result<Self, Error> {
-        let best = keys[0].id();
+        let mut why = None;
         for key in keys {
             let candidate = Self::with_key(config, publisher, key)?.with_patience(patience);
             match candidate.tables().await {
-                Err(Error::Revoked(_)) => {}
+                Err(error @ Error::Revoked(_)) => _ = why.get_or_insert(error),
+                // A restored registry does not know the keys that were granted after its backup.
+                Err(error) if matches!(error.refusal(), Some(Refusal::UnknownKey(_))) => {
+                    why.get_or_insert(error);
+                }
                 checked => return checked.map(|_| candidate),
             }
         }
-        Err(Error::Revoked(best))
+        Err(why.expect("there is a key, and it failed"))
     }
 
     fn with_key(config: &Config, publisher: &Label, key: PublisherKey) -> Result<Self, Error> {
@@ -172,13 +176,14 @@ impl Publisher {
     pub async fn publish(&self, items: Vec<Item>) -> Result<Published, Error> {
         let (sources, mut attempts) = (self.open(items).await?, 1);
         loop {
-            let published = self.publish_once(sources.clone()).await?;
-            match self.lost_file(&published).await? {
-                None => return Ok(published),
-                Some(name) if attempts == ATTEMPTS_MAX => {
-                    return Err(Refusal::UnknownName(name).into());
-                }
-                Some(_) => attempts += 1,
+            let checked = async {
+                let published = self.publish_once(sources.clone()).await?;
+                let lost = self.lost_file(&published).await?;
+                lost.map_or(Ok(published), |name| Err(Error::Withdrawn(name)))
+            };
+            match checked.await {
+                Err(Error::Withdrawn(_)) if attempts < ATTEMPTS_MAX => attempts += 1,
+                outcome => return outcome,
             }
         }
     }
@@ -191,8 +196,7 @@ impl Publisher {
         Ok(self.publish_sources(sources, Mode::Real).await?.0)
     }
 
-    /// A file of a live release that was retired during the publish. The registry guards a
-    /// release's files only from the moment that the release itself is bound.
+    /// A file of a live release that was retired between the last look at it and the release's commit.
     async fn lost_file(&self, published: &Published) -> Result<Option<Name>, Error> {
         if published.bindings.iter().all(|binding| binding.kind != Kind::Release) {
             return Ok(None);
@@ -238,40 +242,61 @@ impl Publisher {
         let states = async { Ok(self.registry.look_up(&names).await?) };
         let (tables, balance, states) = tokio::try_join!(biased; self.tables(), balance, states)?;
 
+        // The registry gives a held name its old trees back, unless their key is revoked.
+        let repacked = ours.iter().zip(&states).filter(|(ours, state)| {
+            matches!(state, NameState::Retired(old) if !old.same_trees(ours) && !tables.is_revoked(old.key))
+        });
+        let held = self.held_among(repacked.map(|it| it.0.name.clone()).collect(), &ours).await?;
+
         let (mut bindings, mut new, mut is_new) = (Vec::new(), Vec::new(), Vec::new());
-        let mut added = Usage::default();
+        let (mut added, mut kept, mut standing) = (Usage::default(), Vec::new(), Vec::new());
         for (ours, state) in ours.into_iter().zip(states) {
-            if !matches!(state, NameState::Bound(_)) {
+            let is_live = matches!(state, NameState::Bound(_));
+            if !is_live {
                 added = added + Usage::of(&ours);
             }
-            let standing = standing_binding(&ours, state, &tables)?;
-            is_new.push(standing.is_none());
-            new.extend(standing.is_none().then(|| ours.clone()));
-            bindings.push(standing.unwrap_or(ours));
+            let earlier = kept_binding(&ours, state, &tables, &held)?;
+            let is_standing = is_live && earlier.is_some();
+            is_new.push(!is_standing);
+            match is_standing {
+                true => standing.push(ours.name.clone()),
+                false => new.push(ours.clone()),
+            }
+            kept.extend(earlier.clone());
+            bindings.push(earlier.unwrap_or(ours));
         }
         balance.check_room(&self.quota(&tables)?, added)?;
-        // The trees of standing names are offered too, which mends one that every origin has lost.
-        let (listed, needed) = (roots_of(&bindings), roots_of(&new));
-        trees.retain(|tree| listed.contains(&tree.root));
-        let needed = trees.iter().filter(|tree| needed.contains(&tree.root));
-        let (new_trees, new_bytes) =
-            (needed.clone().count(), needed.map(|tree| tree.layout.bytes() as u64).sum());
-        let (new_names, plan) = (new.len(), Arc::new(Plan::new(new, trees)));
+        let needed = roots_of(&new);
+        trees.retain(|tree| needed.contains(&tree.root));
+        let plan = Plan { standing, ..Plan::new(new, trees) };
+        let (new_names, new_trees, new_bytes) =
+            (plan.bindings.len(), plan.trees.len(), plan.bytes());
 
-        let sent = match mode {
-            _ if plan.trees.is_empty() => Vec::new(),
-            Mode::Real => self.upload(plan, sources, tables).await?,
-            Mode::Dry => {
-                let mut survey = Upload::start(self, plan, &tables, mode)?;
-                survey.store().await?;
-                survey.sent().collect()
-            }
-        };
+        let mut sent = self.mend(kept, &needed, &sources, mode).await?;
+        if !plan.trees.is_empty() {
+            sent.extend(self.send(plan, sources, tables, mode).await?);
+        }
         let bytes_to_send = sent.iter().copied().max().unwrap_or(0);
         let bytes_sent = if mode == Mode::Real { sent.iter().sum() } else { 0 };
         let published =
             Published { bindings, new_names, new_trees, new_bytes, bytes_to_send, bytes_sent };
         Ok((published, is_new))
+    }
+
+    /// Uploads and commits a plan, or in a dry run weighs it. Gives the bytes for each origin.
+    pub(crate) async fn send(
+        &self,
+        plan: Plan,
+        sources: Sources,
+        tables: Tables,
+        mode: Mode,
+    ) -> Result<Vec<u64>, Error> {
+        if mode == Mode::Real {
+            return self.upload(Arc::new(plan), sources, tables).await;
+        }
+        let mut survey = Upload::start(self, Arc::new(plan), &tables, mode)?;
+        survey.store().await?;
+        Ok(survey.sent().collect())
     }
 
     fn check_names(&self, items: &[Item]) -> Result<(), Error> {
@@ -298,11 +323,6 @@ impl Publisher {
             Some(_) => Quota::of_folder_key(account),
             None => Quota::of(account),
         })
-    }
-
-    /// Uploads and commits a plan.
-    pub(crate) async fn carry_out(&self, plan: Plan, sources: Sources) -> Result<(), Error> {
-        self.upload(Arc::new(plan), sources, self.tables().await?).await.map(drop)
     }
 
     /// Gives the bytes that each origin took, in each attempt.
@@ -349,7 +369,7 @@ impl Publisher {
     async fn give_up(&self, upload: Upload, error: Error) -> Error {
         let id = upload.id();
         drop(upload);
-        let is_hopeless = matches!(error, Error::Changed(_))
+        let is_hopeless = matches!(error, Error::Changed(_) | Error::Withdrawn(_))
             || matches!(error.refusal(), Some(Refusal::Conflict(_) | Refusal::ChannelClash(_)));
         if is_hopeless && let Err(error) = self.registry.abort(id).await {
             tracing::debug!(%error, "cannot abort an upload; origins will collect it later");
@@ -371,17 +391,19 @@ impl Publisher {
 /// The sources of a plan. None if it only signs stored trees again.
 pub(crate) type Sources = Arc<[Arc<Source>]>;
 
-/// The binding that already serves our content, if there is one.
-fn standing_binding(
+/// The earlier binding of our content, if the name is to keep it.
+fn kept_binding(
     ours: &Binding,
     state: NameState,
     tables: &Tables,
+    held: &HashSet<Name>,
 ) -> Result<Option<Binding>, Error> {
     match state {
         NameState::Bound(theirs) | NameState::Retired(theirs) if !theirs.same_content(ours) => {
             Err(Refusal::Conflict(theirs.name).into())
         }
         NameState::Bound(theirs) if !tables.is_revoked(theirs.key) => Ok(Some(theirs)),
+        NameState::Retired(theirs) if held.contains(&theirs.name) => Ok(Some(theirs)),
         _ => Ok(None),
     }
 }

@@ -3,12 +3,13 @@
 use std::collections::{BTreeSet, HashMap};
 
 use ridgeline_durable::blocking;
-use ridgeline_proof::{Binding, KeyId, KeyRow, Name, SignedRoot, Tables};
+use ridgeline_proof::{Binding, KeyId, KeyRow, Kind, Name, SignedRoot, Tables};
 use ridgeline_registry_client::Refusal;
 
 use crate::item::unreadable;
 use crate::ledger::Vouched;
-use crate::plan::Plan;
+use crate::plan::{Plan, roots_of};
+use crate::publisher::Mode;
 use crate::{Error, Publisher};
 
 /// Which names to sign again.
@@ -32,6 +33,8 @@ pub struct Resigned {
     pub unvouched: Vec<Name>,
     /// The valid keys that some of those names are under. Revoking one takes them offline.
     pub still_needed: BTreeSet<KeyId>,
+    /// Names left as they were, since too few origins have their bytes.
+    pub unstored: Vec<Name>,
 }
 
 impl Publisher {
@@ -48,7 +51,7 @@ impl Publisher {
         trusted: &[KeyId],
     ) -> Result<Resigned, Error> {
         let (vouched, key) = (self.vouched().await?, self.key());
-        let (mut resigned, mut after) = (Resigned::default(), None);
+        let (mut resigned, mut after, mut releases) = (Resigned::default(), None, Vec::new());
         loop {
             // Read for each page, so that a revocation ends the trust.
             let tables = self.tables().await?;
@@ -67,16 +70,27 @@ impl Publisher {
                     && (trusted.contains(&binding.key) || vouched.contains(binding))
             };
             let page = self.registry().list(&prefix, after).await?;
-            let (ours, others): (Vec<_>, Vec<_>) =
+            let (mut ours, others): (Vec<_>, Vec<_>) =
                 page.bindings.into_iter().filter(is_due).partition(is_ours);
-            resigned.names += ours.len() as u64;
             resigned
                 .still_needed
                 .extend(others.iter().map(|it| it.key).filter(|&it| !tables.is_revoked(it)));
             resigned.unvouched.extend(others.into_iter().map(|binding| binding.name));
             self.adopt(ours.iter().filter(|it| !vouched.contains(it)).cloned().collect()).await;
-            self.take_over(ours).await?;
+            // A release is listed before its files, and must not be served before they are.
+            releases.extend(ours.extract_if(.., |it| it.kind == Kind::Release));
             after = page.next;
+            if after.is_none() {
+                ours.append(&mut releases);
+            }
+            resigned.names += ours.len() as u64;
+            match self.take_over(ours).await {
+                Err(Error::Unstored { names, .. }) => {
+                    resigned.names -= names.len() as u64;
+                    resigned.unstored.extend(names);
+                }
+                signed => signed?,
+            }
             if after.is_none() {
                 return Ok(resigned);
             }
@@ -90,13 +104,25 @@ impl Publisher {
     }
 
     /// Signs these bindings under this key, in order, on the caller's word that they are the
-    /// owner's. Names that are not live are passed over.
-    pub async fn take_over(&self, bindings: Vec<Binding>) -> Result<(), Error> {
+    /// owner's. Names that are not live are passed over. [`Error::Unstored`] says that all but its
+    /// names have been signed.
+    pub async fn take_over(&self, mut bindings: Vec<Binding>) -> Result<(), Error> {
+        match self.commit_again(bindings.clone()).await {
+            Err(error) if error.is_for_lack_of_bytes() => {}
+            signed => return signed,
+        }
+        let scarce = self.census(roots_of(&bindings), Mode::Real).await?;
+        let verdict = scarce.check(&bindings);
+        bindings.retain(|it| !scarce.hits(it));
+        self.commit_again(bindings).await.and(verdict)
+    }
+
+    async fn commit_again(&self, bindings: Vec<Binding>) -> Result<(), Error> {
         if bindings.is_empty() {
             return Ok(());
         }
         let plan = Plan::new(self.sign_again(bindings), Vec::new());
-        self.carry_out(plan, [].into()).await.map(drop)
+        self.send(plan, [].into(), self.tables().await?, Mode::Real).await.map(drop)
     }
 
     /// Records names that were taken on trust, so that they can be signed again after a theft.

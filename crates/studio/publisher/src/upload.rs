@@ -4,12 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
-use ridgeline_proof::{Member, Receipt, Signed, Tables, UploadId, lab, random_bytes};
-use ridgeline_registry_client::{Refusal, commit_batches};
+use ridgeline_proof::{Member, Name, Receipt, Signed, Tables, UploadId, lab, random_bytes};
+use ridgeline_registry_client::{NameState, Refusal, commit_batches};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
 use crate::limits::{ATTEMPTS_MAX, LINGER_MIN, LINGER_SHARE};
+use crate::mend::releases_among;
 use crate::plan::Plan;
 use crate::publisher::Mode;
 use crate::replica::{Event, Job, Replica};
@@ -140,6 +141,7 @@ impl Upload {
             self.wait_for(self.majority, |origin| origin.receipt_for(&job).is_some()).await?;
             let receipts = self.origins.iter().filter_map(|it| it.receipt_for(&job).cloned());
             let bindings = self.plan.bindings[job.bindings.clone()].to_vec();
+            self.check_files_live(&job.bindings).await?;
             let (registry, receipts) = (self.publisher.registry(), receipts.collect());
             let committed = match self.plan.signs_again() {
                 true => registry.sign_again(self.id, bindings, receipts).await,
@@ -155,6 +157,25 @@ impl Upload {
                 outcome => return outcome,
             }
         }
+    }
+
+    /// The registry guards a release's files only from the moment that the release is bound. Until
+    /// then a retire or an expiry can take those that are not in the same commit.
+    async fn check_files_live(&self, commit: &Range<usize>) -> Result<(), Error> {
+        let Plan { bindings, standing, .. } = &*self.plan;
+        if self.plan.signs_again() {
+            return Ok(());
+        }
+        for release in releases_among(&bindings[commit.clone()]) {
+            let earlier = bindings[..commit.start].iter().map(|it| &it.name).chain(standing);
+            let files: Vec<_> = earlier.filter(|it| it.is_under(release)).cloned().collect();
+            let states = self.publisher.registry().look_up(&files).await?;
+            let is_absent = |(_, state): &(Name, NameState)| !matches!(state, NameState::Bound(_));
+            if let Some((file, _)) = files.into_iter().zip(states).find(is_absent) {
+                return Err(Error::Withdrawn(file));
+            }
+        }
+        Ok(())
     }
 
     /// Waits until `needed` origins are done, or so many of the rest are down that they cannot be.

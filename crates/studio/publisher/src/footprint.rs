@@ -1,0 +1,99 @@
+//! Tells from the catalogue alone which names a release's own publish bound, for when no edge serves
+//! its manifest.
+//!
+//! A publish binds its files in byte order, then the release's own parts, and the manifest last. It
+//! fills each commit, and each tree of small files, before it begins the next. A name that fits this
+//! pattern all the way up to the manifest came with it. One that does not may still be listed there.
+
+use std::collections::HashSet;
+
+use ridgeline_proof::Name;
+use ridgeline_proof::limits::TREE_LEAVES_MAX;
+use ridgeline_registry_client::Known;
+use ridgeline_registry_client::limits::Room;
+use ridgeline_release::STATE_FOLDER;
+
+use crate::limits::SHARED_SEGMENTS_MAX;
+
+/// Those of `under`, which are all the names under `release` in any state, that were bound with it.
+pub fn published_with(release: &Known, under: &[Known]) -> HashSet<Name> {
+    let mut earlier: Vec<_> = under.iter().filter(|it| it.first < release.first).collect();
+    earlier.push(release);
+    earlier.sort_by_key(|it| it.first);
+    // Each stretch has no other entry in it, so it is one commit or several.
+    let mut stretches = earlier.chunk_by(|one, next| one.first + 1 == next.first).rev();
+    let mut run: Vec<_> = stretches.next().into_iter().flatten().rev().collect();
+    for stretch in stretches {
+        let mut room = Room::default();
+        if stretch.iter().chain(run.last().copied()).all(|it| room.take(&it.binding)) {
+            break;
+        }
+        run.extend(stretch.iter().rev());
+    }
+
+    let own_folder = format!("{}/{STATE_FOLDER}", release.binding.name);
+    let (mut names, mut next_file, mut next_tree) = (HashSet::new(), None, None);
+    for Known { binding, .. } in run {
+        let is_manifest = binding.name == release.binding.name;
+        let is_file = !is_manifest && !binding.name.is_within(&own_folder);
+        if is_file && next_file.replace(&binding.name).is_some_and(|next| *next <= binding.name) {
+            break;
+        }
+        // Parts are passed over, since one that is a copy has a tree of its own.
+        if (is_file || is_manifest) && binding.segments() <= SHARED_SEGMENTS_MAX {
+            let tree = &binding.trees[0];
+            let had_room = tree.leaves + SHARED_SEGMENTS_MAX <= TREE_LEAVES_MAX;
+            if next_tree.replace(tree.root).is_some_and(|next| next != tree.root && had_room) {
+                break;
+            }
+        }
+        names.insert(binding.name.clone());
+    }
+    names
+}
+
+#[cfg(test)]
+mod tests {
+    use ridgeline_proof::Kind;
+    use ridgeline_proof::limits::SEGMENT_BYTES;
+    use ridgeline_proof::testing::{TestKey, name};
+    use ridgeline_registry_client::{Life, commit_batches};
+
+    use super::*;
+    use crate::Item;
+    use crate::item::Source;
+    use crate::plan::{self, Packing};
+
+    const LARGE: usize = SHARED_SEGMENTS_MAX as usize * SEGMENT_BYTES + 1;
+
+    /// Adds a publish to the catalogue, with `gap` other entries before each commit.
+    fn publish(catalogue: &mut Vec<Known>, gap: u64, items: Vec<Item>) {
+        let sources: Vec<_> = items.into_iter().map(|it| Source::new(it).unwrap().into()).collect();
+        let key = TestKey::new("studio", 0).secret;
+        let plan = plan::build(&sources, &key, Packing::Shared, &|_| {}).unwrap();
+        for commit in commit_batches(&plan.bindings) {
+            let start = catalogue.last().map_or(0, |it| it.first + 1) + gap;
+            let known = |(binding, first)| Known { binding, first, life: Life::Live };
+            catalogue.extend(commit.iter().cloned().zip(start..).map(known));
+        }
+    }
+
+    #[test]
+    fn every_file_is_found_and_no_neighbour_that_was_bound_just_before() {
+        let file =
+            |path: &str, length| Item::bytes(name(&format!("/studio/1/{path}")), vec![7; length]);
+        for (neighbour, length, gap, files) in
+            [("a", 1, 0, 3), ("z", LARGE, 0, 3), ("a", LARGE, 1, 3), ("a", 1, 1, 5000)]
+        {
+            let mut catalogue = Vec::new();
+            publish(&mut catalogue, 1, vec![file(neighbour, length)]);
+            let mut items: Vec<_> = (0..files).map(|at| file(&format!("f{at:04}"), 9)).collect();
+            items.extend([file("large", LARGE), file(".ridgeline/part", 9)]);
+            items.push(Item::bytes(name("/studio/1"), "manifest").of_kind(Kind::Release));
+            let expected: HashSet<_> = items.iter().map(|it| it.name.clone()).collect();
+            publish(&mut catalogue, gap, items);
+            let (release, under) = catalogue.split_last().unwrap();
+            assert!(published_with(release, under) == expected, "{neighbour} {length} {files}");
+        }
+    }
+}

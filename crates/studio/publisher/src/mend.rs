@@ -1,0 +1,120 @@
+//! Names that keep the trees of an earlier publish: checks those trees, and makes lost ones again.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use ridgeline_durable::blocking;
+use ridgeline_proof::{Binding, Hash, Kind, Name};
+use ridgeline_registry_client::{Known, Life, Span};
+use ridgeline_release::STATE_FOLDER;
+
+use crate::plan::{self, Packing, Plan, PlannedTree, roots_of};
+use crate::publisher::{Mode, Sources};
+use crate::{Error, Publisher};
+
+impl Publisher {
+    /// Those of the `retired` names that are still held. The releases among `all` tell where many
+    /// can be read at once.
+    pub(crate) async fn held_among(
+        &self,
+        mut retired: HashSet<Name>,
+        all: &[Binding],
+    ) -> Result<HashSet<Name>, Error> {
+        let (mut held, mut releases) = (HashSet::new(), releases_among(all));
+        while let Some(name) = retired.iter().next().cloned() {
+            let span = match releases.next() {
+                Some(release) => Span::Prefix(format!("{release}/")),
+                None => Span::One(name.clone()),
+            };
+            let is_last_try = matches!(span, Span::One(_));
+            let note = |Known { binding, life, .. }| {
+                if retired.remove(&binding.name) && matches!(life, Life::Held { .. }) {
+                    held.insert(binding.name);
+                }
+            };
+            self.registry().survey(span, note).await?;
+            if is_last_try {
+                retired.remove(&name);
+            }
+        }
+        Ok(held)
+    }
+
+    /// Makes sure that a majority of origins has the trees of `kept`, but for those that the publish
+    /// `sends` anyway. Gives the bytes that each origin took, in each attempt.
+    pub(crate) async fn mend(
+        &self,
+        mut kept: Vec<Binding>,
+        sends: &HashSet<Hash>,
+        sources: &Sources,
+        mode: Mode,
+    ) -> Result<Vec<u64>, Error> {
+        kept.extend(self.other_parts(&kept, sources).await?);
+        let mut scarce = self.census(&roots_of(&kept) - sends, mode).await?;
+        if scarce.roots.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (this, all, roots) = (self.clone(), sources.clone(), scarce.roots.clone());
+        let (kept, trees) = blocking(move || {
+            let trees = this.rebuild(&kept, &roots, &all);
+            (kept, trees)
+        })
+        .await;
+        let (plan, mut sent) = (Plan::new(Vec::new(), trees?), Vec::new());
+        plan.trees.iter().for_each(|tree| _ = scarce.roots.remove(&tree.root));
+        if !plan.trees.is_empty() {
+            sent = self.send(plan, sources.clone(), self.tables().await?, mode).await?;
+        }
+        let scarce = match mode {
+            Mode::Real => self.await_repair(scarce.roots).await?,
+            Mode::Dry => self.census(scarce.roots, mode).await?,
+        };
+        scarce.check(&kept).map(|()| sent)
+    }
+
+    /// The live deltas and the like of these releases that the publish does not list itself.
+    async fn other_parts(&self, kept: &[Binding], own: &Sources) -> Result<Vec<Binding>, Error> {
+        let mut parts = Vec::new();
+        for release in releases_among(kept) {
+            let note = |it: Known| parts.extend((it.life == Life::Live).then_some(it.binding));
+            self.registry()
+                .survey(Span::Prefix(format!("{release}/{STATE_FOLDER}/")), note)
+                .await?;
+        }
+        if !parts.is_empty() {
+            let own: HashSet<_> = own.iter().map(|source| &source.item.name).collect();
+            parts.retain(|part| !own.contains(&part.name));
+        }
+        Ok(parts)
+    }
+
+    /// Those of the `wanted` trees for all of whose leaves there are sources. Each gets the files
+    /// that its bindings say it had, however this publish would pack them. Blocks.
+    fn rebuild(
+        &self,
+        kept: &[Binding],
+        wanted: &HashSet<Hash>,
+        sources: &Sources,
+    ) -> Result<Vec<PlannedTree>, Error> {
+        let sources: HashMap<_, _> = sources.iter().map(|it| (&it.item.name, it)).collect();
+        let mut groups = HashMap::<Hash, Vec<&Binding>>::new();
+        for binding in kept.iter().filter(|it| it.trees.iter().any(|it| wanted.contains(&it.root)))
+        {
+            groups.entry(binding.trees[0].root).or_default().push(binding);
+        }
+        let mut trees = Vec::new();
+        for mut group in groups.into_values() {
+            group.sort_by_key(|binding| binding.first_leaf);
+            let own = group.iter().filter_map(|it| sources.get(&it.name).copied().map(Arc::clone));
+            let (own, key) = (Vec::from_iter(own), self.identity.secret());
+            trees.extend(plan::build(&own, key, Packing::Shared, &|_| {})?.trees);
+        }
+        trees.retain(|tree| wanted.contains(&tree.root));
+        Ok(trees)
+    }
+}
+
+/// The names of the releases among `bindings`.
+pub(crate) fn releases_among(bindings: &[Binding]) -> impl Iterator<Item = &Name> {
+    bindings.iter().filter(|it| it.kind == Kind::Release).map(|it| &it.name)
+}

@@ -1,0 +1,100 @@
+//! A publish succeeds only if origins have the trees that its names are bound to, old ones included.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+use ridgeline_proof::testing::name;
+use ridgeline_publisher::Item;
+
+use super::{ORIGINS, block_on, hold_for, start, studio};
+use crate::common::{Overlay, eventually, noise};
+
+const MIB: usize = 1 << 20;
+
+impl Overlay {
+    /// Writes a build whose `game` is mostly the same in every version, and whose `pack` is not.
+    fn version(&self, number: u8, length: usize) -> Vec<u8> {
+        let (folder, pack) = (self.path(&format!("v{number}")), noise(number.into(), length));
+        fs::create_dir(&folder).unwrap();
+        fs::write(folder.join("game"), [noise(0, 200_000), vec![number; 5000]].concat()).unwrap();
+        fs::write(folder.join("pack"), &pack).unwrap();
+        pack
+    }
+
+    /// Flips a bit of these bytes on every origin.
+    fn rot_everywhere(&self, bytes: &[u8]) {
+        let sought = &bytes[100_000..100_064];
+        for id in ORIGINS {
+            let flip = |pack| {
+                let at = fs::read(&pack).unwrap().windows(64).position(|it| it == sought)?;
+                let file = fs::File::options().write(true).open(pack).unwrap();
+                file.write_all_at(&[sought[0] ^ 1], at as u64).ok()
+            };
+            eventually("it has the bytes", || {
+                self.packs(id).into_iter().filter_map(flip).count() > 0
+            });
+        }
+    }
+
+    #[track_caller]
+    fn assert_installs(&self, folder: &str, pack: &[u8]) {
+        self.line(&format!("update /studio/stable {folder} --timeout 10")).succeeds();
+        assert!(fs::read(self.path(folder).join("pack")).unwrap() == pack);
+    }
+}
+
+#[test]
+fn the_same_command_mends_a_release_whose_tree_it_shares_with_a_delta() {
+    let overlay = start(&[]);
+    let [_, pack] = [1, 2].map(|number| overlay.version(number, 300_000));
+    overlay.line("publish v1 /studio/1 --channel /studio/stable").succeeds();
+    let publish = "publish v2 /studio/2 --channel /studio/stable --timeout 5";
+    overlay.line(publish).succeeds();
+    overlay.rot_everywhere(&pack);
+    overlay.line(publish).succeeds();
+    overlay.assert_installs("new", &pack);
+}
+
+#[test]
+fn the_same_commands_mend_large_files_and_deltas_after_every_disk_is_lost() {
+    let mut overlay = start(&[]);
+    let [old, pack] = [1, 2].map(|number| overlay.version(number, 5 * MIB));
+    overlay.line("publish v1 /studio/1 --channel /studio/stable").succeeds();
+    overlay.assert_installs("old", &old);
+    let publish = "publish v2 /studio/2 --channel /studio/stable --timeout 5";
+    overlay.line(publish).succeeds();
+    let stores = [&ORIGINS[..], &["core-0", "edge-0"]].concat();
+    stores.iter().for_each(|id| overlay.wipe(id));
+    stores.iter().for_each(|id| overlay.restart(id).unwrap());
+    overlay.line("publish v1 /studio/1").succeeds();
+    overlay.line(publish).succeeds();
+    ["old", "new"].iter().for_each(|folder| overlay.assert_installs(folder, &pack));
+}
+
+#[test]
+fn a_held_release_whose_trees_are_lost_stays_retired_until_they_are_mended() {
+    let overlay = start(&[hold_for(3600)]);
+    let [_, pack] = [1, 2].map(|number| overlay.version(number, 300_000));
+    overlay.line("publish v1 /studio/1").succeeds();
+    overlay.line("publish v2 /studio/2 --delta-from /studio/1").succeeds();
+    overlay.line("retire /studio/2").succeeds();
+    overlay.rot_everywhere(&pack);
+    let publish = "publish v2 /studio/2 --channel /studio/stable --timeout 3";
+    let refused = overlay.line(publish).fails_with(1);
+    assert!(refused.contains("no origin has a good copy of /studio/2/game"), "{refused}");
+    overlay.line("ls /studio/2").fails_with(3);
+    overlay.line(&format!("{publish} --delta-from /studio/1")).succeeds();
+    overlay.assert_installs("new", &pack);
+}
+
+#[test]
+fn a_file_that_shared_its_lost_tree_is_mended_only_with_its_neighbour() {
+    let (overlay, files) = (start(&[]), [1, 2].map(|seed| noise(seed, 200_000)));
+    let item = |at: usize| Item::bytes(name(&format!("/studio/{at}")), files[at].clone());
+    block_on(async { studio(&overlay).await.publish(vec![item(0), item(1)]).await.unwrap() });
+    overlay.rot_everywhere(&files[0]);
+    fs::write(overlay.path("file"), &files[0]).unwrap();
+    overlay.line("publish file /studio/0 --timeout 3").fails_with(1);
+    block_on(async { studio(&overlay).await.publish(vec![item(1), item(0)]).await.unwrap() });
+    assert!(overlay.get("/studio/0", &[]).unwrap() == files[0]);
+}
