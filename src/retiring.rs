@@ -10,6 +10,7 @@ use ridgeline_client::Client;
 use ridgeline_config::Config;
 use ridgeline_proof::limits::REVOCATION_WINDOW;
 use ridgeline_proof::{Binding, Kind, Name, Tables};
+use ridgeline_publisher::{Error, Publisher, published_with};
 use ridgeline_registry_client::{Known, Life, NameState, Refusal, RegistryClient, Span};
 use ridgeline_release::Manifest;
 
@@ -76,8 +77,58 @@ async fn releases_over(client: &RegistryClient, chosen: &[Known]) -> Result<Vec<
     Ok(releases)
 }
 
+/// Whether a name under a release is one of its files.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Part {
+    Yes,
+    No,
+    /// Only the manifest could tell, and no edge serves it.
+    Unsure,
+}
+
+/// What can be known of which names are a release's files.
+pub struct Parts {
+    release: Known,
+    certain: HashSet<Name>,
+    /// The entry of the newest name that the catalogue leaves in doubt.
+    pub last_unsure: Option<u64>,
+}
+
+impl Parts {
+    /// By the manifest, which must be served.
+    pub async fn by_manifest(config: &Config, release: &Known) -> Result<Self> {
+        let certain = listed_files(config, &release.binding.name).await?;
+        Ok(Self { release: release.clone(), certain, last_unsure: None })
+    }
+
+    /// By the catalogue alone.
+    pub async fn by_catalogue(client: &RegistryClient, release: &Known) -> Result<Self> {
+        let (span, mut under) = (Span::Prefix(format!("{}/", release.binding.name)), Vec::new());
+        if release.binding.kind == Kind::Release {
+            client.survey(span, |known| under.push(known)).await.map_err(failed)?;
+        }
+        let certain = published_with(release, &under);
+        let mut parts =
+            Self { release: release.clone(), certain, last_unsure: Some(release.first) };
+        let unsure = under.iter().filter(|it| parts.judge(it) == Part::Unsure);
+        parts.last_unsure = unsure.map(|it| it.first).max();
+        Ok(parts)
+    }
+
+    /// Judges any name. The release is a part of itself.
+    pub fn judge(&self, known: &Known) -> Part {
+        let (release, name) = (&self.release.binding.name, &known.binding.name);
+        if name == release || is_internal(release, name) || self.certain.contains(name) {
+            return Part::Yes;
+        }
+        // A release is bound after its files, so a later name is none of them.
+        let may_be_listed = name.is_under(release) && known.first < self.release.first;
+        if may_be_listed && self.last_unsure.is_some() { Part::Unsure } else { Part::No }
+    }
+}
+
 /// The names of a release's files, by its manifest on an edge.
-pub async fn listed_files(config: &Config, release: &Name) -> Result<HashSet<Name>> {
+async fn listed_files(config: &Config, release: &Name) -> Result<HashSet<Name>> {
     let unread = |error: ridgeline_client::Error| Exit::from(error.status()).because(error);
     let player = Client::new(ridgeline_client::Config::of(config)?).map_err(unread)?;
     let mut reader = player.get(release).await.map_err(unread)?;
@@ -161,6 +212,26 @@ async fn absent_files(client: &RegistryClient, release: &Known) -> Result<Vec<Kn
     Ok(absent)
 }
 
+/// Takes out of `chosen` the names whose bytes too few origins have, and the releases over them. A
+/// restored registry may hold names that origins have deleted.
+pub async fn drop_unstored(
+    publisher: &Publisher,
+    chosen: &mut Vec<Known>,
+) -> Result<Vec<Name>, Error> {
+    let bindings = Vec::from_iter(chosen.iter().map(|it| it.binding.clone()));
+    let names = match publisher.check_stored(&bindings).await {
+        Err(Error::Unstored { names, .. }) => names,
+        checked => return checked.map(|()| Vec::new()),
+    };
+    let hit: HashSet<_> = names.iter().flat_map(|it| it.folders().chain([it.clone()])).collect();
+    let names = HashSet::<_>::from_iter(names);
+    let is_hit = |Known { binding, .. }: &mut Known| match binding.kind {
+        Kind::Release => hit.contains(&binding.name),
+        Kind::File => names.contains(&binding.name),
+    };
+    Ok(chosen.extract_if(.., is_hit).map(|it| it.binding.name).collect())
+}
+
 /// Makes held names live again, under the keys that had signed them, and files before releases.
 pub async fn restore(client: &RegistryClient, chosen: &[Known]) -> Result<()> {
     let mut names = withdrawal_order(chosen);
@@ -193,6 +264,30 @@ pub async fn free(operator: &RegistryClient, tables: &Tables, chosen: &[Known]) 
         tokio::time::sleep(REVOCATION_WINDOW).await;
     }
     operator.free(&withdrawal_order(chosen)).await.map_err(failed)
+}
+
+/// The live and held names that keep bytes of the `deleted` ones on origins, by sharing their trees.
+pub async fn keepers(client: &RegistryClient, deleted: &[Known]) -> Result<Vec<Name>> {
+    let mut leaves_left = HashMap::new();
+    // Only files that fit one tree share it.
+    for Known { binding, .. } in deleted.iter().filter(|it| it.binding.trees.len() == 1) {
+        let left = leaves_left.entry(binding.trees[0].root).or_insert(binding.trees[0].leaves);
+        *left = left.saturating_sub(binding.segments());
+    }
+    leaves_left.retain(|_, left| *left > 0);
+    let Some(one) = deleted.first().filter(|_| !leaves_left.is_empty()) else {
+        return Ok(Vec::new());
+    };
+    let (mut keepers, own) = (Vec::new(), HashSet::<_>::from_iter(withdrawal_order(deleted)));
+    let note = |Known { binding, life, .. }| {
+        let shares = binding.trees.iter().any(|tree| leaves_left.contains_key(&tree.root));
+        if shares && life != Life::Gone && !own.contains(&binding.name) {
+            keepers.push(binding.name);
+        }
+    };
+    let all = Span::Prefix(format!("/{}/", one.binding.name.publisher()));
+    client.survey_between(u64::MAX..u64::MAX, all, note).await.map_err(failed)?;
+    Ok(keepers)
 }
 
 /// Fails unless every name is under a revoked key.

@@ -153,8 +153,9 @@ async fn log(context: &Context, channel: Name) -> Result<Report> {
 
 async fn show(context: &Context, channel: Name) -> Result<Report> {
     let config = context.config()?;
-    // A launcher's settings name only edges.
-    let release = if config.registries.is_empty() {
+    // A launcher's settings name only edges, and the registry answers only those who have a key.
+    let has_key = config.root_key.is_some() || config.key_holders().is_ok();
+    let release = if config.registries.is_empty() || !has_key {
         let player = Client::new(ridgeline_client::Config::of(config)?).map_err(get::failed)?;
         player.channel(&channel).await.map_err(get::failed)?
     } else {

@@ -3,23 +3,26 @@
 use std::collections::HashSet;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context as _, Result, anyhow};
+use anyhow::{Context as _, Result, anyhow, ensure};
 use indicatif::DecimalBytes;
 use ridgeline_config::Config;
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{Binding, Kind, Name, Tables};
 use ridgeline_publisher::Publisher;
 use ridgeline_registry_client::limits::PATIENCE;
-use ridgeline_registry_client::{Known, Life, Log, Refusal, RegistryClient, Span, dates_log};
+use ridgeline_registry_client::{
+    Error, Known, Life, Log, Refusal, RegistryClient, Span, dates_log,
+};
 use ridgeline_release::STATE_FOLDER;
 use serde_json::json;
 
 use super::publish;
 use crate::context::Context;
 use crate::exit::Exit;
+use crate::listing;
 use crate::output::{Report, excerpt};
 use crate::registry::{self, failed};
-use crate::{listing, retiring};
+use crate::retiring::{self, Part, Parts};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -64,37 +67,56 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     }
     context.block_on(async {
         let (client, tables) = registry::connect_for(config, &args.name).await?;
-        let (mut chosen, others) = choose(config, &client, &tables, &args).await?;
+        let mut choice = choose(config, &client, &tables, &args).await?;
         if let Some(age) = args.older_than {
-            keep_older(&client, &args.name, age, &mut chosen).await?;
+            keep_older(&client, &args, age, &mut choice.names).await?;
         }
-        let mut spared = Vec::new();
+        let (mut spared, mut keepers) = (Vec::new(), Vec::new());
         match args.undo {
-            true => undo(config, &client, &tables, &args, &mut chosen).await?,
-            false => spared = withdraw(config, &client, &tables, &args, &mut chosen).await?,
+            true => undo(config, &client, &tables, &args, &mut choice.names).await?,
+            false => spared = withdraw(config, &client, &tables, &args, &mut choice).await?,
         }
-        Ok(report(&args, &chosen, others, &spared))
+        if args.now {
+            keepers = retiring::keepers(&client, &choice.names).await?;
+        }
+        report(&args, &choice, &spared, &keepers)
     })
+}
+
+/// What the command is about.
+struct Choice {
+    names: Vec<Known>,
+    /// Whether NAME is a release, in any state.
+    is_release: bool,
+    /// How many other names under NAME `--recursive` would add.
+    others: usize,
+    /// Those of them that may be files of the release.
+    unsure: Vec<Name>,
 }
 
 /// Drops the names that are younger than `age`, but for the later deltas of an older release.
 async fn keep_older(
     client: &RegistryClient,
-    path: &Name,
+    args: &Args,
     age: Duration,
     chosen: &mut Vec<Known>,
 ) -> Result<()> {
-    let moment = SystemTime::UNIX_EPOCH.elapsed()?.saturating_sub(age).as_secs();
+    let dates = dates_in(client, dates_log(&args.name.publisher())).await?;
+    let mut now = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
+    // This machine's date may be ahead. The last of the registry's own is not, and is often enough.
+    let (age, latest) = (age.as_secs(), dates.last().map_or(0, |(_, date)| *date));
+    let doubtful = latest.saturating_sub(age)..now.saturating_sub(age);
+    if !args.dry_run && dates.iter().any(|(_, date)| doubtful.contains(date)) {
+        now = now.min(registrys_time(client, &args.name).await?.unwrap_or(latest));
+    }
     // Names that have no date come before the first, and are at least as old as it is.
     let (mut has_older, mut first_younger) = (false, u64::MAX);
-    let note = |position, entry| match entry {
-        Entry::Channel(date) if date.by.unix_seconds < moment => {
-            has_older |= position < first_younger
+    for (position, date) in dates {
+        match date < now.saturating_sub(age) {
+            true => has_older |= position < first_younger,
+            false => first_younger = first_younger.min(position),
         }
-        _ => first_younger = first_younger.min(position),
-    };
-    let dates = Span::One(dates_log(&path.publisher()));
-    client.log(Log::Channels, dates, 0, note).await.map_err(failed)?;
+    }
     let is_older = |it: &Known| has_older && it.first < first_younger;
     let releases = chosen.iter().filter(|it| it.binding.kind == Kind::Release && is_older(it));
     let own_folders: HashSet<_> =
@@ -104,17 +126,44 @@ async fn keep_older(
     Ok(())
 }
 
+/// The position and the time of each entry of a channel's log.
+async fn dates_in(client: &RegistryClient, channel: Name) -> Result<Vec<(u64, u64)>> {
+    let mut dates = Vec::new();
+    let note = |position, entry| {
+        if let Entry::Channel(moved) = entry {
+            dates.push((position, moved.by.unix_seconds));
+        }
+    };
+    client.log(Log::Channels, Span::One(channel), 0, note).await.map_err(failed)?;
+    Ok(dates)
+}
+
+/// Has the registry date an entry that moves nothing. A full history refuses that.
+async fn registrys_time(client: &RegistryClient, folder: &Name) -> Result<Option<u64>> {
+    let clock = folder.join(&format!("{STATE_FOLDER}/clock"))?;
+    match client.keep_channel(clock.clone()).await {
+        Ok(()) => Ok(dates_in(client, clock).await?.pop().map(|(_, date)| date)),
+        Err(Error::Refused(why)) => {
+            tracing::warn!("counting ages up to the last publish, for want of a date: {why}");
+            Ok(None)
+        }
+        Err(error) => Err(failed(error)),
+    }
+}
+
 /// Returns why some of the names stay.
 async fn withdraw(
     config: &Config,
     client: &RegistryClient,
     tables: &Tables,
     args: &Args,
-    chosen: &mut Vec<Known>,
+    choice: &mut Choice,
 ) -> Result<Vec<Refusal>> {
+    let chosen = &mut choice.names;
     let spared = retiring::spare_needed(config, client, tables, chosen).await?;
     // A release can go without the files that it shares, unless the point is to delete them.
-    let may_share = !args.now && chosen.iter().any(|it| it.binding.kind == Kind::Release);
+    let has_release = choice.is_release || chosen.iter().any(|it| it.binding.kind == Kind::Release);
+    let may_share = !args.now && has_release;
     let is_fatal = |it: &&Refusal| !may_share || matches!(it, Refusal::InUse { .. });
     if let Some(why) = spared.iter().find(is_fatal).filter(|_| args.older_than.is_none()) {
         return Err(failed(why.clone()));
@@ -151,7 +200,12 @@ async fn undo(
     let unknown = chosen.extract_if(.., |it| !can_return(&it.binding));
     let unknown: Vec<_> = unknown.map(|it| it.binding.name).collect();
     let broken = retiring::make_whole(client, chosen, can_return).await?;
+    let mut unstored = Vec::new();
     if !args.dry_run {
+        if let Some(publisher) = witness(config, chosen).await? {
+            unstored =
+                retiring::drop_unstored(&publisher, chosen).await.map_err(publish::failed)?;
+        }
         retiring::restore(client, chosen).await?;
         if let Some((_, publisher)) = &signer {
             let unsigned = "the names are back but not served yet; `key resign` finishes the job";
@@ -160,7 +214,7 @@ async fn undo(
             signed.await.map_err(publish::failed).context(unsigned)?;
         }
     }
-    if unknown.is_empty() && broken.is_empty() {
+    if unknown.is_empty() && broken.is_empty() && unstored.is_empty() {
         return Ok(());
     }
     let text = [
@@ -170,6 +224,11 @@ async fn undo(
             if args.dry_run { "would come" } else { "came" }
         ),
         excerpt("These releases stay retired; publish them again from their sources:", &broken),
+        excerpt(
+            "These stay retired, since too few origins have their bytes; publish them again from \
+             their sources:",
+            &unstored,
+        ),
         excerpt(
             "These stay retired, since their key is revoked and this machine has no record of \
              signing them. Undo this where they were published, or publish them again from their \
@@ -181,13 +240,24 @@ async fn undo(
     Err(exit.because(anyhow!(text.concat().trim_end().to_owned())))
 }
 
-/// What the command is about, and how many other names under NAME `--recursive` would add.
+/// A key with which to ask the origins about `chosen`. They do not tell the root key.
+async fn witness(config: &Config, chosen: &[Known]) -> Result<Option<Publisher>> {
+    let Some(first) = chosen.first() else { return Ok(None) };
+    match Publisher::connect(config, &first.binding.name.publisher()).await {
+        Err(error) if !error.is_temporary() => {
+            tracing::warn!("cannot ask the origins whether they still have the content: {error}");
+            Ok(None)
+        }
+        connected => connected.map(Some).map_err(publish::failed),
+    }
+}
+
 async fn choose(
     config: &Config,
     client: &RegistryClient,
     tables: &Tables,
     args: &Args,
-) -> Result<(Vec<Known>, usize)> {
+) -> Result<Choice> {
     let (mut top, mut under, mut releases) = (None, Vec::new(), HashSet::new());
     let mut latest_other = None;
     listing::visit(client, args.name.as_str(), 0, |known| {
@@ -206,14 +276,16 @@ async fn choose(
         }
     })
     .await?;
-    let all = under.len();
+    let (all, mut unsure) = (under.len(), Vec::new());
+    let release = top.as_ref().filter(|top| top.binding.kind == Kind::Release);
+    let is_release = release.is_some();
     if !args.recursive {
         under.retain(|it| {
             let name = &it.binding.name;
             it.binding.kind == Kind::File && !name.folders().any(|it| releases.contains(&it))
         });
-        match top.as_ref().filter(|top| top.binding.kind == Kind::Release) {
-            Some(release) => keep_parts(config, tables, release, &mut under).await?,
+        match release {
+            Some(it) => unsure = keep_parts(config, client, tables, args, it, &mut under).await?,
             None => under.clear(),
         }
     }
@@ -227,45 +299,51 @@ async fn choose(
         _ => {}
     }
     let chosen = top.filter(|top| args.concerns(top.life)).into_iter().chain(under);
-    Ok((chosen.collect(), others))
+    Ok(Choice { names: chosen.collect(), is_release, others, unsure })
 }
 
-/// Drops from `files` those that were published under the release's name, but not with it.
+/// Drops from `files` those that are not known to be the release's, and returns those that may be.
 async fn keep_parts(
     config: &Config,
+    client: &RegistryClient,
     tables: &Tables,
+    args: &Args,
     release: &Known,
     files: &mut Vec<Known>,
-) -> Result<()> {
-    let own_folder = format!("{}/{STATE_FOLDER}", release.binding.name);
-    let is_own = |it: &Known| it.binding.name.is_within(&own_folder);
+) -> Result<Vec<Name>> {
+    let is_own = |it: &Known| listing::is_internal(&release.binding.name, &it.binding.name);
     // A release is bound after its files, and retired before them.
     files.retain(|file| match (release.life, file.life) {
-        (Life::Held { position: retired, .. }, Life::Held { position, .. }) => position > retired,
-        (Life::Held { .. } | Life::Gone, Life::Live) => is_own(file),
+        (Life::Held { position: retired, .. }, Life::Held { position, .. })
+            if position < retired =>
+        {
+            !args.undo && is_own(file)
+        }
         _ => is_own(file) || file.first < release.first,
     });
-    if release.life != Life::Live || files.iter().all(is_own) {
-        return Ok(());
+    if files.iter().all(is_own) || (args.undo && release.life != Life::Live) {
+        return Ok(Vec::new());
     }
-    if tables.is_revoked(release.binding.key) {
-        // No edge serves its manifest, and no edge serves these either.
-        files.retain(|file| tables.is_revoked(file.binding.key));
-        return Ok(());
-    }
-    let listed = retiring::listed_files(config, &release.binding.name).await.context(
-        "cannot read from an edge which files the release has; --recursive takes all under its name",
-    )?;
-    files.retain(|file| is_own(file) || listed.contains(&file.binding.name));
-    Ok(())
+    let parts = match release.life == Life::Live && !tables.is_revoked(release.binding.key) {
+        true => Parts::by_manifest(config, release).await.context(
+            "cannot read from an edge which files the release has; --recursive takes all under its \
+             name",
+        )?,
+        false => Parts::by_catalogue(client, release).await?,
+    };
+    let others = files.extract_if(.., |file| parts.judge(file) != Part::Yes);
+    Ok(others.filter(|it| parts.judge(it) == Part::Unsure).map(|it| it.binding.name).collect())
 }
 
-fn report(args: &Args, chosen: &[Known], others: usize, spared: &[Refusal]) -> Report {
+/// Fails if `--now` may have left some of the content.
+fn report(args: &Args, choice: &Choice, spared: &[Refusal], keepers: &[Name]) -> Result<Report> {
+    let Choice { names: chosen, others, unsure, .. } = choice;
     let (name, count) = (&args.name, chosen.len());
     let bytes = chosen.iter().fold(0_u64, |sum, it| sum.saturating_add(it.binding.length));
     let ([done, would], note) = match args {
         Args { undo: true, .. } => (["brought back", "would bring back"], ""),
         Args { free: true, .. } => (["freed", "would free"], ""),
+        _ if !keepers.is_empty() => (["withdrew", "would withdraw"], ""),
         Args { now: true, .. } => (["deleted", "would delete"], ""),
         _ => (["retired", "would retire"], ". While origins hold it, --undo brings it back"),
     };
@@ -276,16 +354,28 @@ fn report(args: &Args, chosen: &[Known], others: usize, spared: &[Refusal]) -> R
         (_, true) => format!("{would} {name}: {count} names, {}", DecimalBytes(bytes)),
         (_, false) => format!("{done} {name}: {count} names, {}{note}", DecimalBytes(bytes)),
     };
-    if others > 0 {
+    if *others > 0 {
         text +=
             &format!("\n{others} other names under {name}/ are left; --recursive takes them too");
     }
     if let Some(why) = spared.first() {
         text += &format!("\n{} names stay, since they are in use. For one: {why}", spared.len());
     }
+    text += &excerpt(
+        "\nNo edge serves it, but its bytes stay on the origins until these names, which share its \
+         trees, are deleted too:",
+        keepers,
+    );
+    let doubt = excerpt(
+        "\nThese are left. They are older than the release, and no edge serves its manifest to say \
+         whether they are its files. Retire each that is:",
+        unsure,
+    );
+    ensure!(!args.now || doubt.is_empty(), "{}{}", text.trim_end(), doubt.trim_end());
+    text += &doubt;
     let json = json!({
         "name": name, "names": count, "bytes": bytes, "other_names": others,
-        "shared_names": spared.len(), "dry_run": args.dry_run,
+        "shared_names": spared.len(), "bytes_kept_by": keepers, "dry_run": args.dry_run,
     });
-    Report::new(text, json)
+    Ok(Report::new(text, json))
 }

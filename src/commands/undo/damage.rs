@@ -9,8 +9,9 @@ use ridgeline_publisher::Vouched;
 use ridgeline_registry_client::{Known, Life, Log, RegistryClient, Span};
 
 use super::since::{OpeningPublish, Since};
+use crate::listing;
 use crate::registry::failed;
-use crate::{listing, retiring};
+use crate::retiring::{self, Part};
 
 /// What is known of the theft.
 pub struct Theft {
@@ -80,8 +81,9 @@ impl Theft {
         // Years of retired nightlies may lie before that.
         let since = self.since.earliest(&logs);
         let note = |at, entry| logs.push((at, entry));
-        client.log(Log::Retires, all, since, note).await.map_err(failed)?;
+        client.log(Log::Retires, all.clone(), since, note).await.map_err(failed)?;
         let boundary = self.since.place(&logs)?;
+        self.since.check_not_late(client, all, &logs, boundary).await?;
         let opening = OpeningPublish::find(client, self.since, &self.keys, &logs).await?;
         let (mut names, mut channels) = (BTreeMap::new(), BTreeMap::new());
         for (_, entry) in logs.into_iter().filter(|(at, _)| *at >= boundary.start) {
@@ -102,17 +104,19 @@ impl Theft {
                 damage.channels.insert(channel, was);
             }
         }
+        let orphans = Orphans::find(client, &damage, boundary.start).await?;
         let (span, mut older) = (Span::Prefix(self.prefix.clone()), HashMap::new());
         let note = |it: Known| _ = older.insert(it.binding.name.clone(), it.binding);
         client.survey_between(since..boundary.older, span.clone(), note).await.map_err(failed)?;
         let note = |known: Known| {
             let (name, is_live) = (&known.binding.name, known.life == Life::Live);
             let was_live = names.remove(name).and_then(|it| damage.judge(name, it, &is_live));
-            let opening = opening.as_ref().filter(|it| it.covers(&known));
+            let was_live = was_live.or(orphans.include(&known).then_some(true));
+            let in_opening = opening.as_ref().map_or(Part::No, |it| it.covers(&known));
             let age = match known.first {
                 first if first >= boundary.start => Age::Newer,
-                _ if opening.is_some_and(|it| it.is_certain) => Age::Newer,
-                first if first >= boundary.older || opening.is_some() => Age::Unsure,
+                _ if in_opening == Part::Yes => Age::Newer,
+                first if first >= boundary.older || in_opening == Part::Unsure => Age::Unsure,
                 _ => Age::Older,
             };
             let older = older.remove(name).filter(|_| age == Age::Older);
@@ -164,8 +168,8 @@ impl Theft {
         let (binding, tables) = (&known.binding, &damage.tables);
         let (is_revoked, is_stolen) =
             (tables.is_revoked(binding.key), self.keys.contains(&binding.key));
-        // A thief can bind the same name and digest to trees of other bytes, so the trees must match.
-        let older_key = older.filter(|it| is_stolen && it.same_trees(binding)).map(|it| it.key);
+        // The thief may have bound it to other trees. Origins check those against the digest.
+        let older_key = older.filter(|it| is_stolen && it.same_content(binding)).map(|it| it.key);
         let is_trusted = |key| self.keys.contains(&key) || !tables.is_revoked(key);
         let is_ours =
             !is_revoked || self.record.contains(binding) || older_key.is_some_and(is_trusted);
@@ -184,6 +188,39 @@ impl Theft {
             }
         };
         list.push(known);
+    }
+}
+
+/// What the thief moved channels away from, and what has been retired since, with the position of
+/// each retire. Its channel would have kept it live, so even an expiry's retire is the thief's doing.
+struct Orphans(HashMap<Name, (Known, u64)>);
+
+impl Orphans {
+    async fn find(client: &RegistryClient, damage: &Damage, start: u64) -> Result<Self> {
+        let mut orphans = HashMap::new();
+        for target in damage.channels.values().flatten() {
+            if let Some(known) = client.known(target).await.map_err(failed)?
+                && let Life::Held { position, .. } = known.life
+                && position >= start
+            {
+                orphans.insert(target.clone(), (known, position));
+            }
+        }
+        Ok(Self(orphans))
+    }
+
+    /// Whether a name is one of them, or went with one that may need it.
+    fn include(&self, known: &Known) -> bool {
+        let (name, Life::Held { position, .. }) = (&known.binding.name, known.life) else {
+            return false;
+        };
+        let went_with = |(release, retired): &(Known, u64)| {
+            let is_own = listing::is_internal(&release.binding.name, name);
+            (known.binding.kind, release.binding.kind) == (Kind::File, Kind::Release)
+                && position > *retired
+                && (is_own || known.first < release.first)
+        };
+        self.0.contains_key(name) || name.folders().filter_map(|it| self.0.get(&it)).any(went_with)
     }
 }
 

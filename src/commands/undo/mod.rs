@@ -13,7 +13,7 @@ mod since;
 use anyhow::{Result, bail, ensure};
 use ridgeline_config::Config;
 use ridgeline_proof::{GrantedKey, KeyId, Name, Tables};
-use ridgeline_publisher::Publisher;
+use ridgeline_publisher::{Error, Publisher};
 use ridgeline_registry_client::{Known, Life, Refusal, RegistryClient, Sighting};
 
 use self::damage::{Damage, Theft};
@@ -127,10 +127,15 @@ impl Repair<'_> {
         let made: Vec<_> = made.map(|(channel, _)| channel.clone()).collect();
         let deleted = self.client.delete_channels(&made).await.map_err(failed);
         self.note(deleted, "deleting channels")?;
-        let restored = retiring::restore(&self.client, &damage.retired).await;
+        let restored = self.restore(damage.retired.clone()).await;
         self.note(restored, "bringing names back")?;
         let signed = self.owner.take_over(retiring::signing_order(damage.unsigned.iter())).await;
-        self.note(signed.map_err(publish::failed), "signing again")?;
+        let failed_to_sign = |error| match error {
+            // The other names are signed, so their channels can go back.
+            Error::Unstored { .. } => error.into(),
+            error => publish::failed(error),
+        };
+        self.note(signed.map_err(failed_to_sign), "signing again")?;
         for (channel, was) in &damage.channels {
             if let Some(release) = was {
                 let moved = self.move_back(&damage.tables, channel, release).await;
@@ -142,6 +147,13 @@ impl Repair<'_> {
         let fate = if self.args.now { Fate::Free } else { Fate::Retire };
         let discarded = self.withdraw(to_discard(self.args, damage), fate).await;
         self.note(discarded, "discarding")
+    }
+
+    async fn restore(&mut self, mut names: Vec<Known>) -> Result<()> {
+        let unstored = retiring::drop_unstored(&self.owner, &mut names).await;
+        let why = |name| format!("too few origins have the bytes of {name}");
+        self.obstacles.extend(unstored.map_err(publish::failed)?.iter().map(why));
+        retiring::restore(&self.client, &names).await
     }
 
     async fn move_back(&self, tables: &Tables, channel: &Name, release: &Name) -> Result<()> {

@@ -152,6 +152,9 @@ fn describe(args: &Args, tasks: &Tasks, damage: &Damage) -> (String, serde_json:
              those that are yours again from their sources, then run this with --discard:",
             &offline,
         ),
+        "Expiries keep no log, so any that the thief set or removed are not put back; check them \
+         with `expire /PUBLISHER`\n"
+            .to_owned(),
     ];
     let unknown: Vec<_> = tasks.discard.iter().chain(&offline).collect();
     let json = json!({

@@ -3,11 +3,13 @@
 use std::time::SystemTime;
 
 use anyhow::{Result, ensure};
-use ridgeline_proof::catalogue::{ChannelMove, Entry};
+use ridgeline_proof::catalogue::{Act, ChannelMove, Entry};
 use ridgeline_proof::{KeyId, Name};
-use ridgeline_registry_client::{Known, RegistryClient};
+use ridgeline_registry_client::{Known, RegistryClient, Span};
 
+use crate::listing;
 use crate::registry::failed;
+use crate::retiring::{Part, Parts};
 
 /// How long before its channel's move a publish has bound its last name, and its first.
 const MOVE_SECONDS_MAX: u64 = 30;
@@ -33,7 +35,7 @@ impl Since {
         if let Ok(entry) = text.parse() {
             return Ok(Self::Entry(entry));
         }
-        let time = crate::listing::parse_time(text).ok_or(
+        let time = listing::parse_time(text).ok_or(
             "expected a time such as 2027-01-05T03:00:00Z, a span such as 36h, or an entry number",
         )?;
         Ok(Self::UnixSeconds(
@@ -52,6 +54,39 @@ impl Since {
         moves.iter().filter(|(_, entry)| is_older(entry)).map(|(at, _)| *at).max().unwrap_or(0)
     }
 
+    /// Refuses a start that is later than all that the publisher has done, since the thief's names
+    /// would then pass for older. No clock is asked: this machine's may be the wrong one.
+    pub async fn check_not_late(
+        self,
+        client: &RegistryClient,
+        all: Span,
+        logs: &[(u64, Entry)],
+        boundary: Boundary,
+    ) -> Result<()> {
+        let logged = logs.iter().map(|(at, _)| at + 1).max().unwrap_or(0);
+        let mut end = logged;
+        if boundary.older == 0 || boundary.start < end {
+            return Ok(());
+        }
+        // The second look finds names that an earlier run has freed.
+        for before in [u64::MAX, boundary.start.saturating_add(1)] {
+            let note = |known: Known| end = end.max(known.first + 1);
+            let entries = logged..before;
+            client.survey_between(entries, all.clone(), note).await.map_err(failed)?;
+        }
+        let last =
+            logs.iter().filter_map(|(at, entry)| Some((at, act_of(entry)?))).max_by_key(|it| it.0);
+        let dated = last.map(|(_, act)| format!(", and the last date is {}", listing::date(act)));
+        ensure!(
+            boundary.start <= end,
+            "--since is later than all that this publisher has done: its entries are below {end}{}. \
+             Times are in UTC, and a bare number is an entry. If the thief did nothing, so that every \
+             name is to be signed as yours, give --since {end}",
+            dated.unwrap_or_default()
+        );
+        Ok(())
+    }
+
     /// `logs` are the publisher's entries that have a date, from [`Since::earliest`] on or earlier.
     pub fn place(self, logs: &[(u64, Entry)]) -> Result<Boundary> {
         let moment = match self {
@@ -60,11 +95,8 @@ impl Since {
         };
         let (mut older, mut start, mut has_dates) = (0, u64::MAX, false);
         for (position, entry) in logs {
-            let (by, is_date) = match entry {
-                Entry::Channel(moved) => (moved.by, moved.from == moved.to),
-                Entry::Hold { by, .. } | Entry::Revive { by, .. } => (*by, false),
-                _ => continue,
-            };
+            let Some(by) = act_of(entry) else { continue };
+            let is_date = matches!(entry, Entry::Channel(moved) if moved.from == moved.to);
             if by.unix_seconds < moment {
                 (older, has_dates) = (older.max(position + 1), has_dates || is_date);
             } else {
@@ -80,14 +112,24 @@ impl Since {
     }
 }
 
+fn act_of(entry: &Entry) -> Option<Act> {
+    match entry {
+        Entry::Channel(ChannelMove { by, .. })
+        | Entry::Hold { by, .. }
+        | Entry::Revive { by, .. } => Some(*by),
+        _ => None,
+    }
+}
+
 /// A thief's first trace is often the move that ended a publish, and `--since` is then read off that
 /// move. The publish itself is a moment older, and must not be signed again as the owner's.
 pub struct OpeningPublish {
     release: Name,
+    parts: Parts,
     /// None of its entries is older.
     start: u64,
-    /// Whether `--since` gave the very entry, and the binding has a date.
-    pub is_certain: bool,
+    /// Whether `--since` gave the very entry, the binding has a date, and no name is in doubt.
+    is_certain: bool,
 }
 
 impl OpeningPublish {
@@ -126,24 +168,28 @@ impl OpeningPublish {
         let recent = dates.iter().filter(|(_, it)| age(it) <= COMMITS_SECONDS_MAX);
         let start = recent.map(|(at, _)| *at).min().filter(|_| date.is_some()).unwrap_or(0);
         let last_move = earlier().map(|(at, _)| *at).filter(|at| *at < known.first).max();
-        let is_certain = date.is_some() && matches!(since, Since::Entry(_));
-        Ok(Some(Self {
-            release: release.clone(),
-            start: start.max(last_move.unwrap_or(0)),
-            is_certain,
-        }))
+        let start = start.max(last_move.unwrap_or(0));
+        let parts = Parts::by_catalogue(client, &known).await?;
+        // Once the release is freed nothing marks the names beside it as unsure, so it waits too.
+        let is_alone = parts.last_unsure.is_none_or(|entry| entry < start);
+        let is_certain = is_alone && date.is_some() && matches!(since, Since::Entry(_));
+        Ok(Some(Self { release: release.clone(), parts, start, is_certain }))
     }
 
-    /// Whether it bound this name.
-    pub fn covers(&self, known: &Known) -> bool {
-        known.first >= self.start && known.binding.name.is_within(self.release.as_str())
+    /// Whether the thief bound this name with it. The owner may have just used the same folder.
+    pub fn covers(&self, known: &Known) -> Part {
+        let is_near = known.first >= self.start && known.binding.name.is_under(&self.release);
+        match self.parts.judge(known) {
+            Part::Yes if self.is_certain => Part::Yes,
+            Part::Yes => Part::Unsure,
+            _ if is_near => Part::Unsure,
+            _ => Part::No,
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use ridgeline_proof::catalogue::Act;
-
     use super::*;
 
     #[test]

@@ -1,10 +1,14 @@
 //! Mistakes, thieves and rotations, on real processes.
 
 mod expiry;
+mod forgotten_secrets;
+mod guesses;
 mod history;
+mod interruptions;
 mod keys;
 mod moves;
 mod quotas;
+mod restores;
 mod retire;
 mod theft;
 

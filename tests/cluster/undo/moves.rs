@@ -78,3 +78,12 @@ fn a_slow_publish_and_its_retry_leave_a_rollback_alone() {
         ("/studio/1", 3)
     );
 }
+
+#[test]
+fn a_build_machine_with_no_key_can_see_where_a_channel_points() {
+    let overlay = start();
+    overlay.publish("/studio/1", b"x");
+    overlay.line("channel set /studio/stable /studio/1").succeeds();
+    overlay.line("overlay export publisher studio ci --no-keys").succeeds();
+    assert_eq!(overlay.on("ci", "channel show /studio/stable").succeeds()["release"], "/studio/1");
+}

@@ -130,7 +130,7 @@ fn a_studio_needs_the_root_key_only_for_its_new_key() {
 }
 
 /// A time that is later than all that has been done, and no later than what follows.
-fn next_second() -> String {
+pub fn next_second() -> String {
     std::thread::sleep(Duration::from_secs(1));
     humantime::format_rfc3339_seconds(SystemTime::now()).to_string()
 }

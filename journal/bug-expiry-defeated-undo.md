@@ -1,0 +1,14 @@
+# A thief's move let an expiry defeat `key undo`
+
+**How it showed.** The thief moved the channel, the studio's own expiry retired the old release, and `key undo` could
+not put the channel back.
+
+**Cause.** A retire by a valid key counted as the owner's last word.
+
+**Fix.** The release that a channel is to go back to comes back with its files, whoever retired it since. The channel
+would have prevented that retire.
+
+**Test.** `a_release_that_expired_after_the_thief_moved_its_channel_comes_back`.
+
+**Cost.** It also comes back if the owner retired it on purpose, since the log cannot tell. Moving the channel first
+prevents that.

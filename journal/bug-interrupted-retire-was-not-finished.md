@@ -1,0 +1,12 @@
+# An interrupted retire was not finished
+
+**How it showed.** After `retire --now` of a large release was cut short, a rerun exited 0 and left thousands of files
+live.
+
+**Cause.** The manifest goes first, and with none to read the rerun took no live file.
+
+**Fix.** It takes those that the catalogue shows were bound with the release, and lists other older ones.
+
+**Test.** `a_retire_that_took_only_the_manifest_is_finished_by_a_rerun`.
+
+**Cost.** A rerun also retires a file of the release that was brought back by itself.

@@ -1,0 +1,68 @@
+//! A forgotten `--secret` sends nothing.
+
+use ridgeline_proof::Kind;
+use ridgeline_proof::testing::name;
+use ridgeline_publisher::Item;
+use ridgeline_release::delta_name;
+
+use super::interruptions::block_on;
+use super::start;
+use crate::common::Overlay;
+
+/// Has the secret `secret` and the build `one`, and has run these commands.
+fn after(steps: &[&str]) -> Overlay {
+    let overlay = start();
+    overlay.build("one");
+    ["secret new secret"].iter().chain(steps).for_each(|step| _ = overlay.line(step).succeeds());
+    overlay
+}
+
+#[track_caller]
+fn assert_refused(overlay: &Overlay, words: &str) {
+    let (names, refused) = (overlay.names("--all"), overlay.line(words).fails_with(1));
+    assert!(refused.contains("add --secret, or --public"), "{refused}");
+    assert_eq!(overlay.names("--all"), names);
+}
+
+#[test]
+fn after_a_rollback_to_the_older_releases_of_another_channel() {
+    let overlay = after(&[
+        "publish one /studio/0 --channel /studio/stable",
+        "publish one /studio/1 --channel /studio/stable",
+        "publish one /studio/2 --channel /studio/beta --secret secret",
+    ]);
+    for older in ["/studio/0", "/studio/1"] {
+        overlay.line(&format!("channel set /studio/beta {older} --no-estimate")).succeeds();
+        assert_refused(&overlay, "publish one /studio/3 --channel /studio/beta");
+    }
+    overlay.line("publish one /studio/3 --channel /studio/stable").succeeds();
+}
+
+#[test]
+fn for_a_single_file_in_the_folder_or_on_the_channel_of_a_secret_one() {
+    let overlay = after(&[
+        "publish one/game /studio/demos/0",
+        "publish one/game /studio/zips/1 --secret secret --channel /studio/zip",
+    ]);
+    assert_refused(&overlay, "publish one/game /studio/zips/2");
+    let on_channel = "publish one/game /studio/elsewhere/2 --channel /studio/zip";
+    assert_refused(&overlay, &format!("{on_channel} --allow-kind-change"));
+    overlay.line("channel set /studio/zip /studio/demos/0 --allow-kind-change").succeeds();
+    assert_refused(&overlay, on_channel);
+    for allowed in
+        ["/studio/replay", "/studio/zips/replays/1", "/studio/zips/2 --public", "/studio/zips/2"]
+    {
+        overlay.line(&format!("publish one/game {allowed}")).succeeds();
+    }
+}
+
+#[test]
+fn after_a_secret_release_with_no_mark_has_been_deleted() {
+    let (overlay, release) = (after(&[]), name("/studio/1"));
+    // The names that version 0.2.0 gave a secret release.
+    let delta = Item::bytes(delta_name(&release, None).unwrap(), "delta");
+    let items = vec![delta, Item::bytes(release, "manifest").of_kind(Kind::Release)];
+    block_on(async { overlay.studio().await.publish(items).await.unwrap() });
+    overlay.line("retire /studio/1 --now").succeeds();
+    assert_refused(&overlay, "publish one /studio/2");
+}

@@ -1,0 +1,155 @@
+//! Nothing is deleted, or signed again, on a guess.
+
+use std::fs;
+use std::time::{Duration, SystemTime};
+
+use super::start;
+use super::theft::next_second;
+
+#[test]
+fn a_start_that_is_later_than_all_that_happened_is_refused() {
+    let overlay = start();
+    ["good", "evil"].into_iter().for_each(|build| overlay.build(build));
+    overlay.export("thief");
+    overlay.on("thief", "publish good /studio/1 --channel /studio/stable").succeeds();
+    let since = next_second();
+    overlay.on("thief", "publish evil /studio/2 --channel /studio/stable").succeeds();
+    overlay.revoke_key();
+    overlay.add_key("");
+    let undo = |since: &str| overlay.line(&format!("key undo {} --since {since}", overlay.key));
+    let east = humantime::format_rfc3339_seconds(SystemTime::now() + Duration::from_hours(1));
+    let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let mut refused = String::new();
+    for late in [east.to_string(), unix_time.to_string(), next_second()] {
+        refused = undo(&late).fails_with(1);
+        assert!(refused.contains("later than all"), "{refused}");
+    }
+    let offered = refused.trim_end().rsplit(' ').next().unwrap();
+    undo(&format!("{offered} --dry-run")).succeeds();
+    undo(&since).succeeds();
+    assert_eq!(overlay.get("/studio/2/game", &[]), Err(4));
+    assert_eq!(overlay.installed("/studio/stable"), "good");
+}
+
+#[test]
+fn freeing_a_thiefs_release_leaves_the_older_names_under_it() {
+    let overlay = start();
+    overlay.build("evil");
+    overlay.export("thief");
+    overlay.publish("/studio/replays/a", b"ours");
+    overlay.on("thief", "publish evil /studio/replays").succeeds();
+    overlay.revoke_key();
+    overlay.add_key("");
+    overlay.line("retire /studio/replays").succeeds();
+    assert_eq!(overlay.names("--all"), ["/studio/replays/a"]);
+    let left = overlay.line("retire /studio/replays --now --free").fails_with(1);
+    assert!(left.contains("/studio/replays/a"), "{left}");
+    overlay.line("key resign").succeeds();
+    assert_eq!(overlay.get("/studio/replays/a", &[]).unwrap(), b"ours");
+    overlay.publish("/studio/replays/game", b"the thief's names are free");
+}
+
+#[test]
+fn discarding_a_thiefs_first_release_leaves_the_older_names_under_it() {
+    let overlay = start();
+    overlay.build("evil");
+    fs::write(overlay.path("replay"), "ours").unwrap();
+    ["server", "thief"].into_iter().for_each(|machine| overlay.export(machine));
+    overlay.on("server", "publish replay /studio/replays/a").succeeds();
+    overlay.on("thief", "publish evil /studio/replays --channel /studio/stable").succeeds();
+    overlay.revoke_key();
+    overlay.add_key("");
+    let since = overlay.line("channel log /studio/stable").succeeds()["moves"][0]["entry"].take();
+    let undo =
+        |since| overlay.line(&format!("key undo {} --since {since} --discard --now", overlay.key));
+    let unsure = undo(since.as_u64().unwrap()).fails_with(1);
+    assert_eq!(overlay.get("/studio/replays/a", &[]), Err(4));
+    let (_, entry) = unsure.split_once("/studio/replays/a (entry ").unwrap();
+    undo(entry.split(')').next().unwrap().parse::<u64>().unwrap() + 1).succeeds();
+    assert_eq!(overlay.names("--all"), ["/studio/replays/a"]);
+    assert_eq!(overlay.get("/studio/replays/a", &[]).unwrap(), b"ours");
+}
+
+#[test]
+fn deleting_a_held_release_leaves_the_holds_of_its_neighbours() {
+    let overlay = start();
+    overlay.build("one");
+    overlay.publish("/studio/1/before", b"before");
+    overlay.line("publish one /studio/1").succeeds();
+    overlay.publish("/studio/1/later", b"later");
+    for name in ["/studio/1", "/studio/1/before", "/studio/1/later"] {
+        overlay.line(&format!("retire {name}")).succeeds();
+    }
+    let left = overlay.line("retire /studio/1 --now").fails_with(1);
+    assert!(left.contains("/studio/1/before") && !left.contains("/studio/1/later"), "{left}");
+    overlay.line("retire /studio/1 --recursive --undo").succeeds();
+    assert_eq!(overlay.names("--all"), ["/studio/1/before", "/studio/1/later"]);
+}
+
+#[test]
+fn deleting_a_file_says_which_names_keep_its_bytes() {
+    let overlay = start();
+    overlay.build("one");
+    for step in ["publish one /studio/1", "retire /studio/1", "retire /studio/1/game --undo"] {
+        overlay.line(step).succeeds();
+    }
+    let kept_by = |words| overlay.line(words).succeeds()["bytes_kept_by"].take().to_string();
+    assert!(kept_by("retire /studio/1/data/level --now").contains("\"/studio/1/game\""));
+    assert_eq!(kept_by("retire /studio/1 --recursive --now"), "[]");
+}
+
+#[cfg(feature = "program-tests")]
+#[test]
+fn ages_go_by_the_registrys_clock_if_this_machines_is_ahead() {
+    let overlay = start();
+    overlay.publish("/studio/replays/a", b"a");
+    let folders = fs::read_dir("/usr/lib").unwrap().map(|it| it.unwrap().path());
+    let mut libraries = folders.map(|it| it.join("faketime/libfaketimeMT.so.1"));
+    let library = libraries.find(|it| it.exists()).expect("libfaketime is installed");
+    let retire = |age| {
+        let mut command = overlay.command();
+        command.env("LD_PRELOAD", &library).env("FAKETIME", "+31d").env("DONT_FAKE_MONOTONIC", "1");
+        command.args(["retire", "/studio/replays", "--recursive", "--now", "--older-than", age]);
+        crate::common::Outcome::of(&mut command).succeeds()["names"].take()
+    };
+    assert_eq!(retire("30d"), 0);
+    std::thread::sleep(Duration::from_secs(2));
+    assert_eq!(retire("1s"), 1);
+}
+
+#[test]
+fn an_older_file_that_the_thief_bound_to_other_trees_comes_back() {
+    let overlay = start();
+    overlay.build("good");
+    overlay.line("publish good /studio/1 --channel /studio/stable").succeeds();
+    let second = overlay.add_key("");
+    overlay.export("thief");
+    let since = next_second();
+    overlay.on("thief", "publish good/game /studio/junk").succeeds();
+    overlay.revoke_key();
+    overlay.on("thief", "publish good/game /studio/1/game").succeeds();
+    overlay.line(&format!("key revoke {second}")).succeeds();
+    overlay.add_key("");
+    overlay.line(&format!("key undo {} {second} --since {since}", overlay.key)).succeeds();
+    assert_eq!(overlay.installed("/studio/stable"), "good");
+}
+
+#[test]
+fn a_release_that_expired_after_the_thief_moved_its_channel_comes_back() {
+    let overlay = start();
+    ["good", "evil"].into_iter().for_each(|build| overlay.build(build));
+    ["builder", "thief"].into_iter().for_each(|machine| overlay.export(machine));
+    overlay.on("builder", "publish good /studio/game/1 --channel /studio/stable").succeeds();
+    overlay.line("expire /studio/game --after 1s").succeeds();
+    let since = next_second();
+    overlay.on("thief", "publish evil /studio/evil --channel /studio/stable").succeeds();
+    crate::common::eventually("it expires", || overlay.names("--held") == ["/studio/game/1"]);
+    overlay.revoke_key();
+    overlay.add_key("");
+    overlay.line("expire /studio/game --never").succeeds();
+    let undo = ["key", "undo", &overlay.key.to_string(), "--since", &since];
+    let done = overlay.command().args(undo).output().unwrap();
+    assert!(done.status.success(), "{done:?}");
+    assert_eq!(overlay.installed("/studio/stable"), "good");
+    assert!(String::from_utf8_lossy(&done.stdout).contains("Expiries keep no log"));
+}

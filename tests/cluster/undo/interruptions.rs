@@ -1,0 +1,173 @@
+//! Commands that are cut short, or overtaken, between their steps.
+
+use std::fs;
+use std::sync::{Arc, Mutex};
+
+use ridgeline_control::Identity;
+use ridgeline_proof::testing::{label, name};
+use ridgeline_proof::{Kind, UploadId};
+use ridgeline_publisher::{Item, Publisher, Scope};
+use ridgeline_registry_client::limits::NAMES_MAX;
+use ridgeline_registry_client::{Log, RegistryClient, Span};
+
+use super::start;
+use crate::common::{Outcome, Overlay, eventually, noise};
+
+pub fn block_on<T>(future: impl Future<Output = T>) -> T {
+    tokio::runtime::Runtime::new().unwrap().block_on(future)
+}
+
+impl Overlay {
+    pub(super) async fn studio(&self) -> Publisher {
+        Publisher::connect(self.config(), &label("studio")).await.unwrap()
+    }
+
+    /// Runs a command that uploads, and calls `meanwhile` before it can commit.
+    fn overtake(&mut self, words: &str, meanwhile: impl FnOnce(&Self)) -> Outcome {
+        let uploaded = |it: &Self| it.metrics("origin-0").unwrap().get("origin_bytes_uploaded");
+        let is_whole = |it: ridgeline_watch::Metrics| {
+            it.sum("under_replicated_trees") + it.sum("origin_entries_behind") == 0.0
+        };
+        eventually("origin-0 is whole", || self.metrics("origin-0").is_ok_and(is_whole));
+        ["origin-1", "origin-2"].iter().for_each(|id| self.kill(id).unwrap());
+        let (before, mut command) = (uploaded(self), self.command());
+        command.current_dir(self.path("")).args(words.split(' '));
+        let slow = std::thread::spawn(move || Outcome::of(&mut command));
+        eventually("the upload has begun", || uploaded(self) > before);
+        meanwhile(self);
+        ["origin-1", "origin-2"].iter().for_each(|id| self.restart(id).unwrap());
+        slow.join().unwrap()
+    }
+}
+
+fn manifest() -> Item {
+    Item::bytes(name("/studio/1"), "manifest").of_kind(Kind::Release)
+}
+
+#[test]
+fn a_release_is_signed_again_only_after_its_last_file() {
+    let overlay = start();
+    let file = |at| Item::bytes(name(&format!("/studio/1/{at:05}")), "x");
+    let items = (0..=NAMES_MAX).map(file).chain([manifest()]).collect();
+    block_on(async { overlay.studio().await.publish(items).await.unwrap() });
+    overlay.revoke_key();
+    overlay.add_key("");
+    let key = block_on(async {
+        let publisher = overlay.studio().await;
+        publisher.resign(Scope::Revoked).await.unwrap();
+        // Finds the first size of the catalogue at which the release had the new key.
+        let key_at = async |size, text: &str| {
+            let (span, mut key) = (Span::One(name(text)), None);
+            let note = |it: ridgeline_registry_client::Known| key = Some(it.binding.key);
+            publisher.registry().survey_between(0..size, span, note).await.unwrap();
+            key
+        };
+        let (mut before, mut after) = (0, 1 << 20);
+        while before + 1 < after {
+            let middle = (before + after) / 2;
+            let is_new = key_at(middle, "/studio/1").await == Some(publisher.key());
+            *if is_new { &mut after } else { &mut before } = middle;
+        }
+        key_at(after, &format!("/studio/1/{NAMES_MAX:05}")).await
+    });
+    assert_ne!(key.unwrap(), overlay.key);
+}
+
+#[test]
+fn a_release_is_not_bound_while_one_of_its_files_is_retired() {
+    let overlay = start();
+    overlay.publish("/studio/1/a", b"a");
+    let retire = Arc::new(Mutex::new(Some(overlay.command())));
+    let retire_once = move |progress: ridgeline_publisher::Progress| {
+        if progress.stage == ridgeline_publisher::Stage::Uploading
+            && let Some(mut command) = retire.lock().unwrap().take()
+        {
+            Outcome::of(command.args(["retire", "/studio/1/a"])).succeeds();
+        }
+    };
+    block_on(async {
+        let publisher = overlay.studio().await.with_progress(retire_once);
+        publisher.publish(vec![Item::bytes(name("/studio/1/a"), "a"), manifest()]).await.unwrap();
+        let (registry, mut entries) = (publisher.registry(), Vec::new());
+        let file = Span::One(name("/studio/1/a"));
+        registry.log(Log::Retires, file, 0, |at, _| entries.push(at)).await.unwrap();
+        let bound = registry.known(&name("/studio/1")).await.unwrap().unwrap().first;
+        assert!(matches!(entries[..], [_, revived] if revived < bound), "{entries:?} {bound}");
+    });
+}
+
+#[test]
+fn a_retire_that_took_only_the_manifest_is_finished_by_a_rerun() {
+    let overlay = start();
+    overlay.build("one");
+    for (release, now) in [("/studio/1", ""), ("/studio/2", " --now")] {
+        overlay.line(&format!("publish one {release}")).succeeds();
+        let (config, names) = (overlay.config(), [name(release)]);
+        block_on(async {
+            let identity = Identity::operator(config.root_key().unwrap());
+            let operator = RegistryClient::new(identity, config.registries().unwrap().to_vec());
+            match now {
+                "" => operator.retire(&names).await.unwrap(),
+                _ => operator.purge(&names).await.unwrap(),
+            }
+        });
+        overlay.line(&format!("retire {release}{now}")).succeeds();
+        assert_eq!(overlay.names("--all"), [""; 0]);
+    }
+}
+
+#[test]
+fn the_rerun_of_a_publish_that_bound_only_a_file_leaves_a_rollback_alone() {
+    let overlay = start();
+    ["one", "two"].into_iter().for_each(|build| overlay.build(build));
+    overlay.publish("/studio/4/notes", b"no file of the build");
+    overlay.line("publish one /studio/1 --channel /studio/stable").succeeds();
+    overlay.line("publish one /studio/2 --channel /studio/stable").succeeds();
+    overlay.line("publish two/game /studio/3/game").succeeds();
+    overlay.line("channel set /studio/stable /studio/1").succeeds();
+    let refused = overlay.line("publish two /studio/3 --channel /studio/stable").fails_with(1);
+    assert!(refused.contains("moved it to /studio/1"), "{refused}");
+    overlay.line("publish two /studio/4 --channel /studio/stable").succeeds();
+}
+
+#[test]
+fn a_publish_into_a_folder_that_a_dead_one_has_claimed_may_be_tried_again() {
+    let overlay = start();
+    overlay.build("one");
+    block_on(async {
+        let publisher = overlay.studio().await;
+        let items = vec![Item::bytes(name("/studio/1/game"), "one"), manifest()];
+        let bindings = publisher.dry_run(items).await.unwrap().bindings;
+        publisher.registry().claim(UploadId([1; 16]), &bindings).await.unwrap();
+    });
+    assert!(overlay.line("publish one /studio/1").fails_with(5).contains("try again"));
+}
+
+#[test]
+fn a_delta_does_not_outlive_a_release_that_is_deleted_while_it_is_made() {
+    let mut overlay = start();
+    for number in [1, 2] {
+        overlay.build(&format!("v{number}"));
+        let pack = [noise(0, 200_000), noise(number, 100)].concat();
+        fs::write(overlay.path(&format!("v{number}/pack")), pack).unwrap();
+        overlay.line(&format!("publish v{number} /studio/{number}")).succeeds();
+    }
+    overlay.line("channel set /studio/stable /studio/1").succeeds();
+    // Only origin-0 will be left to read from.
+    eventually("it has both", || overlay.metrics("origin-0").unwrap().sum("origin_trees") == 2.0);
+    let delete = |it: &Overlay| _ = it.line("retire /studio/2 --now").succeeds();
+    overlay.overtake("channel set /studio/stable /studio/2 --delta", delete).fails_with(3);
+    let left = [overlay.names("--all"), overlay.names("--all --held")].concat();
+    assert!(left.iter().all(|name| !name.starts_with("/studio/2")), "{left:?}");
+}
+
+#[test]
+fn a_secret_file_that_grows_during_its_publish_is_not_bound() {
+    let mut overlay = start();
+    overlay.line("secret new secret").succeeds();
+    fs::write(overlay.path("file"), noise(1, 100_000)).unwrap();
+    let grow = |it: &Overlay| fs::write(it.path("file"), noise(1, 200_000)).unwrap();
+    let outcome = overlay.overtake("publish file /studio/file --secret secret --timeout 100", grow);
+    assert!(outcome.fails_with(1).contains("changed while"));
+    assert_eq!(overlay.names("--all"), [""; 0]);
+}

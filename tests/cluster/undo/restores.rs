@@ -1,0 +1,51 @@
+//! Publishers after a restore of the registry, which lists deleted content and lacks later keys.
+
+use super::start;
+use crate::common::{Overlay, eventually};
+
+/// An overlay whose registry has `/studio/kept` and `/studio/lost`, and whose origins have only the
+/// first. `before_backup` and `after_backup` are commands.
+fn restored(before_backup: &[&str], after_backup: &[&str]) -> Overlay {
+    let mut overlay = start();
+    overlay.publish("/studio/kept", b"kept");
+    overlay.publish("/studio/lost", b"lost");
+    let between = ["registry backup backup", "retire /studio/lost --now"];
+    for step in [before_backup, &between, after_backup].concat() {
+        overlay.line(step).succeeds();
+    }
+    for id in ["origin-0", "origin-1", "origin-2"] {
+        let metric = |name| overlay.metrics(id).unwrap().sum(name);
+        eventually("it is deleted", || {
+            metric("origin_trees") == 1.0 && metric("origin_entries_behind") == 0.0
+        });
+    }
+    overlay.wipe("registry-0");
+    overlay.line("registry restore backup cluster/nodes/registry-0/node.toml").succeeds();
+    overlay.revive("registry-0");
+    overlay
+}
+
+#[test]
+fn content_that_origins_have_deleted_is_not_brought_back() {
+    let overlay = restored(&["retire /studio/kept", "retire /studio/lost"], &[]);
+    let refused = overlay.line("retire /studio/lost --undo").fails_with(3);
+    assert!(refused.contains("too few origins have their bytes"), "{refused}");
+    overlay.line("retire /studio/kept --undo").succeeds();
+    assert_eq!(overlay.names("/studio"), ["/studio/kept"]);
+}
+
+#[test]
+fn one_lost_name_does_not_keep_the_others_from_being_signed_again() {
+    let overlay = restored(&[], &[]);
+    overlay.add_key("");
+    overlay.revoke_key();
+    let left = overlay.line("key resign").fails_with(1);
+    eventually("it is served", || overlay.get("/studio/kept", &[]).is_ok());
+    assert!(left.contains("/studio/lost"), "{left}");
+}
+
+#[test]
+fn a_key_that_the_registry_no_longer_knows_is_passed_over() {
+    let overlay = restored(&[], &["key add studio"]);
+    overlay.publish("/studio/new", b"new");
+}
