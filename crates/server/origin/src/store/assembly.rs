@@ -11,6 +11,7 @@ use super::blocks::Blocks;
 use super::coverage::Extent;
 use super::packs::{Retainer, unless_lost};
 use super::record::{Header, Map, Part, span};
+use crate::limits::EXTENTS_MAX;
 
 /// A tree that is still arriving.
 pub struct Incoming {
@@ -51,7 +52,7 @@ pub struct Record {
 pub enum Flaw {
     /// The bytes, all of which were sent, do not lead to the root.
     Mismatch,
-    /// Bytes that were left out are not here any more.
+    /// Bytes that were left out are not here any more, or lie in too many places.
     Gone,
     /// The tree does not lead to its root, and these trees, which lent it bytes, may be to blame.
     Suspect(Vec<Hash>),
@@ -127,7 +128,8 @@ impl Store {
     }
 }
 
-/// The parts of the record, and where the borrowed ones are. `None` if `found` lacks any.
+/// The parts of the record, and where the borrowed ones are. `None` if `found` lacks any, or if
+/// they are more than a header holds.
 fn arrange(sent: &Ranges, left_out: &Ranges, found: &Map) -> Option<(Vec<Part>, Map)> {
     let mut borrowed: Vec<(u32, Extent)> = Vec::new();
     for (range, extent) in left_out.iter().flat_map(|range| found.locate(range)) {
@@ -139,6 +141,9 @@ fn arrange(sent: &Ranges, left_out: &Ranges, found: &Map) -> Option<(Vec<Part>, 
                 last.len += extent.len;
             }
             _ => borrowed.push((range.start, extent)),
+        }
+        if borrowed.len() > EXTENTS_MAX {
+            return None;
         }
     }
     let own = sent.iter().map(|range| (range.start, Part::Own(range.end - range.start)));

@@ -30,11 +30,19 @@ pub fn hooks(sketch: &Sketch) -> Vec<Fingerprint> {
     ids.map(|(_, piece)| piece.id).filter(|id| seen.insert(*id)).take(HOOKS_MAX).collect()
 }
 
+/// What two pieces must have in common for one to stand for the other. Publishers choose the
+/// fingerprints, so nothing else keeps a chunk from passing for a whole run.
+type Likeness = (Fingerprint, usize, bool);
+
+fn likeness(piece: &Piece) -> Likeness {
+    (piece.id, piece.range.len(), piece.is_run)
+}
+
 /// What has been found of one tree.
 pub struct Found {
     pieces: Vec<Piece>,
-    /// The pieces that have not been found, by fingerprint and length.
-    open: HashMap<(Fingerprint, usize), Vec<usize>>,
+    /// The pieces that have not been found.
+    open: HashMap<Likeness, Vec<usize>>,
     /// For each piece, where its bytes are.
     extents: Vec<Vec<Extent>>,
     extent_count: usize,
@@ -49,7 +57,7 @@ impl Found {
         let pieces: Vec<_> = sketch.pieces().filter(|piece| !piece.range.is_empty()).collect();
         let mut open = HashMap::<_, Vec<_>>::new();
         for (at, piece) in pieces.iter().enumerate() {
-            open.entry((piece.id, piece.range.len())).or_default().push(at);
+            open.entry(likeness(piece)).or_default().push(at);
         }
         let (extents, runs) = (vec![Vec::new(); pieces.len()], vec![None; sketch.runs().len()]);
         let (extent_count, sources, tried) = Default::default();
@@ -63,7 +71,7 @@ impl Found {
     fn take_from(&mut self, source: Located) {
         let before = self.extent_count;
         for theirs in source.header.sketch.pieces() {
-            for at in self.open.remove(&(theirs.id, theirs.range.len())).unwrap_or_default() {
+            for at in self.open.remove(&likeness(&theirs)).unwrap_or_default() {
                 let located = source.map.locate(theirs.range.clone());
                 let extents: Vec<_> = located.map(|(_, extent)| extent).collect();
                 if !self.lacks(at) || self.extent_count + extents.len() > EXTENTS_MAX {

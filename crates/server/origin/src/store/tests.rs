@@ -9,6 +9,8 @@ use ridgeline_upload::{Chunk, Layout, Need, Put, Ranges, Run, Sketch};
 
 use super::*;
 
+mod odd_uploads;
+
 /// A file that fits one tree.
 #[derive(Clone)]
 struct File {
