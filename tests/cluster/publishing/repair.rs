@@ -89,3 +89,21 @@ fn publishing_again_mends_what_every_origin_has_lost() {
     overlay.settle(&ORIGINS, 1);
     overlay.assert_serves_alone("/studio/a", &bytes);
 }
+
+#[test]
+fn other_rot_on_each_origin_is_mended_from_what_is_good_on_the_rest() {
+    let (mut overlay, bytes) = (start(&[]), noise(1, 12 << 20));
+    overlay.publish("/studio/a", &bytes);
+    overlay.settle(&ORIGINS, 1);
+    // The first loses its header, and so all of its copy.
+    for (id, offset) in ORIGINS.into_iter().zip([100, 5 << 20, (5 << 20) + (16 << 10)]) {
+        overlay.rot(id, offset);
+    }
+    overlay.revoke_key();
+    overlay.line("key add studio").succeeds();
+    overlay.line("key resign").succeeds();
+    for id in ORIGINS {
+        eventually("it is mended", || overlay.metric(id, "origin_trees_repaired") >= 1);
+    }
+    overlay.assert_serves_alone("/studio/a", &bytes);
+}

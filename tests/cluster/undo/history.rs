@@ -2,8 +2,6 @@
 
 use std::fs;
 
-use ridgeline_overlay::local::Tweak;
-
 use super::start;
 use crate::common::{Overlay, eventually};
 
@@ -60,14 +58,16 @@ fn relays_and_origins_keep_only_what_is_live_or_held_and_everything_still_works(
     let fetched = |node| overlay.follower(node, "page_bytes");
     assert!(3.0 * fetched("edge-0") < fetched("origin-0"));
 
-    // Each new origin learns from what is left which trees the held release needs.
+    // Each new origin reads the whole history, and then drops it.
     for id in ["origin-0", "origin-1", "origin-2"] {
         overlay.wipe(id);
         overlay.revive(id);
-        assert!(overlay.follower(id, "catalogue_kept") < (3 * FILES + 1200) as f64);
         let is_whole = |it: ridgeline_watch::Metrics| it.sum("under_replicated_trees") == 0.0;
         eventually("it has its trees", || overlay.metrics(id).is_ok_and(is_whole));
     }
+    eventually("they compact", || {
+        ["origin-0", "origin-1", "origin-2"].iter().all(|it| is_small(&overlay, it))
+    });
     for id in ["core-0", "edge-0"] {
         overlay.wipe(id);
         overlay.revive(id);
@@ -86,7 +86,6 @@ fn relays_and_origins_keep_only_what_is_live_or_held_and_everything_still_works(
 #[test]
 fn an_origin_that_missed_a_compaction_deletes_what_went_meanwhile_and_keeps_the_rest() {
     let mut overlay = start();
-    overlay.tweak(&Tweak::settings("origin", "origin.abandon_after_seconds = 4")).unwrap();
     for name in ["live", "held", "gone"] {
         overlay.publish(&format!("/studio/{name}"), name.as_bytes());
     }
@@ -103,7 +102,7 @@ fn an_origin_that_missed_a_compaction_deletes_what_went_meanwhile_and_keeps_the_
     }
     eventually("another compacts", || overlay.follower("origin-1", "catalogue_kept") < 1000.0);
     overlay.revive("origin-0");
-    assert!(overlay.follower("origin-0", "catalogue_kept") < 1000.0);
+    eventually("it compacts too", || overlay.follower("origin-0", "catalogue_kept") < 1000.0);
     let collected = |it: &Overlay| it.metrics("origin-0").unwrap().sum("origin_trees_collected");
     eventually("one tree goes", || collected(&overlay) == 1.0 && stored(&overlay) == 8.0);
 
@@ -119,7 +118,8 @@ fn an_origin_that_missed_a_compaction_deletes_what_went_meanwhile_and_keeps_the_
 #[test]
 fn an_edge_of_the_last_version_catches_up_after_its_core_has_compacted() {
     let mut overlay = start();
-    overlay.tweak(&Tweak::env("edge", "RIDGELINE_LAB", "level-0")).unwrap();
+    let old = ridgeline_overlay::local::Tweak::env("edge", "RIDGELINE_LAB", "level-0");
+    overlay.tweak(&old).unwrap();
     overlay.revive("edge-0");
     overlay.large_build("one");
     overlay.line("publish one /studio/0").succeeds();

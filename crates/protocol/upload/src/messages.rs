@@ -174,9 +174,9 @@ pub enum Refused {
 pub enum Fetch {
     /// Gets one [`Described`] for each root.
     Describe(Vec<Hash>),
-    /// Gets, for each tree, `true` and then those bytes, or `false` if the peer's copy is not good.
+    /// Gets, for each tree, `true` and then those bytes, or `false` if any of them is not good.
     Read(Vec<(Hash, Ranges)>),
 }
 
-/// A tree without its payloads, or `None` if the peer has no good copy.
+/// A tree without its payloads, or `None` if the peer has no copy with a good header.
 pub type Described = Option<(Layout, Sketch)>;

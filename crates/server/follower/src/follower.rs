@@ -308,7 +308,7 @@ impl Follower {
     }
 
     /// For an origin: says how far it has read the catalogue, so that no compaction drops what it has
-    /// yet to read. One that is far behind still begins again from a compaction.
+    /// yet to read. If one already has, the catalogue is fetched again, whole.
     pub fn keep_entries_from(&self, position: u64) {
         self.0.needed_from.store(position, Ordering::Relaxed);
     }

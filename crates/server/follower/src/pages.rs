@@ -138,10 +138,11 @@ impl Pages {
             false => self.was_lone && !is_lone && self.has_long_failed(),
         };
         let restored = era != self.shared.era.load(Ordering::Acquire);
-        if diverged || restored || catalogue.is_damaged() {
+        let lacks_needed = catalogue.compacted_size() > self.needed_from();
+        if diverged || restored || lacks_needed || catalogue.is_damaged() {
             if ours.size > 0 {
                 tracing::warn!(
-                    "the catalogue is damaged or from before a restore; fetching it again"
+                    "the catalogue is damaged, lacks entries or predates a restore; fetching it again"
                 );
             }
             (self.progress, self.was_lone) = (Progress::Unasked, is_lone);
@@ -177,7 +178,8 @@ impl Pages {
     /// A compaction to begin again from: if that is less to fetch, or if the entries that come next
     /// may be gone from the parents. A node that is serving gives them time to send those first.
     fn shortcut(&self, view: &View, ours: &Catalogue) -> Option<Arc<Compaction>> {
-        let compaction = compactions::latest(&self.shared, view)?;
+        let compaction = compactions::latest(&self.shared, view);
+        let compaction = compaction.filter(|it| it.size() <= self.needed_from())?;
         let size = compaction.size();
         let missing = ours.kept(size).saturating_sub(ours.kept(ours.size()));
         // An origin's parents are the replicas, which have every entry.
@@ -187,6 +189,11 @@ impl Pages {
             _ => is_failing || size - compaction.dropped() < missing,
         };
         (is_better && size > ours.size().max(ours.compacted_size())).then_some(compaction)
+    }
+
+    /// The first entry that no compaction may drop.
+    fn needed_from(&self) -> u64 {
+        self.shared.needed_from.load(Ordering::Relaxed)
     }
 
     fn has_long_failed(&self) -> bool {

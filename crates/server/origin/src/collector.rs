@@ -4,6 +4,9 @@
 //! has aborted every upload that pins it. A commit from before the abort is earlier in the
 //! catalogue, so the index has seen it; one from after it is refused. Clocks decide only when to
 //! ask for the abort.
+//!
+//! A tree with no name and no pin was here before the index was lost or rewound. It may have had a
+//! name that a restore of the registry took, so it is kept for as long as a retired one.
 
 use std::collections::{BTreeSet, HashMap};
 use std::convert::Infallible;
@@ -15,11 +18,11 @@ use ridgeline_follower::View;
 use ridgeline_proof::{Hash, Label, Time, UploadId};
 use tokio::time::sleep;
 
-use crate::Replica;
 use crate::limits::{
     COLLECT_GRACE, COLLECT_PAUSE, COLLECT_REST_FACTOR, PINS_KEPT_MAX, REVIEW_BATCH,
 };
 use crate::store::{Commit, Edit, Indexed, Pin, TreeRow};
+use crate::{Replica, Settings};
 
 type Uploads = HashMap<Label, BTreeSet<UploadId>>;
 
@@ -40,8 +43,10 @@ fn judge(
     live: &[Pin],
     is_revoked: impl Fn(&Pin) -> bool,
     idle: Duration,
-    abandon_after: Duration,
+    settings: &Settings,
 ) -> Verdict {
+    let held = if row.pins.is_empty() { settings.hold_seconds } else { 0 };
+    let abandon_after = Duration::from_secs(settings.abandon_after_seconds.max(held));
     let is_given_up = row.dropped || !row.pins.is_empty() && live.iter().all(is_revoked);
     let is_over =
         !row.is_needed() && idle >= COLLECT_GRACE && (is_given_up || idle >= abandon_after);
@@ -126,14 +131,13 @@ struct Review {
 }
 
 fn review(replica: &Replica, view: &View, batch: Vec<(Hash, Time)>) -> io::Result<Review> {
-    let abandon_after = Duration::from_secs(replica.settings.abandon_after_seconds);
     let (mut uploads, mut edits, now) = (Uploads::new(), Vec::new(), Time::now());
     let is_revoked = |pin: &Pin| pin.key.is_some_and(|key| view.tables.is_revoked(key));
     replica.store.read(|index| {
         for (root, changed) in batch {
             let Some(row) = index.tree(&root)? else { continue };
             let live = index.not_aborted(&row.pins)?;
-            match judge(&row, &live, is_revoked, now - changed, abandon_after) {
+            match judge(&row, &live, is_revoked, now - changed, &replica.settings) {
                 Verdict::Keep => {}
                 Verdict::Abort(pins) => {
                     uploads
@@ -184,21 +188,28 @@ mod tests {
         TreeRow { names, dropped, pins: pins(pin_count), ..TreeRow::new(label("studio")) }
     }
 
+    fn abandoning_after(time: Duration) -> Settings {
+        Settings { abandon_after_seconds: time.as_secs(), ..Settings::default() }
+    }
+
     fn judge(row: &TreeRow, live: &[Pin], idle: Duration, abandon_after: Duration) -> Verdict {
-        super::judge(row, live, |_| false, idle, abandon_after)
+        super::judge(row, live, |_| false, idle, &abandoning_after(abandon_after))
     }
 
     #[test]
     fn a_held_tree_stays_however_long_it_has_been_idle() {
         let held = TreeRow { holds: 1, ..row(0, true, 1) };
-        assert_eq!(super::judge(&held, &[], |_| true, 9999 * HOUR, HOUR), Verdict::Keep);
+        assert_eq!(
+            super::judge(&held, &[], |_| true, 9999 * HOUR, &abandoning_after(HOUR)),
+            Verdict::Keep
+        );
     }
 
     #[test]
     fn an_upload_does_not_outlast_its_key_unless_another_key_wants_the_tree() {
-        let (row, live) = (row(0, false, 2), pins(2));
-        assert_eq!(super::judge(&row, &live, |_| true, HOUR / 2, HOUR), Verdict::Abort(pins(2)));
-        assert_eq!(super::judge(&row, &live, |it| *it == live[0], HOUR / 2, HOUR), Verdict::Keep);
+        let (row, live, hour) = (row(0, false, 2), pins(2), &abandoning_after(HOUR));
+        assert_eq!(super::judge(&row, &live, |_| true, HOUR / 2, hour), Verdict::Abort(pins(2)));
+        assert_eq!(super::judge(&row, &live, |it| *it == live[0], HOUR / 2, hour), Verdict::Keep);
     }
 
     #[test]
@@ -227,8 +238,10 @@ mod tests {
 
     #[test]
     fn a_tree_whose_pins_were_lost_with_the_index_waits_the_whole_time() {
-        assert_eq!(judge(&row(0, false, 0), &[], HOUR / 2, HOUR), Verdict::Keep);
-        assert_eq!(judge(&row(0, false, 0), &[], HOUR, HOUR), Verdict::Delete);
+        let hold = Duration::from_secs(Settings::default().hold_seconds);
+        assert_eq!(judge(&row(0, false, 0), &[], hold - HOUR, HOUR), Verdict::Keep);
+        assert_eq!(judge(&row(0, false, 0), &[], hold, HOUR), Verdict::Delete);
+        assert_eq!(judge(&row(0, false, 0), &[], hold, 2 * hold), Verdict::Keep);
     }
 
     #[test]

@@ -1,5 +1,8 @@
 //! Follows the catalogue into the index: which trees live and held names need, and which uploads
 //! are over.
+//!
+//! The index reads every entry, and never skips a compaction's gaps. Those would hide the end of a
+//! name whose bytes must go, and a false one would make a live tree look like an upload.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -21,7 +24,6 @@ pub async fn run(replica: &Replica) -> Infallible {
     if lab::planted("origin-healthy-early") {
         take_as_long_as_a_large_catalogue(replica).await;
     }
-    let mut begun_under = 0;
     loop {
         if replica.store.awaits_salvage() {
             salvage(replica).await;
@@ -31,10 +33,7 @@ pub async fn run(replica: &Replica) -> Infallible {
         let stepped = match view.filter(|_| !is_level) {
             Some(view) => {
                 let catalogue = replica.follower.catalogue().current();
-                if replica.indexed().size == 0 {
-                    begun_under = catalogue.compacted_size();
-                }
-                replica.blocking(move |replica| step(replica, &view, &catalogue, begun_under)).await
+                replica.blocking(move |replica| step(replica, &view, &catalogue)).await
             }
             None => Ok(false),
         };
@@ -97,26 +96,16 @@ impl Replica {
     }
 }
 
-/// Indexes one batch of entries. Returns whether it did anything. `begun_under` is the size of the
-/// catalogue's compaction when this process began the index from nothing, or zero.
-fn step(
-    replica: &Replica,
-    view: &View,
-    catalogue: &Catalogue,
-    begun_under: u64,
-) -> io::Result<bool> {
+/// Indexes one batch of entries. Returns whether it did anything.
+fn step(replica: &Replica, view: &View, catalogue: &Catalogue) -> io::Result<bool> {
     let (from, size) = (replica.indexed(), view.bulletin.catalogue.size);
     // Never past the view, whose tables say which group stores each name.
     let end = replica.follower.applied().min(size).min(catalogue.size());
-    let compacted = catalogue.compacted_size();
+    // The follower fetches a catalogue again that has gaps ahead of the index.
+    let is_ready = (catalogue.compacted_size()..=end).contains(&from.size.min(size));
     // A tree that salvage found after its retire had been indexed would pass for an upload.
-    if end < from.size.min(size).max(compacted) || replica.store.awaits_salvage() {
+    if !is_ready || replica.store.awaits_salvage() {
         return Ok(false);
-    }
-    // The gaps may hide the end of names that the index has.
-    if from.size < compacted && begun_under != compacted {
-        tracing::warn!("entries that the index lacks were compacted away; indexing the rest again");
-        return replica.store.change(|edit| edit.rewind()).map(|()| true);
     }
     let mut frontier = catalogue.frontier(from.size.min(size))?;
     if Head::of(&frontier) != from {
@@ -125,10 +114,7 @@ fn step(
     }
     let (mut batch, mut bytes) = (Batch::default(), 0);
     while frontier.size() < end && bytes < INDEX_BATCH_BYTES {
-        let position = catalogue.next_kept(frontier.size());
-        if position > frontier.size() {
-            frontier = catalogue.frontier(position)?;
-        }
+        let position = frontier.size();
         let encoded = catalogue.encoded(position)?;
         let entry = codec::decode(&encoded).map_err(io::Error::other)?;
         let Some(earlier_bytes) = batch.take((replica, catalogue), view, position, entry)? else {

@@ -1,38 +1,53 @@
-//! Bounds the memory that trees take while they arrive or are read back, in total and for each publisher.
+//! Bounds the memory that trees take while they arrive or are read back, so that a key whose
+//! uploads stall holds up only the keys that may sign the same names.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use ridgeline_proof::Label;
+use ridgeline_proof::{GrantedKey, Label, Name};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::limits::{INTAKE_BYTES_MAX, INTAKE_BYTES_MIN, INTAKE_BYTES_PER_PUBLISHER_MAX};
+use crate::limits::{
+    INTAKE_BYTES_MAX, INTAKE_BYTES_MIN, INTAKE_BYTES_OF_FOLDERS_MAX, INTAKE_BYTES_PER_PUBLISHER_MAX,
+};
 
-pub struct Intake {
-    total: Arc<Semaphore>,
-    /// Only publishers with an account get this far.
-    publishers: Mutex<HashMap<Label, Arc<Semaphore>>>,
+/// Those who share an allowance.
+#[derive(PartialEq, Eq, Hash)]
+enum Sharers {
+    /// A publisher's keys that are limited to no folder.
+    Publisher(Label),
+    /// The keys for one folder.
+    Folder(Name),
+    /// The keys for all of a publisher's folders.
+    Folders(Label),
+    Everyone,
 }
+
+/// Only valid keys get this far, so the operator bounds the allowances.
+#[derive(Default)]
+pub struct Intake(Mutex<HashMap<Sharers, Arc<Semaphore>>>);
 
 /// Room for one tree, until it is dropped.
-pub type Room = [OwnedSemaphorePermit; 2];
-
-impl Default for Intake {
-    fn default() -> Self {
-        Self { total: Arc::new(Semaphore::new(INTAKE_BYTES_MAX)), publishers: Mutex::default() }
-    }
-}
+pub type Room = Vec<OwnedSemaphorePermit>;
 
 impl Intake {
     /// Waits for room, first come first served.
-    pub async fn admit(&self, publisher: Label, bytes: usize) -> Room {
-        let bytes = bytes.max(INTAKE_BYTES_MIN) as u32;
-        let new = || Arc::new(Semaphore::new(INTAKE_BYTES_PER_PUBLISHER_MAX));
-        let own = self.publishers.lock().entry(publisher).or_insert_with(new).clone();
-        let take = async |from: Arc<Semaphore>| {
-            from.acquire_many_owned(bytes).await.expect("the semaphores are never closed")
+    pub async fn admit(&self, key: &GrantedKey, bytes: usize) -> Room {
+        let (publisher, bytes) = (key.publisher().clone(), bytes.max(INTAKE_BYTES_MIN) as u32);
+        let own = match key.folder() {
+            None => vec![(Sharers::Publisher(publisher), INTAKE_BYTES_PER_PUBLISHER_MAX)],
+            Some(folder) => vec![
+                (Sharers::Folder(folder.clone()), INTAKE_BYTES_PER_PUBLISHER_MAX),
+                (Sharers::Folders(publisher), INTAKE_BYTES_OF_FOLDERS_MAX),
+            ],
         };
-        [take(own).await, take(self.total.clone()).await]
+        let mut room = Room::new();
+        for (sharers, limit) in own.into_iter().chain([(Sharers::Everyone, INTAKE_BYTES_MAX)]) {
+            let new = || Arc::new(Semaphore::new(limit));
+            let allowance = self.0.lock().entry(sharers).or_insert_with(new).clone();
+            room.push(allowance.acquire_many_owned(bytes).await.expect("none is ever closed"));
+        }
+        room
     }
 }

@@ -15,6 +15,7 @@ mod indexer;
 mod intake;
 mod limits;
 mod metrics;
+mod piecing;
 mod pins;
 mod quota;
 mod reads;
@@ -75,7 +76,7 @@ struct Parts {
 }
 
 impl Origin {
-    /// Opens or creates the store under `data_dir`. Blocks.
+    /// Opens or creates the store under `data_dir`, before `follower` is started. Blocks.
     pub fn open(
         follower: Follower,
         data_dir: &Path,
@@ -89,6 +90,7 @@ impl Origin {
         let store = store.map_err(|error| {
             io::Error::new(error.kind(), format!("cannot open {}: {error}", folder.display()))
         })?;
+        follower.keep_entries_from(store.summary().cursor.size);
         let (intake, unsynced, suspects, standing) = Default::default();
         let metrics = Metrics::register(metrics);
         let parts = Parts {

@@ -55,8 +55,12 @@ pub const SIMULATED_COMMIT_TIME: Duration = Duration::from_millis(150);
 /// Trees in memory between the network and the disk. Uploads then wait their turn.
 pub const INTAKE_BYTES_MAX: usize = 8 * INTAKE_BYTES_PER_PUBLISHER_MAX;
 
-/// The same for one publisher, so that one that sends slowly holds up only itself.
+/// The same for one publisher, so that one that sends slowly holds up only itself. The keys for each
+/// of its folders have as much again.
 pub const INTAKE_BYTES_PER_PUBLISHER_MAX: usize = 4 * TREE_BYTES_MAX;
+
+/// The same for all the folders of one publisher, so that many of them hold up no other publisher.
+pub const INTAKE_BYTES_OF_FOLDERS_MAX: usize = 2 * INTAKE_BYTES_PER_PUBLISHER_MAX;
 
 /// The least that a tree counts against those, which bounds the threads that small ones take.
 pub const INTAKE_BYTES_MIN: usize = 4 << 20;
@@ -93,7 +97,8 @@ pub const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(5);
 /// The pause between passes of repair, which also lets a slow upload finish by itself.
 pub const REPAIR_PAUSE: Duration = Duration::from_secs(1);
 
-/// The pause that repair backs off to while this replica's disk is full or failing.
+/// The pause that repair backs off to while this replica's disk is full or failing, and the one
+/// between tries to piece a tree together from damaged copies.
 pub const REPAIR_PAUSE_MAX: Duration = Duration::from_secs(30);
 
 /// Fetches from peers that run side by side. Each holds two trees in memory.

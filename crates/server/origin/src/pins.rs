@@ -4,7 +4,7 @@
 //! pins only what was hashed for it: a tree that it brought, or one that is read back here.
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ridgeline_proof::{Hash, Label};
+use ridgeline_proof::{GrantedKey, Hash};
 use ridgeline_upload::Refused;
 use ridgeline_upload::limits::TREE_BYTES_MAX;
 
@@ -13,15 +13,15 @@ use crate::limits::{INTAKE_BYTES_PER_PUBLISHER_MAX, PINS_MAX};
 use crate::session::disk;
 use crate::store::{Pin, TreeRow};
 
-/// Says for each root whether the publisher has a good copy here, which `pin` then keeps. With no
+/// Says for each root whether the key's publisher has a good copy here, which `pin` then keeps. With no
 /// pin nothing is promised, so the index's word is taken.
 pub async fn pin_those_here(
     replica: &Replica,
-    publisher: &Label,
+    key: &GrantedKey,
     roots: &[Hash],
     pin: Option<Pin>,
 ) -> Result<Vec<bool>, Refused> {
-    let is_ours = |row: &TreeRow| row.intact().is_some() && row.publisher == *publisher;
+    let is_ours = |row: &TreeRow| row.intact().is_some() && row.publisher == *key.publisher();
     let is_kept = |row: &TreeRow| pin.is_none_or(|pin| row.is_pinned_by(pin.upload));
     let mut rows = read_rows(replica, roots).await?;
     let mut unpinned = Vec::new();
@@ -33,7 +33,7 @@ pub async fn pin_those_here(
         }
     }
     if let Some(pin) = pin.filter(|_| !unpinned.is_empty()) {
-        let checks = stream::iter(unpinned.clone()).map(|root| read_back(replica, publisher, root));
+        let checks = stream::iter(unpinned.clone()).map(|root| read_back(replica, key, root));
         let at_once = INTAKE_BYTES_PER_PUBLISHER_MAX / TREE_BYTES_MAX;
         checks.buffer_unordered(at_once).try_collect::<()>().await?;
         replica.blocking(move |replica| replica.store.pin(unpinned, pin)).await.map_err(disk)?;
@@ -48,8 +48,8 @@ async fn read_rows(replica: &Replica, roots: &[Hash]) -> Result<Vec<Option<TreeR
 }
 
 /// A bad copy is marked as damaged, and so no longer counts as here.
-async fn read_back(replica: &Replica, publisher: &Label, root: Hash) -> Result<(), Refused> {
-    let room = replica.intake.admit(publisher.clone(), TREE_BYTES_MAX).await;
+async fn read_back(replica: &Replica, key: &GrantedKey, root: Hash) -> Result<(), Refused> {
+    let room = replica.intake.admit(key, TREE_BYTES_MAX).await;
     let check = move |replica: &Replica| {
         let _room = room;
         replica.recheck(&root).inspect(|()| replica.store.note_progress())

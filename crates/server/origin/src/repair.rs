@@ -2,33 +2,36 @@
 //!
 //! Downtime, an empty disk, an old disk and bit rot all end in the same state, a row with names and
 //! no good copy, so this one loop heals them all. It fetches only the bytes that the replica has in
-//! no other tree, so trees share here what they share on the peer.
+//! no other tree, so trees share here what they share on the peer. A tree that no peer has whole is
+//! pieced together from the damaged copies.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use ridgeline_control::{Link, LinkError, LinkReader, Purpose, dial, within};
-use ridgeline_proof::{Hash, Label, Member, Role};
+use ridgeline_proof::{Hash, Label, Member, Role, Time};
 use ridgeline_upload::limits::REQUEST_TREES_MAX;
-use ridgeline_upload::{Described, Fetch, Fingerprint, Need, Put};
+use ridgeline_upload::{Described, Fetch, Fingerprint, Need, Put, Ranges};
 use tokio::time::sleep;
 
 use crate::limits::{
     PEER_TIME_MAX, REPAIR_LINKS, REPAIR_PAUSE, REPAIR_PAUSE_MAX, TWIN_BYTES_MIN, TWIN_PAUSE,
 };
 use crate::store::{Arrival, Commit, Flaw, Incoming, hooks, span};
-use crate::{Replica, transfer};
+use crate::{Replica, piecing, transfer};
 
 pub async fn run(replica: &Replica) -> Infallible {
-    let mut pause = REPAIR_PAUSE;
+    let (mut pause, pieced) = (REPAIR_PAUSE, Pieced::default());
     loop {
         sleep(pause).await;
-        pause = next_pause(pause, pass(replica).await);
+        pieced.lock().retain(|_, tried| Time::now() - *tried < REPAIR_PAUSE_MAX);
+        pause = next_pause(pause, pass(replica, &pieced).await);
     }
 }
 
@@ -40,6 +43,12 @@ fn next_pause(pause: Duration, disk_failed: bool) -> Duration {
 /// The hooks of the trees that are on their way.
 type Arriving = Arc<Mutex<HashSet<Fingerprint>>>;
 
+/// The trees that repair has lately tried to piece together, and when.
+type Pieced = Mutex<HashMap<Hash, Time>>;
+
+/// The trees that a peer described, and then could not send.
+type Partial = HashMap<Hash, Put>;
+
 /// One sweep over the missing trees.
 struct Pass<'a> {
     replica: &'a Replica,
@@ -47,15 +56,16 @@ struct Pass<'a> {
     /// Peers that are not tried again in this pass. Our own id here means that our disk failed.
     failed: Mutex<HashSet<Label>>,
     arriving: Arriving,
+    pieced: &'a Pieced,
 }
 
 /// Returns whether our own disk failed.
-async fn pass(replica: &Replica) -> bool {
+async fn pass(replica: &Replica, pieced: &Pieced) -> bool {
     let view = replica.follower.view().filter(|_| !replica.store.awaits_salvage());
     let Some(view) = view else { return false };
     let peers = view.tables.origins(&replica.group).filter(|peer| peer.id != replica.me.id);
     let (peers, (failed, arriving)) = (peers.cloned().collect(), Default::default());
-    let pass = Pass { replica, peers, failed, arriving };
+    let pass = Pass { replica, peers, failed, arriving, pieced };
     let mut after = None;
     let batches = std::iter::from_fn(|| {
         let summary = replica.store.summary();
@@ -86,36 +96,78 @@ impl From<LinkError> for Failure {
 impl Pass<'_> {
     /// Returns how many of `roots` are still missing after every peer has been tried.
     async fn mend(&self, turn: usize, mut roots: Vec<Hash>) -> usize {
-        let me = &self.replica.me;
+        let (me, mut partial) = (&self.replica.me, Partial::new());
+        let is_missing = |root: &Hash| self.replica.store.summary().missing.contains(root);
         for peer in self.peers.iter().cycle().skip(turn).take(self.peers.len()) {
-            let summary = || self.replica.store.summary();
-            roots.retain(|root| summary().missing.contains(root));
+            roots.retain(is_missing);
             if roots.is_empty() || self.has_failed(me) || self.has_failed(peer) {
                 continue;
             }
-            match self.fetch(peer, &roots).await {
+            match self.fetch(peer, &roots, &mut partial).await {
                 Ok(()) => {}
                 Err(Failure::Peer(error)) => {
                     tracing::debug!(peer = %peer.id, %error, "cannot repair from a peer");
                     self.failed.lock().insert(peer.id.clone());
                 }
-                Err(Failure::Disk(error)) => {
-                    tracing::error!(%error, "cannot store a repaired tree");
-                    self.failed.lock().insert(me.id.clone());
-                }
+                Err(Failure::Disk(error)) => self.give_up(&error),
             }
         }
-        let summary = self.replica.store.summary();
-        roots.iter().filter(|root| summary.missing.contains(root)).count()
+        for put in roots.iter().filter_map(|root| partial.remove(root)) {
+            let is_due = is_missing(&put.root) && !self.pieced.lock().contains_key(&put.root);
+            if is_due && !self.has_failed(me) {
+                self.pieced.lock().insert(put.root, Time::now());
+                self.piece_together(put).await.unwrap_or_else(|error| self.give_up(&error));
+            }
+        }
+        roots.into_iter().filter(is_missing).count()
+    }
+
+    fn give_up(&self, error: &io::Error) {
+        tracing::error!(%error, "cannot store a repaired tree");
+        self.failed.lock().insert(self.replica.me.id.clone());
+    }
+
+    async fn dial(&self, peer: &Member) -> Result<Link, LinkError> {
+        dial(self.replica.follower.identity(), peer.addresses.control, Purpose::Repair).await
+    }
+
+    async fn piece_together(&self, mut put: Put) -> io::Result<()> {
+        let peers = self.peers.iter().filter(|peer| !self.has_failed(peer));
+        let links = join_all(peers.map(|peer| self.dial(peer))).await.into_iter().flatten();
+        let gathered = piecing::gather(self.replica, links.collect(), put.root, &put.layout);
+        let Some(payloads) = gathered.await? else {
+            tracing::error!(root = %put.root, "part of a tree is good on no origin in reach");
+            return Ok(());
+        };
+        let store = move |replica: &Replica| {
+            for sent in [put.sent.clone(), Need::whole(put.sketch.bytes())] {
+                put.sent = sent;
+                let Some(mut incoming) = Incoming::new(put.clone()) else { break };
+                put.sent.ranges.iter().for_each(|range| incoming.push(&payloads[span(range)]));
+                if let Ok(record) = replica.assemble(incoming)? {
+                    return replica.store.put(record, Arrival::Repair).map(Some);
+                }
+            }
+            Ok(None)
+        };
+        if let Some(commit) = self.replica.blocking(store).await? {
+            commit.done().await?;
+            self.replica.metrics.origin_trees_repaired.inc();
+        }
+        Ok(())
     }
 
     fn has_failed(&self, node: &Member) -> bool {
         self.failed.lock().contains(&node.id)
     }
 
-    async fn fetch(&self, peer: &Member, roots: &[Hash]) -> Result<(), Failure> {
-        let identity = self.replica.follower.identity();
-        let mut link = dial(identity, peer.addresses.control, Purpose::Repair).await?;
+    async fn fetch(
+        &self,
+        peer: &Member,
+        roots: &[Hash],
+        partial: &mut Partial,
+    ) -> Result<(), Failure> {
+        let mut link = self.dial(peer).await?;
         link.send(&Fetch::Describe(roots.to_vec())).await?;
         let mut wanted = Vec::new();
         for &root in roots {
@@ -137,16 +189,22 @@ impl Pass<'_> {
             }
             let reads = wave.puts.iter().map(|put| (put.root, put.sent.ranges.clone()));
             writer.send(&Fetch::Read(reads.collect())).await?;
-            wanted.extend(self.take(&mut reader, std::mem::take(&mut wave.puts)).await?);
+            wanted.extend(self.take(&mut reader, std::mem::take(&mut wave.puts), partial).await?);
         }
         Ok(())
     }
 
     /// Receives and stores trees. Gives back those that could not be made with the bytes here.
-    async fn take(&self, reader: &mut LinkReader, puts: Vec<Put>) -> Result<Vec<Wanted>, Failure> {
+    async fn take(
+        &self,
+        reader: &mut LinkReader,
+        puts: Vec<Put>,
+        partial: &mut Partial,
+    ) -> Result<Vec<Wanted>, Failure> {
         let (mut writing, mut outcomes) = (None, Vec::new());
         for put in puts {
             if !within(PEER_TIME_MAX, reader.recv::<bool>()).await? {
+                partial.insert(put.root, put);
                 continue;
             }
             let bytes = put.sent.ranges.bytes() as usize;
@@ -255,14 +313,14 @@ pub async fn serve(replica: &Replica, link: Link, peer: &Member) -> Result<(), L
         match fetch {
             Fetch::Describe(roots) if roots.len() <= REQUEST_TREES_MAX => {
                 for root in roots {
-                    let header = move |it: &Replica| it.check(&root, |_| Default::default());
+                    let header = move |it: &Replica| it.good_bytes(&root, &Ranges::default());
                     let header = replica.blocking(header).await?.map(|it| it.located.header);
                     writer.send::<Described>(&header.map(|it| (it.layout, it.sketch))).await?;
                 }
             }
             Fetch::Read(reads) if reads.len() <= REQUEST_TREES_MAX => {
                 let check = |(root, ranges)| {
-                    replica.blocking(move |it| (it.check(&root, |_| Clone::clone(&ranges)), ranges))
+                    replica.blocking(move |it| (it.good_bytes(&root, &ranges), ranges))
                 };
                 let mut checks = stream::iter(reads).map(check).buffered(2);
                 while let Some((checked, ranges)) = checks.next().await {

@@ -129,6 +129,14 @@ impl Replica {
         })
     }
 
+    /// Like [`Replica::check`], but also gives the good bytes of a copy that is damaged elsewhere.
+    pub fn good_bytes(&self, root: &Hash, wanted: &Ranges) -> io::Result<Option<Checked>> {
+        match self.check(root, |_| wanted.clone())? {
+            Some(checked) => Ok(Some(*checked)),
+            None => self.store.check_part(root, wanted),
+        }
+    }
+
     /// Marks a tree for repair if its copy is bad.
     pub fn recheck(&self, root: &Hash) -> io::Result<()> {
         // Its outline may have been cached just as a repair moved it.

@@ -139,7 +139,7 @@ impl Session<'_> {
             self.replica.follower.fresh().await.or(Err(Refused::Unavailable))?;
         }
         let roots: Vec<_> = trees.iter().map(|tree| tree.root).collect();
-        let here = pin_those_here(self.replica, &account.name, &roots, pin).await?;
+        let here = pin_those_here(self.replica, &self.key, &roots, pin).await?;
         let offer = move |replica: &Replica| {
             let need =
                 |tree: &Offered| replica.store.need(&account.name, &tree.sketch, &tree.sources);
@@ -174,7 +174,7 @@ impl Session<'_> {
             }
         };
         let shared = put.layout.bytes();
-        let room = self.replica.intake.admit(put.layout.publisher(), shared).await;
+        let room = self.replica.intake.admit(&self.key, shared).await;
         let mut incoming = Incoming::new(put).ok_or(LinkError::Malformed)?;
         // A thief must not keep the owner's room after the revocation by sending slowly.
         let take = |piece: &[u8]| match self.replica.follower.may_use(Time::now(), self.key.id()) {
@@ -214,13 +214,13 @@ impl Session<'_> {
 
     async fn seal(&mut self, bindings: Vec<Binding>) -> Reply {
         self.sealed = None;
-        let (account, pin, key) = (self.authorize().await?, self.pin()?, self.key.clone());
+        let (_, pin, key) = (self.authorize().await?, self.pin()?, self.key.clone());
         let check_signatures = move |_: &Replica| {
             seal::check_signatures(&bindings, &key).map(|roots| (bindings, roots))
         };
         let (bindings, roots) = self.replica.blocking(check_signatures).await?;
         // Pinned first, so that no tree can be collected once it has been looked at.
-        all_here(&roots, pin_those_here(self.replica, &account.name, &roots, Some(pin)).await?)?;
+        all_here(&roots, pin_those_here(self.replica, &self.key, &roots, Some(pin)).await?)?;
         let check_content = move |replica: &Replica| {
             for binding in &bindings {
                 seal::check_content(binding, |root| outline(replica, root))?;
@@ -250,8 +250,8 @@ impl Session<'_> {
 
     async fn hashes(&self, roots: Vec<Hash>) -> Reply {
         check_count(roots.len())?;
-        let account = self.authorize().await?;
-        all_here(&roots, pin_those_here(self.replica, &account.name, &roots, None).await?)?;
+        self.authorize().await?;
+        all_here(&roots, pin_those_here(self.replica, &self.key, &roots, None).await?)?;
         let hashes = move |replica: &Replica| {
             roots.iter().map(|root| Ok(outline(replica, root)?.hashes.clone())).collect()
         };

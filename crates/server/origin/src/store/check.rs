@@ -10,7 +10,7 @@ use super::blocks::Blocks;
 use super::coverage::{Coverage, Extent};
 use super::index::{Edit, Indexed};
 use super::packs::unless_lost;
-use super::record::{Located, span};
+use super::record::{Located, bounds, span};
 
 /// A tree whose header, and those payloads that were asked for, match its root.
 pub struct Checked {
@@ -55,6 +55,13 @@ impl Store {
         Ok(Loaded::Damaged(count))
     }
 
+    /// Reads and checks these bytes of a copy that may be damaged elsewhere. It marks nothing.
+    pub fn check_part(&self, root: &Hash, wanted: &Ranges) -> io::Result<Option<Checked>> {
+        let row = self.read(|index| index.tree(root))?;
+        let Some(copy) = row.and_then(|row| row.stored) else { return Ok(None) };
+        Ok(self.inspect(root, copy.record, |_| wanted.clone())?.ok())
+    }
+
     /// Checks the record at `at` against `root`. Damage gives the payload bytes that may be bad.
     pub(super) fn inspect(
         &self,
@@ -70,7 +77,8 @@ impl Store {
             bad.include(at);
             return Ok(Err(bad));
         };
-        let (wanted, bounds, header) = (wanted(&located), located.bounds(), &located.header);
+        let (wanted, bounds, header) =
+            (wanted(&located), bounds(&located.header.layout), &located.header);
         let leaves = bounds.windows(2).map(|ends| ends[0]..ends[1]);
         let to_read: Ranges = leaves.clone().filter(|leaf| wanted.touch(leaf.clone())).collect();
         let mut payloads = Blocks::new(header.sketch.bytes() as usize);

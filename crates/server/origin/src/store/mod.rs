@@ -51,7 +51,7 @@ use self::index::Index;
 pub use self::index::{Edit, Indexed, NamePlace, Snapshot};
 use self::packs::{Packs, Retainer, Written};
 use self::record::Header;
-pub use self::record::{Located, Outline, span};
+pub use self::record::{Located, Outline, bounds, span};
 use self::row::Placement;
 pub use self::row::{Pin, Purpose, TreeRow};
 pub use self::sharing::hooks;
@@ -281,7 +281,8 @@ impl Store {
         let front = header.encode();
         self.check_room((front.len() + own.len()) as u64)?;
         let (pack, at, retainer) = self.shared.packs.append([&front, &own])?;
-        let mut placement = Located::parse(&front, at).expect("it was just encoded").placement;
+        let unreadable = || io::Error::other("a tree's header would not read back");
+        let mut placement = Located::parse(&front, at).ok_or_else(unreadable)?.placement;
         if arrival == Arrival::Upgrade {
             placement.uncharged = placement.record.len;
         }

@@ -160,15 +160,15 @@ impl Located {
     pub fn tree(&self, root: &Hash) -> Option<Tree> {
         Some(self.header.layout.tree(&self.header.hashes)).filter(|tree| tree.root() == *root)
     }
+}
 
-    /// Where each leaf's payload starts, and where the last one ends.
-    pub fn bounds(&self) -> Vec<u32> {
-        let ends = self.header.layout.slots().scan(0, |end, slot| {
-            *end += slot.bytes as u32;
-            Some(*end)
-        });
-        std::iter::once(0).chain(ends).collect()
-    }
+/// Where each leaf's payload starts, and where the last one ends.
+pub fn bounds(layout: &Layout) -> Vec<u32> {
+    let ends = layout.slots().scan(0, |end, slot| {
+        *end += slot.bytes as u32;
+        Some(*end)
+    });
+    std::iter::once(0).chain(ends).collect()
 }
 
 /// The format, the header's length and the length of the own bytes.
@@ -195,7 +195,7 @@ pub struct Outline {
 impl Outline {
     /// `None` if the record's hashes do not lead to `root`.
     pub(super) fn check(located: Located, root: &Hash) -> Option<Self> {
-        let (tree, bounds) = (located.tree(root)?, located.bounds());
+        let (tree, bounds) = (located.tree(root)?, bounds(&located.header.layout));
         Some(Self { tree, bounds, hashes: located.header.hashes, map: located.map })
     }
 

@@ -140,7 +140,8 @@ impl<'a> Edit<'a> {
         Ok(())
     }
 
-    /// Forgets all that came from the catalogue, to follow it from its start.
+    /// Forgets all that came from the catalogue, to follow it from its start. Pins go too, as with a
+    /// lost index: their uploads may have been committed, so their end says nothing of a tree.
     pub fn rewind(&mut self) -> Indexed<()> {
         self.names.retain(|_, _| false)?;
         self.holds.retain(|_, _| false)?;
@@ -148,7 +149,8 @@ impl<'a> Edit<'a> {
         let roots = self.trees.iter()?.map(|entry| Ok(Hash(*entry?.0.value())));
         for root in roots.collect::<Indexed<Vec<_>>>()? {
             self.update(root, |row| {
-                let unnamed = |row| TreeRow { names: 0, holds: 0, dropped: false, ..row };
+                let unnamed =
+                    |row: TreeRow| TreeRow { stored: row.stored, ..TreeRow::new(row.publisher) };
                 *row = row.take().filter(|row| row.stored.is_some()).map(unnamed);
             })?;
         }

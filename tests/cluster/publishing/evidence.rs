@@ -1,0 +1,130 @@
+//! An origin deletes promptly what it has read the end of, and nothing for being absent.
+
+use std::fs;
+use std::thread::sleep;
+use std::time::Duration;
+
+use ridgeline_durable::state_file;
+use ridgeline_overlay::local::Tweak;
+use ridgeline_proof::catalogue::compaction::Gap;
+use ridgeline_proof::testing::name;
+use ridgeline_publisher::Item;
+
+use super::{ORIGINS, block_on, hold_for, start, studio};
+use crate::common::{Overlay, eventually, noise};
+
+/// Long enough for the collector to abort an upload and delete its trees, twice over.
+const TIME_TO_COLLECT: Duration = Duration::from_secs(10);
+
+/// Holds that outlast a test, and unfinished uploads that are given up at once.
+fn start_impatient() -> Overlay {
+    start(&[hold_for(3600), Tweak::settings("origin", "origin.abandon_after_seconds = 1")])
+}
+
+impl Overlay {
+    /// Publishes a release of enough files that dropping their entries is worth a compaction.
+    fn publish_many(&self, name: &str) {
+        fs::create_dir_all(self.path("many")).unwrap();
+        (0..700).for_each(|at| fs::write(self.path(&format!("many/{at}")), "x").unwrap());
+        self.line(&format!("publish many {name}")).succeeds();
+    }
+
+    fn has_compacted(&self, id: &str) -> bool {
+        self.metrics(id).unwrap().sum("follower_compactions") > 0.0
+    }
+
+    fn await_bytes(&self, origins: &[&str], bytes: u64) {
+        let has_them = |id: &&str| self.metric(id, "origin_bytes") == bytes;
+        eventually(&format!("origins keep {bytes} bytes"), || origins.iter().all(has_them));
+    }
+}
+
+#[test]
+fn what_was_purged_behind_a_compaction_is_deleted_with_an_index_or_without() {
+    let (mut overlay, away) = (start(&[hold_for(3600)]), ["origin-0", "origin-1"]);
+    overlay.publish("/studio/kept", b"kept");
+    overlay.publish("/studio/leak", b"leaked");
+    overlay.publish_many("/studio/many");
+    overlay.settle(&ORIGINS, 3);
+    away.iter().for_each(|id| overlay.kill(id).unwrap());
+    fs::remove_file(overlay.store("origin-1").join("index.redb")).unwrap();
+    overlay.line("retire /studio/leak --now").succeeds();
+    // So the abort of its upload is compacted away too.
+    overlay.settle(&["origin-2"], 2);
+    overlay.line("retire /studio/many --recursive --now").succeeds();
+    eventually("the third compacts", || overlay.has_compacted("origin-2"));
+
+    away.iter().for_each(|id| overlay.revive(id));
+    overlay.settle(&away, 1);
+    overlay.assert_serves_alone("/studio/kept", b"kept");
+}
+
+#[test]
+fn a_compaction_that_hides_live_names_deletes_none_of_their_trees() {
+    let mut overlay = start_impatient();
+    overlay.publish("/studio/hidden", b"hidden");
+    overlay.publish("/studio/retired", b"retired");
+    overlay.publish_many("/studio/many");
+    overlay.line("retire /studio/many --recursive --now").succeeds();
+    overlay.await_bytes(&ORIGINS, 13);
+
+    // A replica signs the gaps of its last scan again, and reads only what came after them.
+    let scan = overlay.node("registry-0").unwrap().data_dir.join("catalogue/gaps");
+    let read = || state_file::read::<(u64, u64, Vec<Gap>)>(&scan, 1).unwrap();
+    eventually("it has found gaps", || read().is_some_and(|(.., gaps)| !gaps.is_empty()));
+    overlay.stop("registry-0").unwrap();
+    let (era, size, mut gaps) = read().unwrap();
+    gaps[0].start = 0;
+    state_file::write(&scan, 1, &(era, size, gaps)).unwrap();
+    ORIGINS.iter().for_each(|id| _ = overlay.stop(id).unwrap());
+    overlay.revive("registry-0");
+    ORIGINS.iter().for_each(|id| overlay.revive(id));
+    eventually("all compact", || ORIGINS.iter().all(|id| overlay.has_compacted(id)));
+
+    overlay.line("retire /studio/retired").succeeds();
+    sleep(TIME_TO_COLLECT);
+    for id in ORIGINS {
+        let bytes = ["origin_bytes", "origin_held_bytes"].map(|it| overlay.metric(id, it));
+        assert_eq!(bytes, [13, 7], "{id}");
+    }
+}
+
+#[test]
+fn a_tree_whose_name_a_restore_lost_outlasts_its_upload_and_its_key() {
+    let mut overlay = start_impatient();
+    overlay.line("registry backup backup").succeeds();
+    overlay.publish("/studio/lost", b"lost");
+    let is_live = |id: &&str| overlay.metrics(id).unwrap().sum("follower_catalogue_entries") > 0.0;
+    eventually("origins know of the name", || ORIGINS.iter().all(is_live));
+    overlay.settle(&ORIGINS, 1);
+    overlay.wipe("registry-0");
+    let file = overlay.node("registry-0").unwrap().command[2].clone();
+    overlay.ridgeline(&["registry", "restore", "backup", &file]).succeeds();
+    overlay.revive("registry-0");
+    overlay.line("key add studio").succeeds();
+    overlay.revoke_key();
+
+    sleep(TIME_TO_COLLECT);
+    overlay.settle(&ORIGINS, 1);
+    fs::write(overlay.path("lost"), "lost").unwrap();
+    assert_eq!(overlay.line("publish lost /studio/lost").succeeds()["bytes_sent"], 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: purged bytes stay")]
+fn a_purged_file_is_erased_from_a_tree_that_it_shares_with_a_live_one() {
+    let (overlay, leak) = (start(&[]), noise(1, 100_000));
+    let items = vec![
+        Item::bytes(name("/studio/leak"), leak.clone()),
+        Item::bytes(name("/studio/other"), noise(2, 100_000)),
+    ];
+    block_on(async { studio(&overlay).await.publish(items).await.unwrap() });
+    overlay.publish("/studio/marker", b"purged after the leak, so erased no earlier");
+    overlay.settle(&ORIGINS, 2);
+    overlay.line("retire /studio/leak --now").succeeds();
+    overlay.line("retire /studio/marker --now").succeeds();
+    overlay.settle(&ORIGINS, 1);
+    let has_it = |pack| fs::read(pack).unwrap().windows(64).any(|it| *it == leak[50_000..50_064]);
+    let mut packs = ORIGINS.iter().flat_map(|id| overlay.packs(id));
+    assert!(!packs.any(has_it), "known issue: purged bytes stay");
+}
