@@ -1,9 +1,12 @@
 //! `ridgeline registry`.
 
+use std::fs::File;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
 use indicatif::DecimalBytes;
+use ridgeline_durable::if_present;
 #[cfg(unix)]
 use ridgeline_node::NodeFile;
 #[cfg(unix)]
@@ -24,7 +27,7 @@ pub struct Args {
 enum Action {
     /// Copy the running registry's state to a file. Needs the root key
     Backup {
-        /// Replaced only once the copy is whole
+        /// A new file, or an earlier backup, which is replaced only once the copy is whole
         file: PathBuf,
     },
     /// Found a new overlay's registry, where its first replica cannot delete its founding.permit
@@ -63,15 +66,17 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
             let era = recovery::found(&node.identity()?, node.data_dir(), &node.seeds()?)?;
             // Best effort: a replica that has state also tries, and says so if it cannot.
             let _ = std::fs::remove_file(node.founding_permit());
-            let text = format!("Founded the registry, with era {era}. Start every replica.");
+            let text = format!(
+                "Founded the registry, with era {era}. Start every replica. If the others hold a \
+                 registry already, this one copies theirs instead."
+            );
             Ok(Report::new(text, json!({"era": era})))
         }
         #[cfg(unix)]
         Action::Restore { backup, node_file } => {
             let node = NodeFile::load(&node_file)?;
             let identity = node.identity()?;
-            let restore =
-                || recovery::restore(&identity, node.data_dir(), std::fs::File::open(&backup)?);
+            let restore = || recovery::restore(&identity, node.data_dir(), File::open(&backup)?);
             let summary =
                 restore().with_context(|| format!("cannot restore {}", backup.display()))?;
             Ok(report(&summary, true))
@@ -90,6 +95,7 @@ fn backup(context: &Context, path: &Path) -> Result<Report> {
     let folder = std::path::absolute(path)?.with_file_name("");
     ensure!(!path.is_dir(), "it is a folder");
     ensure!(folder.is_dir(), "there is no folder {}", folder.display());
+    ensure!(is_replaceable(path)?, "it exists, and is not an earlier backup");
     let mut file = tempfile::NamedTempFile::new_in(&folder)?;
     context.block_on(async { client.backup(&mut file).await.map_err(failed) })?;
     let bytes = file.as_file().metadata()?.len();
@@ -101,11 +107,25 @@ fn backup(context: &Context, path: &Path) -> Result<Report> {
     ))
 }
 
+/// Whether there is nothing at `path` to lose but an earlier backup, of any version.
+fn is_replaceable(path: &Path) -> io::Result<bool> {
+    const BEGINNING: &[u8] = b"ridgeline registry image ";
+    let Some(found) = if_present(path.metadata())? else { return Ok(true) };
+    if !found.is_file() {
+        return Ok(false);
+    }
+    let mut beginning = Vec::new();
+    File::open(path)?.take(BEGINNING.len() as u64).read_to_end(&mut beginning)?;
+    Ok(beginning.is_empty() || beginning == BEGINNING)
+}
+
 #[cfg(unix)]
 fn report(summary: &Summary, done: bool) -> Report {
     let Summary { era, term, sequence, catalogue_entries, keys, revoked, other_replicas } = summary;
     let others = other_replicas.iter().map(|id| id.as_str()).collect::<Vec<_>>().join(", ");
-    let next = if done {
+    let next = if done && other_replicas.is_empty() {
+        "Start the replica.".to_owned()
+    } else if done {
         format!(
             "Stop the other replicas ({others}) and move their data folders away. Then start this \
              one, and them."
