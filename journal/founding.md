@@ -1,5 +1,7 @@
 # A registry is founded once
 
+Overtaken for a lone replica's old disk by [bug-lone-old-disk-acknowledges-writes.md](bug-lone-old-disk-acknowledges-writes.md).
+
 ## The problem
 
 Grow an overlay from one replica to three, leave the first one's seeds as they were, and wipe its disk.

@@ -90,3 +90,20 @@ fn a_dead_node_shows_in_status_until_its_command_starts_it_again() {
     eventually("every node is healthy", || run(&["status", "--check"]).code == 0);
     assert_eq!(again.end_with(Signal::TERM), Some(0));
 }
+
+/// A new path breaks a replica's seal, as a reboot does.
+#[test]
+fn a_cluster_with_one_replica_reopens_after_a_reboot() {
+    let folder = tempfile::tempdir().unwrap();
+    let up = |dir: &str| {
+        let mut command = ridgeline(folder.path(), &["up", "--dir", dir]);
+        command.args("--registries 1 --origins 1 --cores 1 --edges 1".split(' '));
+        let running = Running(command.stdout(Stdio::null()).spawn().unwrap());
+        let config = folder.path().join(dir).join("ridgeline.toml");
+        eventually("cluster.json appears", || ClusterFile::load_beside(&config).is_ok());
+        assert_eq!(running.end_with(Signal::TERM), Some(0));
+    };
+    up("before");
+    std::fs::rename(folder.path().join("before"), folder.path().join("after")).unwrap();
+    up("after");
+}

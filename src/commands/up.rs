@@ -5,9 +5,11 @@ use std::time::Instant;
 
 use anyhow::{Result, anyhow};
 use clap::builder::RangedU64ValueParser;
+use ridgeline_config::Config;
 use ridgeline_overlay::Operator;
 use ridgeline_overlay::local::{Cluster, Plan};
 use ridgeline_proof::Role;
+use ridgeline_registry::recovery;
 use serde_json::json;
 
 use crate::context::{Context, INTERRUPT_POLL};
@@ -58,6 +60,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     }
     let plan = args.plan(context)?;
     args.refuse_another_shape(&plan)?;
+    vouch_for_only_replica(&plan);
     let mut cluster = Cluster::launch(plan)?;
     #[cfg(feature = "lab")]
     let _loss = ridgeline_traffic::loss::Loss::start(cluster.nodes(), args.loss)?;
@@ -80,6 +83,21 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         std::thread::sleep(INTERRUPT_POLL);
     }
     Ok(Report::silent())
+}
+
+/// After a reboot, a lone replica cannot tell whether its disk predates other replicas. The
+/// cluster's folder can, since it has a record of every node that was ever issued.
+fn vouch_for_only_replica(plan: &Plan) {
+    // Whatever fails here fails again as the cluster starts, which reports it.
+    let Ok(members) = Config::load(&plan.dir.join(Operator::CONFIG)).and_then(|it| it.members())
+    else {
+        return;
+    };
+    let replicas: Vec<_> = members.iter().filter(|member| member.role == Role::Registry).collect();
+    if let [only] = replicas[..] {
+        let data_dir = plan.dir.join("data").join(only.id.as_str());
+        let _ = recovery::vouch_for_only_replica(&only.id, &data_dir);
+    }
 }
 
 impl Args {

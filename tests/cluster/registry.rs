@@ -204,6 +204,21 @@ fn relays_follow_a_restored_and_then_a_recovered_registry() {
     }
 }
 
+#[test]
+fn a_backup_replaces_only_an_earlier_backup() {
+    let overlay = one_replica();
+    fs::write(overlay.path("empty"), "").unwrap();
+    for path in ["backup", "backup", "empty"] {
+        overlay.ridgeline(&["registry", "backup", path]).succeeds();
+    }
+    for path in ["cluster/root.key", "cluster/ridgeline.toml", "cluster/data/registry-0/ledger"] {
+        let before = fs::read(overlay.path(path)).unwrap();
+        let refusal = overlay.ridgeline(&["registry", "backup", path]).fails_with(1);
+        assert!(refusal.contains("is not an earlier backup"), "{refusal}");
+        assert_eq!(fs::read(overlay.path(path)).unwrap(), before);
+    }
+}
+
 fn one_replica() -> Overlay {
     Overlay::start_with(|it| (it.registries, it.origins, it.cores, it.edges) = (1, 1, 1, 1))
 }
@@ -260,39 +275,28 @@ fn a_replica_whose_disk_and_seeds_are_from_when_it_was_alone_rejoins() {
 }
 
 #[test]
-fn relays_that_took_entries_from_such_a_replica_come_back_to_a_longer_catalogue() {
+fn such_a_replica_acknowledges_nothing_and_leases_no_relay_until_another_calls() {
     let mut overlay = lose_the_first_replicas_disk(true);
     (0..5).for_each(|number| overlay.publish(&format!("/studio/true-{number}"), b"true"));
     REPLICAS[1..].iter().for_each(|id| overlay.kill(id).unwrap());
-    overlay.revive("registry-0");
-    for id in ["origin-0", "core-0", "edge-0"] {
+    overlay.restart("registry-0").unwrap();
+    // Relays that know no better would follow it.
+    for id in ["core-0", "edge-0"] {
         overlay.wipe(id);
-        overlay.revive(id);
+        overlay.restart(id).unwrap();
     }
-    overlay.publish("/studio/lost", b"lost");
-    assert_eq!(overlay.get("/studio/lost", &[]).unwrap(), b"lost");
-    REPLICAS[1..].iter().for_each(|id| overlay.restart(id).unwrap());
-    eventually("it is one of three", || voters(&overlay, "registry-0") == 3.0);
-    eventually("the edge has heard", || overlay.curl("edge-0", "/studio/lost", &[]).0 == 404);
-    overlay.publish("/studio/later", b"later");
-    assert_eq!(overlay.get("/studio/later", &[]).unwrap(), b"later");
-}
+    overlay.line("retire /studio/kept --now").fails_with(5);
+    assert_eq!(overlay.metrics("core-0").unwrap().sum("follower_leased"), 0.0);
 
-#[test]
-fn such_a_replica_that_has_started_alone_gives_way_once_another_calls() {
-    let mut overlay = lose_the_first_replicas_disk(true);
-    REPLICAS[1..].iter().for_each(|id| overlay.kill(id).unwrap());
-    overlay.revive("registry-0");
-    // Its log grows longer than theirs.
-    for number in 0..30 {
-        overlay.line(&format!("publisher add zombie-{number}")).succeeds();
-    }
-    // A core that knows no better follows it, and must come back too.
-    overlay.wipe("core-0");
-    overlay.revive("core-0");
     REPLICAS[1..].iter().for_each(|id| overlay.restart(id).unwrap());
     eventually("it is one of three", || voters(&overlay, "registry-0") == 3.0);
-    assert_the_first_replica_rejoins(overlay);
+    overlay.wait_until_healthy("edge-0").unwrap();
+    overlay.revive("edge-0");
+    overlay.publish("/studio/later", b"later");
+    for (name, bytes) in [("kept", "kept"), ("true-4", "true"), ("later", "later")] {
+        assert_eq!(overlay.get(&format!("/studio/{name}"), &[]).unwrap(), bytes.as_bytes());
+    }
+    overlay.revoke_key();
 }
 
 #[test]

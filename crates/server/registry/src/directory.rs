@@ -1,13 +1,12 @@
 //! Who may connect, and where the other replicas are.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::net::IpAddr;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use ridgeline_proof::{Hash, Label, Member, Role};
 
-use crate::raft::founding::votes;
 use crate::state::State;
 
 /// The member table, filled out with records that a replica with little state has from elsewhere.
@@ -21,6 +20,8 @@ struct Known {
     has_joined: bool,
     /// From the settings, and from other replicas at start-up.
     hearsay: BTreeMap<Label, Member>,
+    /// Replicas that a longer log than ours has removed, which it does only to expelled ones.
+    removed: BTreeSet<Label>,
     /// The admitted addresses, and the root of the member table that they are for.
     addresses: Option<(Hash, HashSet<IpAddr>)>,
 }
@@ -53,9 +54,21 @@ impl Directory {
         self.known.lock().has_joined = true;
     }
 
-    /// The active replicas among those records.
+    /// Takes note of a replica that was expelled while this one was away.
+    pub(crate) fn note_removed(&self, replica: Label) {
+        self.known.lock().removed.insert(replica);
+    }
+
+    /// The replicas among those records that are not expelled.
     pub(crate) fn heard_of_replicas(&self) -> Vec<Member> {
-        self.known.lock().hearsay.values().filter(|member| votes(member)).cloned().collect()
+        let mut heard_of: Vec<_> = self.known.lock().hearsay.values().cloned().collect();
+        heard_of.retain(|member| member.role == Role::Registry && !self.is_expelled(member));
+        heard_of
+    }
+
+    /// Whether any record or longer log says so.
+    pub(crate) fn is_expelled(&self, member: &Member) -> bool {
+        self.latest(member).is_expelled() || self.known.lock().removed.contains(&member.id)
     }
 
     /// The newest record of this member.
@@ -73,6 +86,7 @@ impl Directory {
         credential.role == Role::Registry
             && latest.key == credential.key
             && (!latest.is_expelled() || votes())
+            && !self.known.lock().removed.contains(&latest.id)
     }
 
     /// Edges are left out: they follow cores, which keeps the registry's load apart from their number.

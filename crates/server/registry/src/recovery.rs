@@ -62,27 +62,43 @@ pub fn inspect(identity: &Identity, data_dir: &Path) -> io::Result<Summary> {
 /// Begins a new era from all that this replica has.
 pub fn recover(identity: &Identity, data_dir: &Path) -> io::Result<Summary> {
     let me = own_record(identity)?;
-    let (_lock, state) = replay(data_dir)?;
-    begin_era(&state, Ledger::clone(&state.ledger()), me)
+    let (log, state) = replay(data_dir)?;
+    begin_era(&log, &state, Ledger::clone(&state.ledger()), me)
+}
+
+/// Lets an overlay's only replica start after a reboot, in the era that it had. The caller must know
+/// that no other was ever issued.
+pub fn vouch_for_only_replica(me: &Label, data_dir: &Path) -> io::Result<()> {
+    if !data_dir.is_dir() {
+        return Ok(());
+    }
+    Log::open(data_dir).and_then(|log| log.vouch(me, 0)).map_err(cannot_open(data_dir))
 }
 
 /// Founds a registry, as a replica with a permit does at its first start. No node that has followed
-/// another will follow it.
+/// another will follow it, and the replica drops it if the others hold one.
 pub fn found(identity: &Identity, data_dir: &Path, seeds: &[Signed<Member>]) -> io::Result<u64> {
-    let ledger = first_ledger(&own_record(identity)?, &open_seeds(identity, seeds)?)?;
-    let ((_lock, state), era) = (open_empty(data_dir)?, ledger.era);
-    state.replace(ledger).map(|()| era)
+    let me = own_record(identity)?;
+    let ledger = first_ledger(&me, &open_seeds(identity, seeds)?)?;
+    let ((log, state), era) = (open_empty(data_dir)?, ledger.era);
+    let is_alone = ledger.membership.nodes().count() == 1;
+    state.replace(ledger)?;
+    // One of several hears from all the others at its start, as any replica without a seal does.
+    if is_alone {
+        log.vouch(&me.id, 0)?;
+    }
+    Ok(era)
 }
 
 /// Begins a new era from a backup, in a folder that has no state.
 pub fn restore(identity: &Identity, data_dir: &Path, backup: impl Read) -> io::Result<Summary> {
     let me = own_record(identity)?;
-    let (_lock, state) = open_empty(data_dir)?;
+    let (log, state) = open_empty(data_dir)?;
     let ledger = state.load_image(BufReader::new(backup))?;
     if ledger.tables.keys.rows().any(|row| row.open(identity.anchor()).is_err()) {
         return Err(io::Error::other("the backup is of another overlay"));
     }
-    begin_era(&state, ledger, me)
+    begin_era(&log, &state, ledger, me)
 }
 
 fn open_empty(data_dir: &Path) -> io::Result<(Log, State)> {
@@ -114,7 +130,7 @@ fn replay(data_dir: &Path) -> io::Result<(Log, State)> {
     Ok((log, state))
 }
 
-fn begin_era(state: &State, mut ledger: Ledger, me: Member) -> io::Result<Summary> {
+fn begin_era(log: &Log, state: &State, mut ledger: Ledger, me: Member) -> io::Result<Summary> {
     // A backup may be older than this replica's record. If it is newer, its own record stays.
     if ledger.set_member(me.clone()).is_err() && !ledger.tables.admits(&me) {
         return Err(io::Error::other(format!("{} is expelled, or has another key by now", me.id)));
@@ -123,5 +139,6 @@ fn begin_era(state: &State, mut ledger: Ledger, me: Member) -> io::Result<Summar
     ledger.era = era::after(ledger.era, now);
     seat(&mut ledger, &me.id, [me.clone()].into_iter());
     let summary = Summary::of(&ledger, &me);
-    state.replace(ledger).map(|()| summary)
+    state.replace(ledger)?;
+    log.vouch(&me.id, summary.era).map(|()| summary)
 }

@@ -106,6 +106,17 @@ impl Log {
         let _ = self.submit(Write::Seal(incarnation), drop);
     }
 
+    /// Seals a stopped replica's log on the operator's word that its state in `era` is the
+    /// registry's. The era numbers the incarnation, so that none from before can end it.
+    pub(crate) fn vouch(&self, me: &Label, era: u64) -> io::Result<()> {
+        let mut known = self.incarnations();
+        let incarnation = known.begin_from(era, me, fastrand::u64(..));
+        let (durable, waiting) = std::sync::mpsc::channel();
+        self.submit(Write::Incarnations(known), drop)?;
+        self.submit(Write::Seal(Some(incarnation)), move |result| drop(durable.send(result)))?;
+        waiting.recv().map_err(|_| closed())?
+    }
+
     pub(super) fn incarnations(&self) -> Incarnations<Label> {
         self.contents.lock().incarnations.clone()
     }
@@ -139,6 +150,10 @@ impl Log {
         let contents = self.contents.lock();
         let last = contents.entries.last_key_value().map(|(_, entry)| entry.log_id.clone());
         last.or_else(|| contents.purged.clone())
+    }
+
+    pub(super) fn id_at(&self, index: u64) -> Option<LogId> {
+        self.contents.lock().entries.get(&index).map(|entry| entry.log_id.clone())
     }
 
     pub(crate) fn entries(&self, range: impl RangeBounds<u64>) -> Vec<LogEntry> {

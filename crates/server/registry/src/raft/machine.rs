@@ -9,8 +9,8 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{RaftSnapshotBuilder, alias};
 use ridgeline_durable::blocking;
 
-use super::{LogId, StoredMembership, Types};
-use crate::state::{Ledger, State};
+use super::{LogEntry, LogId, StoredMembership, Types};
+use crate::state::{Ledger, Outcome, State};
 
 pub(super) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub(super) type Snapshot = alias::SnapshotOf<Types, SnapshotData>;
@@ -40,7 +40,7 @@ impl RaftStateMachine<Types> for Machine {
     {
         while let Some((entry, responder)) = entries.try_next().await? {
             let state = self.0.clone();
-            let outcome = blocking(move || state.apply(entry)).await?;
+            let outcome = blocking(move || apply(&state, entry)).await?;
             if let Some(responder) = responder {
                 responder.send(outcome);
             }
@@ -63,6 +63,20 @@ impl RaftStateMachine<Types> for Machine {
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
         Ok(Some(self.0.saved()).filter(|saved| saved.applied.is_some()).map(snapshot_of))
     }
+}
+
+/// A change of the replicas is saved at once. A start trusts the saved ledger to say who they are,
+/// before it knows how much of the log is committed.
+fn apply(state: &State, entry: LogEntry) -> io::Result<Outcome> {
+    let before = state.ledger();
+    let (outcome, after) = (state.apply(entry)?, state.ledger());
+    let members_differ = before.tables.members.head() != after.tables.members.head();
+    if before.membership.log_id() != after.membership.log_id()
+        || members_differ && !before.replicas().eq(after.replicas())
+    {
+        state.save(after)?;
+    }
+    Ok(outcome)
 }
 
 pub(crate) struct Builder {

@@ -2,6 +2,7 @@
 
 pub(crate) mod campaigns;
 pub(crate) mod distances;
+mod forks;
 pub(crate) mod founding;
 #[cfg(feature = "testing")]
 pub mod fuzzing;

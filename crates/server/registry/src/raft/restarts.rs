@@ -16,6 +16,8 @@
 
 #[cfg(test)]
 mod model;
+#[cfg(test)]
+mod voters_model;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -50,8 +52,13 @@ impl<Id: Ord + Clone> Incarnations<Id> {
 
     /// Adds an incarnation of `id` that is later than any known, and returns it.
     pub(crate) fn begin(&mut self, id: &Id, draw: u64) -> Incarnation {
+        self.begin_from(0, id, draw)
+    }
+
+    /// The same, with at least this `number`.
+    pub(crate) fn begin_from(&mut self, number: u64, id: &Id, draw: u64) -> Incarnation {
         let latest = self.0.entry(id.clone()).or_default();
-        *latest = Incarnation { number: latest.number.saturating_add(1), draw };
+        *latest = Incarnation { number: latest.number.saturating_add(1).max(number), draw };
         *latest
     }
 
@@ -99,23 +106,54 @@ impl<Id: Ord + Clone, T> Answers<Id, T> {
     }
 
     /// Whether the answers hold everything that was committed while these were the `voters`, and
-    /// the change to the next voters if there was one.
+    /// the change to the next voters if there was one. `reach` is the end of a replica's log, or
+    /// `None` if it has no state.
     ///
-    /// They do if a majority has answered and remembers. They also do if all have answered, because
-    /// only a minority may have lost data. That lets a whole group start. But half of an even number
-    /// of voters can commit a change together with a new voter, so then the `learners` count too.
-    pub(crate) fn cover(
+    /// They do if a majority has answered and remembers. Otherwise the voters may be former ones,
+    /// of which most have forgotten that. Only a minority of the replicas may have lost data, so it
+    /// takes an answer from the whole `roll`. That lets a whole group start.
+    pub(crate) fn cover<P: Ord>(
         &self,
         voters: &BTreeSet<Id>,
-        learners: &[Id],
-        is_current: impl Fn(&T) -> bool,
+        roll: &Roll<Id>,
+        reach: impl Fn(&T) -> Option<P>,
     ) -> bool {
-        let is_witness = |answer: &Answer<T>| answer.remembers && is_current(&answer.progress);
-        let witnesses = voters.iter().filter(|id| self.get(id).is_some_and(is_witness)).count();
-        let learners = learners.iter().filter(|_| voters.len().is_multiple_of(2));
-        2 * witnesses > voters.len()
-            || voters.iter().chain(learners).all(|id| self.get(id).is_some())
+        let reach = |id: &Id| reach(&self.get(id)?.progress);
+        let remembers = |id: &&Id| reach(id).is_some() && self.0[id].remembers;
+        if 2 * voters.iter().filter(remembers).count() > voters.len() {
+            return true;
+        }
+        let has_answered = |id: &Id| self.get(id).is_some();
+        let others: Vec<_> =
+            roll.admitted.union(&roll.rumoured).filter(|id| !voters.contains(id)).collect();
+        let all_have_answered = voters.iter().chain(others.iter().copied()).all(has_answered);
+        match (voters.first(), others.as_slice()) {
+            // Its disk may predate every other replica, so it needs the word of one that its disk
+            // knows or that has state. And what a learner has beyond its log may be committed.
+            (Some(only), _) if voters.len() == 1 => {
+                all_have_answered
+                    && others.iter().any(|id| roll.admitted.contains(id) || reach(id).is_some())
+                    && others.iter().all(|id| reach(id) <= reach(only))
+            }
+            _ if all_have_answered => true,
+            // One that was never installed must not block the start. Giving it a vote took a
+            // majority of an odd number of voters, so half of all replicas would have forgotten it.
+            (_, [learner]) => {
+                roll.admitted.contains(learner)
+                    && !voters.len().is_multiple_of(2)
+                    && voters.iter().all(|id| reach(id).is_some())
+            }
+            _ => false,
+        }
     }
+}
+
+/// The replicas that a starting one knows of, but for those that are expelled.
+pub(crate) struct Roll<Id> {
+    /// Named by the state that it has, or has heard of.
+    pub(crate) admitted: BTreeSet<Id>,
+    /// Named by its seeds, or by their own calls.
+    pub(crate) rumoured: BTreeSet<Id>,
 }
 
 /// What a leader or candidate may do with a reply that grants its request.

@@ -13,7 +13,7 @@ use ridgeline_proof::{Member, codec, era};
 use super::machine::{Snapshot, SnapshotData};
 use super::network::{Call, Envelope, FORMAT, Request};
 use super::startup::{self, Progress};
-use super::{Types, Vote, campaigns, placement};
+use super::{Types, Vote, campaigns, forks, placement};
 use crate::limits::{CALL_TIMEOUT, TRANSFER_TIMEOUT};
 use crate::metrics::DropReason;
 use crate::node::{Joined, Node};
@@ -24,10 +24,6 @@ pub(crate) async fn serve(node: &Node, peer: &Member, mut link: Link) -> Result<
             return Err(DropReason::Malformed);
         };
         if !node.directory.admits_replica(peer) || !node.peers.knows_our_rules(&peer.id, &link) {
-            return Err(DropReason::NotAdmitted);
-        }
-        if startup::is_stranger_to_lone_replica(node, peer) {
-            startup::meet_stranger(node, peer).await;
             return Err(DropReason::NotAdmitted);
         }
         node.directory.hear_from(peer);
@@ -42,6 +38,11 @@ pub(crate) async fn serve(node: &Node, peer: &Member, mut link: Link) -> Result<
             Request::Raft(era, call) => {
                 let joined = tokio::time::timeout(CALL_TIMEOUT, node.wait_until_joined()).await;
                 let joined = joined.map_err(|_| DropReason::Starting)?;
+                // The others may have said meanwhile that it is expelled.
+                let is_expelled = node.directory.is_expelled(peer);
+                if !node.directory.admits_replica(peer) || is_expelled && era != joined.era {
+                    return Err(DropReason::NotAdmitted);
+                }
                 if era::replaces(era, joined.era) {
                     node.fail(startup::superseded(node, &peer.id));
                 }
@@ -52,6 +53,10 @@ pub(crate) async fn serve(node: &Node, peer: &Member, mut link: Link) -> Result<
                 }
                 if era != joined.era {
                     return Err(DropReason::OtherEra);
+                }
+                if let Err(error) = forks::check(node, &peer.id, &call) {
+                    node.fail(error);
+                    return Err(DropReason::Stopping);
                 }
                 answer(node, &joined, &mut link, call).await?
             }

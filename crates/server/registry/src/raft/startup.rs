@@ -4,12 +4,12 @@
 //! votes for no log that ends before their last entry, the *floor*, until it has caught up.
 //! [`super::restarts`] says whom it must hear from, and why that is enough.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use futures_util::future::join_all;
 use openraft::storage::RaftLogStorage;
 use ridgeline_control::OUTGOING;
-use ridgeline_control::limits::ROUND_TRIP_MAX;
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Label, Member, Time, era};
 use serde::{Deserialize, Serialize};
@@ -17,10 +17,10 @@ use tokio::time::sleep;
 
 use super::founding::{Beginning, first_ledger};
 use super::network::Request;
-use super::restarts::{Answer, Answers};
+use super::restarts::{Answer, Answers, Roll};
 use super::{LogId, StoredMembership, Vote};
 use crate::compare::Verdict;
-use crate::limits::{CALL_TIMEOUT, FLOOR_PATIENCE, POLL_PAUSE, PROBE_PAUSE, START_QUIET};
+use crate::limits::{CALL_TIMEOUT, FLOOR_PATIENCE, POLL_PAUSE, START_QUIET};
 use crate::node::{Joined, Node, Phase};
 
 /// How far one replica has got.
@@ -75,31 +75,42 @@ impl<'a> Survey<'a> {
         self.heard.add(&node.log.incarnations(), me.clone(), own);
 
         let mut silent = self.others();
-        // A disk from when this replica was alone names nobody, and its seeds may.
-        if silent.is_empty() {
-            silent = node.directory.heard_of_replicas();
-            silent.retain(|other| other.id != *me);
-        }
         silent.retain(|other| !self.heard.get(&other.id).is_some_and(|heard| heard.remembers));
         let ask = |other| node.peers.call(other, CALL_TIMEOUT, &Request::Progress);
         let replies = join_all(silent.iter().map(ask)).await;
+        let mut of_other_eras = Vec::new();
         for (other, reply) in silent.iter().zip(replies) {
             let Ok((_, answer)) = reply else { continue };
             let Answer::<Progress> { progress, .. } = &answer;
             let their_era = progress.last.is_some().then_some(progress.era);
-            if let Some((own, theirs)) = own_era.zip(their_era) {
-                if era::replaces(theirs, own) {
-                    return Err(superseded(node, &other.id));
-                }
-                if era::are_rivals(theirs, own) {
-                    meet_rival(node, &other.id)?;
-                    continue;
-                }
+            let is_apart =
+                |(own, theirs)| era::replaces(theirs, own) || era::are_rivals(theirs, own);
+            if own_era.zip(their_era).is_some_and(is_apart) {
+                of_other_eras.push((other, answer.progress));
+                continue;
             }
             node.directory.learn(progress.membership.nodes().map(|(_, member)| member));
             self.heard.add(&node.log.incarnations(), other.id.clone(), answer);
         }
+        // First, since a thief can recover an expelled replica and so give it a later era.
+        self.note_removals();
+        for (other, theirs) in of_other_eras {
+            if !node.directory.is_expelled(other) {
+                meet_other_era(node, &other.id, &theirs).await?;
+            }
+        }
         Ok(())
+    }
+
+    fn note_removals(&self) {
+        let ledger = self.node.state.ledger();
+        let Some(far) = self.furthest().filter(|far| far.era == ledger.era) else { return };
+        // Until it is committed, a change in our own log may yet be undone.
+        for (id, _) in ledger.membership.nodes() {
+            if far.membership.get_node(id).is_none() {
+                self.node.directory.note_removed(id.clone());
+            }
+        }
     }
 
     fn era(&self) -> u64 {
@@ -132,14 +143,35 @@ impl<'a> Survey<'a> {
         current.map(|(_, last)| last.clone()).max()?
     }
 
-    /// The other replicas by the longest log, since our own list may be as old as our disk.
+    /// The replicas of the longest log, since our own list may be as old as our disk. After a
+    /// recovery, only the member table names the others.
+    fn admitted(&self) -> Vec<Member> {
+        let ledger = self.node.state.ledger();
+        let listed = self.furthest().into_iter().flat_map(|far| far.membership.nodes());
+        listed.map(|(_, member)| member).chain(ledger.replicas()).cloned().collect()
+    }
+
+    fn is_expelled(&self, replica: &Member) -> bool {
+        self.node.directory.is_expelled(replica)
+    }
+
+    /// Whom to ask. An expelled replica counts until it has lost its vote.
     fn others(&self) -> Vec<Member> {
-        let mut replicas = match self.furthest() {
-            Some(far) => far.membership.nodes().map(|(_, member)| member.clone()).collect(),
-            None => self.node.directory.heard_of_replicas(),
+        let voters: Vec<_> =
+            self.furthest().into_iter().flat_map(|far| far.membership.voter_ids()).collect();
+        let named = self.admitted().into_iter().chain(self.node.directory.heard_of_replicas());
+        let named = named.filter(|other| voters.contains(&other.id) || !self.is_expelled(other));
+        let mut others: BTreeMap<_, _> = named.map(|other| (other.id.clone(), other)).collect();
+        others.remove(&self.node.me.id);
+        others.into_values().collect()
+    }
+
+    fn roll(&self) -> Roll<Label> {
+        let ids = |replicas: Vec<Member>| {
+            replicas.into_iter().filter(|it| !self.is_expelled(it)).map(|it| it.id).collect()
         };
-        replicas.retain(|replica| replica.id != self.node.me.id);
-        replicas
+        let rumoured = ids(self.node.directory.heard_of_replicas());
+        Roll { admitted: ids(self.admitted()), rumoured }
     }
 
     fn silent(&self) -> Vec<Member> {
@@ -149,14 +181,27 @@ impl<'a> Survey<'a> {
     /// While the voters change there are two sets, and each must be covered.
     fn is_complete(&self) -> bool {
         let covers_all = |far: &Progress| {
-            let learners: Vec<_> = far.membership.membership().non_write_voter_ids().collect();
-            let is_current = |progress: &_| self.has_current_state(progress);
-            let mut sets = far.membership.get_joint_config().iter();
-            sets.all(|voters| self.heard.cover(voters, &learners, is_current))
+            let reach = |it: &Progress| it.last.clone().filter(|_| self.has_current_state(it));
+            let (mut sets, roll) = (far.membership.get_joint_config().iter(), self.roll());
+            sets.all(|voters| self.heard.cover(voters, &roll, reach))
         };
         self.heard.get(&self.node.me.id).is_some()
             && !self.has_rivals()
             && self.furthest().map_or(self.silent().is_empty(), covers_all)
+    }
+
+    /// Why it is not complete, and what the operator can do.
+    fn what_it_waits_for(&self) -> String {
+        let silent: Vec<_> = self.silent().iter().map(|it| it.id.to_string()).collect();
+        match self.furthest().map(|far| far.membership.voter_ids().collect::<Vec<_>>()).as_deref() {
+            Some([only]) if silent.is_empty() => format!(
+                "{only}, the only voter, has had a reboot or another disk, and its state may be \
+                 old. Start the other replicas, if there have ever been any. If there are none, or \
+                 that does not help, stop them all and run `ridgeline registry recover --force` on \
+                 the furthest, as the user that it runs as"
+            ),
+            _ => format!("waiting to hear from: {}", silent.join(", ")),
+        }
     }
 
     /// Never a leader's vote: that leader may be this replica, which has lost its log.
@@ -224,9 +269,27 @@ async fn ask_again(node: &Node) -> io::Result<()> {
 pub(super) fn superseded(node: &Node, by: &Label) -> io::Error {
     io::Error::other(format!(
         "{by} was restored or recovered after this replica's state was written; move {} away and \
-         start the replica again",
+         start the replica again. But if {by} is expelled, only give this replica the latest \
+         seeds.toml",
         node.state.folder().display()
     ))
+}
+
+/// A starting replica has heard from one of a later era, or of another founding.
+async fn meet_other_era(node: &Node, other: &Label, theirs: &Progress) -> io::Result<()> {
+    // A founding that has logged nothing holds nothing. Of two such, the higher era stays.
+    let rank = |it: &Progress| (it.last.as_ref().is_some_and(|last| last.index > 0), it.era);
+    let (own, is_used) = (rank(&Progress::of(node)), rank(theirs).0);
+    if !own.0 && own < rank(theirs) {
+        tracing::warn!("{other} holds a registry already, so this replica's founding is dropped");
+        node.verdict.send_replace(Verdict::Outvoted);
+        return std::future::pending().await;
+    }
+    match is_used {
+        true if era::replaces(theirs.era, own.1) => Err(superseded(node, other)),
+        true => meet_rival(node, other),
+        false => Ok(()),
+    }
 }
 
 /// Another replica is of another founding. A registry of one is what a replica founds by mistake,
@@ -239,54 +302,17 @@ pub(super) fn meet_rival(node: &Node, rival: &Label) -> io::Result<()> {
             node.state.folder().display()
         )));
     }
-    OUTGOING.warn(format_args!("{rival} belongs to another founding of the registry: wipe it"));
+    OUTGOING
+        .warn(format_args!("{rival} belongs to another founding of the registry. {RIVAL_CURE}"));
     Ok(())
 }
 
-/// Whether this replica runs alone, and has never heard of `peer`. Its own state then says nothing
-/// to that one, and may be the one that is wrong.
-pub(super) fn is_stranger_to_lone_replica(node: &Node, peer: &Member) -> bool {
-    let ledger = node.state.ledger();
-    // One that is catching up passes through the state of the first replica alone.
-    node.joined().is_some()
-        && node.memory.remembers()
-        && ledger.membership.nodes().count() == 1
-        && ledger.tables.members.get(&peer.id).is_none()
-        && Progress::of(node).membership.nodes().count() == 1
-}
-
-/// A replica gets state only after it is made a member, and members are never forgotten. So if the
-/// stranger has state of our era, our disk is from before the registry grew, and we start over.
-pub(super) async fn meet_stranger(node: &Node, stranger: &Member) {
-    let asked = node.peers.call(stranger, CALL_TIMEOUT, &Request::Progress).await;
-    let Ok((_, Answer::<Progress> { progress, .. })) = asked else { return };
-    let own = node.state.ledger().era;
-    // A replica that is still replaying its log may yet come to the stranger.
-    if progress.last.is_none() || node.health().is_err() {
-        return;
-    }
-    if era::replaces(progress.era, own) {
-        node.fail(superseded(node, &stranger.id));
-    } else if era::are_rivals(progress.era, own) {
-        meet_rival(node, &stranger.id).unwrap_or_else(|error| node.fail(error));
-    } else if progress.era == own && is_stranger_to_lone_replica(node, stranger) {
-        tracing::error!(
-            "this disk is from before {} joined the registry. Whatever this replica has \
-             acknowledged since it started from it is lost",
-            stranger.id
-        );
-        node.verdict.send_replace(Verdict::Outvoted);
-    }
-}
+const RIVAL_CURE: &str = "On a stopped replica, `ridgeline registry recover` without --force shows \
+    what it holds. Move away only the data of the founding that was a mistake";
 
 /// Returns once enough replicas have answered, and one of them has state.
 async fn take_survey<'a>(node: &'a Node, beginning: &Beginning) -> io::Result<Survey<'a>> {
     let mut survey = Survey::new(node);
-    // A disk that names no other replica may be from before they were added. They then soon call.
-    let may_be_old = node.state.ledger().applied.is_some() && !node.memory.remembers();
-    if may_be_old && Progress::of(node).membership.nodes().count() == 1 {
-        sleep(PROBE_PAUSE + ROUND_TRIP_MAX * 3).await;
-    }
     loop {
         survey.ask().await?;
         if node.memory.is_outdated() {
@@ -297,10 +323,9 @@ async fn take_survey<'a>(node: &'a Node, beginning: &Beginning) -> io::Result<Su
         }
         let waits_for = if survey.has_rivals() {
             survey.heard = Answers::new();
-            "the other replicas belong to two foundings of the registry: wipe the wrong one".into()
+            format!("the other replicas belong to two foundings of the registry. {RIVAL_CURE}")
         } else if !survey.is_complete() {
-            let silent: Vec<_> = survey.silent().iter().map(|it| it.id.to_string()).collect();
-            format!("waiting to hear from: {}", silent.join(", "))
+            survey.what_it_waits_for()
         } else if survey.furthest().is_some() {
             return Ok(survey);
         } else {
@@ -328,5 +353,8 @@ const NO_STATE_CURES: &str = "If others run, give this one the latest seeds.toml
 async fn found(node: &Node, seeds: &[Member]) -> io::Result<()> {
     tracing::info!("founding the registry");
     let (state, ledger) = (node.state.clone(), first_ledger(&node.me, seeds)?);
-    blocking(move || state.replace(ledger)).await
+    blocking(move || state.replace(ledger)).await?;
+    // Nothing has been committed yet, so there is nothing to have forgotten.
+    node.memory.caught_up();
+    Ok(())
 }

@@ -1,6 +1,7 @@
 //! A group of replicas, with three origins and a core that exist only as keys.
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -98,6 +99,21 @@ impl Group {
 
     pub fn crash(&mut self, replicas: impl IntoIterator<Item = usize>) {
         replicas.into_iter().for_each(|at| self.running[at] = None);
+    }
+
+    /// Crashes the replicas, and removes their seals.
+    pub fn reboot(&mut self, replicas: impl IntoIterator<Item = usize>) {
+        for at in replicas {
+            self.crash([at]);
+            let name = Hash::of(self.folder(at).canonicalize().unwrap().as_os_str().as_bytes());
+            let user = rustix::process::geteuid().as_raw();
+            std::fs::remove_file(format!("/dev/shm/ridgeline-{user}/{name}")).unwrap();
+        }
+    }
+
+    /// Adds replicas to the seeds of every later start.
+    pub fn seed(&mut self, replicas: impl IntoIterator<Item = usize>) {
+        replicas.into_iter().for_each(|at| self.founders.push(self.replica_record(at)));
     }
 
     pub fn wipe(&mut self, at: usize) {

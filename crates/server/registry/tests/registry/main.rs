@@ -6,6 +6,7 @@ mod faults;
 mod group;
 mod holds;
 mod names;
+mod old_voters;
 mod recovery;
 mod rot;
 mod rounds;

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use stateright::{Checker, Model, Property};
 
-use super::{Answer, Answers, Incarnation, Incarnations, Tally, Verdict};
+use super::{Answer, Answers, Incarnation, Incarnations, Roll, Tally, Verdict};
 
 type Id = usize;
 const LEADER: Id = 0;
@@ -160,7 +160,8 @@ impl Group {
         let answers = replica.starting.as_mut().expect("only a starting replica asks");
         answers.add(&replica.known, id, own);
         answers.add(&replica.known, other, answer);
-        if answers.cover(&(0..self.size).collect(), &[], |_| true) {
+        let roll = Roll { admitted: (0..self.size).collect(), rumoured: BTreeSet::new() };
+        if answers.cover(&roll.admitted, &roll, |_| Some(())) {
             replica.progress.in_term_2 = answers.progress().any(|heard| heard.in_term_2);
             replica.floor = !replica.remembers && answers.progress().any(|heard| heard.has_entry);
             replica.starting = None;
@@ -314,7 +315,8 @@ fn one_of_two_voters_that_has_lost_its_disk_must_also_hear_the_learner() {
     let covered = [0, 1, 2].map(|id| {
         let incarnation = Incarnation::default();
         answers.add(&known, id, Answer { incarnation, remembers: id != 0, progress: () });
-        answers.cover(&[0, 1].into(), &[2], |()| true)
+        let roll = Roll { admitted: [0, 1, 2].into(), rumoured: BTreeSet::new() };
+        answers.cover(&[0, 1].into(), &roll, |()| Some(()))
     });
     assert_eq!(covered, [false, false, true]);
 }

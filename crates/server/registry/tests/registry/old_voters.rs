@@ -1,0 +1,214 @@
+//! Disks from a time when the registry had other voters.
+
+use ridgeline_proof::testing::{TestKey, operator};
+use ridgeline_proof::{Member, Standing};
+use ridgeline_registry::recovery::{found, inspect, recover};
+
+use crate::group::{Group, copy_folder, eventually, identity, is_revoked};
+
+impl Group {
+    /// Signs a replica's next record.
+    async fn set_standing(&self, at: usize, standing: Standing, serial: u64) {
+        let record = Member { standing, serial, ..self.replica_record(at) };
+        self.operator().set_member(operator().sign(&record)).await.unwrap();
+    }
+
+    /// Adds a replica, and returns once there are so many voters.
+    async fn grow(&mut self, at: usize, voters: u64) {
+        self.set_standing(at, Standing::Active, 1).await;
+        self.start_each([at]);
+        self.wait_for_voters(voters).await;
+        self.wait_until_healthy().await;
+    }
+
+    fn save_disk(&mut self, at: usize) {
+        self.crash([at]);
+        copy_folder(&self.folder(at), &self.path(&format!("old-{at}")));
+        self.start_each([at]);
+    }
+
+    fn roll_back(&mut self, at: usize) {
+        self.wipe(at);
+        copy_folder(&self.path(&format!("old-{at}")), &self.folder(at));
+    }
+
+    async fn revoke_and_crash(&mut self) {
+        self.revoke(&self.key).await;
+        self.crash(self.up());
+    }
+
+    /// The replicas that are up must do nothing alone, and have the revocation once `later` start.
+    async fn assert_waits_for(&mut self, later: &[usize]) {
+        for _ in 0..2 {
+            self.assert_no_bulletins().await;
+        }
+        self.start_each(later.iter().copied());
+        self.wait_until_healthy().await;
+        assert!(is_revoked(&self.next_round().await.2, &self.key));
+    }
+}
+
+#[tokio::test]
+async fn a_disk_from_when_a_replica_was_alone_waits_for_the_others_even_with_old_seeds() {
+    let mut group = Group::start(1).await;
+    group.save_disk(0);
+    group.grow(1, 2).await;
+    group.grow(2, 3).await;
+    group.revoke_and_crash().await;
+    group.roll_back(0);
+    group.start_each([0]);
+    group.assert_waits_for(&[1, 2]).await;
+}
+
+#[tokio::test]
+async fn a_disk_from_before_two_learners_got_their_votes_overwrites_no_majority() {
+    let mut group = Group::start(1).await;
+    for at in [1, 2] {
+        group.set_standing(at, Standing::Active, 1).await;
+    }
+    group.publish("/studio/a").await;
+    group.save_disk(0);
+    group.start_each([1, 2]);
+    group.wait_for_voters(3).await;
+    group.revoke_and_crash().await;
+    group.roll_back(0);
+    group.start_each([0]);
+    group.assert_waits_for(&[1, 2]).await;
+}
+
+#[tokio::test]
+async fn two_empty_disks_of_five_and_a_replica_that_missed_the_growth_lose_nothing() {
+    let mut group = Group::start(3).await;
+    group.crash([2]);
+    group.grow(3, 4).await;
+    group.grow(4, 5).await;
+    group.revoke_and_crash().await;
+    group.seed([3, 4]);
+    (0..2).for_each(|at| group.wipe(at));
+    group.start_each(0..3);
+    group.assert_waits_for(&[3, 4]).await;
+}
+
+/// With their old seeds too, nothing tells the two that there are others.
+#[tokio::test]
+async fn a_replica_stops_sooner_than_give_up_what_it_knows_was_committed() {
+    let mut group = Group::start(2).await;
+    (0..2).for_each(|at| group.save_disk(at));
+    for at in 2..5 {
+        group.grow(at, at as u64 + 1).await;
+    }
+    group.revoke_and_crash().await;
+    (0..2).for_each(|at| group.roll_back(at));
+    group.start_each(0..2);
+    let other: TestKey = group.grant("studio", 1).await;
+    group.revoke(&other).await;
+    (0..2).for_each(|at| group.replica(at).stop());
+    group.crash(0..2);
+
+    group.start_each(2..5);
+    group.wait_until_healthy().await;
+    group.start_each(0..2);
+    let stopped = async || group.up().into_iter().find_map(|at| group.replica(at).failure());
+    let failure = eventually(stopped).await;
+    assert!(failure.contains("knows were committed"), "{failure}");
+    group.crash(0..5);
+    let revoked = |at| inspect(&identity(&group.replica_record(at)), &group.folder(at)).unwrap();
+    assert!((0..2).any(|at| revoked(at).revoked == [other.row.id]));
+    assert!((2..5).any(|at| revoked(at).revoked == [group.key.row.id]));
+}
+
+#[tokio::test]
+async fn after_a_reboot_the_only_replica_waits_for_the_operators_word() {
+    let mut group = Group::start(1).await;
+    group.revoke(&group.key).await;
+    group.reboot([0]);
+    group.start_each([0]);
+    for _ in 0..2 {
+        group.assert_no_bulletins().await;
+    }
+    let waiting = group.replica(0).health().unwrap_err();
+    assert!(waiting.contains("registry recover --force"), "{waiting}");
+
+    group.crash([0]);
+    recover(&identity(&group.replica_record(0)), &group.folder(0)).unwrap();
+    group.start_each([0]);
+    assert!(is_revoked(&group.next_round().await.2, &group.key));
+}
+
+#[tokio::test]
+async fn a_recovered_replica_that_has_lost_its_seal_starts_with_the_others() {
+    let mut group = Group::start(3).await;
+    let survivor = group.leader().await;
+    group.revoke_and_crash().await;
+    (0..3).filter(|&at| at != survivor).for_each(|at| group.wipe(at));
+    recover(&identity(&group.replica_record(survivor)), &group.folder(survivor)).unwrap();
+    group.reboot([survivor]);
+    group.start_each(0..3);
+    group.wait_for_voters(3).await;
+    assert!(is_revoked(&group.next_round().await.2, &group.key));
+}
+
+#[tokio::test]
+async fn a_replica_that_was_never_installed_blocks_no_start_after_a_power_cut() {
+    let mut group = Group::start(3).await;
+    group.set_standing(3, Standing::Active, 1).await;
+    group.seed([3]);
+    group.revoke(&group.key).await;
+    group.reboot(0..3);
+    group.start_each(0..3);
+    assert!(is_revoked(&group.next_round().await.2, &group.key));
+}
+
+/// Replica 3 is expelled, and its thief recovers and starts it. `absent` hear nothing of that.
+async fn assert_a_thief_stops_nobody(absent: &[usize]) {
+    let mut group = Group::start(4).await;
+    let voters = if absent.is_empty() { 3 } else { 4 };
+    if !absent.is_empty() {
+        group.grow(4, 5).await;
+    }
+    let honest: Vec<_> = group.up().into_iter().filter(|&at| at != 3).collect();
+    group.crash(absent.iter().copied().chain([3]));
+    group.set_standing(3, Standing::Expelled, 2).await;
+    group.wait_for_voters(voters).await;
+    for number in 0..10 {
+        group.publish(&format!("/studio/{number}")).await;
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+    group.crash(group.up());
+    recover(&identity(&group.replica_record(3)), &group.folder(3)).unwrap();
+    group.start_each([3]);
+    group.wait_until_healthy().await;
+
+    group.start_each(honest.iter().copied().filter(|at| !absent.contains(at)));
+    group.start_each(absent.iter().copied());
+    for at in honest {
+        eventually(async || {
+            assert_eq!(group.replica(at).failure(), None);
+            group.replica(at).health().ok()
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn an_expelled_replica_stops_no_other_after_a_crash() {
+    assert_a_thief_stops_nobody(&[]).await;
+}
+
+#[tokio::test]
+async fn an_expelled_replica_stops_none_that_missed_its_expulsion() {
+    assert_a_thief_stops_nobody(&[2]).await;
+}
+
+#[tokio::test]
+async fn a_replica_that_is_founded_again_gives_way_to_the_registry() {
+    let mut group = Group::start(3).await;
+    group.revoke(&group.key).await;
+    group.wipe(0);
+    let seeds: Vec<_> = (0..3).map(|at| operator().sign(&group.replica_record(at))).collect();
+    found(&identity(&group.replica_record(0)), &group.folder(0), &seeds).unwrap();
+    group.start_each([0]);
+    group.wait_until_healthy().await;
+    let (_, tables) = eventually(async || group.round(0).await).await;
+    assert!(is_revoked(&tables, &group.key));
+}

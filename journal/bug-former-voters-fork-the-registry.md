@@ -1,0 +1,40 @@
+# A former set of voters forked the registry
+
+## How it showed
+
+One old disk of three, or two old or empty disks of five, lost an acknowledged publish and a revocation on every
+replica. All said `ok`.
+
+## Cause
+
+Where no majority remembered, the start-up rule was content once all voters had answered, "because only a minority may have
+lost data". That holds for today's voters. The voters of an old disk may be a former set, and the minority may be most
+of those. They elected a leader, whose higher term let it overwrite the others.
+
+## Fix
+
+Where no majority remembers, a replica hears from every unexpelled replica that its seeds, its member table or the
+longest log names (`restarts.rs::Answers::cover`). One learner may be silent, if it is the only one beside an odd number
+of voters that all have state: to hide its promotion, half of all replicas would have had to lose data.
+
+Old seeds can defeat any wait, so `raft/forks.rs` is a second line. A replica exits when a current leader's log
+contradicts an entry that it has applied. Both histories then stay on disk.
+
+## Test
+
+`restarts/voters_model.rs` tries every set of old disks and of answers after seven histories. It finds a loss under the old
+rule in all six in which the voters grow, and none under the new. `tests/registry/old_voters.rs` has the steps on real replicas.
+
+## Cost
+
+After a power cut, two replicas that are drained and off, or added and never installed, block the start until one
+answers or the operator recovers. Once one has answered, the other still does.
+
+## What failed, and what is left
+
+"Wait while two or more are silent" is too weak. Three voters can seat two learners in one change, with the votes of two
+voters and one newcomer. If those two voters go back, the newcomer is the only silent replica and the only one that knows.
+
+Two old disks of five with old seeds still start alone and acknowledge changes, until the others return and one side
+stops. The model shows that no wait can prevent it. The second line knows only what was applied and saved, which after
+a crash reaches at least to the last change of replicas.
