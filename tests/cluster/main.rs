@@ -19,6 +19,8 @@ mod partitions;
 mod promises;
 mod publishing;
 mod registry;
+#[cfg(feature = "program-tests")]
+mod registry_disks;
 mod relay;
 mod relay_disks;
 mod releases;

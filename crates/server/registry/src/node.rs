@@ -21,7 +21,8 @@ use crate::limits::{HEARTBEAT, RAFT_LEASE, UNSAVED_BYTES_MAX, WRITE_TIMEOUT};
 use crate::metrics::Metrics;
 use crate::raft::founding::Beginning;
 use crate::raft::{
-    Log, LogId, Memory, Peers, Raft, Report, campaigns, distances, placement, startup, voters,
+    Log, LogId, Memory, Peers, Raft, Report, campaigns, distances, hung_disk, placement, startup,
+    voters,
 };
 use crate::state::{Action, Encoded, LEVEL, Ledger, Outcome, Proposal, ServedBook, State};
 
@@ -133,6 +134,7 @@ impl Node {
             error = startup::recall(self) => self.fail(error),
             never = compare::run(self, &joined) => match never {},
             never = self.steer(&joined) => match never {},
+            never = hung_disk::watch(self, &joined) => match never {},
             never = placement::run(self, &joined) => match never {},
             never = campaigns::pace(self, &joined) => match never {},
         }
@@ -212,6 +214,9 @@ impl Node {
 
     pub(crate) fn health(&self) -> Result<(), String> {
         self.failure().map_or(Ok(()), Err)?;
+        if hung_disk::is_hung(self) {
+            return Err("a write to its disk hangs".to_owned());
+        }
         let joined = match self.phase.lock().clone() {
             Phase::Joined(joined) => joined,
             Phase::Asking(why) => return Err(format!("starting, and {why}")),

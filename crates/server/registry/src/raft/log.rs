@@ -8,7 +8,7 @@ use std::ops::RangeBounds;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
@@ -40,6 +40,8 @@ struct Contents {
     incarnations: Incarnations<Label>,
     /// The part of `incarnations` that is known to be on disk.
     synced_incarnations: Incarnations<Label>,
+    /// When the commit that is under way began.
+    writing_since: Option<Instant>,
 }
 
 enum Write {
@@ -49,6 +51,8 @@ enum Write {
     Purge(LogId),
     Incarnations(Incarnations<Label>),
     Seal(Option<Incarnation>),
+    /// Changes nothing, but takes a commit.
+    Probe,
 }
 
 /// A write, and what to call once it is durable.
@@ -90,8 +94,10 @@ impl Log {
         folder.canonicalize()?.ancestors().take(2).try_for_each(sync_folder)?;
         let (seal, sealed) = Seal::open(folder, stamps)?;
         let (jobs, queue) = mpsc::unbounded_channel();
-        let writer = Writer { database, seal, stamp: stamps[1], queue, health: Ok(()) }.start()?;
-        let contents = Arc::new(Mutex::new(contents));
+        let (contents, stamp) = (Arc::new(Mutex::new(contents)), stamps[1]);
+        let writer =
+            Writer { database, seal, stamp, queue, contents: contents.clone(), health: Ok(()) };
+        let writer = writer.start()?;
         Ok(Self { contents, sealed, jobs, _writer: Arc::new(JoinOnDrop(writer)) })
     }
 
@@ -115,6 +121,17 @@ impl Log {
         self.submit(Write::Incarnations(known), drop)?;
         self.submit(Write::Seal(Some(incarnation)), move |result| drop(durable.send(result)))?;
         waiting.recv().map_err(|_| closed())?
+    }
+
+    /// How long the commit that is under way has taken so far.
+    pub(super) fn writing_for(&self) -> Option<Duration> {
+        self.contents.lock().writing_since.map(|since| since.elapsed())
+    }
+
+    /// Tries the disk with an empty commit.
+    pub(super) fn probe(&self) {
+        // A failure shows in the next write that is waited for.
+        let _ = self.submit(Write::Probe, drop);
     }
 
     pub(super) fn incarnations(&self) -> Incarnations<Label> {
@@ -189,7 +206,7 @@ impl Log {
             }
             // Under the lock, so that no write holds less than the one before it.
             Write::Incarnations(known) => known.merge(&contents.incarnations),
-            Write::Seal(_) => {}
+            Write::Seal(_) | Write::Probe => {}
         }
         self.jobs.send((write, Box::new(durable))).map_err(|_| closed())
     }
@@ -260,6 +277,7 @@ struct Writer {
     seal: Seal,
     stamp: Stamp,
     queue: mpsc::UnboundedReceiver<Job>,
+    contents: Arc<Mutex<Contents>>,
     /// After a failure nothing more is written, because a failed sync may have dropped earlier pages.
     health: Result<(), redb::Error>,
 }
@@ -289,7 +307,9 @@ impl Writer {
         let waiting = std::iter::from_fn(|| self.queue.try_recv().ok());
         let batch: Vec<_> = std::iter::once(first).chain(waiting).collect();
         if self.health.is_ok() {
+            self.contents.lock().writing_since = Some(Instant::now());
             self.health = self.write(&batch);
+            self.contents.lock().writing_since = None;
         }
         if lab::switch("slow-sync") {
             std::thread::sleep(LEADER_SILENCE);
@@ -346,7 +366,7 @@ fn stage<'a>(
                 marks.insert(PURGED, &*codec::encode(last))?;
             }
             Write::Incarnations(known) => drop(marks.insert(INCARNATIONS, &*codec::encode(known))?),
-            Write::Seal(_) => {}
+            Write::Seal(_) | Write::Probe => {}
         }
     }
     Ok(())
@@ -364,6 +384,7 @@ fn load(database: &Database) -> Result<(Contents, [Stamp; 2]), redb::Error> {
         entries: BTreeMap::new(),
         synced_incarnations: incarnations.clone(),
         incarnations,
+        writing_since: None,
     };
     for row in transaction.open_table(ENTRIES)?.iter()? {
         let (index, entry) = row?;

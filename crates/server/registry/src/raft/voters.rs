@@ -40,11 +40,22 @@ pub(crate) async fn adjust(raft: &Raft, report: &Report, ledger: &Ledger, writes
 /// Passes the lead to the voter that is best placed, which spares an election's wait. False if
 /// there is none.
 pub(crate) async fn hand_over(raft: &Raft, report: &Report, ledger: &Ledger) -> bool {
-    let candidates =
-        report.membership_config.voter_ids().filter(|id| is_fit_successor(report, ledger, id));
-    let Some(successor) = candidates.max_by_key(|id| matched(report, id)) else { return false };
+    let Some(successor) = best_successor(report, ledger) else { return false };
     hand_to(raft, successor).await;
     true
+}
+
+fn best_successor(report: &Report, ledger: &Ledger) -> Option<Label> {
+    let voters = report.membership_config.voter_ids();
+    voters.filter(|id| is_fit_successor(report, ledger, id)).max_by_key(|id| matched(report, id))
+}
+
+/// One that has written what the leader has not. If every disk stalls, a move would gain nothing.
+pub(super) fn successor_with_faster_disk(report: &Report, ledger: &Ledger) -> Option<Label> {
+    best_successor(report, ledger).filter(|successor| {
+        let theirs = matched(report, successor);
+        theirs > matched(report, &report.id) || theirs == report.last_log_index
+    })
 }
 
 pub(super) fn is_fit_successor(report: &Report, ledger: &Ledger, voter: &Label) -> bool {

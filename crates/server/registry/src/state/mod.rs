@@ -160,6 +160,11 @@ impl State {
         self.is_rebuilding.load(Ordering::Relaxed)
     }
 
+    /// Whether a change or a look-up is under way.
+    pub(crate) fn is_busy(&self) -> bool {
+        self.appending.is_locked()
+    }
+
     /// How many times the index has been rebuilt since the state was opened.
     pub(crate) fn rebuilds(&self) -> u64 {
         self.rebuilds.load(Ordering::Relaxed)

@@ -1,0 +1,56 @@
+//! Replicas on disks of their own, which need root.
+
+use std::fs::{self, File};
+use std::process::Command;
+
+use crate::common::{Mount, Overlay, eventually, run, text};
+use ridgeline_watch::probe::{self, Health};
+
+const REPLICAS: [&str; 3] = ["registry-0", "registry-1", "registry-2"];
+
+/// Every write to the disk hangs, until this is dropped.
+struct Frozen<'a>(&'a Mount);
+
+impl<'a> Frozen<'a> {
+    fn new(disk: &'a Mount) -> Self {
+        run("fsfreeze", &["--freeze", text(&disk.0)]);
+        Self(disk)
+    }
+}
+
+impl Drop for Frozen<'_> {
+    fn drop(&mut self) {
+        let _ = Command::new("fsfreeze").arg("--unfreeze").arg(&self.0.0).status();
+    }
+}
+
+/// Gives a replica a new, empty ext4.
+fn own_disk(overlay: &mut Overlay, id: &str) -> Mount {
+    let image = overlay.path(&format!("{id}.img"));
+    File::create(&image).and_then(|image| image.set_len(200 << 20)).unwrap();
+    run("mkfs.ext4", &["-q", text(&image)]);
+    overlay.wipe(id);
+    let folder = overlay.node(id).unwrap().data_dir.clone();
+    let disk = Mount::new(folder, &["-o", "loop", text(&image)]);
+    overlay.revive(id);
+    disk
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_gives_way_and_says_so() {
+    let mut overlay = Overlay::start_with(|it| (it.origins, it.cores, it.edges) = (1, 1, 1));
+    overlay.publish("/studio/a", b"a");
+    let disks = REPLICAS.map(|id| own_disk(&mut overlay, id));
+    let leader = overlay.leader(&REPLICAS);
+    let frozen = Frozen::new(&disks[REPLICAS.iter().position(|id| *id == leader).unwrap()]);
+
+    fs::write(overlay.path("b"), "b").unwrap();
+    overlay.line("publish b /studio/b").succeeds();
+    overlay.revoke_key();
+    eventually("the edge refuses the key", || overlay.curl("edge-0", "/studio/a", &[]).0 == 410);
+    let health = probe::health(overlay.node(leader).unwrap().admin);
+    assert!(matches!(&health, Health::Unhealthy(why) if why.contains("disk")), "{health:?}");
+
+    drop(frozen);
+    overlay.wait_until_healthy(leader).unwrap();
+}
