@@ -35,6 +35,9 @@ answers or the operator recovers. Once one has answered, the other still does.
 "Wait while two or more are silent" is too weak. Three voters can seat two learners in one change, with the votes of two
 voters and one newcomer. If those two voters go back, the newcomer is the only silent replica and the only one that knows.
 
+The second line at first missed a fork in its own test. Both histories began at the same term and elect in the same order, so
+different entries can have the same ids. A start that no majority vouches for now skips a random number of terms.
+
 Two old disks of five with old seeds still start alone and acknowledge changes, until the others return and one side
 stops. The model shows that no wait can prevent it. The second line knows only what was applied and saved, which after
 a crash reaches at least to the last change of replicas.

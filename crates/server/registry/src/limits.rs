@@ -75,6 +75,10 @@ pub const FLOOR_PATIENCE: Duration = Duration::from_secs(2);
 /// The pause before a starting replica asks the others again, and between looks at its own vote.
 pub const POLL_PAUSE: Duration = Duration::from_millis(40);
 
+/// How many terms a start skips, at random, when no majority remembers. It is far more than the
+/// elections of a history that the replicas may have forgotten.
+pub const TERMS_SKIPPED: RangeInclusive<u64> = 1..=1 << 16;
+
 /// How long a replica may wait for the others at its start before the log says what for.
 pub const START_QUIET: Duration = Duration::from_secs(3);
 

@@ -56,7 +56,7 @@ metrics! {
         in_doubt: Gauge,
         /// Whether this replica leads, and a majority answers it.
         leader: Gauge,
-        /// Raft's term, which grows with each election.
+        /// Raft's term, which grows with each election, and leaps when most replicas have rebooted.
         term: Gauge,
         /// To the furthest replica.
         round_trip_milliseconds: Gauge,

@@ -105,6 +105,16 @@ impl<Id: Ord + Clone, T> Answers<Id, T> {
         self.0.values().map(|answer| &answer.progress)
     }
 
+    /// Whether a majority of `voters` has answered, has state, and remembers.
+    pub(crate) fn have_witnesses(
+        &self,
+        voters: &BTreeSet<Id>,
+        has_state: impl Fn(&T) -> bool,
+    ) -> bool {
+        let is_witness = |answer: &Answer<T>| answer.remembers && has_state(&answer.progress);
+        2 * voters.iter().filter(|id| self.get(id).is_some_and(is_witness)).count() > voters.len()
+    }
+
     /// Whether the answers hold everything that was committed while these were the `voters`, and
     /// the change to the next voters if there was one. `reach` is the end of a replica's log, or
     /// `None` if it has no state.
@@ -118,11 +128,10 @@ impl<Id: Ord + Clone, T> Answers<Id, T> {
         roll: &Roll<Id>,
         reach: impl Fn(&T) -> Option<P>,
     ) -> bool {
-        let reach = |id: &Id| reach(&self.get(id)?.progress);
-        let remembers = |id: &&Id| reach(id).is_some() && self.0[id].remembers;
-        if 2 * voters.iter().filter(remembers).count() > voters.len() {
+        if self.have_witnesses(voters, |progress| reach(progress).is_some()) {
             return true;
         }
+        let reach = |id: &Id| reach(&self.get(id)?.progress);
         let has_answered = |id: &Id| self.get(id).is_some();
         let others: Vec<_> =
             roll.admitted.union(&roll.rumoured).filter(|id| !voters.contains(id)).collect();

@@ -20,7 +20,7 @@ use super::network::Request;
 use super::restarts::{Answer, Answers, Roll};
 use super::{LogId, StoredMembership, Vote};
 use crate::compare::Verdict;
-use crate::limits::{CALL_TIMEOUT, FLOOR_PATIENCE, POLL_PAUSE, START_QUIET};
+use crate::limits::{CALL_TIMEOUT, FLOOR_PATIENCE, POLL_PAUSE, START_QUIET, TERMS_SKIPPED};
 use crate::node::{Joined, Node, Phase};
 
 /// How far one replica has got.
@@ -50,6 +50,11 @@ impl Progress {
             false => membership.log_id().clone().filter(|_| sets.last().is_some_and(votes)),
         };
         Self { era: ledger.era, vote: node.log.vote(), last, membership, voted_until }
+    }
+
+    /// Whether it has got past the founding.
+    fn has_logged(&self) -> bool {
+        self.last.as_ref().is_some_and(|last| last.index > 0)
     }
 }
 
@@ -212,7 +217,25 @@ impl<'a> Survey<'a> {
         let leaders = current.flat_map(|Progress { vote, last, .. }| {
             [vote.as_ref().map(|vote| &vote.leader_id), last.as_ref().map(|last| &last.leader_id)]
         });
-        leaders.flatten().max().map(|leader| Vote::new(leader.term, leader.node_id.clone()))
+        let leader = leaders.flatten().max()?;
+        Some(match self.terms_to_skip() {
+            0 => Vote::new(leader.term, leader.node_id.clone()),
+            // openraft takes a vote that names a replica for that replica's own campaign.
+            terms => Vote::new(leader.term + terms, "no-candidate".parse().expect("it is a label")),
+        })
+    }
+
+    /// Voters of which no majority remembers may be beginning a second history. If it reused the
+    /// terms of the first, [`super::forks`] could not tell their entries apart.
+    fn terms_to_skip(&self) -> u64 {
+        let is_vouched_for = |far: &Progress| {
+            let has_witnesses = |it| self.heard.have_witnesses(it, |it| self.has_current_state(it));
+            !far.has_logged() || far.membership.get_joint_config().iter().all(has_witnesses)
+        };
+        match self.node.memory.remembers() || self.furthest().is_none_or(is_vouched_for) {
+            true => 0,
+            false => fastrand::u64(TERMS_SKIPPED),
+        }
     }
 }
 
@@ -278,15 +301,14 @@ pub(super) fn superseded(node: &Node, by: &Label) -> io::Error {
 /// A starting replica has heard from one of a later era, or of another founding.
 async fn meet_other_era(node: &Node, other: &Label, theirs: &Progress) -> io::Result<()> {
     // A founding that has logged nothing holds nothing. Of two such, the higher era stays.
-    let rank = |it: &Progress| (it.last.as_ref().is_some_and(|last| last.index > 0), it.era);
-    let (own, is_used) = (rank(&Progress::of(node)), rank(theirs).0);
-    if !own.0 && own < rank(theirs) {
+    let own = Progress::of(node);
+    if !own.has_logged() && (theirs.has_logged() || theirs.era > own.era) {
         tracing::warn!("{other} holds a registry already, so this replica's founding is dropped");
         node.verdict.send_replace(Verdict::Outvoted);
         return std::future::pending().await;
     }
-    match is_used {
-        true if era::replaces(theirs.era, own.1) => Err(superseded(node, other)),
+    match theirs.has_logged() {
+        true if era::replaces(theirs.era, own.era) => Err(superseded(node, other)),
         true => meet_rival(node, other),
         false => Ok(()),
     }

@@ -1,6 +1,6 @@
 //! Disks from a time when the registry had other voters.
 
-use ridgeline_proof::testing::{TestKey, operator};
+use ridgeline_proof::testing::operator;
 use ridgeline_proof::{Member, Standing};
 use ridgeline_registry::recovery::{found, inspect, recover};
 
@@ -100,8 +100,12 @@ async fn a_replica_stops_sooner_than_give_up_what_it_knows_was_committed() {
     group.revoke_and_crash().await;
     (0..2).for_each(|at| group.roll_back(at));
     group.start_each(0..2);
-    let other: TestKey = group.grant("studio", 1).await;
+    let other = group.grant("studio", 1).await;
     group.revoke(&other).await;
+    // As `overlay sync` would. Until then they admit none of the others' addresses.
+    for at in 2..5 {
+        group.set_standing(at, Standing::Active, 1).await;
+    }
     (0..2).for_each(|at| group.replica(at).stop());
     group.crash(0..2);
 
