@@ -6,8 +6,10 @@
 
 **Fix:** `Departure::hazard` judges the overlay that a change leaves, by the registry's table and a look at the nodes that stay.
 An origin goes only if another is whole, under a lease that was drawn after the command began: one that is cut off calls itself
-whole for 8 s. A dead origin is judged too, since it may have the only copy. `--force` is for stolen nodes.
+whole for 8 s. A dead origin is judged too, since it may have the only copy. Commands take turns by `members.lock`, since two at once
+would each count on the other's node. `--force` is for stolen nodes.
 
-**Tests:** `the_last_copy_is_expelled_only_by_force`, `a_majority_a_whole_copy_and_a_serving_relay_remain`.
+**Tests:** `two_expulsions_at_once_do_not_count_on_each_others_copy`,
+`the_last_copy_is_expelled_only_by_force`, `a_majority_a_whole_copy_and_a_serving_relay_remain`.
 
 **Cost:** about 2 s a change, and up to 10 s for a refusal. Expelling an origin needs its peers' metrics, or `--force`.

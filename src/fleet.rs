@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use ridgeline_client::Client;
 use ridgeline_config::{Config, listing_order};
-use ridgeline_proof::{Label, Member};
+use ridgeline_proof::{Label, Member, Publisher};
 
 use crate::context::Context;
 
@@ -56,6 +56,25 @@ impl Fleet {
             self.known().admitted = admitted.map(|it| (it.id.clone(), it.clone())).collect();
             self.add(members);
         }
+    }
+
+    /// A publisher with live names in a group whose origins have all been expelled. Only the
+    /// registry knows of publishers, so finding one takes the root key.
+    pub async fn stranded_publisher(&self) -> Option<Publisher> {
+        let (gone, present): (Vec<_>, Vec<_>) =
+            self.members().into_iter().partition(Member::is_expelled);
+        let mut emptied = Vec::from_iter(gone.into_iter().filter_map(|it| it.group));
+        emptied.retain(|group| present.iter().all(|it| it.group.as_ref() != Some(group)));
+        emptied.first()?;
+        let registry =
+            crate::registry::as_operator(&self.config).ok()?.with_patience(LEARN_TIME_MAX);
+        let tables = registry.tables().await.ok()?;
+        for account in tables.publishers.rows().filter(|it| emptied.contains(&it.group)) {
+            if registry.usage(account.name.clone()).await.ok()?.names > 0 {
+                return Some(account.clone());
+            }
+        }
+        None
     }
 
     /// The nodes that the operator has expelled, but that the overlay still admits.

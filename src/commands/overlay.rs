@@ -16,7 +16,7 @@ use ridgeline_proof::{Label, Member, Role, Standing};
 use serde_json::json;
 
 use self::guard::Leaving;
-use self::roster::Roster;
+use self::roster::{Roster, Turn};
 use crate::context::Context;
 use crate::exit::Exit;
 use crate::output::Report;
@@ -188,14 +188,14 @@ fn add(node: NewNode, context: &Context) -> Result<Report> {
 }
 
 fn rotate(node: &Leaving, context: &Context) -> Result<Report> {
-    let (operator, roster) = open_with_roster(context)?;
+    let (operator, roster) = open_with_roster(node.turn(), context)?;
     let member = roster.current(&node.id)?;
     node.check(Departure::Rotate, &roster, context)?;
     report_issued(&operator, &operator.rotate(&member)?, context)
 }
 
 fn readdress(id: &Label, outgoing: Vec<IpAddr>, context: &Context) -> Result<Report> {
-    let (operator, roster) = open_with_roster(context)?;
+    let (operator, roster) = open_with_roster(Turn::Wait, context)?;
     let member = operator.with_outgoing(&roster.current(id)?, outgoing)?;
     operator.reissue(&member)?;
     report_issued(&operator, &member, context)
@@ -224,14 +224,14 @@ fn seeds_advice(changed: &Member) -> &'static str {
 }
 
 fn drain(node: &Leaving, context: &Context) -> Result<Report> {
-    let (operator, roster) = open_with_roster(context)?;
+    let (operator, roster) = open_with_roster(node.turn(), context)?;
     let member = operator.with_standing(&roster.current(&node.id)?, Standing::Draining)?;
     node.check(Departure::Drain, &roster, context)?;
     set_standing(&operator, member, context)
 }
 
 fn resume(id: &Label, context: &Context) -> Result<Report> {
-    let (operator, roster) = open_with_roster(context)?;
+    let (operator, roster) = open_with_roster(Turn::Wait, context)?;
     set_standing(
         &operator,
         operator.with_standing(&roster.current(id)?, Standing::Active)?,
@@ -240,7 +240,7 @@ fn resume(id: &Label, context: &Context) -> Result<Report> {
 }
 
 fn expel(node: &Leaving, context: &Context) -> Result<Report> {
-    let (operator, roster) = open_with_roster(context)?;
+    let (operator, roster) = open_with_roster(node.turn(), context)?;
     let member = match (roster.latest(&node.id)?, roster.record(&node.id)) {
         (latest, Some(record)) if latest == *record => {
             operator.with_standing(record, Standing::Expelled)?
@@ -309,9 +309,9 @@ fn open(context: &Context) -> Result<Operator> {
     Operator::open(context.config()?.clone())
 }
 
-fn open_with_roster(context: &Context) -> Result<(Operator, Roster)> {
+fn open_with_roster(turn: Turn, context: &Context) -> Result<(Operator, Roster)> {
     let operator = open(context)?;
-    let roster = Roster::read(&operator, context)?;
+    let roster = Roster::read(&operator, turn, context)?;
     Ok((operator, roster))
 }
 

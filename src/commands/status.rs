@@ -6,9 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, anyhow};
 use futures_util::FutureExt;
 use indicatif::DecimalBytes;
-use ridgeline_proof::{Role, Standing};
+use ridgeline_proof::{Publisher, Role, Standing};
 use ridgeline_watch::probe::Health;
-use ridgeline_watch::{Figures, Overview, Reading, Spread};
+use ridgeline_watch::{Delivery, Figures, Overview, Reading, Spread};
 use serde_json::json;
 
 use crate::context::Context;
@@ -33,7 +33,16 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     let fleet = Fleet::new(context)?;
     context.block_on(fleet.learn().map(Ok))?;
     let overview = Overview::glance(&fleet.members());
-    let (verdict, spread) = (overview.verdict(), overview.revocation());
+    let (mut verdict, spread) = (overview.verdict().clone(), overview.revocation());
+    let stranded = context.block_on(fleet.stranded_publisher().map(Ok))?;
+    if let Some(Publisher { name, group, .. }) = &stranded
+        && verdict.state == Delivery::Served
+    {
+        verdict.state = Delivery::Impaired;
+        verdict.sentence = format!(
+            "The players of {name} get only files that are cached: its group {group} has no origin."
+        );
+    }
     let nodes: Vec<_> = overview.readings().cloned().collect();
     let healthy = count_healthy(&nodes);
     let rows = if args.all { by_node(&nodes) } else { by_region(&nodes) };
@@ -61,6 +70,8 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         Err(Exit::Unavailable.because(anyhow!("not every node is healthy")))
     } else if let Some(role) = unfilled.filter(|_| args.check) {
         Err(Exit::Unavailable.because(anyhow!("the overlay has no {role}")))
+    } else if let Some(Publisher { group, .. }) = stranded.filter(|_| args.check) {
+        Err(Exit::Unavailable.because(anyhow!("the group {group} has no origin")))
     } else if let Some(id) = unexpelled.first().filter(|_| args.check) {
         Err(Exit::Unavailable.because(anyhow!("{id} is still admitted: expel it again")))
     } else {

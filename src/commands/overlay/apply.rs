@@ -8,6 +8,7 @@ use ridgeline_proof::{Member, Standing};
 use serde_json::json;
 
 use super::guard::Seen;
+use super::roster::Turn;
 use super::{DATA_ROOT, announce, open_with_roster, seeds_advice, warn_of_weak_points};
 use crate::context::Context;
 use crate::output::Report;
@@ -22,7 +23,8 @@ pub struct Args {
 }
 
 pub fn run(args: Args, context: &Context) -> Result<Report> {
-    let (operator, roster) = open_with_roster(context)?;
+    let (operator, roster) =
+        open_with_roster(if args.yes { Turn::Wait } else { Turn::Skip }, context)?;
     // The folder's other records may be as far behind, so no step that is planned from them is safe.
     if let Some(Member { id, .. }) = roster.unrecorded().find(|row| {
         !row.is_expelled() || roster.record(&row.id).is_some_and(|it| !it.is_expelled())
@@ -34,15 +36,14 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     }
     let members = roster.records.clone();
     let steps = difference(&members, &read_layout(&args.layout)?)?;
-    let plan_by = |is_whole: &dyn Fn(&Member) -> bool| pace(steps.clone(), &members, is_whole);
-    let plan_as = |seen: &Seen| plan_by(&|member| seen.of(member) == Condition::Whole);
+    let plan_as = |seen: &Seen| pace(steps.clone(), &members, |member| seen.of(member));
     let count_due = |plan: Vec<(Step, Option<String>)>| {
         plan.iter().filter(|(_, obstacle)| obstacle.is_none()).count()
     };
     let is_concerned =
         |it: &&Member| !it.is_expelled() && steps.iter().any(|step| step.role() == it.role);
-    let (concerned, most) =
-        (Vec::from_iter(members.iter().filter(is_concerned)), count_due(plan_by(&|_| true)));
+    let concerned = Vec::from_iter(members.iter().filter(is_concerned));
+    let most = count_due(pace(steps.clone(), &members, |_| Condition::Whole));
     let plan = plan_as(&Seen::until(&concerned, |seen| count_due(plan_as(seen)) == most, context)?);
     let (mut text, mut due, mut later) = (String::new(), Vec::new(), Vec::new());
     for (step, obstacle) in plan {

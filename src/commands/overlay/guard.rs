@@ -11,7 +11,7 @@ use ridgeline_proof::{Label, Member, Role};
 use ridgeline_watch::probe::Health;
 use ridgeline_watch::{Reading, in_parallel};
 
-use super::roster::Roster;
+use super::roster::{Roster, Turn};
 use crate::context::Context;
 
 /// How long nodes have to show that they can stand in. It is longer than a lease, so every node
@@ -37,6 +37,11 @@ pub struct Leaving {
 }
 
 impl Leaving {
+    /// A stolen node does not wait for another command.
+    pub fn turn(&self) -> Turn {
+        if self.force { Turn::Skip } else { Turn::Wait }
+    }
+
     /// Refuses a departure that leaves no majority, no whole copy or no serving relay.
     pub fn check(&self, departure: Departure, roster: &Roster, context: &Context) -> Result<()> {
         let (node, members) = (roster.latest(&self.id)?, roster.members());
@@ -137,7 +142,8 @@ impl Seen {
                 Condition::Whole
             }
             Role::Registry => Condition::Absent,
-            _ if !reading.serves() || !is_fresh => Condition::Absent,
+            _ if !reading.serves() => Condition::Absent,
+            _ if !is_fresh => Condition::Answering,
             Role::Origin if !was_informed => Condition::Serving,
             _ if reading.is_whole() => Condition::Whole,
             _ => Condition::Serving,

@@ -1,9 +1,10 @@
 //! The operator's records beside the registry's table. Either may be ahead: a change may not have
 //! been delivered, and the folder may come from a backup.
 
+use std::fs::File;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context as _, Result, anyhow, ensure};
 use ridgeline_overlay::Operator;
 use ridgeline_proof::{Label, Member, Tables};
 
@@ -21,11 +22,24 @@ pub struct Roster {
     pub records: Vec<Member>,
     /// `None` if the root key is offline, or the registry did not answer.
     tables: Option<Tables>,
+    _lock: Option<File>,
+}
+
+/// Whether a command waits for the others that change this folder. Two at once would each count on
+/// the node that the other removes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Turn {
+    Wait,
+    Skip,
 }
 
 impl Roster {
-    pub fn read(operator: &Operator, context: &Context) -> Result<Self> {
+    pub fn read(operator: &Operator, turn: Turn, context: &Context) -> Result<Self> {
         let (config, mut tables) = (operator.config(), None);
+        let path = config.path().with_file_name("members.lock");
+        let take = || File::create(&path).and_then(|file| file.lock().map(|()| file));
+        let lock = (turn == Turn::Wait).then(take).transpose();
+        let _lock = lock.with_context(|| format!("cannot lock {}", path.display()))?;
         if config.outbox.is_none() {
             let client = crate::registry::as_operator(config)?.with_patience(TABLE_TIME_MAX);
             match context.block_on(async { Ok(client.tables().await) })? {
@@ -33,7 +47,7 @@ impl Roster {
                 Err(error) => tracing::warn!("going by the folder's records alone: {error}"),
             }
         }
-        Ok(Self { records: operator.members()?, tables })
+        Ok(Self { records: operator.members()?, tables, _lock })
     }
 
     /// Whether the registry answered.

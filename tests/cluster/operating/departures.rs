@@ -28,6 +28,53 @@ fn the_last_copy_is_expelled_only_by_force() {
 }
 
 #[test]
+fn two_expulsions_at_once_do_not_count_on_each_others_copy() {
+    let overlay = start([1, 2, 1, 1]);
+    let mut codes = std::thread::scope(|scope| {
+        let overlay = &overlay;
+        let expel = |words| scope.spawn(move || overlay.line(words).code);
+        let runs = ["overlay expel origin-0", "overlay expel origin-1"].map(expel);
+        runs.map(|run| run.join().unwrap())
+    });
+    codes.sort_unstable();
+    assert_eq!(codes, [0, 1]);
+}
+
+#[test]
+fn status_says_when_a_group_in_use_has_no_origin_left() {
+    let mut overlay = start([1, 1, 1, 1]);
+    for group in ["spare", "second"] {
+        let options = format!("--role origin --region region-0 --group {group}");
+        overlay.add_node(&format!("origin-{group}"), &options);
+    }
+    overlay.line("overlay expel origin-spare").succeeds();
+    eventually("an unused group is not missed", || overlay.line("status --check").code == 0);
+    overlay.publish("/studio/a", b"a");
+    overlay.line("overlay expel origin-0 --force").succeeds();
+    eventually("status says so", || {
+        overlay.line("status --check").stderr.contains("the group main has no origin")
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a watcher misses a group with no origin")]
+fn a_watcher_says_when_a_group_in_use_has_no_origin_left() {
+    let mut overlay = start([1, 1, 1, 1]);
+    overlay.add_node("origin-b", "--role origin --region region-0 --group second");
+    overlay.publish("/studio/a", b"a");
+    overlay.line("overlay expel origin-0 --force").succeeds();
+    overlay.kill("origin-0").unwrap();
+    overlay.line("overlay export watcher watcher").succeeds();
+    let mut status = serde_json::Value::Null;
+    eventually("the other nodes are healthy", || {
+        status = overlay.line("status --config watcher/ridgeline.toml").succeeds();
+        status["healthy"] == 4 && status["total"] == 4
+    });
+    let state = &status["delivery"]["state"];
+    assert_ne!(state, "served", "known issue: a watcher misses a group with no origin");
+}
+
+#[test]
 fn a_live_replica_is_not_expelled_before_a_dead_one() {
     let mut overlay = start([3, 1, 1, 1]);
     overlay.kill("registry-2").unwrap();

@@ -7,7 +7,7 @@ use std::net::IpAddr;
 use anyhow::{Result, bail, ensure};
 use ridgeline_proof::{Addresses, Label, Member, Role, Standing};
 
-use crate::NodeSpec;
+use crate::{Condition, NodeSpec};
 
 /// One change of membership.
 #[derive(Clone, Debug)]
@@ -83,11 +83,12 @@ pub fn difference(members: &[Member], layout: &[NodeSpec]) -> Result<Vec<Step>> 
 pub fn pace(
     mut steps: Vec<Step>,
     members: &[Member],
-    is_whole: impl Fn(&Member) -> bool,
+    condition: impl Fn(&Member) -> Condition,
 ) -> Vec<(Step, Option<String>)> {
+    let is_whole = |member: &Member| condition(member) == Condition::Whole;
     // A node that is unwell goes before one that a majority may still need.
     steps.sort_by_key(|step| match step {
-        Step::Expel(member) => Some(is_whole(member)),
+        Step::Expel(member) => Some(condition(member)),
         _ => None,
     });
     let leaves = |member: &Member| {
@@ -120,7 +121,7 @@ pub fn pace(
         {
             let is_added = |step: &Step| matches!(step, Step::Add(spec) if spec.role == role);
             let mut elsewhere = members.iter().filter(stays).filter(|it| it.role == role);
-            let is_replaced = !steps.iter().any(is_added) && elsewhere.any(&is_whole);
+            let is_replaced = !steps.iter().any(is_added) && elsewhere.any(is_whole);
             return (!is_replaced).then(|| format!("another {role} must be serving first"));
         }
         staying.find(|peer| !is_whole(peer)).map(|peer| format!("{} must be healthy", peer.id))
@@ -184,7 +185,11 @@ mod tests {
     fn due(members: &str, layout: &str, unwell: &str) -> Vec<String> {
         let members = Vec::from_iter(specs(members).iter().map(NodeSpec::without_key));
         let steps = difference(&members, &specs(layout)).unwrap();
-        let plan = pace(steps, &members, |member| member.id.as_str() != unwell);
+        let condition = |member: &Member| match member.id.as_str() == unwell {
+            true => Condition::Absent,
+            false => Condition::Whole,
+        };
+        let plan = pace(steps, &members, condition);
         let due = plan.into_iter().filter(|(_, obstacle)| obstacle.is_none());
         due.map(|(step, _)| step.to_string().split([':', ',']).next().unwrap().to_owned()).collect()
     }

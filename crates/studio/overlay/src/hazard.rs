@@ -8,6 +8,8 @@ pub enum Condition {
     /// It was not seen to do its job, with the key that its record has.
     #[default]
     Absent,
+    /// It says that it does its job, but may not have heard of the latest changes.
+    Answering,
     /// It does its job, but may lack content.
     Serving,
     /// It is healthy, and as an origin has every tree.

@@ -5,6 +5,7 @@
 //! root.key
 //! edges.toml           the signed list of edges, for launchers
 //! members/ID.toml      the latest signed record of each node
+//! members.lock         held by the command that is changing a node
 //! nodes/ID/            what is copied to that node's host
 //! ```
 
