@@ -59,6 +59,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         return Err(Exit::Usage.because(anyhow!("--loss needs a build with the feature `lab`")));
     }
     let plan = args.plan(context)?;
+    ridgeline_overlay::local::refuse_foreign(&plan.dir)?;
     args.refuse_another_shape(&plan)?;
     vouch_for_only_replica(&plan);
     let mut cluster = Cluster::launch(plan)?;

@@ -51,7 +51,6 @@ impl Cluster {
     /// The first half of [`Cluster::start`]: it returns once every process exists.
     pub fn launch(mut plan: Plan) -> Result<Self> {
         plan.dir = std::path::absolute(&plan.dir)?;
-        folder::refuse_foreign(&plan.dir)?;
         let lock = lock(&plan.dir)?;
         let mut ports = Ports::default();
         let operator = provision(&plan, &mut ports)?;
@@ -317,6 +316,7 @@ fn provision(plan: &Plan, ports: &mut Ports) -> Result<Operator> {
     }
     let mut config: Config = ridgeline_config::file::read_toml(&path)?;
     let members = Config::load(&path)?.members()?;
+    ensure!(!members.is_empty(), "{} is not a local cluster's", path.display());
     members.iter().for_each(|member| ports.reclaim(member.addresses.control.port()));
     let present = members.iter().filter(|member| !member.is_expelled());
     // Written out, so that a reader sees the addresses and a test can change them.

@@ -11,9 +11,9 @@ use crate::Operator;
 /// folder can be moved.
 pub(super) const DATA_ROOT: &str = "../../data";
 
-/// A cluster rewrites its folder's settings and starts every node, so it takes only a folder with
-/// no settings, or one that a cluster made.
-pub(super) fn refuse_foreign(dir: &Path) -> Result<()> {
+/// Refuses a folder whose settings no cluster made. A cluster would rewrite them and start every
+/// node, which only a caller that has issued those nodes itself can want.
+pub fn refuse_foreign(dir: &Path) -> Result<()> {
     let path = dir.join(Operator::CONFIG);
     if !path.exists() {
         return Ok(());

@@ -12,5 +12,6 @@ mod ports;
 mod process;
 
 pub use cluster::Cluster;
+pub use folder::refuse_foreign;
 pub use plan::{Plan, Tweak};
 pub use process::on_cpus;
