@@ -5,6 +5,8 @@ mod deltas;
 #[cfg(feature = "program-tests")]
 mod disks;
 mod player;
+#[cfg(feature = "program-tests")]
+mod power_cut;
 mod secret_files;
 mod secrets;
 mod stored;

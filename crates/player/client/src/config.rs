@@ -130,6 +130,11 @@ impl Config {
         if self.learns() { (older, &self.edge_hosts) } else { (&[], &[]) }
     }
 
+    /// The list that edges were loaded from, which also has their second addresses.
+    pub(crate) fn listed(&self) -> &[Edge] {
+        self.loaded.as_ref().map_or(&[], |known| &known.listed)
+    }
+
     /// How many of the first edges the file itself names.
     pub(crate) fn pinned(&self) -> usize {
         self.loaded.as_ref().map_or(0, |known| known.pinned)

@@ -107,6 +107,29 @@ impl<T> Hearing<T> {
         }
     }
 
+    /// Whether a denial has been heard.
+    pub fn is_of_denial(&self) -> bool {
+        self.claim != Claim::Binding
+    }
+
+    /// Takes a witness's denial, and fails with it if that settles the matter. Where one edge says
+    /// "not found" and another "revoked", only a third can.
+    pub fn join(&mut self, link: &EdgeLink, denial: Error) -> Result<(), Error> {
+        let is_disputed = matches!(
+            (&self.verdict, &denial),
+            (Err(Error::NotFound(_)), Error::Revoked(_))
+                | (Err(Error::Revoked(_)), Error::NotFound(_))
+        );
+        if !is_disputed || self.claim != Claim::Denial {
+            return Err(denial);
+        }
+        let cause = "edges disagree on whether the name is absent or revoked".to_owned();
+        self.verdict = Err(Error::Unavailable { waited: Time::now() - self.began, cause });
+        self.dismissed.push(link.edge);
+        self.extend();
+        Ok(())
+    }
+
     /// Takes note of what a witness gave in place of an answer.
     pub fn note(&mut self, link: &EdgeLink, fault: Fault) {
         let is_passing = fault.is_busy() || fault.refusal() == Some(Refusal::Stale);

@@ -191,10 +191,10 @@ impl Effort<'_> {
             };
             match question.denial(fault) {
                 Some(_) if bulletin.drawn() < self.called => since = self.called,
-                Some(error) if hearing.as_ref().is_some_and(|it| it.verdict.is_err()) => {
-                    return Err(error);
-                }
-                Some(error) => hearing = Some(Hearing::new(self.denial, link.edge, Err(error))),
+                Some(error) => match hearing.as_mut().filter(|it| it.is_of_denial()) {
+                    Some(hearing) => hearing.join(&link, error)?,
+                    None => hearing = Some(Hearing::new(self.denial, link.edge, Err(error))),
+                },
                 None => {
                     hearing.iter_mut().for_each(|hearing| hearing.note(&link, fault));
                     if fault.refusal() == Some(Refusal::Stale) {

@@ -20,6 +20,11 @@ pub struct Part {
     target: PathBuf,
 }
 
+enum Stage {
+    Gathering,
+    Complete,
+}
+
 impl Part {
     /// Opens the hidden file beside `target`, with what an earlier attempt left in it. A link is
     /// written through, as any other program would.
@@ -45,8 +50,7 @@ impl Part {
             // On a disk that has no locks, there is no telling.
             let is_taken = matches!(part.file().try_lock(), Err(TryLockError::WouldBlock));
             if !is_taken && part.is_in_place()? {
-                // Its owner must be able to open it again.
-                return part.inherit(0o600).map(|()| part);
+                return part.inherit(Stage::Gathering).map(|()| part);
             }
             if Time::now() - began > LOCK_WAIT_MAX {
                 return Err(io::Error::other("another download is writing it"));
@@ -67,7 +71,7 @@ impl Part {
         if !self.is_in_place()? {
             return Err(io::Error::other("its partial file was deleted during the download"));
         }
-        self.inherit(0)?;
+        self.inherit(Stage::Complete)?;
         fs::rename(&self.path, &self.target)?;
         sync_folder(folder_of(&self.target)).or_else(|error| match error.kind() {
             // The folder may only be written to, or its disk cannot sync one.
@@ -92,17 +96,20 @@ impl Part {
         Ok(if_present(Handle::from_path(&self.path))?.is_some_and(|named| named == self.handle))
     }
 
-    /// Takes the owner and mode of the file that it replaces, and the `extra` bits. New content is
-    /// never set-user-ID.
+    /// Takes the mode, group and owner of the file that it replaces. New content is never set-user-ID.
     #[cfg(unix)]
-    fn inherit(&self, extra: u32) -> io::Result<()> {
+    fn inherit(&self, stage: Stage) -> io::Result<()> {
         use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 
         let Some(old) = if_present(self.target.metadata())? else { return Ok(()) };
-        let (file, mode) = (self.file(), old.mode() & 0o777 | extra);
-        // Only root can give a file away, and only a member can give it to a group.
+        let (file, mut mode) = (self.file(), old.mode() & 0o777);
+        // Only a member can give a file to a group, and only root to another user.
         let _ = fchown(file, None, Some(old.gid()));
-        let _ = fchown(file, Some(old.uid()), None);
+        match stage {
+            // The next attempt must be able to open it.
+            Stage::Gathering => mode |= 0o600,
+            Stage::Complete => _ = fchown(file, Some(old.uid()), None),
+        }
         // Disks that have no modes show the same for all files, and refuse any change.
         let has_mode = [mode, old.mode() & 0o777].contains(&(file.metadata()?.mode() & 0o777));
         let changed = file.set_permissions(fs::Permissions::from_mode(mode));
@@ -110,7 +117,7 @@ impl Part {
     }
 
     #[cfg(not(unix))]
-    fn inherit(&self, _: u32) -> io::Result<()> {
+    fn inherit(&self, _: Stage) -> io::Result<()> {
         Ok(())
     }
 }

@@ -58,6 +58,12 @@ impl Edge {
         };
         listed.chunk_by(|one, next| one.id == next.id).map(choose).collect()
     }
+
+    /// Its other entry in a list that has this one, if this machine has a route to that.
+    pub fn other_entry<'a>(&self, listed: &'a [Self]) -> Option<&'a Self> {
+        let other = listed.iter().find(|other| other.id == self.id && *other != self)?;
+        (listed.contains(self) && has_route(other.udp)).then_some(other)
+    }
 }
 
 /// Connecting a UDP socket looks up a route, and sends nothing.
@@ -218,6 +224,8 @@ pub struct KnownEdges {
     pub current: Vec<Edge>,
     /// How many of them the config file names.
     pub pinned: usize,
+    /// That newer list, with both entries of an edge that has two addresses.
+    pub listed: Vec<Edge>,
     /// The others of the older list.
     pub older: Vec<Edge>,
     /// See [`LearnedEdges::members`].
@@ -260,16 +268,16 @@ impl Config {
             }
             other => (signed.edges, other.map_or_else(Vec::new, |learned| learned.edges), None),
         };
-        let (listed, mut older) = (Edge::one_each(&listed), Edge::one_each(&older));
+        let mut older = Edge::one_each(&older);
         let mut current = self.edges.clone();
         let is_new = |listed: &Edge| self.edges.iter().all(|named| named.id != listed.id);
-        current.extend(listed.into_iter().filter(is_new));
+        current.extend(Edge::one_each(&listed).into_iter().filter(is_new));
         let ports: HashSet<_> = current.iter().map(|edge| edge.udp).collect();
         older.retain(|edge| is_new(edge) && !ports.contains(&edge.udp));
         if current.is_empty() && self.edge_hosts.is_empty() {
             return Err(self.lacks("edges", "download"));
         }
-        Ok(KnownEdges { current, pinned: self.edges.len(), older, members })
+        Ok(KnownEdges { current, pinned: self.edges.len(), listed, older, members })
     }
 }
 

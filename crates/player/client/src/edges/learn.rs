@@ -64,13 +64,12 @@ impl Shared {
     pub(crate) async fn adopt_edges(&self, table: Table<Member>) {
         let learned = LearnedEdges::new(self.config.anchor, &table);
         {
-            let edges = ridgeline_config::Edge::one_each(&learned.edges);
             let state = &mut *self.edges.state.lock();
             if state.next_lesson.is_none() || state.members == Some(learned.members) {
                 return;
             }
             state.members = Some(learned.members);
-            state.roster.update(self.config.pinned(), &edges);
+            state.roster.update(self.config.pinned(), &learned.edges);
             state.choice.set_edges(&state.roster.candidates(&self.config));
         }
         let Some(path) = self.config.edge_cache.clone() else { return };

@@ -3,13 +3,12 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use ridgeline_config::{Edge, Host};
 use ridgeline_proof::{Label, Time};
 
 use crate::choice::{Candidate, FIRST_REGION, FORMER, HOSTS};
-use crate::limits::{AROUND_PROXY_AFTER, DETOUR_FOR, FALL_BACK_AFTER, TLS_AFTER};
+use crate::limits::{AROUND_PROXY_AFTER, DETOUR_FOR, FALL_BACK_AFTER, REDIAL_FIRST, TLS_AFTER};
 use crate::link::{Proxies, Transport, Way};
 use crate::{Config, Error, Via};
 
@@ -17,6 +16,8 @@ use crate::{Config, Error, Via};
 #[derive(Debug)]
 pub(super) struct Roster {
     entries: Vec<Entry>,
+    /// The latest list, in which an edge may have a second address. It is still one edge.
+    listed: Vec<Edge>,
     regions: Vec<Label>,
     via: Option<Via>,
     pub proxies: Proxies,
@@ -54,11 +55,20 @@ impl Roster {
         let spares = spares.chain(hosts.iter().cloned().map(Place::Host));
         let entries = edges.chain(spares.map(|place| Entry::new(place, false))).collect();
         let (via, proxies) = (config.via, Proxies::new(config.proxy.as_deref())?);
-        Ok(Self { entries, regions: Vec::new(), via, proxies, detour: None })
+        Ok(Self {
+            entries,
+            listed: config.listed().to_vec(),
+            regions: Vec::new(),
+            via,
+            proxies,
+            detour: None,
+        })
     }
 
-    /// Takes `edges` as the current ones. The first `pinned` entries are the user's own, and stay.
-    pub fn update(&mut self, pinned: usize, edges: &[Edge]) {
+    /// Takes a list of the current edges. The first `pinned` entries are the user's own, and stay.
+    pub fn update(&mut self, pinned: usize, listed: &[Edge]) {
+        let edges = Edge::one_each(listed);
+        self.listed = listed.to_vec();
         let mut fresh: HashMap<_, _> = edges.iter().map(|edge| (&edge.id, edge)).collect();
         for (index, entry) in self.entries.iter_mut().enumerate() {
             let Place::Edge(known) = &mut entry.place else { continue };
@@ -129,19 +139,39 @@ impl Roster {
 
     /// The ways to one edge that may be used, the best first.
     pub fn ways(&self, now: Time, edge: usize) -> Vec<Way> {
-        let Entry { place, deaths, .. } = &self.entries[edge];
-        let (direct, http, https) = match place {
-            Place::Edge(edge) => {
-                let https = edge.https.map(|port| port.to_string());
-                (Some(edge.udp.to_string()), edge.http.to_string(), https)
-            }
-            Place::Host(host) => (None, host.http(), host.https()),
+        let at = |known: &Edge| {
+            let https = known.https.map(|port| port.to_string());
+            self.ways_at(now, edge, Some(known.udp.to_string()), known.http.to_string(), https)
+        };
+        let known = match &self.entries[edge].place {
+            Place::Edge(known) => known,
+            Place::Host(host) => return self.ways_at(now, edge, None, host.http(), host.https()),
+        };
+        let Some(other) = known.other_entry(&self.listed) else { return at(known) };
+        // A route may drop everything, so the two addresses take turns (RFC 8305).
+        let mut others = at(other).into_iter().map(|way| Way { after: REDIAL_FIRST, ..way });
+        at(known).into_iter().flat_map(|way| [Some(way), others.next()]).flatten().collect()
+    }
+
+    /// The same for one of its addresses.
+    fn ways_at(
+        &self,
+        now: Time,
+        edge: usize,
+        direct: Option<String>,
+        http: String,
+        https: Option<String>,
+    ) -> Vec<Way> {
+        let deaths = self.entries[edge].deaths;
+        let web_way = |transport, target: String, after| {
+            let proxy = self.proxies.find(edge, &target, transport == Transport::Https);
+            Way { transport, target, proxy, after }
         };
         let mut ways = Vec::new();
         if self.via != Some(Via::Direct) || direct.is_none() {
-            ways.push(self.web_way(Transport::Http, http.clone(), FALL_BACK_AFTER));
-            ways.extend(https.map(|https| self.web_way(Transport::Https, https, TLS_AFTER)));
-            ways.push(self.web_way(Transport::Plain, http, FALL_BACK_AFTER));
+            ways.push(web_way(Transport::Http, http.clone(), FALL_BACK_AFTER));
+            ways.extend(https.map(|https| web_way(Transport::Https, https, TLS_AFTER)));
+            ways.push(web_way(Transport::Plain, http, FALL_BACK_AFTER));
         }
         if let Some(target) = direct.filter(|_| self.via != Some(Via::Http)) {
             let is_proxied = ways.first().is_some_and(|way| way.proxy.is_some());
@@ -154,10 +184,5 @@ impl Roster {
             ways.sort_by_key(|way| way.transport != detour);
         }
         ways
-    }
-
-    fn web_way(&self, transport: Transport, target: String, after: Duration) -> Way {
-        let proxy = self.proxies.find(&target, transport == Transport::Https);
-        Way { transport, target, proxy, after }
     }
 }

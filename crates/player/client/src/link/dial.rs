@@ -143,7 +143,7 @@ struct Refusal {
     is_passed_on: bool,
 }
 
-/// Whether the proxy itself has refused the password.
+/// Whether the proxy seems to have refused the password.
 pub(super) fn is_wrong_password(error: &io::Error) -> bool {
     let refusal = error.get_ref().and_then(|cause| cause.downcast_ref::<Refusal>());
     refusal.is_some_and(|it| {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::{env, io};
 
+use hyper::Method;
 use hyper::header::PROXY_AUTHORIZATION;
 use hyper::http::request::Builder;
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
@@ -22,16 +23,20 @@ pub(crate) struct Proxies {
     pub ignored: Option<&'static str>,
 }
 
-/// A wrong password is sent once, since a few more times may lock the account.
+/// A wrong password is sent once, or twice where there are no tunnels, since a few more times may lock the account.
 #[derive(Debug, Default)]
 struct Password {
     /// Held by the request that tries it.
     trial: Mutex<()>,
     is_right: OnceCell<bool>,
+    /// The first edge for which an ordinary request was challenged. The challenge may be that edge's
+    /// own, so the password is tried for one more.
+    challenged: OnceCell<usize>,
 }
 
+/// The proxy that leads to one edge, which is the last field.
 #[derive(Clone, Debug)]
-pub(crate) struct Proxy(Intercept, Arc<Password>);
+pub(crate) struct Proxy(Intercept, Arc<Password>, usize);
 
 impl Proxies {
     /// Takes the one that a program has set, or else the environment's.
@@ -69,10 +74,10 @@ impl Proxies {
     }
 
     /// The proxy for `host:port`. A tunnel carries either scheme, so one proxy serves for both.
-    pub fn find(&self, target: &str, is_https: bool) -> Option<Proxy> {
+    pub fn find(&self, edge: usize, target: &str, is_https: bool) -> Option<Proxy> {
         let schemes = if is_https { ["https", "http"] } else { ["http", "https"] };
         let find = |scheme| self.matcher.intercept(&format!("{scheme}://{target}").parse().ok()?);
-        Some(Proxy(schemes.into_iter().find_map(find)?, self.password.clone()))
+        Some(Proxy(schemes.into_iter().find_map(find)?, self.password.clone(), edge))
     }
 }
 
@@ -93,20 +98,28 @@ impl Proxy {
         let Some(credentials) = self.0.basic_auth() else {
             return send(request).await.map_err(|error| self.blame(error));
         };
-        let Password { trial, is_right } = &*self.1;
+        let (Password { trial, is_right, challenged }, edge) = (&*self.1, self.2);
         let mut alone = None;
         if !is_right.initialized() {
             alone = timeout(PASSWORD_TRIAL_MAX, trial.lock()).await.ok();
         }
-        let request = match is_right.get() {
-            Some(false) => request,
-            _ => request.header(PROXY_AUTHORIZATION, credentials),
-        };
+        let is_tunnel = request.method_ref() == Some(&Method::CONNECT);
+        let is_sent = is_right.get().copied().unwrap_or(challenged.get() != Some(&edge));
+        let request =
+            if is_sent { request.header(PROXY_AUTHORIZATION, credentials) } else { request };
         let _alone = alone.filter(|_| !is_right.initialized());
         let outcome = send(request).await;
         match &outcome {
+            _ if !is_sent => {}
             Ok(_) => _ = is_right.set(true),
-            Err(error) if is_wrong_password(error) => _ = is_right.set(false),
+            Err(error) if is_wrong_password(error) => {
+                if !is_tunnel {
+                    _ = challenged.set(edge);
+                }
+                if is_tunnel || challenged.get() != Some(&edge) {
+                    _ = is_right.set(false);
+                }
+            }
             Err(_) => {}
         }
         outcome.map_err(|error| self.blame(error))
@@ -134,7 +147,7 @@ mod tests {
     #[test]
     fn variables_are_read_as_people_set_them() {
         let set = [("HTTP_PROXY", ""), ("http_proxy", r"http://CORP\ann:pw@proxy.example:3128")];
-        let proxy = found(&set).find("192.0.2.1:80", false).unwrap();
+        let proxy = found(&set).find(0, "192.0.2.1:80", false).unwrap();
         assert_eq!(proxy.address(), "proxy.example:3128");
         assert_eq!(proxy.0.basic_auth().unwrap(), "Basic Q09SUFxhbm46cHc=");
         assert_eq!(found(&[("https_proxy", "http://a b")]).ignored, Some("HTTPS_PROXY"));

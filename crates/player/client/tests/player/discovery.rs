@@ -10,7 +10,7 @@ use ridgeline_proof::{Member, Name, Role, Standing, TableChanges, codec};
 use ridgeline_wire::Ask;
 use tempfile::TempDir;
 
-use crate::edge::{TestEdge, fetch, honestly};
+use crate::edge::{TestEdge, block, fetch, honestly};
 use crate::overlay::{Answer, Overlay};
 
 /// A launcher's folder, and an overlay with more members than one page holds.
@@ -179,4 +179,16 @@ async fn a_dishonest_edge_cannot_add_hide_or_roll_back_an_edge() {
         launcher.comes_to_know(&["a", "b"]).await;
         assert!(liar.take_asks().iter().any(|ask| matches!(ask, Ask::Members { .. })));
     }
+}
+
+#[tokio::test]
+async fn an_edge_is_reached_at_its_second_address_when_the_first_is_silent() {
+    let launcher = Launcher::new();
+    let mut first = TestEdge::start(&launcher.overlay, "a");
+    let second = TestEdge::start_on(&launcher.overlay, "a", [127, 0, 0, 2].into());
+    let ports = &mut first.edge;
+    let _walls = [&mut ports.udp, &mut ports.http, ports.https.as_mut().unwrap()].map(block);
+    launcher.ship(&[&first, &second], "");
+    launcher.run().await;
+    assert_eq!(second.take_segments()[0], 0);
 }

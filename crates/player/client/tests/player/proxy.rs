@@ -12,6 +12,7 @@ use tokio::net::{TcpListener, TcpStream};
 
 use crate::edge::{TestEdge, block, config, fetch};
 use crate::overlay::Overlay;
+use crate::region::region;
 
 /// How often any proxy was sent the password `secret`.
 static WRONG_PASSWORDS: AtomicUsize = AtomicUsize::new(0);
@@ -97,16 +98,21 @@ async fn a_proxy_that_refuses_is_named_or_passed_by() {
     assert!(matches!(Client::new(through("ftp://a".into(), &edge)), Err(Error::BadProxy)));
 }
 
-/// Passes no tunnel, and answers ordinary requests with `response`. Gives the heads of those.
-async fn ordinary_requests_answered(response: &'static str) -> Vec<String> {
+/// Passes no tunnel, and answers ordinary requests with `response`. Gives the heads of the first of
+/// those for each edge, and of one more.
+async fn ordinary_requests_answered(response: &'static str, edges: usize) -> Vec<String> {
     let (overlay, listener) = (Overlay::default(), TcpListener::bind("127.0.0.1:0").await.unwrap());
-    let (edge, (name, _)) = (TestEdge::start(&overlay, "a"), overlay.publish("/studio/f", 100));
-    let mut config = through(format!("http://a:b@{}", listener.local_addr().unwrap()), &edge);
+    let ((edges, mut config), (name, _)) =
+        (region(&overlay, edges), overlay.publish("/studio/f", 100));
+    config.proxy = Some(format!("http://a:b@{}", listener.local_addr().unwrap()));
     config.via = Some(Via::Http);
     let client = Client::new(config).unwrap();
     let player = tokio::spawn(async move { while fetch(&client, &name).await.is_err() {} });
     let mut heads = Vec::new();
-    while heads.len() < 2 {
+    let is_unasked = |edge: &TestEdge, heads: &[String]| {
+        !heads.iter().any(|head| head.contains(&format!("{}/", edge.edge.http)))
+    };
+    while heads.len() <= edges.len() || edges.iter().any(|edge| is_unasked(edge, &heads)) {
         let (mut stream, mut head) =
             (BufReader::new(listener.accept().await.unwrap().0), String::new());
         while stream.read_line(&mut head).await.unwrap_or(0) > 2 {}
@@ -123,8 +129,16 @@ async fn ordinary_requests_answered(response: &'static str) -> Vec<String> {
 async fn only_the_proxy_itself_can_refuse_the_password() {
     let (from_edge, from_proxy) = ("407 No", "407 No\r\nProxy-Authenticate: Basic realm=\"a\"");
     for (response, expected) in [(from_edge, [true, true]), (from_proxy, [true, false])] {
-        let heads = ordinary_requests_answered(response).await;
+        let heads = ordinary_requests_answered(response, 1).await;
         let has_password = heads.iter().map(|head| head.contains("Basic YTpi"));
         assert!(has_password.eq(expected), "{heads:?}");
     }
+}
+
+/// Some proxies pass an edge's challenge on, and then it looks like their own.
+#[tokio::test]
+async fn a_challenge_for_one_edge_does_not_keep_the_password_from_the_next() {
+    let heads = ordinary_requests_answered("407 No\r\nProxy-Authenticate: Basic", 3).await;
+    let with_password = heads.iter().filter(|head| head.contains("Basic YTpi"));
+    assert_eq!(with_password.count(), 2, "{heads:?}");
 }

@@ -176,3 +176,18 @@ async fn an_edge_that_stays_busy_does_not_hold_up_a_name_that_is_optional() {
     let outcome = client(&[&denier, &busy]).open_optional(&name("/studio/delta")).await;
     assert!(matches!(outcome, Err(Error::NotFound(_))), "{outcome:?}");
 }
+
+#[tokio::test]
+async fn one_edge_cannot_make_an_absent_name_a_revoked_one() {
+    let overlay = Overlay::default();
+    let [a, liar, c] = ["a", "b", "c"].map(|id| TestEdge::start(&overlay, id));
+    liar.behave(refusing(Refusal::Revoked));
+    for edges in [[&a, &liar], [&liar, &a]] {
+        let outcome = client(&edges).open(&name("/studio/f")).await;
+        assert!(matches!(outcome, Err(Error::Unavailable { .. })), "{outcome:?}");
+    }
+    for edges in [[&a, &liar, &c], [&liar, &a, &c]] {
+        let outcome = client(&edges).open(&name("/studio/f")).await;
+        assert!(matches!(outcome, Err(Error::NotFound(_))), "{outcome:?}");
+    }
+}
