@@ -16,7 +16,7 @@ folder keys cannot take the origin's whole memory from other publishers.
 
 ## Test
 
-`keys_for_folders_that_send_slowly_hold_up_neither_the_game_nor_another_folder` in `tests/cluster/publishing/protocol.rs`.
+`keys_for_folders_that_send_slowly_hold_up_neither_the_game_nor_another_folder` in `tests/cluster/publishing/protocol/folders.rs`.
 
 ## Cost
 

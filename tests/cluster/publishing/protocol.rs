@@ -1,5 +1,7 @@
 //! An origin against a publisher that speaks the protocol by hand.
 
+mod folders;
+
 use std::time::{Duration, Instant};
 
 use ridgeline_config::PublisherKey;
@@ -8,11 +10,10 @@ use ridgeline_overlay::local::Tweak;
 use ridgeline_proof::testing::{label, name};
 use ridgeline_proof::{
     Binding, Hash, Kind, PayloadHash, Receipt, SecretKey, Signed, SignedRoot, UploadId,
-    random_bytes, segment_count,
+    random_bytes,
 };
 use ridgeline_publisher::{Item, Publisher};
 use ridgeline_registry_client::{Error, Refusal};
-use ridgeline_upload::limits::TREE_BYTES_MAX;
 use ridgeline_upload::{Layout, Need, Put, Refused, Reply, Request, Run, Sketch, Success};
 
 use super::{ORIGINS, block_on, start, studio};
@@ -264,46 +265,5 @@ fn an_upload_that_is_queued_at_a_working_origin_outwaits_its_time_out() {
         };
         let wait = async { queued.publish(item("/studio/a")).await.map(|_| began.elapsed()) };
         assert!(tokio::join!(work, wait).1.unwrap() >= 2 * patience);
-    });
-}
-
-#[test]
-fn keys_for_folders_that_send_slowly_hold_up_neither_the_game_nor_another_folder() {
-    let overlay = start(&[]);
-    let add_key = |folder: &str| {
-        let added = overlay.line(&format!("key add studio --folder {folder}")).succeeds();
-        let id = added["key_id"].as_str().unwrap().parse().unwrap();
-        overlay.config().find_key(id).unwrap().unwrap()
-    };
-    let stall = async |folder: &str| {
-        let (key, length) = (add_key(folder), TREE_BYTES_MAX as u64);
-        let (name, kind, digest) = (name(&format!("{folder}/a")), Kind::File, Hash::ZERO);
-        let run = Run { name, kind, length, digest, first: 0, count: segment_count(length) };
-        let layout = Layout::try_from(vec![run]).unwrap();
-        let sketch = Sketch::new(&layout, &layout.hash_payloads(&vec![0; TREE_BYTES_MAX]));
-        let put = Put { root: Hash::ZERO, layout, sent: Need::whole(sketch.bytes()), sketch };
-        let mut links = Vec::new();
-        for _ in 0..5 {
-            let upload = UploadId(random_bytes());
-            links.push(Raw::open_with(&overlay, key.clone(), "origin-0", upload).await);
-            links.last_mut().unwrap().link.send(&Request::Put(put.clone())).await.unwrap();
-        }
-        links
-    };
-    let gets_through = async |key, name_text| {
-        let mut raw = Raw::open_with(&overlay, key, "origin-0", UploadId(random_bytes())).await;
-        let tree = raw.tree(name_text, Hash::of(BYTES));
-        let put = tokio::time::timeout(Duration::from_secs(20), raw.put(&tree, BYTES));
-        put.await.unwrap_or_else(|_| panic!("{name_text} is held up")).unwrap();
-    };
-    block_on(async {
-        let mut stalled = vec![stall("/studio/replays").await];
-        gets_through(add_key("/studio/mods"), "/studio/mods/a").await;
-        // As many as would fill the origin's whole memory for uploads.
-        for number in 0..8 {
-            stalled.push(stall(&format!("/studio/folder-{number}")).await);
-        }
-        gets_through(overlay.config().find_key(overlay.key).unwrap().unwrap(), "/studio/game")
-            .await;
     });
 }

@@ -27,6 +27,7 @@ pub async fn pin_those_here(
     let mut unpinned = Vec::new();
     for (root, row) in roots.iter().zip(&rows) {
         match row.as_ref().filter(|row| is_ours(row) && !is_kept(row)) {
+            Some(_) if !may_pin(replica, key, *root).await? => {}
             Some(row) if row.pins.len() >= PINS_MAX => return Err(Refused::TooManyUnfinished),
             Some(_) => unpinned.push(*root),
             None => {}
@@ -40,6 +41,17 @@ pub async fn pin_those_here(
         rows = read_rows(replica, roots).await?;
     }
     Ok(rows.iter().map(|row| row.as_ref().is_some_and(|it| is_ours(it) && is_kept(it))).collect())
+}
+
+/// A key for a folder may keep only trees that have a file of that folder. A header that does not
+/// read is left for [`read_back`] to find.
+async fn may_pin(replica: &Replica, key: &GrantedKey, root: Hash) -> Result<bool, Refused> {
+    if key.folder().is_none() {
+        return Ok(true);
+    }
+    let tree =
+        replica.blocking(move |replica| replica.store.describe(&root)).await.map_err(disk)?;
+    Ok(tree.is_none_or(|it| it.header.layout.runs().iter().any(|run| key.may_sign(&run.name))))
 }
 
 async fn read_rows(replica: &Replica, roots: &[Hash]) -> Result<Vec<Option<TreeRow>>, Refused> {

@@ -1,0 +1,73 @@
+//! A key for one folder can do nothing to the uploads and trees outside it.
+
+use ridgeline_proof::segment_count;
+use ridgeline_upload::Offered;
+use ridgeline_upload::limits::TREE_BYTES_MAX;
+
+use super::*;
+
+impl Overlay {
+    fn add_folder_key(&self, folder: &str) -> PublisherKey {
+        let added = self.line(&format!("key add studio --folder {folder}")).succeeds();
+        let id = added["key_id"].as_str().unwrap().parse().unwrap();
+        self.config().find_key(id).unwrap().unwrap()
+    }
+}
+
+#[test]
+fn keys_for_folders_that_send_slowly_hold_up_neither_the_game_nor_another_folder() {
+    let overlay = start(&[]);
+    let stall = async |folder: &str| {
+        let (key, length) = (overlay.add_folder_key(folder), TREE_BYTES_MAX as u64);
+        let (name, kind, digest) = (name(&format!("{folder}/a")), Kind::File, Hash::ZERO);
+        let run = Run { name, kind, length, digest, first: 0, count: segment_count(length) };
+        let layout = Layout::try_from(vec![run]).unwrap();
+        let sketch = Sketch::new(&layout, &layout.hash_payloads(&vec![0; TREE_BYTES_MAX]));
+        let put = Put { root: Hash::ZERO, layout, sent: Need::whole(sketch.bytes()), sketch };
+        let mut links = Vec::new();
+        for _ in 0..5 {
+            let upload = UploadId(random_bytes());
+            links.push(Raw::open_with(&overlay, key.clone(), "origin-0", upload).await);
+            links.last_mut().unwrap().link.send(&Request::Put(put.clone())).await.unwrap();
+        }
+        links
+    };
+    let gets_through = async |key, name_text| {
+        let mut raw = Raw::open_with(&overlay, key, "origin-0", UploadId(random_bytes())).await;
+        let tree = raw.tree(name_text, Hash::of(BYTES));
+        let put = tokio::time::timeout(Duration::from_secs(20), raw.put(&tree, BYTES));
+        put.await.unwrap_or_else(|_| panic!("{name_text} is held up")).unwrap();
+    };
+    block_on(async {
+        let mut stalled = vec![stall("/studio/replays").await];
+        gets_through(overlay.add_folder_key("/studio/mods"), "/studio/mods/a").await;
+        // As many as would fill the origin's whole memory for uploads.
+        for number in 0..8 {
+            stalled.push(stall(&format!("/studio/folder-{number}")).await);
+        }
+        gets_through(overlay.config().find_key(overlay.key).unwrap().unwrap(), "/studio/game")
+            .await;
+    });
+}
+
+#[test]
+fn a_key_for_a_folder_cannot_keep_a_purged_game_on_the_origins() {
+    let overlay = start(&[]);
+    let key = overlay.add_folder_key("/studio/replays");
+    block_on(async {
+        let mut thief = Raw::open_with(&overlay, key, "origin-0", UploadId(random_bytes())).await;
+        let (layout, binding) = thief.tree("/studio/game", Hash::of(BYTES));
+        overlay.publish("/studio/game", BYTES);
+        overlay.settle(&ORIGINS, 1);
+        let sketch = Sketch::new(&layout, &layout.hash_payloads(BYTES));
+        let trees = vec![Offered { root: binding.trees[0].root, sketch, sources: Vec::new() }];
+        overlay.line("retire /studio/game --now").succeeds();
+        let deadline = Instant::now() + Duration::from_secs(30);
+        while overlay.metric("origin-0", "origin_trees") > 0 {
+            assert!(Instant::now() < deadline, "the purged game is still there");
+            let (upload, trees) = (Some(UploadId(random_bytes())), trees.clone());
+            thief.call(Request::Offer { upload, serial: 0, trees }).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+    });
+}
