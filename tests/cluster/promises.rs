@@ -140,6 +140,8 @@ fn the_simulated_origins_lose_a_name_when_they_free_shared_bytes() {
 fn a_default_build_ignores_planted_bugs() {
     let mut simulation = lab("sim --seed 0 --runs 30");
     Outcome::of(simulation.env("RIDGELINE_LAB", "skip-verification,lease-never-lapses")).succeeds();
+    let refused = Outcome::of(&mut lab("check --seed 5 --plant skip-verification")).fails_with(1);
+    assert!(refused.contains("replay-bulletins is not run"), "{refused}");
 
     let overlay = crate::common::Overlay::start_with(|plan| {
         let lies = "alter-payloads,invent-roots,stall,say-not-found,replay-bulletins";

@@ -309,11 +309,16 @@ pub struct Script {
 }
 
 impl Scenario {
-    /// Consecutive seeds take the scenarios in turn. One that this build cannot play is left out.
+    /// Consecutive seeds take the scenarios in turn. One that this build cannot play gives way to
+    /// [`Scenario::Connected`], with a warning.
     pub fn of_seed(seed: u64) -> Self {
         let all = Self::value_variants();
         let scenario = all[(seed % all.len() as u64) as usize];
-        if scenario.needs_switches() && !lab::HAS_SWITCHES { Self::Connected } else { scenario }
+        if scenario.needs_switches() && !lab::HAS_SWITCHES {
+            eprintln!("{scenario} is not run: it needs a build with --features planted-bugs");
+            return Self::Connected;
+        }
+        scenario
     }
 
     /// Whether a real node must lie.

@@ -109,7 +109,7 @@ pub fn check(options: &Options, seed: u64, dir: &Path) -> Result<Run> {
     // Each aim meets every scenario that it can.
     let (aim, round) = (options.aim(seed), seed / options.aims.len().max(1) as u64);
     let scenario = aim.and_then(Aim::scenario).or(options.scenario);
-    let scenario = scenario.unwrap_or(Scenario::of_seed(round));
+    let scenario = scenario.unwrap_or_else(|| Scenario::of_seed(round));
     anyhow::ensure!(
         ridgeline_proof::lab::HAS_SWITCHES
             || (options.plant.is_empty()
