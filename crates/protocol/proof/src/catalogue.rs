@@ -104,6 +104,7 @@ impl Head {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Page {
     /// At least one entry.
+    #[serde(deserialize_with = "codec::at_most::<{ crate::limits::PAGE_ENTRIES_MAX }, _, _>")]
     pub entries: Vec<Bytes>,
     /// The path of the last entry, at the size that the follower named.
     pub path: Vec<Hash>,

@@ -1,6 +1,10 @@
 //! The one binary encoding of records and control messages: postcard, with no trailing bytes.
 
-use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::marker::PhantomData;
+
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::Invalid;
 
@@ -15,6 +19,43 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Invalid> {
         Ok((value, [])) => Ok(value),
         _ => Err(Invalid::Malformed),
     }
+}
+
+/// Reads a list, and gives up as soon as it is known to have more than `most` items. An item of a
+/// byte or two can take fifty in memory, so a bound on the frame is not enough.
+pub fn list_of_at_most<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+    most: usize,
+    from: D,
+) -> Result<Vec<T>, D::Error> {
+    struct List<T>(usize, PhantomData<T>);
+
+    impl<'de, T: Deserialize<'de>> Visitor<'de> for List<T> {
+        type Value = Vec<T>;
+
+        fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+            write!(f, "a list of at most {} items", self.0)
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Vec<T>, A::Error> {
+            let mut list = Vec::new();
+            while let Some(item) = items.next_element()? {
+                if list.len() + items.size_hint().unwrap_or(0) >= self.0 {
+                    return Err(A::Error::invalid_length(self.0 + 1, &self));
+                }
+                list.push(item);
+            }
+            Ok(list)
+        }
+    }
+
+    from.deserialize_seq(List(most, PhantomData))
+}
+
+/// [`list_of_at_most`] for `serde(deserialize_with)`.
+pub fn at_most<'de, const MOST: usize, T: Deserialize<'de>, D: Deserializer<'de>>(
+    from: D,
+) -> Result<Vec<T>, D::Error> {
+    list_of_at_most(MOST, from)
 }
 
 /// A `serde(with)` adapter: hex in TOML and JSON, plain bytes on the wire.

@@ -30,6 +30,9 @@ pub const FILE_BYTES_MAX: u64 = 256 << 30;
 /// The largest encoded catalogue entry: the binding of the largest file.
 pub const ENTRY_BYTES_MAX: usize = 2 << 20;
 
+/// More entries than a page of the catalogue can hold: 1 MiB of the shortest.
+pub const PAGE_ENTRIES_MAX: usize = 1 << 18;
+
 /// The longest name, in bytes.
 pub const NAME_BYTES_MAX: usize = 1024;
 

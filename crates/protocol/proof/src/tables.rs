@@ -34,10 +34,21 @@ pub struct TablesHead {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the fields are those of `Tables`")]
 pub struct TablesChanges {
+    #[serde(deserialize_with = "changes")]
     pub keys: TableChanges<KeyRow>,
+    #[serde(deserialize_with = "changes")]
     pub channels: TableChanges<ChannelRow>,
+    #[serde(deserialize_with = "changes")]
     pub members: TableChanges<Member>,
+    #[serde(deserialize_with = "changes")]
     pub publishers: TableChanges<Publisher>,
+}
+
+/// At most a full table, and as many deletions.
+fn changes<'de, R: crate::Row, D: serde::Deserializer<'de>>(
+    from: D,
+) -> Result<TableChanges<R>, D::Error> {
+    crate::codec::list_of_at_most(2 * R::ROWS_MAX, from)
 }
 
 impl Tables {

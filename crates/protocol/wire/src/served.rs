@@ -1,10 +1,11 @@
 //! What edges have served, on its way through a core to every replica of the registry.
 //!
-//! A link of `Purpose::Served` carries lists of [`Served`], each answered with `()`.
+//! A link of `Purpose::Served` carries [`Report`]s, each answered with `()`.
 
 use std::collections::BTreeMap;
 
-use ridgeline_proof::{Label, Name};
+use ridgeline_proof::limits::PUBLISHERS_MAX;
+use ridgeline_proof::{Label, Name, codec};
 use serde::{Deserialize, Serialize};
 
 /// The most rows with a name in one report. Further names count only for their publisher.
@@ -45,6 +46,13 @@ impl std::ops::AddAssign for Amount {
 
 /// One row of a report.
 pub type Served = (Label, Item, Amount);
+
+/// The rows of a [`Tally`], as they are received.
+#[derive(Debug, Deserialize)]
+pub struct Report(
+    #[serde(deserialize_with = "codec::at_most::<{ ROWS_MAX + PUBLISHERS_MAX }, _, _>")]
+    pub  Vec<Served>,
+);
 
 /// Rows that are being added up. It has at most [`ROWS_MAX`], and one more for each publisher.
 #[derive(Debug, Default)]

@@ -56,6 +56,7 @@ impl Sworn {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SignedCompaction {
     sworn: Sworn,
+    #[serde(deserialize_with = "codec::at_most::<GAPS_MAX, _, _>")]
     gaps: Vec<Gap>,
 }
 
