@@ -24,6 +24,7 @@ mod registry_disks;
 mod relay;
 mod relay_disks;
 mod releases;
+mod stolen_relays;
 mod succession;
 mod undo;
 mod usage;

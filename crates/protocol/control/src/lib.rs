@@ -8,6 +8,7 @@
 //! more: whoever serves it checks the role, and that the member is not expelled or the key revoked,
 //! on each request.
 
+mod frames;
 mod identity;
 pub mod limits;
 mod link;
@@ -15,6 +16,7 @@ mod listener;
 mod meter;
 #[cfg(feature = "testing")]
 pub mod simulated;
+mod slots;
 mod tls;
 mod warnings;
 
@@ -22,8 +24,9 @@ pub use identity::{Credential, Identity, IdentityError, Peer};
 pub use link::{Link, LinkError, LinkReader, LinkWriter, Purpose, connect, dial, patience, within};
 pub use listener::{Admission, Listener, local_address};
 pub use meter::Meter;
+pub use slots::{Allowance, Turns};
 pub use warnings::{OUTGOING, Warnings, explain_reset, warn_refused};
 
 /// How much of the control protocol this build knows. Version 0.2 is level 0, and each level only
-/// adds. Send a peer nothing above [`Link::level`].
-pub const LEVEL: u8 = 1;
+/// adds. Send a peer nothing above [`Link::level`]. Version 0.3.0 is level 1.
+pub const LEVEL: u8 = 2;

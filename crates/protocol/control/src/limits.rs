@@ -9,6 +9,10 @@ pub const FRAME_BYTES_MAX: usize = 32 << 20;
 /// the link.
 pub const REQUEST_FRAME_BYTES_MAX: usize = 5 << 20;
 
+/// The longest reply on a catalogue link: a page, or a compaction with the most gaps. A longer one
+/// ends the link.
+pub const PAGE_FRAME_BYTES_MAX: usize = 8 << 20;
+
 /// The longest frame before the peer has shown a credential, and on links that carry only short
 /// requests. A longer one ends the link.
 pub const SHORT_FRAME_BYTES_MAX: usize = 4096;
@@ -42,8 +46,15 @@ pub const ADDRESS_HANDSHAKES_PER_SECOND: u32 = FAMILIAR_HANDSHAKES_PER_SECOND / 
 /// Addresses remembered for having shown a credential. The coldest is forgotten.
 pub const FAMILIAR_ADDRESSES_MAX: usize = 4096;
 
-/// Open links for one key on one listener. Further ones are closed.
+/// Open links for one key on one listener. A further one displaces the oldest.
 pub const LINKS_PER_KEY_MAX: usize = 512;
+
+/// What the links of one key may have under way on one listener, of work that is not small. Further
+/// work waits, unread.
+pub const TURNS_PER_KEY: u32 = 16;
+
+/// The memory that one turn stands for.
+pub const TURN_BYTES: usize = 1 << 20;
 
 /// Connections that the kernel holds before they are looked at. It drops further ones.
 pub const BACKLOG_MAX: u32 = 4096;

@@ -1,24 +1,23 @@
 //! Accepts links, while a flood of connections gets a capped share of CPU and memory.
 
-use std::collections::hash_map::Entry;
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use ridgeline_metrics::{Labelled, Registry, count_reason};
-use ridgeline_proof::{Budget, PublicKey, Time};
+use ridgeline_proof::{Budget, Time};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
 use crate::limits::{
     ACCEPT_QUEUE_MAX, ACCEPT_RETRY_PAUSE, ADDRESS_HANDSHAKES_PER_SECOND, BACKLOG_MAX,
-    FAMILIAR_ADDRESSES_MAX, FAMILIAR_HANDSHAKES_PER_SECOND, HANDSHAKES_MAX, LINKS_PER_KEY_MAX,
+    FAMILIAR_ADDRESSES_MAX, FAMILIAR_HANDSHAKES_PER_SECOND, HANDSHAKES_MAX,
     STRANGER_HANDSHAKES_PER_SECOND,
 };
+use crate::slots::Slots;
 use crate::warnings::warn_unlisted;
 use crate::{Identity, Link, LinkError, link, warn_refused};
 
@@ -125,7 +124,7 @@ impl Listener {
 
         let (accepted, links) = mpsc::channel(ACCEPT_QUEUE_MAX);
         let familiar = quick_cache::sync::Cache::new(FAMILIAR_ADDRESSES_MAX);
-        let door = Arc::new(Door { identity, accepted, familiar, open: Arc::default(), drops });
+        let door = Arc::new(Door { identity, accepted, familiar, open: Slots::default(), drops });
         let run = |socket| tokio::spawn(door.clone().run(socket, admission.clone())).abort_handle();
         Ok(Self { address, links, tasks: sockets.map(run).collect() })
     }
@@ -167,34 +166,6 @@ fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG_MAX)
 }
 
-type OpenLinks = Arc<Mutex<HashMap<PublicKey, usize>>>;
-
-/// Counts one open link against its key.
-#[derive(Debug)]
-pub(crate) struct Slot(OpenLinks, PublicKey);
-
-impl Slot {
-    fn take(open: &OpenLinks, key: PublicKey) -> Option<Self> {
-        let mut counts = open.lock();
-        let count = counts.entry(key).or_default();
-        (*count < LINKS_PER_KEY_MAX).then(|| {
-            *count += 1;
-            Self(open.clone(), key)
-        })
-    }
-}
-
-impl Drop for Slot {
-    fn drop(&mut self) {
-        if let Entry::Occupied(mut count) = self.0.lock().entry(self.1) {
-            *count.get_mut() -= 1;
-            if *count.get() == 0 {
-                count.remove();
-            }
-        }
-    }
-}
-
 /// The handshakes of one class of address.
 struct Queue {
     budget: Budget,
@@ -225,7 +196,7 @@ struct Door {
     identity: Identity,
     accepted: mpsc::Sender<Link>,
     familiar: quick_cache::sync::Cache<IpAddr, ()>,
-    open: OpenLinks,
+    open: Slots,
     drops: Labelled,
 }
 
@@ -285,10 +256,10 @@ impl Door {
             }
         };
         self.familiar.insert(from, ());
-        link.reader.slot = Slot::take(&self.open, link.key);
-        if link.reader.slot.is_none() {
+        let Some(slot) = self.open.take(link.key, from) else {
             return self.count(DropReason::TooManyLinks);
-        }
+        };
+        link.reader().occupy(slot);
         // This fails only when the listener is gone, and then nobody wants the link.
         let _ = self.accepted.send(link).await;
     }

@@ -20,7 +20,7 @@ use rustls::{
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 /// The name of each [`crate::LEVEL`], from 0 up. A link is of the highest that both ends know.
-const ALPN: [&[u8]; crate::LEVEL as usize + 1] = [b"ridgeline/2", b"ridgeline/3"];
+const ALPN: [&[u8]; crate::LEVEL as usize + 1] = [b"ridgeline/2", b"ridgeline/3", b"ridgeline/4"];
 
 pub(crate) struct Tls {
     pub(crate) connector: TlsConnector,

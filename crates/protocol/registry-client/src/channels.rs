@@ -3,6 +3,7 @@
 use ridgeline_proof::catalogue::{ChannelMove, Entry};
 use ridgeline_proof::{Kind, Name};
 
+use crate::limits::name_batches;
 use crate::{Change, Error, Log, Move, Query, Refusal, RegistryClient, Span};
 
 /// A channel as its mover saw it.
@@ -98,7 +99,7 @@ impl RegistryClient {
 
     /// Deletes those of these channels that exist. Their logs stay.
     pub async fn delete_channels(&self, channels: &[Name]) -> Result<(), Error> {
-        self.in_batches(channels, Change::DeleteChannels).await
+        self.in_batches(name_batches(channels), Change::DeleteChannels).await
     }
 
     /// Fails as a move of `channel` would, once `release` is published as a `kind`.

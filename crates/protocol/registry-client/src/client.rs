@@ -11,7 +11,7 @@ use ridgeline_proof::{
     UploadId, random_bytes,
 };
 
-use crate::limits::{NAMES_MAX, PATIENCE};
+use crate::limits::{NAMES_MAX, PATIENCE, name_batches};
 use crate::transport::Transport;
 use crate::{Answer, Change, ChangeId, Commit, Error, Listing, NameState, Query, Request, Usage};
 
@@ -84,9 +84,9 @@ impl RegistryClient {
         self.change(Change::Abort(upload)).await
     }
 
-    /// Withdraws names in order, [`NAMES_MAX`] at a time. Names already retired are skipped.
+    /// Withdraws names in order, in [`name_batches`]. Names already retired are skipped.
     pub async fn retire(&self, names: &[Name]) -> Result<(), Error> {
-        self.in_batches(names, Change::Retire).await
+        self.in_batches(name_batches(names), Change::Retire).await
     }
 
     /// Points `channel` at `release`, a live name of the same publisher.

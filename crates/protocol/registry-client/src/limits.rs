@@ -4,12 +4,16 @@ use std::time::Duration;
 
 use postcard::ser_flavors::Size;
 use ridgeline_control::limits::REQUEST_FRAME_BYTES_MAX;
-use ridgeline_proof::Binding;
 use ridgeline_proof::limits::NAME_BYTES_MAX;
+use ridgeline_proof::{Binding, Name};
 
 /// The most names in one commit, retire, look-up or page of a listing. The registry refuses a
 /// larger request; at this size a revocation waits a few milliseconds behind a commit.
 pub const NAMES_MAX: usize = 4096;
+
+/// The names of a full retire may each be under this many folders, on average. The registry looks
+/// up every one, so it refuses a request with more in all; at this size that takes under a second.
+pub const FOLDERS_PER_NAME: usize = 16;
 
 /// The most bytes of bindings in one commit or reply, unless it holds only one binding.
 pub const BINDINGS_BYTES_MAX: usize = 1 << 20;
@@ -36,6 +40,10 @@ pub const FOLDER_KEY_SHARE: u64 = 2;
 /// The same for history. Retiring is never refused, and can triple what the key's names took.
 pub(crate) const FOLDER_KEY_HISTORY_SHARE: u64 = 4;
 
+/// Such a key rolls no channel back once this many eighths of the history are used. With its retires
+/// that leaves the last eighth to the other keys.
+pub const FOLDER_KEY_ROLLBACK_EIGHTHS: u64 = 3;
+
 /// Folders of one publisher that have an expiry.
 pub const EXPIRIES_PER_PUBLISHER_MAX: usize = 32;
 
@@ -51,7 +59,7 @@ pub const TOTALS_MAX: usize = 1000;
 /// How long one replica may take over that answer.
 pub const TOTALS_PATIENCE: Duration = Duration::from_secs(6);
 
-/// How long after its challenge a receipt is accepted.
+/// How long after its challenge a receipt may begin to arrive.
 pub const RECEIPT_AGE_MAX: Duration = Duration::from_secs(30);
 
 /// How long a client keeps trying by default: several elections.
@@ -64,6 +72,10 @@ pub(crate) const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a replica may take to reply the first time, beside the round trips. It doubles with each request that runs
 /// out, so that a paused leader is left soon and a slow one is still heard.
 pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How often a client looks whether a long request or reply is moving. Time in which it is does not
+/// count against [`PATIENCE`].
+pub(crate) const PROGRESS_PAUSE: Duration = Duration::from_secs(1);
 
 /// The pause between attempts, short beside an election.
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(40);
@@ -95,6 +107,24 @@ pub fn commit_batches(mut bindings: &[Binding]) -> impl Iterator<Item = &[Bindin
         let mut room = Room::default();
         let fitting = bindings.iter().take_while(|binding| room.take(binding)).count();
         bindings.split_off(..fitting).filter(|batch| !batch.is_empty())
+    })
+}
+
+/// How many folders a name is under.
+pub fn folders(name: &Name) -> usize {
+    name.as_str().bytes().filter(|byte| *byte == b'/').count() - 2
+}
+
+/// Cuts `names` into the longest runs that each fit one retire, or one change like it.
+pub fn name_batches(mut names: &[Name]) -> impl Iterator<Item = &[Name]> {
+    std::iter::from_fn(move || {
+        let mut in_all = 0;
+        let fits = |name: &&Name| {
+            in_all += folders(name);
+            in_all <= NAMES_MAX * FOLDERS_PER_NAME
+        };
+        let fitting = names.iter().take(NAMES_MAX).take_while(fits).count();
+        names.split_off(..fitting).filter(|batch| !batch.is_empty())
     })
 }
 

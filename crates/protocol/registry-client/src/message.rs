@@ -3,14 +3,20 @@
 use std::net::SocketAddr;
 use std::ops::Range;
 
+use ridgeline_control::{Link, LinkError};
 use ridgeline_proof::catalogue::{Act, Entry};
 use ridgeline_proof::{
     Binding, Challenge, Grant, Hash, KeyId, Kind, Label, Member, Name, Publisher, Receipt,
-    Revocation, Signed, TablesChanges, UploadId,
+    Revocation, Signed, TablesChanges, UploadId, codec,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::limits::NAMES_MAX;
 use crate::{Balance, Refusal, Usage};
+
+fn batch<'de, T: Deserialize<'de>, D: Deserializer<'de>>(from: D) -> Result<Vec<T>, D::Error> {
+    codec::list_of_at_most(NAMES_MAX, from)
+}
 
 /// Drawn by the client for each change, and repeated when it retries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,7 +88,7 @@ pub enum Change {
     /// Bars every later commit of an upload.
     Abort(UploadId),
     /// Withdraws names. Origins hold their trees for a time.
-    Retire(Vec<Name>),
+    Retire(#[serde(deserialize_with = "batch")] Vec<Name>),
     /// Points a channel at a live name of the same publisher, and of the same kind as before.
     MoveChannel {
         /// The channel, which is made if it is new.
@@ -93,16 +99,16 @@ pub enum Change {
     /// Like [`Change::Commit`], but passes over names that are not live, so it undoes no retire.
     SignAgain(Commit),
     /// Makes held names live again, each under the key that had signed it.
-    Restore(Vec<Name>),
+    Restore(#[serde(deserialize_with = "batch")] Vec<Name>),
     /// Withdraws live or held names, and has origins delete their trees at once. Operator only.
-    Purge(Vec<Name>),
+    Purge(#[serde(deserialize_with = "batch")] Vec<Name>),
     /// Like [`Change::Purge`], and lets the names be bound to other content. Every key that has
     /// signed them must be revoked.
-    Free(Vec<Name>),
+    Free(#[serde(deserialize_with = "batch")] Vec<Name>),
     /// An origin's word that the holds at these catalogue positions have lasted long enough.
-    EndHolds(Vec<u64>),
+    EndHolds(#[serde(deserialize_with = "batch")] Vec<u64>),
     /// An origin's [`Change::Abort`] of several uploads of one publisher.
-    AbortAll(Label, Vec<UploadId>),
+    AbortAll(Label, #[serde(deserialize_with = "batch")] Vec<UploadId>),
     /// An origin's word that it has started again. It names its last incarnation, so that a late
     /// copy of an earlier run's request is refused.
     Incarnate(u64),
@@ -114,7 +120,7 @@ pub enum Change {
         release: Name,
     },
     /// Deletes those of these channels that exist. Their logs stay.
-    DeleteChannels(Vec<Name>),
+    DeleteChannels(#[serde(deserialize_with = "batch")] Vec<Name>),
     /// Reserves a folder and room in the quota for the commits of one upload.
     Claim(UploadClaim),
     /// Like [`Change::MoveChannel`], but only from where the mover saw the channel.
@@ -172,8 +178,10 @@ pub struct Commit {
     /// The upload that carried the trees. One upload may take many commits.
     pub upload: UploadId,
     /// One run of [`crate::commit_batches`], all under the key that opened the link.
+    #[serde(deserialize_with = "batch")]
     pub bindings: Vec<Binding>,
     /// Fresh receipts for exactly these bindings, from a majority of the publisher's group.
+    #[serde(deserialize_with = "batch")]
     pub receipts: Vec<Signed<Receipt>>,
 }
 
@@ -184,7 +192,7 @@ pub enum Query {
     /// Asks for [`Answer::Tables`].
     Tables,
     /// Asks for [`Answer::Names`].
-    LookUp(Vec<Name>),
+    LookUp(#[serde(deserialize_with = "batch")] Vec<Name>),
     /// Asks for [`Answer::Listing`].
     List {
         /// What the names start with, byte for byte.
@@ -203,7 +211,7 @@ pub enum Query {
     /// Asks for the asking origin's latest [`Answer::Incarnation`].
     Incarnation,
     /// Asks for [`Answer::Done`] if no rule about channels or folders bars binding these names.
-    CheckNames(Vec<Name>),
+    CheckNames(#[serde(deserialize_with = "batch")] Vec<Name>),
     /// Asks for [`Answer::Done`] if the channel could be moved once `release` is published.
     CheckChannel {
         /// The channel.
@@ -328,6 +336,21 @@ pub enum Reply {
     Refused(Refusal),
     /// This replica cannot answer now. It names the leader's `publish` address if it knows it.
     Elsewhere(Option<SocketAddr>),
+    /// The change is still on its way through a log that is moving, and another reply follows. Since
+    /// level 2.
+    UnderWay,
+}
+
+impl Reply {
+    /// Waits for the reply that ends a request, however long that is [`Reply::UnderWay`].
+    pub async fn receive(link: &mut Link) -> Result<Self, LinkError> {
+        loop {
+            match link.recv().await? {
+                Self::UnderWay => {}
+                last => return Ok(last),
+            }
+        }
+    }
 }
 
 /// The result of a request.

@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use ridgeline_control::limits::HANDSHAKE_TIME_MAX;
-use ridgeline_control::{Identity, Link, Peer, Purpose, dial};
+use ridgeline_control::limits::{HANDSHAKE_TIME_MAX, TRANSFER_BYTES_PER_SECOND_MIN};
+use ridgeline_control::{Identity, Link, LinkError, Peer, Purpose, dial};
 use ridgeline_proof::Role;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::limits::{DIAL_TIMEOUT, IDLE_LINKS_MAX, REPLY_TIMEOUT, RETRY_PAUSE};
+use crate::limits::{DIAL_TIMEOUT, IDLE_LINKS_MAX, PROGRESS_PAUSE, REPLY_TIMEOUT, RETRY_PAUSE};
 use crate::{Answer, Error, Refusal, Reply, Request};
 
 pub(crate) struct Transport {
@@ -69,9 +69,11 @@ impl Transport {
     ) -> Result<(), Error> {
         let (_, mut link) = self.reach_leader(request, patience).await?;
         loop {
-            let chunk: Bytes = within(patience, link.recv())
-                .await
-                .map_err(|cause| Error::Unavailable { waited: patience, cause })?;
+            let chunk = link.meter().while_moving(patience, link.recv::<Bytes>()).await;
+            let chunk = chunk.map_err(|error| Error::Unavailable {
+                waited: patience,
+                cause: error.to_string(),
+            })?;
             if chunk.is_empty() {
                 return Ok(());
             }
@@ -85,12 +87,13 @@ impl Transport {
         patience: Duration,
     ) -> Result<(Answer, Link), Error> {
         let mut cause = "no replica replied".to_owned();
+        let deadline = Mutex::new(Instant::now() + patience);
         let attempts = async {
             // `hinter` is the replica that named the leader which is tried next.
             let (mut way, mut hinter, mut reply_timeout) = (None, None, REPLY_TIMEOUT);
             loop {
                 let (tried, named_by) = (way.take(), hinter.take());
-                match self.attempt(request, tried, &mut reply_timeout).await {
+                match self.attempt(request, tried, &mut reply_timeout, &deadline).await {
                     Ok((Reply::Answered(answer), link)) => {
                         let mut worked = self.worked.lock();
                         *worked = tried.or(*worked).or(Some(Way::Direct(link.remote())));
@@ -101,7 +104,9 @@ impl Transport {
                     Ok((Reply::Elsewhere(Some(hint)), link)) if tried.is_none() => {
                         (way, hinter) = (Some(Way::Direct(hint)), Some(link.remote()));
                     }
-                    Ok((Reply::Elsewhere(_), _)) => cause = "it has no leader".to_owned(),
+                    Ok((Reply::Elsewhere(_) | Reply::UnderWay, _)) => {
+                        cause = "it has no leader".to_owned()
+                    }
                     Err(failure) => (cause, way) = (failure, named_by.map(Way::Through)),
                 }
                 self.idle.lock().clear();
@@ -111,7 +116,16 @@ impl Transport {
                 }
             }
         };
-        let outcome = timeout(patience, attempts).await;
+        let outcome = {
+            let mut attempts = std::pin::pin!(attempts);
+            loop {
+                let until = *deadline.lock();
+                let outcome = timeout_at(until, &mut attempts).await;
+                if outcome.is_ok() || *deadline.lock() == until {
+                    break outcome;
+                }
+            }
+        };
         outcome.unwrap_or(Err(Error::Unavailable { waited: patience, cause }))
     }
 
@@ -120,6 +134,7 @@ impl Transport {
         request: &Request,
         way: Option<Way>,
         reply_timeout: &mut Duration,
+        deadline: &Mutex<Instant>,
     ) -> Result<(Reply, Link), String> {
         let idle = if way.is_none() { self.idle.lock().pop() } else { None };
         let mut link = match idle {
@@ -133,17 +148,14 @@ impl Transport {
             Some(None) => return Ok((Reply::Refused(Refusal::NotUpgraded), link)),
         };
         let address = link.remote();
-        match timeout(
-            ridgeline_control::patience(*reply_timeout, link.round_trip()),
-            link.call(request),
-        )
-        .await
-        {
-            Ok(reply) => Ok((reply.map_err(|error| format!("{address}: {error}"))?, link)),
-            Err(_) => {
+        let stall = ridgeline_control::patience(*reply_timeout, link.round_trip());
+        match exchange(&mut link, request, stall, deadline).await {
+            Ok(reply) => Ok((reply, link)),
+            Err(LinkError::TimedOut) => {
                 *reply_timeout *= 2;
                 Err(format!("{address}: no reply"))
             }
+            Err(error) => Err(format!("{address}: {error}")),
         }
     }
 
@@ -173,9 +185,39 @@ impl Transport {
     }
 }
 
-async fn within<T, E: ToString>(
-    limit: Duration,
-    step: impl Future<Output = Result<T, E>>,
-) -> Result<T, String> {
-    timeout(limit, step).await.map_err(|_| "no reply")?.map_err(|error| error.to_string())
+/// Sends a request, and waits for its last reply. Time in which its bytes move, or in which the leader
+/// says that it is under way, puts off the `deadline`.
+async fn exchange(
+    link: &mut Link,
+    request: &Request,
+    stall: Duration,
+    deadline: &Mutex<Instant>,
+) -> Result<Reply, LinkError> {
+    let (meter, counted_until) = (link.meter(), Mutex::new(Instant::now()));
+    let put_off = || {
+        let since = std::mem::replace(&mut *counted_until.lock(), Instant::now());
+        *deadline.lock() += since.elapsed();
+    };
+    let replies = async {
+        let mut reply = meter.while_moving(stall, link.call(request)).await?;
+        while matches!(reply, Reply::UnderWay) {
+            put_off();
+            reply = meter.while_moving(stall, link.recv()).await?;
+        }
+        Ok(reply)
+    };
+    let look = async {
+        while let Some(before) = meter.bytes() {
+            sleep(PROGRESS_PAUSE).await;
+            if meter.bytes() >= Some(before + u64::from(TRANSFER_BYTES_PER_SECOND_MIN)) {
+                put_off();
+            }
+        }
+        std::future::pending().await
+    };
+    tokio::select! {
+        biased;
+        reply = replies => reply,
+        never = look => never,
+    }
 }

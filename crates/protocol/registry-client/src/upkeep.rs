@@ -6,7 +6,7 @@ use std::time::Duration;
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{Label, Name, UploadId};
 
-use crate::limits::NAMES_MAX;
+use crate::limits::{NAMES_MAX, name_batches};
 use crate::{
     Answer, Balance, Change, Error, Expiry, Known, Log, Query, RegistryClient, Span, Total,
 };
@@ -15,19 +15,19 @@ impl RegistryClient {
     /// Makes held names live again, in order, each under the key that had signed it. Live names are
     /// skipped.
     pub async fn restore(&self, names: &[Name]) -> Result<(), Error> {
-        self.in_batches(names, Change::Restore).await
+        self.in_batches(name_batches(names), Change::Restore).await
     }
 
     /// Withdraws live or held names with no hold. Operator only.
     pub async fn purge(&self, names: &[Name]) -> Result<(), Error> {
-        self.in_batches(names, Change::Purge).await
+        self.in_batches(name_batches(names), Change::Purge).await
     }
 
     /// Purges names that only revoked keys have signed, and lets them be bound to other content.
     /// Operator only. Relays may serve the old content for a while after a revocation, so first wait
     /// out [`ridgeline_proof::limits::REVOCATION_WINDOW`].
     pub async fn free(&self, names: &[Name]) -> Result<(), Error> {
-        self.in_batches(names, Change::Free).await
+        self.in_batches(name_batches(names), Change::Free).await
     }
 
     /// Has the names under `folder` retired once they have been live for `after`, or never.
@@ -46,12 +46,15 @@ impl RegistryClient {
     /// Ends the holds at these catalogue positions. Those already ended or undone are skipped.
     /// Origins only.
     pub async fn end_holds(&self, positions: &[u64]) -> Result<(), Error> {
-        self.in_batches(positions, Change::EndHolds).await
+        self.in_batches(positions.chunks(NAMES_MAX), Change::EndHolds).await
     }
 
     /// Aborts uploads of one publisher. Origins only.
     pub async fn abort_all(&self, publisher: &Label, uploads: &[UploadId]) -> Result<(), Error> {
-        self.in_batches(uploads, |batch| Change::AbortAll(publisher.clone(), batch)).await
+        self.in_batches(uploads.chunks(NAMES_MAX), |batch| {
+            Change::AbortAll(publisher.clone(), batch)
+        })
+        .await
     }
 
     /// Voids this origin's earlier receipts, and returns the incarnation for its new ones.
@@ -74,7 +77,7 @@ impl RegistryClient {
 
     /// Fails as a commit of these names would because of a channel or of the key's folder.
     pub async fn check_names(&self, names: &[Name]) -> Result<(), Error> {
-        for batch in names.chunks(NAMES_MAX) {
+        for batch in name_batches(names) {
             self.query(Query::CheckNames(batch.to_vec())).await?;
         }
         Ok(())
@@ -163,12 +166,12 @@ impl RegistryClient {
         }
     }
 
-    pub(crate) async fn in_batches<T: Clone>(
+    pub(crate) async fn in_batches<'a, T: Clone + 'a>(
         &self,
-        items: &[T],
+        batches: impl Iterator<Item = &'a [T]>,
         change: impl Fn(Vec<T>) -> Change,
     ) -> Result<(), Error> {
-        for batch in items.chunks(NAMES_MAX) {
+        for batch in batches {
             self.change(change(batch.to_vec())).await?;
         }
         Ok(())

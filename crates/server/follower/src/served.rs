@@ -8,17 +8,18 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use ridgeline_control::limits::TURNS_PER_KEY;
 use ridgeline_control::{Link, LinkError, Purpose, dial, patience, within};
 use ridgeline_durable::blocking;
 use ridgeline_proof::catalogue::Entry;
-use ridgeline_proof::{BoundFile, Kind, Name, Role};
-use ridgeline_wire::served::{Amount, DOWNLOAD_PARTS, Item, Served, Tally};
+use ridgeline_proof::{BoundFile, Kind, Name, Role, codec};
+use ridgeline_wire::served::{Amount, DOWNLOAD_PARTS, Item, Report, Served, Tally};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::CatalogueCopy;
 use crate::follower::Shared;
-use crate::limits::{COUNTED_FILES_MAX, PAGE_TIME_MAX, REPORT_EVERY, REPORT_RETRY_PAUSE};
+use crate::limits::{COUNTED_FILES_MAX, REPORT_EVERY, REPORT_RETRY_PAUSE, REPORT_STALL_MAX};
 
 /// What has yet to be reported.
 #[derive(Default)]
@@ -73,24 +74,34 @@ pub(crate) async fn finish(shared: &Arc<Shared>) {
     let _ = timeout(2 * REPORT_EVERY, tasks.join_all()).await;
 }
 
-/// A core's side of an edge's link. `turn` checks that the edge may send another report.
+/// A core's side of an edge's link. `turn` checks that the edge may send another report. All the
+/// links of one edge carry one report at a time.
 pub(crate) async fn relay<Turn: Future<Output = Result<(), LinkError>>>(
-    shared: &Shared,
+    shared: &Arc<Shared>,
     mut link: Link,
     turn: impl Fn() -> Turn,
 ) -> Result<(), LinkError> {
     loop {
+        link.next_length().await?;
+        let alone = link.allowance().take_turns(TURNS_PER_KEY).await?;
         turn().await?;
-        let mut rows: Vec<Served> = link.recv().await?;
-        let view = shared.views.borrow().clone().ok_or(LinkError::Closed)?;
-        rows.retain(|(publisher, ..)| view.tables.publishers.get(publisher).is_some());
-        let replicas = view.tables.serving_as(Role::Registry);
-        let replicas: Vec<_> =
-            replicas.map(|it| Some(it.addresses.control_for(&shared.me.addresses))).collect();
-        shared.unreported.tallies.lock().retain(|to, _| replicas.contains(to));
-        replicas.into_iter().for_each(|to| shared.unreported.add(to, rows.iter().cloned()));
-        link.send(&()).await?;
+        let frame = link.meter().while_moving(REPORT_STALL_MAX, link.recv_bytes()).await?;
+        let shared = shared.clone();
+        blocking(move || pass_on(&shared, codec::decode(&frame)?)).await?;
+        drop(alone);
+        within(REPORT_STALL_MAX, link.send(&())).await?;
     }
+}
+
+fn pass_on(shared: &Shared, Report(mut rows): Report) -> Result<(), LinkError> {
+    let view = shared.views.borrow().clone().ok_or(LinkError::Closed)?;
+    rows.retain(|(publisher, ..)| view.tables.publishers.get(publisher).is_some());
+    let replicas = view.tables.serving_as(Role::Registry);
+    let replicas: Vec<_> =
+        replicas.map(|it| Some(it.addresses.control_for(&shared.me.addresses))).collect();
+    shared.unreported.tallies.lock().retain(|to, _| replicas.contains(to));
+    replicas.into_iter().for_each(|to| shared.unreported.add(to, rows.iter().cloned()));
+    Ok(())
 }
 
 async fn keep_sending(shared: Arc<Shared>, to: Option<SocketAddr>) {
@@ -119,7 +130,8 @@ async fn send(
         if link.level() == 0 {
             return Err(LinkError::Closed);
         }
-        within(patience(PAGE_TIME_MAX, link.round_trip()), link.call::<_, ()>(&rows)).await?;
+        let stall = patience(2 * REPORT_STALL_MAX, link.round_trip());
+        link.meter().while_moving(stall, link.call::<_, ()>(&rows)).await?;
         Ok::<_, LinkError>(link)
     };
     *kept = call.await.ok().map(|link| (address, link));

@@ -305,12 +305,12 @@ fn store(
 pub async fn serve(replica: &Replica, link: Link, peer: &Member) -> Result<(), LinkError> {
     let (mut reader, mut writer) = link.split();
     loop {
-        let fetch = reader.recv().await?;
+        reader.next_length().await?;
         let is_admitted = replica.follower.view().is_none_or(|view| view.tables.admits(peer));
         if !is_admitted || peer.role != Role::Origin || peer.group != replica.me.group {
             return Err(LinkError::Stranger);
         }
-        match fetch {
+        match reader.recv().await? {
             Fetch::Describe(roots) if roots.len() <= REQUEST_TREES_MAX => {
                 for root in roots {
                     let header = move |it: &Replica| it.good_bytes(&root, &Ranges::default());

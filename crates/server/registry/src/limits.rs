@@ -55,7 +55,8 @@ pub const MOVE_GAIN_MIN: Duration = Duration::from_millis(20);
 /// How long a replica may take over a heartbeat or a question about its log, beside the round trips.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// How long a peer may take over one large frame or one write to its disk. Then its link is closed.
+/// How long the bytes of a large frame may stop, or a peer take over one write to its disk. Then its
+/// link is closed.
 pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How long a replica may take to install a snapshot that it has received.
@@ -184,7 +185,7 @@ pub const SCAN_PAUSE: Duration = Duration::from_millis(500);
 /// so each new entry costs at most this many reads.
 pub const SCAN_GROWTH: u64 = 8;
 
-/// The pause after one core's report of what was served.
+/// The pause after a report of what was served, for all the links of one core.
 pub const SERVED_PAUSE: Duration = Duration::from_millis(250);
 
 /// How often those sums are saved while they change. A crash loses the rest, on this replica.
@@ -204,8 +205,18 @@ pub const BACKLOG_NAMES_MAX: usize = 2 * NAMES_MAX;
 /// What a change costs beside its names, in the same unit.
 pub const CHANGE_COST_NAMES: usize = 32;
 
-/// How long a change may take to commit. Then the client is told to try elsewhere.
+/// What a move of a channel costs, since it hashes the whole table of channels again.
+pub const MOVE_COST_NAMES: usize = NAMES_MAX / 8;
+
+/// The folders that are no releases which one change remembers. It looks further ones up each time.
+pub const PLAIN_FOLDERS_KEPT: usize = NAMES_MAX;
+
+/// How long the log may stand still while a change waits. Then the client is told to try elsewhere,
+/// and the leader is unhealthy.
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The pause before a client is told that its change is still under way, well within its patience.
+pub const UNDER_WAY_PAUSE: Duration = Duration::from_millis(500);
 
 /// Silence after which a client's link is closed.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(120);

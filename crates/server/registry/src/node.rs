@@ -9,7 +9,7 @@ use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use ridgeline_control::Identity;
-use ridgeline_proof::{Member, Time, random_bytes};
+use ridgeline_proof::{Label, Member, Time, random_bytes};
 use ridgeline_registry_client::ChangeId;
 use tokio::sync::{Notify, RwLock, watch};
 use tokio::time::{sleep, timeout};
@@ -24,10 +24,12 @@ use crate::raft::{
     Log, LogId, Memory, Peers, Raft, Report, campaigns, distances, hung_disk, placement, startup,
     voters,
 };
+use crate::serve::Lines;
 use crate::state::{Action, Encoded, LEVEL, Ledger, Outcome, Proposal, ServedBook, State};
 
-// A link's level says which rules its peer can apply.
-const _: () = assert!(LEVEL == ridgeline_control::LEVEL);
+// A link's level says which rules its peer can apply. Level 2 of links brought no rules, so the
+// next rules take the next level of links.
+const _: () = assert!(LEVEL <= ridgeline_control::LEVEL);
 
 pub(crate) struct Node {
     pub(crate) identity: Identity,
@@ -39,6 +41,8 @@ pub(crate) struct Node {
     pub(crate) metrics: Metrics,
     pub(crate) served: ServedBook,
     pub(crate) served_changed: Notify,
+    /// Orders the changes of each publisher that the leader vets.
+    pub(crate) publishers: Lines<Label>,
     pub(crate) verdict: watch::Sender<Verdict>,
     pub(crate) freshness: Mutex<Freshness>,
     started: tokio::time::Instant,
@@ -97,6 +101,7 @@ impl Node {
             me,
             served: ServedBook::in_folder(state.folder()),
             served_changed: Notify::new(),
+            publishers: Lines::default(),
             state,
             directory,
             peers,
@@ -190,9 +195,13 @@ impl Node {
             let _under_way = self.writes.read().await;
             raft.client_write(change).await
         };
-        match timeout(WRITE_TIMEOUT, write).await {
-            Ok(Ok(written)) => Ok(written.data),
-            _ => Err(NotLeading),
+        let mut write = std::pin::pin!(write);
+        loop {
+            match timeout(WRITE_TIMEOUT, &mut write).await {
+                Ok(written) => return written.map(|it| it.data).or(Err(NotLeading)),
+                Err(_) if self.peers.headway.is_moving() => {}
+                Err(_) => return Err(NotLeading),
+            }
         }
     }
 
@@ -227,6 +236,9 @@ impl Node {
         let applied = self.state.ledger().applied.clone();
         let is_level = applied.is_some() && applied >= joined.found && self.memory.remembers();
         is_level.then_some(()).ok_or("catching up")?;
+        if self.peers.headway.has_stopped() {
+            return Err("it leads, but its log has stopped committing".to_owned());
+        }
         self.doubt().map_or(Ok(()), |doubt| Err(doubt.to_owned()))
     }
 
@@ -235,6 +247,7 @@ impl Node {
         let mut leader = None;
         loop {
             let report = joined.report();
+            self.peers.headway.observe(&report);
             self.metrics.observe(&report, is_in_touch(&report), &self.state.ledger());
             self.metrics
                 .round_trip_milliseconds

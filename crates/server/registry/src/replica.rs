@@ -238,7 +238,7 @@ impl Threads {
             builder.enable_all().build()
         };
         let publish = runtime("registry-publish", 1, BULK_THREADS)?;
-        // Pages take at most `BULK_THREADS`, which leaves the rest to the state machine.
+        // Pages and reports each take at most `BULK_THREADS`, which leaves the rest to the state machine.
         let control = runtime("registry-control", 2, 4 * BULK_THREADS)?;
 
         let (addresses, directory) = (&node.me.addresses, node.directory.clone());

@@ -6,6 +6,7 @@ mod forks;
 pub(crate) mod founding;
 #[cfg(feature = "testing")]
 pub mod fuzzing;
+mod headway;
 pub(crate) mod hung_disk;
 mod log;
 mod machine;

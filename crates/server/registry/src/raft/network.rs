@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::distances::Distances;
+use super::headway::Headway;
 use super::machine::{Snapshot, SnapshotData, SnapshotMeta};
 use super::memory::{Memory, Sender};
 use super::restarts::{Answer, Incarnation, Verdict};
@@ -77,6 +78,7 @@ pub(crate) struct Peers {
     /// The level of the last link that was opened to each.
     levels: Arc<Mutex<HashMap<Label, u8>>>,
     pub(crate) distances: Arc<Distances>,
+    pub(crate) headway: Arc<Headway>,
 }
 
 impl Peers {
@@ -94,24 +96,24 @@ impl Peers {
             idle: Arc::default(),
             levels: Arc::default(),
             distances: Arc::default(),
+            headway: Arc::default(),
         }
     }
 
-    /// Makes a call that takes at most `limit` if the peer is near.
+    /// Makes a call that takes at most `limit` if the peer is near, beside the time in which its
+    /// bytes move.
     pub(super) async fn call<R: DeserializeOwned>(
         &self,
         peer: &Member,
         limit: Duration,
         request: &Request,
     ) -> Result<(Incarnation, R), LinkError> {
-        let (reply, _) = within(self.distances.patience(limit), self.time(peer, request)).await?;
-        Ok(reply)
+        Ok(self.time(peer, self.distances.patience(limit), request).await?.0)
     }
 
     /// Measures the round trip. It has time for the longest, so it can show that others need more.
     pub(super) async fn probe(&self, peer: &Member) -> Result<Duration, LinkError> {
-        let call = self.time::<Answer<Progress>>(peer, &Request::Progress);
-        Ok(within(TRANSFER_TIMEOUT, call).await?.1)
+        Ok(self.time::<Answer<Progress>>(peer, TRANSFER_TIMEOUT, &Request::Progress).await?.1)
     }
 
     /// Opens one more link if few are idle. A new leader and its followers need several at once,
@@ -130,19 +132,22 @@ impl Peers {
     async fn time<R: DeserializeOwned>(
         &self,
         peer: &Member,
+        limit: Duration,
         request: &Request,
     ) -> Result<((Incarnation, R), Duration), LinkError> {
+        let deadline = Instant::now() + limit;
         loop {
             let idle = self.idle.lock().get_mut(&peer.id).and_then(Vec::pop);
             let idle = idle.filter(|link| self.leads_to(link, peer));
             let was_idle = idle.is_some();
             let mut link = match idle {
                 Some(link) => link,
-                None => self.dial(peer).await?,
+                None => within(deadline - Instant::now(), self.dial(peer)).await?,
             };
             let began = Instant::now();
-            match link.call(&self.enclose(request)).await {
-                Err(_) if was_idle => {}
+            let envelope = self.enclose(request);
+            match link.meter().while_moving(deadline - began, link.call(&envelope)).await {
+                Err(error) if was_idle && !matches!(error, LinkError::TimedOut) => {}
                 reply => {
                     return reply
                         .map(|reply| (self.open(reply), began.elapsed()))
@@ -280,7 +285,7 @@ impl Caller {
         let limit = install_timeout(ledger.catalogue.size.saturating_sub(have));
         send_image(&mut link, &self.peers.state, ImageWriter::new(ledger, have)).await?;
         // A snapshot holds only what is committed, so this reply decides nothing.
-        Ok(self.peers.open(within(limit, link.recv()).await?).1)
+        Ok(self.peers.open(link.meter().while_moving(limit, link.recv()).await?).1)
     }
 }
 
@@ -292,10 +297,13 @@ impl RaftNetworkV2<Types> for Caller {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let limit = if request.entries.is_empty() { CALL_TIMEOUT } else { TRANSFER_TIMEOUT };
         let vote = request.vote.clone();
-        let (from, reply): (_, StreamAppendResult<Types>) =
-            self.call(limit, Call::Append(request)).await?;
+        let (from, reply): (_, StreamAppendResult<Types>) = if request.entries.is_empty() {
+            self.call(CALL_TIMEOUT, Call::Append(request)).await?
+        } else {
+            let transfer = self.call(TRANSFER_TIMEOUT, Call::Append(request));
+            self.peers.headway.carry(&self.peer.id, transfer).await?
+        };
         let Ok(reached) = &reply else { return Ok(reply.map_err(Into::into)) };
         match self.peers.memory.count(&vote, (&self.peer.id, from), reached.clone()) {
             Verdict::Counts => Ok(reply.map_err(Into::into)),

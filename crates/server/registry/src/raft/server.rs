@@ -121,7 +121,7 @@ async fn receive_image(node: &Node, link: &mut Link) -> Result<File, LinkError> 
     let writing = Arc::new(file.try_clone()?);
     link.send(&node.state.ledger().catalogue.size).await?;
     loop {
-        let chunk: Bytes = within(TRANSFER_TIMEOUT, link.recv()).await?;
+        let chunk: Bytes = link.meter().while_moving(TRANSFER_TIMEOUT, link.recv()).await?;
         if chunk.is_empty() {
             (&file).rewind()?;
             return Ok(file);

@@ -8,7 +8,7 @@ use ridgeline_proof::{
     Challenge, ChannelRow, GrantedKey, KeyRow, Label, Member, Name, PublicKey, Receipt, Record,
     Revocation, Role, Signed, Time, VerifiedRoot, random_bytes,
 };
-use ridgeline_registry_client::limits::{NAMES_MAX, RECEIPT_AGE_MAX, RECEIPTS_MAX};
+use ridgeline_registry_client::limits::{NAMES_MAX, RECEIPT_AGE_MAX, RECEIPTS_MAX, name_batches};
 use ridgeline_registry_client::{Change, ChangeId, Commit, Query, Refusal, Span, commit_batches};
 
 use crate::state::{Action, Ledger, Proposal, Step, Stored};
@@ -39,6 +39,7 @@ pub(super) struct Checker<'a> {
     pub(super) ledger: &'a Ledger,
     pub(super) peer: &'a Peer,
     pub(super) stopwatch: Stopwatch,
+    /// When the request began to arrive, which on a slow path is long before its end.
     pub(super) now: Time,
     /// The date, for the logs that people read.
     pub(super) unix_seconds: u64,
@@ -251,7 +252,10 @@ impl Checker<'_> {
     }
 
     fn may_change_all(&self, names: &[Name]) -> Result<(), Refusal> {
-        batch(names)?.iter().try_for_each(|name| self.may_change(name))
+        if name_batches(names).count() != 1 {
+            return Err(Refusal::Malformed);
+        }
+        names.iter().try_for_each(|name| self.may_change(name))
     }
 
     /// A channel keeps its target from being retired, so that must be the peer's too.

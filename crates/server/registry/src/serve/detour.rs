@@ -1,7 +1,8 @@
 //! Carries the requests of a client that can reach this replica but not the leader.
 
-use ridgeline_control::{Link, LinkError, LinkReader, LinkWriter, Peer, Purpose, dial, within};
+use ridgeline_control::{Link, LinkError, LinkWriter, Purpose, Turns, dial, within};
 
+use super::intake;
 use crate::limits::{CALL_TIMEOUT, TRANSFER_TIMEOUT};
 use crate::metrics::DropReason;
 use crate::node::Node;
@@ -19,7 +20,7 @@ pub(super) async fn arrive(node: &Node, link: &mut Link) -> Result<(), DropReaso
 }
 
 /// Copies frames between the client and the leader until either closes its link.
-pub(super) async fn carry(node: &Node, mut client: Link) -> Result<(), DropReason> {
+pub(super) async fn carry(node: &Node, client: Link) -> Result<(), DropReason> {
     let address = node.other_leader().unwrap_or_else(|| node.me.clone()).addresses.publish;
     let address = address.ok_or(DropReason::NotAdmitted)?;
     let mut leader =
@@ -29,19 +30,30 @@ pub(super) async fn carry(node: &Node, mut client: Link) -> Result<(), DropReaso
     }
     within(CALL_TIMEOUT, leader.speak_for(&client)).await?;
     node.metrics.count_request("detour");
-    if let Peer::Publisher(key) = client.peer()
-        && node.state.ledger().tables.is_revoked(key.id())
-    {
-        client.take_only_short_frames();
-    }
-    let ((requests, to_client), (replies, to_leader)) = (client.split(), leader.split());
-    tokio::try_join!(copy(requests, to_leader), copy(replies, to_client))?;
-    Ok(())
+    let (peer, allowance) = (client.peer().clone(), client.allowance());
+    let ((mut requests, mut to_client), (mut replies, mut to_leader)) =
+        (client.split(), leader.split());
+    let up = async {
+        loop {
+            let request = intake::receive(node, &peer, &mut requests).await?;
+            pass_on(&request.frame, &mut to_leader).await?;
+        }
+    };
+    let down = async {
+        loop {
+            let count = Turns::for_frame(replies.next_length().await?);
+            let _turns = allowance.take_turns(count).await?;
+            let reply =
+                replies.meter().while_moving(TRANSFER_TIMEOUT, replies.recv_bytes()).await?;
+            pass_on(&reply, &mut to_client).await?;
+        }
+    };
+    let either = async {
+        tokio::select! { biased; ended = up => ended, ended = down => ended }
+    };
+    allowance.wait(either).await?
 }
 
-async fn copy(mut from: LinkReader, mut to: LinkWriter) -> Result<(), LinkError> {
-    loop {
-        let frame = from.recv_bytes().await?;
-        within(TRANSFER_TIMEOUT, to.send_bytes(&frame)).await?;
-    }
+async fn pass_on(frame: &[u8], to: &mut LinkWriter) -> Result<(), LinkError> {
+    to.meter().while_moving(TRANSFER_TIMEOUT, to.send_bytes(frame)).await
 }

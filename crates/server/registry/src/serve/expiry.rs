@@ -11,6 +11,7 @@ use std::time::{Duration, SystemTime};
 use parking_lot::Mutex;
 use ridgeline_durable::{blocking, state_file};
 use ridgeline_proof::{Name, Time, random_bytes};
+use ridgeline_registry_client::limits::name_batches;
 use ridgeline_registry_client::{ChangeId, Expiry};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -122,17 +123,37 @@ async fn expire(node: &Node, of: &(Name, Expiry), before: u64) -> io::Result<()>
         let action = Action::Dated(unix_seconds, Step::Expire { of: of.clone(), before, names });
         Encoded::new(&Proposal { id: ChangeId(random_bytes()), key: of.1.key, action })
     };
+    let due = |mut names: Vec<Name>| {
+        // A longer expiry on a folder inside this one is the one that holds there.
+        let expiries = node.state.ledger().raised.expiries.clone();
+        let is_longer =
+            |(inner, it): &(&Name, &Expiry)| inner.is_under(&of.0) && it.seconds > of.1.seconds;
+        let longer = Vec::from_iter(expiries.iter().filter(is_longer));
+        names.retain(|name| !longer.iter().any(|(inner, _)| name.is_under(inner)));
+        let (state, all) = (node.state.clone(), change(names));
+        blocking(move || {
+            let entries = state.foresee(&all)?;
+            io::Result::Ok(Vec::from_iter(entries.iter().filter_map(|it| it.name().cloned())))
+        })
+    };
     let mut after = None;
     loop {
         let (state, folder, last) = (node.state.clone(), of.0.clone(), after.take());
         let page = blocking(move || state.read(|_, it| it.under(&folder, last.as_ref())));
         let names;
         (names, after) = page.await?;
-        let (state, all) = (node.state.clone(), change(names));
-        let entries = blocking(move || state.foresee(&all)).await?;
-        let names = Vec::from_iter(entries.iter().filter_map(|entry| entry.name().cloned()));
-        let has_lost_lead = !names.is_empty() && node.propose(change(names)).await.is_err();
-        if has_lost_lead || after.is_none() {
+        for batch in name_batches(&names) {
+            let names = due(batch.to_vec()).await?;
+            if names.is_empty() {
+                continue;
+            }
+            // No release or channel may come between the last look and the log.
+            let _alone = node.publishers.alone(of.0.publisher()).await;
+            if node.propose(change(due(names).await?)).await.is_err() {
+                return Ok(());
+            }
+        }
+        if after.is_none() {
             return Ok(());
         }
     }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use ridgeline_control::{Link, LinkReader, LinkWriter, Purpose, within};
+use ridgeline_control::{Link, LinkReader, LinkWriter, Purpose};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Budget, Label, Member, Role, TablesHead, codec};
 use ridgeline_wire::follow::{
@@ -87,7 +87,7 @@ impl Followers {
                     codec::encode(&latest.as_ref().map(|it| &it.1))
                 }
             };
-            within(TRANSFER_TIMEOUT, link.send_bytes(&reply)).await?;
+            link.meter().while_moving(TRANSFER_TIMEOUT, link.send_bytes(&reply)).await?;
         }
     }
 
@@ -129,7 +129,7 @@ impl Followers {
                 }
                 Err(_) => Err(self.elsewhere()),
             };
-            within(TRANSFER_TIMEOUT, writer.send(&reply)).await?;
+            writer.meter().while_moving(TRANSFER_TIMEOUT, writer.send(&reply)).await?;
         }
         Ok(())
     }

@@ -1,10 +1,13 @@
 //! The two ports: members on `control`, and anyone with a credential on `publish`.
 
+mod changes;
 mod checks;
 mod compactions;
 mod detour;
 mod expiry;
 mod followers;
+mod intake;
+mod lines;
 mod requests;
 mod rounds;
 mod served;
@@ -12,12 +15,14 @@ mod served;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ridgeline_control::{Link, LinkError, Listener, Purpose, within};
+use ridgeline_control::{Link, LinkError, Listener, Purpose};
 use ridgeline_durable::blocking;
+use tokio::sync::Semaphore;
 
 use self::followers::Followers;
+pub(crate) use self::lines::Lines;
 use self::requests::Desk;
-use crate::limits::{CHUNK_BYTES, TRANSFER_TIMEOUT};
+use crate::limits::{BULK_THREADS, CHUNK_BYTES, TRANSFER_TIMEOUT};
 use crate::metrics::DropReason;
 use crate::node::Node;
 use crate::raft;
@@ -25,10 +30,11 @@ use crate::state::{ImageWriter, State};
 
 pub(crate) async fn control(node: Arc<Node>, listener: Listener) {
     let followers = Arc::new(Followers::start(node.clone()));
+    let report_threads = Arc::new(Semaphore::new(BULK_THREADS));
     tokio::spawn(served::keep(node.clone()));
     tokio::spawn(expiry::run(node.clone()));
     accept(node, listener, |node, link| {
-        let followers = followers.clone();
+        let (followers, report_threads) = (followers.clone(), report_threads.clone());
         async move {
             let peer = link.peer().member().ok_or(DropReason::NotAdmitted)?.clone();
             match link.purpose() {
@@ -38,7 +44,7 @@ pub(crate) async fn control(node: Arc<Node>, listener: Listener) {
                 }
                 Purpose::Rounds | Purpose::LocalRounds => followers.serve_rounds(&peer, link).await,
                 Purpose::Catalogue => followers.serve_pages(&peer, link).await,
-                Purpose::Served => served::take(&node, &peer, link).await,
+                Purpose::Served => served::take(&node, &report_threads, &peer, link).await,
                 _ => Err(DropReason::NotAdmitted),
             }
         }
@@ -86,10 +92,10 @@ pub(crate) async fn send_image(
         let piece;
         (piece, image) = blocking(move || (state.image_piece(&mut image), image)).await;
         let Some(piece) = piece?.map(Bytes::from) else {
-            return within(TRANSFER_TIMEOUT, link.send(&Bytes::new())).await;
+            return link.meter().while_moving(TRANSFER_TIMEOUT, link.send(&Bytes::new())).await;
         };
         for chunk in piece.chunks(CHUNK_BYTES) {
-            within(TRANSFER_TIMEOUT, link.send(&piece.slice_ref(chunk))).await?;
+            link.meter().while_moving(TRANSFER_TIMEOUT, link.send(&piece.slice_ref(chunk))).await?;
         }
     }
 }

@@ -3,23 +3,27 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use ridgeline_control::{Link, Peer, Purpose, within};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use ridgeline_control::{Allowance, Link, LinkError, Peer, Purpose, Turns, within};
 use ridgeline_durable::blocking;
-use ridgeline_proof::{ChannelRow, Time};
-use ridgeline_registry_client::limits::{BINDINGS_BYTES_MAX, NAMES_MAX};
-use ridgeline_registry_client::{Answer, Change, Query, Refusal, Reply, Request};
-use tokio::sync::Semaphore;
+use ridgeline_proof::{ChannelRow, Tables, TablesHead, Time, codec};
+use ridgeline_registry_client::{Answer, Query, Refusal, Reply, Request};
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::sleep;
 
+use super::changes::names_in;
 use super::checks::{Checker, Stopwatch};
-use super::{send_image, served};
-use crate::limits::{BACKLOG_NAMES_MAX, CHANGE_COST_NAMES, IDLE_TIMEOUT, TRANSFER_TIMEOUT};
+use super::intake::{self, Received};
+use super::{Lines, send_image, served};
+use crate::limits::{BACKLOG_NAMES_MAX, MOVE_COST_NAMES, TRANSFER_TIMEOUT, UNDER_WAY_PAUSE};
 use crate::metrics::DropReason;
 use crate::node::{Node, NotLeading};
-use crate::state::rules::{Failure, check_channel, check_names};
-use crate::state::{Action, Encoded, ImageWriter, Ledger, Names};
+use crate::state::rules::{Failure, check_channel, check_names, vetting};
+use crate::state::{ImageWriter, Ledger, Names};
 
 /// Why a request has no answer.
-enum Unanswered {
+pub(super) enum Unanswered {
     Refused(Refusal),
     NotLeading,
 }
@@ -36,157 +40,216 @@ impl From<NotLeading> for Unanswered {
     }
 }
 
+/// Whose request it is.
+#[derive(Clone)]
+pub(super) struct Asker {
+    pub(super) peer: Peer,
+    allowance: Allowance,
+    began: Time,
+}
+
+impl Asker {
+    /// Waits in a queue, which the request leaves if a newer link displaces its own.
+    pub(super) async fn wait<T>(&self, step: impl Future<Output = T>) -> Result<T, NotLeading> {
+        self.allowance.wait(step).await.or(Err(NotLeading))
+    }
+}
+
 pub(super) struct Desk {
-    node: Arc<Node>,
+    pub(super) node: Arc<Node>,
     stopwatch: Stopwatch,
-    backlog: Semaphore,
+    pub(super) backlog: Semaphore,
+    /// The copies of one change, by its id.
+    pub(super) copies: Lines<[u8; 16]>,
+    /// The last answer about the tables, which all who ask share. It may be many megabytes.
+    tables: Mutex<Option<(TablesHead, Bytes)>>,
 }
 
 impl Desk {
     pub(super) fn new(node: Arc<Node>) -> Self {
-        Self { node, stopwatch: Stopwatch::new(), backlog: Semaphore::new(BACKLOG_NAMES_MAX) }
+        let (stopwatch, backlog) = (Stopwatch::new(), Semaphore::new(BACKLOG_NAMES_MAX));
+        Self { node, stopwatch, backlog, copies: Lines::default(), tables: Mutex::default() }
     }
 
     pub(super) async fn serve(self: Arc<Self>, mut link: Link) -> Result<(), DropReason> {
         if link.purpose() != Purpose::Registry {
             return Err(DropReason::NotAdmitted);
         }
+        let (peer, allowance, meter) = (link.peer().clone(), link.allowance(), link.meter());
         loop {
-            if let Peer::Publisher(key) = link.peer()
-                && self.node.state.ledger().tables.is_revoked(key.id())
-            {
-                link.take_only_short_frames();
-            }
-            let request: Request = within(IDLE_TIMEOUT, link.recv()).await?;
+            let Received { frame, began, mut turns } =
+                intake::receive(&self.node, &peer, link.reader()).await?;
+            let decode = move || codec::decode::<Request>(&frame);
+            let Ok(request) = (if turns.is_some() { blocking(decode).await } else { decode() })
+            else {
+                within(TRANSFER_TIMEOUT, link.send(&Reply::Refused(Refusal::Malformed))).await?;
+                return Err(DropReason::Malformed);
+            };
             self.node.metrics.count_request(request.kind());
             let is_backup = matches!(request, Request::Query(Query::Backup));
-            let reply = match self.answer(link.peer(), request).await {
-                Ok(answer) => Reply::Answered(answer),
-                Err(Unanswered::Refused(refusal)) => {
-                    self.node.metrics.count_refusal(&refusal);
-                    Reply::Refused(refusal)
-                }
-                Err(Unanswered::NotLeading) => Reply::Elsewhere(
-                    self.node.other_leader().and_then(|leader| leader.addresses.publish),
-                ),
+            let may_reassure = matches!(request, Request::Change(..)) && link.level() >= 2;
+            let asker = Asker { peer: peer.clone(), allowance: allowance.clone(), began };
+            let (answering, answered) = oneshot::channel::<()>();
+            let answer = async {
+                let _answering = answering;
+                self.answer(&asker, request, &mut turns).await
             };
-            within(TRANSFER_TIMEOUT, link.send(&reply)).await?;
-            if is_backup && matches!(reply, Reply::Answered(_)) {
+            let reassure = async {
+                if may_reassure { self.reassure(&mut link, answered).await } else { Ok(()) }
+            };
+            let (answer, reassured) = tokio::join!(biased; answer, reassure);
+            reassured?;
+            let has_image = is_backup && answer.is_ok();
+            let reply = answer.unwrap_or_else(|why| codec::encode(&self.excuse(why)).into());
+            allowance.wait(meter.while_moving(TRANSFER_TIMEOUT, link.send_bytes(&reply))).await??;
+            drop(turns);
+            if has_image {
                 let state = &self.node.state;
                 send_image(&mut link, state, ImageWriter::new(state.ledger(), 0)).await?;
             }
         }
     }
 
-    /// Even a refusal needs a current ledger: a deposed leader may not know of a new key.
-    async fn answer(self: &Arc<Self>, peer: &Peer, request: Request) -> Result<Answer, Unanswered> {
-        if let Request::Query(query @ Query::Served { publisher, since }) = &request {
-            // Each replica has figures of its own.
-            let ledger = self.node.read_current().await?;
-            self.checker(peer, &ledger).query(query)?;
-            let totals = served::totals(&self.node, publisher.clone(), *since).await;
-            return Ok(Answer::Served(totals.ok_or(NotLeading)?));
-        }
-        let ledger = self.node.confirm().await?;
-        match request {
-            Request::Query(query) => self.query(peer, &ledger, query).await,
-            Request::Change(id, _) if ledger.has_done(id) => Ok(Answer::Done),
-            Request::Change(id, change) if let Some(names) = names_in(&change) => {
-                let (desk, peer) = (self.clone(), peer.clone());
-                let check = move || {
-                    let proposal = desk.checker(&peer, &ledger).change(id, change);
-                    proposal.map(|proposal| Encoded::new(&proposal))
-                };
-                let change = blocking(check).await?;
-                // A binding of many trees weighs as much as the names that would fill its bytes.
-                let names = names.max(change.len() * NAMES_MAX / BINDINGS_BYTES_MAX);
-                let cost = (CHANGE_COST_NAMES + names).min(NAMES_MAX);
-                let _in_log = self.backlog.acquire_many(cost as u32).await;
-                self.propose(change).await
-            }
-            Request::Change(id, change) => {
-                let proposal = self.checker(peer, &ledger).change(id, change)?;
-                match proposal.action {
-                    // Anyone may repeat a revocation, so a thief could otherwise fill the log.
-                    Action::Revoke(key, _) if ledger.tables.is_revoked(key) => Ok(Answer::Done),
-                    _ => self.propose(Encoded::new(&proposal)).await,
+    /// Keeps a client waiting for its change, for as long as this replica leads a log that moves.
+    async fn reassure(
+        &self,
+        link: &mut Link,
+        mut answered: oneshot::Receiver<()>,
+    ) -> Result<(), LinkError> {
+        loop {
+            let is_under_way = async {
+                sleep(UNDER_WAY_PAUSE).await;
+                self.node.peers.headway.is_moving() && self.node.confirm().await.is_ok()
+            };
+            tokio::select! {
+                biased;
+                _ = &mut answered => return Ok(()),
+                is_under_way = is_under_way => if is_under_way {
+                    within(TRANSFER_TIMEOUT, link.send(&Reply::UnderWay)).await?;
                 }
+            }
+        }
+    }
+
+    fn excuse(&self, why: Unanswered) -> Reply {
+        match why {
+            Unanswered::Refused(refusal) => {
+                self.node.metrics.count_refusal(&refusal);
+                Reply::Refused(refusal)
+            }
+            Unanswered::NotLeading => Reply::Elsewhere(
+                self.node.other_leader().and_then(|leader| leader.addresses.publish),
+            ),
+        }
+    }
+
+    /// Even a refusal needs a current ledger: a deposed leader may not know of a new key.
+    async fn answer(
+        self: &Arc<Self>,
+        asker: &Asker,
+        request: Request,
+        turns: &mut Option<Turns>,
+    ) -> Result<Bytes, Unanswered> {
+        let ledger = match request {
+            // Each replica has figures of its own.
+            Request::Query(Query::Served { .. }) => self.node.read_current().await?,
+            _ => self.node.confirm().await?,
+        };
+        if turns.is_none() && is_costly(&request) {
+            *turns = Some(asker.allowance.take_turns(1).await.or(Err(NotLeading))?);
+        }
+        match request {
+            Request::Query(query) => self.query(asker, &ledger, query).await,
+            Request::Change(id, change) => {
+                self.change(asker, id, change).await.map(|()| encode(Answer::Done))
             }
         }
     }
 
     async fn query(
         &self,
-        peer: &Peer,
+        asker: &Asker,
         ledger: &Ledger,
         query: Query,
-    ) -> Result<Answer, Unanswered> {
-        self.checker(peer, ledger).query(&query)?;
-        match query {
-            Query::Tables => Ok(Answer::Tables(ledger.tables.all_rows())),
-            Query::Challenge => Ok(Answer::Challenge(self.stopwatch.challenge(Time::now()))),
-            Query::Backup => Ok(Answer::Done),
+    ) -> Result<Bytes, Unanswered> {
+        self.checker(asker, ledger).query(&query)?;
+        Ok(encode(match query {
+            Query::Tables => return Ok(self.encoded_tables(&ledger.tables)),
+            Query::Challenge => Answer::Challenge(self.stopwatch.challenge(Time::now())),
+            Query::Backup => Answer::Done,
             Query::Expiries { prefix } => {
                 let all = ledger.raised.expiries.iter().map(|(folder, it)| (folder.clone(), *it));
                 let is_wanted = |(folder, _): &(_, _)| format!("{folder}/").starts_with(&prefix);
-                Ok(Answer::Expiries(all.filter(is_wanted).collect()))
+                Answer::Expiries(all.filter(is_wanted).collect())
             }
-            Query::Usage(publisher) => Ok(ledger
+            Query::Usage(publisher) => ledger
                 .account(&publisher)
-                .map(|_| Answer::Usage(ledger.balance(&publisher).live))?),
-            Query::Balance(publisher) => Ok(ledger
-                .account(&publisher)
-                .map(|_| Answer::Balance(ledger.balance(&publisher)))?),
+                .map(|_| Answer::Usage(ledger.balance(&publisher).live))?,
+            Query::Balance(publisher) => {
+                ledger.account(&publisher).map(|_| Answer::Balance(ledger.balance(&publisher)))?
+            }
             Query::Incarnation => {
-                let origin = peer.member().ok_or(Refusal::Forbidden)?;
-                Ok(Answer::Incarnation(ledger.incarnation(&origin.id)))
+                let origin = asker.peer.member().ok_or(Refusal::Forbidden)?;
+                Answer::Incarnation(ledger.incarnation(&origin.id))
             }
-            query => {
-                let state = self.node.state.clone();
-                let read = move || state.read(|it, names| Failure::split(read(it, names, &query)));
-                Ok(blocking(read)
-                    .await
-                    .map_err(|error| self.node.fail(error))
-                    .or(Err(NotLeading))??)
+            Query::Served { publisher, since } => Answer::Served(
+                served::totals(&self.node, publisher, since).await.ok_or(NotLeading)?,
+            ),
+            Query::CheckChannel { channel, release, kind, allow_kind_change } => {
+                let row = ChannelRow { channel, release };
+                let search = self.search_under(&row).await?;
+                let check = move |ledger: &Ledger, names: &Names| {
+                    check_channel(ledger, names, &row, kind, allow_kind_change)?;
+                    vetting::vet_shadows(ledger, names, &row, kind, &search)
+                };
+                self.read(check).await.map(|()| Answer::Done)?
             }
-        }
+            query => return self.read(move |it, names| read(it, names, &query).map(encode)).await,
+        }))
     }
 
-    async fn propose(&self, change: Encoded) -> Result<Answer, Unanswered> {
-        self.node.propose(change).await??;
-        Ok(Answer::Done)
+    fn encoded_tables(&self, tables: &Tables) -> Bytes {
+        let mut last = self.tables.lock();
+        last.take_if(|(head, _)| *head != tables.head());
+        let fresh = || (tables.head(), encode(Answer::Tables(tables.all_rows())));
+        last.get_or_insert_with(fresh).1.clone()
     }
 
-    fn checker<'a>(&'a self, peer: &'a Peer, ledger: &'a Ledger) -> Checker<'a> {
+    /// Reads the state, away from the thread that takes requests.
+    pub(super) async fn read<T: Send + 'static>(
+        &self,
+        read: impl Fn(&Ledger, &Names) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, Unanswered> {
+        let state = self.node.state.clone();
+        let read = move || state.read(|ledger, names| Failure::split(read(ledger, names)));
+        Ok(blocking(read).await.map_err(|error| self.node.fail(error)).or(Err(NotLeading))??)
+    }
+
+    pub(super) fn checker<'a>(&'a self, asker: &'a Asker, ledger: &'a Ledger) -> Checker<'a> {
         let (anchor, stopwatch) = (self.node.identity.anchor(), self.stopwatch);
         let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        Checker { anchor, ledger, peer, stopwatch, now: Time::now(), unix_seconds }
+        Checker { anchor, ledger, peer: &asker.peer, stopwatch, now: asker.began, unix_seconds }
     }
 }
 
-/// How many names a change is about. `None` for the operator's records and an origin's start, which
-/// are small and urgent, and wait behind nothing.
-fn names_in(change: &Change) -> Option<usize> {
-    Some(match change {
-        Change::SetPublisher(_)
-        | Change::SetMember(_)
-        | Change::Grant(_)
-        | Change::Revoke(_)
-        | Change::Incarnate(_) => return None,
-        Change::Commit(commit) | Change::SignAgain(commit) => commit.bindings.len(),
-        Change::Retire(names)
-        | Change::Restore(names)
-        | Change::Purge(names)
-        | Change::Free(names)
-        | Change::DeleteChannels(names) => names.len(),
-        Change::EndHolds(positions) => positions.len(),
-        Change::AbortAll(_, uploads) => uploads.len(),
-        Change::Abort(_) | Change::Claim(_) | Change::KeepChannel(_) | Change::SetExpiry(..) => 1,
-        // A move hashes the whole table of channels again.
-        Change::MoveChannel { .. }
-        | Change::RepurposeChannel { .. }
-        | Change::MoveChannelFrom(_) => NAMES_MAX / 8,
-    })
+fn encode(answer: Answer) -> Bytes {
+    codec::encode(&Reply::Answered(answer)).into()
+}
+
+/// Whether a request takes one of its key's turns even if it is short. Nothing that a key's owner
+/// needs in order to revoke it does, since a thief can hold them all.
+fn is_costly(request: &Request) -> bool {
+    match request {
+        Request::Change(_, change) => names_in(change).is_some_and(|it| it >= MOVE_COST_NAMES),
+        Request::Query(query) => !matches!(
+            query,
+            Query::Tables
+                | Query::Challenge
+                | Query::Usage(_)
+                | Query::Balance(_)
+                | Query::Incarnation
+        ),
+    }
 }
 
 /// Answers a query that needs the disk.
@@ -207,11 +270,6 @@ fn read(ledger: &Ledger, names: &Names, query: &Query) -> Result<Answer, Failure
         }
         Query::CheckNames(wanted) => {
             check_names(ledger, names, wanted)?;
-            Answer::Done
-        }
-        Query::CheckChannel { channel, release, kind, allow_kind_change } => {
-            let row = ChannelRow { channel: channel.clone(), release: release.clone() };
-            check_channel(ledger, names, &row, *kind, *allow_kind_change)?;
             Answer::Done
         }
         _ => return Err(Refusal::Malformed.into()),

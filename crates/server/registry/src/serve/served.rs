@@ -4,12 +4,14 @@ use std::fmt::Write;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use ridgeline_control::limits::TURNS_PER_KEY;
 use ridgeline_control::{Link, within};
 use ridgeline_durable::blocking;
-use ridgeline_proof::{Label, Member, Role};
+use ridgeline_proof::{Label, Member, Role, codec};
 use ridgeline_registry_client::Total;
 use ridgeline_registry_client::limits::TOTALS_MAX;
-use ridgeline_wire::served::{Item, Served};
+use ridgeline_wire::served::{Item, Report};
+use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use crate::limits::{SERVED_NAMES_SHOWN, SERVED_PAUSE, SERVED_TIDY_PAUSE, TRANSFER_TIMEOUT};
@@ -20,36 +22,51 @@ fn unix_seconds() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
+/// All the links of one core carry one report at a time, and all cores share a few `threads`.
 pub(super) async fn take(
     node: &Arc<Node>,
+    threads: &Semaphore,
     peer: &Member,
     mut link: Link,
 ) -> Result<(), DropReason> {
     loop {
+        link.next_length().await?;
+        let _alone = link.allowance().take_turns(TURNS_PER_KEY).await?;
         if peer.role != Role::Core || !node.state.ledger().tables.admits(peer) {
             return Err(DropReason::NotAdmitted);
         }
-        let (mut rows, node): (Vec<Served>, _) = (link.recv().await?, node.clone());
-        let add = move || {
-            rows.retain(|(publisher, ..)| node.state.ledger().account(publisher).is_ok());
-            // An edge that lies can add no row but for a name that was published.
-            for (publisher, item, _) in &mut rows {
-                if let Item::Release(name) | Item::File(name) = &item
-                    && (name.publisher() != *publisher
-                        || !node.state.read(|_, names| names.mentions(name))?)
-                {
-                    *item = Item::Other;
-                }
-            }
-            node.served.add(unix_seconds(), &rows).inspect(|()| node.served_changed.notify_one())
+        let frame = link.meter().while_moving(TRANSFER_TIMEOUT, link.recv_bytes()).await?;
+        let (node, thread) = (node.clone(), threads.acquire().await);
+        let added = blocking(move || add(&node, &frame)).await;
+        drop(thread);
+        let answered = match added {
+            Ok(()) => within(TRANSFER_TIMEOUT, link.send(&())).await.map_err(Into::into),
+            failed => failed,
         };
-        if let Err(error) = blocking(add).await {
-            tracing::warn!("cannot record what was served: {error}");
-            return Err(DropReason::Stopping);
-        }
-        within(TRANSFER_TIMEOUT, link.send(&())).await?;
         sleep(SERVED_PAUSE).await;
+        answered?;
     }
+}
+
+fn add(node: &Node, frame: &[u8]) -> Result<(), DropReason> {
+    let Report(mut rows) = codec::decode(frame).or(Err(DropReason::Malformed))?;
+    let failed = |error| {
+        tracing::warn!("cannot record what was served: {error}");
+        DropReason::Stopping
+    };
+    rows.retain(|(publisher, ..)| node.state.ledger().account(publisher).is_ok());
+    // An edge that lies can add no row but for a name that was published.
+    for (publisher, item, _) in &mut rows {
+        if let Item::Release(name) | Item::File(name) = &item
+            && (name.publisher() != *publisher
+                || !node.state.read(|_, names| names.mentions(name)).map_err(failed)?)
+        {
+            *item = Item::Other;
+        }
+    }
+    node.served.add(unix_seconds(), &rows).map_err(failed)?;
+    node.served_changed.notify_one();
+    Ok(())
 }
 
 /// Saves the sums as they change, and keeps the gauges of the last day current.

@@ -184,10 +184,10 @@ impl State {
         })
     }
 
-    /// The entries that a change would append now.
+    /// The entries that an expiry should append now.
     pub(crate) fn foresee(&self, proposal: &Encoded) -> io::Result<Vec<Entry>> {
         self.read(|ledger, names| {
-            let draft = Failure::split(Draft::decide(names, ledger.clone(), proposal.decode()?))?;
+            let draft = Failure::split(Draft::foresee(names, ledger.clone(), proposal.decode()?))?;
             Ok(draft.map(|draft| draft.entries).unwrap_or_default())
         })
     }

@@ -39,9 +39,19 @@ impl<'a> Names<'a> {
     }
 
     pub(crate) fn list(&self, prefix: &str, after: Option<&Name>) -> io::Result<Listing> {
+        self.list_since(prefix, u64::MAX, after)
+    }
+
+    /// Names that were gone before the entry at `since` may take no room in the page. Which of them
+    /// do depends on how this replica's index was built.
+    pub(super) fn list_since(
+        &self,
+        prefix: &str,
+        since: u64,
+        after: Option<&Name>,
+    ) -> io::Result<Listing> {
         let span = Span::Prefix(prefix.to_owned());
-        let (bindings, next) =
-            self.page((&span, u64::MAX), after, |name| self.live(name), |it| it)?;
+        let (bindings, next) = self.page((&span, since), after, |name| self.live(name), |it| it)?;
         Ok(Listing { bindings, next })
     }
 

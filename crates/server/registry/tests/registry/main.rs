@@ -1,6 +1,7 @@
 //! Replicas in one process, with real sockets and disks.
 
 mod access;
+mod budgets;
 mod channels;
 mod faults;
 mod group;
@@ -10,3 +11,4 @@ mod old_voters;
 mod recovery;
 mod rot;
 mod rounds;
+mod vetting;

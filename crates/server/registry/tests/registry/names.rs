@@ -202,7 +202,8 @@ async fn a_late_copy_of_a_channel_move_does_not_undo_a_later_one() {
         dial(&key_identity(&group.key), address.unwrap(), Purpose::Registry).await.unwrap();
     for (id, release) in [(1, &one), (2, &two), (1, &one)] {
         let change = Change::MoveChannel { channel: channel.clone(), release: release.clone() };
-        let reply = link.call(&Request::Change(ChangeId([id; 16]), change)).await.unwrap();
+        link.send(&Request::Change(ChangeId([id; 16]), change)).await.unwrap();
+        let reply = Reply::receive(&mut link).await.unwrap();
         assert!(matches!(reply, Reply::Answered(Answer::Done)));
     }
     assert_eq!(group.next_round().await.2.channels.get(&channel.id()).unwrap().release, two);

@@ -155,9 +155,11 @@ pub(crate) fn check_channel(
     // One page, so that a folder of millions of retired names holds up no other change. What a
     // revoked key left there must not keep the channel from being put back.
     let counts = |it: &Binding| ledger.level() == 0 || !ledger.tables.is_revoked(it.key);
+    // At level 0 the page counts names that are gone too, as that of version 0.2 does.
+    let since = if ledger.level() == 0 { 0 } else { u64::MAX };
     if has_files(row, kind)
         && let Some(under) =
-            names.list(&format!("{channel}/"), None)?.bindings.into_iter().find(counts)
+            names.list_since(&format!("{channel}/"), since, None)?.bindings.into_iter().find(counts)
     {
         return Err(Refusal::ShadowsChannel { name: under.name, channel }.into());
     }
@@ -185,6 +187,38 @@ fn check_count(ledger: &Ledger, quota: &Quota) -> Result<(), Refusal> {
 }
 
 /// Whether the names under a channel belong to its target.
-fn has_files(row: &ChannelRow, kind: Kind) -> bool {
+pub(super) fn has_files(row: &ChannelRow, kind: Kind) -> bool {
     kind == Kind::Release && !row.release.is_under(&row.channel)
+}
+
+#[cfg(test)]
+mod tests {
+    use ridgeline_catalogue::Catalogue;
+    use ridgeline_proof::testing::{TestKey, label, name};
+    use ridgeline_proof::{Publisher, codec};
+    use ridgeline_registry_client::limits::NAMES_MAX;
+
+    use super::*;
+    use crate::state::index::Index;
+
+    #[test]
+    fn at_level_0_names_that_are_gone_fill_the_page_as_in_version_0_2() {
+        let folder = tempfile::tempdir().unwrap();
+        let catalogue = Catalogue::open_archive(&folder.path().join("catalogue")).unwrap();
+        let model = TestKey::new("studio", 0).sign_file("/studio/f/stray", b"x").file;
+        let gone = (0..NAMES_MAX).map(|at| name(&format!("/studio/f/old/{at:06}")));
+        let bind = |name| Entry::Bind(Binding { name, ..Binding::clone(&model) });
+        let bound = gone.clone().chain([model.name.clone()]).map(bind);
+        let entries = bound.chain(gone.map(Entry::Retire));
+        catalogue.append(&Vec::from_iter(entries.map(|it| codec::encode(&it).into()))).unwrap();
+        let index = Index::open(&folder.path().join("index"), &catalogue).unwrap();
+
+        let mut ledger = Ledger::default();
+        let (studio, group) = (label("studio"), label("main"));
+        let account = Publisher { name: studio, group, quota_bytes: 1, quota_names: 1, serial: 1 };
+        ledger.set_publisher(account).unwrap();
+        let row = ChannelRow { channel: name("/studio/f"), release: name("/studio/game") };
+        let names = Names::new(&catalogue, &index).unwrap();
+        check_channel(&ledger, &names, &row, Kind::Release, false).unwrap();
+    }
 }

@@ -4,10 +4,11 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io;
 
 use ridgeline_proof::catalogue::Entry;
-use ridgeline_proof::{Binding, Kind, Name};
+use ridgeline_proof::{Binding, KeyId, Kind, Name};
 use ridgeline_registry_client::{Life, Refusal, Usage};
 
 use super::{Draft, Failure};
+use crate::limits::PLAIN_FOLDERS_KEPT;
 
 /// The folder in which a release keeps its own parts. It may gain some after it is published.
 const PARTS_FOLDER: &str = ".ridgeline";
@@ -24,11 +25,12 @@ pub(super) enum Withdrawal {
 }
 
 /// What the name of a folder stands for.
+#[derive(Clone, Copy)]
 pub(super) enum Folder {
     Plain,
     RetiredRelease,
-    /// With the position at which it was first bound.
-    LiveRelease(Binding, u64),
+    /// With its key, and the position at which it was first bound.
+    LiveRelease(KeyId, u64),
 }
 
 /// The folders that one change has looked at or retired.
@@ -155,18 +157,20 @@ impl Draft<'_> {
     fn check_not_in_release(&self, file: &Binding, folders: &mut Folders) -> Result<(), Failure> {
         let only_nearest = self.ledger.level() == 0;
         for folder in file.name.folders() {
-            if !folders.contains_key(&folder) {
-                folders.insert(folder.clone(), self.folder(&folder)?);
+            let found = folders.get(&folder).copied().map_or_else(|| self.folder(&folder), Ok)?;
+            if folders.len() < PLAIN_FOLDERS_KEPT || !matches!(found, Folder::Plain) {
+                folders.insert(folder.clone(), found);
             }
-            let (release, first) = match &folders[&folder] {
+            let (release, first) = match found {
                 Folder::RetiredRelease if only_nearest => break,
                 Folder::Plain | Folder::RetiredRelease => continue,
                 Folder::LiveRelease(release, first) => (release, first),
             };
-            let is_revoked = |binding: &Binding| self.ledger.tables.is_revoked(binding.key);
+            let is_revoked = |key| self.ledger.tables.is_revoked(key);
             let is_part = folder.join(PARTS_FOLDER).is_ok_and(|parts| file.name.is_under(&parts))
-                || self.names.first(&file.name)? < *first;
-            if is_part && (is_revoked(release) || !is_revoked(file)) {
+                || self.names.first(&file.name)? < first;
+            if is_part && (self.keeps_revoked_files || is_revoked(release) || !is_revoked(file.key))
+            {
                 let (name, release) = (file.name.clone(), folder);
                 return Err(Refusal::PartOfRelease { name, release }.into());
             }
@@ -179,7 +183,9 @@ impl Draft<'_> {
 
     fn folder(&self, name: &Name) -> io::Result<Folder> {
         Ok(match self.names.find(name)?.filter(|(binding, _)| binding.kind == Kind::Release) {
-            Some((binding, Life::Live)) => Folder::LiveRelease(binding, self.names.first(name)?),
+            Some((binding, Life::Live)) => {
+                Folder::LiveRelease(binding.key, self.names.first(name)?)
+            }
             Some(_) => Folder::RetiredRelease,
             None => Folder::Plain,
         })

@@ -12,11 +12,12 @@ mod dates;
 mod expiry;
 mod first_version;
 mod holds;
+pub(crate) mod vetting;
 
 use std::io;
 
 use ridgeline_proof::catalogue::{Act, Entry};
-use ridgeline_proof::{ChannelRow, Label, codec};
+use ridgeline_proof::{ChannelRow, KeyId, Label, codec};
 use ridgeline_registry_client::{Quota, Refusal};
 
 pub(crate) use self::channels::{check_channel, check_names};
@@ -50,6 +51,9 @@ impl Failure {
 pub(super) struct Draft<'a> {
     names: &'a Names<'a>,
     by: Act,
+    /// Whether a live release keeps even those of its files whose key is revoked. They may be about
+    /// to be signed again.
+    keeps_revoked_files: bool,
     pub(super) ledger: Ledger,
     pub(super) entries: Vec<Entry>,
 }
@@ -58,10 +62,29 @@ impl<'a> Draft<'a> {
     pub(super) fn decide(
         names: &'a Names<'a>,
         ledger: Ledger,
+        proposal: Proposal,
+    ) -> Result<Self, Failure> {
+        Self::draw_up(names, ledger, proposal, false)
+    }
+
+    /// For choosing what an expiry proposes. It takes nothing that a live release may need, and the
+    /// log's rule then takes no more than it is given.
+    pub(super) fn foresee(
+        names: &'a Names<'a>,
+        ledger: Ledger,
+        proposal: Proposal,
+    ) -> Result<Self, Failure> {
+        Self::draw_up(names, ledger, proposal, true)
+    }
+
+    fn draw_up(
+        names: &'a Names<'a>,
+        ledger: Ledger,
         Proposal { id, key, action }: Proposal,
+        keeps_revoked_files: bool,
     ) -> Result<Self, Failure> {
         let by = Act { key, unix_seconds: 0 };
-        let mut draft = Self { names, by, ledger, entries: Vec::new() };
+        let mut draft = Self { names, by, keeps_revoked_files, ledger, entries: Vec::new() };
         if !draft.ledger.has_done(id) {
             key.map_or(Ok(()), |key| draft.ledger.check_unrevoked(key))?;
             draft.act(action)?;
@@ -150,8 +173,12 @@ impl<'a> Draft<'a> {
 
     /// Whether the change is held to the share of a key that is limited to a folder.
     fn is_folder_key(&self) -> bool {
-        let row = self.by.key.and_then(|key| self.ledger.tables.keys.get(&key));
-        let grant = row.and_then(|row| row.grant.peek_unverified().ok());
-        self.ledger.level() >= 1 && grant.is_some_and(|grant| grant.folder.is_some())
+        is_folder_key(&self.ledger, self.by.key)
     }
+}
+
+fn is_folder_key(ledger: &Ledger, key: Option<KeyId>) -> bool {
+    let row = key.and_then(|key| ledger.tables.keys.get(&key));
+    let grant = row.and_then(|row| row.grant.peek_unverified().ok());
+    ledger.level() >= 1 && grant.is_some_and(|grant| grant.folder.is_some())
 }

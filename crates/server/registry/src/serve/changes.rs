@@ -1,0 +1,125 @@
+//! A client's change, on its way from the leader's checks into the log.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use ridgeline_durable::blocking;
+use ridgeline_proof::{ChannelRow, Label, Name};
+use ridgeline_registry_client::limits::{BINDINGS_BYTES_MAX, FOLDERS_PER_NAME, NAMES_MAX, folders};
+use ridgeline_registry_client::{Change, ChangeId};
+
+use super::lines::Place;
+use super::requests::{Asker, Desk, Unanswered};
+use crate::limits::{CHANGE_COST_NAMES, MOVE_COST_NAMES};
+use crate::state::rules::vetting::{self, Search};
+use crate::state::{Action, Encoded, Proposal, Step};
+
+impl Desk {
+    pub(super) async fn change(
+        self: &Arc<Self>,
+        asker: &Asker,
+        id: ChangeId,
+        change: Change,
+    ) -> Result<(), Unanswered> {
+        // A client that tires of waiting sends its change again, which must not double the work.
+        let _first_copy = asker.wait(self.copies.alone(id.0)).await?;
+        let ledger = self.node.state.ledger();
+        if ledger.has_done(id) {
+            return Ok(());
+        }
+        let Some(names) = names_in(&change) else {
+            let proposal = self.checker(asker, &ledger).change(id, change)?;
+            return match proposal.action {
+                // Anyone may repeat a revocation, so a thief could otherwise fill the log.
+                Action::Revoke(key, _) if ledger.tables.is_revoked(key) => Ok(()),
+                _ => Ok(self.node.propose(Encoded::new(&proposal)).await??),
+            };
+        };
+        let (desk, asking) = (self.clone(), asker.clone());
+        let check = move || desk.checker(&asking, &ledger).change(id, change);
+        let mut proposal = blocking(check).await?;
+        let _in_line = self.vet(asker, &mut proposal).await?;
+        let change = blocking(move || Encoded::new(&proposal)).await;
+        // A binding of many trees weighs as much as the names that would fill its bytes.
+        let names = names.max(change.len() * NAMES_MAX / BINDINGS_BYTES_MAX);
+        let cost = (CHANGE_COST_NAMES + names).min(NAMES_MAX);
+        let _in_log = asker.wait(self.backlog.acquire_many(cost as u32)).await?;
+        Ok(self.node.propose(change).await??)
+    }
+
+    /// Makes the refusals of [`vetting`]. They hold for as long as the places that it returns.
+    async fn vet(
+        &self,
+        asker: &Asker,
+        Proposal { key, action, .. }: &mut Proposal,
+    ) -> Result<Vec<Place>, Unanswered> {
+        let Action::Dated(_, step) = action else { return Ok(Vec::new()) };
+        let (key, lines) = (*key, &self.node.publishers);
+        let row = match step {
+            Step::MoveChannel { row, .. } => row.clone(),
+            Step::MoveChannelFrom(it) => {
+                ChannelRow { channel: it.channel.clone(), release: it.release.clone() }
+            }
+            Step::Commit(stored) | Step::SignAgain(stored) => {
+                return Ok(vec![asker.wait(lines.beside_others(stored.publisher.clone())).await?]);
+            }
+            Step::Restore(wanted) => {
+                let (wanted, mut places) = (wanted.clone(), Vec::new());
+                for publisher in BTreeSet::<Label>::from_iter(wanted.iter().map(Name::publisher)) {
+                    places.push(asker.wait(lines.beside_others(publisher)).await?);
+                }
+                self.read(move |it, names| vetting::vet_restore(it, names, &wanted)).await?;
+                return Ok(places);
+            }
+            Step::EndHolds(positions) => {
+                let (all, group) =
+                    (positions.clone(), asker.peer.member().and_then(|it| it.group.clone()));
+                *positions = self
+                    .read(move |it, names| Ok(vetting::holds_of(it, names, group.as_ref(), &all)?))
+                    .await?;
+                return Ok(Vec::new());
+            }
+            _ => return Ok(Vec::new()),
+        };
+        let search = self.search_under(&row).await?;
+        let place = asker.wait(lines.alone(row.channel.publisher())).await?;
+        self.read(move |it, names| vetting::vet_move(it, names, key, &row, &search)).await?;
+        Ok(vec![place])
+    }
+
+    /// It may take long, so other work comes between its pages.
+    pub(super) async fn search_under(&self, row: &ChannelRow) -> Result<Search, Unanswered> {
+        let mut search = Search::begin(&self.node.state.ledger(), row);
+        while !search.is_over() {
+            search = self.read(move |ledger, names| Ok(search.go_on(ledger, names)?)).await?;
+        }
+        Ok(search)
+    }
+}
+
+/// How many names a change is about. `None` for the operator's records and an origin's start, which
+/// are small and urgent, and wait behind nothing.
+pub(super) fn names_in(change: &Change) -> Option<usize> {
+    Some(match change {
+        Change::SetPublisher(_)
+        | Change::SetMember(_)
+        | Change::Grant(_)
+        | Change::Revoke(_)
+        | Change::Incarnate(_) => return None,
+        Change::Commit(commit) | Change::SignAgain(commit) => commit.bindings.len(),
+        Change::Retire(names)
+        | Change::Restore(names)
+        | Change::Purge(names)
+        | Change::Free(names)
+        | Change::DeleteChannels(names) => {
+            // Every folder of a name is looked up.
+            names.len().max(names.iter().map(folders).sum::<usize>() / FOLDERS_PER_NAME)
+        }
+        Change::EndHolds(positions) => positions.len(),
+        Change::AbortAll(_, uploads) => uploads.len(),
+        Change::Abort(_) | Change::Claim(_) | Change::KeepChannel(_) | Change::SetExpiry(..) => 1,
+        Change::MoveChannel { .. }
+        | Change::RepurposeChannel { .. }
+        | Change::MoveChannelFrom(_) => MOVE_COST_NAMES,
+    })
+}

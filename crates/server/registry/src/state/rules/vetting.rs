@@ -1,0 +1,140 @@
+//! Refusals that only the leader makes, before a change goes into the log.
+//!
+//! The rules of the log are frozen, and these are not. Their verdict holds only if no other change
+//! of the publisher comes in between, so a move of a channel is vetted and logged alone.
+
+use std::io;
+
+use ridgeline_proof::catalogue::Entry;
+use ridgeline_proof::{ChannelRow, KeyId, Kind, Label, Name};
+use ridgeline_registry_client::limits::FOLDER_KEY_ROLLBACK_EIGHTHS;
+use ridgeline_registry_client::{Life, Quota, Refusal};
+
+use super::channels::{check_name, has_files};
+use super::{Failure, is_folder_key};
+use crate::state::{Ledger, Names};
+
+/// A search for a live name that would hide a file of a channel. What a revoked key left there must
+/// not keep the channel from being put back.
+#[derive(Clone)]
+pub(crate) struct Search {
+    row: ChannelRow,
+    /// The size of the catalogue when it began.
+    since: u64,
+    /// The name to go on from, unless it is over.
+    next: Option<Option<Name>>,
+    found: Option<Name>,
+}
+
+impl Search {
+    pub(crate) fn begin(ledger: &Ledger, row: &ChannelRow) -> Self {
+        let next = has_files(row, Kind::Release).then_some(None);
+        Self { row: row.clone(), since: ledger.catalogue.size, next, found: None }
+    }
+
+    pub(crate) fn is_over(&self) -> bool {
+        self.next.is_none()
+    }
+
+    /// Reads one more page.
+    pub(crate) fn go_on(&self, ledger: &Ledger, names: &Names) -> io::Result<Self> {
+        if names.live(&self.row.release)?.is_some_and(|target| target.kind == Kind::File) {
+            return Ok(Self { next: None, ..self.clone() });
+        }
+        let after = self.next.as_ref().and_then(Option::as_ref);
+        let page = names.list(&format!("{}/", self.row.channel), after)?;
+        let found = page.bindings.into_iter().find(|it| !ledger.tables.is_revoked(it.key));
+        let next = page.next.filter(|_| found.is_none()).map(Some);
+        Ok(Self { next, found: found.map(|it| it.name), ..self.clone() })
+    }
+}
+
+/// Refuses a move that would give a channel files which a live name hides. The logged rule looks
+/// only at one page of names, and how far that reaches differs between replicas.
+pub(crate) fn vet_shadows(
+    ledger: &Ledger,
+    names: &Names,
+    row: &ChannelRow,
+    kind: Kind,
+    search: &Search,
+) -> Result<(), Failure> {
+    let had_files = match ledger.tables.channels.get(&row.channel.id()) {
+        Some(old) => names.live(&old.release)?.is_some_and(|target| has_files(old, target.kind)),
+        None => false,
+    };
+    if had_files || !has_files(row, kind) {
+        return Ok(());
+    }
+    let shadows = |name| Refusal::ShadowsChannel { name, channel: row.channel.clone() }.into();
+    if let Some(name) = &search.found {
+        return Err(shadows(name.clone()));
+    }
+    for position in search.since..ledger.catalogue.size {
+        if let Entry::Bind(binding) = names.catalogue.entry(position)?
+            && binding.name.is_under(&row.channel)
+            && !ledger.tables.is_revoked(binding.key)
+        {
+            return Err(shadows(binding.name));
+        }
+    }
+    Ok(())
+}
+
+/// [`vet_shadows`], and a ceiling for a folder key. No allowance stops a rollback, so such a key
+/// could otherwise use up the history of the whole account.
+pub(crate) fn vet_move(
+    ledger: &Ledger,
+    names: &Names,
+    key: Option<KeyId>,
+    row: &ChannelRow,
+    search: &Search,
+) -> Result<(), Failure> {
+    let Some(target) = names.live(&row.release)? else { return Ok(()) };
+    let old = ledger.tables.channels.get(&row.channel.id());
+    if is_folder_key(ledger, key) && old.is_none_or(|old| old != row) {
+        let publisher = row.channel.publisher();
+        let mut ceiling = Quota::of(ledger.account(&publisher)?);
+        ceiling.history_bytes = ceiling.history_bytes / 8 * FOLDER_KEY_ROLLBACK_EIGHTHS;
+        let from = old.map(|old| names.live(&old.release)).transpose()?.flatten();
+        if from.is_none_or(|from| !ledger.tables.is_revoked(from.key)) {
+            ledger.balance(&publisher).check_history(&ceiling)?;
+        }
+    }
+    vet_shadows(ledger, names, row, target.kind, search)
+}
+
+/// Refuses to bring a name back where it would hide a file of a channel. A channel that a thief has
+/// moved is no obstacle, since it may be waiting for these very names to go back.
+pub(crate) fn vet_restore(ledger: &Ledger, names: &Names, wanted: &[Name]) -> Result<(), Failure> {
+    for name in wanted {
+        let Err(refused) = check_name(ledger, names, name) else { continue };
+        let Failure::Refused(Refusal::ShadowsChannel { channel, .. }) = &refused else {
+            return Err(refused);
+        };
+        let mover = names.last_moves(channel, 1)?.pop().and_then(|(_, moved)| moved.by.key);
+        if matches!(names.find(name)?, Some((_, Life::Held { .. })))
+            && !mover.is_some_and(|key| ledger.tables.is_revoked(key))
+        {
+            return Err(refused);
+        }
+    }
+    Ok(())
+}
+
+/// Those of the holds at these positions whose content is stored by `group`.
+pub(crate) fn holds_of(
+    ledger: &Ledger,
+    names: &Names,
+    group: Option<&Label>,
+    positions: &[u64],
+) -> io::Result<Vec<u64>> {
+    let mut own = Vec::new();
+    for &position in positions.iter().filter(|it| **it < ledger.catalogue.size) {
+        if let Entry::Hold { name, .. } = names.catalogue.entry(position)?
+            && ledger.account(&name.publisher()).is_ok_and(|it| Some(&it.group) == group)
+        {
+            own.push(position);
+        }
+    }
+    Ok(own)
+}
