@@ -5,6 +5,7 @@
 //! and an install keeps it decrypted.
 
 use ridgeline_proof::{Hash, codec};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MANIFEST_BYTES_MAX;
@@ -86,17 +87,25 @@ impl Manifest {
         Self::check_length(bytes.len() as u64).map(|()| bytes)
     }
 
-    /// Reads and checks a manifest that is not encrypted.
+    /// Reads and checks a manifest that is not encrypted. Entries and blocks take far more memory
+    /// than their shortest encodings, so a false one is refused before the rest are built.
     pub fn decode(bytes: &[u8]) -> Result<Self, ManifestError> {
         let header = Header::decode(bytes)?;
         header.admit(None)?;
-        let body = &bytes[header.length..];
-        let decoded = match bytes[0] {
-            FIRST_FORMAT => codec::decode(body).map(|entries| (entries, Layout::default())),
-            _ => codec::decode(body),
-        };
-        let (entries, layout) = decoded.or(Err(ManifestError::Malformed))?;
-        Self::new(entries)?.with_layout(layout)
+        let (mut body, mut manifest) = (&bytes[header.length..], Self::default());
+        for _ in 0..take::<usize>(&mut body)? {
+            manifest.push(take(&mut body)?)?;
+        }
+        let mut layout = Layout::default();
+        if bytes[0] != FIRST_FORMAT {
+            // A layout begins with its number of blocks.
+            let chunks: usize = manifest.files().map(|(_, content)| content.chunks.len()).sum();
+            if take::<usize>(&mut { body })? > chunks + 1 {
+                return Err(ManifestError::Malformed);
+            }
+            layout = take(&mut body)?;
+        }
+        if body.is_empty() { manifest.with_layout(layout) } else { Err(ManifestError::Malformed) }
     }
 
     /// Turns what [`Manifest::encode`] made into what a secret release publishes. The same input
@@ -125,6 +134,13 @@ impl Manifest {
         }
         Ok(with_header(&body))
     }
+}
+
+/// Decodes the value at the start of `bytes`, and moves past it.
+fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, ManifestError> {
+    let (value, rest) = postcard::take_from_bytes(bytes).or(Err(ManifestError::Malformed))?;
+    *bytes = rest;
+    Ok(value)
 }
 
 fn with_header(body: &[u8]) -> Vec<u8> {

@@ -40,3 +40,7 @@ pub use windows::windows_objection;
 
 /// The folder at the top of an install where its state is kept. No release has this path.
 pub const STATE_FOLDER: &str = ".ridgeline";
+
+/// An install's folder at the top of each other disk that it spans. The player may move any folder to
+/// another disk, so no release has this name at any depth.
+pub const LOCAL_FOLDER: &str = ".ridgeline-local";

@@ -8,7 +8,10 @@ use std::time::SystemTime;
 use ridgeline_proof::{Hash, NameError};
 use walkdir::WalkDir;
 
-use crate::{Content, Entry, Manifest, ManifestError, Node, STATE_FOLDER, is_executable, portable};
+use crate::{
+    Content, Entry, LOCAL_FOLDER, Manifest, ManifestError, Node, STATE_FOLDER, is_executable,
+    portable,
+};
 
 /// Why a folder cannot be a release.
 #[derive(Debug, thiserror::Error)]
@@ -48,7 +51,9 @@ impl Listing {
     ) -> Result<Self, DraftError> {
         let walk = WalkDir::new(folder).min_depth(1).into_iter().filter_entry(|found| {
             let path = found.path().strip_prefix(folder).expect("the walk began there");
-            path != Path::new(STATE_FOLDER) && !leave_out(path, found.file_type().is_dir())
+            path != Path::new(STATE_FOLDER)
+                && !path.ends_with(LOCAL_FOLDER)
+                && !leave_out(path, found.file_type().is_dir())
         });
         let mut entries = Vec::new();
         for found in walk {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::limits::MANIFEST_BYTES_MAX;
-use crate::{Content, Layout, STATE_FOLDER};
+use crate::{Content, LOCAL_FOLDER, Layout, STATE_FOLDER};
 
 /// Why a manifest cannot be made or installed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -33,7 +33,7 @@ pub enum ManifestError {
     #[error("a release cannot hold {0:?}: {1}")]
     Path(String, &'static str),
     /// Two paths are one on the player's disk.
-    #[error("{0:?} and {1:?} would be the same file on this disk, which ignores case")]
+    #[error("{0:?} and {1:?} would be the same file on this disk")]
     Collision(String, String),
 }
 
@@ -87,14 +87,19 @@ pub struct Manifest {
 impl Manifest {
     /// Checks the entries, which must be sorted.
     pub fn new(entries: Vec<Entry>) -> Result<Self, ManifestError> {
-        if !entries.is_sorted_by(|a, b| a.path < b.path) {
+        let mut manifest = Self { entries: Vec::with_capacity(entries.len()), ..Self::default() };
+        entries.into_iter().try_for_each(|entry| manifest.push(entry))?;
+        Ok(manifest)
+    }
+
+    /// Checks an entry against those before it, and adds it.
+    pub(crate) fn push(&mut self, entry: Entry) -> Result<(), ManifestError> {
+        if self.entries.last().is_some_and(|last| last.path >= entry.path) {
             return Err(ManifestError::Malformed);
         }
-        let manifest = Self { entries, layout: Layout::default() };
-        for entry in &manifest.entries {
-            manifest.check(entry).map_err(|why| ManifestError::Path(entry.path.clone(), why))?;
-        }
-        Ok(manifest)
+        self.check(&entry).map_err(|why| ManifestError::Path(entry.path.clone(), why))?;
+        self.entries.push(entry);
+        Ok(())
     }
 
     /// Says how the release is published, and checks that against the entries.
@@ -152,7 +157,7 @@ impl Manifest {
             return Err("a part of the path is not a plain file name on this system");
         }
         match path.rsplit_once('/') {
-            None if is_state_folder(path) => return Err("an install keeps its state there"),
+            _ if is_reserved(path) => return Err("an install keeps its state there"),
             Some((parent, _)) if self.get(parent) != Some(&Node::Folder) => {
                 return Err("its parent is not a folder");
             }
@@ -179,6 +184,12 @@ fn check_link(path: &str, target: &str) -> Result<(), &'static str> {
     let plain = (1..=NAME_BYTES_MAX).contains(&target.len())
         && parts[up..].iter().all(|part| is_plain_part(part));
     plain.then_some(()).ok_or("a link's target must be any number of \"..\" and then plain names")
+}
+
+/// Whether an install may need `path` for itself. It asks its disk about other spellings.
+fn is_reserved(path: &str) -> bool {
+    let name = path.rsplit('/').next().unwrap_or(path);
+    name.eq_ignore_ascii_case(LOCAL_FOLDER) || (name == path && is_state_folder(name))
 }
 
 /// Whether some disk takes `name` for [`STATE_FOLDER`]. NTFS and FAT give that a short name too:

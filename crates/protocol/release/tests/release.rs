@@ -30,6 +30,8 @@ fn no_manifest_reaches_outside_its_folder() {
         &[("a\0b", None)],
         &[(".Ridgeline", None)],
         &[("RIDGEL~1", None)],
+        &[(".ridgeline-local", None)],
+        &[("a", None), ("a/.Ridgeline-Local", None)],
         &[("ri3F0a~1", None)],
         &[("a/b", None)],
         &[("a", Some("/etc"))],
@@ -43,6 +45,12 @@ fn no_manifest_reaches_outside_its_folder() {
         assert!(matches!(forged(paths), Err(ManifestError::Path(..))), "{paths:?}");
     }
     assert_eq!(forged(&[("a", Some(".")), ("a", None)]), Err(ManifestError::Malformed));
+}
+
+#[test]
+fn a_false_entry_is_refused_before_the_rest_are_read() {
+    let claims_many = [&[1, 0, 0, 0, 1, 0], &codec::encode(&u32::MAX)[..], &[0; 1000]].concat();
+    assert!(matches!(Manifest::decode(&claims_many), Err(ManifestError::Path(..))));
 }
 
 #[test]
