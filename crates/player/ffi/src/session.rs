@@ -120,7 +120,11 @@ impl Session {
                 gauge.downloaded(done as u64, range.end - range.start);
             };
             let mut file = self.settings.lock().last_read.clone().filter(|it| it.name() == name);
-            if file.is_none() {
+            let is_current = match &file {
+                Some(file) => file.is_current().await?,
+                None => false,
+            };
+            if !is_current {
                 file = self.secret_file(name).await?;
                 self.settings.lock().last_read = file.clone();
             }

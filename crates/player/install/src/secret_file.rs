@@ -92,6 +92,14 @@ impl SecretFile {
         &self.name
     }
 
+    /// Whether its release's name still stands for the same release. A name that was retired and
+    /// freed may not, and then reading fails: find the file again.
+    pub async fn is_current(&self) -> Result<bool, Error> {
+        let now = self.release.fetcher.open_optional(self.release.name()).await?;
+        let digest = self.release.bound.file().binding().digest;
+        Ok(now.is_some_and(|now| now.binding().digest == digest))
+    }
+
     /// Its digest and chunks, decrypted.
     pub fn content(&self) -> &Content {
         match &self.release.manifest().entries()[self.entry].node {
