@@ -4,6 +4,7 @@
 mod common;
 
 mod shipping;
+mod short_names;
 mod wine;
 
 use std::collections::BTreeMap;

@@ -4,6 +4,9 @@ mod preloads;
 mod promotions;
 
 use std::fs;
+
+use ridgeline_client::{Client, Config};
+use ridgeline_install::{Install, Step};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
@@ -130,10 +133,18 @@ fn a_patch_whose_source_has_rotted_unseen_takes_it_from_another_file() {
     overlay.update();
     let new = [shifted(&own), shifted(&shared)].concat();
     release("2", new.clone());
-    (0..MIB as u64).step_by(8000).for_each(|at| rot(&overlay.path("game/a"), at));
-    let update = overlay.update();
-    assert_eq!(update["changed"], serde_json::json!(["b"]));
-    assert!(downloaded(&update) < 40_000, "{update}");
+    // Rot that came before the survey would be seen, since it changes the file's stamp.
+    let (source, once) = (overlay.path("game/a"), std::sync::Once::new());
+    let client = Client::new(Config::of(overlay.config()).unwrap()).unwrap();
+    let install = Install::new(client.clone(), overlay.path("game")).with_progress(move |now| {
+        if now.step == Step::Copying {
+            once.call_once(|| (0..MIB as u64).step_by(8000).for_each(|at| rot(&source, at)));
+        }
+    });
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let update = runtime.block_on(install.update(&super::CHANNEL.parse().unwrap())).unwrap();
+    assert_eq!(update.changed, ["b"]);
+    assert!(client.bytes_received() < 40_000, "{}", client.bytes_received());
     assert!(fs::read(overlay.path("game/b")).unwrap() == new);
 }
 

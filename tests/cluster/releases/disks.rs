@@ -112,3 +112,30 @@ fn on_ntfs_an_install_verifies_and_a_refused_name_changes_nothing() {
     make(&overlay.path("game"), &[("bin/game", file("edited"))]);
     assert_eq!(kept(&overlay, &overlay.line("verify game").succeeds()), ["edited"]);
 }
+
+#[test]
+fn a_game_that_fits_the_disk_still_does_once_it_is_preloaded() {
+    let overlay = small();
+    let _game = Mount::tmpfs(overlay.path("game"), 13);
+    overlay.release("1", &[("pack", Thing::File(noise(1, 9 * MIB)))]);
+    overlay.line("update /studio/stable game --download-only").succeeds();
+    overlay.update();
+    overlay.assert_installed("1");
+}
+
+#[test]
+fn the_kept_manifest_outlasts_a_power_cut() {
+    let (overlay, [image, cut]) = (small(), ["disk.img", "cut.img"]);
+    let mount = |image: &str, at: &str| {
+        Mount::new(overlay.path(at), &["-o", "loop,noauto_da_alloc", text(&overlay.path(image))])
+    };
+    run("mkfs.ext4", &["-q", text(&overlay.path(image)), "16M"]);
+    let _game = mount(image, "game");
+    overlay.release("1", &[("a", file("1"))]);
+    overlay.update();
+    // The copy has only what has reached the device.
+    fs::copy(overlay.path(image), overlay.path(cut)).unwrap();
+    let _after = mount(cut, "after");
+    let manifest = |at: &str| fs::read(overlay.path(at).join(".ridgeline/manifest")).unwrap();
+    assert_eq!(manifest("after"), manifest("game"));
+}

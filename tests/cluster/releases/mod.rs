@@ -1,14 +1,22 @@
 //! Releases, channels, `update` and `verify`, on real processes.
 
 mod builds;
+mod c_reads;
+mod confinement;
 mod deltas;
 #[cfg(feature = "program-tests")]
 mod disks;
+mod edits;
+mod faults;
+mod overlaps;
 mod player;
 #[cfg(feature = "program-tests")]
 mod power_cut;
 mod secret_files;
 mod secrets;
+mod spare_preloads;
+#[cfg(feature = "program-tests")]
+mod spellings;
 mod stored;
 
 use std::collections::{BTreeMap, BTreeSet};

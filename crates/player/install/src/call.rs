@@ -1,16 +1,16 @@
 //! The order of one call's steps.
 
 use std::fs;
+use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use ridgeline_client::{Client, File};
 use ridgeline_proof::{KeyId, Kind, Name};
 use ridgeline_release::{Header, Manifest, ManifestError, Secret};
-use tokio_util::sync::CancellationToken;
 
 use crate::changes::Changes;
-use crate::commit::{self, Committed};
+use crate::commit::{self, Committed, Prepared};
 use crate::error::{Error, at};
 use crate::fetch::Fetcher;
 use crate::kept::Kept;
@@ -22,13 +22,14 @@ use crate::preload::{Log, Preload};
 use crate::preloading::{self, Preloading};
 use crate::progress::{Progress, Watcher};
 use crate::rate::RateLimit;
+use crate::record::{Record, Shipped};
 use crate::release::Release;
-use crate::site::{Shipped, Site};
+use crate::site::Site;
 use crate::stage::{self, Gaps, Sound};
 use crate::survey::Survey;
 use crate::threads::blocking;
 use crate::work::Work;
-use crate::{preflight, running, same_game, supply};
+use crate::{preflight, request, running, same_game, supply};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Mode {
@@ -47,7 +48,7 @@ impl Mode {
     }
 
     /// Whether the installed files are changed.
-    fn commits(self) -> bool {
+    pub fn commits(self) -> bool {
         matches!(self, Self::Update | Self::Download | Self::Repair)
     }
 }
@@ -70,6 +71,8 @@ pub(crate) struct Options {
 #[derive(Clone)]
 pub(crate) struct Call {
     pub options: Options,
+    /// The folder, if it was an install's when the call began. Only a dry run has not locked it.
+    pub site: Option<Arc<Site>>,
     pub release: Name,
     /// The channel that led to the release, if one did.
     pub channel: Option<Name>,
@@ -93,11 +96,8 @@ struct State {
 }
 
 impl Call {
-    pub async fn run(self) -> Result<Outcome, Error> {
+    pub async fn run(self, watcher: Watcher) -> Result<Outcome, Error> {
         let fetcher = Fetcher::new(self.options.client.clone(), self.options.rate.clone());
-        let listener = self.options.listener.clone();
-        let watcher = Watcher { listener, cancelled: CancellationToken::new() };
-        let _cancel_when_dropped = watcher.cancelled.clone().drop_guard();
         match fetcher.open(&self.release).await {
             Err(Error::Download(ridgeline_client::Error::NotFound(_))) if self.mode.verifies() => {
                 self.verify_retired(watcher).await
@@ -122,8 +122,18 @@ impl Call {
         fetcher.preload = Some(preload.clone());
         let remote = Release::fetch(fetcher.clone(), file, self.secret(), &kept).await?;
         // The folder is not touched until the secret is known to be right.
-        let site = self.open_site().await?;
-        let (work, mut findings) = self.look(site, Some(&remote), &kept, watcher).await?;
+        let site = self.open_site(&watcher).await?;
+        let (work, mut findings) =
+            match self.look(site.clone(), Some(&remote), &kept, watcher.clone()).await {
+                // It is better to download again than to refuse a game that fits.
+                Err(Error::NoSpace { needed, free })
+                    if preloading::make_way(&preload, needed - free).await? =>
+                {
+                    let call = Self { site: Some(site), ..self };
+                    return Box::pin(call.run(watcher)).await;
+                }
+                looked => looked?,
+            };
         let mut outcome = work.outcome(&findings.changes);
         let Some(gaps) = findings.gaps.take() else { return Ok(outcome) };
         let scratch = work.site.chain_folder();
@@ -141,9 +151,10 @@ impl Call {
             _ => Vec::new(),
         };
         let (remote, staged) = (remote.planned(), findings.changes.staged(&work.manifest));
-        let signer = Some(remote.key());
         drop((kept, lenders));
-        let sound = supply::complete(&remote, &work, (plan, gaps), staged).await?;
+        let sound = supply::complete(&remote, &work, (plan, gaps), staged.clone()).await?;
+        let prepared = blocking(&work, move |work| commit::prepare(work, &staged, sound)).await?;
+        let signer = Some(remote.valid_key().await?);
         (self.options.before_commit)();
         let commit = move |work: &Work| {
             let others = preload.others.iter().zip(spent);
@@ -151,7 +162,7 @@ impl Call {
             self.commit(
                 work,
                 findings,
-                sound,
+                prepared,
                 signer,
                 preload.of_release().into_iter().chain(spent),
             )
@@ -167,7 +178,7 @@ impl Call {
         watcher: Watcher,
     ) -> Result<Outcome, Error> {
         self.check_secret(&fetcher, &file).await?;
-        let site = self.open_site().await?;
+        let site = self.open_site(&watcher).await?;
         let mut state = self.read_state(&file).await?;
         if state.preload.others.len() >= PRELOADS_MAX {
             preloading::remove_others(&state.preload).await?;
@@ -191,15 +202,16 @@ impl Call {
         let (work, findings) =
             self.look(site.clone(), Some(&remote), &kept, watcher.clone()).await?;
         let gaps = findings.gaps.expect("only an inspection has none");
-        if !lenders.lend_one_in(PRELOAD_KEPT_ONE_IN, &gaps.wanted) {
-            preloading::remove_others(&preload).await?;
-            lenders = Lenders::default();
-        }
         if gaps.first.is_none() && remote.encoded() == kept.installed_manifest() {
+            preloading.remove_earlier().await?;
             return Ok(Outcome {
                 bytes_to_download: fetcher.spent(),
                 ..work.outcome(&findings.changes)
             });
+        }
+        if !lenders.lend_one_in(PRELOAD_KEPT_ONE_IN, &gaps.wanted) {
+            preloading::remove_others(&preload).await?;
+            lenders = Lenders::default();
         }
         let plan = Plan::make(&remote, &kept, &lenders.legs, &gaps, &site.chain_folder()).await?;
         let bytes_to_download = fetcher.spent() + plan.cost;
@@ -211,25 +223,32 @@ impl Call {
 
     /// A retired release can be checked, and repaired from what is on the disk.
     async fn verify_retired(self, watcher: Watcher) -> Result<Outcome, Error> {
-        let site = self.open_site().await?;
-        let release = self.release.clone();
-        // A thief's release is retired too, once the studio has undone the theft.
-        if let Some(key) = blocking(&site, move |site| site.signer(&release)).await?
-            && self.options.client.is_revoked(key).await?
-        {
-            return Err(ridgeline_client::Error::Revoked(self.release).into());
-        }
+        let site = self.open_site(&watcher).await?;
+        self.check_signer(&site).await?;
         let kept = Arc::new(blocking(&site, |site| Site::read_kept(&site.root)).await?);
         let (work, mut findings) = self.look(site, None, &kept, watcher).await?;
         let outcome = work.outcome(&findings.changes);
         let Some(gaps) = findings.gaps.take() else { return Ok(outcome) };
-        (self.options.before_commit)();
-        let commit = move |work: &Work| {
-            let sound =
-                check_needs_no_download(work, &gaps, &findings.changes.staged(&work.manifest))?;
-            self.commit(work, findings, sound, None, [].into_iter())
+        let staged = findings.changes.staged(&work.manifest);
+        let prepare = move |work: &Work| {
+            commit::prepare(work, &staged, check_needs_no_download(work, &gaps, &staged)?)
         };
+        let prepared = blocking(&work, prepare).await?;
+        self.check_signer(&work.site).await?;
+        (self.options.before_commit)();
+        let commit = move |work: &Work| self.commit(work, findings, prepared, None, [].into_iter());
         Ok(outcome.after(blocking(&work, commit).await?))
+    }
+
+    /// A thief's release is retired too, once the studio has undone the theft.
+    async fn check_signer(&self, site: &Arc<Site>) -> Result<(), Error> {
+        let release = self.release.clone();
+        if let Some(key) = blocking(site, move |site| site.signer(&release)).await?
+            && self.options.client.is_revoked(key).await?
+        {
+            return Err(ridgeline_client::Error::Revoked(self.release.clone()).into());
+        }
+        Ok(())
     }
 
     fn secret(&self) -> Option<&Secret> {
@@ -268,12 +287,11 @@ impl Call {
         Ok(())
     }
 
-    async fn open_site(&self) -> Result<Arc<Site>, Error> {
-        let open = |Self { options, mode, .. }: &Self| match mode {
-            Mode::DryRun => Ok(Site::view(&options.folder)),
-            _ => Site::open(&options.folder),
-        };
-        blocking(&Arc::new(self.clone()), open).await.map(Arc::new)
+    async fn open_site(&self, watcher: &Watcher) -> Result<Arc<Site>, Error> {
+        match &self.site {
+            Some(site) => Ok(site.clone()),
+            None => request::lock_new(&self.options.folder, watcher).await,
+        }
     }
 
     async fn read_state(&self, release: &File) -> Result<State, Error> {
@@ -323,7 +341,11 @@ impl Call {
         }
         let old = (installed != encoded).then(|| Manifest::decode(installed).ok()).flatten();
         if self.mode.commits() {
-            let write = |path: PathBuf, bytes| fs::write(&path, bytes).map_err(at(&path));
+            let write = |path: PathBuf, bytes| {
+                let synced =
+                    |mut file: fs::File| file.write_all(bytes).and_then(|()| file.sync_all());
+                fs::File::create(&path).and_then(synced).map_err(at(&path))
+            };
             write(site.new_manifest(), encoded)?;
             if old.is_some() {
                 write(site.previous_manifest(), installed)?;
@@ -335,14 +357,14 @@ impl Call {
     /// The manifest that the last commit left, to verify a retired release by. The record has a
     /// checksum, so the manifest is believed if the two list the same files.
     fn installed_manifest(&self, site: &Site, kept: &Kept) -> Result<Manifest, Error> {
-        let record = Site::read_record(&site.root)?;
+        let record = Record::read(&site.root)?;
         let recorded = record.placed.iter().filter_map(|(path, shipped)| match shipped {
             Shipped::File(digest, _) => Some((path.as_str(), *digest)),
             _ => None,
         });
         let manifest = Manifest::decode(kept.installed_manifest()).ok().filter(|manifest| {
             let listed: Vec<_> = manifest.files().map(|(path, it)| (path, it.digest)).collect();
-            record.incoming.is_empty() && listed == recorded.collect::<Vec<_>>()
+            !record.is_unfinished() && listed == recorded.collect::<Vec<_>>()
         });
         Ok(manifest.ok_or_else(|| ridgeline_client::Error::NotFound(self.release.clone()))?)
     }
@@ -350,8 +372,7 @@ impl Call {
     /// Surveys the folder, refuses what must be refused, and stages what the disk can lend.
     fn examine(&self, work: &Work, old: Option<&Manifest>) -> Result<Findings, Error> {
         let Work { site, manifest, release, watcher, .. } = work;
-        let (record, manifests) =
-            (Site::read_record(&site.root)?, [manifest, old.unwrap_or(manifest)]);
+        let (record, manifests) = (Record::read(&site.root)?, [manifest, old.unwrap_or(manifest)]);
         let survey = Survey::take(site, &record, manifests, !self.mode.verifies(), watcher)?;
         let followed = site.channels()?.iter().any(|known| Some(known) == self.channel.as_ref());
         let other_game = record.release.as_ref().filter(|installed| {
@@ -363,7 +384,7 @@ impl Call {
         }
         let changes = survey.changes(site, manifest);
         if self.mode.commits() {
-            preflight::check(work, &changes)?;
+            preflight::check(work, &survey, &changes)?;
         }
         let copy = || stage::copy(work, &survey, self.mode.commits());
         let gaps = (self.mode != Mode::Inspect).then(copy).transpose()?;
@@ -376,7 +397,7 @@ impl Call {
         &self,
         work: &Work,
         findings: Findings,
-        sound: Sound,
+        prepared: Prepared,
         signer: Option<KeyId>,
         spent: impl Iterator<Item = &'a Log>,
     ) -> Result<Committed, Error> {
@@ -385,7 +406,7 @@ impl Call {
         running::check(work, &changes)?;
         let followed = work.site.channels()?;
         work.site.follow(self.channel.as_ref(), other_game || !was_install)?;
-        let mut committed = commit::apply(work, changes, sound).inspect_err(|error| {
+        let mut committed = commit::apply(work, changes, prepared).inspect_err(|error| {
             // The old game is still there, so the channel has not earned the right to replace it.
             if !matches!(error, Error::Unfinished(_)) {
                 let _ = work.site.set_channels(&followed);

@@ -5,7 +5,7 @@
 //! paths may be ours, and the next survey finds out how far the commit came.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -14,8 +14,11 @@ use ridgeline_release::{Entry, Manifest, Node};
 
 use crate::changes::{Changes, is_program, parent};
 use crate::error::{Error, at};
-use crate::site::{Record, Shipped, Site, Stamp};
+use crate::record::{Record, Shipped, Stamp};
+use crate::site::Site;
+use crate::spelling::ShortNames;
 use crate::stage::Sound;
+use crate::survey::digest;
 use crate::undo::Undo;
 use crate::volume::set_executable;
 use crate::work::Work;
@@ -28,23 +31,37 @@ pub(crate) struct Committed {
     pub warnings: Vec<Error>,
 }
 
+/// Says that the staged files are sound, and on the disk. A commit needs one.
+pub(crate) struct Prepared(());
+
+/// Does the slow part ahead, so that the release's key can be checked just before the first change.
+pub(crate) fn prepare(work: &Work, staged: &[usize], _: Sound) -> Result<Prepared, Error> {
+    let staged = staged.iter().map(|&entry| work.site.staged(work.file(entry).0));
+    sync(&work.site, staged.collect()).map(Prepared)
+}
+
 /// An error other than [`Error::Unfinished`] leaves the old release, and the record of it.
-pub(crate) fn apply(work: &Work, changes: Changes, _: Sound) -> Result<Committed, Error> {
+pub(crate) fn apply(work: &Work, changes: Changes, _: Prepared) -> Result<Committed, Error> {
     let Work { site, manifest, release, .. } = work;
-    let entry = |&at: &usize| &manifest.entries()[at];
-    sync(site, changes.staged(manifest).iter().map(|at| site.staged(&entry(at).path)).collect())?;
+    let before = Record::read(&site.root)?;
+    let to_place = changes.place.iter().map(|&at| Shipped::unstamped(&manifest.entries()[at]));
+    // Version 0.3.0 would delete any link that is listed here, whatever its target.
+    let to_remove = changes.remove.iter().filter(|path| !changes.precious.contains(*path));
+    let to_remove = to_remove.map(|path| (path.clone(), changes.ours[path]));
+    let record = Record {
+        release: Some(release.clone()),
+        placed: changes.ours.clone(),
+        incoming: to_place.chain(to_remove.filter(|(_, it)| *it != Shipped::Link)).collect(),
+        adopted: changes.adopted.clone(),
+    };
+    let begun = record.write(&site.root);
 
-    let before = Site::read_record(&site.root)?;
-    let incoming = changes.place.iter().map(entry);
-    let incoming = incoming.map(|entry| (entry.path.clone(), shipped(&entry.node, None))).collect();
-    let record = Record { release: Some(release.clone()), placed: changes.ours.clone(), incoming };
-    let begun = site.write_record(&record);
-
-    let mut commit = Commit { work, record, undo: Undo::default(), displaced: Vec::new() };
+    let (undo, displaced, short_names) = Default::default();
+    let mut commit = Commit { work, record, undo, displaced, short_names };
     if let Err(cause) = begun.and_then(|()| commit.carry_out(&changes)) {
-        let restore_record = || match Site::read_record(&site.root) {
+        let restore_record = || match Record::read(&site.root) {
             Ok(record) if record == before => Ok(()),
-            _ => site.write_record(&before),
+            _ => before.write(&site.root),
         };
         return Err(match commit.undo.take_back().and_then(|()| restore_record()) {
             Ok(()) => cause,
@@ -53,7 +70,7 @@ pub(crate) fn apply(work: &Work, changes: Changes, _: Sound) -> Result<Committed
     }
     let Commit { mut record, displaced, .. } = commit;
     record.incoming.clear();
-    let warnings = Vec::from_iter(site.write_record(&record).err());
+    let warnings = Vec::from_iter(record.write(&site.root).err());
     site.tidy();
     Ok(Committed { displaced, warnings })
 }
@@ -63,23 +80,32 @@ struct Commit<'a> {
     record: Record,
     undo: Undo,
     displaced: Vec<PathBuf>,
+    short_names: ShortNames,
 }
 
 impl Commit<'_> {
     fn carry_out(&mut self, changes: &Changes) -> Result<(), Error> {
         let Work { site, manifest, .. } = self.work;
         for path in &changes.remove {
-            let cleared = self.clear(path, changes.edited.contains(path), None);
+            let cleared = self.clear(path, changes.precious.contains(path), None);
             cleared.map_err(at(&site.root.join(path)))?;
         }
         for entry in changes.place.iter().map(|&at| &manifest.entries()[at]) {
-            self.clear(&entry.path, changes.edited.contains(&entry.path), Some(&entry.node))
+            self.clear(&entry.path, changes.precious.contains(&entry.path), Some(&entry.node))
                 .and_then(|()| self.put(entry))
                 .map_err(at(&site.root.join(&entry.path)))?;
         }
         for Entry { path, node } in changes.set_mode.iter().map(|&at| &manifest.entries()[at]) {
             let (full, run) = (site.root.join(path), is_program(node));
-            self.undo.set_executable(&full, run).map_err(at(&full))?;
+            check_way(site, path)
+                .and_then(|()| self.undo.set_executable(&full, run))
+                .map_err(at(&full))?;
+            if let Some(Shipped::File(_, Some(stamp))) = self.record.placed.get_mut(path) {
+                *stamp = stamp.renewed(&full);
+            }
+        }
+        if !changes.is_empty() {
+            self.check_all_are_there()?;
         }
 
         if cfg!(unix) {
@@ -91,19 +117,29 @@ impl Commit<'_> {
         fs::rename(site.new_manifest(), site.old_manifest()).map_err(at(&site.new_manifest()))
     }
 
+    /// On a disk that takes two names for one, placing or removing a path can take another away.
+    fn check_all_are_there(&self) -> Result<(), Error> {
+        let Work { site, manifest, .. } = self.work;
+        let mut short_names = ShortNames::default();
+        manifest.entries().iter().try_for_each(|Entry { path, .. }| {
+            let full = site.root.join(path);
+            full.symlink_metadata().and_then(|_| short_names.check(&full)).map_err(at(&full))
+        })
+    }
+
     /// Frees `path` for `next`. With no `next`, a folder that holds the player's files stays.
-    fn clear(&mut self, path: &str, edited: bool, next: Option<&Node>) -> io::Result<()> {
+    fn clear(&mut self, path: &str, precious: bool, next: Option<&Node>) -> io::Result<()> {
         let site = &self.work.site;
+        check_way(site, path)?;
         let (full, volume) = (site.root.join(path), site.volume(path));
         let shipped = self.record.placed.remove(path);
+        self.record.adopted.remove(path);
         let Some(found) = if_present(full.symlink_metadata())? else { return Ok(()) };
+        if next.is_some() {
+            self.short_names.check(&full)?;
+        }
         // The game may have saved since the survey, while the update was downloading.
-        let shipped = shipped.filter(|shipped| match shipped {
-            _ if edited => false,
-            Shipped::File(_, stamp) => found.is_file() && *stamp == Some(Stamp::of(&found)),
-            Shipped::Link => found.is_symlink(),
-            Shipped::Folder => true,
-        });
+        let shipped = shipped.filter(|shipped| !precious && is_still(shipped, &full, &found));
         match (shipped, next) {
             (_, Some(Node::Folder)) if found.is_dir() => return Ok(()),
             (Some(Shipped::Folder), _) => {
@@ -120,7 +156,11 @@ impl Commit<'_> {
             (None, _) => {}
         }
         let home = site.home_for(path)?;
-        self.undo.rename(&full, &home).map(|()| self.displaced.push(home))
+        // With FUSE, a file that has gone under one spelling may still be found under another.
+        if if_present(self.undo.rename(&full, &home))?.is_some() {
+            self.displaced.push(home);
+        }
+        Ok(())
     }
 
     fn put(&mut self, Entry { path, node }: &Entry) -> io::Result<()> {
@@ -139,20 +179,38 @@ impl Commit<'_> {
                 if volume.holds_modes() {
                     set_executable(&staged, *executable)?;
                 }
-                stamp = Some(Stamp::of(&staged.symlink_metadata()?));
+                let before = Stamp::of(&staged, &staged.symlink_metadata()?);
                 self.undo.rename(&staged, &full)?;
+                stamp = Some(before.renewed(&full));
             }
         }
-        self.record.placed.insert(path.clone(), shipped(node, stamp));
+        self.record.placed.insert(path.clone(), Shipped::of(node, stamp));
         Ok(())
     }
 }
 
-fn shipped(node: &Node, stamp: Option<Stamp>) -> Shipped {
-    match node {
-        Node::Folder => Shipped::Folder,
-        Node::Link(_) => Shipped::Link,
-        Node::File { content, .. } => Shipped::File(content.digest, stamp),
+/// Fails if `path` would be reached through a link that is not the player's.
+fn check_way(site: &Site, path: &str) -> io::Result<()> {
+    let mut folders = path.match_indices('/').map(|(at, _)| &path[..at]);
+    match folders.find(|it| site.root.join(it).is_symlink() && !site.is_players_link(it)) {
+        Some(link) => Err(io::Error::other(format!("{link} is a link, and should be a folder"))),
+        None => Ok(()),
+    }
+}
+
+/// Whether what was `found` at `path` is what the survey saw.
+fn is_still(shipped: &Shipped, path: &Path, found: &Metadata) -> bool {
+    match shipped {
+        Shipped::File(_, None) => false,
+        // A backup or a hard link changes a stamp too.
+        Shipped::File(wanted, Some(stamp)) => {
+            let has_digest = || File::open(path).and_then(digest).is_ok_and(|it| it == *wanted);
+            found.is_file()
+                && found.len() == stamp.length
+                && (*stamp == Stamp::of(path, found) || has_digest())
+        }
+        Shipped::Link => found.is_symlink(),
+        Shipped::Folder => true,
     }
 }
 

@@ -74,7 +74,8 @@ pub enum Error {
         /// One of the damaged paths.
         path: String,
     },
-    /// A change failed, and so did taking the earlier ones back.
+    /// The files are of two releases: a change failed and so did taking the earlier ones back, or
+    /// an update was killed and this call could not finish it.
     #[error("{0}; the update is half done, so run it again before starting the game")]
     Unfinished(Box<Error>),
     /// The changed files do not fit beside the old ones.
@@ -104,7 +105,7 @@ impl Error {
             Self::Retired { .. } => Status::NotFound,
             Self::NoSpace { .. } => Status::DiskFull,
             Self::Disk { cause, .. } => Status::of_disk(cause),
-            Self::Unfinished(error) if error.status() == Status::DiskFull => Status::DiskFull,
+            Self::Unfinished(error) => error.status(),
             _ => Status::Error,
         }
     }

@@ -7,13 +7,12 @@ use ridgeline_client::Client;
 use ridgeline_proof::Name;
 use ridgeline_release::Secret;
 
-use crate::call::{Call, Mode, Options};
+use crate::call::{Mode, Options};
 use crate::error::Error;
 use crate::outcome::Outcome;
 use crate::progress::Progress;
 use crate::rate::RateLimit;
-use crate::site::Site;
-use crate::threads::blocking;
+use crate::request::{Request, Target};
 
 /// One folder that holds a release, or is to.
 #[derive(Clone)]
@@ -82,8 +81,8 @@ impl Install {
         Self { options: Options { before_commit: Arc::new(listener), ..self.options } }
     }
 
-    /// Brings the folder to the release that `channel` points to. A file whose length and time are
-    /// as the last call left them is taken to be intact.
+    /// Brings the folder to the release that `channel` points to. A file that is to stay is not read
+    /// if its length and times are as the last call left them.
     pub async fn update(&self, channel: &Name) -> Result<Outcome, Error> {
         self.follow(channel, Mode::Update).await
     }
@@ -103,36 +102,24 @@ impl Install {
 
     /// Brings the folder to `release`. If it was no install before, no state is left in it.
     pub async fn download(&self, release: &Name) -> Result<Outcome, Error> {
-        self.run(release.clone(), None, Mode::Download).await
+        self.run(Target::Release(release.clone()), Mode::Download).await
     }
 
     /// Reads every file of the installed release, and fetches what is damaged or missing.
     pub async fn repair(&self) -> Result<Outcome, Error> {
-        self.run(self.installed().await?, None, Mode::Repair).await
+        self.run(Target::Installed, Mode::Repair).await
     }
 
     /// Like [`Install::repair`], but only reports.
     pub async fn inspect(&self) -> Result<Outcome, Error> {
-        self.run(self.installed().await?, None, Mode::Inspect).await
+        self.run(Target::Installed, Mode::Inspect).await
     }
 
     async fn follow(&self, channel: &Name, mode: Mode) -> Result<Outcome, Error> {
-        self.run(self.options.client.channel(channel).await?, Some(channel.clone()), mode).await
+        self.run(Target::Channel(channel.clone()), mode).await
     }
 
-    async fn installed(&self) -> Result<Name, Error> {
-        let record =
-            blocking(&Arc::new(self.options.folder.clone()), |root| Site::read_record(root))
-                .await?;
-        record.release.ok_or_else(|| Error::NotInstalled(self.options.folder.clone()))
-    }
-
-    async fn run(
-        &self,
-        release: Name,
-        channel: Option<Name>,
-        mode: Mode,
-    ) -> Result<Outcome, Error> {
-        Call { options: self.options.clone(), release, channel, mode }.run().await
+    async fn run(&self, target: Target, mode: Mode) -> Result<Outcome, Error> {
+        Request { options: self.options.clone(), target, mode }.run().await
     }
 }

@@ -14,6 +14,7 @@ use ridgeline_release::{
 
 use crate::fetch::Origin;
 use crate::kept::{Base, Kept};
+use crate::limits::{LENT_MANIFEST_BYTES_MIN, LENT_MANIFEST_FACTOR};
 use crate::piece::{Leg, Piece};
 use crate::preload::{Blob, Log, Preload};
 use crate::wanted::Wanted;
@@ -89,8 +90,12 @@ impl Reader<'_> {
         let at_hand = [previous, last, Some(self.kept.installed_manifest()), Some(&[])];
         let on_disk = self.kept.others.iter().filter_map(|path| fs::read(path).ok());
         let mut bases = at_hand.into_iter().flatten().map(<[u8]>::to_vec).chain(on_disk);
-        let (made, base) =
-            bases.find_map(|base| Some((index.manifest(&base, MANIFEST_BYTES_MAX)?, base)))?;
+        let make = |base: Vec<u8>| {
+            let in_proportion =
+                base.len() as u64 + LENT_MANIFEST_FACTOR * head_length + LENT_MANIFEST_BYTES_MIN;
+            Some((index.manifest(&base, in_proportion.min(MANIFEST_BYTES_MAX))?, base))
+        };
+        let (made, base) = bases.find_map(make)?;
         drop(bases);
 
         if let (Ok(base), Ok(release)) = (Manifest::decode(&base), Manifest::decode(&made)) {

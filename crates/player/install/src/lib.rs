@@ -17,11 +17,13 @@
 //! keeps what was fetched and finishes the job. Nothing on the disk is trusted: each new file must
 //! match the signed manifest's digest before it replaces anything.
 //!
+//! A `request` locks the folder and finds out which release is meant.
 //! `call` takes the steps, one module each: fetch the `manifest` and check that it is the `bound`
 //! one, `survey` the folder, look for obstacles (`same_game`, `preflight`), `stage` each changed
 //! file from local chunks, `plan` how to get the rest (from `lenders`, `deltas` or the `release`'s
 //! blocks), `supply` it, then `commit`. Every download goes through `fetch`, which knows the
-//! `preload` and the rate limit. `site` is the install's own folder.
+//! `preload` and the rate limit. `site` is the install's own folder, and `record` says which paths
+//! are ours.
 
 mod bound;
 mod call;
@@ -32,6 +34,7 @@ mod download;
 mod error;
 mod estimate;
 mod fetch;
+mod inode;
 mod install;
 mod kept;
 mod lenders;
@@ -45,15 +48,19 @@ mod preload;
 mod preloading;
 mod progress;
 mod rate;
+mod record;
 mod release;
+mod request;
 mod running;
 mod same_game;
 mod secret_file;
 mod site;
+mod spelling;
 mod stage;
 mod supply;
 mod survey;
 mod threads;
+mod turn;
 mod undo;
 mod volume;
 mod wanted;

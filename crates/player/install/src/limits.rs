@@ -1,5 +1,7 @@
 //! Bounds on an install's memory and parallel work.
 
+use std::time::Duration;
+
 /// The most bytes of a file that are gathered for one write.
 pub const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
@@ -24,6 +26,13 @@ pub const PRELOAD_KEPT_ONE_IN: u64 = 4;
 
 /// They are spent once an update has taken one in this many of their bytes.
 pub const PRELOAD_SPENT_ONE_IN: u64 = 2;
+
+/// The manifest that another release's preloaded delta makes cannot be checked. So it may outgrow its
+/// base by only this many times the delta's head. A true one is mostly hashes, which do not compress.
+pub const LENT_MANIFEST_FACTOR: u64 = 32;
+
+/// And by this many bytes more, for a release of many equal chunks.
+pub const LENT_MANIFEST_BYTES_MIN: u64 = 1 << 20;
 
 /// An update that costs less than this does not look for a chain of deltas.
 pub const CHAIN_WORTH_BYTES_MIN: u64 = 64 << 10;
@@ -50,9 +59,9 @@ pub const BLOCK_BYTES: u64 = 4096;
 #[cfg(target_os = "linux")]
 pub const SEPARATE_SYNCS_MAX: usize = 64;
 
-/// An update reads a file of up to this length before it replaces or removes it, even if its length
-/// and time say that the player has not changed it. Saves and settings are well below it.
-pub const REREAD_BYTES_MAX: u64 = 64 << 20;
+/// How long a call waits for the threads of a cancelled one to let go of its folder. Each ends after
+/// one step, the longest of which is syncing the staged files.
+pub const CANCELLED_CALL_WAIT_MAX: Duration = Duration::from_secs(120);
 
 /// A longer name is tried on the disk first. eCryptfs, the tightest in common use, takes 143 bytes.
 pub const PLAIN_NAME_BYTES_MAX: usize = 100;

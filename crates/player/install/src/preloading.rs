@@ -51,6 +51,9 @@ impl Preloading<'_> {
     /// release that was preloaded last, or failing that the `installed` one, or nothing.
     pub async fn blind(&self, installed: Option<&Name>) -> Result<(), Error> {
         let Self { fetcher, preload, release, .. } = *self;
+        if installed == Some(&release.binding().name) {
+            return self.remove_earlier().await;
+        }
         let secret = secret_of(fetcher, release).await?;
         self.begin(secret).await?;
         // Players get only the last release's secret, and it must open all that came before.
@@ -62,9 +65,6 @@ impl Preloading<'_> {
             && let Some(parts) = self.parts_from(Some(&last.name)).await?
         {
             return self.keep(parts).await;
-        }
-        if installed == Some(&release.binding().name) {
-            return remove_others(preload).await;
         }
         for base in installed.map(Some).into_iter().chain([None]) {
             if let Some(parts) = self.parts_from(base).await? {
@@ -79,6 +79,16 @@ impl Preloading<'_> {
             }
         }
         Err(ManifestError::NoSecret.into())
+    }
+
+    /// Deletes what was preloaded from this channel, which has come back to the installed release.
+    pub async fn remove_earlier(&self) -> Result<(), Error> {
+        let channel = self.channel.clone();
+        let remove = move |preload: &Preload| {
+            let is_earlier = |log: &&Log| log.subject().is_some_and(|it| it.channel == channel);
+            preload.others.iter().filter(is_earlier).try_for_each(Log::remove)
+        };
+        blocking(self.preload, remove).await
     }
 
     async fn begin(&self, secret: Option<Hash>) -> Result<(), Error> {
@@ -143,6 +153,18 @@ pub(crate) async fn secret_of(fetcher: &Fetcher, release: &File) -> Result<Optio
 /// Deletes the preloads of other releases.
 pub(crate) async fn remove_others(preload: &Arc<Preload>) -> Result<(), Error> {
     blocking(preload, |it| it.others.iter().try_for_each(Log::remove)).await
+}
+
+/// Deletes the release's own preload if that frees `bytes`, and says whether it did.
+pub(crate) async fn make_way(preload: &Arc<Preload>, bytes: u64) -> Result<bool, Error> {
+    let remove = move |preload: &Preload| {
+        let logs = preload.of_release();
+        if logs.iter().flat_map(|log| log.path.metadata()).map(|it| it.len()).sum::<u64>() < bytes {
+            return Ok(false);
+        }
+        logs.into_iter().try_for_each(Log::remove).map(|()| true)
+    };
+    blocking(preload, remove).await
 }
 
 /// For each of the other preloads, whether it is of no use once `release` is installed: its channel

@@ -104,6 +104,25 @@ impl Release {
         Ok(Self { fetcher, bound, given_secret: secret.cloned(), delta })
     }
 
+    /// A key that has signed it, and was valid at some moment after this call began.
+    pub(crate) async fn valid_key(&self) -> Result<KeyId, Error> {
+        let (client, mut key) = (self.fetcher.client(), self.key());
+        let revoked = || ridgeline_client::Error::Revoked(self.name().clone()).into();
+        if client.is_revoked(key).await? {
+            // The studio may have signed it again.
+            let now = match client.open(self.name()).await {
+                Ok(now) if now.binding().digest == self.bound.file().binding().digest => now,
+                Ok(_) | Err(ridgeline_client::Error::NotFound(_)) => return Err(revoked()),
+                Err(error) => return Err(error.into()),
+            };
+            key = now.binding().key;
+            if client.is_revoked(key).await? {
+                return Err(revoked());
+            }
+        }
+        Ok(key)
+    }
+
     /// Frees what only the plan needed.
     pub(crate) fn planned(self) -> Self {
         Self { bound: self.bound.shrunk(), delta: None, ..self }

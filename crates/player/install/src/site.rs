@@ -3,61 +3,34 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::{self, File, Metadata, TryLockError};
-use std::io::{self, ErrorKind};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
-use std::time::UNIX_EPOCH;
 
 use ridgeline_durable::{folder_of, if_present, state_file};
 use ridgeline_proof::{Hash, KeyId, Name};
-use ridgeline_release::STATE_FOLDER;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use ridgeline_release::{LOCAL_FOLDER, STATE_FOLDER};
 
 use crate::error::{Error, at};
 use crate::kept::{Base, Kept};
 use crate::limits::CHANNELS_REMEMBERED_MAX;
-use crate::volume::{LOCAL_FOLDER, Volume};
+use crate::preload;
+use crate::record::{Record, read_or_default};
+use crate::turn::Turn;
+use crate::volume::{Volume, clear_unless, keep_only_files};
 
-const FORMAT: u8 = 1;
+pub(crate) const FORMAT: u8 = 1;
+pub(crate) const RECORD: &str = "install";
+pub(crate) const DETAILS: &str = "install.details";
+pub(crate) const MANIFEST: &str = "manifest";
 const LOCK: &str = "install.lock";
-const RECORD: &str = "install";
-const MANIFEST: &str = "manifest";
+const NEW_MANIFEST: &str = "manifest.new";
 const PREVIOUS_MANIFEST: &str = "manifest.previous";
 const CHANNELS: &str = "channels";
 const SIGNER: &str = "signer";
-
-/// A file with the stamp that it had when it was last checked is not read again by an update.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Stamp {
-    pub length: u64,
-    modified_nanos: u128,
-}
-
-impl Stamp {
-    pub fn of(file: &Metadata) -> Self {
-        let since = file.modified().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        Self { length: file.len(), modified_nanos: since.unwrap_or_default().as_nanos() }
-    }
-}
-
-/// What we put at a path.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Shipped {
-    Folder,
-    Link,
-    File(Hash, Option<Stamp>),
-}
-
-/// Which paths are ours. All others are the player's.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Record {
-    /// The release of the latest commit that began.
-    pub release: Option<Name>,
-    pub placed: BTreeMap<String, Shipped>,
-    /// What an unfinished commit meant to place. A file here is ours only if it has that digest.
-    pub incoming: BTreeMap<String, Shipped>,
-}
+/// In the order to delete them.
+const FILES: [&str; 8] =
+    [MANIFEST, RECORD, DETAILS, CHANNELS, SIGNER, NEW_MANIFEST, PREVIOUS_MANIFEST, LOCK];
 
 /// An install's folder, locked for as long as this lives.
 #[derive(Debug)]
@@ -68,23 +41,46 @@ pub(crate) struct Site {
     /// The other volumes, each by the path of its top folder. The survey finds them.
     others: OnceLock<BTreeMap<String, Volume>>,
     /// A view has none, and changes nothing.
-    lock: Option<File>,
+    lock: Option<(File, Turn)>,
 }
 
 impl Site {
-    pub fn open(root: &Path) -> Result<Self, Error> {
+    pub fn open(root: &Path, turn: Turn) -> Result<Self, Error> {
         let mut site = Self::view(root);
         let own = site.own.clone();
-        fs::create_dir_all(site.first.stage()).map_err(at(&own))?;
-        let lock = File::create(own.join(LOCK)).map_err(at(&own))?;
+        let lock = fs::create_dir_all(&own)
+            .and_then(|()| clear_unless(&own.join(LOCK), Metadata::is_file))
+            .and_then(|()| File::create(own.join(LOCK)))
+            .map_err(at(&own))?;
         match lock.try_lock() {
-            Ok(()) => {
-                site.lock = Some(lock);
-                Ok(site)
-            }
-            Err(TryLockError::WouldBlock) => Err(Error::Busy(root.to_owned())),
-            Err(TryLockError::Error(cause)) => Err(at(&own)(cause)),
+            Ok(()) => site.lock = Some((lock, turn)),
+            Err(TryLockError::WouldBlock) => return Err(Error::Busy(root.to_owned())),
+            Err(TryLockError::Error(cause)) => return Err(at(&own)(cause)),
         }
+        site.clear_strays()
+            .and_then(|()| fs::create_dir_all(site.first.stage()))
+            .map_err(at(&own))?;
+        Ok(site)
+    }
+
+    /// Whether a call has worked on the folder before.
+    pub fn exists(root: &Path) -> bool {
+        [LOCK, RECORD].iter().any(|name| root.join(STATE_FOLDER).join(name).exists())
+    }
+
+    /// As [`Volume::clear_strays`]. What has none of our names stays, since it may be a cluster's.
+    fn clear_strays(&self) -> io::Result<()> {
+        for found in fs::read_dir(&self.own)? {
+            let (path, name) = found.map(|it| (it.path(), it.file_name()))?;
+            let name = name.to_string_lossy();
+            if FILES.contains(&&*name) {
+                clear_unless(&path, Metadata::is_file)?;
+            } else if name.starts_with(preload::PREFIX) {
+                clear_unless(&path, |found| !found.is_symlink())?;
+            }
+        }
+        keep_only_files(&self.chain_folder())?;
+        self.first.clear_strays()
     }
 
     /// The folder, to look at only. It need not exist, and is not locked.
@@ -99,21 +95,11 @@ impl Site {
         let site = Self::view(root);
         let base = |name| Base { name, encoded: fs::read(site.old_manifest()).unwrap_or_default() };
         Ok(Kept {
-            installed: Self::read_record(root)?.release.map(base),
+            installed: Record::read(root)?.release.map(base),
             preloaded: None,
             others: vec![site.new_manifest(), site.previous_manifest()],
             given: None,
         })
-    }
-
-    /// A damaged record counts as none, which loses nothing: every file is then the player's.
-    pub fn read_record(root: &Path) -> Result<Record, Error> {
-        read_or_default(&root.join(STATE_FOLDER).join(RECORD))
-    }
-
-    pub fn write_record(&self, record: &Record) -> Result<(), Error> {
-        let path = self.own.join(RECORD);
-        state_file::write(&path, FORMAT, record).map_err(at(&path))
     }
 
     /// The channels that this install has followed since it last became another game.
@@ -160,6 +146,21 @@ impl Site {
         self.others.get_or_init(|| tops.map(|top| (top.clone(), volume(&top))).collect());
     }
 
+    /// Runs [`Volume::clear_strays`] on the other volumes, unless this is a view.
+    pub fn clear_other_volumes(&self) -> Result<(), Error> {
+        let mut others = self.volumes().skip(1).filter(|_| self.lock.is_some());
+        others.try_for_each(|volume| volume.clear_strays().map_err(at(volume.own())))
+    }
+
+    /// Whether `path` is the link that the player left for a folder that they moved.
+    pub fn is_players_link(&self, path: &str) -> bool {
+        let volume = self.others.get().and_then(|others| others.get(path));
+        let leads_there = |it: &Volume| {
+            self.root.join(path).canonicalize().is_ok_and(|real| real == folder_of(it.own()))
+        };
+        volume.is_some_and(leads_there)
+    }
+
     pub fn volumes(&self) -> impl Iterator<Item = &Volume> {
         [&self.first].into_iter().chain(self.others.get().into_iter().flat_map(BTreeMap::values))
     }
@@ -186,7 +187,7 @@ impl Site {
 
     /// The manifest of the release that is being staged.
     pub fn new_manifest(&self) -> PathBuf {
-        self.own.join(MANIFEST).with_extension("new")
+        self.own.join(NEW_MANIFEST)
     }
 
     /// Where a chain of deltas keeps what one makes for the next.
@@ -246,7 +247,7 @@ impl Site {
 
     /// Removes our own files, apart from displaced ones.
     pub fn leave(&self) -> Result<(), Error> {
-        for name in [RECORD, CHANNELS, SIGNER, MANIFEST, PREVIOUS_MANIFEST, LOCK] {
+        for name in FILES {
             if_present(fs::remove_file(self.own.join(name))).map_err(at(&self.own))?;
         }
         fs::remove_dir_all(self.first.stage()).map_err(at(&self.own))?;
@@ -258,15 +259,10 @@ impl Site {
 
 impl Drop for Site {
     fn drop(&mut self) {
-        if self.lock.is_some() {
+        if let Some((lock, _)) = &self.lock {
             self.tidy();
+            // A process that the launcher is just starting has a copy of the descriptor.
+            let _ = lock.unlock();
         }
-    }
-}
-
-fn read_or_default<T: DeserializeOwned + Default>(path: &Path) -> Result<T, Error> {
-    match state_file::read(path, FORMAT) {
-        Err(error) if error.kind() == ErrorKind::InvalidData => Ok(T::default()),
-        value => Ok(value.map_err(at(path))?.unwrap_or_default()),
     }
 }

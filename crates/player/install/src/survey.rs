@@ -12,14 +12,15 @@ use rayon::prelude::*;
 use ridgeline_durable::if_present;
 use ridgeline_proof::Hash;
 use ridgeline_release::{
-    Content, Entry, Manifest, Node, STATE_FOLDER, folded, is_executable, portable,
+    Content, Entry, Manifest, ManifestError, Node, STATE_FOLDER, folded, is_executable, portable,
 };
 
 use crate::changes::{Changes, parent};
 use crate::error::{Error, at};
-use crate::limits::REREAD_BYTES_MAX;
+use crate::inode::identity;
 use crate::progress::{Step, Watcher};
-use crate::site::{Record, Shipped, Site, Stamp};
+use crate::record::{Record, Shipped, Stamp};
+use crate::site::Site;
 use crate::volume::mount_of;
 
 /// What is at one path.
@@ -82,10 +83,14 @@ pub(crate) struct Survey<'a> {
     ours: BTreeMap<String, Shipped>,
     /// Those of `ours` that have changed since.
     edited: BTreeSet<String>,
+    /// Those of `ours` that the player had first.
+    adopted: BTreeSet<String>,
+    /// The record was damaged, so any of `ours` may have been the player's.
+    is_unsure: bool,
 }
 
 impl<'a> Survey<'a> {
-    /// With `trust_stamps`, a file that looks untouched since its install is not read.
+    /// With `trust_stamps`, a file that is to stay and looks untouched is not read.
     pub fn take(
         site: &Site,
         record: &Record,
@@ -95,8 +100,8 @@ impl<'a> Survey<'a> {
     ) -> Result<Self, Error> {
         let recorded = record.placed.keys().chain(record.incoming.keys());
         let paths: BTreeSet<_> = recorded.chain(new.entries().iter().map(|it| &it.path)).collect();
-        let mut survey =
-            Self { found: BTreeMap::new(), ours: BTreeMap::new(), edited: BTreeSet::new() };
+        let (found, ours, edited, adopted) = Default::default();
+        let mut survey = Self { found, ours, edited, adopted, is_unsure: record.release.is_none() };
         let mut moved = BTreeSet::new();
         for path in paths {
             survey.look(&site.root, path.clone())?;
@@ -112,6 +117,8 @@ impl<'a> Survey<'a> {
         let tops = tops.filter(|top| moved.contains(top) || mount(top) != mount(parent(top)));
         let top = (mount("") != mount(STATE_FOLDER)).then(String::new);
         site.set_volumes(tops.cloned().chain(top));
+        survey.forget_own_folders(site, new)?;
+        site.clear_other_volumes()?;
         // A copy of the game that we did not install may hold wanted chunks under other names.
         if record.release.is_none() && new.files().any(|(path, _)| survey.found.contains_key(path))
         {
@@ -122,7 +129,7 @@ impl<'a> Survey<'a> {
             survey.recall(record, new, &known);
         }
         survey.read(&site.root, [new, old], &known, watcher);
-        survey.recognise(record, old);
+        survey.recognise(record, [new, old]);
         survey.forget_aliases(site, new);
         Ok(survey)
     }
@@ -149,15 +156,25 @@ impl<'a> Survey<'a> {
         let place = entries().filter(|(_, entry)| !self.has(entry));
         let set_mode = entries().filter(|(_, entry)| self.has(entry) && wrong_mode(entry));
         // What the player already had of the release is adopted.
-        let right = manifest.entries().iter().filter(|entry| self.has(entry));
-        let right = right
-            .filter_map(|entry| Some((entry.path.clone(), self.found[&entry.path].as_shipped()?)));
+        let right = || entries().filter(|(_, entry)| self.has(entry));
+        let adopt: Vec<_> = right()
+            .filter(|(_, it)| !self.ours.contains_key(&it.path) || self.edited.contains(&it.path))
+            .collect();
+        let right = right().filter_map(|(_, entry)| {
+            Some((entry.path.clone(), self.found[&entry.path].as_shipped()?))
+        });
+        let is_no_folder = |path: &&String| !matches!(self.found.get(*path), Some(Found::Folder));
+        let adopted = adopt.iter().map(|(_, entry)| &entry.path).filter(is_no_folder);
+        let unsure = self.ours.iter().filter(|(_, it)| self.is_unsure && **it != Shipped::Folder);
+        let unsure = unsure.map(|(path, _)| path);
         Changes {
             place: place.map(|(index, _)| index).collect(),
+            adopt: adopt.iter().map(|&(index, _)| index).collect(),
             set_mode: set_mode.map(|(index, _)| index).collect(),
             remove: self.dropped(manifest).cloned().collect(),
             ours: self.ours.clone().into_iter().chain(right).collect(),
-            edited: self.edited.clone(),
+            adopted: self.adopted.iter().chain(adopted).cloned().collect(),
+            precious: self.edited.union(&self.adopted).chain(unsure).cloned().collect(),
         }
     }
 
@@ -194,6 +211,27 @@ impl<'a> Survey<'a> {
         Ok(true)
     }
 
+    /// Leaves out our own folders, however they are spelt. Fails if `new` has one.
+    fn forget_own_folders(&mut self, site: &Site, new: &Manifest) -> Result<(), ManifestError> {
+        let own: HashMap<_, _> =
+            site.volumes().filter_map(|it| Some((identity(it.own())?, it.own()))).collect();
+        let mut forgotten = HashSet::new();
+        for (path, found) in &self.found {
+            if forgotten.contains(parent(path)) {
+                forgotten.insert(path.clone());
+            } else if !matches!(found, Found::File { .. })
+                && let Some(own) = identity(&site.root.join(path)).and_then(|it| own.get(&it))
+            {
+                if new.get(path).is_some() {
+                    return Err(ManifestError::Collision(own.display().to_string(), path.clone()));
+                }
+                forgotten.insert(path.clone());
+            }
+        }
+        self.found.retain(|path, _| !forgotten.contains(path));
+        Ok(())
+    }
+
     fn look_around(&mut self, root: &Path) -> Result<(), Error> {
         let folders = self.found.iter().filter(|(_, found)| matches!(found, Found::Folder));
         let prefixes: Vec<_> =
@@ -213,8 +251,7 @@ impl<'a> Survey<'a> {
             if let Found::File { stamp, content, .. } = found
                 && let Some(Shipped::File(digest, stamped)) = record.placed.get(path)
                 && *stamped == Some(*stamp)
-                && (stamp.length > REREAD_BYTES_MAX
-                    || matches!(new.get(path), Some(Node::File { content, .. }) if content.digest == *digest))
+                && matches!(new.get(path), Some(Node::File { content, .. }) if content.digest == *digest)
             {
                 *content = known.get(digest).copied().map(Cow::Borrowed);
             }
@@ -251,22 +288,22 @@ impl<'a> Survey<'a> {
         });
     }
 
-    fn recognise(&mut self, record: &Record, old: &Manifest) {
+    fn recognise(&mut self, record: &Record, [new, old]: [&Manifest; 2]) {
         for (path, found) in &self.found {
             let Some(shipped) = found.as_shipped() else { continue };
-            let is = |recorded: &Shipped| match recorded {
+            // The record has no link's target, but a manifest has.
+            let is = |recorded: &Shipped, manifest: &Manifest| match recorded {
                 Shipped::File(digest, _) => found.digest() == Some(*digest),
-                other => *other == shipped,
+                Shipped::Link => manifest.get(path).is_some_and(|node| found.is(node)),
+                Shipped::Folder => true,
             };
             let same_kind = |it: &&Shipped| discriminant(*it) == discriminant(&shipped);
-            if record.incoming.get(path).is_some_and(is) {
+            let [incoming, placed] =
+                [&record.incoming, &record.placed].map(|it| it.get(path).filter(same_kind));
+            if incoming.is_some_and(|incoming| is(incoming, new)) {
                 self.ours.insert(path.clone(), shipped);
-            } else if let Some(placed) = record.placed.get(path).filter(same_kind) {
-                // The record has no link's target, but the last manifest has.
-                let intact = match placed {
-                    Shipped::Link => old.get(path).is_some_and(|node| found.is(node)),
-                    placed => is(placed),
-                };
+            } else if let Some(placed) = placed.or(incoming.filter(|it| **it == Shipped::Link)) {
+                let intact = is(placed, old);
                 // An edited file keeps its old record, so that it is still edited after a crash.
                 let shipped = match *placed {
                     Shipped::File(digest, _) if !intact => Shipped::File(digest, None),
@@ -274,17 +311,22 @@ impl<'a> Survey<'a> {
                 };
                 self.ours.insert(path.clone(), shipped);
                 self.edited.extend((!intact).then(|| path.clone()));
+                self.adopted.extend(record.adopted.get(path).cloned());
             }
         }
     }
 
-    /// If only a path's case has changed, removing the old path removes the new one too.
+    /// If a path that goes is another spelling of one that comes, removing it removes both.
     fn forget_aliases(&mut self, site: &Site, new: &Manifest) {
-        let dropped: HashSet<_> = self.dropped(new).map(|path| folded(path)).collect();
-        self.found.retain(|path, _| {
-            let is_alias = !dropped.is_empty() && dropped.contains(&folded(path));
-            !(is_alias && new.get(path).is_some() && site.volume(path).ignores_case())
-        });
+        let identity = |path: &str| identity(&site.root.join(path));
+        let dropped: HashSet<_> = self.dropped(new).filter_map(|path| identity(path)).collect();
+        // Some disks that are reached through FUSE or a network number each spelling anew.
+        let spelt: HashSet<_> = self.dropped(new).map(|path| folded(path)).collect();
+        let is_alias = |path: &str| {
+            (spelt.contains(&folded(path)) && site.volume(path).ignores_case())
+                || identity(path).is_some_and(|it| dropped.contains(&it))
+        };
+        self.found.retain(|path, _| spelt.is_empty() || new.get(path).is_none() || !is_alias(path));
     }
 }
 
@@ -301,7 +343,7 @@ fn inspect<'a>(path: &Path) -> io::Result<Found<'a>> {
         Found::Link(portable(&path.read_link()?))
     } else if metadata.is_file() {
         Found::File {
-            stamp: Stamp::of(&metadata),
+            stamp: Stamp::of(path, &metadata),
             executable: is_executable(&metadata),
             content: None,
         }

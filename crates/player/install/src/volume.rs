@@ -3,16 +3,14 @@
 //! A rename cannot leave its file system. So each folder of an install that is a mount point, or
 //! that the player has moved and linked, gets a place of its own for staged and displaced files.
 
-use std::fs::{self, File};
-use std::io;
+use std::fs::{self, File, Metadata};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
-use ridgeline_durable::folder_of;
+use ridgeline_durable::{folder_of, if_present};
+use ridgeline_release::LOCAL_FOLDER;
 use tempfile::TempDir;
-
-/// Our folder at the top of every volume but the install's first. It goes when it is empty.
-pub(crate) const LOCAL_FOLDER: &str = ".ridgeline-local";
 
 /// A part of an install within which files can be renamed.
 #[derive(Debug)]
@@ -48,10 +46,26 @@ impl Volume {
         Ok(tempfile::tempdir_in(self.all_scratch())?.keep())
     }
 
+    /// Removes what does not belong in our own folders, and follows no link. Earlier versions let a
+    /// release put anything there.
+    pub fn clear_strays(&self) -> io::Result<()> {
+        // The player may have moved the first volume's folder, and linked it.
+        if self.own.ends_with(LOCAL_FOLDER) {
+            clear_unless(&self.own, Metadata::is_dir)?;
+        }
+        clear_unless(&self.displaced(), Metadata::is_dir)?;
+        clear_unless(&self.all_scratch(), Metadata::is_dir)?;
+        keep_only_files(&self.stage())
+    }
+
     /// Windows cannot delete a running launcher's old program, so a later call does.
     pub fn tidy(&self) {
+        let is_local = self.own.ends_with(LOCAL_FOLDER);
+        if is_local && self.own.is_symlink() {
+            return;
+        }
         let _ = fs::remove_dir_all(self.all_scratch());
-        if self.own.ends_with(LOCAL_FOLDER) {
+        if is_local {
             let _ = fs::remove_dir(self.stage());
             let _ = fs::remove_dir(&self.own);
         }
@@ -59,12 +73,18 @@ impl Volume {
 
     /// Whether a file's executable bit can be both set and cleared here. On NTFS and FAT it cannot.
     pub fn holds_modes(&self) -> bool {
+        use ErrorKind::{InvalidInput, PermissionDenied, Unsupported};
         *self.holds_modes.get_or_init(|| {
             // A disk that we cannot write to is believed.
             let Ok((_folder, file)) = self.trial_file() else { return true };
             [true, false].into_iter().all(|run| {
-                let read = set_executable(&file, run).and_then(|()| file.metadata());
-                read.is_ok_and(|read| ridgeline_release::is_executable(&read) == Some(run))
+                match set_executable(&file, run).and_then(|()| file.metadata()) {
+                    Ok(read) => ridgeline_release::is_executable(&read) == Some(run),
+                    // A fault says nothing of what the disk can hold.
+                    Err(error) => {
+                        !matches!(error.kind(), PermissionDenied | Unsupported | InvalidInput)
+                    }
+                }
             })
         })
     }
@@ -86,6 +106,25 @@ impl Volume {
     fn all_scratch(&self) -> PathBuf {
         self.own.join("scratch")
     }
+}
+
+/// Removes what is at `path` unless it `belongs`. Of a link, only the link goes.
+pub(crate) fn clear_unless(path: &Path, belongs: fn(&Metadata) -> bool) -> io::Result<()> {
+    match if_present(path.symlink_metadata())? {
+        // It also removes a link, which on Windows may be of either kind.
+        Some(found) if !belongs(&found) && (found.is_dir() || found.is_symlink()) => {
+            fs::remove_dir_all(path).or_else(|_| fs::remove_file(path))
+        }
+        Some(found) if !belongs(&found) => fs::remove_file(path),
+        _ => Ok(()),
+    }
+}
+
+/// Leaves at `folder` nothing, or a folder of regular files.
+pub(crate) fn keep_only_files(folder: &Path) -> io::Result<()> {
+    clear_unless(folder, Metadata::is_dir)?;
+    let mut found = if_present(fs::read_dir(folder))?.into_iter().flatten();
+    found.try_for_each(|it| clear_unless(&it?.path(), Metadata::is_file))
 }
 
 /// Whoever may read an executable may run it, so the umask still decides.

@@ -19,7 +19,7 @@ use ridgeline_release::STATE_FOLDER;
 
 use crate::error::{Error, at};
 
-const PREFIX: &str = "preload-";
+pub(crate) const PREFIX: &str = "preload-";
 
 /// The planted bug: a preload is found, and its manifest believed, by the release's name.
 pub(crate) fn is_trusted_by_name() -> bool {

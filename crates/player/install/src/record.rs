@@ -1,0 +1,148 @@
+//! The record of which paths of an install are ours, and how each looked when it was last checked.
+//!
+//! It is two files. Launchers of 0.3.0 know only the first, and may have changed it since the second
+//! was written. Details that are missing or out of date cost a file's reading or a needless copy.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, Metadata};
+use std::io::ErrorKind;
+use std::path::Path;
+use std::time::UNIX_EPOCH;
+
+use ridgeline_durable::state_file;
+use ridgeline_proof::{Hash, Name};
+use ridgeline_release::{Entry, Manifest, Node, STATE_FOLDER};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Error, at};
+use crate::inode;
+use crate::site::{DETAILS, FORMAT, MANIFEST, RECORD};
+
+/// A file with the stamp that it had when it was last checked is not read again, if it is to stay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    pub length: u64,
+    modified_nanos: u128,
+    /// See [`inode::changed`]. It is stored among the details.
+    #[serde(skip)]
+    changed: Option<i128>,
+}
+
+impl Stamp {
+    pub fn of(path: &Path, file: &Metadata) -> Self {
+        let since = file.modified().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let modified_nanos = since.unwrap_or_default().as_nanos();
+        Self { length: file.len(), modified_nanos, changed: inode::changed(path, file) }
+    }
+
+    /// The stamp once we have moved the file to `path`, or changed its mode there.
+    pub fn renewed(self, path: &Path) -> Self {
+        let changed = path.symlink_metadata().ok().and_then(|now| inode::changed(path, &now));
+        Self { changed, ..self }
+    }
+}
+
+/// What we put at a path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Shipped {
+    Folder,
+    Link,
+    File(Hash, Option<Stamp>),
+}
+
+impl Shipped {
+    pub fn of(node: &Node, stamp: Option<Stamp>) -> Self {
+        match node {
+            Node::Folder => Self::Folder,
+            Node::Link(_) => Self::Link,
+            Node::File { content, .. } => Self::File(content.digest, stamp),
+        }
+    }
+
+    /// An entry's path, with what it is but no stamp.
+    pub fn unstamped(Entry { path, node }: &Entry) -> (String, Self) {
+        (path.clone(), Self::of(node, None))
+    }
+}
+
+/// Which paths are ours. All others are the player's.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Record {
+    /// The release of the latest commit that began.
+    pub release: Option<Name>,
+    pub placed: BTreeMap<String, Shipped>,
+    /// What an unfinished commit meant to place or remove. A file here is ours only if it has that
+    /// digest.
+    pub incoming: BTreeMap<String, Shipped>,
+    /// Those of `placed` that the player had before a release did. They are never deleted.
+    #[serde(skip)]
+    pub adopted: BTreeSet<String>,
+}
+
+/// The fields that the first file leaves out.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Details {
+    changed: BTreeMap<String, i128>,
+    adopted: BTreeSet<String>,
+}
+
+impl Record {
+    /// The record of the install at `root`. If that is damaged, it has no release, and the paths of
+    /// the last manifest.
+    pub fn read(root: &Path) -> Result<Self, Error> {
+        let own = root.join(STATE_FOLDER);
+        let mut record: Self = read_or_default(&own.join(RECORD))?;
+        if record.release.is_none()
+            && let Ok(encoded) = fs::read(own.join(MANIFEST))
+            && let Ok(manifest) = Manifest::decode(&encoded)
+        {
+            record.placed = manifest.entries().iter().map(Shipped::unstamped).collect();
+        }
+        let Details { changed, adopted } = Details::read(&own.join(DETAILS))?;
+        for (path, shipped) in &mut record.placed {
+            if let Shipped::File(_, Some(stamp)) = shipped {
+                stamp.changed = changed.get(path).copied();
+            }
+        }
+        Ok(Self { adopted, ..record })
+    }
+
+    /// The details go first, so that a file is known to be adopted before it is known to be ours.
+    pub fn write(&self, root: &Path) -> Result<(), Error> {
+        let changed = self.placed.iter().filter_map(|(path, shipped)| match shipped {
+            Shipped::File(_, stamp) => Some((path.clone(), stamp.as_ref()?.changed?)),
+            _ => None,
+        });
+        let details = Details { changed: changed.collect(), adopted: self.adopted.clone() };
+        let [first, second] = [RECORD, DETAILS].map(|name| root.join(STATE_FOLDER).join(name));
+        if Details::read(&second)? != details {
+            state_file::write(&second, FORMAT, &details).map_err(at(&second))?;
+        }
+        state_file::write(&first, FORMAT, self).map_err(at(&first))
+    }
+
+    /// Whether a commit began and did not end, so that the files may be of two releases.
+    pub fn is_unfinished(&self) -> bool {
+        !self.incoming.is_empty()
+    }
+}
+
+impl Details {
+    /// A disk's clock ticks coarsely, so a file that changed in the tick in which these were written
+    /// could change again and keep its time. Such times are left out.
+    fn read(path: &Path) -> Result<Self, Error> {
+        let mut details: Self = read_or_default(path)?;
+        let written = path.symlink_metadata().ok().and_then(|it| inode::changed(path, &it));
+        details.changed.retain(|_, changed| Some(*changed) != written);
+        Ok(details)
+    }
+}
+
+/// Reads one of an install's state files. A damaged one counts as none.
+pub(crate) fn read_or_default<T: DeserializeOwned + Default>(path: &Path) -> Result<T, Error> {
+    match state_file::read(path, FORMAT) {
+        Err(error) if error.kind() == ErrorKind::InvalidData => Ok(T::default()),
+        value => Ok(value.map_err(at(path))?.unwrap_or_default()),
+    }
+}

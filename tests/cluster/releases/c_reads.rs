@@ -1,0 +1,65 @@
+//! Reads through one client of the C library, which remembers the secret file that it read last.
+
+#![expect(unsafe_code, reason = "the C library takes raw pointers")]
+
+use std::ffi::CString;
+use std::fs;
+use std::ptr::{null, null_mut};
+
+use ridgeline_client::{Client, Config, Status};
+use ridgeline_ffi::{ridgeline_close, ridgeline_open, ridgeline_read, ridgeline_set_secret};
+use ridgeline_install::{Error, SecretFile};
+
+use super::{Thing, make, small};
+use crate::common::{eventually, noise, text};
+
+#[test]
+fn a_read_after_a_name_was_freed_gives_the_file_that_it_stands_for_now() {
+    let (overlay, mut client) = (small(), null_mut());
+    overlay.line("secret new secret").succeeds();
+    let config = CString::new(text(&overlay.config_path())).unwrap();
+    let secret = CString::new(fs::read(overlay.path("secret")).unwrap()).unwrap();
+    // SAFETY: each pointer is null, a string or room for a pointer, and the client is open.
+    unsafe {
+        assert_eq!(ridgeline_open(config.as_ptr(), null(), 0, &raw mut client), Status::Ok);
+        assert_eq!(ridgeline_set_secret(client.as_ref(), secret.as_ptr()), Status::Ok);
+    }
+    let read = || {
+        let (name, mut bytes) = (c"/studio/1/b".as_ptr(), vec![0; 1000]);
+        // SAFETY: the client is open, and the buffer has that length.
+        let status = unsafe {
+            ridgeline_read(client.as_ref(), name, 0, bytes.as_mut_ptr(), 1000, None, null_mut())
+        };
+        (status == Status::Ok).then_some(bytes).ok_or(status)
+    };
+    let publish = |folder: &str, files: [(&str, u64); 2]| {
+        make(&overlay.path(folder), &files.map(|(path, it)| (path, Thing::File(noise(it, 1000)))));
+        overlay.line(&format!("publish {folder} /studio/1 --secret secret")).succeeds();
+    };
+    publish("evil", [("a", 1), ("b", 2)]);
+    assert!(read() == Ok(noise(2, 1000)));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let held = runtime.block_on(async {
+        let client = Client::new(Config::of(overlay.config()).unwrap()).unwrap();
+        let (name, secret) = ("/studio/1/b".parse(), secret.to_str().unwrap().parse());
+        SecretFile::find(&client, &name.unwrap(), &secret.unwrap()).await.unwrap().unwrap()
+    });
+
+    overlay.revoke_key();
+    overlay.line("key add studio").succeeds();
+    overlay.line("retire /studio/1 --recursive --now --free").succeeds();
+    publish("good", [("b", 3), ("c", 4)]);
+    eventually("the edge has heard", || {
+        overlay.get("/studio/1/b", &["--secret", "secret"]).is_ok()
+    });
+    eventually("the read succeeds", || {
+        read().inspect(|bytes| assert!(*bytes == noise(3, 1000), "another file's bytes")).is_ok()
+    });
+    // A Rust program may hold on to the old file.
+    eventually("its chunks are seen to be another file's", || {
+        let read = runtime.block_on(async { held.read(0..1000).unwrap().next().await });
+        matches!(read.expect_err("another file's bytes"), Error::Inconsistent(_))
+    });
+    // SAFETY: no call is using it.
+    unsafe { ridgeline_close(client) };
+}

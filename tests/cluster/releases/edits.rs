@@ -1,0 +1,76 @@
+//! Whose a file is: edits that keep its time, files that the player had first, and a lost record.
+
+use std::fs;
+
+use serde_json::json;
+
+use super::player::kept;
+use super::{MIB, Thing, file, make, rot, small};
+
+#[test]
+fn edits_that_keep_length_and_time_are_seen_and_kept() {
+    let (overlay, pack) = (small(), vec![b'1'; 65 * MIB]);
+    overlay.release("1", &[("rules", file("111")), ("world", Thing::File(pack.clone()))]);
+    overlay.update();
+    rot(&overlay.path("game/rules"), 0);
+    rot(&overlay.path("game/world"), 0);
+    overlay.release("2", &[("rules", file("111")), ("world", file("2"))]);
+
+    let kept = kept(&overlay, &overlay.update());
+    assert_eq!(Vec::from_iter(kept.iter().map(String::len)), [3, pack.len()]);
+    assert!(kept.iter().all(|text| text.starts_with("rot")));
+    overlay.assert_installed("2");
+}
+
+#[test]
+fn what_the_player_had_before_a_release_bundled_it_outlives_the_rollback() {
+    let overlay = small();
+    overlay.release("1", &[("game", file("1")), ("skin", file("plain"))]);
+    overlay.update();
+    let mods = [
+        ("mods/hd", file("my mod")),
+        ("mods/link", Thing::Link("hd".into())),
+        ("skin", file("my skin")),
+    ];
+    make(&overlay.path("game"), &mods);
+    for version in ["2", "3"] {
+        overlay.release(version, &[&mods[..], &[("game", file(version))]].concat());
+        assert_eq!(overlay.update()["displaced"], json!([]));
+    }
+
+    overlay.line("channel set /studio/stable /studio/1").succeeds();
+    assert_eq!(kept(&overlay, &overlay.update()), ["hd", "my mod", "my skin"]);
+    overlay.assert_installed("1");
+    // What an update has put in their place is not the player's.
+    for version in ["2", "1"] {
+        overlay.line(&format!("channel set /studio/stable /studio/{version}")).succeeds();
+        assert_eq!(overlay.update()["displaced"], json!([]));
+    }
+}
+
+#[test]
+fn an_update_after_a_damaged_record_displaces_what_the_release_dropped() {
+    let overlay = small();
+    overlay.release("1", &[("game", file("same")), ("plugins/old", file("1"))]);
+    overlay.update();
+    make(&overlay.path("game"), &[("plugins/mine", file("mine"))]);
+    fs::write(overlay.path("game/.ridgeline/install"), "").unwrap();
+    overlay.release("2", &[("game", file("same")), ("new", file("2"))]);
+
+    assert_eq!(kept(&overlay, &overlay.update()), ["1"]);
+    make(&overlay.path("2"), &[("plugins/mine", file("mine"))]);
+    overlay.assert_installed("2");
+}
+
+#[test]
+fn a_file_that_was_only_touched_or_linked_is_not_the_players() {
+    let overlay = small();
+    overlay.release("1", &[("a", file("1")), ("b", file("1"))]);
+    overlay.update();
+    // As a tool that merges equal files does. Replacing one then changes the other's inode.
+    fs::remove_file(overlay.path("game/b")).unwrap();
+    fs::hard_link(overlay.path("game/a"), overlay.path("game/b")).unwrap();
+    overlay.release("2", &[("a", file("2")), ("b", file("2"))]);
+    assert_eq!(overlay.update()["displaced"], json!([]));
+    overlay.assert_installed("2");
+}

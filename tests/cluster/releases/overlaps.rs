@@ -1,0 +1,112 @@
+//! What happens while a call is held up: a revocation, another update, or the same call again.
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::{Arc, Barrier, Once};
+use std::task::Poll;
+use std::time::Duration;
+
+use ridgeline_client::{Client, Config, Status};
+use ridgeline_install::{Error, Install, Outcome, Step};
+use tokio::runtime::Runtime;
+use tokio::sync::Notify;
+
+use super::{CHANNEL, file, small};
+use crate::common::{Overlay, eventually};
+
+/// An install of release 1, whose channel has moved to release 2.
+fn behind() -> (Overlay, Client, Install) {
+    let overlay = small();
+    overlay.release("1", &[("game", file("1"))]);
+    overlay.update();
+    overlay.release("2", &[("game", file("2"))]);
+    let client = Client::new(Config::of(overlay.config()).unwrap()).unwrap();
+    let install = Install::new(client.clone(), overlay.path("game"));
+    (overlay, client, install)
+}
+
+/// Updates, and does something once every byte has been downloaded.
+fn update_around(install: Install, act: impl FnOnce()) -> Result<Outcome, Error> {
+    let (meeting, once) = (Arc::new(Barrier::new(2)), Once::new());
+    let theirs = meeting.clone();
+    let install = install.with_progress(move |now| {
+        if now.step == Step::Checking {
+            once.call_once(|| _ = [theirs.wait(), theirs.wait()]);
+        }
+    });
+    let update = std::thread::spawn(move || {
+        Runtime::new().unwrap().block_on(install.update(&CHANNEL.parse().unwrap()))
+    });
+    meeting.wait();
+    act();
+    meeting.wait();
+    update.join().unwrap()
+}
+
+fn revoke(overlay: &Overlay) {
+    overlay.revoke_key();
+    eventually("the edge has heard", || overlay.get("/studio/2/game", &[]) == Err(4));
+}
+
+#[test]
+fn a_release_that_is_revoked_after_its_download_is_not_installed() {
+    let (overlay, _, install) = behind();
+    let outcome = update_around(install, || revoke(&overlay));
+    assert_eq!(outcome.map(drop).map_err(|error| error.status()), Err(Status::Revoked));
+    overlay.assert_installed("1");
+}
+
+#[test]
+fn a_release_that_is_signed_again_after_its_download_is_installed() {
+    let (overlay, _, install) = behind();
+    let replace_key = || {
+        revoke(&overlay);
+        overlay.line("key add studio").succeeds();
+        overlay.line("key resign studio").succeeds();
+    };
+    update_around(install, replace_key).unwrap();
+    overlay.assert_installed("2");
+}
+
+#[test]
+fn a_slow_update_or_repair_does_not_undo_a_later_update() {
+    for repairs in [false, true] {
+        let ((overlay, client, install), runtime) = (behind(), Runtime::new().unwrap());
+        let mut slow = pin!(async {
+            match repairs {
+                true => install.repair().await,
+                false => install.update(&CHANNEL.parse().unwrap()).await,
+            }
+        });
+        // It is held up as soon as it has its release's binding.
+        runtime.block_on(poll_fn(|context| {
+            assert!(slow.as_mut().poll(context).is_pending());
+            if client.bytes_received() > 0 { Poll::Ready(()) } else { Poll::Pending }
+        }));
+        overlay.release("3", &[("game", file("3"))]);
+        let later = overlay.line("update /studio/stable game");
+        runtime.block_on(slow).unwrap();
+        if later.code != 0 {
+            assert!(later.fails_with(1).contains("another update"));
+            overlay.update();
+        }
+        overlay.assert_installed("3");
+    }
+}
+
+#[test]
+fn a_cancelled_call_can_be_made_again_at_once() {
+    let ((_overlay, _, install), scanning) = (behind(), Arc::new(Notify::new()));
+    let heard = scanning.clone();
+    let on_a_slow_disk = install.clone().with_progress(move |_| {
+        heard.notify_one();
+        std::thread::sleep(Duration::from_secs(1));
+    });
+    Runtime::new().unwrap().block_on(async {
+        tokio::select! {
+            _ = on_a_slow_disk.repair() => panic!("it ended"),
+            () = scanning.notified() => {}
+        }
+        install.repair().await.unwrap();
+    });
+}
