@@ -4,7 +4,7 @@
 
 **Cause:** the preload and the staged files need room at once.
 
-**Fix:** if deleting the release's preload makes enough room, the update does so and starts again.
+**Fix:** if deleting the release's preload, or else all preloads, makes enough room, the update does so and starts again.
 
 **Tests:** `a_game_that_fits_the_disk_still_does_once_it_is_preloaded`.
 

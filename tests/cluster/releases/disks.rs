@@ -115,12 +115,17 @@ fn on_ntfs_an_install_verifies_and_a_refused_name_changes_nothing() {
 
 #[test]
 fn a_game_that_fits_the_disk_still_does_once_it_is_preloaded() {
-    let overlay = small();
-    let _game = Mount::tmpfs(overlay.path("game"), 13);
-    overlay.release("1", &[("pack", Thing::File(noise(1, 9 * MIB)))]);
-    overlay.line("update /studio/stable game --download-only").succeeds();
-    overlay.update();
-    overlay.assert_installed("1");
+    for is_patched in [false, true] {
+        let (overlay, pack) = (small(), ("pack", Thing::File(noise(1, 9 * MIB))));
+        let _game = Mount::tmpfs(overlay.path("game"), 13);
+        overlay.release("1", std::slice::from_ref(&pack));
+        overlay.line("update /studio/stable game --download-only").succeeds();
+        if is_patched {
+            overlay.release("2", &[pack, ("patch", file("late"))]);
+        }
+        overlay.update();
+        overlay.assert_installed(if is_patched { "2" } else { "1" });
+    }
 }
 
 #[test]

@@ -155,13 +155,15 @@ pub(crate) async fn remove_others(preload: &Arc<Preload>) -> Result<(), Error> {
     blocking(preload, |it| it.others.iter().try_for_each(Log::remove)).await
 }
 
-/// Deletes the release's own preload if that frees `bytes`, and says whether it did.
+/// Deletes the release's own preload, or else all of them, if that frees `bytes`. Says whether it did.
 pub(crate) async fn make_way(preload: &Arc<Preload>, bytes: u64) -> Result<bool, Error> {
     let remove = move |preload: &Preload| {
-        let logs = preload.of_release();
-        if logs.iter().flat_map(|log| log.path.metadata()).map(|it| it.len()).sum::<u64>() < bytes {
-            return Ok(false);
-        }
+        let own = Vec::from(preload.of_release());
+        let all = own.iter().copied().chain(&preload.others).collect();
+        let is_enough = |logs: &Vec<&Log>| {
+            logs.iter().flat_map(|log| log.path.metadata()).map(|it| it.len()).sum::<u64>() >= bytes
+        };
+        let Some(logs) = [own, all].into_iter().find(is_enough) else { return Ok(false) };
         logs.into_iter().try_for_each(Log::remove).map(|()| true)
     };
     blocking(preload, remove).await

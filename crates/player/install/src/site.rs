@@ -141,8 +141,7 @@ impl Site {
     /// folder is on another. Only the first call counts.
     pub fn set_volumes(&self, tops: impl Iterator<Item = String>) {
         // By its real path, since the commit may take the player's link away.
-        let real = |top: PathBuf| top.canonicalize().unwrap_or(top);
-        let volume = |top: &str| Volume::new(real(self.root.join(top)).join(LOCAL_FOLDER));
+        let volume = |top: &str| Volume::new(self.real(top).join(LOCAL_FOLDER));
         self.others.get_or_init(|| tops.map(|top| (top.clone(), volume(&top))).collect());
     }
 
@@ -155,10 +154,12 @@ impl Site {
     /// Whether `path` is the link that the player left for a folder that they moved.
     pub fn is_players_link(&self, path: &str) -> bool {
         let volume = self.others.get().and_then(|others| others.get(path));
-        let leads_there = |it: &Volume| {
-            self.root.join(path).canonicalize().is_ok_and(|real| real == folder_of(it.own()))
-        };
-        volume.is_some_and(leads_there)
+        volume.is_some_and(|it| self.real(path) == folder_of(it.own()))
+    }
+
+    fn real(&self, path: &str) -> PathBuf {
+        let full = self.root.join(path);
+        full.canonicalize().unwrap_or(full)
     }
 
     pub fn volumes(&self) -> impl Iterator<Item = &Volume> {

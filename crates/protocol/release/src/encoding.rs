@@ -93,7 +93,9 @@ impl Manifest {
         let header = Header::decode(bytes)?;
         header.admit(None)?;
         let (mut body, mut manifest) = (&bytes[header.length..], Self::default());
-        for _ in 0..take::<usize>(&mut body)? {
+        let count = take(&mut body)?;
+        Self::check_count(count)?;
+        for _ in 0..count {
             manifest.push(take(&mut body)?)?;
         }
         let mut layout = Layout::default();

@@ -56,4 +56,8 @@ pub const PLACES_TRIED_MAX: usize = 2 * CHAIN_LINKS_MAX;
 /// The largest manifest: about 400 GB of files, or four million short ones. A larger one is refused.
 pub const MANIFEST_BYTES_MAX: u64 = 512 << 20;
 
+/// The most entries of a manifest. A file takes 40 bytes or more, so only millions of folders or links
+/// could pass this, and each takes a hundred bytes of memory however short it is.
+pub const ENTRIES_MAX: usize = MANIFEST_BYTES_MAX as usize / 40;
+
 const _: () = assert!(CHUNK_BYTES_MAX + crate::TAG_BYTES <= u16::MAX as usize);

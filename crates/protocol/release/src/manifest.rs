@@ -8,7 +8,7 @@ use ridgeline_proof::limits::NAME_BYTES_MAX;
 use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 
-use crate::limits::MANIFEST_BYTES_MAX;
+use crate::limits::{ENTRIES_MAX, MANIFEST_BYTES_MAX};
 use crate::{Content, LOCAL_FOLDER, Layout, STATE_FOLDER};
 
 /// Why a manifest cannot be made or installed.
@@ -23,6 +23,9 @@ pub enum ManifestError {
     /// It is over [`MANIFEST_BYTES_MAX`].
     #[error("the manifest has {0} bytes, and the limit is {MANIFEST_BYTES_MAX}")]
     TooLarge(u64),
+    /// It has over [`ENTRIES_MAX`] entries.
+    #[error("the manifest has {0} paths, and the limit is {ENTRIES_MAX}")]
+    TooManyEntries(usize),
     /// It is encrypted, and no secret was given.
     #[error("the release is secret, and no secret was given")]
     NoSecret,
@@ -87,9 +90,14 @@ pub struct Manifest {
 impl Manifest {
     /// Checks the entries, which must be sorted.
     pub fn new(entries: Vec<Entry>) -> Result<Self, ManifestError> {
+        Self::check_count(entries.len())?;
         let mut manifest = Self { entries: Vec::with_capacity(entries.len()), ..Self::default() };
         entries.into_iter().try_for_each(|entry| manifest.push(entry))?;
         Ok(manifest)
+    }
+
+    pub(crate) fn check_count(entries: usize) -> Result<(), ManifestError> {
+        (entries <= ENTRIES_MAX).then_some(()).ok_or(ManifestError::TooManyEntries(entries))
     }
 
     /// Checks an entry against those before it, and adds it.

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use ridgeline_proof::testing::content;
 use ridgeline_proof::{Hash, codec};
-use ridgeline_release::limits::STRETCH_BYTES;
+use ridgeline_release::limits::{ENTRIES_MAX, STRETCH_BYTES};
 use ridgeline_release::{Content, Entry, Manifest, ManifestError, Node};
 
 fn entries(paths: &[(&str, Option<&str>)]) -> Vec<Entry> {
@@ -49,8 +49,11 @@ fn no_manifest_reaches_outside_its_folder() {
 
 #[test]
 fn a_false_entry_is_refused_before_the_rest_are_read() {
-    let claims_many = [&[1, 0, 0, 0, 1, 0], &codec::encode(&u32::MAX)[..], &[0; 1000]].concat();
-    assert!(matches!(Manifest::decode(&claims_many), Err(ManifestError::Path(..))));
+    let claiming = |count: usize| {
+        Manifest::decode(&[&[1, 0, 0, 0, 1, 0], &codec::encode(&count)[..], &[0; 1000]].concat())
+    };
+    assert!(matches!(claiming(ENTRIES_MAX), Err(ManifestError::Path(..))));
+    assert_eq!(claiming(ENTRIES_MAX + 1), Err(ManifestError::TooManyEntries(ENTRIES_MAX + 1)));
 }
 
 #[test]
