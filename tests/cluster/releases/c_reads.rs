@@ -17,7 +17,7 @@ use crate::common::{eventually, noise, text};
 fn a_read_after_a_name_was_freed_gives_the_file_that_it_stands_for_now() {
     let (overlay, mut client) = (small(), null_mut());
     overlay.line("secret new secret").succeeds();
-    let config = CString::new(text(&overlay.config_path())).unwrap();
+    let config = CString::new(text(overlay.config_path())).unwrap();
     let secret = CString::new(fs::read(overlay.path("secret")).unwrap()).unwrap();
     // SAFETY: each pointer is null, a string or room for a pointer, and the client is open.
     unsafe {
