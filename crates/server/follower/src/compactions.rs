@@ -7,18 +7,18 @@ use std::sync::atomic::Ordering;
 
 use ridgeline_catalogue::Catalogue;
 use ridgeline_catalogue::limits::COMPACTION_ENTRIES_MIN;
-use ridgeline_control::{LinkError, patience};
+use ridgeline_control::{LinkError, Purpose, dial, patience, within};
 use ridgeline_durable::blocking;
-use ridgeline_proof::Time;
 use ridgeline_proof::catalogue::compaction::{Compaction, SparsePage};
-use ridgeline_wire::follow::{CatalogueRequest, CompactionReply};
+use ridgeline_proof::{Bulletin, Hash, Nonce, Time, random_bytes};
+use ridgeline_wire::follow::{CatalogueRequest, CompactionReply, Round, RoundReply, RoundRequest};
 use tokio::time::sleep;
 
 use crate::View;
-use crate::follower::Shared;
+use crate::follower::{Shared, lease_now};
 use crate::limits::{
     COMPACTION_DELAY, COMPACTION_GAIN, COMPACTION_POLL, COMPACTION_POLL_OTHERS,
-    COMPACTION_SYNC_PAGES, PAGE_TIME_MAX,
+    COMPACTION_SYNC_PAGES, FLIGHT_TIME_MAX, PAGE_TIME_MAX,
 };
 use crate::pages::{KeptLink, link_to};
 use crate::saved::Saved;
@@ -69,15 +69,41 @@ pub(crate) async fn ask(shared: &Arc<Shared>, link: &mut KeptLink, places: usize
         Err(error) => return tracing::debug!("no compaction from {parent}: {error}"),
     };
     let anchor = *shared.identity.anchor();
-    match blocking(move || signed.check(&anchor)).await {
-        Ok(new) if is_valid(&new, &view) && new.size() > after => {
-            // Another parent may have answered meanwhile.
-            if latest(shared, &view).is_none_or(|known| known.size() < new.size()) {
-                shared.compaction.store(Some(Arc::new(new)));
-            }
+    let checked = blocking(move || signed.check(&anchor)).await;
+    if let Ok(new) = checked
+        && is_valid(&new, &view)
+        && new.size() > after
+        && matches!(vouches(shared, parent, &new).await, Ok(true))
+    {
+        // Another parent may have answered meanwhile.
+        if latest(shared, &view).is_none_or(|known| known.size() < new.size()) {
+            shared.compaction.store(Some(Arc::new(new)));
         }
-        _ => _ = shared.metrics.compactions_refused.inc(),
+    } else {
+        shared.metrics.compactions_refused.inc();
     }
+}
+
+/// Whether `parent` gives a bulletin that this node would follow, and that covers its compaction.
+/// A compaction names no root, so one of a replica that runs from an old disk looks like any other.
+async fn vouches(
+    shared: &Shared,
+    parent: SocketAddr,
+    compaction: &Compaction,
+) -> Result<bool, LinkError> {
+    let mut link = dial(&shared.identity, parent, Purpose::Rounds).await?;
+    // Only what was known before the nonce must be in the bulletin.
+    let lease = shared.rounds.lock().lease.clone();
+    let base = lease.view().map(|view| view.tables.clone()).unwrap_or_default();
+    let nonce = Nonce { value: Hash(random_bytes()), drawn: lease_now() };
+    let request = RoundRequest { nonce: nonce.value, have: base.head(), urgent: true };
+    let limit = patience(FLIGHT_TIME_MAX, link.round_trip());
+    let reply: RoundReply = within(limit, link.call(&request)).await?;
+    let Ok(Round { attestation, changes }) = reply else { return Ok(false) };
+    let confirmed = attestation.check(lease.anchor(), &nonce)?;
+    let Bulletin { era, catalogue, tables, .. } = *confirmed.bulletin();
+    let is_followed = lease.judge(&confirmed, &base.apply(changes, &tables)?) == Ok(true);
+    Ok(is_followed && era == compaction.era() && catalogue.size >= compaction.size())
 }
 
 async fn call(

@@ -26,7 +26,7 @@ use tokio_util::sync::CancellationToken;
 use crate::completeness::Completeness;
 use crate::limits::{FLIGHT_TIME_MAX, LATE_REPLIES_MAX, nonces_max};
 use crate::metrics::{self, Metrics};
-use crate::saved::Saved;
+use crate::saved::{self, Saved};
 use crate::served::Unreported;
 use crate::{
     CatalogueCopy, Lease, Pace, Permits, Rounds, Scope, View, children, compactions, driver, pages,
@@ -193,7 +193,8 @@ impl Follower {
         let me = identity.member().ok_or(io::Error::other("the credential is not a node's"))?;
         let (saved, catalogue) = Saved::open(data_dir, *identity.anchor())?;
         let (catalogue, compaction) = compactions::reopen(catalogue, &saved)?;
-        let lease = Lease::new(saved.anchor, saved.mark, saved.revoked.clone());
+        let mut lease = Lease::new(saved.anchor, saved.mark, saved.revoked.clone());
+        lease.replicas = saved.replicas.clone();
         let mut rounds = Rounds::new(lease, Pace::of(me.role), random_bytes());
         rounds.set_parents(driver::with_seeds(saved.parents.clone(), &seeds));
         Ok(Self(Arc::new_cyclic(|shared| Shared {
@@ -248,7 +249,7 @@ impl Follower {
     /// catalogue stays as it is. Blocks until that is so.
     pub fn leave_folder(&self) {
         self.0.leaving.cancel();
-        pages::save(&self.0);
+        saved::save(&self.0);
         *self.0.has_left.write() = true;
     }
 

@@ -12,6 +12,7 @@ use ridgeline_wire::Refusal;
 use serde::{Deserialize, Serialize};
 
 use crate::Failure;
+use crate::replicas::Replicas;
 
 /// The registry's state as a bulletin gave it.
 #[derive(Clone, Debug)]
@@ -93,13 +94,14 @@ impl Permits {
 ///
 /// A revoked key is refused at once, but the lease is not extended until the owner reports the key
 /// [`Lease::purged`]. So a node that cannot purge stops serving, and none serves before it purges.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Lease {
     anchor: PublicKey,
     mark: Option<Mark>,
     /// When `mark` was first heard of.
     marked: Time,
     view: Option<Arc<View>>,
+    pub(crate) replicas: Replicas,
     revoked: BTreeSet<KeyId>,
     unpurged: BTreeSet<KeyId>,
     permits: Permits,
@@ -110,7 +112,8 @@ impl Lease {
     pub fn new(anchor: PublicKey, mark: Option<Mark>, revoked: BTreeSet<KeyId>) -> Self {
         let keys = Arc::new(revoked.iter().map(|&key| (key, None)).collect());
         let (permits, unpurged) = (Permits { until: Time::ZERO, keys }, revoked.clone());
-        Self { anchor, mark, marked: Time::ZERO, view: None, revoked, unpurged, permits }
+        let replicas = Replicas::default();
+        Self { anchor, mark, marked: Time::ZERO, view: None, replicas, revoked, unpurged, permits }
     }
 
     /// The operator's public key.
@@ -151,6 +154,18 @@ impl Lease {
         self.extend();
     }
 
+    /// Whether a bulletin has all that is known, or why it is not the registry's. `tables` must be
+    /// its own.
+    pub(crate) fn judge(&self, confirmed: &Confirmed, tables: &Tables) -> Result<bool, Failure> {
+        let (era, signer) = (confirmed.bulletin().era, confirmed.replica());
+        let in_era = self.view.as_ref().filter(|view| view.bulletin.era == era);
+        if !self.replicas.admit(signer) || in_era.is_some_and(|view| !view.tables.admits(signer)) {
+            return Err(Failure::FormerReplica);
+        }
+        let known = self.mark.filter(|_| !era::is_planted_away());
+        known.map_or(Ok(true), |it| it.is_reached_by(Mark::of(confirmed.bulletin(), tables)))
+    }
+
     /// Takes a finished round. `tables` must be those of its bulletin.
     pub(crate) fn install(
         &mut self,
@@ -160,14 +175,8 @@ impl Lease {
     ) -> Result<(), Failure> {
         let (bulletin, drawn) = (*confirmed.bulletin(), confirmed.drawn());
         debug_assert_eq!(tables.head(), bulletin.tables);
-        // A registry that a recovery has replaced may still be running, and hears of nothing new.
+        let is_latest = self.judge(confirmed, tables)?;
         let in_era = self.view.as_deref().filter(|view| view.bulletin.era == bulletin.era);
-        if in_era.is_some_and(|view| !view.tables.admits(confirmed.replica())) {
-            return Err(Failure::FormerRegistry);
-        }
-        let known = self.mark.filter(|_| !era::is_planted_away());
-        let is_latest =
-            known.map_or(Ok(true), |it| it.is_reached_by(Mark::of(&bulletin, tables)))?;
         // A local bulletin rests on a replica's clock. It may bring news, but never time.
         let drawn = match in_era {
             _ if !confirmed.is_local() => drawn,
@@ -186,11 +195,11 @@ impl Lease {
         if mark != self.mark {
             (self.mark, self.marked) = (mark, now);
         }
-        if self
-            .view
-            .as_ref()
-            .is_none_or(|view| view.bulletin.tables.keys != next.bulletin.tables.keys)
-        {
+        let before = self.view.as_ref().map(|view| view.bulletin.tables);
+        if before.is_none_or(|before| before.members != next.bulletin.tables.members) {
+            self.replicas.learn(next.tables.members.rows());
+        }
+        if before.is_none_or(|before| before.keys != next.bulletin.tables.keys) {
             self.read_keys(&next.tables);
         }
         self.view = Some(Arc::new(next));

@@ -183,6 +183,9 @@ pub const COUNTED_FILES_MAX: usize = 1 << 18;
 /// How often new entries are synced. A crash costs fetching the unsynced ones again.
 pub const SYNC_INTERVAL: Duration = Duration::from_secs(5);
 
+/// How long the lease's extension waits for a revocation to be synced.
+pub const SAVE_WAIT_MAX: Duration = Duration::from_secs(1);
+
 /// The pause after the disk refused a write.
 pub const DISK_RETRY_PAUSE: Duration = Duration::from_secs(1);
 

@@ -23,7 +23,6 @@ use crate::follower::Shared;
 use crate::home::{Home, may_be_starting};
 use crate::limits::{
     COMPACTION_DELAY, DISK_RETRY_PAUSE, HOME_PATIENCE, PAGE_TIME_MIN, RETRY_PAUSE_MAX,
-    SYNC_INTERVAL,
 };
 use crate::parents::leader_address;
 use crate::race::{Suppliers, warn_if_late};
@@ -62,39 +61,6 @@ pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) {
             }
         }
     }
-}
-
-pub(crate) async fn keep_saved(shared: &Arc<Shared>) {
-    loop {
-        sleep(SYNC_INTERVAL).await;
-        let shared = shared.clone();
-        blocking(move || save(&shared)).await;
-    }
-}
-
-/// Syncs what has changed. A failure loses nothing that cannot be fetched again.
-pub(crate) fn save(shared: &Shared) {
-    let (revoked, parents, mark) = {
-        let rounds = shared.rounds.lock();
-        (rounds.lease.revoked().clone(), rounds.route().parents().to_vec(), rounds.lease.mark())
-    };
-    let save = || {
-        update_saved(shared, |saved| Saved { revoked, parents, mark, ..saved })?;
-        shared.catalogue.current().sync()
-    };
-    if let Some(Err(error)) = shared.write(save) {
-        tracing::error!("cannot save the state in {}: {error}", shared.data_dir.display());
-    }
-}
-
-fn update_saved(shared: &Shared, update: impl FnOnce(Saved) -> Saved) -> io::Result<()> {
-    let mut saved = shared.saved.lock();
-    let next = update(saved.clone());
-    if next != *saved {
-        next.write(&shared.data_dir)?;
-        *saved = next;
-    }
-    Ok(())
 }
 
 struct Pages {
@@ -144,6 +110,10 @@ impl Pages {
                 tracing::warn!(
                     "the catalogue is damaged, lacks entries or predates a restore; fetching it again"
                 );
+            }
+            if diverged {
+                // It may speak of the entries that are about to go.
+                self.shared.compaction.store(None);
             }
             (self.progress, self.was_lone) = (Progress::Unasked, is_lone);
             return self.start_over(era, None).await;
@@ -396,7 +366,7 @@ fn rewind(
         shared.catalogue.replace(catalogue.successor(compaction)?)?;
     }
     let mark = shared.rounds.lock().lease.mark();
-    update_saved(shared, |saved| Saved { era, mark, ..saved })?;
+    shared.saved.lock().update(&shared.data_dir, |saved| Saved { era, mark, ..saved })?;
     shared.era.store(era, Ordering::Release);
     Ok(())
 }

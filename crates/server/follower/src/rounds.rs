@@ -41,8 +41,10 @@ pub enum Failure {
     BadBulletin,
     /// The table changes do not lead to the bulletin's tables.
     BadTables,
-    /// The bulletin is from an earlier era, or from an expelled replica.
+    /// The bulletin is from an earlier era.
     FormerRegistry,
+    /// The bulletin is from a replica that is expelled, or from its old key.
+    FormerReplica,
     /// The bulletin is from a second registry that was founded under the same root key.
     OtherFounding,
     /// The bulletin lacks something that an earlier one had.

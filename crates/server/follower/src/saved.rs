@@ -4,18 +4,23 @@ use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::path::Path;
+use std::sync::Arc;
 
 use ridgeline_catalogue::Catalogue;
-use ridgeline_durable::state_file;
+use ridgeline_durable::{blocking, state_file};
 use ridgeline_proof::{KeyId, PublicKey};
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 
 use crate::Mark;
+use crate::follower::Shared;
+use crate::limits::{SAVE_WAIT_MAX, SYNC_INTERVAL};
+use crate::replicas::Replicas;
 
 const FORMAT: u8 = 2;
 const FILE: &str = "follower";
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Saved {
     pub anchor: PublicKey,
     /// The era that the catalogue on disk belongs to.
@@ -24,6 +29,9 @@ pub(crate) struct Saved {
     /// The seeds in the node's file may all have left by the next start.
     pub parents: Vec<SocketAddr>,
     pub mark: Option<Mark>,
+    /// These have a file of their own.
+    #[serde(skip)]
+    pub replicas: Replicas,
 }
 
 impl Saved {
@@ -43,9 +51,8 @@ impl Saved {
             // Entries of an unknown era may not be the start of today's catalogue.
             catalogue.truncate(0)?;
         }
-        let blank =
-            || Self { anchor, era: 0, revoked: BTreeSet::new(), parents: Vec::new(), mark: None };
-        let mut saved = saved.unwrap_or_else(blank);
+        let mut saved = saved.unwrap_or_else(|| Self::new(anchor, 0, BTreeSet::new(), Vec::new()));
+        saved.replicas = unless_damaged(Replicas::read(data_dir, &anchor))?.unwrap_or_default();
         // The file is written now and then, or is of format 1. Each entry was in some bulletin.
         if catalogue.size() > 0 {
             let mark = saved.mark.get_or_insert(Mark {
@@ -61,21 +68,67 @@ impl Saved {
         Ok((saved, catalogue))
     }
 
-    pub fn write(&self, data_dir: &Path) -> io::Result<()> {
-        state_file::write(&data_dir.join(FILE), FORMAT, self)
+    fn new(
+        anchor: PublicKey,
+        era: u64,
+        revoked: BTreeSet<KeyId>,
+        parents: Vec<SocketAddr>,
+    ) -> Self {
+        Self { anchor, era, revoked, parents, mark: None, replicas: Replicas::default() }
+    }
+
+    /// Changes it durably, if `update` changes anything.
+    pub fn update(&mut self, data_dir: &Path, update: impl FnOnce(Self) -> Self) -> io::Result<()> {
+        let next = update(self.clone());
+        if next != *self {
+            if next.replicas != self.replicas {
+                next.replicas.write(data_dir, &next.anchor)?;
+            }
+            state_file::write(&data_dir.join(FILE), FORMAT, &next)?;
+            *self = next;
+        }
+        Ok(())
+    }
+}
+
+/// Syncs what the rounds have established. It gives up if an earlier call is stuck on the disk.
+pub(crate) fn save_learned(shared: &Shared) {
+    let learned = |saved| {
+        let rounds = shared.rounds.lock();
+        let (lease, parents) = (&rounds.lease, rounds.route().parents().to_vec());
+        let (revoked, replicas) = (lease.revoked().clone(), lease.replicas.clone());
+        Saved { revoked, parents, mark: lease.mark(), replicas, ..saved }
+    };
+    try_to_save(shared, || {
+        let mut saved = shared.saved.try_lock_for(SAVE_WAIT_MAX).ok_or(ErrorKind::TimedOut)?;
+        saved.update(&shared.data_dir, learned)
+    });
+}
+
+/// Syncs that and the catalogue.
+pub(crate) fn save(shared: &Shared) {
+    save_learned(shared);
+    try_to_save(shared, || shared.catalogue.current().sync());
+}
+
+pub(crate) async fn keep_saved(shared: &Arc<Shared>) {
+    loop {
+        sleep(SYNC_INTERVAL).await;
+        let shared = shared.clone();
+        blocking(move || save(&shared)).await;
+    }
+}
+
+fn try_to_save(shared: &Shared, work: impl FnOnce() -> io::Result<()>) {
+    if let Some(Err(error)) = shared.write(work) {
+        tracing::error!("cannot save the state in {}: {error}", shared.data_dir.display());
     }
 }
 
 fn read(path: &Path) -> io::Result<Option<Saved>> {
     match state_file::read(path, FORMAT) {
         Err(error) if error.kind() == ErrorKind::Unsupported => {
-            let first = |(anchor, era, revoked, parents)| Saved {
-                anchor,
-                era,
-                revoked,
-                parents,
-                mark: None,
-            };
+            let first = |(anchor, era, revoked, parents)| Saved::new(anchor, era, revoked, parents);
             Ok(state_file::read(path, 1)?.map(first))
         }
         read => read,

@@ -147,6 +147,11 @@ impl Parent {
         self.conduct.lock()
     }
 
+    /// From now on it passes on what this registry says.
+    pub fn follow(&self, registry: &Registry) {
+        *self.registry.lock() = registry.clone();
+    }
+
     pub fn pages_asked(&self) -> u32 {
         self.pages_asked.load(Ordering::Relaxed)
     }

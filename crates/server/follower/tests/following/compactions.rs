@@ -1,0 +1,37 @@
+//! Whose compactions a node takes.
+
+use ridgeline_proof::Role;
+use ridgeline_proof::catalogue::compaction::SignedCompaction;
+use ridgeline_proof::testing::{member, operator, secret};
+
+use crate::scene::{Child, Parent, Registry, within};
+
+/// Has the registry's replica swear that its first 600 entries are dead.
+fn compact(registry: &Registry) {
+    let mut state = registry.change();
+    let (key, replica) = (secret(state.signer.id.as_str()), operator().sign(&state.signer));
+    let (size, gaps) = (state.catalogue.size(), Vec::from_iter(std::iter::once(0..600)));
+    state.compaction = Some(SignedCompaction::sign((&key, replica), state.era, size, gaps));
+}
+
+#[tokio::test]
+async fn a_parent_whose_bulletins_are_refused_gives_no_compaction() {
+    // One replica runs alone from a disk that predates the other.
+    let (registry, stale) = (Registry::new(), Registry::new());
+    for (port, id) in [(1, "registry-0"), (2, "registry-1")] {
+        registry.list(&member(id, Role::Registry, ([127, 0, 0, 1], port).into()));
+    }
+    let core = Parent::start("core-0", Role::Core, &registry).await;
+    stale.list(&member("registry-0", Role::Registry, ([127, 0, 0, 1], 1).into()));
+    registry.publish(0..1000);
+    stale.publish(0..700);
+    compact(&stale);
+    let edge = Child::edge([&core]);
+    assert!(within(20, || edge.caught_up()).await);
+
+    core.follow(&stale);
+    assert!(!within(5, || edge.prove_gap(0).is_some()).await);
+    core.follow(&registry);
+    compact(&registry);
+    assert!(within(20, || edge.prove_gap(0).is_some()).await);
+}
