@@ -185,6 +185,13 @@ impl Frontier {
         fold(&self.peaks)
     }
 
+    /// The node at this place, if it is one of the peaks.
+    pub fn peak(&self, level: u32, index: u64) -> Option<Hash> {
+        let complete = self.size.checked_shr(level)?;
+        let is_peak = complete % 2 == 1 && index == complete - 1;
+        is_peak.then(|| self.peaks[index.count_ones() as usize])
+    }
+
     /// Appends a leaf. `completed(level, hash)` hears of it and of each node that it completes.
     pub fn push(&mut self, leaf: Hash, completed: impl FnMut(u32, &Hash)) {
         self.push_subtree(0, leaf, completed);

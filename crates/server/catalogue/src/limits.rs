@@ -6,8 +6,9 @@ pub const ENTRIES_MAX: u64 = (1 << 40) - 1;
 /// A page ends with the entry that takes it to this size, or at the catalogue's head.
 pub const PAGE_BYTES: usize = 1 << 20;
 
-/// Nodes of the tree that are kept for proofs, which share their upper ones. When full, the coldest go.
-pub(crate) const PROOF_NODES: usize = 2048;
+/// Checked nodes of the tree that are kept for proofs, which share their upper ones. When full, the
+/// coldest go.
+pub(crate) const PROOF_NODES: usize = 4096;
 
 /// Slots read at a time.
 pub(crate) const SLOTS_PER_READ: u64 = 4096;

@@ -357,12 +357,14 @@ fn rewind(
 ) -> io::Result<()> {
     shared.set_applied(0);
     let catalogue = shared.catalogue.current();
+    let was_used = catalogue.size() > 0 || catalogue.is_damaged();
     if catalogue.size() > 0 {
         shared.refilling.store(true, Ordering::Release);
         catalogue.truncate(0)?;
         observer.rewound();
     }
-    if compaction.is_some() || catalogue.compaction().is_some() {
+    // Reads that are under way may still mark this one as damaged.
+    if was_used || compaction.is_some() || catalogue.compaction().is_some() {
         shared.catalogue.replace(catalogue.successor(compaction)?)?;
     }
     let mark = shared.rounds.lock().lease.mark();

@@ -58,12 +58,10 @@ impl Catalogue {
         }
     }
 
-    /// A node whose leaves all exist.
-    pub(super) fn node(&self, level: u32, index: u64, wait: bool) -> io::Result<Hash> {
+    /// A node whose leaves all exist, as the disk has it.
+    pub(super) fn unchecked_node(&self, level: u32, index: u64, wait: bool) -> io::Result<Hash> {
         match &self.packs.as_ref().map(RwLock::read) {
-            Some(packs) if (index + 1) << level <= packs.size() => {
-                packs.node(level, index).map_err(|error| self.note_damage(error))
-            }
+            Some(packs) if (index + 1) << level <= packs.size() => packs.node(level, index),
             _ => self.files(wait).node(level, index),
         }
     }

@@ -1,6 +1,7 @@
 //! The log: appending, reading, proving, and coming back after a crash.
 
 mod archive;
+mod nodes;
 mod pages;
 mod successor;
 
@@ -19,6 +20,7 @@ use ridgeline_proof::catalogue::{Entry, EntryProof, Head, leaf};
 use ridgeline_proof::limits::ENTRY_BYTES_MAX;
 use ridgeline_proof::merkle::{self, Frontier};
 use ridgeline_proof::{Hash, NameId, codec, random_bytes};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
@@ -84,9 +86,11 @@ pub struct Catalogue {
     at_hand: Files,
     /// Only an archive has these.
     packs: Option<RwLock<Packs>>,
-    /// Nodes that proofs have lately needed, by [`Self::truncations`], level and index.
+    /// Checked nodes that were lately needed, by [`Self::truncations`], level and index.
     proof_nodes: Cache<(u64, u32, u64), Hash>,
     truncations: AtomicU64,
+    /// A copy of the tail's frontier for readers, which is never held while the disk works.
+    peaks: RwLock<Frontier>,
     index: Index,
     size: AtomicU64,
     damaged: AtomicBool,
@@ -130,6 +134,7 @@ impl Catalogue {
             is_replaced: AtomicBool::new(false),
             proof_nodes: Cache::new(PROOF_NODES),
             truncations: AtomicU64::new(0),
+            peaks: RwLock::default(),
             index: Index::new(&synced.secret),
             size: AtomicU64::new(synced.head.size),
             damaged: AtomicBool::new(false),
@@ -137,11 +142,14 @@ impl Catalogue {
             synced_size: Mutex::new(synced.head.size),
         };
         catalogue.fit_packs(synced.head.size)?;
-        let tail = catalogue.load(synced.head.size, synced.slots);
-        let tail = tail.map_err(|error| catalogue.note_damage(error))?;
-        if Head::of(&tail.frontier) != synced.head {
+        let read = |level, index| catalogue.unchecked_node(level, index, true);
+        let frontier = Frontier::load(synced.head.size, read);
+        let frontier = frontier.map_err(|error| catalogue.note_damage(error))?;
+        if Head::of(&frontier) != synced.head {
             return Err(catalogue.damage());
         }
+        let tail = catalogue.load(frontier, synced.slots);
+        let tail = tail.map_err(|error| catalogue.note_damage(error))?;
         catalogue.files.truncate(synced.head.size, tail.entries_end)?;
         *catalogue.tail.lock() = tail;
         Ok(catalogue)
@@ -189,7 +197,8 @@ impl Catalogue {
         Frontier::load(size, |level, index| self.node(level, index, true))
     }
 
-    /// Whether a read has met damage. [`Catalogue::truncate`] to zero clears it.
+    /// Whether a read has met damage, or the disk has failed it. [`Catalogue::truncate`] to zero
+    /// clears it, but a read that is under way may set it again.
     pub fn is_damaged(&self) -> bool {
         self.damaged.load(Ordering::Relaxed)
     }
@@ -230,15 +239,14 @@ impl Catalogue {
     /// Proves an entry against the head of the first `size` entries. `wait` is as for
     /// [`Catalogue::lookup`].
     pub fn prove(&self, position: u64, size: u64, wait: bool) -> io::Result<EntryProof> {
-        let truncations = self.truncations.load(Ordering::Acquire);
         self.check_within(position.saturating_add(1)..size)?;
-        let path = merkle::stored_path(position, size, |level, index| {
-            let key = (truncations, level, index);
-            let read = || self.node(level, index, wait);
-            let remember = |node: &Hash| self.proof_nodes.insert(key, *node);
-            self.proof_nodes.get(&key).map_or_else(|| read().inspect(remember), Ok)
-        })?;
-        Ok(EntryProof { position, path, entry: self.read_one(position, wait)? })
+        let path =
+            merkle::stored_path(position, size, |level, index| self.node(level, index, wait))?;
+        let entry = self.read_one(position, wait)?;
+        if leaf(&entry) != self.node(0, position, wait)? {
+            return Err(self.damage());
+        }
+        Ok(EntryProof { position, path, entry })
     }
 
     /// Appends encoded entries. They are durable only after [`Catalogue::sync`].
@@ -301,10 +309,13 @@ impl Catalogue {
                 size..tail.frontier.size(),
             )?),
         };
+        let frontier = self.frontier(size)?;
+        // First, so that no dropped node is cached under the new count.
+        self.peaks.write().clone_from(&frontier);
         self.size.store(size, Ordering::Release);
         self.truncations.fetch_add(1, Ordering::Release);
         self.index.clear();
-        *tail = self.load(size, expected)?;
+        *tail = self.load(frontier, expected)?;
         self.damaged.fetch_and(size > 0, Ordering::Relaxed);
         self.files.sync()?;
         state_file::write(&self.synced_path, FORMAT, &self.describe(&tail))?;
@@ -332,6 +343,7 @@ impl Catalogue {
             [&encoded.concat(), &slot_bytes, &growth.nodes],
         )?;
 
+        self.peaks.write().clone_from(&growth.frontier);
         self.size.store(growth.frontier.size(), Ordering::Release);
         tail.frontier = growth.frontier;
         let mut rest = &slots[..];
@@ -348,10 +360,11 @@ impl Catalogue {
         Synced { secret: self.secret, head: Head::of(&tail.frontier), slots: tail.slots }
     }
 
-    /// Fills the index for the first `size` entries: from the checkpoint, and the slots after it, whose
-    /// checksum must come to `slots`.
-    fn load(&self, size: u64, slots: u64) -> io::Result<Tail> {
-        let mut tail = Tail { frontier: self.frontier(size)?, ..Tail::default() };
+    /// Fills the index for the entries under `frontier`: from the checkpoint, and the slots after it,
+    /// whose checksum must come to `slots`.
+    fn load(&self, frontier: Frontier, slots: u64) -> io::Result<Tail> {
+        self.peaks.write().clone_from(&frontier);
+        let (size, mut tail) = (frontier.size(), Tail { frontier, ..Tail::default() });
         if self.packs.is_some() {
             let last = self.files.slots(size..size)?.0;
             // A wrong end would cut entries off.
@@ -441,6 +454,14 @@ impl Catalogue {
     fn note_damage(&self, error: io::Error) -> io::Error {
         match error.kind() {
             ErrorKind::UnexpectedEof | ErrorKind::InvalidData => self.damage(),
+            // Bad sectors, and the failed checksums of ext4 and XFS.
+            _ if matches!(
+                Errno::from_io_error(&error),
+                Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN)
+            ) =>
+            {
+                io::Error::new(ErrorKind::InvalidData, format!("{}: {error}", self.damage()))
+            }
             _ => error,
         }
     }

@@ -1,6 +1,7 @@
 //! A real follower on real links, below parents that each test scripts.
 
 mod compactions;
+mod damage;
 mod memory;
 mod pages;
 mod scene;
