@@ -72,6 +72,13 @@ pub struct Nonce {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NoncePath(Vec<(Side, Hash)>);
 
+impl NoncePath {
+    /// Its length.
+    pub fn steps(&self) -> usize {
+        self.0.len()
+    }
+}
+
 /// One node's nonces for one round. Only the root goes upward, as a nonce in the parent's tree.
 #[derive(Clone, Debug)]
 pub struct NonceTree(Tree);

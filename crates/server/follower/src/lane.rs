@@ -12,12 +12,12 @@ use crate::limits::{
     EDGE_ROUND_INTERVAL, EDGE_ROUND_LATE, FLIGHT_TIME_MAX, FLIGHTS_MAX, HOMING_INTERVAL,
     LOCAL_HOMING_INTERVAL, LOCAL_ROUND_INTERVAL, LOCAL_ROUNDS_PER_SECOND_MAX,
     NONCES_PER_SECOND_MAX, ROUND_INTERVAL, ROUND_LATE, ROUND_LATE_MAX, ROUNDS_PER_SECOND_MAX,
-    URGENT_ROUND_LATE_MIN,
+    URGENT_ROUND_LATE_MIN, path_steps_max,
 };
 use crate::parents::Route;
 use crate::{Action, Attempt, Finished, Scope, View};
 
-/// How a node spaces its rounds.
+/// How a node spaces its rounds, and what it takes from them.
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
     /// From one start to the next when nobody is waiting.
@@ -27,15 +27,20 @@ pub struct Pace {
     per_second_max: u32,
     /// How often a preferred parent is tried again.
     homing: Duration,
+    pub(crate) path_steps_max: usize,
 }
 
 impl Pace {
-    pub(crate) const LOCAL: Self = Self {
-        interval: LOCAL_ROUND_INTERVAL,
-        late: ROUND_LATE,
-        per_second_max: LOCAL_ROUNDS_PER_SECOND_MAX,
-        homing: LOCAL_HOMING_INTERVAL,
-    };
+    /// The same node's pace for local rounds.
+    pub(crate) fn local(self) -> Self {
+        Self {
+            interval: LOCAL_ROUND_INTERVAL,
+            late: ROUND_LATE,
+            per_second_max: LOCAL_ROUNDS_PER_SECOND_MAX,
+            homing: LOCAL_HOMING_INTERVAL,
+            ..self
+        }
+    }
 
     /// The registry answers at once, so its children set the beat. A core holds an edge's nonce
     /// for its own next round, so an edge asks sooner and is in every one of them.
@@ -44,7 +49,13 @@ impl Pace {
             Role::Edge => (EDGE_ROUND_INTERVAL, EDGE_ROUND_LATE),
             _ => (ROUND_INTERVAL, ROUND_LATE),
         };
-        Self { interval, late, per_second_max: ROUNDS_PER_SECOND_MAX, homing: HOMING_INTERVAL }
+        Self {
+            interval,
+            late,
+            per_second_max: ROUNDS_PER_SECOND_MAX,
+            homing: HOMING_INTERVAL,
+            path_steps_max: path_steps_max(role),
+        }
     }
 }
 

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use ridgeline_proof::limits::LEASE;
+use ridgeline_proof::Role;
+use ridgeline_proof::limits::{LEASE, NONCE_PATH_STEPS_MAX};
 use ridgeline_wire::Priority;
 
 use crate::Scope;
@@ -86,6 +87,18 @@ pub const fn nonces_max(priority: Priority) -> usize {
         Priority::Proven => 6144,
         Priority::Ticketed => 8192,
         Priority::Member => 32_768,
+    }
+}
+
+/// The most that one node's tree adds to the nonce paths of those below it.
+const OWN_STEPS_MAX: usize =
+    (nonces_max(Priority::Member) + 1).next_power_of_two().ilog2() as usize;
+
+/// The longest nonce path that a node takes. It leaves room for each tree between it and a player.
+pub const fn path_steps_max(role: Role) -> usize {
+    match role {
+        Role::Edge => NONCE_PATH_STEPS_MAX - OWN_STEPS_MAX,
+        _ => NONCE_PATH_STEPS_MAX - 2 * OWN_STEPS_MAX,
     }
 }
 

@@ -37,7 +37,7 @@ pub enum Failure {
     Unreachable,
     /// The parent is not the leader, or has no bulletin itself.
     Elsewhere,
-    /// The bulletin is replayed or forged.
+    /// The bulletin is replayed or forged, or its path is too long to pass on.
     BadBulletin,
     /// The table changes do not lead to the bulletin's tables.
     BadTables,
@@ -96,6 +96,7 @@ pub struct Rounds<W> {
     pub lease: Lease,
     /// Our tables may be from before a restore, so ask for whole ones.
     resync: bool,
+    path_steps_max: usize,
     /// By [`Scope`].
     lanes: [Lane<W>; 2],
 }
@@ -104,8 +105,8 @@ impl<W> Rounds<W> {
     /// Nonces are derived from `secret`, which must be unguessable and never used again.
     pub fn new(lease: Lease, pace: Pace, secret: [u8; 32]) -> Self {
         let lanes =
-            [Lane::new(Scope::Full, pace, secret), Lane::new(Scope::Local, Pace::LOCAL, secret)];
-        let mut rounds = Self { lease, resync: false, lanes };
+            [Lane::new(Scope::Full, pace, secret), Lane::new(Scope::Local, pace.local(), secret)];
+        let mut rounds = Self { lease, resync: false, path_steps_max: pace.path_steps_max, lanes };
         rounds.hurry(Scope::Full);
         rounds
     }
@@ -192,6 +193,9 @@ impl<W> Rounds<W> {
         base: &Tables,
         Round { attestation, changes }: Round,
     ) -> Result<(Attestation, View), Failure> {
+        if attestation.path.steps() > self.path_steps_max {
+            return Err(Failure::BadBulletin);
+        }
         let confirmed = match scope {
             Scope::Full => attestation.check(self.lease.anchor(), &nonce),
             Scope::Local => attestation.check_local(self.lease.anchor(), &nonce),

@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ridgeline_follower::limits::nonces_max;
 use ridgeline_follower::{Action, Attempt, Failure, Lease, Pace, Rounds, Scope, parents_of, rank};
+use ridgeline_proof::limits::NONCE_PATH_STEPS_MAX;
 use ridgeline_proof::testing::{TestKey, attest, bulletin, made_local, member, operator};
-use ridgeline_proof::{Bulletin, Hash, Nonce, Role, Standing, Tables, Time, era};
-use ridgeline_wire::Refusal;
+use ridgeline_proof::{Bulletin, Hash, Nonce, NonceTree, Role, Standing, Tables, Time, era};
 use ridgeline_wire::follow::{Round, RoundRequest};
+use ridgeline_wire::{Priority, Refusal};
 
 type Sent = (Attempt, RoundRequest);
 
@@ -39,8 +41,12 @@ struct Core {
 
 impl Core {
     fn new() -> Self {
+        Self::paced(Pace::of(Role::Core))
+    }
+
+    fn paced(pace: Pace) -> Self {
         let lease = Lease::new(operator().public(), None, BTreeSet::new());
-        let mut rounds = Rounds::new(lease, Pace::of(Role::Core), [7; 32]);
+        let mut rounds = Rounds::new(lease, pace, [7; 32]);
         rounds.set_parents(vec![parent(1), parent(2), parent(3)]);
         Self { rounds, now: Time::from_nanos(1), attested: Vec::new() }
     }
@@ -280,4 +286,34 @@ fn an_edge_prefers_active_cores_of_its_region_and_never_an_expelled_one() {
     }
     let edge = member("edge-0", Role::Edge, parent(9));
     assert_eq!(parents_of(&edge, &tables), [parent(3), parent(2), parent(1)]);
+}
+
+/// The answer to `request`, with a path of so many steps from its nonce.
+fn padded(request: &RoundRequest, steps: usize) -> Round {
+    let mut trees = vec![NonceTree::new(vec![request.nonce])];
+    for step in 0..steps {
+        trees.push(NonceTree::new(vec![trees[step].root(), Hash::ZERO]));
+    }
+    let Round { attestation, changes } =
+        answer(&RoundRequest { nonce: trees[steps].root(), ..request.clone() }, 0, 1);
+    let attestation = trees.iter().rev().fold(attestation, |above, tree| tree.attest(0, &above));
+    Round { attestation, changes }
+}
+
+#[test]
+fn no_path_that_a_node_takes_is_too_long_for_those_below_it() {
+    let longest = |role| {
+        let takes = |&steps: &usize| {
+            let mut node = Core::paced(Pace::of(role));
+            let (attempt, request) = node.next();
+            node.reply(attempt, padded(&request, steps)).is_ok()
+        };
+        (0..=NONCE_PATH_STEPS_MAX).filter(takes).max().unwrap()
+    };
+    let fullest = NonceTree::new(vec![Hash::ZERO; nonces_max(Priority::Member) + 1]);
+    let attestation = attest(bulletin(Hash::ZERO, 0, &Tables::default()));
+    let own = fullest.attest(0, &attestation).path.steps();
+    let (core, edge) = (longest(Role::Core), longest(Role::Edge));
+    // A core may stand in for the registry, whose own tree is no larger.
+    assert!(2 * own <= core && core + own <= edge && edge + own <= NONCE_PATH_STEPS_MAX);
 }

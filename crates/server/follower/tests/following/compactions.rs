@@ -1,10 +1,10 @@
 //! Whose compactions a node takes.
 
-use ridgeline_proof::Role;
 use ridgeline_proof::catalogue::compaction::SignedCompaction;
 use ridgeline_proof::testing::{member, operator, secret};
+use ridgeline_proof::{Member, Role, Standing};
 
-use crate::scene::{Child, Parent, Registry, within};
+use crate::scene::{Child, Parent, Registry, edge, within};
 
 /// Has the registry's replica swear that its first 600 entries are dead.
 fn compact(registry: &Registry) {
@@ -34,4 +34,21 @@ async fn a_parent_whose_bulletins_are_refused_gives_no_compaction() {
     core.follow(&registry);
     compact(&registry);
     assert!(within(20, || edge.prove_gap(0).is_some()).await);
+}
+
+#[tokio::test]
+async fn an_empty_edge_starts_below_a_core_whose_compaction_has_become_void() {
+    let registry = Registry::new();
+    let replica = Parent::start("registry-1", Role::Registry, &registry).await;
+    registry.publish(0..1000);
+    compact(&registry);
+    let (core, record) = Child::core(&registry, &replica).await;
+    assert!(within(20, || core.caught_up() && !core.catalogue().keeps(0)).await);
+
+    let signer = std::mem::replace(&mut registry.change().signer, replica.member.clone());
+    registry.change().compaction = None;
+    registry.list(&Member { standing: Standing::Expelled, serial: 2, ..signer });
+    let edge = Child::empty(&edge(), [&record]);
+    assert!(within(20, || edge.caught_up()).await);
+    assert!(edge.catalogue().keeps(0));
 }

@@ -13,7 +13,7 @@ async fn reads_that_meet_the_damage_while_it_is_being_mended_do_not_stop_that() 
     let registry = Registry::new();
     let core = Parent::start("core-0", Role::Core, &registry).await;
     let (size, folder) = (registry.publish(0..4000), tempfile::tempdir().unwrap());
-    let child = Child::start(&edge(), folder.path(), [&core]);
+    let child = Child::start(&edge(), folder.path(), [&core.member]);
     assert!(within(20, || child.caught_up()).await);
     for _ in 0..5 {
         let path = folder.path().join("catalogue/entries");

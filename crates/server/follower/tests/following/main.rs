@@ -4,4 +4,5 @@ mod compactions;
 mod damage;
 mod memory;
 mod pages;
+mod parents;
 mod scene;

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use ridgeline_proof::testing::{member, secret};
-use ridgeline_proof::{Member, Role, Standing, Time, era};
+use ridgeline_proof::{Member, Role, Standing, Time};
 use ridgeline_wire::Refusal;
 use tempfile::TempDir;
 
@@ -30,14 +30,11 @@ async fn a_former_replica_takes_over_no_node(replace: fn(Member) -> Member) {
     registry.list(&former);
     let core = Parent::start("core-0", Role::Core, &registry).await;
     let folder = tempfile::tempdir().unwrap();
-    let child = Child::start(&edge(), folder.path(), [&core]);
+    let child = Child::start(&edge(), folder.path(), [&core.member]);
     assert!(within(20, || child.caught_up()).await);
-    {
-        let mut state = stolen.change();
-        (state.signer, state.era) = (former.clone(), era::after(1, 0));
-        state.tables = registry.change().tables.clone();
-    }
-    let record = Member { serial: 2, ..replace(former) };
+    stolen.change().signer = former.clone();
+    stolen.restore(registry.change().tables.clone());
+    let record = Member { serial: 2, ..replace(former.clone()) };
     registry.list(&record);
     let knows =
         || child.view().is_some_and(|it| it.tables.members.get(&record.id) == Some(&record));
@@ -47,16 +44,16 @@ async fn a_former_replica_takes_over_no_node(replace: fn(Member) -> Member) {
 
     let left = after_a_crash(folder.path());
     drop(child);
-    let child = Child::start(&edge(), left.path(), [&core]);
+    let child = Child::start(&edge(), left.path(), [&core.member]);
     assert!(!within(2, || era_of(&child).is_some()).await);
 
     // The operator restores a backup from before the change, on a replica in good standing.
     stolen.change().signer = registry.change().signer.clone();
     assert!(within(20, || child.caught_up()).await);
-    let mut state = stolen.change();
-    (state.signer, state.era) = (state.tables.members.get(&record.id).unwrap().clone(), u64::MAX);
-    drop(state);
-    assert!(!within(2, || era_of(&child) == Some(u64::MAX)).await);
+    let (restored, backup) = (era_of(&child), stolen.change().tables.clone());
+    stolen.change().signer = former;
+    stolen.restore(backup);
+    assert!(!within(2, || era_of(&child) != restored).await);
 }
 
 #[tokio::test]
@@ -74,28 +71,26 @@ async fn a_revocation_is_on_disk_by_the_time_that_it_extends_the_lease() {
     let registry = Registry::new();
     let core = Parent::start("core-0", Role::Core, &registry).await;
     let folder = tempfile::tempdir().unwrap();
-    let child = Child::start(&edge(), folder.path(), [&core]);
+    let child = Child::start(&edge(), folder.path(), [&core.member]);
     assert!(within(20, || child.caught_up()).await);
     let before = registry.change().tables.clone();
     registry.change().tables.keys = before.keys.with(key().revoked_row()).unwrap();
     let is_refused =
         |child: &Child| child.may_use(Time::now(), key().row.id) == Err(Refusal::Revoked);
     assert!(within(20, || is_refused(&child)).await);
-    let lapse = child.view().unwrap().drawn;
-    assert!(within(20, || child.leased(later_than_the_lease_of(lapse))).await);
+    let drawn = child.view().unwrap().drawn;
+    assert!(within(20, || child.leased(lapse(drawn))).await);
     let left = after_a_crash(folder.path());
     drop(child);
 
-    let mut state = registry.change();
-    (state.tables, state.era) = (before, era::after(1, 0));
-    drop(state);
-    let child = Child::start(&edge(), left.path(), [&core]);
+    registry.restore(before);
+    let child = Child::start(&edge(), left.path(), [&core.member]);
     assert!(within(20, || child.caught_up()).await);
     assert!(is_refused(&child));
 }
 
 /// The reading of [`Time::now`] at which a lease from `drawn` ends.
-fn later_than_the_lease_of(drawn: Time) -> Time {
+fn lapse(drawn: Time) -> Time {
     let now = Time::now();
     now + (drawn + ridgeline_proof::limits::LEASE - now.counting_pauses())
 }

@@ -65,6 +65,12 @@ impl Registry {
         state
     }
 
+    /// Begins the next era with these tables.
+    pub fn restore(&self, tables: Tables) {
+        let mut state = self.change();
+        (state.tables, state.era) = (tables, ridgeline_proof::era::after(state.era, 0));
+    }
+
     pub fn list(&self, member: &Member) {
         let tables = &mut self.change().tables;
         tables.members = tables.members.with(member.clone()).unwrap();
@@ -127,9 +133,7 @@ impl Parent {
             pages_asked: Arc::default(),
         };
         registry.list(&parent.member);
-        let (everyone, metrics) = (Admission::members(|_| true), &mut Default::default());
-        let listener = Listener::bind(ANY_PORT, identity(&parent.member), everyone, metrics).await;
-        let (mut listener, server) = (listener.unwrap(), parent.clone());
+        let (mut listener, server) = (listen(&parent.member).await, parent.clone());
         tokio::spawn(async move {
             loop {
                 tokio::select! {
@@ -206,7 +210,12 @@ impl Parent {
     }
 }
 
-pub fn identity(member: &Member) -> Identity {
+async fn listen(member: &Member) -> Listener {
+    let (everyone, metrics) = (Admission::members(|_| true), &mut Default::default());
+    Listener::bind(ANY_PORT, identity(member), everyone, metrics).await.unwrap()
+}
+
+fn identity(member: &Member) -> Identity {
     let credential = Credential::Node(operator().sign(member));
     Identity::new(operator().public(), secret(member.id.as_str()), credential).unwrap()
 }
@@ -232,9 +241,9 @@ impl Child {
     pub fn start<'a>(
         me: &Member,
         folder: &Path,
-        seeds: impl IntoIterator<Item = &'a Parent>,
+        seeds: impl IntoIterator<Item = &'a Member>,
     ) -> Self {
-        let seeds = seeds.into_iter().map(|it| it.member.addresses.control).collect();
+        let seeds = seeds.into_iter().map(|it| it.addresses.control).collect();
         let follower = Follower::open(identity(me), folder, seeds, &mut Default::default());
         let follower = follower.unwrap();
         follower.start(Arc::new(NoCache)).unwrap();
@@ -243,10 +252,30 @@ impl Child {
 
     /// An edge with an empty disk.
     pub fn edge<'a>(seeds: impl IntoIterator<Item = &'a Parent>) -> Self {
+        Self::empty(&edge(), seeds.into_iter().map(|it| &it.member))
+    }
+
+    pub fn empty<'a>(me: &Member, seeds: impl IntoIterator<Item = &'a Member>) -> Self {
         let folder = tempfile::tempdir().unwrap();
-        let mut child = Self::start(&edge(), folder.path(), seeds);
+        let mut child = Self::start(me, folder.path(), seeds);
         child._folder = Some(folder);
         child
+    }
+
+    /// A core with an empty disk that serves children of its own, and its record.
+    pub async fn core(registry: &Registry, replica: &Parent) -> (Self, Member) {
+        let mut listener = listen(&member("core-0", Role::Core, ANY_PORT)).await;
+        let me = member("core-0", Role::Core, listener.local_addr());
+        registry.list(&me);
+        let core = Self::empty(&me, [&replica.member]);
+        let follower = core.clone();
+        tokio::spawn(async move {
+            loop {
+                let (link, follower) = (listener.accept().await, follower.clone());
+                tokio::spawn(async move { follower.serve(link).await });
+            }
+        });
+        (core, me)
     }
 }
 
