@@ -29,3 +29,4 @@ mod succession;
 mod undo;
 mod usage;
 mod watching;
+mod withdrawal;

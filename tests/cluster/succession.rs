@@ -62,7 +62,7 @@ fn lone_edge(bytes: &[u8]) -> (Overlay, Supervisor, SocketAddr) {
 }
 
 /// Gets a file at 40 kB/s for as long as `is_slow` holds. Tells `begun` of the first bytes.
-async fn download(
+pub async fn download(
     edge: SocketAddr,
     name: &str,
     is_slow: watch::Receiver<bool>,
@@ -126,6 +126,15 @@ fn restarting_a_lone_edge_fails_no_slow_download_and_refuses_no_connection() {
 
 #[test]
 fn a_revocation_ends_the_downloads_of_a_process_that_has_handed_over() {
+    assert_ends_a_download_after_a_hand_over(Overlay::revoke_key);
+}
+
+#[test]
+fn a_retire_ends_the_downloads_of_a_process_that_has_handed_over() {
+    assert_ends_a_download_after_a_hand_over(|it| _ = it.line("retire /studio/large").succeeds());
+}
+
+fn assert_ends_a_download_after_a_hand_over(withdraw: impl FnOnce(&Overlay)) {
     let ((overlay, supervisor, edge), runtime) =
         (lone_edge(&noise(1, 3_000_000)), Runtime::new().unwrap());
     let ((_slow, is_slow), (begun, beginning)) = (watch::channel(true), std::sync::mpsc::channel());
@@ -134,10 +143,31 @@ fn a_revocation_ends_the_downloads_of_a_process_that_has_handed_over() {
     beginning.recv().unwrap();
     supervisor.restart(&overlay, "edge-0", 2);
     assert!(!download.is_finished());
-    overlay.revoke_key();
+    withdraw(&overlay);
     let revoked = Instant::now();
     assert!(runtime.block_on(download).unwrap().is_err());
     assert!(revoked.elapsed() < REVOCATION_WINDOW);
+}
+
+#[test]
+fn a_process_that_has_left_its_folder_answers_for_new_names_and_outlasts_them() {
+    let bytes = noise(1, 3_000_000);
+    let ((overlay, supervisor, edge), runtime) = (lone_edge(&bytes), Runtime::new().unwrap());
+    let ((slow, is_slow), (begun, beginning)) = (watch::channel(true), std::sync::mpsc::channel());
+    let download =
+        runtime.spawn(download(edge, "/studio/large", is_slow, move || _ = begun.send(())));
+    beginning.recv().unwrap();
+    // It is accepted by the first process, and says nothing until that one has handed over.
+    let mut early = std::net::TcpStream::connect(edge).unwrap();
+    supervisor.restart(&overlay, "edge-0", 2);
+    overlay.publish("/studio/new", b"new");
+    io::Write::write_all(&mut early, b"GET /studio/new HTTP/1.0\r\n\r\n").unwrap();
+    let response = io::read_to_string(early).unwrap();
+    assert!(response.starts_with("HTTP/1.0 200") && response.ends_with("new"), "{response}");
+
+    std::thread::sleep(REVOCATION_WINDOW);
+    slow.send_replace(false);
+    assert!(runtime.block_on(download).unwrap().unwrap() == bytes);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use ridgeline_traffic::loss::Loss;
 use crate::common::{BINARY, Outcome, Overlay, noise};
 use crate::output_of;
 
-fn enter_own_network() {
+pub fn enter_own_network() {
     unshare(CloneFlags::CLONE_NEWNET).unwrap();
     output_of(Command::new("ip").args([
         "link",

@@ -7,6 +7,7 @@ mod common;
 mod distance;
 mod downloaders;
 mod far_registry;
+mod lag;
 mod link;
 mod loss;
 mod peers;

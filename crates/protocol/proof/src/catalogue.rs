@@ -110,7 +110,6 @@ pub struct Page {
     pub path: Vec<Hash>,
 }
 
-#[cfg(feature = "testing")]
 impl Page {
     /// Checks that these entries are the ones that follow `frontier` in the catalogue at `head`.
     /// It is the plain twin of the check that a stored catalogue makes while it appends them.

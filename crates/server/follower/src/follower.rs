@@ -41,6 +41,10 @@ pub trait Observer: Send + Sync + 'static {
     /// These entries were just appended. Those that were on disk at the start are not repeated.
     fn appended(&self, entries: &[Entry]);
 
+    /// These entries, from position `first` on, came after [`Follower::leave_folder`]. They count as
+    /// applied once this returns, though the catalogue will never have them.
+    fn overheard(&self, _first: u64, _entries: &[Entry]) {}
+
     /// The catalogue was emptied, after damage, a restore of the registry or a long absence, and fills again.
     fn rewound(&self);
 }
@@ -245,8 +249,8 @@ impl Follower {
         Ok(())
     }
 
-    /// Syncs the data folder, and writes to it no more. Rounds, the lease and purges go on, and the
-    /// catalogue stays as it is. Blocks until that is so.
+    /// Syncs the data folder, and writes to it no more. Rounds, the lease and purges go on, and new
+    /// entries go only to [`Observer::overheard`]. Blocks until that is so.
     pub fn leave_folder(&self) {
         self.0.leaving.cancel();
         saved::save(&self.0);

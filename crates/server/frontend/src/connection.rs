@@ -192,7 +192,8 @@ impl Connection {
         let has_paused = progress == Progress::Stalled && self.is_established();
         self.asker.settle(now, if has_paused { Progress::Paused } else { progress });
         let limit = if self.written() == 0 { FIRST_ANSWER_WITHIN } else { QUIET_MAX };
-        let alive = now - self.sender.last_write() <= limit || self.activity.kept_waiting.get();
+        let is_kept_waiting = self.activity.kept_waiting.get() || self.sender.is_held();
+        let alive = now - self.sender.last_write() <= limit || is_kept_waiting;
         alive.then_some(()).ok_or(Cut::TimedOut)
     }
 

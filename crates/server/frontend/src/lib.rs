@@ -32,6 +32,7 @@ mod socket;
 mod splice;
 mod tls;
 mod turns;
+mod undelivered;
 mod worker;
 
 pub use congestion::load_congestion_control;

@@ -13,6 +13,8 @@ use crate::frontend::Protocol;
 pub(crate) enum Cut {
     /// It held bytes under a key that was revoked.
     Revoked,
+    /// It held or wanted bytes of a name that was retired.
+    Retired,
     /// It held bytes when the lease lapsed.
     NoLease,
     /// Nothing was sent on it for too long.
@@ -38,7 +40,11 @@ pub(crate) enum Cut {
 impl Cut {
     /// The reason for a connection whose bytes may no longer be sent.
     pub fn barred(why: Refusal) -> Self {
-        if why == Refusal::Revoked { Self::Revoked } else { Self::NoLease }
+        match why {
+            Refusal::Revoked => Self::Revoked,
+            Refusal::NotFound => Self::Retired,
+            _ => Self::NoLease,
+        }
     }
 }
 

@@ -8,13 +8,16 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use ridgeline_proof::limits::{RUN_BYTES, SEGMENT_BYTES};
-use ridgeline_proof::{Time, lab};
+use ridgeline_proof::{BoundFile, Time, lab};
 use ridgeline_relay::limits::READ_AHEAD_BYTES_MAX;
-use ridgeline_relay::{Allowance, Listed, Need, Payload, Reader, Reading, Speed, Worker};
+use ridgeline_relay::{
+    Allowance, Directory, Fate, Listed, Need, Payload, Reader, Reading, Speed, Worker,
+};
 use ridgeline_wire::{Refusal, Span};
 
 use crate::connection::Connection;
@@ -91,6 +94,8 @@ pub(crate) struct Readings {
     hits_to_go: u32,
     /// The next miss waits for the peer to take what it has been sent.
     awaits_room: bool,
+    /// The directory's edition in which none of its names was withdrawn.
+    edition: u64,
 }
 
 /// How far one look at the open pieces has got. Those before it are waiting.
@@ -120,6 +125,8 @@ impl Readings {
     /// Adds an ask for segments that the file has. If it `needs_proof` they are within one run.
     pub fn push(&mut self, id: u32, listed: Listed, indexes: Range<u32>, needs_proof: bool) {
         let is_short = is_short(&indexes);
+        self.edition =
+            if self.asks == 0 { listed.edition } else { self.edition.min(listed.edition) };
         self.queued.push_back(Queued { id, listed, indexes, needs_proof, is_short });
         self.asks += 1;
     }
@@ -139,6 +146,9 @@ impl Readings {
         Pass(waiting): &mut Pass,
         bytes_max: usize,
     ) -> Poll<Next> {
+        if let Err((id, why)) = self.check_names(now, to.directory()) {
+            return Poll::Ready(self.refuse(id, why));
+        }
         loop {
             let at = waiting.unwrap_or(0);
             if waiting.is_none() || at >= self.open.len() {
@@ -168,6 +178,31 @@ impl Readings {
                 Poll::Ready(Err(why)) => return Poll::Ready(self.refuse(id, why)),
             }
         }
+    }
+
+    /// Gives an ask that may not go on, since its name is withdrawn or may have been.
+    fn check_names(&mut self, now: Time, directory: &dyn Directory) -> Result<(), (u32, Refusal)> {
+        let open = self.open.iter().map(|it| (it.id, it.reading.file()));
+        let mut asks = open.chain(self.queued.iter().map(|it| (it.id, &it.listed.file))).peekable();
+        let Some(&(first, _)) = asks.peek() else { return Ok(()) };
+        let edition = directory.edition(now).map_err(|why| (first, why))?;
+        if edition == self.edition {
+            return Ok(());
+        }
+        let (mut last, mut is_known) = (None::<&Arc<BoundFile>>, true);
+        for (id, file) in asks {
+            if last.replace(file).is_none_or(|last| !Arc::ptr_eq(last, file)) {
+                match directory.fate(now, file) {
+                    Fate::Bound(_) => {}
+                    Fate::Withdrawn => return Err((id, Refusal::NotFound)),
+                    Fate::Unknown => is_known = false,
+                }
+            }
+        }
+        if is_known {
+            self.edition = edition;
+        }
+        Ok(())
     }
 
     fn refuse(&mut self, id: u32, why: Refusal) -> Next {

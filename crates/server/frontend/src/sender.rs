@@ -1,18 +1,14 @@
 //! A connection's socket, and the content that it still holds.
-//!
-//! Content that has been handed to a connection may sit in hyper, in rustls or in the kernel for
-//! as long as the reader likes. So the sender remembers each key until the peer has acknowledged
-//! the last byte under it, and the connection is reset if that key or the lease ends first.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::rc::Rc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 
 use ridgeline_proof::limits::RUN_BYTES;
-use ridgeline_proof::{KeyId, Role, Time};
+use ridgeline_proof::{Role, Time};
 use ridgeline_relay::Payload;
 use ridgeline_relay::limits::SLOW_PAYLOAD_BYTES;
 use ridgeline_tcp::{RetransmitFloor, set_retransmit_floor, unacknowledged};
@@ -27,19 +23,13 @@ use crate::limits::{SPLICE_BYTES_MIN, TURN_BYTES_MIN, UNSENT_BYTES};
 use crate::metrics::Cut;
 use crate::pace::Pace;
 use crate::socket::{fit_to_path, widen_window};
+use crate::undelivered::{Leave, Undelivered};
 use crate::worker::Local;
 
 const AT_ONCE: Timespec = Timespec { tv_sec: 0, tv_nsec: 0 };
 
 /// Large payloads that are remembered as about to be written. Past it, the oldest is copied.
 const OFFERED_MAX: usize = RUN_BYTES / SPLICE_BYTES_MIN + 2;
-
-/// Bytes under one key that may not have reached the peer.
-struct Undelivered {
-    key: KeyId,
-    /// Where in the stream they end. Unknown while some are still above the kernel.
-    end: Option<u64>,
-}
 
 pub(crate) struct Sender {
     local: Rc<Local>,
@@ -54,7 +44,9 @@ pub(crate) struct Sender {
     written: Cell<u64>,
     /// What had been written when it was last seen to have room. Only a write takes that away.
     had_room_at: Cell<Option<u64>>,
-    undelivered: RefCell<Vec<Undelivered>>,
+    undelivered: RefCell<Undelivered>,
+    /// Its task, while that waits for leave to write.
+    held: RefCell<Option<Waker>>,
     /// Whether payloads reach the socket as they are, so that they need no copy.
     is_plain: bool,
     /// Large payloads that are about to be written.
@@ -79,6 +71,7 @@ impl Sender {
             written: Cell::new(0),
             had_room_at: Cell::new(None),
             undelivered: RefCell::default(),
+            held: RefCell::default(),
             is_plain: local.pipe.is_some() && !matches!(protocol, Protocol::Https(_)),
             offered: RefCell::default(),
             spliced: RefCell::default(),
@@ -102,15 +95,12 @@ impl Sender {
             offered.pop_front_if(|_| is_full);
             offered.push_back(payload.clone());
         }
-        let key = payload.key();
-        if let Some(stretch) =
-            self.undelivered.borrow_mut().iter_mut().find(|stretch| stretch.key == key)
-        {
-            stretch.end = None;
-            return;
-        }
-        self.release_delivered();
-        self.undelivered.borrow_mut().push(Undelivered { key, end: None });
+        self.undelivered.borrow_mut().add(payload.file(), || self.acknowledged());
+    }
+
+    /// Whether it has something to write, and waits for the catalogue.
+    pub fn is_held(&self) -> bool {
+        self.held.borrow().is_some()
     }
 
     /// Gives the socket the room that a download needs, once the peer has shown that it reads.
@@ -189,9 +179,16 @@ impl Sender {
     /// Lets go of what has been delivered, and says whether the rest may still be sent.
     pub fn sweep(&self, now: Time) -> Result<(), Cut> {
         if !self.spliced.borrow().is_empty() {
-            self.release_delivered();
+            self.release_spliced();
         }
-        self.may_send(now)
+        if self.may_send(now)? == Leave::Write
+            && let Some(task) = self.held.take()
+        {
+            // The wait was not the peer's.
+            self.last_write.set(now);
+            task.wake();
+        }
+        Ok(())
     }
 
     /// Makes closing orderly if nothing is left to take back. Otherwise it is a reset.
@@ -202,19 +199,9 @@ impl Sender {
         }
     }
 
-    fn may_send(&self, now: Time) -> Result<(), Cut> {
+    fn may_send(&self, now: Time) -> Result<Leave, Cut> {
         let directory = self.local.shared.relay.directory();
-        let check = || {
-            self.undelivered
-                .borrow()
-                .iter()
-                .try_for_each(|stretch| directory.may_use(now, stretch.key))
-        };
-        let verdict = check().or_else(|_| {
-            self.release_delivered();
-            check()
-        });
-        verdict.map_err(Cut::barred)
+        self.undelivered.borrow_mut().judge(now, directory, || self.acknowledged())
     }
 
     /// Counts a write. A peer that has yet to show that it reads is left with the least unsent.
@@ -237,13 +224,9 @@ impl Sender {
         }
     }
 
-    fn release_delivered(&self) {
-        let mut undelivered = self.undelivered.borrow_mut();
-        if !undelivered.is_empty() {
-            let acknowledged = self.acknowledged();
-            undelivered.retain(|stretch| stretch.end.is_none_or(|end| end > acknowledged));
-            self.spliced.borrow_mut().retain(|(end, _)| *end > acknowledged);
-        }
+    fn release_spliced(&self) {
+        let acknowledged = self.acknowledged();
+        self.spliced.borrow_mut().retain(|(end, _)| *end > acknowledged);
     }
 
     /// Writes the front of `slices`. A large payload goes by itself, without a copy.
@@ -274,7 +257,7 @@ impl Sender {
             |(_, last): &mut (u64, Payload)| last.as_ptr_range() == payload.as_ptr_range();
         let goes_on = self.spliced.borrow_mut().pop_back_if(is_same).is_some();
         if !goes_on && self.spliced.borrow().len() > 1 {
-            self.release_delivered();
+            self.release_spliced();
         }
         self.spliced.borrow_mut().push_back((self.written() + sent as u64, payload.clone()));
         Poll::Ready(Ok(sent))
@@ -313,7 +296,7 @@ fn poll_send(
     }
 }
 
-/// The connection as a byte stream, which checks the lease and the held keys before each write.
+/// The connection as a byte stream, which checks the lease and the undelivered content before each write.
 pub(crate) struct Wire(pub Rc<Connection>);
 
 impl AsyncRead for Wire {
@@ -341,9 +324,16 @@ impl AsyncWrite for Wire {
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let (connection, now) = (&*self.0, Time::now());
-        if let Err(reason) = connection.sender.may_send(now) {
-            connection.cut(reason);
-            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+        match connection.sender.may_send(now) {
+            Ok(Leave::Write) => {}
+            Ok(Leave::Wait) => {
+                connection.sender.held.replace(Some(cx.waker().clone()));
+                return Poll::Pending;
+            }
+            Err(reason) => {
+                connection.cut(reason);
+                return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+            }
         }
         let Poll::Ready(count) = connection.sender.poll_write(cx, slices)? else {
             connection.sender.pace.borrow_mut().note_full(now);
@@ -360,9 +350,7 @@ impl AsyncWrite for Wire {
     /// Callers, hyper and rustls among them, flush only once they have written all that they hold.
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
         self.0.sender.offered.borrow_mut().clear();
-        for stretch in self.0.sender.undelivered.borrow_mut().iter_mut() {
-            stretch.end.get_or_insert(self.0.written());
-        }
+        self.0.sender.undelivered.borrow_mut().note_flushed(self.0.written());
         Poll::Ready(Ok(()))
     }
 

@@ -39,7 +39,7 @@ mod testing;
 mod worker;
 
 pub use credential::credential;
-pub use directory::{Directory, Lag, Listed, Lookup};
+pub use directory::{Directory, Fate, Lag, Listed, Lookup};
 #[doc(hidden)]
 pub use disk::Header as DiskRecord;
 pub use memory::{Cache, Claim, Payload, Run, Speed, Wait};

@@ -282,11 +282,10 @@ pub const DISK_FAULT_KEPT: Duration = Duration::from_secs(5);
 /// A write or a deletion that takes this long means that the disk hangs.
 pub const DISK_HUNG_AFTER: Duration = Duration::from_secs(5);
 
-/// How long a name is erased again after its retire, since fetches under way may still bring it.
+/// How long a retired name is kept out of memory and erased again from disk, since fetches under way may still bring it.
 pub const RETIRED_WATCHED_FOR: Duration = LEASE.saturating_mul(2);
 
-/// How long a catalogue may be behind before the relay's health says so. If it has not grown for this
-/// long either, an edge serves no name, since any of them may have been retired.
+/// How long a catalogue may be behind, or not grow, before the relay's health says so.
 pub const BEHIND_MAX: Duration = LEASE;
 
 /// Names that wait to be pre-warmed: 32 MiB at most. Past it, a name is fetched on demand.

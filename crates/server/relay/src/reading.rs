@@ -140,6 +140,11 @@ impl Reading {
         }
     }
 
+    /// The binding that it reads under.
+    pub fn file(&self) -> &Arc<BoundFile> {
+        &self.file
+    }
+
     /// The segment after its last.
     pub fn end(&self) -> u32 {
         self.rest.end

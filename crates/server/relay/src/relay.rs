@@ -14,7 +14,7 @@ use ridgeline_filter::Filter;
 use ridgeline_follower::{Follower, Observer};
 use ridgeline_metrics::Registry;
 use ridgeline_proof::catalogue::Entry;
-use ridgeline_proof::{KeyId, Member, Name, NameId, Role, Time};
+use ridgeline_proof::{KeyId, Member, NameId, Role, Time};
 
 use crate::directory::Followed;
 use crate::disk::{Disk, Names};
@@ -116,7 +116,7 @@ impl Relay {
         self.is_purging.load(Relaxed)
     }
 
-    /// Looks at how its catalogue keeps up. An edge whose catalogue is stuck serves no name.
+    /// Looks at how its catalogue keeps up.
     pub fn watch_lag(&self, now: Time) -> Lag {
         self.followed.as_ref().map_or(Lag::None, |followed| followed.watch_lag(now))
     }
@@ -180,6 +180,36 @@ impl Relay {
         })
     }
 
+    /// Stops what is being served of the names that these entries withdraw. Gives those that are to be
+    /// purged, and has done that in memory. Every read starts from its name's binding, so what is
+    /// cached of a name that is only held can stay.
+    fn withdraw(&self, followed: &Followed, entries: &[Entry]) -> Vec<NameId> {
+        let (mut retired, mut bound) = (Vec::new(), HashSet::new());
+        for entry in entries {
+            match entry {
+                Entry::Retire(name) => {
+                    bound.remove(&name.id());
+                    retired.push(name.id());
+                }
+                Entry::Bind(binding) => _ = bound.insert(binding.name.id()),
+                _ => {}
+            }
+        }
+        if entries.iter().any(|entry| entry.name().is_some() && !matches!(entry, Entry::Bind(_))) {
+            followed.note_withdrawals();
+        }
+        if !retired.is_empty() {
+            let names = retired.iter().copied().collect();
+            // Nothing is being fetched for what is history.
+            if followed.has_caught_up() {
+                self.cache.keep_out(Time::now(), &names);
+            }
+            self.cache.retire(&names);
+        }
+        self.cache.let_in(&bound);
+        retired
+    }
+
     fn run(self) -> io::Result<Arc<Self>> {
         let relay = Arc::new(self);
         relay.spawn("reserve", |relay| relay.cache.keep_reserve())?;
@@ -231,19 +261,13 @@ impl Observer for Relay {
         }
     }
 
-    /// Every read starts from its name's binding, so what is cached of a name that is only held can
-    /// stay. It is not found.
     fn appended(&self, entries: &[Entry]) {
         let Some(followed) = &self.followed else { return };
         entries.iter().filter_map(Entry::name).for_each(|name| followed.names.forget(&name.id()));
         self.prewarm.note_new_names(&followed.follower, entries);
-        let retired = entries.iter().filter(|entry| matches!(entry, Entry::Retire(_)));
-        let retired: Vec<_> = retired.filter_map(Entry::name).map(Name::id).collect();
-        if retired.is_empty() {
-            return;
-        }
-        self.cache.retire(&retired.iter().copied().collect());
+        let retired = self.withdraw(followed, entries);
         match &self.disk {
+            Some(_) if retired.is_empty() => {}
             Some(disk) if followed.has_caught_up() => disk.retire(Time::now(), &retired),
             // These are history, and may be millions.
             Some(disk) => disk.review_names(),
@@ -251,8 +275,20 @@ impl Observer for Relay {
         }
     }
 
+    /// The disk cache is the next process's to erase.
+    fn overheard(&self, first: u64, entries: &[Entry]) {
+        let Some(followed) = &self.followed else { return };
+        followed.names.note_later(first, entries);
+        self.withdraw(followed, entries);
+    }
+
+    /// The entries that it fills with again may leave retires out, so nothing in memory can stay.
     fn rewound(&self) {
-        self.followed.iter().for_each(|followed| followed.names.clear());
+        if let Some(followed) = &self.followed {
+            followed.names.clear();
+            followed.note_withdrawals();
+        }
+        self.cache.clear();
         self.disk.iter().for_each(|disk| disk.review_names());
     }
 }

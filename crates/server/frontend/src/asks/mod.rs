@@ -95,6 +95,7 @@ fn refuse(to: &Connection, output: &mut Output, id: u32, why: Refusal) {
 
 pub(crate) fn note_refusal(to: &Connection, why: Refusal) {
     match why {
+        Refusal::Stale if to.asker.is_member() => to.asker.note_failure(),
         Refusal::Busy | Refusal::Unavailable => to.asker.note_failure(),
         _ => to.asker.note_refusal(),
     }

@@ -39,7 +39,9 @@ pub(super) fn gather(
         if let Err(why) = next.and_then(|(part, last)| add(output, (now, to), id, part, last)) {
             runs.cancel(id);
             asked.cancel(id);
-            refuse(to, output, id, why);
+            // Only a relay has a use for the news that a parent has the name under another key.
+            let is_for_relays = why == Refusal::Stale && !to.asker.is_member();
+            refuse(to, output, id, if is_for_relays { Refusal::Unavailable } else { why });
             pass = Pass::default();
         }
     }

@@ -9,13 +9,13 @@ use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use futures_util::future::{Either, select};
+use futures_util::future::{Either, LocalBoxFuture, select};
 use hyper::body::{Frame, SizeHint};
 use ridgeline_proof::Time;
-use ridgeline_proof::limits::SEGMENT_BYTES;
-use ridgeline_relay::{Listed, Payload};
+use ridgeline_proof::limits::{LEASE, SEGMENT_BYTES};
+use ridgeline_relay::{Fate, Listed, Payload};
 use ridgeline_wire::{Refusal, Span};
-use tokio::time::{Sleep, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::connection::Connection;
 use crate::limits::{LAP_TIME, QUIET_MAX, SWEEP_EVERY};
@@ -64,7 +64,7 @@ impl Body {
         if let Some(indexes) = first {
             let span = Span::starting(indexes.clone());
             connection.may_begin(Time::now(), &runs.listed, span)?;
-            let first = poll_fn(|cx| runs.poll_take(cx, Time::now(), indexes.clone()));
+            let first = poll_fn(|cx| runs.poll_take(cx, indexes.clone(), Stage::Opening));
             let given_up = pin!(timeout(QUIET_MAX, has_left(&connection)));
             let Either::Left((first, _)) = select(first, given_up).await else {
                 return Err(Refusal::Unavailable);
@@ -143,6 +143,43 @@ fn indexes(range: &Range<u64>) -> Range<u32> {
     (range.start / size) as u32..range.end.div_ceil(size) as u32
 }
 
+/// Waits a little after a read has failed with `why`, and gives the binding to try next. An error is
+/// final.
+async fn find_again(
+    connection: Rc<Connection>,
+    begun: Listed,
+    why: Refusal,
+) -> Result<Listed, Refusal> {
+    let directory = connection.directory();
+    let is_fresh = is_about_keys(why) && directory.catch_up().await.is_ok();
+    let found = directory.file(Time::now(), begun.file.name_id()).await;
+    match (Fate::of(&begun.file, &found), found) {
+        (Fate::Withdrawn, _) => return Err(Refusal::NotFound),
+        (_, Ok(listed)) if listed.position != begun.position => return Ok(listed),
+        (_, Err(Refusal::Revoked)) if is_fresh => return Err(Refusal::Revoked),
+        _ => {}
+    }
+    if directory.may_use(Time::now(), begun.file.key) == Err(Refusal::Unavailable) {
+        return Err(Refusal::Unavailable);
+    }
+    sleep(SWEEP_EVERY).await;
+    Ok(begun)
+}
+
+/// Whether the name may just have been signed again, and this node or a parent has yet to hear.
+fn is_about_keys(why: Refusal) -> bool {
+    matches!(why, Refusal::Stale | Refusal::Revoked)
+}
+
+/// How far a response has got, which decides the failures that it outlasts.
+#[derive(Clone, Copy)]
+enum Stage {
+    /// It can still get a status, so it waits only for a change of key.
+    Opening,
+    /// It also outlasts the loss of every parent, and any lag of the catalogue.
+    Begun,
+}
+
 /// Reads one file's runs in order.
 struct Runs {
     connection: Rc<Connection>,
@@ -151,48 +188,33 @@ struct Runs {
     readings: Readings,
     /// What the status waited for.
     first: Option<Payload>,
-    /// Since when no parent has delivered, and the pause before the next try.
-    failing: Option<(Time, Pin<Box<Sleep>>)>,
+    /// Since when no read has delivered.
+    failing_since: Option<Time>,
+    /// What comes before the next try.
+    finding: Option<LocalBoxFuture<'static, Result<Listed, Refusal>>>,
 }
 
 impl Runs {
     fn new(connection: Rc<Connection>, listed: Listed) -> Self {
         connection.activity.is_responding.set(true);
         connection.meter.turn_to(&listed.file, &connection.local.served);
-        Self { connection, listed, readings: Readings::default(), first: None, failing: None }
+        let (readings, first, failing_since, finding) = Default::default();
+        Self { connection, listed, readings, first, failing_since, finding }
     }
 
-    /// Takes the front of `range`. A response that has begun outlasts the loss of every parent.
+    /// Takes the front of `range`.
     fn poll_slice(
         &mut self,
         cx: &mut Context,
         range: &mut Range<u64>,
     ) -> Poll<Result<Bytes, Refusal>> {
-        let now = Time::now();
-        let payload = loop {
-            if let Some(first) = self.first.take() {
-                break first;
-            }
-            if let Some((_, pause)) = &mut self.failing {
-                ready!(pause.poll_unpin(cx));
-            }
-            let since = self.failing.as_ref().map_or(now, |(since, _)| *since);
-            let Err(why) = ready!(self.poll_take(cx, now, indexes(range)))
-                .map(|taken| self.first = Some(taken))
-            else {
-                continue;
-            };
-            let allowed = self.connection.directory().may_use(now, self.listed.file.key);
-            if allowed.is_err() || now - since > QUIET_MAX {
-                self.connection.cut(allowed.map_or_else(Cut::barred, |()| Cut::NoContent));
-                return Poll::Ready(Err(why));
-            }
-            self.failing = Some((since, Box::pin(sleep(SWEEP_EVERY))));
+        let payload = match self.first.take() {
+            Some(first) => first,
+            None => ready!(self.poll_take(cx, indexes(range), Stage::Begun))?,
         };
-        self.failing = None;
         let skip = (range.start % SEGMENT_BYTES as u64) as usize;
         let length = (range.end - range.start).min((payload.len() - skip) as u64);
-        self.connection.hand(now, &payload, length as usize);
+        self.connection.hand(Time::now(), &payload, length as usize);
         range.start += length;
         Poll::Ready(Ok(Bytes::from_owner(payload).slice(skip..skip + length as usize)))
     }
@@ -201,16 +223,47 @@ impl Runs {
     fn poll_take(
         &mut self,
         cx: &mut Context,
-        now: Time,
         wanted: Range<u32>,
+        stage: Stage,
     ) -> Poll<Result<Payload, Refusal>> {
-        if self.readings.len() == 0 {
-            self.readings.push(0, self.listed.clone(), wanted, false);
+        let (why, cut) = loop {
+            if let Some(finding) = &mut self.finding {
+                self.connection.activity.kept_waiting.set(true);
+                let found = ready!(finding.poll_unpin(cx));
+                self.finding = None;
+                match found {
+                    Ok(listed) => self.listed = listed,
+                    Err(why) => break (why, Cut::barred(why)),
+                }
+            }
+            if self.readings.len() == 0 {
+                self.readings.push(0, self.listed.clone(), wanted.clone(), false);
+            }
+            let now = Time::now();
+            let why = match ready!(self.poll_part(cx, now)) {
+                Ok(Part::Payload(payload)) => {
+                    self.failing_since = None;
+                    return Poll::Ready(Ok(payload));
+                }
+                Ok(Part::Proof(_)) => unreachable!("none is left to come"),
+                Err(why) => why,
+            };
+            let failing_for = now - *self.failing_since.get_or_insert(now);
+            match stage {
+                Stage::Opening if is_about_keys(why) && failing_for < LEASE => {}
+                Stage::Begun if self.connection.directory().edition(now).is_err() => {
+                    self.failing_since = None;
+                }
+                Stage::Begun if failing_for <= QUIET_MAX => {}
+                _ => break (why, Cut::NoContent),
+            }
+            let finding = find_again(self.connection.clone(), self.listed.clone(), why);
+            self.finding = Some(finding.boxed_local());
+        };
+        if matches!(stage, Stage::Begun) {
+            self.connection.cut(cut);
         }
-        self.poll_part(cx, now).map_ok(|part| match part {
-            Part::Payload(payload) => payload,
-            Part::Proof(_) => unreachable!("none is left to come"),
-        })
+        Poll::Ready(Err(why))
     }
 
     fn poll_part(&mut self, cx: &mut Context, now: Time) -> Poll<Result<Part, Refusal>> {

@@ -7,7 +7,6 @@ use hyper::header::{self, HeaderMap, HeaderName, HeaderValue};
 use hyper::{Method, Request, StatusCode};
 use ridgeline_proof::{BoundFile, Kind, Name};
 use ridgeline_relay::Listed;
-use ridgeline_wire::Refusal;
 
 use super::body::{Body, Piece};
 use super::range;
@@ -19,7 +18,8 @@ const OCTETS: &str = "application/octet-stream";
 /// Room for every header of a response, so that the map is allocated once.
 const HEADERS: usize = 12;
 
-/// Answers a GET or HEAD of `asked`, which is `file`'s name or reaches it through a channel.
+/// Answers a GET or HEAD of `asked`, which is `file`'s name or reaches it through a channel. A 404
+/// or 410 only means that `listed` no longer holds.
 pub(crate) async fn respond<B>(
     connection: &Rc<Connection>,
     request: &Request<B>,
@@ -62,11 +62,7 @@ pub(crate) async fn respond<B>(
     if is_get {
         // The status waits for the first segment, so that most failures get a status, not a reset.
         let body = Body::open(connection.clone(), listed, pieces).await;
-        *response.body_mut() = body.map_err(|refusal| match refusal {
-            // Only `resolve` may say that a name does not exist.
-            Refusal::NotFound => StatusCode::SERVICE_UNAVAILABLE,
-            other => status_of(other),
-        })?;
+        *response.body_mut() = body.map_err(status_of)?;
     }
     Ok(response)
 }

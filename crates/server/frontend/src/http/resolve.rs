@@ -53,7 +53,8 @@ async fn settle<T>(
     find: impl AsyncFn(bool) -> Result<T, Refusal>,
 ) -> Result<T, StatusCode> {
     let _place = match find(false).await {
-        // A name is `Busy` while its entry is being applied, just after its publish.
+        // A name is `Busy` while its entry is being applied, just after its publish, and while the
+        // catalogue catches up.
         Err(Refusal::NotFound | Refusal::Revoked | Refusal::Busy) => {
             Some(shared.round_waiters.try_acquire().map_err(|_| {
                 shared.metrics.http.round_waiters_refused.inc();

@@ -68,8 +68,15 @@ async fn named_file(
     request: &Request<Incoming>,
 ) -> Result<Response, StatusCode> {
     let name = name_in(request.uri().path())?;
-    let found = resolve::file(connection.shared(), &name).await?;
-    file::respond(connection, request, &name, found).await
+    for _ in 0..2 {
+        let found = resolve::file(connection.shared(), &name).await?;
+        match file::respond(connection, request, &name, found).await {
+            // Only `resolve` may say these.
+            Err(StatusCode::NOT_FOUND | StatusCode::GONE) => {}
+            outcome => return outcome,
+        }
+    }
+    Err(StatusCode::SERVICE_UNAVAILABLE)
 }
 
 async fn channel(connection: &Connection, path: &str) -> Result<Response, StatusCode> {

@@ -59,5 +59,6 @@ pub const SWEEP_EVERY: Duration = Duration::from_millis(200);
 pub const CHANNEL_PARTS_MAX: usize = 8;
 
 const _: () = assert!(
-    LEASE.as_millis() * 101 / 100 + 2 * SWEEP_EVERY.as_millis() <= REVOCATION_WINDOW.as_millis()
+    LEASE.as_millis() * 101 / 100 + NEW_KEY_WAIT.as_millis() + 2 * SWEEP_EVERY.as_millis()
+        <= REVOCATION_WINDOW.as_millis()
 );

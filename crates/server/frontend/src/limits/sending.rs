@@ -26,3 +26,11 @@ pub const UNSENT_BYTES: Range<usize> = 16 << 10..256 << 10;
 /// An edge's receive buffer for an established connection: room for nearly all the asks that it may
 /// have open.
 pub const RECEIVE_BYTES: usize = 32 << 10;
+
+/// Each time that a connection remembers this many more files as undelivered, it asks the kernel which
+/// have arrived.
+pub const STRETCHES_PER_RELEASE: usize = 16;
+
+/// How long bytes under a revoked key are held back for an entry that signs them again. Past it, the
+/// connection is reset.
+pub const NEW_KEY_WAIT: Duration = Duration::from_secs(1);

@@ -9,3 +9,4 @@ mod memory;
 mod names;
 mod revocation;
 mod shelf;
+mod withdrawal;

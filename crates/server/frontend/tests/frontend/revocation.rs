@@ -7,14 +7,14 @@ use ridgeline_proof::testing::TestKey;
 use crate::harness::{Client, Edge, dial_with_buffer, eventually};
 
 /// Asks for `path` through a small receive buffer, and reads no body.
-fn slow_reader(edge: &Edge, path: &str, headers: &[&str]) -> Client<TcpStream> {
+pub fn slow_reader(edge: &Edge, path: &str, headers: &[&str]) -> Client<TcpStream> {
     let mut client = Client::over(dial_with_buffer(edge.http(), 4096));
     client.send("GET", path, headers);
     assert_eq!(client.head().status, 200);
     client
 }
 
-fn revoke(edge: &Edge, publisher: &str) {
+pub fn revoke(edge: &Edge, publisher: &str) {
     edge.shelf.state().revoked.insert(TestKey::new(publisher, 0).row.id);
 }
 

@@ -30,6 +30,10 @@ pub struct State {
     pub unheard: Vec<Change>,
     /// Whether entries have arrived and are still being applied.
     pub is_applying: bool,
+    /// Whether the catalogue is too old to say that any name is live.
+    pub is_behind: bool,
+    retired: HashSet<NameId>,
+    entries: u64,
     pub rounds: usize,
     pub rounds_hang: bool,
     /// Whether every read has to wait for the disk, on another thread.
@@ -84,11 +88,16 @@ impl State {
     ) -> KeyId {
         let key = TestKey::new(name(path).publisher().as_str(), key.unwrap_or(0));
         let signed = key.sign_file_at(path, bytes, first_leaf);
-        let listed =
-            Listed { position: self.files.len() as u64, file: Arc::new(signed.file.clone()) };
+        let file = Arc::new(signed.file.clone());
+        let listed = Listed { position: self.entries, file, edition: 0 };
+        self.entries += 1;
         self.files.insert(signed.file.name_id(), (listed, signed));
         self.keys.insert(key.row.id, key.granted);
         key.row.id
+    }
+
+    pub fn retire(&mut self, path: &str) {
+        self.retired.insert(name(path).id());
     }
 
     pub fn point(&mut self, channel: &str, release: &str) {
@@ -150,12 +159,18 @@ impl Directory for Shelf {
 
     fn file(&self, _: Time, name: NameId) -> Lookup<Listed> {
         let state = self.state();
-        if state.is_applying {
+        if state.is_applying || state.is_behind {
             return Err(Refusal::Busy).into();
         }
-        let listed =
-            state.files.get(&name).map(|(listed, _)| listed.clone()).ok_or(Refusal::NotFound);
+        let edition = state.retired.len() as u64;
+        let live = state.files.get(&name).filter(|_| !state.retired.contains(&name));
+        let listed = live.map(|(it, _)| Listed { edition, ..it.clone() }).ok_or(Refusal::NotFound);
         listed.and_then(|listed| state.may_use(listed.file.key).map(|()| listed)).into()
+    }
+
+    fn edition(&self, _: Time) -> Result<u64, Refusal> {
+        let state = self.state();
+        if state.is_behind { Err(Refusal::Busy) } else { Ok(state.retired.len() as u64) }
     }
 
     fn files_at(&self, _: Range<u64>) -> Lookup<Vec<Arc<BoundFile>>> {

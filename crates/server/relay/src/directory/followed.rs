@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{AcqRel, Acquire};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -26,43 +26,43 @@ pub(crate) struct Followed {
     pub follower: Follower,
     pub names: Names,
     pub lookups: Lookups,
-    has_caught_up: AtomicBool,
+    edition: AtomicU64,
     progress: Mutex<Progress>,
-    /// It is an edge whose catalogue is stuck. Nodes above it may go on, since edges decide which
-    /// names players get.
-    is_barred: AtomicBool,
+    is_edge: bool,
 }
 
 impl Followed {
     pub fn new(follower: Follower, metrics: &Metrics) -> Self {
-        let names = Names::new(metrics.lookups.clone());
         Self {
+            is_edge: follower.identity().member().is_some_and(|me| me.role == Role::Edge),
             follower,
-            names,
+            names: Names::new(metrics.lookups.clone()),
             lookups: Lookups::default(),
-            has_caught_up: false.into(),
+            edition: 0.into(),
             progress: Mutex::default(),
-            is_barred: false.into(),
         }
     }
 
-    /// Whether the catalogue has all but the newest names. Every publish leaves a node behind for a
-    /// moment, so catching up once is enough.
+    /// Whether the catalogue has been complete since the start, or since it was last emptied.
     pub fn has_caught_up(&self) -> bool {
-        if !self.has_caught_up.load(Relaxed) && self.follower.caught_up() {
-            self.has_caught_up.store(true, Relaxed);
-        }
-        self.has_caught_up.load(Relaxed) && !self.follower.is_refilling()
+        self.follower.complete_as_of().is_some()
     }
 
     /// Looks at how the catalogue keeps up. Call it at least once a second.
     pub fn watch_lag(&self, now: Time) -> Lag {
-        let mut progress = self.progress.lock();
         let size = self.follower.view().map_or(0, |view| view.bulletin.catalogue.size);
-        let lag = progress.observe(now, self.follower.applied(), size);
-        let is_edge = self.follower.identity().member().is_some_and(|me| me.role == Role::Edge);
-        self.is_barred.store(is_edge && lag == Lag::Stuck, Relaxed);
-        lag
+        self.progress.lock().observe(now, self.follower.applied(), size)
+    }
+
+    /// Has all that is being served looked up again. Call it once `names` has the news.
+    pub fn note_withdrawals(&self) {
+        self.edition.fetch_add(1, AcqRel);
+    }
+
+    /// Whether any name may have been retired too long ago. Nodes above an edge may go on, since
+    /// edges decide which names players get.
+    fn is_barred(&self, now: Time) -> bool {
+        self.is_edge && !self.follower.is_current(now)
     }
 
     /// Tries `find` on what memory holds, and queues it for the disk if that does not settle it.
@@ -80,16 +80,16 @@ impl Followed {
     }
 
     fn listed(&self, now: Time, name: &NameId, reach: Reach) -> Result<Listed, Lack> {
-        if self.is_barred.load(Relaxed) {
-            return Err(Refusal::Unavailable.into());
-        }
-        let was_refilling = self.follower.is_refilling();
+        let (edition, was_refilling) = (self.edition(now), self.follower.is_refilling());
         let latest = self.names.latest(self.follower.catalogue(), name, reach);
         let listed = latest.and_then(|latest| {
+            // A catalogue that was emptied meanwhile may have given an entry that is overtaken.
+            let edition = self.edition(now).and(edition)?;
             if latest.position >= self.follower.applied() {
                 return Err(Refusal::Busy.into());
             }
-            Ok(Listed { position: latest.position, file: latest.file.ok_or(Refusal::NotFound)? })
+            let file = latest.file.ok_or(Refusal::NotFound)?;
+            Ok(Listed { position: latest.position, file, edition })
         });
         match &listed {
             Ok(listed) => self.follower.may_use(now, listed.file.key)?,
@@ -116,7 +116,8 @@ impl Followed {
         if !self.follower.leased(now) {
             return Err(Refusal::Unavailable.into());
         }
-        if !has_all_entries() {
+        // What a process has heard since it left its folder, it cannot prove.
+        if !has_all_entries() || self.names.is_beyond_catalogue(size) {
             return Err(Refusal::Busy.into());
         }
         let catalogue = self.follower.catalogue();
@@ -154,7 +155,7 @@ impl Followed {
 
 impl Directory for Followed {
     fn is_ready(&self, now: Time) -> bool {
-        self.follower.leased(now) && self.has_caught_up() && !self.is_barred.load(Relaxed)
+        self.follower.leased(now) && self.has_caught_up() && !self.is_barred(now)
     }
 
     fn may_use(&self, now: Time, key: KeyId) -> Result<(), Refusal> {
@@ -173,6 +174,10 @@ impl Directory for Followed {
         self.consult(now, move |this, now, reach| this.listed(now, &name, reach))
     }
 
+    fn edition(&self, now: Time) -> Result<u64, Refusal> {
+        if self.is_barred(now) { Err(Refusal::Busy) } else { Ok(self.edition.load(Acquire)) }
+    }
+
     fn files_at(&self, positions: Range<u64>) -> Lookup<Vec<Arc<BoundFile>>> {
         self.lookups.push(move |this| {
             let (catalogue, now) = (this.follower.catalogue(), Time::now());
@@ -181,7 +186,7 @@ impl Directory for Followed {
                 let listed = this.listed(now, &name, Reach::Disk).ok()?;
                 (listed.position == position).then_some(listed.file)
             };
-            Ok((positions.start..positions.end.min(this.follower.applied()))
+            Ok((positions.start..positions.end.min(this.follower.applied()).min(catalogue.size()))
                 .filter_map(current)
                 .collect())
         })

@@ -27,6 +27,29 @@ pub struct Listed {
     pub position: u64,
     /// The binding.
     pub file: Arc<BoundFile>,
+    /// The [edition](Directory::edition) that it was found in.
+    pub edition: u64,
+}
+
+/// What has become of a binding since it was looked up.
+pub enum Fate {
+    /// The name has the same content, under this binding.
+    Bound(Arc<BoundFile>),
+    /// The name is retired, or has been freed for other content.
+    Withdrawn,
+    /// That cannot be told at once. Ask again.
+    Unknown,
+}
+
+impl Fate {
+    /// Judges `begun` by a later look-up of its name.
+    pub fn of(begun: &BoundFile, found: &Result<Listed, Refusal>) -> Self {
+        match found {
+            Ok(Listed { file, .. }) if file.same_content(begun) => Self::Bound(file.clone()),
+            Ok(_) | Err(Refusal::NotFound) => Self::Withdrawn,
+            Err(_) => Self::Unknown,
+        }
+    }
 }
 
 /// The registry's state, as far as this node has followed it. No method blocks.
@@ -46,6 +69,18 @@ pub trait Directory: Send + Sync + 'static {
 
     /// A name's binding, if it may be served. A refusal may be out of date.
     fn file(&self, now: Time, name: NameId) -> Lookup<Listed>;
+
+    /// A count that rises whenever a name may have been withdrawn. `Busy` at an edge whose catalogue
+    /// is too old to tell, which then sends no content.
+    fn edition(&self, now: Time) -> Result<u64, Refusal>;
+
+    /// What has become of a binding that is being served. Ask whenever the edition has changed.
+    fn fate(&self, now: Time, begun: &BoundFile) -> Fate {
+        match self.file(now, begun.name_id()) {
+            Lookup::Ready(Some(found)) => Fate::of(begun, &found),
+            _ => Fate::Unknown,
+        }
+    }
 
     /// The bindings that are current among these entries of the catalogue.
     fn files_at(&self, positions: Range<u64>) -> Lookup<Vec<Arc<BoundFile>>>;

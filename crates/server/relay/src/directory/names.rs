@@ -1,11 +1,13 @@
 //! The catalogue's entries and proofs that are in use, kept in memory.
 
+use std::collections::HashMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::fast::RandomState;
+use parking_lot::RwLock;
 use prometheus_client::metrics::counter::Counter;
 use quick_cache::sync::{Cache, DefaultLifecycle, GuardResult};
 use quick_cache::{OptionsBuilder, Weighter};
@@ -22,6 +24,20 @@ pub struct Latest {
     pub position: u64,
     /// `None` if the name is retired.
     pub file: Option<Arc<BoundFile>>,
+}
+
+impl Latest {
+    fn of(position: u64, entry: Entry) -> Result<Self, Refusal> {
+        let Entry::Bind(binding) = entry else { return Ok(Self { position, file: None }) };
+        let file = BoundFile::new(binding).or(Err(Refusal::Unavailable))?;
+        Ok(Self { position, file: Some(Arc::new(file)) })
+    }
+}
+
+/// The entries that came after the catalogue was left to the node's next process.
+struct Later {
+    from: u64,
+    latest: RwLock<HashMap<NameId, Result<Latest, Refusal>>>,
 }
 
 /// Whether a look-up may wait for the disk. Memory includes the page cache.
@@ -71,12 +87,18 @@ type ProofId = (u64, u64);
 pub struct Names {
     latest: Cache<NameId, Latest, Footprint, RandomState>,
     proofs: Cache<ProofId, Bytes, Footprint, RandomState>,
+    later: OnceLock<Later>,
     lookups: Counter,
 }
 
 impl Names {
     pub fn new(lookups: Counter) -> Self {
-        Self { latest: cache(BINDINGS_BYTES), proofs: cache(PROOFS_BYTES), lookups }
+        Self {
+            latest: cache(BINDINGS_BYTES),
+            proofs: cache(PROOFS_BYTES),
+            later: OnceLock::new(),
+            lookups,
+        }
     }
 
     /// Finds a name's latest entry. A false name is refused from memory, and is not remembered.
@@ -86,15 +108,16 @@ impl Names {
         name: &NameId,
         reach: Reach,
     ) -> Result<Latest, Lack> {
+        if let Some(later) = self.later.get().and_then(|it| it.latest.read().get(name).cloned()) {
+            return Ok(later?);
+        }
         if !catalogue.may_contain(name) {
             return Err(Refusal::NotFound.into());
         }
         remembered(&self.latest, name, reach, |wait| {
             self.lookups.inc();
             let (position, entry) = catalogue.latest(name, wait)?.ok_or(Refusal::NotFound)?;
-            let Entry::Bind(binding) = entry else { return Ok(Latest { position, file: None }) };
-            let file = BoundFile::new(binding).or(Err(Refusal::Unavailable))?;
-            Ok(Latest { position, file: Some(Arc::new(file)) })
+            Ok(Latest::of(position, entry)?)
         })
     }
 
@@ -114,6 +137,21 @@ impl Names {
             self.lookups.inc();
             Ok(codec::encode(&catalogue.prove(id.0, id.1, wait)?).into_boxed_slice().into())
         })
+    }
+
+    /// Keeps entries from `first` on, which the catalogue will never have.
+    pub fn note_later(&self, first: u64, entries: &[Entry]) {
+        let later = self.later.get_or_init(|| Later { from: first, latest: RwLock::default() });
+        let named = (first..).zip(entries).filter_map(|(position, entry)| {
+            Some((entry.name()?.id(), Latest::of(position, entry.clone())))
+        });
+        let named = Vec::from_iter(named);
+        later.latest.write().extend(named);
+    }
+
+    /// Whether the first `size` entries include such a one.
+    pub fn is_beyond_catalogue(&self, size: u64) -> bool {
+        self.later.get().is_some_and(|later| size > later.from)
     }
 
     pub fn forget(&self, name: &NameId) {

@@ -53,6 +53,8 @@ struct Fetch {
     asked_at: Time,
     /// The current parent's proof has verified.
     proven: bool,
+    /// A parent has the name under another key, so one of the two is behind.
+    is_disputed: bool,
 }
 
 /// An ask for a proof alone, which shows cheaply whether a parent answers.
@@ -155,11 +157,15 @@ impl Fetcher {
         self.backlog.time()
     }
 
-    /// Has `claim` filled by a parent, or fails it.
+    /// Has `claim` filled by a parent, or fails it: as `Stale` if the name seems to have been signed
+    /// again.
     pub fn fetch(&mut self, now: Time, claim: Claim, roots: RunRoots) {
         self.backlog.add(claim.bytes_left());
-        let tried = SmallVec::new();
-        self.route(now, Fetch { claim, roots, tried, attempts: 0, asked_at: now, proven: false });
+        let (tried, attempts, proven, is_disputed) = Default::default();
+        self.route(
+            now,
+            Fetch { claim, roots, tried, attempts, asked_at: now, proven, is_disputed },
+        );
     }
 
     /// The requests to write to a parent. The driver drains what it has written.
@@ -214,7 +220,8 @@ impl Fetcher {
             .choose(now, file, number, |id, parent| !parent.silent && !fetch.tried.contains(&id));
         let Some(id) = best.filter(|_| fetch.attempts < ATTEMPTS_MAX) else {
             self.metrics.fetches_failed.inc();
-            return fetch.claim.fail(Refusal::Unavailable);
+            let why = if fetch.is_disputed { Refusal::Stale } else { Refusal::Unavailable };
+            return fetch.claim.fail(why);
         };
         self.probe_suspect(now, &fetch, id);
         fetch.attempts += 1;

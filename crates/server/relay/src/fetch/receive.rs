@@ -148,7 +148,7 @@ impl Fetcher {
                 (parent.incoming.admitted, parent.reachable, parent.silent) = (true, true, false)
             }
             (Kind::Refused(why), _) if header.id == CONNECTION => return Err(Fault::Refused(why)),
-            (Kind::Refused(_), Some(_)) => self.handle_refusal(now, id, header.id),
+            (Kind::Refused(why), Some(_)) => self.handle_refusal(now, id, header.id, why),
             (Kind::Proof, Some(asked)) => {
                 let checked = match asked {
                     Asked::Fetch(fetch) if fetch.proven => Err(Invalid::Malformed),
@@ -165,7 +165,9 @@ impl Fetcher {
                         (parent.progress_at, parent.refusals, parent.suspect) = (now, 0, false)
                     }
                     // One of us has yet to hear that the name was signed again.
-                    Err(Invalid::OtherKey) => self.handle_refusal(now, id, header.id),
+                    Err(Invalid::OtherKey) => {
+                        self.handle_refusal(now, id, header.id, Refusal::Stale)
+                    }
                     Err(invalid) => return Err(invalid.into()),
                 }
                 self.finish(now, id, header)?;
@@ -247,7 +249,7 @@ impl Fetcher {
     }
 
     /// A parent's refusal is never passed on: it only means that the next should be tried.
-    fn handle_refusal(&mut self, now: Time, id: ParentId, ask: u32) {
+    fn handle_refusal(&mut self, now: Time, id: ParentId, ask: u32, why: Refusal) {
         let Some(mut fetch) = self.cancel(id, ask) else { return };
         self.metrics.count_drop("parent_refused");
         let parent = self.parent(id);
@@ -255,6 +257,7 @@ impl Fetcher {
         if parent.refusals >= REFUSALS_MAX {
             self.avoid(now, id, "keeps refusing");
         }
+        fetch.is_disputed |= matches!(why, Refusal::Stale | Refusal::Revoked);
         fetch.tried.push(id);
         self.route(now, fetch);
     }

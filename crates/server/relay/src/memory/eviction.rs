@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::fast::RandomState;
 use ridgeline_proof::limits::RUN_SEGMENTS;
-use ridgeline_proof::{BoundFile, KeyId, Time, lab, payload_bytes};
+use ridgeline_proof::{BoundFile, KeyId, NameId, Time, lab, payload_bytes};
 use ridgeline_wire::Refusal;
 
 use super::history::History;
@@ -86,6 +86,8 @@ pub(super) struct Blocks {
     twins: HashMap<u64, RunId, RandomState>,
     history: Arc<History>,
     revoked: HashSet<KeyId>,
+    /// Names that are retired, and since when.
+    pub kept_out: HashMap<NameId, Time, RandomState>,
     full_until: Time,
 }
 
@@ -106,6 +108,7 @@ impl Blocks {
             twins: HashMap::default(),
             history,
             revoked: HashSet::new(),
+            kept_out: HashMap::default(),
             full_until: Time::ZERO,
         }
     }
@@ -115,6 +118,9 @@ impl Blocks {
         let (Newcomer { id, file, mut indexes, content }, index) = (newcomer, search.index);
         if self.revoked.contains(&file.key) {
             return Err(Refusal::Revoked);
+        }
+        if self.kept_out.contains_key(&file.name_id()) {
+            return Err(Refusal::NotFound);
         }
         let whole = file.run_indexes(indexes.start / RUN_SEGMENTS);
         let twin = content.and_then(|content| self.share(index, content, file, &whole));

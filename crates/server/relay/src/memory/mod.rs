@@ -44,7 +44,7 @@ pub use self::run::{Claim, Payload, Run, Speed, Wait};
 use crate::id::{RunId, content_tag};
 use crate::limits::{
     BLOCK_BYTES, LARGE_BYTES_MIN, MEMORY_BYTES_MIN, READ_AHEAD_PARTS, READ_AHEAD_TIME_MAX,
-    READS_MAX, TRUSTED_BYTES,
+    READS_MAX, RETIRED_WATCHED_FOR, TRUSTED_BYTES,
 };
 use crate::recent::Recent;
 
@@ -188,6 +188,26 @@ impl Cache {
     /// Removes all that is cached of these names.
     pub fn retire(&self, names: &HashSet<NameId>) {
         self.blocks.lock().purge(&self.index, |file| names.contains(&file.name_id()));
+    }
+
+    /// Takes nothing of these names for a while, since fetches under way would bring them back.
+    pub fn keep_out(&self, now: Time, names: &HashSet<NameId>) {
+        let kept_out = &mut self.blocks.lock().kept_out;
+        kept_out.retain(|_, since| now - *since < RETIRED_WATCHED_FOR);
+        kept_out.extend(names.iter().map(|name| (*name, now)));
+    }
+
+    /// Takes these names again, which have been bound anew.
+    pub fn let_in(&self, names: &HashSet<NameId>) {
+        let kept_out = &mut self.blocks.lock().kept_out;
+        names.iter().for_each(|name| _ = kept_out.remove(name));
+    }
+
+    /// Removes everything, and forgets which names were retired.
+    pub fn clear(&self) {
+        let mut blocks = self.blocks.lock();
+        blocks.kept_out.clear();
+        blocks.purge(&self.index, |_| true);
     }
 
     /// From now on takes only a quarter of its size, or what thousands of slow readers need.

@@ -200,7 +200,7 @@ impl Run {
             (None, Some(buffer)) => Backing::Passing(buffer.clone(), self.locate(&taken)?.1),
             (None, None) => Backing::Copy(Bytes::copy_from_slice(self.bytes(&taken))),
         };
-        Some(Payload { bytes, key: self.file.key, is_popular: self.is_popular() })
+        Some(Payload { bytes, file: self.file.clone(), is_popular: self.is_popular() })
     }
 
     /// Notes that someone asked for these segments, and says whether anyone had before. Asks for
@@ -507,7 +507,7 @@ impl Drop for Claim {
 #[derive(Clone)]
 pub struct Payload {
     bytes: Backing,
-    key: KeyId,
+    file: Arc<BoundFile>,
     is_popular: bool,
 }
 
@@ -521,7 +521,12 @@ enum Backing {
 impl Payload {
     /// The key that it verified under. Check that it is still valid before each send.
     pub fn key(&self) -> KeyId {
-        self.key
+        self.file.key
+    }
+
+    /// The binding that it verified under.
+    pub fn file(&self) -> &Arc<BoundFile> {
+        &self.file
     }
 
     /// Whether passing its pages to the kernel would pay. Content that will soon leave the cache is

@@ -1,0 +1,113 @@
+//! What happens to a response under way when its name is retired or signed again, or the catalogue
+//! falls behind.
+
+use std::io::{ErrorKind, Read};
+use std::thread::sleep;
+
+use ridgeline_frontend::limits::{NEW_KEY_WAIT, SWEEP_EVERY};
+use ridgeline_proof::testing::{TestKey, name};
+use ridgeline_wire::Refusal;
+
+use crate::asks::{Asker, run};
+use crate::harness::{Edge, PATIENCE, eventually};
+use crate::revocation::{revoke, slow_reader};
+
+const PATCH: &str = "/studio/patch";
+
+#[test]
+fn a_retire_resets_a_slow_reader_wherever_its_bytes_wait_and_no_other() {
+    for length in [8 << 20, 60_000] {
+        let edge = Edge::start();
+        edge.publish(PATCH, length);
+        let other = edge.publish("/studio/other", 1 << 20);
+        let [mut client, mut bystander] =
+            [PATCH, "/studio/other"].map(|path| slow_reader(&edge, path, &[]));
+        edge.shelf.state().retire(PATCH);
+        eventually(|| edge.cuts("retired") == 1);
+        assert!(client.expect_reset().len() < 20_000, "{length}");
+        let mut body = vec![0; other.len()];
+        bystander.0.read_exact(&mut body).unwrap();
+        assert!(body == other);
+    }
+}
+
+#[test]
+fn a_request_that_waits_for_its_first_bytes_gets_none_after_a_retire() {
+    let edge = Edge::start();
+    edge.publish(PATCH, 1000);
+    edge.shelf.state().stuck = Some(name(PATCH).id());
+    let (mut client, mut asker) = (edge.connect(), Asker::of(&edge, &[run(PATCH, 0..1)]));
+    client.send("GET", PATCH, &[]);
+    eventually(|| edge.metric("serve_asks_total") == 1);
+    sleep(SWEEP_EVERY);
+    edge.shelf.state().retire(PATCH);
+    edge.shelf.unstick();
+    assert_eq!(client.reply().status, 404);
+    assert_eq!(asker.answers(1), [Err(Refusal::NotFound)]);
+}
+
+#[test]
+fn a_download_outlasts_a_key_whose_revocation_arrives_before_the_new_signature() {
+    let edge = Edge::start();
+    let bytes = edge.publish(PATCH, 8 << 20);
+    let mut client = slow_reader(&edge, PATCH, &[]);
+    revoke(&edge, "studio");
+    sleep(SWEEP_EVERY);
+    edge.shelf.state().publish_at(PATCH, &bytes, 0, Some(1));
+    sleep(NEW_KEY_WAIT + 2 * SWEEP_EVERY);
+    let mut body = vec![0; bytes.len()];
+    client.0.read_exact(&mut body).unwrap();
+    assert!(body == bytes);
+}
+
+#[test]
+fn bytes_under_a_revoked_key_are_not_saved_by_a_binding_in_other_trees() {
+    let edge = Edge::start();
+    let bytes = edge.publish(PATCH, 8 << 20);
+    let mut client = slow_reader(&edge, PATCH, &[]);
+    sleep(SWEEP_EVERY);
+    let mut state = edge.shelf.state();
+    state.revoked.insert(TestKey::new("studio", 0).row.id);
+    state.publish_at(PATCH, &bytes, 7, Some(1));
+    drop(state);
+    eventually(|| edge.cuts("revoked") == 1);
+    assert!(client.expect_reset().len() < 20_000);
+}
+
+#[test]
+fn a_request_that_waits_while_the_key_is_replaced_gets_the_file() {
+    let edge = Edge::start();
+    let bytes = edge.publish(PATCH, 200_000);
+    edge.shelf.state().stuck = Some(name(PATCH).id());
+    let mut client = edge.connect();
+    client.send("GET", PATCH, &[]);
+    sleep(SWEEP_EVERY);
+    let again = bytes.clone();
+    let sign_again = move |state: &mut crate::shelf::State| {
+        state.publish_at(PATCH, &again, 0, Some(1));
+    };
+    edge.shelf.state().unheard.push(Box::new(sign_again));
+    revoke(&edge, "studio");
+    ridgeline_follower::Observer::revoked(&*edge.relay, &[TestKey::new("studio", 0).row.id]);
+    edge.shelf.unstick();
+    let reply = client.reply();
+    assert_eq!(reply.status, 200);
+    assert!(reply.body == bytes);
+}
+
+#[test]
+fn a_download_waits_while_the_catalogue_is_behind_and_then_goes_on() {
+    let edge = Edge::start();
+    let bytes = edge.publish(PATCH, 8 << 20);
+    let mut client = slow_reader(&edge, PATCH, &[]);
+    edge.shelf.state().is_behind = true;
+    client.0.get_ref().set_read_timeout(Some(5 * SWEEP_EVERY)).unwrap();
+    let mut body = Vec::new();
+    assert_eq!(client.0.read_to_end(&mut body).unwrap_err().kind(), ErrorKind::WouldBlock);
+    assert!(body.len() < 300_000, "{} bytes", body.len());
+
+    edge.shelf.state().is_behind = false;
+    client.0.get_ref().set_read_timeout(Some(PATIENCE)).unwrap();
+    client.0.by_ref().take((bytes.len() - body.len()) as u64).read_to_end(&mut body).unwrap();
+    assert!(body == bytes);
+}

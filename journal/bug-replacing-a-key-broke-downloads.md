@@ -1,0 +1,17 @@
+# Replacing a key gave 410 for a live name, and broke downloads
+
+**How it showed.** During `key add`, `key resign --all` and `key revoke`, a request that was waiting for its first bytes got 410,
+some got 503 at once, and an HTTP download under way stalled for 60 s or was reset.
+
+**Cause.** A response kept the binding that it began with. Parents send proofs under their own binding, so once two hops
+disagreed on the key, every parent counted as refusing: that was the 503. And bytes in a socket were tracked by key alone.
+
+**Fix.** A fetch that fails because a parent has another key says `Stale`. After any failure a response looks its name up again,
+after a fresh round if keys are the reason, and goes on under a binding of the same content. 404 and 410 come only from resolving
+the name anew. Bytes in a socket are tracked by file, and pass to a key that has signed the same trees. A revocation comes with the
+bulletin, ahead of those entries, so such bytes are held back for 1 s before the connection is reset.
+
+**Tests.** `replacing_a_key_fails_no_download_and_no_request`, and `frontend/tests/frontend/withdrawal.rs`.
+
+**Cost.** What the kernel already holds under a revoked key is cut off 1 s later than before, at most 9.5 s after the revocation.
+An edge that gets the new signatures over 1 s after the revocation still resets its downloads.

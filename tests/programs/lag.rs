@@ -1,0 +1,81 @@
+//! An edge whose catalogue has a hard time keeping up.
+
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use ridgeline_proof::limits::REVOCATION_WINDOW;
+
+use crate::common::{Overlay, eventually};
+use crate::loss::enter_own_network;
+use crate::{output_of, overlay};
+
+/// Makes a folder of small files with long names.
+fn make_build(overlay: &Overlay, files: usize) {
+    std::fs::create_dir(overlay.path("build")).unwrap();
+    for number in 0..files {
+        let path = overlay.path(&format!("build/{number:x>200}"));
+        std::fs::write(path, number.to_string()).unwrap();
+    }
+}
+
+/// Holds the full-sized packets from `port` to 3 Mbit/s, so that pages are slow and rounds are not.
+fn slow_down(port: u16) {
+    for rule in [
+        "qdisc add dev lo root handle 1: htb",
+        "class add dev lo parent 1: classid 1:1 htb rate 3mbit",
+        "filter add dev lo parent 1: protocol ip prio 1 u32 match u16 0 0xfc00 at 2 flowid 1:0",
+        &format!(
+            "filter add dev lo parent 1: protocol ip prio 2 u32 match ip sport {port} 0xffff flowid 1:1"
+        ),
+    ] {
+        output_of(Command::new("tc").args(rule.split(' ')));
+    }
+}
+
+#[test]
+fn an_edge_that_is_behind_a_large_publish_serves_no_retired_name_and_says_so() {
+    enter_own_network();
+    let overlay = overlay();
+    let status = |name| overlay.curl("edge-0", name, &[]).0;
+    for name in ["/studio/leak", "/studio/live"] {
+        overlay.publish(name, b"cached");
+        assert_eq!(status(name), 200);
+    }
+    make_build(&overlay, 18_000);
+    slow_down(overlay.node("core-0").unwrap().control.port());
+    overlay.line("publish build /studio/game").succeeds();
+    overlay.line("retire /studio/leak").succeeds();
+    std::thread::sleep(REVOCATION_WINDOW);
+
+    let lag = overlay.metrics("edge-0").unwrap().sum("follower_catalogue_lag");
+    assert!(lag > 0.0, "the link is slow enough");
+    let health = format!("http://{}/healthz", overlay.node("edge-0").unwrap().admin);
+    let health = output_of(Command::new("curl").args(["-s", "--noproxy", "*", &health]));
+    assert_ne!(status("/studio/leak"), 200);
+    assert!(health.contains("catalogue"), "{health}");
+    output_of(Command::new("tc").args("qdisc del dev lo root".split(' ')));
+    eventually("it has caught up", || status("/studio/leak") == 404);
+    assert_eq!(status("/studio/live"), 200);
+}
+
+#[test]
+fn publishers_that_go_flat_out_keep_no_edge_from_serving() {
+    let overlay = overlay();
+    overlay.publish("/studio/live", b"cached");
+    make_build(&overlay, 5000);
+    let end = Instant::now() + REVOCATION_WINDOW + Duration::from_secs(5);
+    std::thread::scope(|scope| {
+        for publisher in 0..2 {
+            let overlay = &overlay;
+            scope.spawn(move || {
+                for build in (0..).take_while(|_| Instant::now() < end) {
+                    overlay.line(&format!("publish build /studio/{publisher}/{build}")).succeeds();
+                }
+            });
+        }
+        while Instant::now() < end {
+            assert_eq!(overlay.curl("edge-0", "/studio/live", &[]).0, 200);
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    });
+}
