@@ -10,6 +10,9 @@ last 300 s.
 publish leaves in the catalogue (`footprint.rs`): unbroken positions or full commits, byte order, and full trees. Unsure
 names are listed and left. Refusing outright would have left no way to free the thief's name.
 
+If a name beside the thief's first release is unsure, `key undo` leaves that release too. Freeing it first was tried, but
+the next pass then found no release, and signed the unsure names as older.
+
 **Test.** `freeing_a_thiefs_release_leaves_the_older_names_under_it`,
 `discarding_a_thiefs_first_release_leaves_the_older_names_under_it`, and the test in `footprint.rs`.
 

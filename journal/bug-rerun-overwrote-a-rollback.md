@@ -5,8 +5,12 @@ channel.
 
 **Cause.** A rerun was dated by the manifest, which had not been bound.
 
-**Fix.** It is dated by the earliest name that the build has, or that is one of the release's own parts.
+**Fix.** A publish with `--channel` first logs its start, as an entry that moves nothing. A rerun is dated by that, or by
+the earliest name that the build has, since older programs log no start. Names alone were tried first, and missed a
+publish that dies during its upload, which is most of its time.
 
-**Test.** `the_rerun_of_a_publish_that_bound_only_a_file_leaves_a_rollback_alone`.
+**Test.** `the_rerun_of_a_publish_that_bound_only_a_file_leaves_a_rollback_alone`,
+`the_rerun_of_a_publish_that_bound_nothing_leaves_a_rollback_alone`.
 
-**Cost.** A file of the build that was published separately dates it too, so the move may then need `channel set`.
+**Cost.** One more commit and about 100 bytes of history. Files of up to 64 MiB log no start, since live video would fill
+the history. A file of the build that was published separately dates it too, so the move may then need `channel set`.

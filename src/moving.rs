@@ -2,7 +2,9 @@
 
 use anyhow::{Result, bail};
 use ridgeline_proof::Name;
-use ridgeline_registry_client::{Error, Refusal, RegistryClient, Sighting};
+use ridgeline_proof::catalogue::Entry;
+use ridgeline_registry_client::{Error, Log, Refusal, RegistryClient, Sighting, Span};
+use ridgeline_release::STATE_FOLDER;
 
 use crate::listing;
 use crate::registry::failed;
@@ -56,12 +58,13 @@ fn last_move(seen: &Sighting) -> String {
 }
 
 /// The move that ends a publish. It is made only if nobody has moved the channel since the publish
-/// began, and a rerun began when the first of its names was bound.
+/// began, and a rerun began at the first trace that an earlier run left in the catalogue.
 pub struct Announcement {
     release: Name,
     at_start: Sighting,
     /// Whether the channel had already moved on from an earlier run.
     is_stale: bool,
+    is_rerun: bool,
 }
 
 impl Announcement {
@@ -83,7 +86,17 @@ impl Announcement {
         let is_stale = if_at.is_none()
             && earlier_run.is_some_and(|run| at_start.last_entry > Some(run))
             && at_start.release.as_ref() != Some(release);
-        Ok(Self { release: release.clone(), at_start, is_stale })
+        Ok(Self { release: release.clone(), at_start, is_stale, is_rerun: earlier_run.is_some() })
+    }
+
+    /// Logs that the publish has begun, for its rerun to find if it dies before its first commit.
+    pub async fn leave_trace(&self, client: &RegistryClient) -> Result<()> {
+        let Some(log) = starts_log(&self.release).filter(|_| !self.is_rerun) else { return Ok(()) };
+        match client.keep_channel(log).await {
+            // Version 0.2 logs no such entry, and a full history is for the publish to report.
+            Ok(()) | Err(Error::Refused(_)) => Ok(()),
+            Err(error) => Err(failed(error)),
+        }
     }
 
     /// Fails as [`Announcement::make`] is already bound to.
@@ -119,7 +132,12 @@ impl Announcement {
     }
 }
 
-/// The entry at which an earlier run first bound a name. It may have died before the manifest's.
+/// The channel that never exists, in whose log a publish of `release` says that it has begun.
+fn starts_log(release: &Name) -> Option<Name> {
+    release.join(&format!("{STATE_FOLDER}/begun")).ok()
+}
+
+/// The first entry of an earlier run. It may have died before it bound the manifest, or any name.
 async fn first_trace(
     client: &RegistryClient,
     release: &Name,
@@ -136,7 +154,21 @@ async fn first_trace(
         }
     })
     .await?;
-    Ok(first)
+    let mut starts = Vec::new();
+    if let Some(log) = starts_log(release) {
+        let note = |position, entry| {
+            if let Entry::Channel(start) = entry {
+                starts.extend(start.by.key.map(|key| (position, key)));
+            }
+        };
+        client.log(Log::Channels, Span::One(log), 0, note).await.map_err(failed)?;
+    }
+    if !starts.is_empty() {
+        // A thief's start outlives the freeing of the name.
+        let tables = client.tables().await.map_err(failed)?;
+        starts.retain(|(_, key)| !tables.is_revoked(*key));
+    }
+    Ok(starts.into_iter().map(|(position, _)| position).chain(first).min())
 }
 
 #[derive(Debug)]

@@ -11,6 +11,7 @@ use ridgeline_config::Config;
 use ridgeline_proof::limits::REVOCATION_WINDOW;
 use ridgeline_proof::{Binding, Kind, Name, Tables};
 use ridgeline_publisher::{Error, Publisher, published_with};
+use ridgeline_registry_client::limits::NAMES_MAX;
 use ridgeline_registry_client::{Known, Life, NameState, Refusal, RegistryClient, Span};
 use ridgeline_release::Manifest;
 
@@ -212,16 +213,24 @@ async fn absent_files(client: &RegistryClient, release: &Known) -> Result<Vec<Kn
     Ok(absent)
 }
 
-/// Takes out of `chosen` the names whose bytes too few origins have, and the releases over them. A
-/// restored registry may hold names that origins have deleted.
+/// Names that cannot come back, since too few origins have their bytes.
+#[derive(Default)]
+pub struct Unstored {
+    pub names: Vec<Name>,
+    /// Whether repair, or an origin that is down, cannot change that.
+    pub is_lost: bool,
+}
+
+/// Takes such names out of `chosen`, with the releases over them. A restored registry may hold names
+/// that origins have deleted.
 pub async fn drop_unstored(
     publisher: &Publisher,
     chosen: &mut Vec<Known>,
-) -> Result<Vec<Name>, Error> {
+) -> Result<Unstored, Error> {
     let bindings = Vec::from_iter(chosen.iter().map(|it| it.binding.clone()));
-    let names = match publisher.check_stored(&bindings).await {
-        Err(Error::Unstored { names, .. }) => names,
-        checked => return checked.map(|()| Vec::new()),
+    let (names, is_lost) = match publisher.check_stored(&bindings).await {
+        Err(Error::Unstored { names, is_lost }) => (names, is_lost),
+        checked => return checked.map(|()| Unstored::default()),
     };
     let hit: HashSet<_> = names.iter().flat_map(|it| it.folders().chain([it.clone()])).collect();
     let names = HashSet::<_>::from_iter(names);
@@ -229,7 +238,10 @@ pub async fn drop_unstored(
         Kind::Release => hit.contains(&binding.name),
         Kind::File => names.contains(&binding.name),
     };
-    Ok(chosen.extract_if(.., is_hit).map(|it| it.binding.name).collect())
+    Ok(Unstored {
+        names: chosen.extract_if(.., is_hit).map(|it| it.binding.name).collect(),
+        is_lost,
+    })
 }
 
 /// Makes held names live again, under the keys that had signed them, and files before releases.
@@ -263,7 +275,14 @@ pub async fn free(operator: &RegistryClient, tables: &Tables, chosen: &[Known]) 
         tracing::warn!("waiting {REVOCATION_WINDOW:?}, until no relay can serve the old content");
         tokio::time::sleep(REVOCATION_WINDOW).await;
     }
-    operator.free(&withdrawal_order(chosen)).await.map_err(failed)
+    let mut names = withdrawal_order(chosen);
+    // A freed release leaves no trace of which files were its own, so of several changes it is in the last.
+    if names.len() > NAMES_MAX {
+        let releases = chosen.iter().filter(|it| it.binding.kind == Kind::Release).count();
+        operator.retire(&names[..releases]).await.map_err(failed)?;
+        names.rotate_left(releases);
+    }
+    operator.free(&names).await.map_err(failed)
 }
 
 /// The live and held names that keep bytes of the `deleted` ones on origins, by sharing their trees.

@@ -15,12 +15,15 @@ use tempfile::TempDir;
 
 use super::publish_checks::CheckArgs;
 use super::publish_release::{Job, Making, Prepared, ReleaseArgs, Summary};
-use super::publish_secrecy;
 use crate::context::Context;
 use crate::exit::Exit;
 use crate::moving::Announcement;
 use crate::output::{Report, progress_bar};
 use crate::registry;
+
+/// A longer file's publish has its start logged, as a folder's has. Segments of live video are
+/// shorter, and there are too many of them to spend history on that.
+const QUICK_BYTES_MAX: u64 = 64 << 20;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -82,6 +85,11 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
     let checked =
         args.checks.check(&publisher, &args.path, &args.name, args.channel.as_ref(), &args.release);
     let build = checked.await?;
+    let is_slow =
+        build.is_some() || args.path.metadata().is_ok_and(|it| it.len() > QUICK_BYTES_MAX);
+    if let Some(it) = announcement.as_ref().filter(|_| is_slow && !args.dry_run) {
+        it.leave_trace(publisher.registry()).await?;
+    }
     let sending = send_or_mend(args, config, build.as_ref(), &publisher);
     let (published, summary) = beside(sending, warn_of_quotas(&publisher)).await?;
     match announcement {
@@ -185,13 +193,7 @@ async fn send(
             });
             (parts, Some(summary), Some(draft))
         }
-        None => {
-            if !args.release.public {
-                let (client, channel) = (publisher.registry(), args.channel.as_ref());
-                publish_secrecy::check_file(client, &args.name, channel).await?;
-            }
-            (vec![Item::path(args.name.clone(), &args.path)], None, None)
-        }
+        None => (vec![Item::path(args.name.clone(), &args.path)], None, None),
     };
     let publisher = publisher.with_progress(move |Progress { stage, done, total }| {
         show(&bar, if stage == Stage::Hashing { "hashing" } else { "uploading" }, done, total);

@@ -10,6 +10,7 @@ use ridgeline_publisher::{Build, BuildError, Error, Intent, Publisher, Rules};
 
 use super::publish::failed;
 use super::publish_release::ReleaseArgs;
+use super::publish_secrecy;
 use crate::exit::Exit;
 
 /// A file of 64 hex digits that has one of these extensions is a checksum, and not a secret.
@@ -72,8 +73,8 @@ impl CheckArgs {
         let intent =
             Intent { name, kind, files, channel, allow_kind_change: self.allow_kind_change };
         publisher.foresee(&intent).await.map_err(failed)?;
-        let (publisher, secrets) = (publisher.clone(), release.secrets()?);
-        let hex_files = match blocking(move || publisher.check_no_keys(sources, &secrets)).await {
+        let (checker, secrets) = (publisher.clone(), release.secrets()?);
+        let hex_files = match blocking(move || checker.check_no_keys(sources, &secrets)).await {
             Err(error @ Error::PrivateKey(_)) if build.is_some() => {
                 bail!("{error}; move it away, or leave it out with --exclude")
             }
@@ -85,6 +86,16 @@ impl CheckArgs {
                  no secret, give --allow-hex-files",
                 path.display()
             );
+        }
+        let registry = publisher.registry();
+        match intent.kind {
+            _ if is_secret || release.public => {}
+            Kind::Release => {
+                publish_secrecy::check(registry, &intent.name, intent.channel.as_ref()).await?
+            }
+            Kind::File => {
+                publish_secrecy::check_file(registry, &intent.name, intent.channel.as_ref()).await?
+            }
         }
         Ok(build)
     }

@@ -121,9 +121,6 @@ impl ReleaseArgs {
         show: impl Fn(&'static str, u64, u64) + Send + Sync + 'static,
     ) -> Result<Prepared> {
         let secret = secret::load(self.secret.as_deref())?;
-        if secret.is_none() && !self.public {
-            publish_secrecy::check(job.publisher.registry(), job.name, job.channel).await?;
-        }
         let mut bases = Bases { job: &job, secrets: self.secrets()?, releases: None };
         let previous = if self.no_delta { None } else { bases.of_channel(self.public).await? };
         let mut others = Vec::<Release>::new();

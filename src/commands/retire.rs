@@ -22,7 +22,7 @@ use crate::exit::Exit;
 use crate::listing;
 use crate::output::{Report, excerpt};
 use crate::registry::{self, failed};
-use crate::retiring::{self, Part, Parts};
+use crate::retiring::{self, Part, Parts, Unstored};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -200,7 +200,7 @@ async fn undo(
     let unknown = chosen.extract_if(.., |it| !can_return(&it.binding));
     let unknown: Vec<_> = unknown.map(|it| it.binding.name).collect();
     let broken = retiring::make_whole(client, chosen, can_return).await?;
-    let mut unstored = Vec::new();
+    let mut unstored = Unstored::default();
     if !args.dry_run {
         if let Some(publisher) = witness(config, chosen).await? {
             unstored =
@@ -214,7 +214,7 @@ async fn undo(
             signed.await.map_err(publish::failed).context(unsigned)?;
         }
     }
-    if unknown.is_empty() && broken.is_empty() && unstored.is_empty() {
+    if unknown.is_empty() && broken.is_empty() && unstored.names.is_empty() {
         return Ok(());
     }
     let text = [
@@ -227,7 +227,7 @@ async fn undo(
         excerpt(
             "These stay retired, since too few origins have their bytes; publish them again from \
              their sources:",
-            &unstored,
+            &unstored.names,
         ),
         excerpt(
             "These stay retired, since their key is revoked and this machine has no record of \
@@ -236,7 +236,11 @@ async fn undo(
             &unknown,
         ),
     ];
-    let exit = if unknown.is_empty() { Exit::NotFound } else { Exit::Revoked };
+    let exit = match unknown.is_empty() {
+        true if broken.is_empty() && !unstored.is_lost => Exit::Unavailable,
+        true => Exit::NotFound,
+        false => Exit::Revoked,
+    };
     Err(exit.because(anyhow!(text.concat().trim_end().to_owned())))
 }
 

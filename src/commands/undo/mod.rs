@@ -152,7 +152,7 @@ impl Repair<'_> {
     async fn restore(&mut self, mut names: Vec<Known>) -> Result<()> {
         let unstored = retiring::drop_unstored(&self.owner, &mut names).await;
         let why = |name| format!("too few origins have the bytes of {name}");
-        self.obstacles.extend(unstored.map_err(publish::failed)?.iter().map(why));
+        self.obstacles.extend(unstored.map_err(publish::failed)?.names.iter().map(why));
         retiring::restore(&self.client, &names).await
     }
 

@@ -55,20 +55,38 @@ fn the_same_command_mends_a_release_whose_tree_it_shares_with_a_delta() {
     overlay.assert_installs("new", &pack);
 }
 
-#[test]
-fn the_same_commands_mend_large_files_and_deltas_after_every_disk_is_lost() {
+fn mend_after_every_disk_is_lost(secret: &str) {
     let mut overlay = start(&[]);
-    let [old, pack] = [1, 2].map(|number| overlay.version(number, 5 * MIB));
-    overlay.line("publish v1 /studio/1 --channel /studio/stable").succeeds();
-    overlay.assert_installs("old", &old);
+    let run =
+        |overlay: &Overlay, words: &str| _ = overlay.line(&format!("{words}{secret}")).succeeds();
+    overlay.line("secret new secret").succeeds();
+    let [_, pack] = [1, 2].map(|number| overlay.version(number, 5 * MIB));
+    // It compresses, so the second release copies blocks of the first.
+    let text = Vec::from_iter(noise(3, 6 * MIB).iter().map(|byte| b'a' + byte % 16));
+    ["v1/text", "v2/text"].iter().for_each(|it| fs::write(overlay.path(it), &text).unwrap());
+    run(&overlay, "publish v1 /studio/1 --channel /studio/stable");
+    run(&overlay, "update /studio/stable old");
     let publish = "publish v2 /studio/2 --channel /studio/stable --timeout 5";
-    overlay.line(publish).succeeds();
+    run(&overlay, publish);
     let stores = [&ORIGINS[..], &["core-0", "edge-0"]].concat();
     stores.iter().for_each(|id| overlay.wipe(id));
     stores.iter().for_each(|id| overlay.restart(id).unwrap());
-    overlay.line("publish v1 /studio/1").succeeds();
-    overlay.line(publish).succeeds();
-    ["old", "new"].iter().for_each(|folder| overlay.assert_installs(folder, &pack));
+    run(&overlay, "publish v1 /studio/1");
+    run(&overlay, publish);
+    for folder in ["old", "new"] {
+        run(&overlay, &format!("update /studio/stable {folder}"));
+        assert!(fs::read(overlay.path(folder).join("pack")).unwrap() == pack);
+    }
+}
+
+#[test]
+fn the_same_commands_mend_large_files_blocks_and_deltas_after_every_disk_is_lost() {
+    mend_after_every_disk_is_lost("");
+}
+
+#[test]
+fn the_same_commands_mend_secret_releases_after_every_disk_is_lost() {
+    mend_after_every_disk_is_lost(" --secret secret");
 }
 
 #[test]

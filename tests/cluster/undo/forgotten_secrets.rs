@@ -56,13 +56,25 @@ fn for_a_single_file_in_the_folder_or_on_the_channel_of_a_secret_one() {
     }
 }
 
-#[test]
-fn after_a_secret_release_with_no_mark_has_been_deleted() {
+/// Has `/studio/1`, with the names that version 0.2.0 gave a secret release.
+fn after_unmarked_secret() -> Overlay {
     let (overlay, release) = (after(&[]), name("/studio/1"));
-    // The names that version 0.2.0 gave a secret release.
     let delta = Item::bytes(delta_name(&release, None).unwrap(), "delta");
     let items = vec![delta, Item::bytes(release, "manifest").of_kind(Kind::Release)];
     block_on(async { overlay.studio().await.publish(items).await.unwrap() });
+    overlay
+}
+
+#[test]
+fn after_a_secret_release_with_no_mark_has_been_deleted() {
+    let overlay = after_unmarked_secret();
     overlay.line("retire /studio/1 --now").succeeds();
     assert_refused(&overlay, "publish one /studio/2");
+}
+
+#[test]
+#[should_panic(expected = "known issue: an unmarked secret does not guard its folder")]
+fn for_a_single_file_in_the_folder_of_a_secret_one_with_no_mark() {
+    let code = after_unmarked_secret().line("publish one/game /studio/2").code;
+    assert_ne!(code, 0, "known issue: an unmarked secret does not guard its folder");
 }

@@ -6,9 +6,9 @@ use std::sync::{Arc, Mutex};
 use ridgeline_control::Identity;
 use ridgeline_proof::testing::{label, name};
 use ridgeline_proof::{Kind, UploadId};
-use ridgeline_publisher::{Item, Publisher, Scope};
+use ridgeline_publisher::{Item, Publisher};
 use ridgeline_registry_client::limits::NAMES_MAX;
-use ridgeline_registry_client::{Log, RegistryClient, Span};
+use ridgeline_registry_client::{Known, Log, RegistryClient, Span};
 
 use super::start;
 use crate::common::{Outcome, Overlay, eventually, noise};
@@ -44,33 +44,50 @@ fn manifest() -> Item {
     Item::bytes(name("/studio/1"), "manifest").of_kind(Kind::Release)
 }
 
-#[test]
-fn a_release_is_signed_again_only_after_its_last_file() {
+/// An overlay with a release too large for one change, under a revoked key, and with a new key.
+fn with_large_revoked_release() -> Overlay {
     let overlay = start();
     let file = |at| Item::bytes(name(&format!("/studio/1/{at:05}")), "x");
     let items = (0..=NAMES_MAX).map(file).chain([manifest()]).collect();
     block_on(async { overlay.studio().await.publish(items).await.unwrap() });
     overlay.revoke_key();
     overlay.add_key("");
-    let key = block_on(async {
-        let publisher = overlay.studio().await;
-        publisher.resign(Scope::Revoked).await.unwrap();
-        // Finds the first size of the catalogue at which the release had the new key.
-        let key_at = async |size, text: &str| {
-            let (span, mut key) = (Span::One(name(text)), None);
-            let note = |it: ridgeline_registry_client::Known| key = Some(it.binding.key);
-            publisher.registry().survey_between(0..size, span, note).await.unwrap();
-            key
-        };
-        let (mut before, mut after) = (0, 1 << 20);
-        while before + 1 < after {
-            let middle = (before + after) / 2;
-            let is_new = key_at(middle, "/studio/1").await == Some(publisher.key());
-            *if is_new { &mut after } else { &mut before } = middle;
-        }
-        key_at(after, &format!("/studio/1/{NAMES_MAX:05}")).await
-    });
-    assert_ne!(key.unwrap(), overlay.key);
+    overlay
+}
+
+/// Checks that when that release was last under the revoked key, its last file no longer was.
+async fn assert_release_changed_last(overlay: &Overlay) {
+    let publisher = overlay.studio().await;
+    let is_unchanged = async |size, text: &str| {
+        let (span, mut key) = (Span::One(name(text)), None);
+        let note = |it: Known| key = Some(it.binding.key);
+        publisher.registry().survey_between(0..size, span, note).await.unwrap();
+        key == Some(overlay.key)
+    };
+    let (mut before, mut after) = (NAMES_MAX as u64 + 100, 1 << 20);
+    while !is_unchanged(before, "/studio/1").await {
+        before -= 1;
+    }
+    assert!(!is_unchanged(after, "/studio/1").await);
+    while before + 1 < after {
+        let middle = (before + after) / 2;
+        *if is_unchanged(middle, "/studio/1").await { &mut before } else { &mut after } = middle;
+    }
+    assert!(!is_unchanged(before, &format!("/studio/1/{NAMES_MAX:05}")).await);
+}
+
+#[test]
+fn a_release_is_signed_again_only_after_its_last_file() {
+    let overlay = with_large_revoked_release();
+    overlay.line("key resign").succeeds();
+    block_on(assert_release_changed_last(&overlay));
+}
+
+#[test]
+fn a_large_release_is_freed_only_after_its_last_file() {
+    let overlay = with_large_revoked_release();
+    overlay.line("retire /studio/1 --now --free").succeeds();
+    block_on(assert_release_changed_last(&overlay));
 }
 
 #[test]
@@ -128,6 +145,36 @@ fn the_rerun_of_a_publish_that_bound_only_a_file_leaves_a_rollback_alone() {
     let refused = overlay.line("publish two /studio/3 --channel /studio/stable").fails_with(1);
     assert!(refused.contains("moved it to /studio/1"), "{refused}");
     overlay.line("publish two /studio/4 --channel /studio/stable").succeeds();
+}
+
+#[test]
+fn the_rerun_of_a_publish_that_bound_nothing_leaves_a_rollback_alone() {
+    let mut overlay = start();
+    overlay.build("one");
+    overlay.line("publish one /studio/1 --channel /studio/stable").succeeds();
+    overlay.line("publish one /studio/2 --channel /studio/stable").succeeds();
+    let publish = "publish one /studio/3 --channel /studio/stable --no-delta";
+    ["origin-1", "origin-2"].iter().for_each(|id| overlay.kill(id).unwrap());
+    overlay.line(&format!("{publish} --timeout 2")).fails_with(5);
+    overlay.line("channel set /studio/stable /studio/1 --no-estimate").succeeds();
+    overlay.revive("origin-1");
+    assert!(overlay.line(publish).fails_with(1).contains("moved it to /studio/1"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a small file's failed publish leaves no trace")]
+fn the_rerun_of_a_small_files_publish_that_bound_nothing_leaves_a_rollback_alone() {
+    let mut overlay = start();
+    overlay.publish("/studio/1", b"1");
+    fs::write(overlay.path("file"), "later").unwrap();
+    overlay.line("publish file /studio/2 --channel /studio/stable").succeeds();
+    let publish = "publish file /studio/3 --channel /studio/stable";
+    ["origin-1", "origin-2"].iter().for_each(|id| overlay.kill(id).unwrap());
+    overlay.line(&format!("{publish} --timeout 2")).fails_with(5);
+    overlay.line("channel set /studio/stable /studio/1 --no-estimate").succeeds();
+    overlay.revive("origin-1");
+    let code = overlay.line(publish).code;
+    assert_ne!(code, 0, "known issue: a small file's failed publish leaves no trace");
 }
 
 #[test]

@@ -35,6 +35,15 @@ fn content_that_origins_have_deleted_is_not_brought_back() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the root key cannot ask origins")]
+fn deleted_content_is_not_brought_back_by_the_root_key_alone() {
+    let overlay = restored(&["retire /studio/lost"], &[]);
+    std::fs::remove_dir_all(overlay.config().keys.as_ref().unwrap()).unwrap();
+    let code = overlay.line("retire /studio/lost --undo").code;
+    assert_ne!(code, 0, "known issue: the root key cannot ask origins");
+}
+
+#[test]
 fn one_lost_name_does_not_keep_the_others_from_being_signed_again() {
     let overlay = restored(&[], &[]);
     overlay.add_key("");

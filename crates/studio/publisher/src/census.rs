@@ -58,8 +58,12 @@ impl Publisher {
         let began = Instant::now();
         while !scarce.roots.is_empty() && began.elapsed() < self.patience {
             sleep(CENSUS_PAUSE).await;
-            // Good copies have just been read, and a repair checks what it writes.
-            scarce = self.census(scarce.roots, Mode::Dry).await?;
+            // Each reading back pins the trees once more, so it waits until the indexes have news.
+            let listed = self.census(scarce.roots.clone(), Mode::Dry).await?;
+            scarce = match listed.roots.len() < scarce.roots.len() {
+                true => self.census(scarce.roots, Mode::Real).await?,
+                false => listed,
+            };
         }
         Ok(scarce)
     }

@@ -96,4 +96,16 @@ mod tests {
             assert!(published_with(release, under) == expected, "{neighbour} {length} {files}");
         }
     }
+
+    #[test]
+    #[should_panic(expected = "known issue: a large neighbour passes for the first file")]
+    fn a_large_neighbour_that_sorts_first_and_is_the_entry_before_is_not_taken() {
+        let (mut catalogue, neighbour) = (Vec::new(), name("/studio/1/a"));
+        publish(&mut catalogue, 1, vec![Item::bytes(neighbour.clone(), vec![7; LARGE])]);
+        let manifest = Item::bytes(name("/studio/1"), "manifest").of_kind(Kind::Release);
+        publish(&mut catalogue, 0, vec![Item::bytes(name("/studio/1/b"), "b"), manifest]);
+        let (release, under) = catalogue.split_last().unwrap();
+        let is_taken = published_with(release, under).contains(&neighbour);
+        assert!(!is_taken, "known issue: a large neighbour passes for the first file");
+    }
 }
