@@ -244,10 +244,10 @@ async fn undo(
     Err(exit.because(anyhow!(text.concat().trim_end().to_owned())))
 }
 
-/// A key with which to ask the origins about `chosen`. They do not tell the root key.
+/// A key with which to ask the origins about `chosen`. They do not tell the root key, or another folder's.
 async fn witness(config: &Config, chosen: &[Known]) -> Result<Option<Publisher>> {
     let Some(first) = chosen.first() else { return Ok(None) };
-    match Publisher::connect(config, &first.binding.name.publisher()).await {
+    match Publisher::connect_for(config, &first.binding.name, PATIENCE).await {
         Err(error) if !error.is_temporary() => {
             tracing::warn!("cannot ask the origins whether they still have the content: {error}");
             Ok(None)

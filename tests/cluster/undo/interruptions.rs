@@ -147,33 +147,29 @@ fn the_rerun_of_a_publish_that_bound_only_a_file_leaves_a_rollback_alone() {
     overlay.line("publish two /studio/4 --channel /studio/stable").succeeds();
 }
 
-#[test]
-fn the_rerun_of_a_publish_that_bound_nothing_leaves_a_rollback_alone() {
+/// Runs a publish of `source` again, after it failed before any commit and its channel was rolled back.
+fn rerun_after_rollback(source: &str) -> Outcome {
     let mut overlay = start();
     overlay.build("one");
-    overlay.line("publish one /studio/1 --channel /studio/stable").succeeds();
-    overlay.line("publish one /studio/2 --channel /studio/stable").succeeds();
-    let publish = "publish one /studio/3 --channel /studio/stable --no-delta";
+    let publish =
+        |number| format!("publish {source} /studio/{number} --channel /studio/stable --no-delta");
+    (1..=2).for_each(|number| _ = overlay.line(&publish(number)).succeeds());
     ["origin-1", "origin-2"].iter().for_each(|id| overlay.kill(id).unwrap());
-    overlay.line(&format!("{publish} --timeout 2")).fails_with(5);
+    overlay.line(&format!("{} --timeout 2", publish(3))).fails_with(5);
     overlay.line("channel set /studio/stable /studio/1 --no-estimate").succeeds();
     overlay.revive("origin-1");
-    assert!(overlay.line(publish).fails_with(1).contains("moved it to /studio/1"));
+    overlay.line(&publish(3))
+}
+
+#[test]
+fn the_rerun_of_a_publish_that_bound_nothing_leaves_a_rollback_alone() {
+    assert!(rerun_after_rollback("one").fails_with(1).contains("moved it to /studio/1"));
 }
 
 #[test]
 #[should_panic(expected = "known issue: a small file's failed publish leaves no trace")]
 fn the_rerun_of_a_small_files_publish_that_bound_nothing_leaves_a_rollback_alone() {
-    let mut overlay = start();
-    overlay.publish("/studio/1", b"1");
-    fs::write(overlay.path("file"), "later").unwrap();
-    overlay.line("publish file /studio/2 --channel /studio/stable").succeeds();
-    let publish = "publish file /studio/3 --channel /studio/stable";
-    ["origin-1", "origin-2"].iter().for_each(|id| overlay.kill(id).unwrap());
-    overlay.line(&format!("{publish} --timeout 2")).fails_with(5);
-    overlay.line("channel set /studio/stable /studio/1 --no-estimate").succeeds();
-    overlay.revive("origin-1");
-    let code = overlay.line(publish).code;
+    let code = rerun_after_rollback("one/game").code;
     assert_ne!(code, 0, "known issue: a small file's failed publish leaves no trace");
 }
 

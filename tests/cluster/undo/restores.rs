@@ -44,6 +44,19 @@ fn deleted_content_is_not_brought_back_by_the_root_key_alone() {
 }
 
 #[test]
+fn origins_are_asked_with_the_key_of_the_names_own_folder() {
+    let overlay = start();
+    overlay.revoke_key();
+    let folders = ["/studio/a", "/studio/b"];
+    folders.iter().for_each(|it| _ = overlay.add_key(&format!("--folder {it}")));
+    for folder in folders {
+        overlay.publish(&format!("{folder}/replay"), b"replay");
+        overlay.line(&format!("retire {folder}/replay")).succeeds();
+        overlay.line(&format!("retire {folder}/replay --undo")).succeeds();
+    }
+}
+
+#[test]
 fn one_lost_name_does_not_keep_the_others_from_being_signed_again() {
     let overlay = restored(&[], &[]);
     overlay.add_key("");
