@@ -116,6 +116,20 @@ fn a_game_is_published_installed_updated_and_repaired_over_each_transport() {
 }
 
 #[test]
+fn an_edit_that_keeps_length_and_time_is_seen() {
+    let overlay = start();
+    overlay.write("build/rules", "gold=100");
+    overlay.release(1);
+    overlay.windows("update /studio/stable game").succeeds();
+    let mut rules = File::options().write(true).open(overlay.path("game/rules")).unwrap();
+    let modified = rules.metadata().unwrap().modified().unwrap();
+    rules.write_all(b"gold=999").and_then(|()| rules.set_modified(modified)).unwrap();
+    let report = overlay.windows("update /studio/stable game").succeeds();
+    assert_eq!(report["displaced"].as_array().unwrap().len(), 1);
+    assert_eq!(overlay.files("game"), overlay.files("build"));
+}
+
+#[test]
 fn a_killed_install_resumes_over_each_transport() {
     let overlay = start();
     overlay.write("build/pack", noise(1, 96 * MIB));

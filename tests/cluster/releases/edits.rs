@@ -1,11 +1,14 @@
 //! Whose a file is: edits that keep its time, files that the player had first, and a lost record.
 
 use std::fs;
+use std::sync::mpsc;
 
+use ridgeline_client::{Client, Config};
+use ridgeline_install::{Install, Step};
 use serde_json::json;
 
 use super::player::kept;
-use super::{MIB, Thing, file, make, rot, small};
+use super::{CHANNEL, MIB, Thing, file, make, rot, small};
 
 #[test]
 fn edits_that_keep_length_and_time_are_seen_and_kept() {
@@ -73,4 +76,27 @@ fn a_file_that_was_only_touched_or_linked_is_not_the_players() {
     overlay.release("2", &[("a", file("2")), ("b", file("2"))]);
     assert_eq!(overlay.update()["displaced"], json!([]));
     overlay.assert_installed("2");
+}
+
+#[test]
+fn an_install_of_an_earlier_version_is_read_once_and_an_untouched_one_not_at_all() {
+    let (overlay, (totals, scanned)) = (small(), mpsc::channel());
+    overlay.release("1", &[("a", file("111")), ("b", Thing::Program("111".into()))]);
+    overlay.update();
+    // Version 0.3.0 kept the same record, and no details.
+    fs::remove_file(overlay.path("game/.ridgeline/install.details")).unwrap();
+    let client = Client::new(Config::of(overlay.config()).unwrap()).unwrap();
+    let install = Install::new(client, overlay.path("game")).with_progress(move |now| {
+        if now.step == Step::Scanning && now.done == 0 {
+            totals.send(now.total).unwrap();
+        }
+    });
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for bytes in [6, 0] {
+        // What changed in the same tick of the disk's clock as the details is read again.
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        let outcome = runtime.block_on(install.update(&CHANNEL.parse().unwrap())).unwrap();
+        assert!(outcome.changed.is_empty() && outcome.displaced.is_empty(), "{outcome:?}");
+        assert_eq!(scanned.try_recv(), Ok(bytes));
+    }
 }
