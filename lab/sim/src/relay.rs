@@ -122,6 +122,12 @@ impl Relay {
     ) {
         match request {
             Request::Round(attempt, request) => {
+                let (me, child) = (&CAST.members[self.process.node], &CAST.members[from.node]);
+                let now = self.machine.clock.read(network.now);
+                if !self.rounds.takes_nonce_of(now, me, child) {
+                    let refusal = Reply::Round(attempt, Some(Err(Elsewhere::default())));
+                    return self.reply(network, from, refusal);
+                }
                 if request.urgent {
                     self.rounds.hurry(attempt.scope);
                 }

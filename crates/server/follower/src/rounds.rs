@@ -1,11 +1,13 @@
 //! Rounds, with no sockets or clocks: what to believe, and the two [`Lane`]s that ask.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
-use ridgeline_proof::{Attestation, Hash, Nonce, NonceTree, Tables, Time};
+use ridgeline_proof::{Attestation, Hash, Member, Nonce, NonceTree, Role, Tables, Time};
 use ridgeline_wire::follow::{Round, RoundReply, RoundRequest};
 
 use crate::lane::{Lane, Pace};
+use crate::limits::FLIGHT_TIME_MAX;
 use crate::parents::{Route, leader_address};
 use crate::{Lease, View};
 
@@ -124,6 +126,18 @@ impl<W> Rounds<W> {
     /// How many nonces wait for the next round.
     pub fn waiting(&self, scope: Scope) -> usize {
         self.lanes[scope as usize].waiting()
+    }
+
+    /// Whether the core `me` should pass on this child's nonce. It stands in for the registry only
+    /// while it hears that itself, so that two cores never wait for each other.
+    pub fn takes_nonce_of(&self, now: Time, me: &Member, child: &Member) -> bool {
+        let hears_the_registry = |view: &Arc<View>| {
+            let mut replicas = view.tables.serving_as(Role::Registry);
+            let address = |replica: &Member| replica.addresses.control_for(&me.addresses);
+            now - view.drawn < FLIGHT_TIME_MAX
+                && replicas.any(|replica| Some(address(replica)) == self.route().current())
+        };
+        child.role == Role::Edge || self.lease.view().is_some_and(hears_the_registry)
     }
 
     /// Puts a child's or player's nonce in the next round.
