@@ -110,6 +110,16 @@ fn a_core_that_reaches_no_replica_follows_another_core() {
 }
 
 #[test]
+fn a_request_for_an_unknown_name_waits_a_whole_lease_for_the_registry() {
+    let (overlay, _network) = start(|plan| plan.registries = 1);
+    publish_and_fetch(&overlay);
+    overlay.pause("core-0").unwrap();
+    let asked = std::time::Instant::now();
+    assert_eq!(overlay.curl("edge-0", "/studio/unknown", &[]).0, 504);
+    assert!(asked.elapsed() >= ridgeline_proof::limits::LEASE);
+}
+
+#[test]
 fn an_edge_starts_from_nothing_while_its_regions_cores_are_frozen() {
     let (mut overlay, _network) = start(|plan| (plan.cores, plan.regions) = (6, 2));
     overlay.publish("/studio/a", b"a");

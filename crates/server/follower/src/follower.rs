@@ -364,17 +364,19 @@ impl Follower {
 
     /// A view from a round that began after this call, with the catalogue applied up to it. What
     /// it lacks was not acknowledged before the call. Many calls share one round.
-    pub async fn fresh(&self) -> Result<Arc<View>, Refusal> {
+    pub async fn catch_up(&self) -> Arc<View> {
         let asked = lease_now();
         if self.0.rounds.lock().hurry(Scope::Full) {
             self.0.poke.notify_one();
         }
-        let fresh = async {
-            let view = self.0.view_since(asked).await;
-            self.0.until_applied(view.bulletin.catalogue.size).await;
-            view
-        };
-        tokio::time::timeout(FLIGHT_TIME_MAX, fresh).await.or(Err(Refusal::Unavailable))
+        let view = self.0.view_since(asked).await;
+        self.0.until_applied(view.bulletin.catalogue.size).await;
+        view
+    }
+
+    /// [`Follower::catch_up`], for as long as one round may take.
+    pub async fn fresh(&self) -> Result<Arc<View>, Refusal> {
+        tokio::time::timeout(FLIGHT_TIME_MAX, self.catch_up()).await.or(Err(Refusal::Unavailable))
     }
 
     /// Puts a player's nonce in the next round. `waiter` gets the encoded attestation or a refusal.

@@ -101,6 +101,9 @@ impl Server {
             return Health::Unhealthy("no lease: the registry has not been heard from".to_owned());
         }
         let lag = self.relay.watch_lag(now);
+        if lag == Lag::Hung {
+            return Health::Unhealthy("a read of its catalogue hangs".to_owned());
+        }
         if lag == Lag::Stuck {
             return Health::Unhealthy("its catalogue is behind, and does not grow".to_owned());
         }

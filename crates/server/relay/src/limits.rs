@@ -123,6 +123,9 @@ pub const PROOFS_BYTES: u64 = 32 << 20;
 /// Threads that read the catalogue.
 pub const LOOKUP_THREADS: usize = 2;
 
+/// After this a read of the catalogue is refused, and one that is under way counts as hung.
+pub const LOOKUP_TIME_MAX: Duration = LEASE;
+
 /// Reads of the catalogue that may wait. Past it, `Busy`.
 pub const LOOKUPS_WAITING_MAX: usize = 65_536;
 

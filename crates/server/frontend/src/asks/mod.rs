@@ -21,12 +21,12 @@ use ridgeline_wire::frame::{
 };
 use ridgeline_wire::{Ask, Refusal, Span};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
-use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep, interval_at, sleep};
+use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep, interval_at, sleep, timeout};
 
 use self::output::Output;
 use crate::access_log::Access;
 use crate::connection::Connection;
-use crate::limits::{INPUT_BYTES, LOOKUPS_OPEN_MAX, PATIENCE};
+use crate::limits::{INPUT_BYTES, LOOKUPS_OPEN_MAX, PATIENCE, ROUND_WAIT_MAX};
 use crate::metrics::Cut;
 use crate::readings::{Readings, is_short};
 use crate::served::AskedFiles;
@@ -357,7 +357,8 @@ async fn find(
         Err(Refusal::NotFound | Refusal::Busy | Refusal::Revoked)
             if connection.asker.is_member() =>
         {
-            connection.directory().catch_up().await?;
+            let round = timeout(ROUND_WAIT_MAX, connection.directory().catch_up());
+            round.await.or(Err(Refusal::Unavailable))?;
             connection.directory().file(Time::now(), name).await
         }
         found => found,

@@ -18,7 +18,7 @@ use ridgeline_wire::{Refusal, Span};
 use tokio::time::{sleep, timeout};
 
 use crate::connection::Connection;
-use crate::limits::{LAP_TIME, QUIET_MAX, SWEEP_EVERY};
+use crate::limits::{LAP_TIME, QUIET_MAX, ROUND_WAIT_MAX, SWEEP_EVERY};
 use crate::metrics::Cut;
 use crate::readings::{Part, Pass, Readings};
 
@@ -151,7 +151,8 @@ async fn find_again(
     why: Refusal,
 ) -> Result<Listed, Refusal> {
     let directory = connection.directory();
-    let is_fresh = is_about_keys(why) && directory.catch_up().await.is_ok();
+    let is_fresh =
+        is_about_keys(why) && timeout(ROUND_WAIT_MAX, directory.catch_up()).await.is_ok();
     let found = directory.file(Time::now(), begun.file.name_id()).await;
     match (Fate::of(&begun.file, &found), found) {
         (Fate::Withdrawn, _) => return Err(Refusal::NotFound),

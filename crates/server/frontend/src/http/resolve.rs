@@ -66,7 +66,7 @@ async fn settle<T>(
     };
     let rounds = async {
         loop {
-            shared.relay.directory().catch_up().await.or(Err(StatusCode::SERVICE_UNAVAILABLE))?;
+            shared.relay.directory().catch_up().await;
             match find(true).await {
                 Err(Refusal::Stale) => {}
                 settled => return settled.map_err(status_of),

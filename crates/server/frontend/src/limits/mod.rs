@@ -39,6 +39,9 @@ pub const INPUT_BYTES: usize = 8 << 10;
 /// open until it is established. At the bound, its further asks are not read.
 pub const LOOKUPS_OPEN_MAX: usize = 64;
 
+/// How long a child's ask or a begun response waits for a round: as long as one may take.
+pub const ROUND_WAIT_MAX: Duration = Duration::from_secs(4);
+
 /// How long a new connection may go before anything is sent on it. Bytes received do not count,
 /// so trickling a request gains nothing. Past it, the connection is closed.
 pub const FIRST_ANSWER_WITHIN: Duration = Duration::from_secs(10);

@@ -185,13 +185,13 @@ impl Directory for Shelf {
         self.state().channels.get(&channel).cloned()
     }
 
-    fn catch_up(&self) -> BoxFuture<'_, Result<(), Refusal>> {
+    fn catch_up(&self) -> BoxFuture<'_, ()> {
         let mut state = self.state();
         state.rounds += 1;
         if state.rounds_hang {
             return std::future::pending().boxed();
         }
         std::mem::take(&mut state.unheard).into_iter().for_each(|change| change(&mut state));
-        ready(Ok(())).boxed()
+        ready(()).boxed()
     }
 }

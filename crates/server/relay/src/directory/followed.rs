@@ -25,7 +25,7 @@ use crate::Metrics;
 pub(crate) struct Followed {
     pub follower: Follower,
     pub names: Names,
-    pub lookups: Lookups,
+    pub lookups: Lookups<Self>,
     edition: AtomicU64,
     progress: Mutex<Progress>,
     is_edge: bool,
@@ -51,7 +51,8 @@ impl Followed {
     /// Looks at how the catalogue keeps up. Call it at least once a second.
     pub fn watch_lag(&self, now: Time) -> Lag {
         let size = self.follower.view().map_or(0, |view| view.bulletin.catalogue.size);
-        self.progress.lock().observe(now, self.follower.applied(), size)
+        let lag = self.progress.lock().observe(now, self.follower.applied(), size);
+        if self.lookups.give_up_late(now) { Lag::Hung } else { lag }
     }
 
     /// Has all that is being served looked up again. Call it once `names` has the news.
@@ -234,10 +235,10 @@ impl Directory for Followed {
         self.follower.count_served(served);
     }
 
-    fn catch_up(&self) -> BoxFuture<'_, Result<(), Refusal>> {
+    fn catch_up(&self) -> BoxFuture<'_, ()> {
         if lab::planted("stale-not-found") {
-            return std::future::ready(Ok(())).boxed();
+            return std::future::ready(()).boxed();
         }
-        self.follower.fresh().map(|view| view.map(drop)).boxed()
+        self.follower.catch_up().map(drop).boxed()
     }
 }

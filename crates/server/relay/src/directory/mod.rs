@@ -94,8 +94,8 @@ pub trait Directory: Send + Sync + 'static {
     /// Takes the bytes of each file that an edge has served, to be reported.
     fn count_served(&self, _: Vec<(Arc<BoundFile>, i64)>) {}
 
-    /// Waits until everything acknowledged before this call is known.
-    fn catch_up(&self) -> BoxFuture<'_, Result<(), Refusal>>;
+    /// Waits until everything acknowledged before this call is known, however long that takes.
+    fn catch_up(&self) -> BoxFuture<'_, ()>;
 }
 
 /// An answer that is usually at hand, and otherwise comes from another thread.

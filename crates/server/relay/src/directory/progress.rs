@@ -13,6 +13,8 @@ pub enum Lag {
     Long,
     /// It has long lacked some, and has not grown: its disk is full, or no parent gives them.
     Stuck,
+    /// A read of it has not returned.
+    Hung,
 }
 
 #[derive(Default)]
