@@ -14,7 +14,7 @@ use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
-use ridgeline_durable::{is_single_threaded, sync_folder};
+use ridgeline_durable::{folder_of, is_single_threaded, sync_folder};
 use ridgeline_proof::{Label, codec, lab, random_bytes};
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
@@ -81,11 +81,15 @@ impl Log {
     /// Reads the whole log, and locks the folder against other processes.
     pub(crate) fn open(folder: &Path) -> io::Result<Self> {
         std::fs::create_dir_all(folder)?;
+        let path = folder.join("log.redb");
+        if !path.try_exists()? {
+            create(&path)?;
+        }
         let (database, (contents, stamps)) = try_redb(|| {
             let mut builder = Database::builder();
             // redb checks its checksums only when asked to.
             builder.set_cache_size(LOG_CACHE_BYTES).set_check_integrity_on_open(true);
-            let database = builder.create(folder.join("log.redb"))?;
+            let database = builder.create(&path)?;
             commit(&database, [], None)?;
             let contents = load(&database)?;
             Ok((database, contents))
@@ -333,12 +337,21 @@ impl Writer {
     }
 }
 
+/// The file gets its name only once it is whole, since a half-made one would look damaged.
+fn create(path: &Path) -> io::Result<()> {
+    let file = tempfile::NamedTempFile::new_in(folder_of(path))?;
+    try_redb(|| commit(&Database::create(file.path())?, [], None))?;
+    Ok(file.persist_noclobber(path).map(drop)?)
+}
+
 fn commit<'a>(
     database: &Database,
     writes: impl IntoIterator<Item = &'a Write>,
     stamps: Option<[Stamp; 2]>,
 ) -> Result<(), redb::Error> {
-    let transaction = database.begin_write()?;
+    let mut transaction = database.begin_write()?;
+    // Otherwise redb takes a damaged last commit for a torn one, and falls back to the one before.
+    transaction.set_two_phase_commit(true);
     stage(&transaction, writes)?;
     if let Some(stamps) = stamps {
         transaction.open_table(MARKS)?.insert(STAMPS, &*codec::encode(&stamps))?;
