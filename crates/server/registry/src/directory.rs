@@ -94,7 +94,7 @@ impl Directory {
         let (ledger, mut known) = (self.state.ledger(), self.known.lock());
         // With old seeds, and a disk that is empty or from when it was alone, a call from another
         // replica is its only way back.
-        if ledger.membership.nodes().count() <= 1 {
+        if !known.has_joined && ledger.membership.nodes().count() <= 1 {
             return true;
         }
         let (members, Known { hearsay, addresses, .. }) = (&ledger.tables.members, &mut *known);

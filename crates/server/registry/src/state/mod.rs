@@ -58,6 +58,8 @@ pub(crate) const LEVEL: u8 = 1;
 const FORMAT: u8 = 2;
 /// The same, followed by [`Raised`].
 const FORMAT_RAISED: u8 = 4;
+/// No release wrote this one.
+const FORMAT_UNRELEASED: u8 = 3;
 const INDEX: &str = "names.redb";
 
 /// What became of a change.
@@ -352,6 +354,12 @@ fn read_ledger(path: &Path) -> io::Result<(Ledger, bool)> {
         Ok(Some((ledger, raised))) => return Ok((ledger.with(raised)?, true)),
         Err(error) if !is_other(&error) => return Err(error),
         _ => {}
+    }
+    if !state_file::read::<()>(path, FORMAT_UNRELEASED).is_err_and(|error| is_other(&error))
+        && path.exists()
+    {
+        let cause = "was written by a version that was never released";
+        return Err(io::Error::new(ErrorKind::InvalidData, format!("{} {cause}", path.display())));
     }
     match state_file::read(path, FORMAT) {
         Err(error) if is_other(&error) => Ok((
