@@ -43,6 +43,8 @@ enum Action {
         backup: PathBuf,
         /// The file of a stopped replica whose data folder is empty
         node_file: PathBuf,
+        #[command(flatten)]
+        era: EraArgs,
     },
     /// Begin again from one replica's state, when too few replicas are left to start
     #[cfg(unix)]
@@ -52,8 +54,22 @@ enum Action {
         /// Do it. Without this, only say what would be kept and what may be lost
         #[arg(long)]
         force: bool,
+        #[command(flatten)]
+        era: EraArgs,
     },
 }
+
+#[cfg(unix)]
+#[derive(clap::Args)]
+struct EraArgs {
+    /// Begin an era above this one, which nodes log if they have followed a later registry
+    #[arg(long, value_name = "ERA", value_parser = clap::value_parser!(u64).range(..ERA_MAX))]
+    above_era: Option<u64>,
+}
+
+/// Far beyond any date, and leaves room for later eras, also in a JSON number.
+#[cfg(unix)]
+const ERA_MAX: u64 = 1 << 52;
 
 pub fn run(args: Args, context: &Context) -> Result<Report> {
     match args.action {
@@ -73,19 +89,27 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
             Ok(Report::new(text, json!({"era": era})))
         }
         #[cfg(unix)]
-        Action::Restore { backup, node_file } => {
+        Action::Restore { backup, node_file, era } => {
             let node = NodeFile::load(&node_file)?;
-            let identity = node.identity()?;
-            let restore = || recovery::restore(&identity, node.data_dir(), File::open(&backup)?);
+            let (identity, above) = (node.identity()?, era.above_era.unwrap_or(0));
+            let restore =
+                || recovery::restore(&identity, node.data_dir(), File::open(&backup)?, above);
             let summary =
                 restore().with_context(|| format!("cannot restore {}", backup.display()))?;
             Ok(report(&summary, true))
         }
         #[cfg(unix)]
-        Action::Recover { node_file, force } => {
+        Action::Recover { node_file, force, era } => {
             let node = NodeFile::load(&node_file)?;
-            let work = if force { recovery::recover } else { recovery::inspect };
-            Ok(report(&work(&node.identity()?, node.data_dir())?, force))
+            let summary = match force {
+                true => recovery::recover(
+                    &node.identity()?,
+                    node.data_dir(),
+                    era.above_era.unwrap_or(0),
+                ),
+                false => recovery::inspect(&node.identity()?, node.data_dir()),
+            };
+            Ok(report(&summary?, force))
         }
     }
 }

@@ -4,6 +4,7 @@
 //! folders are empty.
 
 use std::io::{self, BufReader, Read};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::SystemTime;
 
@@ -59,11 +60,11 @@ pub fn inspect(identity: &Identity, data_dir: &Path) -> io::Result<Summary> {
     Ok(Summary::of(&state.ledger(), &me))
 }
 
-/// Begins a new era from all that this replica has.
-pub fn recover(identity: &Identity, data_dir: &Path) -> io::Result<Summary> {
+/// Begins a new era from all that this replica has. It is higher than `above_era`.
+pub fn recover(identity: &Identity, data_dir: &Path, above_era: u64) -> io::Result<Summary> {
     let me = own_record(identity)?;
     let (log, state) = replay(data_dir)?;
-    begin_era(&log, &state, Ledger::clone(&state.ledger()), me)
+    begin_era(&log, &state, Ledger::clone(&state.ledger()), me, above_era)
 }
 
 /// Lets an overlay's only replica start after a reboot, in the era that it had. The caller must know
@@ -90,19 +91,39 @@ pub fn found(identity: &Identity, data_dir: &Path, seeds: &[Signed<Member>]) -> 
     Ok(era)
 }
 
-/// Begins a new era from a backup, in a folder that has no state.
-pub fn restore(identity: &Identity, data_dir: &Path, backup: impl Read) -> io::Result<Summary> {
+/// Begins a new era from a backup, in a folder that has no state. It is higher than `above_era`.
+pub fn restore(
+    identity: &Identity,
+    data_dir: &Path,
+    backup: impl Read,
+    above_era: u64,
+) -> io::Result<Summary> {
     let me = own_record(identity)?;
     let (log, state) = open_empty(data_dir)?;
     let ledger = state.load_image(BufReader::new(backup))?;
     if ledger.tables.keys.rows().any(|row| row.open(identity.anchor()).is_err()) {
         return Err(io::Error::other("the backup is of another overlay"));
     }
-    begin_era(&log, &state, ledger, me)
+    begin_era(&log, &state, ledger, me, above_era)
+}
+
+/// Only for the folder's owner. The replica could not read another user's files, or find the seal.
+fn open_log(data_dir: &Path) -> io::Result<Log> {
+    let found = data_dir.join("log.redb").metadata().or_else(|_| data_dir.metadata());
+    if let Ok(owner) = found.map(|found| found.uid())
+        && owner != rustix::process::geteuid().as_raw()
+    {
+        return Err(io::Error::other(format!(
+            "{} belongs to user {owner}. Run this as the user that the replica runs as, who must \
+             own it, such as with `runuser -u ridgeline`",
+            data_dir.display()
+        )));
+    }
+    Log::open(data_dir).map_err(cannot_open(data_dir))
 }
 
 fn open_empty(data_dir: &Path) -> io::Result<(Log, State)> {
-    let log = Log::open(data_dir).map_err(cannot_open(data_dir))?;
+    let log = open_log(data_dir)?;
     let state = State::open(data_dir).map_err(cannot_open(data_dir))?;
     if state.ledger().applied.is_some() || log.last().is_some() {
         let folder = data_dir.display();
@@ -119,7 +140,7 @@ fn replay(data_dir: &Path) -> io::Result<(Log, State)> {
     if !data_dir.is_dir() {
         return Err(empty());
     }
-    let log = Log::open(data_dir).map_err(cannot_open(data_dir))?;
+    let log = open_log(data_dir)?;
     let state = State::open_for_trial(data_dir).map_err(cannot_open(data_dir))?;
     let saved = state.ledger().applied.clone();
     saved.as_ref().ok_or_else(empty)?;
@@ -130,13 +151,19 @@ fn replay(data_dir: &Path) -> io::Result<(Log, State)> {
     Ok((log, state))
 }
 
-fn begin_era(log: &Log, state: &State, mut ledger: Ledger, me: Member) -> io::Result<Summary> {
+fn begin_era(
+    log: &Log,
+    state: &State,
+    mut ledger: Ledger,
+    me: Member,
+    above_era: u64,
+) -> io::Result<Summary> {
     // A backup may be older than this replica's record. If it is newer, its own record stays.
     if ledger.set_member(me.clone()).is_err() && !ledger.tables.admits(&me) {
         return Err(io::Error::other(format!("{} is expelled, or has another key by now", me.id)));
     }
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    ledger.era = era::after(ledger.era, now);
+    ledger.era = era::after(ledger.era.max(above_era), now);
     seat(&mut ledger, &me.id, [me.clone()].into_iter());
     let summary = Summary::of(&ledger, &me);
     state.replace(ledger)?;
