@@ -191,6 +191,13 @@ pub const SERVED_PAUSE: Duration = Duration::from_millis(250);
 /// How often those sums are saved while they change. A crash loses the rest, on this replica.
 pub const SERVED_TIDY_PAUSE: Duration = Duration::from_secs(2);
 
+/// Rows in one page of a new replica's copy of those sums.
+pub const SERVED_PAGE_ROWS: usize = 1024;
+
+/// The pause before that copy is tried again, and before its last minutes are fetched once more.
+/// Every core retries its reports within this.
+pub const SERVED_COPY_PAUSE: Duration = Duration::from_secs(10);
+
 /// The names that have gauges of their own.
 pub const SERVED_NAMES_SHOWN: usize = 20;
 

@@ -22,7 +22,7 @@ use crate::metrics::Metrics;
 use crate::raft::founding::Beginning;
 use crate::raft::{
     Log, LogId, Memory, Peers, Raft, Report, campaigns, distances, hung_disk, placement, startup,
-    voters,
+    usage, voters,
 };
 use crate::serve::Lines;
 use crate::state::{Action, Encoded, LEVEL, Ledger, Outcome, Proposal, ServedBook, State};
@@ -127,7 +127,7 @@ impl Node {
         }
     }
 
-    async fn take_part(&self, beginning: Beginning) {
+    async fn take_part(self: &Arc<Self>, beginning: Beginning) {
         let joined = match startup::join(self, beginning).await {
             Ok(joined) => joined,
             Err(error) => return self.fail(error),
@@ -140,6 +140,7 @@ impl Node {
             never = compare::run(self, &joined) => match never {},
             never = self.steer(&joined) => match never {},
             never = hung_disk::watch(self, &joined) => match never {},
+            never = usage::copy_if_new(self, &joined) => match never {},
             never = placement::run(self, &joined) => match never {},
             never = campaigns::pace(self, &joined) => match never {},
         }

@@ -18,6 +18,7 @@ mod runtime;
 mod seal;
 pub(crate) mod server;
 pub(crate) mod startup;
+pub(crate) mod usage;
 pub(crate) mod voters;
 
 use std::collections::BTreeMap;

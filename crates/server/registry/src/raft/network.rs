@@ -29,7 +29,7 @@ use super::{LogId, Types, Vote};
 use crate::directory::Directory;
 use crate::limits::{CALL_TIMEOUT, IDLE_LINKS_MAX, TRANSFER_TIMEOUT, install_timeout};
 use crate::serve::send_image;
-use crate::state::{ImageWriter, State};
+use crate::state::{ImageWriter, Place, State};
 
 /// A request on a Raft link. Each reply is a [`Sender`] and then the answer. A replica that cannot
 /// answer closes the link.
@@ -65,6 +65,8 @@ pub(super) enum Call {
     Digest(u64),
     /// Gets the round trip from the receiver to a majority, if it could lead. Since level 1.
     ToMajority,
+    /// Gets a page of the sums of what was served, if the receiver has any to offer. Since level 2.
+    Served(Place),
 }
 
 /// The links to the other replicas. Clones share them.

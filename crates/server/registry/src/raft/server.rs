@@ -18,7 +18,11 @@ use crate::limits::{CALL_TIMEOUT, TRANSFER_TIMEOUT};
 use crate::metrics::DropReason;
 use crate::node::{Joined, Node};
 
-pub(crate) async fn serve(node: &Node, peer: &Member, mut link: Link) -> Result<(), DropReason> {
+pub(crate) async fn serve(
+    node: &Arc<Node>,
+    peer: &Member,
+    mut link: Link,
+) -> Result<(), DropReason> {
     loop {
         let Envelope { format: FORMAT, sender, request } = link.recv().await? else {
             return Err(DropReason::Malformed);
@@ -67,7 +71,7 @@ pub(crate) async fn serve(node: &Node, peer: &Member, mut link: Link) -> Result<
 }
 
 async fn answer(
-    node: &Node,
+    node: &Arc<Node>,
     joined: &Joined,
     link: &mut Link,
     call: Call,
@@ -106,6 +110,10 @@ async fn answer(
         }
         Call::Digest(sequence) => Ok(codec::encode(&node.state.digest_at(sequence))),
         Call::ToMajority => Ok(codec::encode(&placement::to_majority(node, &joined.report()))),
+        Call::Served(place) => {
+            let node = node.clone();
+            encode(blocking(move || node.served.page(&place)).await)
+        }
         Call::Snapshot(vote, meta) => {
             let snapshot = SnapshotData::Received(receive_image(node, link).await?);
             node.metrics.snapshots_received.inc();

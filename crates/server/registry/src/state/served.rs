@@ -1,6 +1,8 @@
 //! What edges say that they have served. Cores tell every replica, and each keeps its own sums in
 //! `served.redb`. They are no part of the replicated state, so no rule may read them.
 
+mod copying;
+
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -12,6 +14,7 @@ use redb::{Database, Durability, ReadableDatabase, ReadableTable, Table, TableDe
 use ridgeline_registry_client::Total;
 use ridgeline_wire::served::{Amount, Item, Served};
 
+pub(crate) use self::copying::{Place, Rows};
 use super::pages::CheckedPages;
 use super::try_redb;
 
@@ -126,7 +129,7 @@ impl ServedBook {
         Ok(totals)
     }
 
-    /// A damaged file is set aside. The other replicas have the same sums.
+    /// A damaged file is set aside. The replica's next start copies another's sums.
     fn using<T>(&self, work: impl FnOnce(&Database) -> Result<T, redb::Error>) -> io::Result<T> {
         let done = self.open().and_then(|database| try_redb(|| work(&database)));
         if let Err(error) = &done {
@@ -143,6 +146,9 @@ impl ServedBook {
         let mut opened = self.database.lock();
         if let Some(database) = &*opened {
             return Ok(database.clone());
+        }
+        if !self.path.exists() {
+            self.mark_partial()?;
         }
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(&self.path)?;

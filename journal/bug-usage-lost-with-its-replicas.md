@@ -1,0 +1,28 @@
+# Replacing the replicas one at a time erased `usage`
+
+## How it showed
+
+Once the last of the first replicas was gone, `usage` exited 0 with an empty table.
+
+## Cause
+
+The sums are in no log or snapshot, and a new replica began with none.
+
+## Fix
+
+A new `served.redb` is marked partial until the replica has copied another's, a page at a time (`raft/usage.rs`). A page replaces
+the same stretch of its own rows, so a copy can be repeated. Cores keep reports for a replica that is away and deliver them
+late, which would count twice, so the last minutes are copied again 10 s later.
+
+## Test
+
+`usage_outlasts_every_replica_that_counted_it`, in `tests/cluster/registry_recovery.rs`, and a test of the pages in `state/served/copying.rs`.
+
+## Cost
+
+A new call between replicas, which those of 0.3.0 are not sent.
+
+## What failed, and what is left
+
+A report that is on its way during the copy can be missed or counted twice on that replica. Putting the sums in the log would
+make them exact, but would let any core fill it.
