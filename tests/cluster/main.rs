@@ -21,6 +21,7 @@ mod publishing;
 mod registry;
 #[cfg(feature = "program-tests")]
 mod registry_disks;
+mod registry_recovery;
 mod relay;
 mod relay_disks;
 mod releases;

@@ -54,3 +54,38 @@ fn a_leader_whose_disk_hangs_gives_way_and_says_so() {
     drop(frozen);
     overlay.wait_until_healthy(leader).unwrap();
 }
+
+#[test]
+fn a_disk_that_is_full_at_the_first_start_leaves_a_folder_that_starts_later() {
+    let mut overlay = Overlay::start_with(|it| (it.origins, it.cores, it.edges) = (1, 1, 1));
+    overlay.wipe("registry-2");
+    let disk = Mount::tmpfs(overlay.node("registry-2").unwrap().data_dir.clone(), 16);
+    let filler = disk.0.join("filler");
+    assert!(fs::write(&filler, vec![1; 17 << 20]).is_err());
+    overlay.restart("registry-2").unwrap();
+    let failure = overlay.wait_until_healthy("registry-2").unwrap_err().to_string();
+    assert!(failure.contains("No space left"), "{failure}");
+
+    fs::remove_file(filler).unwrap();
+    overlay.revive("registry-2");
+}
+
+#[test]
+fn root_is_refused_the_folder_of_another_users_replica() {
+    let mut overlay = Overlay::start_with(|it| (it.registries, it.cores, it.edges) = (1, 1, 1));
+    overlay.line("registry backup backup").succeeds();
+    overlay.kill("registry-0").unwrap();
+    let folder = overlay.node("registry-0").unwrap().data_dir.clone();
+    let file = overlay.operator().node_file(&"registry-0".parse().unwrap());
+    let assert_refused = |arguments: &[&str]| {
+        run("chown", &["-R", "65534", text(&folder)]);
+        let refusal = overlay.ridgeline(&[arguments, &[text(&file)]].concat()).fails_with(1);
+        assert!(refusal.contains("belongs to user 65534"), "{refusal}");
+        let roots = Command::new("find").args([text(&folder), "-uid", "0"]).output().unwrap();
+        assert_eq!(String::from_utf8_lossy(&roots.stdout), "");
+    };
+    assert_refused(&["registry", "recover", "--force"]);
+    fs::remove_dir_all(&folder).and_then(|()| fs::create_dir(&folder)).unwrap();
+    assert_refused(&["registry", "restore", "backup"]);
+    assert_refused(&["registry", "found"]);
+}

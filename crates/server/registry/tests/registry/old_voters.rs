@@ -134,7 +134,7 @@ async fn after_a_reboot_the_only_replica_waits_for_the_operators_word() {
     assert!(waiting.contains("registry recover --force"), "{waiting}");
 
     group.crash([0]);
-    recover(&identity(&group.replica_record(0)), &group.folder(0)).unwrap();
+    recover(&identity(&group.replica_record(0)), &group.folder(0), 0).unwrap();
     group.start_each([0]);
     assert!(is_revoked(&group.next_round().await.2, &group.key));
 }
@@ -145,7 +145,7 @@ async fn a_recovered_replica_that_has_lost_its_seal_starts_with_the_others() {
     let survivor = group.leader().await;
     group.revoke_and_crash().await;
     (0..3).filter(|&at| at != survivor).for_each(|at| group.wipe(at));
-    recover(&identity(&group.replica_record(survivor)), &group.folder(survivor)).unwrap();
+    recover(&identity(&group.replica_record(survivor)), &group.folder(survivor), 0).unwrap();
     group.reboot([survivor]);
     group.start_each(0..3);
     group.wait_for_voters(3).await;
@@ -179,7 +179,7 @@ async fn assert_a_thief_stops_nobody(absent: &[usize]) {
         tokio::time::sleep(std::time::Duration::from_millis(100)).await;
     }
     group.crash(group.up());
-    recover(&identity(&group.replica_record(3)), &group.folder(3)).unwrap();
+    recover(&identity(&group.replica_record(3)), &group.folder(3), 0).unwrap();
     group.start_each([3]);
     group.wait_until_healthy().await;
 

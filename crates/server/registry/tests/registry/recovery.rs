@@ -1,9 +1,11 @@
 //! Backups and forced recovery.
 
+use ridgeline_control::{Purpose, dial};
+use ridgeline_durable::state_file;
 use ridgeline_registry::recovery::{inspect, recover, restore};
 use ridgeline_registry_client::NameState;
 
-use crate::group::{Group, eventually, files, identity, is_revoked};
+use crate::group::{Group, copy_folder, eventually, files, identity, is_revoked};
 
 #[tokio::test]
 async fn a_backup_brings_back_its_moment_in_a_new_era() {
@@ -14,17 +16,17 @@ async fn a_backup_brings_back_its_moment_in_a_new_era() {
     let lost = group.publish("/studio/lost").await;
     let (me, folder) = (identity(&group.replica_record(1)), group.folder(1));
     group.crash(0..3);
-    let error = restore(&me, &folder, backup.as_slice()).unwrap_err().to_string();
+    let error = restore(&me, &folder, backup.as_slice(), 0).unwrap_err().to_string();
     assert!(error.ends_with("holds a replica's state; move it away first"), "{error}");
     (0..3).for_each(|at| group.wipe(at));
 
     for at in [3, 100, backup.len() / 2, backup.len() - 1] {
         let mut flipped = backup.clone();
         flipped[at] ^= 1;
-        assert!(restore(&me, &folder, flipped.as_slice()).is_err());
-        assert!(restore(&me, &folder, &backup[..at]).is_err());
+        assert!(restore(&me, &folder, flipped.as_slice(), 0).is_err());
+        assert!(restore(&me, &folder, &backup[..at], 0).is_err());
     }
-    assert_eq!(restore(&me, &folder, backup.as_slice()).unwrap().catalogue_entries, 4001);
+    assert_eq!(restore(&me, &folder, backup.as_slice(), 0).unwrap().catalogue_entries, 4001);
     group.start_each(0..3);
     group.wait_for_voters(3).await;
     group.wait_until_healthy().await;
@@ -49,7 +51,7 @@ async fn one_survivor_is_recovered_and_the_old_era_cannot_come_back() {
     let (me, folder) = (identity(&group.replica_record(survivor)), group.folder(survivor));
     let seen = inspect(&me, &folder).unwrap();
     assert_eq!((seen.catalogue_entries, seen.revoked), (2, vec![group.key.row.id]));
-    let era = recover(&me, &folder).unwrap().era;
+    let era = recover(&me, &folder, 0).unwrap().era;
     group.start_each([survivor]);
     let (_, bulletin, tables) = group.next_round().await;
     assert_eq!((bulletin.era, bulletin.catalogue.size), (era, 2));
@@ -61,4 +63,41 @@ async fn one_survivor_is_recovered_and_the_old_era_cannot_come_back() {
     group.wipe(stale);
     group.start_each([stale]);
     group.wait_for_voters(3).await;
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_the_logs_header_drops_no_entry_in_silence() {
+    let group = Group::start(1).await;
+    group.revoke(&group.key).await;
+    // redb's commits alternate between two slots. The copy of a running replica is as after a crash.
+    for offset in [70, 198] {
+        let copy = group.path(&format!("damaged-{offset}"));
+        copy_folder(&group.folder(0), &copy);
+        let mut log = std::fs::read(copy.join("log.redb")).unwrap();
+        log[offset] ^= 1;
+        std::fs::write(copy.join("log.redb"), log).unwrap();
+        match inspect(&identity(&group.replica_record(0)), &copy) {
+            Ok(seen) => assert_eq!(seen.revoked, [group.key.row.id]),
+            Err(error) => assert_eq!(error.kind(), std::io::ErrorKind::InvalidData),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_ledger_of_a_format_that_was_never_released_is_refused_as_such() {
+    let mut group = Group::start(1).await;
+    group.crash([0]);
+    for (format, cause) in [(3, "never released"), (5, "a later version")] {
+        state_file::write(&group.folder(0).join("ledger"), format, &()).unwrap();
+        let error = group.try_start(0).unwrap_err().to_string();
+        assert!(error.contains(cause), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn a_lone_replica_that_has_started_resets_strangers_on_its_control_port() {
+    let group = Group::start(1).await;
+    let (stranger, control) = (group.member("core-7"), group.replica_record(0).addresses.control);
+    assert!(dial(&identity(&stranger), control, Purpose::Rounds).await.is_err());
+    group.follow(0, Purpose::Rounds).await;
 }

@@ -7,7 +7,7 @@ use std::io;
 use std::ops::Bound;
 use std::path::PathBuf;
 
-use redb::{Durability, ReadableDatabase, ReadableTableMetadata};
+use redb::{Durability, ReadableDatabase, ReadableTable, ReadableTableMetadata};
 use ridgeline_durable::{folder_of, if_present, sync_folder};
 use serde::{Deserialize, Serialize};
 

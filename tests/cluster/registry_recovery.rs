@@ -1,0 +1,75 @@
+//! What must outlast a restore of the registry, or the replacement of its replicas.
+
+use std::fs;
+
+use crate::common::{Overlay, eventually, text};
+
+fn one_replica() -> Overlay {
+    Overlay::start_with(|it| (it.registries, it.origins, it.cores, it.edges) = (1, 1, 1, 1))
+}
+
+/// Loses the only replica's disk, and brings back `backup`. Returns the new era.
+fn restore(overlay: &mut Overlay, options: &[&str]) -> u64 {
+    overlay.wipe("registry-0");
+    let file = overlay.operator().node_file(&"registry-0".parse().unwrap());
+    let arguments = [&["registry", "restore", "backup", text(&file)], options].concat();
+    let era = overlay.ridgeline(&arguments).succeeds()["state"]["era"].as_u64().unwrap();
+    overlay.revive("registry-0");
+    era
+}
+
+#[test]
+fn a_revocation_that_a_restore_lost_comes_back_from_the_nodes_that_saw_it() {
+    let mut overlay = one_replica();
+    overlay.publish("/studio/a", b"a");
+    overlay.line("registry backup backup").succeeds();
+    overlay.revoke_key();
+    eventually("the edge has heard", || overlay.curl("edge-0", "/studio/a", &[]).0 == 410);
+    // Only the core's disk is left to remember it.
+    overlay.stop("core-0").unwrap();
+    overlay.wipe("origin-0");
+
+    restore(&mut overlay, &[]);
+    let is_revoked = |it: &Overlay| it.line("key list").succeeds()["keys"][0]["revoked"] == true;
+    assert!(!is_revoked(&overlay));
+    overlay.restart("core-0").unwrap();
+    eventually("the key is revoked again", || is_revoked(&overlay));
+}
+
+#[test]
+fn a_restore_is_followed_after_one_on_a_host_whose_date_was_ahead() {
+    const YEAR_2100: u64 = 4_102_444_800_000;
+    let mut overlay = one_replica();
+    overlay.line("registry backup backup").succeeds();
+    let ahead = restore(&mut overlay, &["--above-era", &YEAR_2100.to_string()]);
+    overlay.publish("/studio/lost", b"lost");
+
+    assert!(restore(&mut overlay, &[]) < ahead);
+    let log = overlay.path("cluster/logs/origin-0.log");
+    let cure = format!("--above-era {ahead}");
+    eventually("a node names the cure", || fs::read_to_string(&log).unwrap().contains(&cure));
+
+    restore(&mut overlay, &["--above-era", &ahead.to_string()]);
+    overlay.publish("/studio/later", b"later");
+    assert_eq!(overlay.get("/studio/later", &[]).unwrap(), b"later");
+}
+
+#[test]
+fn usage_outlasts_every_replica_that_counted_it() {
+    let mut overlay = one_replica();
+    overlay.publish("/studio/a", &[7; 1000]);
+    assert_eq!(overlay.curl("edge-0", "/studio/a", &[]).0, 200);
+    let bytes = |it: &Overlay| it.line("usage").succeeds()["publishers"][0]["bytes"].clone();
+    eventually("the figure has come", || bytes(&overlay) == 1000);
+
+    overlay.add_node("registry-1", "--role registry --region region-0");
+    let voters = |it: &Overlay| it.metrics("registry-1").unwrap().sum("registry_voters");
+    eventually("it votes", || voters(&overlay) == 2.0);
+    let shown = || overlay.metrics("registry-1").unwrap().sum("registry_served_bytes");
+    eventually("the new replica has the figure", || shown() > 0.0);
+    overlay.line("overlay expel registry-0").succeeds();
+    eventually("it votes alone", || voters(&overlay) == 1.0);
+    overlay.kill("registry-0").unwrap();
+    overlay.revive("registry-1");
+    assert_eq!(bytes(&overlay), 1000);
+}
