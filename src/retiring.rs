@@ -11,7 +11,7 @@ use ridgeline_config::Config;
 use ridgeline_proof::limits::REVOCATION_WINDOW;
 use ridgeline_proof::{Binding, Kind, Name, Tables};
 use ridgeline_publisher::{Error, Publisher, published_with};
-use ridgeline_registry_client::limits::NAMES_MAX;
+use ridgeline_registry_client::limits::name_batches;
 use ridgeline_registry_client::{Known, Life, NameState, Refusal, RegistryClient, Span};
 use ridgeline_release::Manifest;
 
@@ -277,7 +277,7 @@ pub async fn free(operator: &RegistryClient, tables: &Tables, chosen: &[Known]) 
     }
     let mut names = withdrawal_order(chosen);
     // A freed release leaves no trace of which files were its own, so of several changes it is in the last.
-    if names.len() > NAMES_MAX {
+    if name_batches(&names).nth(1).is_some() {
         let releases = chosen.iter().filter(|it| it.binding.kind == Kind::Release).count();
         operator.retire(&names[..releases]).await.map_err(failed)?;
         names.rotate_left(releases);
