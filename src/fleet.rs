@@ -27,7 +27,7 @@ pub struct Fleet {
 #[derive(Default)]
 struct Known {
     latest: HashMap<Label, Member>,
-    /// Those that the overlay admitted when it was last asked.
+    /// Those that the overlay admitted when it was last asked. None if it did not answer.
     admitted: HashMap<Label, Member>,
 }
 
@@ -49,13 +49,12 @@ impl Fleet {
     /// Reads the files again, and asks the edges.
     pub async fn learn(&self) {
         self.add(self.config.members().unwrap_or_default());
-        if let Some(client) = &self.client
-            && let Ok(Ok(members)) = tokio::time::timeout(LEARN_TIME_MAX, client.members()).await
-        {
-            let admitted = members.iter().filter(|member| !member.is_expelled());
-            self.known().admitted = admitted.map(|it| (it.id.clone(), it.clone())).collect();
-            self.add(members);
-        }
+        let Some(client) = &self.client else { return };
+        let answer = tokio::time::timeout(LEARN_TIME_MAX, client.members()).await;
+        let members = answer.ok().and_then(Result::ok).unwrap_or_default();
+        let admitted = members.iter().filter(|member| !member.is_expelled());
+        self.known().admitted = admitted.map(|it| (it.id.clone(), it.clone())).collect();
+        self.add(members);
     }
 
     /// A publisher with live names in a group whose origins have all been expelled. Only the

@@ -133,3 +133,27 @@ fn watchers_learn_of_a_new_edge_and_drop_a_drained_one() {
     overlay.apply(&layout, &["--yes"]).succeeds();
     eventually("it is forgotten", || !listed("targets.json", "edge-0"));
 }
+
+#[test]
+fn a_watcher_that_reaches_no_edge_takes_an_expulsion_from_its_folder() {
+    let mut overlay = small_overlay();
+    let (_watcher, url) = overlay.start_watcher();
+    let listed = |id: &str| fetch(&format!("{url}targets.json")).1.contains(id);
+    overlay.add_node("core-new", "--role core --region region-0");
+    eventually("it has heard from the edge", || listed("core-new"));
+    overlay.kill("edge-0").unwrap();
+    overlay.line("overlay expel edge-0 --force").succeeds();
+    overlay.line("overlay export watcher watcher").succeeds();
+    eventually("it is forgotten", || !listed("edge-0"));
+}
+
+#[test]
+fn a_watcher_learns_of_the_expulsion_of_the_edge_that_it_asks() {
+    let mut overlay = small_overlay();
+    let (_watcher, url) = overlay.start_watcher();
+    let listed = |id: &str| fetch(&format!("{url}targets.json")).1.contains(id);
+    overlay.add_node("edge-new", "--role edge --region region-0");
+    eventually("it has heard from the edge", || listed("edge-new"));
+    overlay.line("overlay expel edge-0 --force").succeeds();
+    eventually("it is forgotten", || !listed("edge-0"));
+}
