@@ -14,9 +14,13 @@ An offer pins every tree of the publisher that it names, and roots are public. O
 
 A folder's key pins only trees that have a file of that folder. Any other counts as lacking.
 
+Nor is it told another tree's hashes. They are all that it takes to borrow a file's bytes for a tree of its own, so it could have
+published a retired file that it never had.
+
 ## Test
 
-`a_key_for_a_folder_cannot_keep_a_purged_game_on_the_origins` in `tests/cluster/publishing/protocol/folders.rs`.
+`a_key_for_a_folder_cannot_keep_a_purged_game_on_the_origins` and `a_key_for_a_folder_is_told_the_hashes_of_its_own_trees_only`,
+in `tests/cluster/publishing/protocol/folders.rs`.
 
 ## Cost
 

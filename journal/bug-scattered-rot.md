@@ -15,11 +15,16 @@ An origin describes a damaged copy, and sends any bytes of it that pass their ch
 could send is pieced together: each stretch comes from the own copy or any peer's, and one that is whole in none is halved. The
 result is checked against the root like any upload. The messages are unchanged, and a 0.3.0 peer simply gives nothing.
 
+The first version had two faults. It chose what to borrow before any tree was mended, so nine names for one rotten file came to
+take nine times its size, and quota. And only the piecing was paused: every pass, once a second, still had each peer read its
+whole damaged copy. Now trees with the same content are pieced in turn, and a copy that a peer could not send is left for 30 s.
+
 ## Test
 
 `other_rot_on_each_origin_is_mended_from_what_is_good_on_the_rest` in `tests/cluster/publishing/repair.rs`. One copy there
-loses its header, and the other two lose neighbouring segments.
+loses its header, and the other two lose neighbouring segments. `piecing.rs`, beside it, has a test for each of the two faults.
 
 ## Cost
 
-A tree that cannot be completed is read about three times on each origin, by each origin, every 30 s.
+A tree that cannot be completed is read about three times on each origin, by each origin, every 30 s. A copy with a damaged
+header gives nothing, since the header says where its bytes are.

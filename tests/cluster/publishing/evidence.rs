@@ -33,6 +33,14 @@ impl Overlay {
         self.metrics(id).unwrap().sum("follower_compactions") > 0.0
     }
 
+    /// From the file `backup`.
+    fn restore_registry(&mut self) {
+        self.wipe("registry-0");
+        let file = self.node("registry-0").unwrap().command[2].clone();
+        self.ridgeline(&["registry", "restore", "backup", &file]).succeeds();
+        self.revive("registry-0");
+    }
+
     fn await_bytes(&self, origins: &[&str], bytes: u64) {
         let has_them = |id: &&str| self.metric(id, "origin_bytes") == bytes;
         eventually(&format!("origins keep {bytes} bytes"), || origins.iter().all(has_them));
@@ -97,10 +105,7 @@ fn a_tree_whose_name_a_restore_lost_outlasts_its_upload_and_its_key() {
     let is_live = |id: &&str| overlay.metrics(id).unwrap().sum("follower_catalogue_entries") > 0.0;
     eventually("origins know of the name", || ORIGINS.iter().all(is_live));
     overlay.settle(&ORIGINS, 1);
-    overlay.wipe("registry-0");
-    let file = overlay.node("registry-0").unwrap().command[2].clone();
-    overlay.ridgeline(&["registry", "restore", "backup", &file]).succeeds();
-    overlay.revive("registry-0");
+    overlay.restore_registry();
     overlay.line("key add studio").succeeds();
     overlay.revoke_key();
 
@@ -108,6 +113,46 @@ fn a_tree_whose_name_a_restore_lost_outlasts_its_upload_and_its_key() {
     overlay.settle(&ORIGINS, 1);
     fs::write(overlay.path("lost"), "lost").unwrap();
     assert_eq!(overlay.line("publish lost /studio/lost").succeeds()["bytes_sent"], 0);
+}
+
+#[test]
+fn a_purged_tree_whose_space_a_crash_left_unfreed_is_deleted_again() {
+    let mut overlay = start(&[hold_for(3600)]);
+    overlay.publish("/studio/kept", b"kept");
+    overlay.publish("/studio/leak", &noise(1, 100_000));
+    overlay.settle(&ORIGINS, 2);
+    let pack = overlay.packs("origin-0").remove(0);
+    let unfreed = fs::read(&pack).unwrap();
+    overlay.line("retire /studio/leak --now").succeeds();
+    overlay.settle(&ORIGINS, 1);
+    overlay.kill("origin-0").unwrap();
+    fs::write(pack, unfreed).unwrap();
+    overlay.revive("origin-0");
+    overlay.settle(&["origin-0"], 1);
+    overlay.assert_serves_alone("/studio/kept", b"kept");
+}
+
+#[test]
+fn an_origin_that_has_compacted_gets_over_a_lost_index_and_a_restore() {
+    let mut overlay = start(&[hold_for(3600)]);
+    overlay.publish("/studio/kept", b"kept");
+    overlay.publish_many("/studio/many");
+    overlay.line("retire /studio/many --recursive --now").succeeds();
+    eventually("all compact", || ORIGINS.iter().all(|id| overlay.has_compacted(id)));
+    overlay.line("registry backup backup").succeeds();
+    overlay.publish("/studio/lost", b"lost");
+    overlay.settle(&ORIGINS, 2);
+
+    overlay.kill("origin-0").unwrap();
+    fs::remove_file(overlay.store("origin-0").join("index.redb")).unwrap();
+    overlay.revive("origin-0");
+    overlay.settle(&ORIGINS, 2);
+
+    overlay.restore_registry();
+    overlay.publish("/studio/new", b"new");
+    overlay.line("retire /studio/kept --now").succeeds();
+    overlay.await_bytes(&ORIGINS, 7);
+    overlay.assert_serves_alone("/studio/new", b"new");
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod groups;
 mod holds;
 mod mending;
 mod overload;
+mod piecing;
 mod protocol;
 mod refusals;
 mod releases;

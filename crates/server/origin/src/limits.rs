@@ -98,7 +98,7 @@ pub const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(5);
 pub const REPAIR_PAUSE: Duration = Duration::from_secs(1);
 
 /// The pause that repair backs off to while this replica's disk is full or failing, and the one
-/// between tries to piece a tree together from damaged copies.
+/// between tries of a peer's damaged copy.
 pub const REPAIR_PAUSE_MAX: Duration = Duration::from_secs(30);
 
 /// Fetches from peers that run side by side. Each holds two trees in memory.

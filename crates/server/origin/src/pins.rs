@@ -27,7 +27,7 @@ pub async fn pin_those_here(
     let mut unpinned = Vec::new();
     for (root, row) in roots.iter().zip(&rows) {
         match row.as_ref().filter(|row| is_ours(row) && !is_kept(row)) {
-            Some(_) if !may_pin(replica, key, *root).await? => {}
+            Some(_) if !may_use(replica, key, *root).await? => {}
             Some(row) if row.pins.len() >= PINS_MAX => return Err(Refused::TooManyUnfinished),
             Some(_) => unpinned.push(*root),
             None => {}
@@ -43,9 +43,9 @@ pub async fn pin_those_here(
     Ok(rows.iter().map(|row| row.as_ref().is_some_and(|it| is_ours(it) && is_kept(it))).collect())
 }
 
-/// A key for a folder may keep only trees that have a file of that folder. A header that does not
-/// read is left for [`read_back`] to find.
-async fn may_pin(replica: &Replica, key: &GrantedKey, root: Hash) -> Result<bool, Refused> {
+/// A key for a folder may keep, or learn the hashes of, only trees that have a file of that folder.
+/// A header that does not read is left for the next check to find.
+pub async fn may_use(replica: &Replica, key: &GrantedKey, root: Hash) -> Result<bool, Refused> {
     if key.folder().is_none() {
         return Ok(true);
     }

@@ -27,11 +27,11 @@ use crate::store::{Arrival, Commit, Flaw, Incoming, hooks, span};
 use crate::{Replica, piecing, transfer};
 
 pub async fn run(replica: &Replica) -> Infallible {
-    let (mut pause, pieced) = (REPAIR_PAUSE, Pieced::default());
+    let (mut pause, damaged) = (REPAIR_PAUSE, Damaged::default());
     loop {
         sleep(pause).await;
-        pieced.lock().retain(|_, tried| Time::now() - *tried < REPAIR_PAUSE_MAX);
-        pause = next_pause(pause, pass(replica, &pieced).await);
+        damaged.lock().retain(|_, tried| Time::now() - *tried < REPAIR_PAUSE_MAX);
+        pause = next_pause(pause, pass(replica, &damaged).await);
     }
 }
 
@@ -43,8 +43,8 @@ fn next_pause(pause: Duration, disk_failed: bool) -> Duration {
 /// The hooks of the trees that are on their way.
 type Arriving = Arc<Mutex<HashSet<Fingerprint>>>;
 
-/// The trees that repair has lately tried to piece together, and when.
-type Pieced = Mutex<HashMap<Hash, Time>>;
+/// The copies that peers lately could not send, and when. Each try makes the peer read its copy.
+type Damaged = Mutex<HashMap<(Label, Hash), Time>>;
 
 /// The trees that a peer described, and then could not send.
 type Partial = HashMap<Hash, Put>;
@@ -56,16 +56,16 @@ struct Pass<'a> {
     /// Peers that are not tried again in this pass. Our own id here means that our disk failed.
     failed: Mutex<HashSet<Label>>,
     arriving: Arriving,
-    pieced: &'a Pieced,
+    damaged: &'a Damaged,
 }
 
 /// Returns whether our own disk failed.
-async fn pass(replica: &Replica, pieced: &Pieced) -> bool {
+async fn pass(replica: &Replica, damaged: &Damaged) -> bool {
     let view = replica.follower.view().filter(|_| !replica.store.awaits_salvage());
     let Some(view) = view else { return false };
     let peers = view.tables.origins(&replica.group).filter(|peer| peer.id != replica.me.id);
     let (peers, (failed, arriving)) = (peers.cloned().collect(), Default::default());
-    let pass = Pass { replica, peers, failed, arriving, pieced };
+    let pass = Pass { replica, peers, failed, arriving, damaged };
     let mut after = None;
     let batches = std::iter::from_fn(|| {
         let summary = replica.store.summary();
@@ -100,10 +100,13 @@ impl Pass<'_> {
         let is_missing = |root: &Hash| self.replica.store.summary().missing.contains(root);
         for peer in self.peers.iter().cycle().skip(turn).take(self.peers.len()) {
             roots.retain(is_missing);
-            if roots.is_empty() || self.has_failed(me) || self.has_failed(peer) {
+            let is_due = |root: &Hash| !self.damaged.lock().contains_key(&(peer.id.clone(), *root));
+            let due: Vec<_> = roots.iter().copied().filter(is_due).collect();
+            if due.is_empty() || self.has_failed(me) || self.has_failed(peer) {
                 continue;
             }
-            match self.fetch(peer, &roots, &mut partial).await {
+            let mut unsent = Partial::new();
+            match self.fetch(peer, &due, &mut unsent).await {
                 Ok(()) => {}
                 Err(Failure::Peer(error)) => {
                     tracing::debug!(peer = %peer.id, %error, "cannot repair from a peer");
@@ -111,11 +114,12 @@ impl Pass<'_> {
                 }
                 Err(Failure::Disk(error)) => self.give_up(&error),
             }
+            let tried = unsent.keys().map(|root| ((peer.id.clone(), *root), Time::now()));
+            self.damaged.lock().extend(tried);
+            partial.extend(unsent);
         }
         for put in roots.iter().filter_map(|root| partial.remove(root)) {
-            let is_due = is_missing(&put.root) && !self.pieced.lock().contains_key(&put.root);
-            if is_due && !self.has_failed(me) {
-                self.pieced.lock().insert(put.root, Time::now());
+            if is_missing(&put.root) && !self.has_failed(me) {
                 self.piece_together(put).await.unwrap_or_else(|error| self.give_up(&error));
             }
         }
@@ -131,7 +135,23 @@ impl Pass<'_> {
         dial(self.replica.follower.identity(), peer.addresses.control, Purpose::Repair).await
     }
 
-    async fn piece_together(&self, mut put: Put) -> io::Result<()> {
+    /// Waits until some of `wanted` may be fetched, and takes those out of it.
+    async fn next_wave(&self, wanted: &mut Vec<Wanted>) -> io::Result<Wave> {
+        loop {
+            let (arriving, all) = (self.arriving.clone(), std::mem::take(wanted));
+            let (wave, later) = self.replica.blocking(|it| Wave::plan(it, arriving, all)).await?;
+            *wanted = later;
+            if !wave.puts.is_empty() {
+                return Ok(wave);
+            }
+            sleep(TWIN_PAUSE).await;
+        }
+    }
+
+    async fn piece_together(&self, put: Put) -> io::Result<()> {
+        // Trees that shared the rot are pieced one after another, so that they share again.
+        let mut wave = self.next_wave(&mut vec![Wanted { put, may_borrow: true }]).await?;
+        let mut put = wave.puts.remove(0);
         let peers = self.peers.iter().filter(|peer| !self.has_failed(peer));
         let links = join_all(peers.map(|peer| self.dial(peer))).await.into_iter().flatten();
         let gathered = piecing::gather(self.replica, links.collect(), put.root, &put.layout);
@@ -179,14 +199,7 @@ impl Pass<'_> {
         }
         let (mut reader, mut writer) = link.split();
         while !wanted.is_empty() {
-            let arriving = self.arriving.clone();
-            let plan = self.replica.blocking(|replica| Wave::plan(replica, arriving, wanted));
-            let (mut wave, later) = plan.await.map_err(Failure::Disk)?;
-            wanted = later;
-            if wave.puts.is_empty() {
-                sleep(TWIN_PAUSE).await;
-                continue;
-            }
+            let mut wave = self.next_wave(&mut wanted).await.map_err(Failure::Disk)?;
             let reads = wave.puts.iter().map(|put| (put.root, put.sent.ranges.clone()));
             writer.send(&Fetch::Read(reads.collect())).await?;
             wanted.extend(self.take(&mut reader, std::mem::take(&mut wave.puts), partial).await?);

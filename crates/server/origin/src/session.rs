@@ -15,7 +15,7 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::limits::{REPLIES_PENDING_MAX, REVOKED_LINK_TIME, WORKING_INTERVAL};
-use crate::pins::pin_those_here;
+use crate::pins::{may_use, pin_those_here};
 use crate::store::{Arrival, Flaw, Incoming, Pin, TreeRow};
 use crate::{Replica, seal, transfer};
 
@@ -252,6 +252,9 @@ impl Session<'_> {
         check_count(roots.len())?;
         self.authorize().await?;
         all_here(&roots, pin_those_here(self.replica, &self.key, &roots, None).await?)?;
+        for &root in &roots {
+            all_here(&[root], [may_use(self.replica, &self.key, root).await?])?;
+        }
         let hashes = move |replica: &Replica| {
             roots.iter().map(|root| Ok(outline(replica, root)?.hashes.clone())).collect()
         };

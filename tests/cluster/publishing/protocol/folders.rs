@@ -71,3 +71,20 @@ fn a_key_for_a_folder_cannot_keep_a_purged_game_on_the_origins() {
         }
     });
 }
+
+/// With its hashes, a tree under another name can borrow all of a file from the origin's disk.
+#[test]
+fn a_key_for_a_folder_is_told_the_hashes_of_its_own_trees_only() {
+    let overlay = start(&[]);
+    let key = overlay.add_folder_key("/studio/replays");
+    block_on(async {
+        let mut server = Raw::open_with(&overlay, key, "origin-0", UploadId(random_bytes())).await;
+        let names = ["/studio/replays/a", "/studio/game"];
+        names.iter().for_each(|name| overlay.publish(name, BYTES));
+        overlay.settle(&ORIGINS, 2);
+        let [own, game] = names.map(|name| server.tree(name, Hash::of(BYTES)).1.trees[0].root);
+        server.call(Request::Hashes(vec![own])).await.unwrap();
+        let told = server.call(Request::Hashes(vec![game])).await;
+        assert_eq!(told.map(drop), Err(Refused::Lacking(game)));
+    });
+}

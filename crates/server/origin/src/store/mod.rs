@@ -301,9 +301,14 @@ impl Store {
         let hooks = if placement.is_old { Vec::new() } else { hooks(&header.sketch) };
         let change = move |edit: &mut Edit| {
             let (record, mut is_new) = (placement.record, false);
+            // A tree that an index in use does not list was deleted, or never got a receipt.
+            let dropped = arrival == Arrival::Salvage && edit.cursor()?.size > 0;
             edit.update(root, |slot| {
                 if matches!(arrival, Arrival::Upload(_) | Arrival::Salvage) {
-                    slot.get_or_insert_with(|| TreeRow::new(publisher.clone()));
+                    slot.get_or_insert_with(|| TreeRow {
+                        dropped,
+                        ..TreeRow::new(publisher.clone())
+                    });
                 }
                 let Some(row) = slot else { return };
                 is_new = row.intact().is_none_or(|copy| copy.is_old && !placement.is_old);
