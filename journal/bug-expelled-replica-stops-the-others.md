@@ -27,5 +27,9 @@ A save for each change of replicas.
 
 ## What failed, and what is left
 
-A replica that missed the expulsion, has old seeds and reaches only the thief cannot know better. It exits, and its
-message names the latest seeds as the cure. With an empty disk too, it would follow the thief.
+The first fix left a replica with an empty disk and old seeds to follow the thief, whose era was the highest. It now waits
+while a replica of an earlier era answers whose membership lacks all that speak for the later one
+(`an_empty_replica_with_old_seeds_does_not_follow_an_expelled_one`).
+
+A replica with old seeds that missed the expulsion, and reaches only the thief, cannot know better. With state it exits and
+names the latest seeds as the cure. With none it follows the thief.

@@ -47,7 +47,8 @@ pub(crate) async fn serve(
                 if !node.directory.admits_replica(peer) || is_expelled && era != joined.era {
                     return Err(DropReason::NotAdmitted);
                 }
-                if era::replaces(era, joined.era) {
+                // Until it has state, it cannot tell whether the caller is expelled.
+                if era::replaces(era, joined.era) && node.state.ledger().applied.is_some() {
                     node.fail(startup::superseded(node, &peer.id));
                 }
                 if era::are_rivals(era, joined.era)

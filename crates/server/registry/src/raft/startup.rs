@@ -122,10 +122,19 @@ impl<'a> Survey<'a> {
         self.heard.progress().map(|progress| progress.era).max().unwrap_or(0)
     }
 
-    /// Whether two foundings have answered. A replica with no state cannot choose between them.
+    /// Whether two registries have answered that a replica with no state cannot choose between: two
+    /// foundings, or an earlier era that may have expelled every replica that speaks for the later.
     fn has_rivals(&self) -> bool {
+        let latest = || self.heard.senders().filter(|(_, it)| self.has_current_state(it));
+        let is_disowned_by = |earlier: &Progress| {
+            earlier.era < self.era()
+                && latest().all(|(id, _)| earlier.membership.get_node(id).is_none())
+        };
         let mut with_state = self.heard.progress().filter(|progress| progress.last.is_some());
-        with_state.any(|progress| era::are_rivals(progress.era, self.era()))
+        with_state.any(|it| {
+            era::are_rivals(it.era, self.era())
+                || self.node.state.ledger().applied.is_none() && is_disowned_by(it)
+        })
     }
 
     fn has_current_state(&self, progress: &Progress) -> bool {
@@ -330,7 +339,7 @@ pub(super) fn meet_rival(node: &Node, rival: &Label) -> io::Result<()> {
 }
 
 const RIVAL_CURE: &str = "On a stopped replica, `ridgeline registry recover` without --force shows \
-    what it holds. Move away only the data of the founding that was a mistake";
+    what it holds. Move away only the data of the registry that is not wanted";
 
 /// Returns once enough replicas have answered, and one of them has state.
 async fn take_survey<'a>(node: &'a Node, beginning: &Beginning) -> io::Result<Survey<'a>> {
@@ -345,7 +354,10 @@ async fn take_survey<'a>(node: &'a Node, beginning: &Beginning) -> io::Result<Su
         }
         let waits_for = if survey.has_rivals() {
             survey.heard = Answers::new();
-            format!("the other replicas belong to two foundings of the registry. {RIVAL_CURE}")
+            format!(
+                "the other replicas belong to two registries. If one is expelled, give this replica \
+                 the latest seeds.toml. {RIVAL_CURE}"
+            )
         } else if !survey.is_complete() {
             survey.what_it_waits_for()
         } else if survey.furthest().is_some() {

@@ -90,8 +90,7 @@ async fn two_empty_disks_of_five_and_a_replica_that_missed_the_growth_lose_nothi
 }
 
 /// With their old seeds too, nothing tells the two that there are others.
-#[tokio::test]
-async fn a_replica_stops_sooner_than_give_up_what_it_knows_was_committed() {
+async fn two_of_five_with_disks_and_seeds_from_when_they_were_alone() -> Group {
     let mut group = Group::start(2).await;
     (0..2).for_each(|at| group.save_disk(at));
     for at in 2..5 {
@@ -100,6 +99,20 @@ async fn a_replica_stops_sooner_than_give_up_what_it_knows_was_committed() {
     group.revoke_and_crash().await;
     (0..2).for_each(|at| group.roll_back(at));
     group.start_each(0..2);
+    group
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: two old disks with old seeds")]
+async fn two_old_disks_with_old_seeds_sign_nothing_that_lacks_a_revocation() {
+    let group = two_of_five_with_disks_and_seeds_from_when_they_were_alone().await;
+    let tables = group.next_round().await.2;
+    assert!(is_revoked(&tables, &group.key), "known issue: two old disks with old seeds");
+}
+
+#[tokio::test]
+async fn a_replica_stops_sooner_than_give_up_what_it_knows_was_committed() {
+    let mut group = two_of_five_with_disks_and_seeds_from_when_they_were_alone().await;
     let other = group.grant("studio", 1).await;
     group.revoke(&other).await;
     // As `overlay sync` would. Until then they admit none of the others' addresses.
@@ -202,6 +215,29 @@ async fn an_expelled_replica_stops_no_other_after_a_crash() {
 #[tokio::test]
 async fn an_expelled_replica_stops_none_that_missed_its_expulsion() {
     assert_a_thief_stops_nobody(&[2]).await;
+}
+
+#[tokio::test]
+async fn an_empty_replica_with_old_seeds_does_not_follow_an_expelled_one() {
+    let mut group = Group::start(4).await;
+    group.crash([3]);
+    group.set_standing(3, Standing::Expelled, 2).await;
+    group.wait_for_voters(3).await;
+    group.revoke(&group.key).await;
+    let thiefs = recover(&identity(&group.replica_record(3)), &group.folder(3), 0).unwrap().era;
+    group.wipe(0);
+    group.start_each([3]);
+    group.wait_until_healthy().await;
+
+    group.start_each([0]);
+    let waiting = eventually(async || {
+        assert_ne!(group.metric(0, "era"), thiefs);
+        group.replica(0).health().err().filter(|why| why.contains("two registries"))
+    });
+    assert!(waiting.await.contains("the latest seeds.toml"));
+    group.crash([3]);
+    let (_, tables) = eventually(async || group.round(0).await).await;
+    assert!(is_revoked(&tables, &group.key));
 }
 
 #[tokio::test]
