@@ -72,7 +72,7 @@ pub const REPLIES_PENDING_MAX: usize = 4096;
 /// memory. Until then, an honest publisher is told why it is refused.
 pub const REVOKED_LINK_TIME: Duration = Duration::from_secs(4);
 
-/// The longest wait for one frame of a tree's payloads. The link is then closed.
+/// How long the bytes of a tree's payloads may stop. The link is then closed.
 pub const FRAME_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// One publisher's trees that no name is bound to. Further ones are refused.

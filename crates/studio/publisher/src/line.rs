@@ -6,11 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use ridgeline_control::{Identity, LinkError, LinkReader, LinkWriter, Purpose, dial};
+use ridgeline_control::{Identity, LinkError, LinkReader, LinkWriter, Meter, Purpose, dial};
 use ridgeline_proof::{Label, Member};
 use ridgeline_upload::{Reply, Request, Success};
 use tokio::sync::Notify;
-use tokio::time::timeout;
 
 use crate::Fault;
 use crate::limits::{IDLE_LINKS_MAX, REPLIES_OWED_MAX};
@@ -98,18 +97,22 @@ impl Line {
         self.halves.as_mut().expect("they are taken only when it is dropped")
     }
 
+    pub(crate) fn meter(&mut self) -> Meter {
+        self.halves().1.reader.meter()
+    }
+
     /// Makes one request, and fails if the origin shows no life for `patience`.
     pub(crate) async fn call(
         &mut self,
         request: &Request,
         patience: Duration,
     ) -> Result<Success, Fault> {
-        let ((sender, receiver), moved) = (self.halves(), Notify::new());
+        let (meter, (sender, receiver), moved) = (self.meter(), self.halves(), Notify::new());
         let call = async {
             sender.send(&ridgeline_proof::codec::encode(request), true).await?;
             receiver.reply(&moved).await
         };
-        Ok(unless_stalled(patience, &moved, call).await???)
+        Ok(unless_stalled(patience, &meter, &moved, call).await???)
     }
 
     /// Closes it for good.
@@ -131,13 +134,19 @@ impl Drop for Line {
     }
 }
 
-/// Runs `work` for as long as `moved` is notified at least once in each `patience`.
+/// Runs `work` for as long as `moved` is notified at least once in each `patience`, or the link's
+/// bytes move.
 pub(crate) async fn unless_stalled<T>(
     patience: Duration,
+    meter: &Meter,
     moved: &Notify,
     work: impl Future<Output = T>,
 ) -> Result<T, Fault> {
-    let stalled = async { while timeout(patience, moved.notified()).await.is_ok() {} };
+    let notified = async || {
+        moved.notified().await;
+        Ok(())
+    };
+    let stalled = async { while meter.while_moving(patience, notified()).await.is_ok() {} };
     tokio::select! {
         biased;
         outcome = work => Ok(outcome),

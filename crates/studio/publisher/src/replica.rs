@@ -247,7 +247,7 @@ impl Replica {
         line: &mut Line,
         lacking: Vec<Lacking>,
     ) -> Result<Vec<Lacking>, Failure> {
-        let ((sender, receiver), moved) = (line.halves(), Notify::new());
+        let (meter, (sender, receiver), moved) = (line.meter(), line.halves(), Notify::new());
         let (patience, plan) = (self.publisher.patience, self.plan.clone());
         let mut frames = read_ahead(plan.clone(), lacking.clone());
         let sending = async {
@@ -275,7 +275,7 @@ impl Replica {
             Ok(again)
         };
         let both = async { tokio::try_join!(biased; receiving, sending) };
-        Ok(unless_stalled(patience, &moved, both).await??.0)
+        Ok(unless_stalled(patience, &meter, &moved, both).await??.0)
     }
 
     fn note_stored(&mut self, trees: impl IntoIterator<Item = usize>) {
