@@ -28,7 +28,7 @@ pub enum Item {
     Other,
 }
 
-/// An amount served. It is negative where it takes back bytes that never arrived.
+/// An amount served. No honest one is negative, and in a sum such a one counts as nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Amount {
     /// Bytes of content.
@@ -39,8 +39,8 @@ pub struct Amount {
 
 impl std::ops::AddAssign for Amount {
     fn add_assign(&mut self, more: Self) {
-        self.bytes = self.bytes.saturating_add(more.bytes);
-        self.downloads = self.downloads.saturating_add(more.downloads);
+        self.bytes = self.bytes.max(0).saturating_add(more.bytes.max(0));
+        self.downloads = self.downloads.max(0).saturating_add(more.downloads.max(0));
     }
 }
 

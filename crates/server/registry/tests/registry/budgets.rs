@@ -91,3 +91,13 @@ async fn a_thiefs_detours_count_against_its_own_key() {
     detour(&root).await;
     eventually(async || reaches_leader(&mut earlier).await.then_some(())).await;
 }
+
+#[tokio::test]
+async fn a_negative_report_takes_nothing_from_what_was_served() {
+    let group = Group::start(1).await;
+    let mut link = group.follow(0, Purpose::Served).await;
+    for bytes in [100, i64::MIN, 20] {
+        link.call::<_, ()>(&report(1, bytes)).await.unwrap();
+    }
+    assert_eq!(group.operator().served(None, 0).await.unwrap()[0].bytes, 120);
+}
