@@ -34,7 +34,7 @@ pub const METER_LOOKS: u32 = 8;
 /// because an honest handshake is over in a few round trips and a stalling one never is.
 pub const HANDSHAKES_MAX: usize = 512;
 
-/// Handshakes a second for strangers: about 3% of a core. Further connections are reset.
+/// Handshakes a second for strangers: about 3% of a core. Further ones need the reserve.
 pub const STRANGER_HANDSHAKES_PER_SECOND: u32 = 200;
 
 /// Handshakes a second for familiar addresses: a region's relays all reconnect within seconds.
@@ -42,6 +42,20 @@ pub const FAMILIAR_HANDSHAKES_PER_SECOND: u32 = 2000;
 
 /// Handshakes a second for one familiar address, so that a stolen host cannot shut out the rest.
 pub const ADDRESS_HANDSHAKES_PER_SECOND: u32 = FAMILIAR_HANDSHAKES_PER_SECOND / 4;
+
+/// Handshakes a second that are held back for when those budgets are spent.
+pub const RESERVE_HANDSHAKES_PER_SECOND: u32 = 200;
+
+/// How many of those one address, or one IPv6 /64, gets in [`RESERVE_SPAN`]: enough for a command.
+/// So it takes a flood from 30,000 addresses to keep the reserve spent.
+pub const RESERVE_HANDSHAKES_PER_ADDRESS: u32 = 4;
+
+/// See [`RESERVE_HANDSHAKES_PER_ADDRESS`].
+pub const RESERVE_SPAN: Duration = Duration::from_mins(10);
+
+/// Addresses whose use of the reserve is remembered: as many as can use it in one span.
+pub const RESERVE_ADDRESSES_MAX: usize =
+    RESERVE_HANDSHAKES_PER_SECOND as usize * RESERVE_SPAN.as_secs() as usize;
 
 /// Addresses remembered for having shown a credential. The coldest is forgotten.
 pub const FAMILIAR_ADDRESSES_MAX: usize = 4096;
@@ -52,6 +66,12 @@ pub const LINKS_PER_KEY_MAX: usize = 512;
 /// What the links of one key may have under way on one listener, of work that is not small. Further
 /// work waits, unread.
 pub const TURNS_PER_KEY: u32 = 16;
+
+/// The turns of a report of what was served: over half, so that a key has one under way at a time.
+pub const REPORT_TURNS: u32 = TURNS_PER_KEY / 2 + 1;
+
+/// The turns of a reply that is long to build. There is room for one beside a report.
+pub const LONG_REPLY_TURNS: u32 = TURNS_PER_KEY / 4;
 
 /// The memory that one turn stands for.
 pub const TURN_BYTES: usize = 1 << 20;

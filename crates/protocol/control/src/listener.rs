@@ -14,7 +14,8 @@ use tokio::task::AbortHandle;
 
 use crate::limits::{
     ACCEPT_QUEUE_MAX, ACCEPT_RETRY_PAUSE, ADDRESS_HANDSHAKES_PER_SECOND, BACKLOG_MAX,
-    FAMILIAR_ADDRESSES_MAX, FAMILIAR_HANDSHAKES_PER_SECOND, HANDSHAKES_MAX,
+    FAMILIAR_ADDRESSES_MAX, FAMILIAR_HANDSHAKES_PER_SECOND, HANDSHAKES_MAX, RESERVE_ADDRESSES_MAX,
+    RESERVE_HANDSHAKES_PER_ADDRESS, RESERVE_HANDSHAKES_PER_SECOND, RESERVE_SPAN,
     STRANGER_HANDSHAKES_PER_SECOND,
 };
 use crate::slots::Slots;
@@ -192,6 +193,34 @@ impl Shares {
     }
 }
 
+/// Handshakes for addresses that have lately had few of them, while a flood has spent the others.
+struct Reserve {
+    queue: Queue,
+    /// When each address's span began, and how many it has had since.
+    taken: quick_cache::unsync::Cache<IpAddr, (Time, u32)>,
+}
+
+impl Reserve {
+    fn new() -> Self {
+        let taken = quick_cache::unsync::Cache::new(RESERVE_ADDRESSES_MAX);
+        Self { queue: Queue::new(RESERVE_HANDSHAKES_PER_SECOND), taken }
+    }
+
+    fn take(&mut self, now: Time, from: IpAddr) -> bool {
+        let from = match from {
+            IpAddr::V4(_) => from,
+            IpAddr::V6(host) => Ipv6Addr::from_bits(host.to_bits() >> 64 << 64).into(),
+        };
+        let taken = self.taken.get(&from).filter(|(since, _)| now - *since < RESERVE_SPAN);
+        let (since, count) = taken.copied().unwrap_or((now, 0));
+        let granted = count < RESERVE_HANDSHAKES_PER_ADDRESS && self.queue.budget.take(now);
+        if granted {
+            self.taken.insert(from, (since, count + 1));
+        }
+        granted
+    }
+}
+
 struct Door {
     identity: Identity,
     accepted: mpsc::Sender<Link>,
@@ -205,6 +234,7 @@ impl Door {
         let mut familiar = Queue::new(FAMILIAR_HANDSHAKES_PER_SECOND);
         let mut strangers = Queue::new(STRANGER_HANDSHAKES_PER_SECOND);
         let mut shares = Shares(quick_cache::unsync::Cache::new(FAMILIAR_ADDRESSES_MAX));
+        let mut reserve = Reserve::new();
         loop {
             let (tcp, from) = match listener.accept().await {
                 Ok((tcp, from)) => (tcp, from.ip().to_canonical()),
@@ -218,12 +248,12 @@ impl Door {
                 || admission.strangers && self.familiar.get(&from).is_some()
             {
                 if shares.take(Time::now(), from) {
-                    self.start(&mut familiar, tcp, from);
+                    self.start(&mut familiar, &mut reserve, tcp, from);
                 } else {
                     self.reset(&tcp, DropReason::OverShare);
                 }
             } else if admission.strangers {
-                self.start(&mut strangers, tcp, from);
+                self.start(&mut strangers, &mut reserve, tcp, from);
             } else {
                 warn_unlisted("control", from);
                 self.reset(&tcp, DropReason::NotMember);
@@ -231,10 +261,20 @@ impl Door {
         }
     }
 
-    fn start(self: &Arc<Self>, queue: &mut Queue, tcp: TcpStream, from: IpAddr) {
-        if !queue.budget.take(Time::now()) {
+    fn start(
+        self: &Arc<Self>,
+        usual: &mut Queue,
+        reserve: &mut Reserve,
+        tcp: TcpStream,
+        from: IpAddr,
+    ) {
+        let queue = if usual.budget.take(Time::now()) {
+            usual
+        } else if reserve.take(Time::now(), from) {
+            &mut reserve.queue
+        } else {
             return self.reset(&tcp, DropReason::OverBudget);
-        }
+        };
         queue.under_way.retain(|task| !task.is_finished());
         if queue.under_way.len() >= HANDSHAKES_MAX
             && let Some(oldest) = queue.under_way.pop_front()

@@ -1,7 +1,6 @@
 //! What all the links of one key share on a listener: a number of places, and a few turns.
 
 use std::collections::HashMap;
-use std::collections::hash_map::Entry;
 use std::net::IpAddr;
 use std::sync::Arc;
 
@@ -13,7 +12,8 @@ use tokio_util::sync::CancellationToken;
 use crate::LinkError;
 use crate::limits::{LINKS_PER_KEY_MAX, SHORT_FRAME_BYTES_MAX, TURN_BYTES, TURNS_PER_KEY};
 
-/// The open links of one listener, by key.
+/// The open links of one listener, for each key that the operator has signed. A share outlasts its
+/// links, since work that holds its turns may.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Slots(Arc<Mutex<HashMap<PublicKey, Share>>>);
 
@@ -85,11 +85,8 @@ impl Slot {
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        if let Entry::Occupied(mut share) = self.slots.0.lock().entry(self.key) {
-            share.get_mut().links.retain(|place| !Arc::ptr_eq(place, &self.place));
-            if share.get().links.is_empty() {
-                share.remove();
-            }
+        if let Some(share) = self.slots.0.lock().get_mut(&self.key) {
+            share.links.retain(|place| !Arc::ptr_eq(place, &self.place));
         }
     }
 }

@@ -1,9 +1,11 @@
 //! Who can open a control link, and what it carries.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use ridgeline_control::limits::{
-    FAMILIAR_HANDSHAKES_PER_SECOND, HANDSHAKES_MAX, REQUEST_FRAME_BYTES_MAX, SHORT_FRAME_BYTES_MAX,
+    FAMILIAR_HANDSHAKES_PER_SECOND, HANDSHAKES_MAX, LONG_REPLY_TURNS, REQUEST_FRAME_BYTES_MAX,
+    SHORT_FRAME_BYTES_MAX, TURNS_PER_KEY,
 };
 use ridgeline_control::{
     Admission, Credential, Identity, IdentityError, LinkError, Listener, Peer, Purpose, dial,
@@ -136,4 +138,55 @@ async fn a_flood_from_a_stranger_or_from_one_member_leaves_other_members_their_t
         };
         assert_eq!(listener.accept().await.peer(), edge.peer());
     }
+}
+
+#[tokio::test]
+async fn a_flood_of_strangers_leaves_a_new_address_its_turn() {
+    let (listener, metrics) = listen(anyone()).await;
+    let connect_from = async |from: [u8; 4]| {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind((from, 0).into()).unwrap();
+        drop(socket.connect(listener.local_addr()).await);
+    };
+    let flood = async {
+        for bot in (0..20).cycle().take(200_000) {
+            connect_from([127, 0, 1, bot]).await;
+        }
+    };
+    let operator = async {
+        until_counted(&metrics, "over_budget").await;
+        for host in 1..=20 {
+            let root = Identity::operator(operator()).bound_to(Some([127, 0, 2, host].into()));
+            dial(&root, listener.local_addr(), Purpose::Registry).await.unwrap();
+        }
+    };
+    tokio::select! {
+        () = flood => panic!("the flood was never turned away"),
+        () = operator => {}
+    }
+}
+
+#[tokio::test]
+async fn a_key_that_reads_nothing_has_few_long_replies_built_for_it() {
+    let (mut listener, _) = listen(anyone()).await;
+    let (built, mut builds) = tokio::sync::mpsc::unbounded_channel();
+    let mut ask = async |id: &'static str| {
+        let asker = dial(&node(id, &operator()), listener.local_addr(), Purpose::Rounds).await;
+        let (link, built) = (listener.accept().await, built.clone());
+        let (reader, mut writer) = link.split();
+        let build = move || built.send(id).map(|()| content(1, 16 << 20)).unwrap();
+        tokio::spawn(async move {
+            writer.send_long(&reader.allowance(), Duration::from_mins(5), build).await
+        });
+        asker.unwrap()
+    };
+    let (at_once, mut links) = (TURNS_PER_KEY / LONG_REPLY_TURNS, Vec::new());
+    for _ in 0..3 * at_once {
+        links.push(ask("thief").await);
+    }
+    for _ in 0..at_once {
+        assert_eq!(builds.recv().await, Some("thief"));
+    }
+    links.push(ask("honest").await);
+    assert_eq!(builds.recv().await, Some("honest"));
 }

@@ -48,6 +48,10 @@ pub const KEYS_MAX: usize = 16_384;
 /// Channels in the overlay. The registry refuses a new channel past it.
 pub const CHANNELS_MAX: usize = 16_384;
 
+/// The most rows of the tables that go with a round at once: 128 KiB at worst. More wait their turn,
+/// since any member can ask for all of them.
+pub const FEW_ROWS_MAX: usize = 64;
+
 /// Deleted channels that the table remembers. A relay that has missed more fetches it whole.
 pub const DELETIONS_KEPT: usize = 2048;
 

@@ -120,6 +120,14 @@ impl<R: Row> Table<R> {
         changed.map(|slot| (slot.version, slot.row.clone())).collect()
     }
 
+    /// How many rows [`Table::changes_since`] would give.
+    pub fn count_since(&self, version: u64) -> usize {
+        if version >= self.version {
+            return 0;
+        }
+        self.slots.iter().filter(|slot| slot.version > version).count()
+    }
+
     /// Page number `page` of the rows, the latest changes first. All pages together
     /// [`Table::merge`] into a copy, and the first few bring a recent copy up to date.
     pub fn page(&self, page: usize, rows_per_page: usize) -> TableChanges<R> {

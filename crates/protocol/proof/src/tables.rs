@@ -62,6 +62,15 @@ impl Tables {
         }
     }
 
+    /// Whether a copy at `have` lacks so much that sending it is no small job.
+    pub fn is_far_ahead_of(&self, have: &TablesHead) -> bool {
+        let rows = self.keys.count_since(have.keys.version)
+            + self.channels.count_since(have.channels.version)
+            + self.members.count_since(have.members.version)
+            + self.publishers.count_since(have.publishers.version);
+        rows > crate::limits::FEW_ROWS_MAX
+    }
+
     /// What a copy at `have` lacks.
     pub fn changes_since(&self, have: &TablesHead) -> TablesChanges {
         TablesChanges {

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use ridgeline_control::limits::TURNS_PER_KEY;
+use ridgeline_control::limits::REPORT_TURNS;
 use ridgeline_control::{Link, LinkError, Purpose, dial, patience, within};
 use ridgeline_durable::blocking;
 use ridgeline_proof::catalogue::Entry;
@@ -83,7 +83,7 @@ pub(crate) async fn relay<Turn: Future<Output = Result<(), LinkError>>>(
 ) -> Result<(), LinkError> {
     loop {
         link.next_length().await?;
-        let alone = link.allowance().take_turns(TURNS_PER_KEY).await?;
+        let alone = link.allowance().take_turns(REPORT_TURNS).await?;
         turn().await?;
         let frame = link.meter().while_moving(REPORT_STALL_MAX, link.recv_bytes()).await?;
         let shared = shared.clone();

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use ridgeline_control::{Link, LinkReader, LinkWriter, Purpose};
+use ridgeline_control::{Link, LinkReader, LinkWriter, Purpose, within};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Budget, Label, Member, Role, TablesHead, codec};
 use ridgeline_wire::follow::{
@@ -60,12 +60,12 @@ impl Followers {
     }
 
     pub(super) async fn serve_rounds(&self, peer: &Member, link: Link) -> Result<(), DropReason> {
-        let (purpose, (reader, writer)) = (link.purpose(), link.split());
+        let (purpose, asker, (reader, writer)) = (link.purpose(), link.allowance(), link.split());
         let (pending, in_order) = mpsc::channel(ROUNDS_PIPELINED_MAX);
         tokio::select! {
             biased;
             ended = self.take_nonces(peer, purpose, reader, pending) => ended,
-            ended = self.answer_nonces(writer, in_order) => ended,
+            ended = self.answer_nonces(&asker, writer, in_order) => ended,
         }
     }
 
@@ -119,17 +119,24 @@ impl Followers {
 
     async fn answer_nonces(
         &self,
+        asker: &ridgeline_control::Allowance,
         mut writer: LinkWriter,
         mut in_order: mpsc::Receiver<Pending>,
     ) -> Result<(), DropReason> {
         while let Some((attested, have)) = in_order.recv().await {
-            let reply: RoundReply = match attested.await {
-                Ok((attestation, ledger)) => {
-                    Ok(Round { attestation, changes: ledger.tables.changes_since(&have) })
-                }
-                Err(_) => Err(self.elsewhere()),
+            let Ok((attestation, ledger)) = attested.await else {
+                within(TRANSFER_TIMEOUT, writer.send::<RoundReply>(&Err(self.elsewhere()))).await?;
+                continue;
             };
-            writer.meter().while_moving(TRANSFER_TIMEOUT, writer.send(&reply)).await?;
+            let is_long = ledger.tables.is_far_ahead_of(&have);
+            let reply = move || {
+                RoundReply::Ok(Round { attestation, changes: ledger.tables.changes_since(&have) })
+            };
+            if is_long {
+                writer.send_long(asker, TRANSFER_TIMEOUT, reply).await?;
+            } else {
+                writer.meter().while_moving(TRANSFER_TIMEOUT, writer.send(&reply())).await?;
+            }
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use ridgeline_control::limits::TURNS_PER_KEY;
+use ridgeline_control::limits::REPORT_TURNS;
 use ridgeline_control::{Link, within};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Label, Member, Role, codec};
@@ -31,7 +31,7 @@ pub(super) async fn take(
 ) -> Result<(), DropReason> {
     loop {
         link.next_length().await?;
-        let _alone = link.allowance().take_turns(TURNS_PER_KEY).await?;
+        let _alone = link.allowance().take_turns(REPORT_TURNS).await?;
         if peer.role != Role::Core || !node.state.ledger().tables.admits(peer) {
             return Err(DropReason::NotAdmitted);
         }
