@@ -184,6 +184,9 @@ pub const REPORT_EVERY: Duration = Duration::from_millis(500);
 /// The pause after a report that got no answer.
 pub const REPORT_RETRY_PAUSE: Duration = Duration::from_secs(2);
 
+/// How long the bytes of many rows may stop on their way to a child. Then its link is closed.
+pub const TABLES_STALL_MAX: Duration = Duration::from_secs(10);
+
 /// How long a report's bytes may stop. Its sender waits twice that, since it may be behind another.
 pub const REPORT_STALL_MAX: Duration = Duration::from_secs(10);
 
