@@ -116,10 +116,8 @@ impl Client {
         effort.want = Want::Record(Some(Stripe::of(&name.id(), 0)));
         let file = loop {
             let mut file = self.find(effort, name).await?;
-            // An edge may have shown a binding from before the name was freed. Now that its key is
-            // known to be revoked, it will not be taken again.
             match Self::admit(&mut file, effort).await {
-                Err(Error::Revoked(_)) if file.key.is_revoked() => {}
+                Err(error) if file.is_outdated(&error) => {}
                 outcome => break outcome.map(|()| file)?,
             }
         };
@@ -138,7 +136,7 @@ impl Client {
     }
 
     /// Starts reading a whole file. It saves round trips over [`Client::open`] and [`File::read`],
-    /// because the first segments travel while the proofs do.
+    /// because the first segments travel while the proofs do. It returns once the first has come.
     pub async fn get(&self, name: &Name) -> Result<Reader, Error> {
         let effort = &mut Effort::new(&self.0);
         let stripe = Stripe::of(&name.id(), 0);
@@ -157,15 +155,17 @@ impl Client {
             effort.early = ask.map(|ask| (ask, link.ask(ask)));
         }
         let file = self.find(effort, name).await?;
-        let key = file.key.clone();
-        let reader = match Reader::whole(file, early, effort).await {
-            Err(Error::Revoked(_)) if key.is_revoked() => {
-                Box::pin(self.open_with(effort, name)).await?.read(..)?
-            }
-            reader => reader?,
+        let begun = async {
+            let mut reader = Reader::whole(file.clone(), early, effort).await?;
+            Box::pin(Self::admit(&mut reader.file().clone(), effort)).await?;
+            reader.confirm().await.map(|()| reader)
         };
-        Box::pin(Self::admit(&mut reader.file().clone(), effort)).await?;
-        Ok(reader)
+        match begun.await {
+            Err(error) if file.is_outdated(&error) => {
+                Box::pin(self.open_with(effort, name)).await?.read(..)
+            }
+            begun => begun,
+        }
     }
 
     /// A release is opened only under a full bulletin that was drawn after the call, since any other

@@ -139,6 +139,18 @@ impl File {
         self.is_witnessed.load(Ordering::Relaxed)
     }
 
+    /// Whether `error` may mean only that an edge showed a binding from before the name was freed.
+    /// That binding will not be taken again.
+    pub(crate) fn is_outdated(&self, error: &Error) -> bool {
+        match error {
+            Error::Revoked(_) => self.key.is_revoked(),
+            Error::Unavailable { .. } => {
+                self.shared.withdrawals.overtake(&self.bound.name_id(), self.place)
+            }
+            _ => false,
+        }
+    }
+
     /// Lets a second edge deny the name, since one alone could show the binding of a retired one.
     /// Another edge that is the `server` of its content has passed up that chance already.
     pub(crate) async fn witness(&self, server: Option<usize>) -> Result<(), Error> {
@@ -182,13 +194,21 @@ impl File {
         hearing: Option<Hearing<Self>>,
         since: Time,
     ) -> Result<Self, Error> {
-        let name = &self.bound.name;
+        let (name, began) = (&self.bound.name, Time::now());
         let found = effort.pursue(hearing, Question::Binding(name), since, |bytes, bulletin| {
             Self::prove(&self.shared, name, bytes, bulletin, Some(self.place))
         });
         match found.await {
             Ok(found) if found.bound.same_content(&self.bound) => Ok(found),
-            Ok(_) => Err(Error::Revoked(name.clone())),
+            Ok(_) if self.is_witnessed() || self.key.is_revoked() => {
+                Err(Error::Revoked(name.clone()))
+            }
+            // Only one edge had shown ours, so it may have been replaced before the name was opened.
+            Ok(found) => {
+                self.shared.withdrawals.note(name.id(), found.place);
+                let cause = format!("{name} now stands for other bytes, so open it again");
+                Err(Error::Unavailable { waited: Time::now() - began, cause })
+            }
             Err(Error::NotFound(_)) if self.key.is_revoked() => Err(Error::Revoked(name.clone())),
             Err(error) => Err(error),
         }

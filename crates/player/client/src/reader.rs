@@ -113,6 +113,14 @@ impl Reader {
         Ok(reader)
     }
 
+    /// Waits for a whole file's first segment, by which a second edge has had its say on the binding.
+    pub(crate) async fn confirm(&mut self) -> Result<(), Error> {
+        if !self.file.is_witnessed() && !self.file.is_empty() {
+            self.segment(0).await?;
+        }
+        Ok(())
+    }
+
     /// The file that is read.
     pub fn file(&self) -> &File {
         &self.file
@@ -301,7 +309,10 @@ impl Reader {
         if fault == Fault::Lied(Invalid::OtherKey) {
             fault = Fault::Refused(Refusal::Revoked);
         }
-        if matches!(fault.refusal(), Some(Refusal::Revoked | Refusal::NotFound)) {
+        // So it does with these, if another edge has shown us a binding from before the name was freed.
+        let may_be_freed = !self.file.is_witnessed()
+            && matches!(fault, Fault::Lied(_) | Fault::Refused(Refusal::PastEnd));
+        if may_be_freed || matches!(fault.refusal(), Some(Refusal::Revoked | Refusal::NotFound)) {
             let (now, mut file) = (lease_clock(), self.file.clone());
             effort.want = Want::RecordFrom(blamed.edge);
             file.key.refresh(effort, now).await?;

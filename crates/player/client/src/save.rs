@@ -67,6 +67,7 @@ impl Reader {
         writer.finish().await?;
         outcome?;
         // What was kept, or written a while ago, is released by the rename.
+        self.file().witness(None).await?;
         self.permit(&mut Effort::new(&self.file().shared.clone())).await?;
         progress(done, total);
         Ok(())

@@ -1,4 +1,4 @@
-//! Names that an edge has proved to be retired.
+//! Names that an edge has proved to be retired, or to be bound to other bytes than before.
 //!
 //! A binding stays in the catalogue for ever, so a dishonest edge can always prove one. It is beaten
 //! by a later entry that withdraws the name, and that by a still later binding. Once edges have

@@ -15,7 +15,7 @@ use ridgeline_release::{Content, Header, Node, Packing, Run, Secret, Slot, route
 
 use crate::download::{Job, Source};
 use crate::error::{Error, at};
-use crate::fetch::{Fetcher, Stream};
+use crate::fetch::{Fetcher, Stream, optional};
 use crate::release::Release;
 
 /// A file of a secret release, or a single file that was published with a secret.
@@ -28,7 +28,8 @@ pub struct SecretFile {
 
 impl SecretFile {
     /// Finds `name` and downloads its release's manifest. `None` if the name is not secret, or is a
-    /// whole release. No edge is asked for a path of a release that `secret` opens.
+    /// whole release. No edge is asked for a path of a release that `secret` opens, unless one edge
+    /// denies that release and no other answers in time.
     pub async fn find(
         client: &Client,
         name: &Name,
@@ -37,6 +38,15 @@ impl SecretFile {
         let fetcher = Fetcher::new(client.clone(), Default::default());
         let mut candidates: Vec<_> = name.folders().chain([name.clone()]).collect();
         candidates.sort_by_key(|candidate| candidate.as_str().len());
+        // Most candidates are absent, and one busy edge must not hold up a name that is there.
+        for candidate in &candidates {
+            let Some(file) = fetcher.open_optional(candidate).await? else { continue };
+            match optional(Self::find_in(&fetcher, file, name, secret).await)? {
+                Some(found) if found.is_some() || candidate == name => return Ok(found),
+                _ => {}
+            }
+        }
+        // A failure must not rest on one edge's word, so each is asked for again in earnest.
         // Why the nearest release above the name did not give it. Names may be published under one.
         let mut failure = None;
         for candidate in candidates {

@@ -23,7 +23,8 @@ pub(crate) struct Proxies {
     pub ignored: Option<&'static str>,
 }
 
-/// A wrong password is sent once, or twice where there are no tunnels, since a few more times may lock the account.
+/// A wrong password is sent once, or twice where there are no tunnels, since a few more times may
+/// lock the account.
 #[derive(Debug, Default)]
 struct Password {
     /// Held by the request that tries it.

@@ -4,6 +4,7 @@ mod discovery;
 mod dishonest;
 mod edge;
 mod failover;
+mod freed;
 mod freshness;
 mod overlay;
 mod overload;

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use ridgeline_client::{Client, Config, Error};
+use ridgeline_proof::Hash;
 use ridgeline_proof::testing::name;
 use ridgeline_wire::{Ask, Refusal};
 
@@ -189,5 +190,23 @@ async fn one_edge_cannot_make_an_absent_name_a_revoked_one() {
     for edges in [[&a, &liar, &c], [&liar, &a, &c]] {
         let outcome = client(&edges).open(&name("/studio/f")).await;
         assert!(matches!(outcome, Err(Error::NotFound(_))), "{outcome:?}");
+    }
+}
+
+#[tokio::test]
+async fn one_edge_cannot_release_the_finished_part_of_a_retired_name() {
+    let (overlay, folder) = (Overlay::default(), tempfile::tempdir().unwrap());
+    let ((edges, config), (name, bytes)) =
+        (region(&overlay, 2), overlay.publish("/studio/f", 1024 * SEGMENT));
+    overlay.retire(&name);
+    let (out, part) =
+        (folder.path().join("out"), format!(".ridgeline-{:.16}.part", Hash::of(b"out")));
+    for liar in 0..2 {
+        edges[liar].behave(carelessly);
+        edges[1 - liar].behave(honestly);
+        std::fs::write(folder.path().join(&part), &bytes).unwrap();
+        let saved =
+            async { new_player(&config).open(&name).await?.download(&out, |_, _| {}).await };
+        assert!(matches!(saved.await, Err(Error::NotFound(_))) && !out.exists(), "from {liar}");
     }
 }
