@@ -41,7 +41,7 @@ impl<T> Hearing<T> {
         Self { claim, claimant, verdict, began, patience, pause, asked, failed, dismissed }
     }
 
-    /// Does not hold this time against the witnesses. The claimant may have caused the delay.
+    /// Does not hold this time against the witnesses, who did not cause the delay.
     pub fn excuse(&mut self, time: Duration) {
         self.began += time;
     }
@@ -83,7 +83,10 @@ impl<T> Hearing<T> {
                 }
             };
             let wait = if links.is_empty() { next_witness - now } else { REVIEW_EVERY };
-            if let Ok((link, answer)) = timeout(wait, answer).await {
+            let heard = timeout(wait, answer).await;
+            // While the player was paused or starved, no witness could be heard.
+            self.excuse((Time::now() - now).saturating_sub(wait + REVIEW_EVERY));
+            if let Ok((link, answer)) = heard {
                 let fault = answer.as_ref().err().copied().filter(|fault| !fault.is_answer());
                 let Some(fault) = fault else { return Ok(Some((link, answer))) };
                 links.retain(|other| other.edge != link.edge);

@@ -7,6 +7,7 @@ use ridgeline_client::{Client, Config, Error};
 use ridgeline_proof::Hash;
 use ridgeline_proof::testing::name;
 use ridgeline_wire::{Ask, Refusal};
+use tokio::time::sleep;
 
 use crate::edge::{Reply, TestEdge, client, fetch, honestly, impatient};
 use crate::overlay::{Overlay, SEGMENT};
@@ -209,4 +210,21 @@ async fn one_edge_cannot_release_the_finished_part_of_a_retired_name() {
             async { new_player(&config).open(&name).await?.download(&out, |_, _| {}).await };
         assert!(matches!(saved.await, Err(Error::NotFound(_))) && !out.exists(), "from {liar}");
     }
+}
+
+#[tokio::test]
+async fn time_in_which_the_player_was_paused_is_not_held_against_the_second_edge() {
+    let overlay = Overlay::default();
+    let (liar, honest) = (TestEdge::start(&overlay, "a"), TestEdge::start(&overlay, "b"));
+    let ((name, _), client) = (overlay.publish("/studio/f", 100), client(&[&liar, &honest]));
+    liar.behave(refusing(Refusal::NotFound));
+    honest.state().frozen = true;
+    let pause = async {
+        sleep(Duration::from_millis(500)).await;
+        // The client has no other thread.
+        std::thread::sleep(Duration::from_secs(4));
+        sleep(Duration::from_millis(100)).await;
+        honest.state().frozen = false;
+    };
+    assert_eq!(tokio::join!(client.open(&name), pause).0.unwrap().len(), 100);
 }
