@@ -9,8 +9,16 @@ for good: they served a revoked key, gave 404 for live names, and said `ok`.
 Records, not ids, so that a replaced key is refused too. They are synced as soon as they change, in the new file
 `known-replicas`, which version 0.3.0 ignores.
 
-**Tests.** `an_expelled_replica_is_followed_in_no_era` and `a_replicas_old_key_is_followed_in_no_era`, in
-`follower/tests/following/memory.rs`. Each also crashes the node, and restores the registry to before the change.
+A node that was away, or has an empty disk, has not heard of the change. So one with no lease asks each of its other parents,
+for up to 3 s, before it follows a new era (`doubt.rs`).
 
-**Cost.** A backup must be restored on a replica in good standing, with its current key. A node that has never heard of the
-expulsion, because it was away or has an empty disk, cannot apply the rule.
+**Tests.** In `follower/tests/following/memory.rs`: `an_expelled_replica_is_followed_in_no_era` and
+`a_replicas_old_key_is_followed_in_no_era`, which also crash the node and restore the registry to before the change, and
+`a_node_that_missed_an_expulsion_asks_the_others_before_it_follows_a_recovery`.
+
+**Cost.** A backup must be restored on a replica in good standing, with its current key. After a restore, each tier with a silent
+parent returns up to 3 s later.
+
+**Still open.** If no honest parent answers in that time, the node cannot tell the thief from the operator, and stays in the thief's
+era: `a_node_that_could_ask_only_an_expelled_replica_returns_to_the_true_registry` is expected to fail. A full cure needs the root
+key's signature on each new era, or a way back from an era whose signer turns out to be expelled.

@@ -154,6 +154,13 @@ impl Lease {
         self.extend();
     }
 
+    /// Whether following `era` would be following a restore or a recovery with no recent knowledge
+    /// of which replicas still stand.
+    pub(crate) fn is_blind_leap(&self, now: Time, era: u64) -> bool {
+        let is_informed = self.view.as_ref().is_some_and(|view| now < view.drawn + LEASE);
+        !is_informed && era::replaces(era, self.mark.map_or(0, |mark| mark.era))
+    }
+
     /// Whether a bulletin has all that is known, or why it is not the registry's. `tables` must be
     /// its own.
     pub(crate) fn judge(&self, confirmed: &Confirmed, tables: &Tables) -> Result<bool, Failure> {

@@ -48,6 +48,10 @@ pub const FLIGHTS_MAX: usize = 8;
 /// After this a round is given up, and those who wait for it are told to ask elsewhere.
 pub const FLIGHT_TIME_MAX: Duration = Duration::from_secs(4);
 
+/// How long a node with no lease waits for its other parents before it follows a new era: time to
+/// open a far link and ask.
+pub const NEW_ERA_WAIT_MAX: Duration = Duration::from_secs(3);
+
 /// The pause before asking the next parent. It doubles with each failure in a row.
 pub const RETRY_PAUSE_MIN: Duration = Duration::from_millis(5);
 

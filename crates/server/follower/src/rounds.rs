@@ -6,6 +6,7 @@ use std::sync::Arc;
 use ridgeline_proof::{Attestation, Hash, Member, Nonce, NonceTree, Role, Tables, Time};
 use ridgeline_wire::follow::{Round, RoundReply, RoundRequest};
 
+use crate::doubt::Doubt;
 use crate::lane::{Lane, Pace};
 use crate::limits::FLIGHT_TIME_MAX;
 use crate::parents::{Route, leader_address};
@@ -47,6 +48,8 @@ pub enum Failure {
     FormerRegistry,
     /// The bulletin is from a replica that is expelled, or from its old key.
     FormerReplica,
+    /// The bulletin is from a new era, and other parents are asked first.
+    NewEra,
     /// The bulletin is from a second registry that was founded under the same root key.
     OtherFounding,
     /// The bulletin lacks something that an earlier one had.
@@ -98,6 +101,7 @@ pub struct Rounds<W> {
     pub lease: Lease,
     /// Our tables may be from before a restore, so ask for whole ones.
     resync: bool,
+    doubt: Option<Doubt>,
     path_steps_max: usize,
     /// By [`Scope`].
     lanes: [Lane<W>; 2],
@@ -108,7 +112,8 @@ impl<W> Rounds<W> {
     pub fn new(lease: Lease, pace: Pace, secret: [u8; 32]) -> Self {
         let lanes =
             [Lane::new(Scope::Full, pace, secret), Lane::new(Scope::Local, pace.local(), secret)];
-        let mut rounds = Self { lease, resync: false, path_steps_max: pace.path_steps_max, lanes };
+        let mut rounds =
+            Self { lease, resync: false, doubt: None, path_steps_max: pace.path_steps_max, lanes };
         rounds.hurry(Scope::Full);
         rounds
     }
@@ -170,6 +175,9 @@ impl<W> Rounds<W> {
             None => (Err(Failure::Unreachable), None),
         };
         let outcome = outcome.inspect_err(|_| {
+            if let Some(doubt) = self.doubt.as_mut().filter(|_| attempt.scope == Scope::Full) {
+                doubt.heard(attempt.parent);
+            }
             let leader = leader_address(&self.tables(), leader);
             self.lanes[lane].failed(now, attempt, leader);
         })?;
@@ -203,7 +211,7 @@ impl<W> Rounds<W> {
     fn accept(
         &mut self,
         now: Time,
-        Attempt { scope, nonce, .. }: Attempt,
+        Attempt { scope, nonce, parent, .. }: Attempt,
         base: &Tables,
         Round { attestation, changes }: Round,
     ) -> Result<(Attestation, View), Failure> {
@@ -220,7 +228,17 @@ impl<W> Rounds<W> {
         let tables = base.apply(changes, &bulletin.tables);
         self.resync = tables.is_err();
         let tables = tables.map_err(|_| Failure::BadTables)?;
+        if self.lease.is_blind_leap(now, bulletin.era) {
+            self.lease.judge(&confirmed, &tables)?;
+            let parents = self.lanes[Scope::Full as usize].route().parents();
+            let doubt = self.doubt.get_or_insert_with(|| Doubt::new(now, parents));
+            doubt.heard(parent);
+            if !doubt.is_over(now) {
+                return Err(Failure::NewEra);
+            }
+        }
         self.lease.install(now, &confirmed, &tables)?;
+        self.doubt.take_if(|_| !confirmed.is_local());
         Ok((attestation, View { tables, bulletin, drawn: confirmed.drawn() }))
     }
 
