@@ -18,11 +18,11 @@ fn make_build(overlay: &Overlay, files: usize) {
     }
 }
 
-/// Holds the full-sized packets from `port` to 3 Mbit/s, so that pages are slow and rounds are not.
-fn slow_down(port: u16) {
+/// Holds the full-sized packets from `port` to `rate`, so that pages are slow and rounds are not.
+fn slow_down(port: u16, rate: &str) {
     for rule in [
         "qdisc add dev lo root handle 1: htb",
-        "class add dev lo parent 1: classid 1:1 htb rate 3mbit",
+        &format!("class add dev lo parent 1: classid 1:1 htb rate {rate}"),
         "filter add dev lo parent 1: protocol ip prio 1 u32 match u16 0 0xfc00 at 2 flowid 1:0",
         &format!(
             "filter add dev lo parent 1: protocol ip prio 2 u32 match ip sport {port} 0xffff flowid 1:1"
@@ -32,23 +32,42 @@ fn slow_down(port: u16) {
     }
 }
 
-#[test]
-fn an_edge_that_is_behind_a_large_publish_serves_no_retired_name_and_says_so() {
+/// An overlay whose edge has cached two names, and has yet to copy the retire of one, 10 s ago.
+fn behind_a_large_publish(rate: &str) -> Overlay {
     enter_own_network();
     let overlay = overlay();
-    let status = |name| overlay.curl("edge-0", name, &[]).0;
     for name in ["/studio/leak", "/studio/live"] {
         overlay.publish(name, b"cached");
-        assert_eq!(status(name), 200);
+        assert_eq!(overlay.curl("edge-0", name, &[]).0, 200);
     }
     make_build(&overlay, 18_000);
-    slow_down(overlay.node("core-0").unwrap().control.port());
+    slow_down(overlay.node("core-0").unwrap().control.port(), rate);
     overlay.line("publish build /studio/game").succeeds();
     overlay.line("retire /studio/leak").succeeds();
     std::thread::sleep(REVOCATION_WINDOW);
 
     let lag = overlay.metrics("edge-0").unwrap().sum("follower_catalogue_lag");
     assert!(lag > 0.0, "the link is slow enough");
+    overlay
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: a slow edge serves nothing until it has copied a large publish"
+)]
+fn an_edge_that_is_behind_a_large_publish_still_serves_its_live_names() {
+    let status = behind_a_large_publish("300kbit").curl("edge-0", "/studio/live", &[]).0;
+    assert!(matches!(status, 200 | 503 | 504), "{status}");
+    assert_eq!(
+        status, 200,
+        "known issue: a slow edge serves nothing until it has copied a large publish"
+    );
+}
+
+#[test]
+fn an_edge_that_is_behind_a_large_publish_serves_no_retired_name_and_says_so() {
+    let overlay = behind_a_large_publish("3mbit");
+    let status = |name| overlay.curl("edge-0", name, &[]).0;
     let health = format!("http://{}/healthz", overlay.node("edge-0").unwrap().admin);
     let health = output_of(Command::new("curl").args(["-s", "--noproxy", "*", &health]));
     assert_ne!(status("/studio/leak"), 200);
