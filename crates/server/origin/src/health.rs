@@ -20,8 +20,9 @@ use crate::limits::INDEX_PAUSE;
 /// How far those steps have come.
 #[derive(Default)]
 pub struct Standing {
-    /// What receipts must carry, once the registry has voided the earlier ones.
-    pub incarnation: Option<u64>,
+    /// What receipts must carry, once the registry has voided the earlier ones, and the era that
+    /// gave it.
+    incarnation: Option<(u64, Option<u64>)>,
     /// The generation of the index and the era of the registry that were last compared.
     compared: Option<(u64, Option<u64>)>,
     /// Why the last attempt failed.
@@ -57,7 +58,7 @@ async fn compare(replica: &Replica) -> io::Result<()> {
     let sides = replica.sides();
     replica.standing.lock().incarnation = None;
     let incarnation = replica.registry()?.incarnate().await.map_err(io::Error::other)?;
-    replica.standing.lock().incarnation = Some(incarnation);
+    replica.standing.lock().incarnation = Some((incarnation, sides.1));
     let view = replica.follower.fresh().await;
     let view = view.or(Err(io::Error::other("the registry does not answer")))?;
     replica.until_indexed(view.bulletin.catalogue.size).await;
@@ -73,6 +74,12 @@ impl Replica {
     pub fn has_compared(&self) -> bool {
         let sides = self.sides();
         self.standing.lock().compared == Some(sides)
+    }
+
+    /// What receipts must carry. A restored registry takes none with a number from before.
+    pub fn incarnation(&self) -> Option<u64> {
+        let (_, era) = self.sides();
+        self.standing.lock().incarnation.filter(|it| it.1 == era).map(|it| it.0)
     }
 
     fn sides(&self) -> (u64, Option<u64>) {

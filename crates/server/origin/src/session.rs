@@ -30,7 +30,7 @@ pub async fn serve(replica: &Replica, mut link: Link, key: GrantedKey) -> Result
     }
     let ((reader, writer), unanswered) = (link.split(), AtomicUsize::new(0));
     let (replies, pending) = mpsc::channel(REPLIES_PENDING_MAX);
-    let mut session = Session { replica, reader, key, upload: None, sealed: None };
+    let mut session = Session { replica, reader, key, upload: None, sealed: None, signed: None };
     let reading = async {
         let replies = replies;
         loop {
@@ -114,6 +114,8 @@ struct Session<'a> {
     upload: Option<UploadId>,
     /// The hash of the bindings last sealed, and their trees.
     sealed: Option<(Hash, Vec<Hash>)>,
+    /// The bindings of the last receipt.
+    signed: Option<Hash>,
 }
 
 impl Session<'_> {
@@ -231,11 +233,15 @@ impl Session<'_> {
         Ok(Success::Done)
     }
 
-    async fn sign(&self, challenge: Challenge) -> Reply {
+    async fn sign(&mut self, challenge: Challenge) -> Reply {
         let (_, Pin { upload, .. }) = (self.authorize().await?, self.pin()?);
         let (bindings, roots) = self.sealed.clone().ok_or_else(|| invalid("nothing is sealed"))?;
+        // The last receipt was refused, perhaps by a restored registry that has yet to be heard of.
+        if self.signed.replace(bindings) == Some(bindings) {
+            self.replica.follower.fresh().await.or(Err(Refused::Unavailable))?;
+        }
         // Read before the rows, so that a receipt from an index that is then lost dies with it.
-        let incarnation = self.replica.standing.lock().incarnation.ok_or(Refused::Unavailable)?;
+        let incarnation = self.replica.incarnation().ok_or(Refused::Unavailable)?;
         let sign = move |replica: &Replica| {
             let rows = replica.store.rows(&roots).map_err(disk)?;
             let is_kept = |row: &TreeRow| row.intact().is_some() && row.is_pinned_by(upload);
