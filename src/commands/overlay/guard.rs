@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use ridgeline_control::{Identity, Purpose, dial};
 use ridgeline_overlay::{Condition, Departure, stand_ins};
@@ -59,10 +59,14 @@ impl Leaving {
         if self.force || at_worst.is_none() || roster.stores_nothing(&node) {
             return Ok(());
         } else if context.config()?.outbox.is_some() {
-            match at_best(Condition::Whole) {
-                Some(hazard) => tracing::warn!("without {id}, {hazard}"),
-                None => tracing::warn!("submit this only if `status` finds all but {id} healthy"),
-            }
+            refuse(id, at_best(Condition::Whole))?;
+            ensure!(
+                (node.role, departure) != (Role::Origin, Departure::Expel),
+                "nothing was changed: {id} may have the last copy of a file, which cannot be seen \
+                 with the root key offline. Add --force if it is stolen, or once `status` reports \
+                 nothing about the other origins"
+            );
+            tracing::warn!("submit this only if `status` finds all but {id} healthy");
             return Ok(());
         }
         let look_at_it = || match Reading::of(&node).serves() {
@@ -80,14 +84,16 @@ impl Leaving {
             // What kept the others from serving may have stopped this one meanwhile.
             found = hazard(own, &seen).and_then(|_| hazard(look_at_it(), &seen));
         }
-        if let Some(hazard) = found {
-            bail!(
-                "nothing was changed: without {id}, {hazard}. Mend, add or expel others first, as \
-                 `status` shows. If {id} is stolen, or you accept that, add --force"
-            );
-        }
-        Ok(())
+        refuse(id, found)
     }
+}
+
+fn refuse(id: &Label, hazard: Option<String>) -> Result<()> {
+    let Some(hazard) = hazard else { return Ok(()) };
+    bail!(
+        "nothing was changed: without {id}, {hazard}. Mend, add or expel others first, as `status` \
+         shows. If {id} is stolen, or you accept that, add --force"
+    )
 }
 
 /// The best that each node has shown since the look began.

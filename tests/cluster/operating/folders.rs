@@ -93,7 +93,7 @@ fn exporting_again_keeps_the_settings_that_were_added() {
 #[test]
 fn a_launcher_is_not_exported_for_a_region_with_no_edge() {
     let desk = Desk::new();
-    desk.run("overlay drain edge-0").succeeds();
+    desk.run("overlay drain edge-0 --force").succeeds();
     let refusal = desk.run("overlay export launcher out --region eu").fails_with(1);
     assert!(refusal.contains("has no edge"), "{refusal}");
 }
@@ -130,4 +130,24 @@ fn up_leaves_a_real_overlays_folder_alone() {
     let refusal = desk.run("up").fails_with(1);
     assert!(desk.files("net") == before, "the folder was changed");
     assert!(refusal.contains("is not a local cluster's"), "{refusal}");
+}
+
+#[test]
+fn the_last_node_of_a_role_goes_only_by_force_with_the_root_key_offline_too() {
+    let desk = Desk::new();
+    for change in ["expel origin-0", "expel core-0", "rotate registry-0", "drain edge-0"] {
+        let before = desk.files("net/members");
+        let refusal = desk.run(&format!("overlay {change}")).fails_with(1);
+        assert!(refusal.contains("--force") && desk.files("net/members") == before, "{refusal}");
+        desk.run(&format!("overlay {change} --force")).succeeds();
+    }
+}
+
+#[test]
+fn with_the_root_key_offline_no_origin_is_expelled_on_trust() {
+    let desk = Desk::new();
+    desk.run("overlay add origin-1 --role origin --region eu --host 127.0.0.9").succeeds();
+    let refusal = desk.run("overlay expel origin-0").fails_with(1);
+    assert!(refusal.contains("the last copy") && refusal.contains("--force"), "{refusal}");
+    desk.run("overlay expel origin-0 --force").succeeds();
 }
