@@ -73,6 +73,8 @@ pub(super) struct Parent {
     /// The same, for something that verified.
     pub progress_at: Time,
     pub next_probe: Time,
+    /// When it last lost asks for being late, and how many it could have lost.
+    pub last_lost: (Time, usize),
 }
 
 impl Parent {
@@ -97,6 +99,7 @@ impl Parent {
             heard_at: Time::ZERO,
             progress_at: Time::ZERO,
             next_probe: Time::ZERO,
+            last_lost: (Time::ZERO, 0),
         }
     }
 

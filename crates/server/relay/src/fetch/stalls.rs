@@ -125,14 +125,29 @@ impl Fetcher {
             self.metrics.count_drop("parent_stalled");
             self.avoid(now, id, "has stalled");
             self.move_all(now, id, false);
-        } else if waited >= parent.patience.with_one_ask().max(margin)
-            && let Some(mut fetch) = self.cancel(id, ask)
-        {
-            self.metrics.count_drop("parent_late");
-            self.avoid(now, id, "is slower than another parent");
+        } else if waited >= parent.patience.with_one_ask().max(margin) {
+            self.move_late(now, id, parent.patience.with_one_ask().max(margin));
+        }
+    }
+
+    /// Moves the oldest of the asks that have waited this long: one at first, and twice as many each
+    /// time that the parent loses again. So one that trickles keeps none for long.
+    fn move_late(&mut self, now: Time, id: ParentId, waited: Duration) {
+        let parent = self.parent(id);
+        let (lost_at, lost) = parent.last_lost;
+        let most = if now - lost_at < waited { lost.saturating_mul(2).max(1) } else { 1 };
+        parent.last_lost = (now, most);
+        let is_late = |asked: &Asked| asked.fetch().is_some_and(|it| now - it.asked_at >= waited);
+        let late = parent.asked.iter().filter(|(_, asked)| is_late(asked)).map(|(ask, _)| *ask);
+        let late = Vec::from_iter(late.take(most));
+        // Those that it has yet to be asked for would each wait as long again.
+        let queued = std::mem::take(&mut parent.queued);
+        self.avoid(now, id, "is slower than another parent");
+        let late = Vec::from_iter(late.into_iter().filter_map(|ask| self.cancel(id, ask)));
+        late.iter().for_each(|_| self.metrics.count_drop("parent_late"));
+        for mut fetch in late.into_iter().chain(queued) {
             fetch.attempts -= 1;
             self.route(now, fetch);
-            self.ask_queued(now, id);
         }
     }
 

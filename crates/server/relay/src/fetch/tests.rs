@@ -370,3 +370,29 @@ fn a_distant_parent_may_lose_a_packet_and_grow_its_window_and_still_is_left_if_i
     edge.wait(Duration::from_millis(3500), &[]);
     assert_eq!(edge.asks().len(), 1);
 }
+
+#[test]
+fn a_parent_that_trickles_proofs_loses_all_of_its_asks_within_seconds() {
+    let mut edge = Edge::new();
+    edge.sample = Sample::new(0, 0, 60 * MIB);
+    let wanted: Vec<_> = (0..60).map(|number| edge.want(number)).collect();
+    let (trickler, mut proofs) = (wanted[0].1, Vec::new());
+    for &(_, parent, id, span) in &wanted {
+        let proof = &edge.sample.signed.proofs[span.run() as usize];
+        let header = Header { id, kind: Kind::Proof, length: proof.len(), last: false };
+        match parent == trickler {
+            true => proofs.push([&header.encode(), &proof[..]].concat()),
+            false => edge.answer((parent, id, span)),
+        }
+    }
+    assert!(proofs.len() > 20);
+    while edge.now < Time::ZERO + 2 * LATE_AFTER {
+        assert!(edge.hear(trickler, &proofs.pop().unwrap()));
+        for _ in 0..12 {
+            edge.wait(TICK, &[trickler]);
+            // The probe's answer brings the asks that move.
+            (0..2).for_each(|_| edge.asks().into_iter().for_each(|ask| edge.answer(ask)));
+        }
+    }
+    assert_eq!(wanted.iter().filter(|(run, ..)| !edge.is_whole(run)).count(), 0);
+}
