@@ -161,6 +161,9 @@ impl Readings {
             }
             let is_behind = at > 0 && self.open[at - 1].id == self.open[at].id;
             let piece = &mut self.open[at];
+            if at == 0 {
+                piece.reading.note_first();
+            }
             if piece.has_begun && to.sender.is_slow() && poll_room(cx, to, 0).is_pending() {
                 self.awaits_room = true;
                 return Poll::Pending;

@@ -33,6 +33,7 @@ pub struct Reading {
     queued: Option<Rc<Queued>>,
     was_hit: bool,
     need: Need,
+    is_first: bool,
 }
 
 /// When a reader will send what it misses.
@@ -137,7 +138,14 @@ impl Reading {
             queued: None,
             was_hit: true,
             need: Need::Later,
+            is_first: false,
         }
+    }
+
+    /// Says that its reader has nothing open before it. Only such a one leaves the cache of its own
+    /// accord, so that a reader who stalls keeps little outside it.
+    pub fn note_first(&mut self) {
+        self.is_first = true;
     }
 
     /// The binding that it reads under.
@@ -214,12 +222,7 @@ impl Reading {
     ) -> Poll<Result<T, Refusal>> {
         loop {
             let run = match self.current(now).map_or_else(|| self.open(now), Ok) {
-                // Its long piece was read on trust, and a short one will do.
-                Err(Refusal::Busy)
-                    if self.rest.len() > PASSING_SEGMENTS_MAX as usize
-                        && self.need == Need::Later
-                        && self.is_slow(now) =>
-                {
+                Err(Refusal::Busy) if self.need == Need::Later && self.may_pass(now) => {
                     self.need = Need::Now;
                     continue;
                 }
@@ -247,14 +250,16 @@ impl Reading {
         }
     }
 
-    fn is_slow(&self, now: Time) -> bool {
-        self.reader.upgrade().is_some_and(|reader| reader.appetite(now).1 == Speed::Slow)
+    /// Whether it had better read a short piece into memory of its own than wait for the cache.
+    fn may_pass(&self, now: Time) -> bool {
+        let is_slow = |reader: Rc<Reader>| reader.appetite(now).1 == Speed::Slow;
+        self.is_first && self.reader.upgrade().is_some_and(is_slow)
     }
 
     /// The piece that it was reading, if that is still here and has its next segment.
     fn current(&mut self, now: Time) -> Option<Arc<Run>> {
         let run = self.run.upgrade();
-        if run.is_none() && !self.run.ptr_eq(&Weak::new()) && self.is_slow(now) {
+        if run.is_none() && !self.run.ptr_eq(&Weak::new()) && self.may_pass(now) {
             // It did not take this before it was evicted, and would not again.
             self.need = Need::Now;
         }

@@ -3,11 +3,13 @@
 use std::io::Read;
 
 use ridgeline_follower::Observer;
+use ridgeline_frontend::HttpSettings;
+use ridgeline_proof::Role;
 use ridgeline_proof::limits::RUN_BYTES;
-use ridgeline_proof::testing::content;
+use ridgeline_proof::testing::{content, name};
 
 use crate::asks::{Asker, run};
-use crate::harness::{Client, Edge, dial_with_buffer, eventually};
+use crate::harness::{Client, Edge, dial, dial_with_buffer, eventually, identity};
 
 /// Reads four times the cache's size through it.
 fn churn(edge: &Edge) {
@@ -142,4 +144,21 @@ fn slow_readers_who_outnumber_the_runs_in_memory_are_read_for_once() {
     }
     let read = edge.shelf.state().asked.len();
     assert!(read <= readers * 64 * 5 / 4, "{read} segments were read");
+}
+
+#[test]
+fn a_slow_reader_of_a_short_piece_does_not_wait_for_a_cache_that_is_all_in_use() {
+    let relay = Edge::start_as(Role::Core, "127.0.0.1:0", &HttpSettings::default());
+    let bytes = relay.publish("/studio/patch", RUN_BYTES);
+    relay.publish("/studio/stuck", 32 * RUN_BYTES);
+    relay.shelf.state().stuck = Some(name("/studio/stuck").id());
+    // Only a child is read ahead of so far that one takes all of the memory.
+    let child = ridgeline_relay::credential(&identity("child", Role::Edge), relay.relay.member());
+    let asks = Vec::from_iter((0..32).map(|it| run("/studio/stuck", it * 64..it * 64 + 64)));
+    let _child = Asker::over(dial(relay.frontend.ports().data), &child, &asks);
+    eventually(|| relay.relay.metrics().memory_waits.get() > 0);
+    // A block that was being touched for the reserve comes free a little later.
+    std::thread::sleep(3 * ridgeline_frontend::limits::SWEEP_EVERY);
+    assert!(relay.get("/studio/patch", &["Range: bytes=0-59999"]).body == bytes[..60_000]);
+    relay.shelf.unstick();
 }
