@@ -10,6 +10,7 @@ mod far_registry;
 mod lag;
 mod link;
 mod loss;
+mod memory;
 mod peers;
 mod video;
 

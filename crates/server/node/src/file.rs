@@ -72,9 +72,14 @@ impl NodeFile {
         if !chosen.serve.contains_key("workers") {
             serve.workers = host.workers();
         }
+        // Those of other roles are children's, which are few and read through the cache.
+        if !chosen.serve.contains_key("connections_max") && role == Role::Edge {
+            serve.connections_max = host.connections(relay.memory_mib);
+        }
         serve.uplink_mbit = serve.uplink_mbit.or(host.uplink_mbit.filter(|_| !is_local));
         tracing::info!(
             serve.workers,
+            serve.connections_max,
             relay.memory_mib,
             relay.disk_mib = (role != Role::Origin).then_some(relay.disk_mib),
             serve.uplink_mbit = serve.uplink_mbit.map(u32::from),

@@ -4,8 +4,10 @@ use std::fs;
 use std::num::NonZeroU32;
 use std::path::Path;
 
-use ridgeline_frontend::limits::WORKERS_MAX;
+use ridgeline_frontend::limits::{CONNECTIONS_MAX, WORKERS_MAX};
 use ridgeline_proof::Role;
+
+use crate::limits::{CONNECTION_BYTES, CONNECTIONS_MIN};
 
 /// Cards that a hypervisor makes up. The speed that they report is no limit.
 const EMULATED_CARDS: [&str; 6] = ["virtio_net", "vmxnet3", "hv_netvsc", "vif", "e1000", "e1000e"];
@@ -40,6 +42,12 @@ impl Host {
     /// and needs little of its own.
     pub fn memory_mib(&self, role: Role) -> u64 {
         (self.memory_bytes >> 20) / if role == Role::Origin { 8 } else { 2 }
+    }
+
+    /// As many as fit what the cache leaves, should each be a download that has stalled.
+    pub fn connections(&self, cache_mib: u64) -> usize {
+        let spare = (self.memory_bytes / 8 * 7).saturating_sub(cache_mib.saturating_mul(1 << 20));
+        ((spare / CONNECTION_BYTES) as usize).clamp(CONNECTIONS_MIN, CONNECTIONS_MAX)
     }
 
     /// Half, so that others can live on the same disk. The index of a cache of small files takes 2% of
@@ -138,6 +146,16 @@ mod tests {
         assert_eq!(uplink(&[real, real, ("../igb", "0", "-1")]), Some(50_000));
         assert_eq!(uplink(&[real, ("../ena", "1", "-1")]), None);
         assert_eq!([uplink(&[("../vmxnet3", "1", "10000")]), uplink(&[])], [None; 2]);
+    }
+
+    #[test]
+    fn connections_get_what_the_cache_leaves() {
+        let connections = |(gib, cache_mib): (u64, u64)| {
+            let host = Host { cores: 4, memory_bytes: gib << 30, disk_bytes: 0, uplink_mbit: None };
+            host.connections(cache_mib)
+        };
+        let hosts = [(1, 512), (8, 4096), (8, 9000), (32, 16_384)];
+        assert_eq!(hosts.map(connections), [1536, 12_288, CONNECTIONS_MIN, CONNECTIONS_MAX]);
     }
 
     #[test]

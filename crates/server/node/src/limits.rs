@@ -6,6 +6,13 @@ use std::time::Duration;
 /// uploads share them.
 pub const UPLOAD_THREADS_MAX: usize = 8;
 
+/// What a download that stalls may keep outside the cache: a passing piece, what waits in HTTP and TLS,
+/// and its socket's unsent bytes.
+pub const CONNECTION_BYTES: u64 = 256 << 10;
+
+/// The connections that an edge takes by default, however little memory its cache leaves.
+pub const CONNECTIONS_MIN: usize = 512;
+
 /// How soon the process ends after a component has failed for good.
 pub const FAILURE_POLL: Duration = Duration::from_secs(1);
 
@@ -24,6 +31,9 @@ pub const READY_TIME_MAX: Duration = Duration::from_secs(20);
 
 /// How long each of a node's two processes waits for the other's next step in a take-over.
 pub const TAKE_OVER_TIME_MAX: Duration = Duration::from_secs(60);
+
+/// A successor that has used less processor time than this in that time hangs, and is killed.
+pub const START_WORK_MIN: Duration = Duration::from_secs(1);
 
 /// How long a process that has let go of the data folder, or has died, may still have parts of it open.
 pub const FOLDER_RELEASE_TIME_MAX: Duration = Duration::from_secs(5);

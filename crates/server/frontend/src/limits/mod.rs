@@ -15,7 +15,7 @@ pub use self::sending::*;
 /// The most workers that a node may be given.
 pub const WORKERS_MAX: usize = 32;
 
-/// The default for open connections. At the bound, a new one evicts one with a weaker claim.
+/// The most open connections by default. At the bound, a new one evicts one with a weaker claim.
 pub const CONNECTIONS_MAX: usize = 32_768;
 
 /// Connections compared to choose one to evict. With 16, a flood that holds half of the table

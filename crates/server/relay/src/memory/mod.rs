@@ -48,8 +48,6 @@ use crate::limits::{
 };
 use crate::recent::Recent;
 
-const SHRUNK_BYTES_MIN: usize = 256 << 20;
-
 /// Runs in memory, whole or in pieces, filled or being filled. So it is also the table of pending
 /// fetches.
 pub struct Cache {
@@ -210,9 +208,9 @@ impl Cache {
         blocks.purge(&self.index, |_| true);
     }
 
-    /// From now on takes only a quarter of its size, or what thousands of slow readers need.
+    /// From now on takes only a quarter of its size.
     pub(crate) fn shrink(&self) {
-        let bytes_max = (self.bytes_max() / 4).max(self.bytes_max().min(SHRUNK_BYTES_MIN));
+        let bytes_max = (self.bytes_max() / 4).max(MEMORY_BYTES_MIN);
         self.bytes_max.store(bytes_max, Relaxed);
         self.blocks.lock().shrink(&self.index, bytes_max);
     }
