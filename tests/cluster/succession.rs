@@ -189,6 +189,35 @@ fn a_restart_that_is_asked_for_during_another_waits_for_it() {
 }
 
 #[test]
+fn a_next_process_that_hangs_is_ended_and_the_node_serves_on() {
+    let (mut overlay, supervisor, _) = lone_edge(b"large");
+    let children = || {
+        let listing = format!("/proc/{0}/task/{0}/children", supervisor.0.id());
+        let listing = std::fs::read_to_string(listing).unwrap();
+        Vec::from_iter(listing.split_whitespace().filter_map(|id| Pid::from_raw(id.parse().ok()?)))
+    };
+    let first = children();
+    // The next process then waits for a lease.
+    overlay.kill("core-0").unwrap();
+    kill_process(Pid::from_child(&supervisor.0), Signal::USR2).unwrap();
+    eventually("it has the folder", || logged(&overlay, "edge-0", "serve.workers=") == 2);
+    let next = children().into_iter().find(|child| !first.contains(child)).unwrap();
+    kill_process(next, Signal::STOP).unwrap();
+    overlay.restart("core-0").unwrap();
+
+    std::thread::sleep(Duration::from_secs(30));
+    eventually("one of the two has ended", || children().len() == 1);
+    let left = children();
+    if left != first {
+        kill_process(next, Signal::KILL).unwrap();
+    }
+    assert_eq!(left, first, "the process that works is the one that has ended");
+    eventually("it has started again", || logged(&overlay, "edge-0", "has started") == 2);
+    overlay.publish("/studio/new", b"new");
+    assert_eq!(overlay.get("/studio/new", &[]).unwrap(), b"new");
+}
+
+#[test]
 fn a_core_stops_before_its_next_process_starts_and_a_bad_file_restarts_nothing() {
     let mut overlay =
         Overlay::start_with(|it| (it.registries, it.origins, it.cores, it.edges) = (1, 1, 1, 1));

@@ -4,11 +4,14 @@
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::OptionFuture;
+use ridgeline_node::TAKE_OVER_TIME_MAX;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::AsyncReadExt;
 use tokio::net::unix::pipe;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{Instant, sleep_until};
 
 /// Returns when the latest process has ended, and after a stop, all of them.
 pub async fn run(file: &Path) -> Result<()> {
@@ -36,6 +39,8 @@ pub async fn run(file: &Path) -> Result<()> {
     let (mut current, mut first_output) = start()?;
     let (mut next, mut has_started) = (None::<(Child, pipe::Receiver)>, false);
     let (mut draining, mut is_stopping) = (Vec::<Child>::new(), false);
+    // When `next` is given up, if `current` has ended before it has started.
+    let mut deadline = None;
     loop {
         // A restart that is asked for during a start waits for it.
         let may_restart = has_started && next.is_none() && !is_stopping;
@@ -44,6 +49,10 @@ pub async fn run(file: &Path) -> Result<()> {
             _ = interrupt.recv() => Some(Signal::INT),
             _ = hangup.recv() => Some(Signal::HUP),
             _ = ended.recv() => None,
+            Some(()) = OptionFuture::from(deadline.map(sleep_until)) => {
+                next.iter_mut().try_for_each(|(child, _)| child.kill())?;
+                bail!("the node's last process has ended, and the next does not start");
+            }
             _ = first_output.read_u8(), if !has_started => {
                 has_started = true;
                 None
@@ -68,6 +77,8 @@ pub async fn run(file: &Path) -> Result<()> {
         is_stopping |= passed_on.is_some_and(|signal| signal != Signal::HUP);
         draining.retain_mut(|child| child.try_wait().is_ok_and(|status| status.is_none()));
         let status = current.try_wait()?;
+        deadline = (status.is_some() && next.is_some())
+            .then(|| deadline.unwrap_or_else(|| Instant::now() + TAKE_OVER_TIME_MAX));
         let must_wait = next.is_some() || (is_stopping && !draining.is_empty());
         if let Some(status) = status.filter(|_| !must_wait) {
             // The others end with their stdin.

@@ -32,6 +32,7 @@ use tokio::runtime::Handle;
 use crate::data_dir::DataDir;
 pub use crate::file::NodeFile;
 use crate::limits::FOLDER_RELEASE_TIME_MAX;
+pub use crate::limits::TAKE_OVER_TIME_MAX;
 use crate::running::{End, Running, Setup};
 use crate::succession::Turn;
 

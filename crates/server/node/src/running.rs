@@ -36,7 +36,7 @@ pub struct Setup<'a> {
 /// Why a node's components have ceased to be its current ones.
 pub enum End {
     Stopped(Stop),
-    /// A successor was given the data folder and these listeners, and died.
+    /// A successor was given the data folder and these listeners, and died or was killed.
     SuccessorFailed(Vec<TcpListener>),
 }
 
@@ -112,7 +112,7 @@ impl Running {
         self.admin.abort();
         match outcome {
             Ok(()) => tracing::info!("a new process has taken over"),
-            // It has the folder, and a catalogue that cannot grow must not answer for longer.
+            // It has the folder, and cannot be made to let go.
             Err(error) if error.kind() == ErrorKind::TimedOut => {
                 tracing::error!("the new process has the data folder, and is silent")
             }

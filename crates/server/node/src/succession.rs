@@ -5,7 +5,7 @@
 //!    sockets. An edge goes on accepting. Any other role has stopped, as its peers go elsewhere.
 //! 3. The successor opens the folder, gets its lease, begins to accept and says so.
 //! 4. The earlier process finishes its HTTP responses, under a lease of its own, and ends. If the
-//!    successor has died instead, it starts again with the settings that it had.
+//!    successor has died or hangs instead, it starts again with the settings that it had.
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
@@ -15,8 +15,12 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::{self, UnixStream};
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
+use nix::sys::signal::{Signal, kill};
+use nix::time::clock_getcpuclockid;
+use nix::unistd::Pid;
 use ridgeline_filter::descriptors;
 use ridgeline_proof::SecretKey;
 use tokio::io::AsyncReadExt;
@@ -24,7 +28,9 @@ use tokio::net::UnixListener;
 use tokio::time::{sleep, timeout};
 
 use crate::data_dir::open_private;
-use crate::limits::{SUCCESSOR_GREETING_TIME_MAX, TAKE_OVER_TIME_MAX};
+use crate::limits::{
+    FOLDER_RELEASE_TIME_MAX, START_WORK_MIN, SUCCESSOR_GREETING_TIME_MAX, TAKE_OVER_TIME_MAX,
+};
 
 /// The right to start, which one process of a node has at a time. It is a lock on the data folder's
 /// file `door`, which holds the name of the running process's door.
@@ -118,10 +124,32 @@ impl Successor {
         Ok(Self { link, has_same_filter: version == ridgeline_filter::version() })
     }
 
-    /// Waits until it accepts on these. The error is `TimedOut` if it is still alive.
+    /// Waits until it accepts on these, and ends it if it hangs. The error is `TimedOut` if it is still
+    /// alive.
     pub async fn hand(mut self, listeners: &[TcpListener]) -> io::Result<()> {
         descriptors::send(&self.link, &Vec::from_iter(listeners.iter().map(AsFd::as_fd)))?;
-        let answer = timeout(TAKE_OVER_TIME_MAX, self.link.read_u8()).await;
-        answer.or(Err(ErrorKind::TimedOut))?.map(drop)
+        // There is none for a process in another namespace. While the link is open, no other has it.
+        let process = self.link.peer_cred()?.pid().filter(|&id| id > 0).map(Pid::from_raw);
+        let worked = || Some(Duration::from(clock_getcpuclockid(process?).ok()?.now().ok()?));
+        // Opening a large store may take any time.
+        loop {
+            let before = worked();
+            if let Ok(answer) = timeout(TAKE_OVER_TIME_MAX, self.link.read_u8()).await {
+                return answer.map(drop);
+            }
+            if worked().zip(before).is_none_or(|(after, before)| after < before + START_WORK_MIN) {
+                break;
+            }
+        }
+        if process.is_some_and(|process| kill(process, Signal::SIGKILL).is_ok()) {
+            tracing::error!("the new process hangs, and has been killed");
+            if timeout(FOLDER_RELEASE_TIME_MAX, self.link.read_to_end(&mut Vec::new()))
+                .await
+                .is_ok()
+            {
+                return Err(ErrorKind::ConnectionAborted.into());
+            }
+        }
+        Err(ErrorKind::TimedOut.into())
     }
 }
