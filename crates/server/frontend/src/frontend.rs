@@ -17,11 +17,12 @@ use ridgeline_relay::Relay;
 use ridgeline_ticket::{KeyError, Keys};
 use rustix::process::{Resource, getrlimit};
 use rustls::pki_types::pem;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
 use crate::access_log::AccessLog;
 use crate::door::Door;
+use crate::http::Waiters;
 use crate::limits::SMALL_PART;
 use crate::metrics::Metrics;
 use crate::placement::Placement;
@@ -107,7 +108,7 @@ pub(crate) struct Shared {
     pub placement: Placement,
     /// The connections that one worker may have.
     pub capacity: usize,
-    pub round_waiters: Semaphore,
+    pub round_waiters: Waiters,
     pub hasher: RandomState,
     /// Whether another process accepts on the same listeners.
     pub has_successor: AtomicBool,
@@ -182,7 +183,7 @@ impl Frontend {
             inboxes,
             placement: Placement::new(workers),
             capacity: connections_max(serve).div_ceil(workers),
-            round_waiters: Semaphore::new(connections_max(serve).div_ceil(SMALL_PART as usize)),
+            round_waiters: Waiters::new(connections_max(serve).div_ceil(SMALL_PART as usize)),
             hasher: RandomState::default(),
             has_successor: false.into(),
             metrics,

@@ -7,6 +7,7 @@ mod file;
 mod range;
 mod resolve;
 mod routes;
+mod waiters;
 
 use std::cell::Cell;
 use std::convert::Infallible;
@@ -24,6 +25,7 @@ use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use self::range::select as select_ranges;
+pub(crate) use self::waiters::Waiters;
 use crate::connection::Connection;
 use crate::limits::{HEAD_BYTES_MAX, TURN_BYTES_MIN};
 use crate::metrics::Cut;

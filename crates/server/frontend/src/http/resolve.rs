@@ -9,13 +9,13 @@ use ridgeline_relay::{Directory, Listed};
 use ridgeline_wire::Refusal;
 
 use super::routes::status_of;
-use crate::frontend::Shared;
+use crate::connection::Connection;
 use crate::limits::CHANNEL_PARTS_MAX;
 
 /// The file bound to `name`, or else the one that `name` reaches through a channel.
-pub(crate) async fn file(shared: &Shared, name: &Name) -> Result<Listed, StatusCode> {
-    let (directory, earlier_target) = (shared.relay.directory(), Cell::new(None));
-    settle(shared, async |caught_up| match directory.file(Time::now(), name.id()).await {
+pub(crate) async fn file(connection: &Connection, name: &Name) -> Result<Listed, StatusCode> {
+    let (directory, earlier_target) = (connection.directory(), Cell::new(None));
+    settle(connection, async |caught_up| match directory.file(Time::now(), name.id()).await {
         Err(Refusal::NotFound) => {
             let target = through_channel(directory, name).ok_or(Refusal::NotFound)?;
             let is_old = earlier_target.replace(Some(target.id())) == Some(target.id());
@@ -37,9 +37,9 @@ pub(crate) async fn file(shared: &Shared, name: &Name) -> Result<Listed, StatusC
 }
 
 /// Where `channel` points.
-pub(crate) async fn channel(shared: &Shared, channel: &Name) -> Result<Name, StatusCode> {
-    let directory = shared.relay.directory();
-    settle(shared, async |caught_up| {
+pub(crate) async fn channel(connection: &Connection, channel: &Name) -> Result<Name, StatusCode> {
+    let directory = connection.directory();
+    settle(connection, async |caught_up| {
         let release = directory.channel(channel.id()).ok_or(Refusal::NotFound)?;
         caught_up.then_some(release).ok_or(Refusal::Stale)
     })
@@ -49,14 +49,15 @@ pub(crate) async fn channel(shared: &Shared, channel: &Name) -> Result<Name, Sta
 /// Tries `find`. A negative answer may be stale, so it then waits for a round and tries again. So
 /// does [`Refusal::Stale`], which stands for a likely answer, and which false names cannot crowd out.
 async fn settle<T>(
-    shared: &Shared,
+    connection: &Connection,
     find: impl AsyncFn(bool) -> Result<T, Refusal>,
 ) -> Result<T, StatusCode> {
     let _place = match find(false).await {
         // A name is `Busy` while its entry is being applied, just after its publish, and while the
         // catalogue catches up.
         Err(Refusal::NotFound | Refusal::Revoked | Refusal::Busy) => {
-            Some(shared.round_waiters.try_acquire().map_err(|_| {
+            let shared = connection.shared();
+            Some(shared.round_waiters.take(connection.asker.payer()).ok_or_else(|| {
                 shared.metrics.http.round_waiters_refused.inc();
                 StatusCode::SERVICE_UNAVAILABLE
             })?)
@@ -66,7 +67,7 @@ async fn settle<T>(
     };
     let rounds = async {
         loop {
-            shared.relay.directory().catch_up().await;
+            connection.directory().catch_up().await;
             match find(true).await {
                 Err(Refusal::Stale) => {}
                 settled => return settled.map_err(status_of),

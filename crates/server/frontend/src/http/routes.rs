@@ -69,7 +69,7 @@ async fn named_file(
 ) -> Result<Response, StatusCode> {
     let name = name_in(request.uri().path())?;
     for _ in 0..2 {
-        let found = resolve::file(connection.shared(), &name).await?;
+        let found = resolve::file(connection, &name).await?;
         match file::respond(connection, request, &name, found).await {
             // Only `resolve` may say these.
             Err(StatusCode::NOT_FOUND | StatusCode::GONE) => {}
@@ -81,7 +81,7 @@ async fn named_file(
 
 async fn channel(connection: &Connection, path: &str) -> Result<Response, StatusCode> {
     let channel = name_in(path)?;
-    let release = resolve::channel(connection.shared(), &channel).await?;
+    let release = resolve::channel(connection, &channel).await?;
     let json = serde_json::json!({ "channel": channel, "release": release });
     Ok(small(StatusCode::OK, "application/json", format!("{json}\n").into()))
 }

@@ -46,7 +46,8 @@ pub const WASTE_EARNED: f64 = 4.0;
 
 /// While the edge is short of something, debtors get one part in this many between them. Connections
 /// that are overdue get as much out of turn, which is the most that a payer can gain by opening more. And as
-/// many of all connections may wait for the registry to deny a name: past that, 503.
+/// many of all connections may wait for the registry to deny a name. Past that, a payer
+/// who has as large a part of those places gets 503.
 pub const SMALL_PART: u32 = 16;
 
 /// A ticket's share, against a network's.

@@ -3,7 +3,7 @@
 use ridgeline_frontend::ServeSettings;
 use ridgeline_frontend::limits::SMALL_PART;
 
-use crate::harness::{Edge, eventually};
+use crate::harness::{Client, Edge, dial_from, eventually};
 
 #[test]
 fn a_path_is_decoded_once_and_never_normalised() {
@@ -96,6 +96,23 @@ fn a_channel_never_stands_in_for_a_fresh_name() {
         state.publish("/studio/stable/a", b"its own bytes");
     }));
     assert_eq!(edge.get("/studio/stable/a", &[]).body, b"its own bytes");
+}
+
+#[test]
+fn an_address_that_fills_the_pool_with_false_names_keeps_no_new_name_from_another() {
+    const WAITERS: usize = 64;
+    let connections_max = WAITERS * SMALL_PART as usize;
+    let edge =
+        Edge::start_with("127.0.0.1:0", &ServeSettings { connections_max, ..Default::default() });
+    edge.shelf.state().rounds_hang = true;
+    let mut bots = Vec::from_iter((0..WAITERS).map(|_| edge.connect()));
+    bots.iter_mut().for_each(|bot| bot.send("GET", "/studio/false", &[]));
+    eventually(|| edge.shelf.state().rounds == WAITERS);
+
+    edge.shelf.state().rounds_hang = false;
+    edge.shelf.state().unheard.push(Box::new(|state| _ = state.publish("/studio/new", b"new")));
+    let mut player = Client::over(dial_from([127, 9, 0, 1], edge.http()));
+    assert_eq!(player.fetch("GET", "/studio/new", &[]).status, 200);
 }
 
 #[test]
