@@ -135,6 +135,7 @@ impl Asker {
     /// Notes that a request was for something that is not there.
     pub fn note_refusal(&self) {
         self.conduct.borrow_mut().note_refusal();
+        self.local.turns.scheduler_mut().note_waste(self.flow);
     }
 
     /// Notes that the node could not answer a request just now. With no lease, or no parent that

@@ -127,6 +127,11 @@ impl Line {
         (due <= now).then(|| self.take(Seat(seat)))
     }
 
+    /// When the first connection that waits is overdue.
+    pub fn first_due(&self) -> Option<Time> {
+        self.by_due.first().map(|(due, _)| *due)
+    }
+
     /// Counts `cost` against the connection, its address and its network.
     pub fn charge(&mut self, seat: Seat, cost: Duration) {
         for node in self.path(seat) {

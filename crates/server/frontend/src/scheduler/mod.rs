@@ -88,6 +88,8 @@ struct Flow<T> {
     ahead: u64,
     /// Its latest turn was given because it was overdue.
     is_out_of_turn: bool,
+    /// It has itself asked for what is not there.
+    has_wasted: bool,
 }
 
 /// The longest wait for a turn, while overdue connections fit their part.
@@ -154,6 +156,7 @@ impl<T> Scheduler<T> {
             prepaid,
             ahead,
             is_out_of_turn,
+            has_wasted: false,
         }))
     }
 
@@ -170,6 +173,11 @@ impl<T> Scheduler<T> {
     /// its turns are, which is cheaper.
     pub fn set_patience(&mut self, id: FlowId, patience: Duration) {
         self.flows[id.0].patience = patience;
+    }
+
+    /// Notes that a connection has asked for what is not there. In debt it is then never overdue.
+    pub fn note_waste(&mut self, id: FlowId) {
+        self.flows[id.0].has_wasted = true;
     }
 
     /// Changes a connection's terms. If it waits, it goes on waiting.
@@ -189,8 +197,10 @@ impl<T> Scheduler<T> {
     /// Puts a connection in line for a turn of up to `wanted` bytes.
     pub fn wait(&mut self, now: Time, id: FlowId, wanted: usize) {
         self.flows[id.0].wanted = wanted;
-        let Flow { terms, seat, patience, .. } = self.flows[id.0];
-        self.line_mut(terms).wait(now + wait_max(patience), seat);
+        let Flow { terms, seat, patience, has_wasted, .. } = self.flows[id.0];
+        let is_never_due = terms.is_debtor && has_wasted;
+        let due = if is_never_due { Time::from_nanos(u64::MAX) } else { now + wait_max(patience) };
+        self.line_mut(terms).wait(due, seat);
     }
 
     /// Whose turn it is, and the bytes that it may send.
@@ -297,10 +307,14 @@ impl<T> Scheduler<T> {
     fn choose(&mut self, now: Time, load: Load) -> Option<(usize, usize)> {
         let shortest = |id| (id, TURN_BYTES_MIN);
         self.pace_debtors(now);
-        if self.next_debtor_at().is_some_and(|at| at <= now)
-            && let Some(id) = self.debtors.take_least_served(Duration::ZERO)
-        {
-            return Some(shortest(id));
+        if self.next_debtor_at().is_some_and(|at| at <= now) {
+            if self.debtors.lead() == Some(Duration::ZERO) {
+                return self.debtors.take_least_served(Duration::ZERO).map(shortest);
+            }
+            // Players may share their address with bots, and must only be slowed.
+            if let Some(id) = self.debtors.take_overdue(now) {
+                return Some((id, SEGMENT_BYTES));
+            }
         }
         // However many share its address, a download that has begun keeps moving.
         if self.overdue_excess < BURST
@@ -335,7 +349,8 @@ impl<T> Scheduler<T> {
     }
 
     fn next_debtor_at(&mut self) -> Option<Time> {
-        Some(self.debtors_due.max(self.debtors_paced + self.debtors.lead()?))
+        let in_turn = self.debtors_paced + self.debtors.lead()?;
+        Some(self.debtors_due.max(in_turn.min(self.debtors.first_due()?)))
     }
 
     /// Long turns are cheaper, so they are as long as lets it have one in half of its patience.

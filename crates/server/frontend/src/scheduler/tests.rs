@@ -119,6 +119,15 @@ proptest! {
 }
 
 #[test]
+fn players_who_share_the_debt_of_bots_at_their_address_all_keep_moving() {
+    let behind = (0..126).map(|_| Terms { is_debtor: true, ..at(0, 1) });
+    let outcome = Outcome::of(behind.chain(players(1000)));
+    let longest = outcome.longest_wait.iter().max().unwrap();
+    assert!(*longest < Duration::from_secs(5), "{longest:?}");
+    assert!(outcome.share(126) < 1.0 / f64::from(SMALL_PART), "{}", outcome.share(126));
+}
+
+#[test]
 fn an_ipv6_48_has_one_share() {
     let payer = |subnet| Payer::at(IpAddr::V6(Ipv6Addr::new(0x2001, 0xdb8, 1, subnet, 0, 0, 0, 1)));
     let own = (0..200).map(|subnet| Terms { payer: payer(subnet), ..at(0, 0) });
@@ -203,6 +212,23 @@ fn a_debtor_is_not_held_back_while_nothing_is_short() {
 }
 
 #[test]
+fn a_debtor_gains_no_turn_by_more_connections_that_ask_for_false_names() {
+    let turns = |connections| {
+        let (now, mut scheduler) = (Time::ZERO, Scheduler::new(Time::ZERO, None));
+        scheduler.tick(now, true);
+        let _crowd: Vec<_> = players(1000).map(|terms| scheduler.open(terms, ())).collect();
+        for _ in 0..connections {
+            let bot = scheduler.open(Terms { is_debtor: true, ..at(0, 1) }, ());
+            scheduler.note_waste(bot);
+            scheduler.wait(now, bot, 0);
+        }
+        let later = now + 2 * wait_max(IN_LINE_FOR);
+        std::iter::from_fn(|| scheduler.next_turn(later, Load::Idle).map(drop)).count()
+    };
+    assert_eq!(turns(100), turns(3));
+}
+
+#[test]
 fn a_crowd_that_arrives_does_not_lengthen_a_debtor_s_pause() {
     let (now, mut scheduler) = (Time::ZERO, Scheduler::new(Time::ZERO, None));
     let debtor = scheduler.open(Terms { is_debtor: true, ..at(0, 1) }, ());
@@ -277,6 +303,23 @@ fn a_debtor_may_open_as_many_connections_as_its_players_pay_for() {
     };
     assert_eq!(admitted_in_a_second(Duration::ZERO), 3);
     assert!((295..320).contains(&admitted_in_a_second(100 * CONNECTION_COST)));
+}
+
+#[test]
+#[should_panic(expected = "known issue: bots use up the ration of a carrier's address")]
+fn a_player_gets_in_beside_bots_at_its_address_that_keep_connecting() {
+    let (mut ledger, carrier, mut admitted) = (Ledger::default(), at(0, 1), 0);
+    for tick in 0..3000 {
+        let now = Time::ZERO + tick * Duration::from_millis(10);
+        if ledger.admit(now, carrier.payer).is_admitted {
+            waste(&mut ledger, now, carrier, 1);
+        }
+        // A player tries once a second, for the last 20 s.
+        if tick >= 1000 && tick % 100 == 0 {
+            admitted += u32::from(ledger.admit(now, carrier.payer).is_admitted);
+        }
+    }
+    assert!(admitted >= 10, "known issue: bots use up the ration of a carrier's address");
 }
 
 #[test]
