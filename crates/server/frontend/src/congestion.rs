@@ -1,5 +1,6 @@
 //! Which congestion control each connection gets, from those that the host has.
 
+use std::io::{self, ErrorKind};
 use std::net::IpAddr;
 use std::os::fd::AsFd;
 use std::sync::OnceLock;
@@ -7,6 +8,8 @@ use std::sync::OnceLock;
 use ridgeline_congestion::Controls;
 use ridgeline_metrics::host;
 use socket2::SockRef;
+
+const OWN_IN_WORDS: &str = "Ridgeline's congestion control";
 
 /// Their registration is host-wide and lasts as long as the process. It is unset on loopback, where
 /// every path is short, and `None` if the host refused them.
@@ -22,7 +25,7 @@ pub fn load_congestion_control(address: IpAddr) {
         let loaded = Controls::register().inspect_err(|error| {
             let remedy = "It needs Linux 6.10, CAP_BPF and CAP_PERFMON. Without it, distant players \
                 cost several times the processor time";
-            host::lacks("Ridgeline's congestion control", format_args!("{error:#}. {remedy}"));
+            host::lacks(OWN_IN_WORDS, format_args!("{error:#}. {remedy}"));
         });
         loaded.ok()
     });
@@ -36,7 +39,7 @@ pub(crate) fn choose_for_listener(listener: &impl AsFd) {
             Without it, a distant player who loses 1% of packets gets a small part of their line's rate";
         host::lacks("BBR", remedy);
     }
-    if !choose(listener, "cubic") && OWN.get().is_some_and(Option::is_none) {
+    if set(listener, "cubic").is_err() && OWN.get().is_some_and(Option::is_none) {
         let remedy = "add cubic to net.ipv4.tcp_allowed_congestion_control. Without it, near players \
             can cost twice the processor time";
         host::lacks("CUBIC", remedy);
@@ -45,18 +48,51 @@ pub(crate) fn choose_for_listener(listener: &impl AsFd) {
 
 /// On a long path CUBIC collapses under random loss. False if the host has nothing better.
 pub(crate) fn choose_for_long_path(socket: &impl AsFd) -> bool {
-    choose(socket, own().map_or("bbr", |own| own.player.name()))
+    own_or_bbr(own().map(|own| own.player.name()), |name| set(socket, name))
 }
 
 /// A flood on a child looks like congestion to the kernel's own controls, on a path of any length.
 pub(crate) fn choose_for_child(socket: &impl AsFd) -> bool {
-    own().is_some_and(|own| choose(socket, own.child.name()))
+    own().is_some_and(|own| own_is_set(set(socket, own.child.name())))
+}
+
+fn own_or_bbr(own: Option<&str>, set: impl Fn(&str) -> io::Result<()>) -> bool {
+    own.is_some_and(|own| own_is_set(set(own))) || set("bbr").is_ok()
+}
+
+/// Whoever sets the host's list of allowed controls takes ours off it, as `sysctl --system` does.
+fn own_is_set(outcome: io::Result<()>) -> bool {
+    if outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::PermissionDenied) {
+        let remedy = "net.ipv4.tcp_allowed_congestion_control has been set since this node started. \
+            Restart the node. Until then, distant players cost several times the processor time";
+        host::lacks(OWN_IN_WORDS, remedy);
+    }
+    outcome.is_ok()
 }
 
 fn own() -> Option<&'static Controls> {
     OWN.get()?.as_ref()
 }
 
-fn choose(socket: &impl AsFd, name: &str) -> bool {
-    SockRef::from(socket).set_tcp_congestion(name.as_bytes()).is_ok()
+fn set(socket: &impl AsFd, name: &str) -> io::Result<()> {
+    SockRef::from(socket).set_tcp_congestion(name.as_bytes())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The list of allowed controls is the whole host's, so the kernel's refusal is played.
+    #[test]
+    fn a_control_that_is_no_longer_allowed_gives_way_to_bbr_and_is_reported() {
+        let only_bbr = |name: &str| match name {
+            "bbr" => Ok(()),
+            _ => Err(io::Error::from_raw_os_error(libc::EPERM)),
+        };
+        assert!(own_or_bbr(Some("ridgeline_1"), only_bbr));
+        let (mut registry, mut page) = (ridgeline_metrics::Registry::default(), String::new());
+        host::register(&mut registry);
+        prometheus_client::encoding::text::encode(&mut page, &registry).unwrap();
+        assert!(page.contains(OWN_IN_WORDS), "{page}");
+    }
 }
