@@ -1,8 +1,8 @@
 //! Keeps a data folder to one node, and to one process at a time.
 
-use std::fs::{self, File, TryLockError};
-use std::io::Read;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::fs::{self, File, Permissions, TryLockError};
+use std::io::{self, Read};
+use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -56,7 +56,18 @@ impl DataDir {
             let owner = String::from_utf8_lossy(found.trim_ascii());
             ensure!(found == ours.as_bytes(), "{folder} holds the state of {owner}");
         }
+        if let Err(error) = close_to_others(path) {
+            tracing::warn!("any user may be able to lock the files in {folder}: {error}");
+        }
         Ok(Self { _lock: lock })
+    }
+}
+
+/// Whoever could read a database in the folder could lock it, and so keep the node from starting.
+fn close_to_others(folder: &Path) -> io::Result<()> {
+    match folder.metadata()?.permissions().mode() {
+        mode if mode & 0o007 == 0 => Ok(()),
+        mode => fs::set_permissions(folder, Permissions::from_mode(mode & !0o007)),
     }
 }
 
@@ -76,5 +87,13 @@ mod tests {
         drop(held);
         assert!(claim("edge-1").unwrap_err().to_string().contains("holds the state of edge-0"));
         claim("edge-0").unwrap();
+    }
+
+    #[test]
+    fn other_users_cannot_reach_the_files_of_a_claimed_folder() {
+        let (folder, anchor) = (tempfile::tempdir().unwrap(), SecretKey::generate().public());
+        fs::set_permissions(folder.path(), Permissions::from_mode(0o755)).unwrap();
+        DataDir::claim(folder.path(), &anchor, &"edge-0".parse().unwrap(), Duration::ZERO).unwrap();
+        assert_eq!(folder.path().metadata().unwrap().permissions().mode() & 0o777, 0o750);
     }
 }

@@ -34,6 +34,28 @@ fn connections_from_before_the_filter_and_after_it_lose_no_packet() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a local user can take the filter's socket names")]
+fn a_stranger_who_binds_the_sharing_names_keeps_no_node_from_filtering() {
+    let (_link, data) = (Veth::new(), address(NODE[0], DATA_PORT));
+    let first = start(data);
+    let sockets = std::fs::read_to_string("/proc/thread-self/net/unix").unwrap();
+    let name = sockets.split_whitespace().find_map(|word| word.strip_prefix("@ridgeline-filter/"));
+    let (interface, _) = name.unwrap().rsplit_once('/').unwrap();
+    drop(first);
+    let take = |slot| {
+        let name = format!("ridgeline-filter/{interface}/{slot}");
+        let socket = socket2::Socket::new(socket2::Domain::UNIX, socket2::Type::STREAM, None);
+        let (socket, name) =
+            (socket.unwrap(), socket2::SockAddr::unix(format!("\0{name}")).unwrap());
+        eventually(|| socket.bind(&name).is_ok());
+        socket
+    };
+    let _taken = Vec::from_iter((0..crate::rules::limits::SLOTS).map(take));
+    let filter = Filter::start(&Settings::default(), data, &[], &mut Registry::default()).unwrap();
+    assert!(filter.0.uses_xdp(), "known issue: a local user can take the filter's socket names");
+}
+
+#[test]
 fn under_a_flood_of_syns_a_newcomer_gets_a_full_connection_from_a_cookie() {
     // Windows sends no timestamps.
     for (host, timestamps) in NODE.into_iter().flat_map(|host| [(host, 0), (host, 1)]) {

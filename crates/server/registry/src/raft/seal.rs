@@ -4,13 +4,13 @@
 //! kernel's memory. That file outlives the process, but no disk snapshot holds it and a reboot
 //! clears it. So a log with the same stamp has lost nothing.
 
-use std::fs::{self, DirBuilder, File};
-use std::io::{self, Write};
+use std::fs::{self, DirBuilder, DirEntry, File, Metadata};
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use ridgeline_durable::if_present;
-use ridgeline_proof::{Hash, codec};
+use ridgeline_proof::{Hash, codec, random_bytes};
 use serde::{Deserialize, Serialize};
 
 use super::restarts::Incarnation;
@@ -43,7 +43,7 @@ impl Seal {
     ) -> io::Result<(Self, Option<Incarnation>)> {
         let data_dir = data_dir.canonicalize()?;
         let name = Hash::of(data_dir.as_os_str().as_encoded_bytes()).to_string();
-        let folder = folder().inspect_err(|error| {
+        let folder = folder(Path::new("/dev/shm")).inspect_err(|error| {
             tracing::warn!(%error, "every restart of this replica will count as a lost disk");
         });
         let path = folder.ok().map(|folder| folder.join(name));
@@ -78,15 +78,30 @@ fn read(path: &Path) -> Option<Contents> {
     codec::decode(&fs::read(path).ok()?).ok()
 }
 
-/// This user's private folder in shared memory, cleared of seals whose data folder is gone.
-fn folder() -> io::Result<PathBuf> {
+/// This user's private folder in `shared` memory, cleared of seals whose data folder is gone. Any user
+/// can take its usual name first, and it then has an ending that nobody can foresee.
+fn folder(shared: &Path) -> io::Result<PathBuf> {
     let user = rustix::process::geteuid().as_raw();
-    let folder = PathBuf::from(format!("/dev/shm/ridgeline-{user}"));
-    DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
-    let found = folder.symlink_metadata()?;
-    if !found.is_dir() || found.uid() != user || found.mode() & 0o077 != 0 || !is_memory(&folder) {
-        return Err(io::Error::other(format!("{} is not private memory", folder.display())));
+    let usual = format!("ridgeline-{user}");
+    let is_ours = |entry: &DirEntry| {
+        let is_private = |it: Metadata| it.is_dir() && it.uid() == user && it.mode() & 0o077 == 0;
+        entry.file_name().to_string_lossy().split('.').next() == Some(&usual)
+            && entry.metadata().is_ok_and(is_private)
+    };
+    let find = || {
+        let ours = fs::read_dir(shared)?.flatten().filter(is_ours);
+        io::Result::Ok(ours.map(|entry| entry.path()).min())
+    };
+    for name in [usual.clone(), format!("{usual}.{}", Hash(random_bytes()))] {
+        if find()?.is_none() {
+            match DirBuilder::new().mode(0o700).create(shared.join(name)) {
+                Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+                _ => {}
+            }
+        }
     }
+    let lacking = || io::Error::other(format!("{} has no private memory", shared.display()));
+    let folder = find()?.filter(|folder| is_memory(folder)).ok_or_else(lacking)?;
     for path in fs::read_dir(&folder)?.flatten().map(|entry| entry.path()) {
         if read(&path).is_some_and(|seal| matches!(seal.data_dir.try_exists(), Ok(false))) {
             // Another replica may be clearing it too.
@@ -99,4 +114,22 @@ fn folder() -> io::Result<PathBuf> {
 fn is_memory(folder: &Path) -> bool {
     const TMPFS_MAGIC: u32 = 0x0102_1994;
     rustix::fs::statfs(folder).is_ok_and(|found| found.f_type as u32 == TMPFS_MAGIC)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stranger_who_takes_the_folder_s_name_keeps_no_log_from_being_sealed() {
+        let shared = tempfile::tempdir_in("/dev/shm").unwrap();
+        let usual = folder(shared.path()).unwrap();
+        fs::remove_dir(&usual).unwrap();
+        fs::write(&usual, "taken").unwrap();
+        let own = folder(shared.path()).unwrap();
+        assert!(own.is_dir());
+        // The seals in it must still be found once the stranger has gone.
+        fs::remove_file(&usual).unwrap();
+        assert_eq!(folder(shared.path()).unwrap(), own);
+    }
 }
