@@ -52,7 +52,10 @@ async fn settle<T>(
     connection: &Connection,
     find: impl AsyncFn(bool) -> Result<T, Refusal>,
 ) -> Result<T, StatusCode> {
-    let _place = match find(false).await {
+    let first = find(false).await;
+    // It is then the edge that is late, and not the registry.
+    let is_behind = matches!(first, Err(Refusal::Busy));
+    let _place = match first {
         // A name is `Busy` while its entry is being applied, just after its publish, and while the
         // catalogue catches up.
         Err(Refusal::NotFound | Refusal::Revoked | Refusal::Busy) => {
@@ -74,8 +77,10 @@ async fn settle<T>(
             }
         }
     };
+    let late =
+        if is_behind { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::GATEWAY_TIMEOUT };
     // With no round in that time, the edge has no lease either.
-    tokio::time::timeout(LEASE, rounds).await.unwrap_or(Err(StatusCode::GATEWAY_TIMEOUT))
+    tokio::time::timeout(LEASE, rounds).await.unwrap_or(Err(late))
 }
 
 /// Replaces the longest leading part of `name` that is a channel with what it points to.
