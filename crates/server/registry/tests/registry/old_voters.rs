@@ -217,8 +217,8 @@ async fn an_expelled_replica_stops_none_that_missed_its_expulsion() {
     assert_a_thief_stops_nobody(&[2]).await;
 }
 
-#[tokio::test]
-async fn an_empty_replica_with_old_seeds_does_not_follow_an_expelled_one() {
+/// Replica 0 is wiped, and its seeds name replica 3, whose thief runs it in the era returned.
+async fn an_empty_replica_and_a_thief() -> (Group, u64) {
     let mut group = Group::start(4).await;
     group.crash([3]);
     group.set_standing(3, Standing::Expelled, 2).await;
@@ -228,7 +228,23 @@ async fn an_empty_replica_with_old_seeds_does_not_follow_an_expelled_one() {
     group.wipe(0);
     group.start_each([3]);
     group.wait_until_healthy().await;
+    (group, thiefs)
+}
 
+/// To it, the thief looks just like the replica that the operator has recovered.
+#[tokio::test]
+#[should_panic(expected = "known issue: it follows the only replica that it reaches")]
+async fn an_empty_replica_with_old_seeds_that_reaches_only_an_expelled_one_waits() {
+    let (mut group, thiefs) = an_empty_replica_and_a_thief().await;
+    group.crash([1, 2]);
+    group.start_each([0]);
+    let era = eventually(async || Some(group.metric(0, "era")).filter(|&era| era != 0)).await;
+    assert!(era != thiefs, "known issue: it follows the only replica that it reaches");
+}
+
+#[tokio::test]
+async fn an_empty_replica_with_old_seeds_does_not_follow_an_expelled_one() {
+    let (mut group, thiefs) = an_empty_replica_and_a_thief().await;
     group.start_each([0]);
     let waiting = eventually(async || {
         assert_ne!(group.metric(0, "era"), thiefs);
