@@ -14,6 +14,8 @@ stood still for 10 s is unhealthy. Nodes ask for BBR, which a host may lack. Sma
 publish that fits one commit takes effect whole.
 
 The test then showed the same fault in the bindings that a publisher sends to a far origin, so uploads use the meter too.
+A replica that carries a detour tells the leader how long it has held each request
+(`receipts_stay_fresh_while_their_commit_crosses_a_slow_detour`).
 
 **Test:** `a_full_commit_crosses_400_ms_with_2_percent_loss_and_a_revocation_follows`,
 `a_slow_transfer_is_headway_and_one_that_keeps_failing_is_not`, and `tests/transfers.rs` of the control crate.

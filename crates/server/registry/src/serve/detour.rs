@@ -1,9 +1,15 @@
 //! Carries the requests of a client that can reach this replica but not the leader.
 
+use std::pin::pin;
+
 use ridgeline_control::{Link, LinkError, LinkWriter, Purpose, Turns, dial, within};
+use ridgeline_proof::{Time, codec};
+use ridgeline_registry_client::Reply;
+use tokio::sync::Mutex;
+use tokio::time::timeout;
 
 use super::intake;
-use crate::limits::{CALL_TIMEOUT, TRANSFER_TIMEOUT};
+use crate::limits::{CALL_TIMEOUT, TRANSFER_TIMEOUT, UNDER_WAY_PAUSE};
 use crate::metrics::DropReason;
 use crate::node::Node;
 
@@ -31,12 +37,23 @@ pub(super) async fn carry(node: &Node, client: Link) -> Result<(), DropReason> {
     within(CALL_TIMEOUT, leader.speak_for(&client)).await?;
     node.metrics.count_request("detour");
     let (peer, allowance) = (client.peer().clone(), client.allowance());
-    let ((mut requests, mut to_client), (mut replies, mut to_leader)) =
+    let is_level_2 = client.level().min(leader.level()) >= 2;
+    let ((mut requests, to_client), (mut replies, mut to_leader)) =
         (client.split(), leader.split());
+    let to_client = Mutex::new(to_client);
     let up = async {
         loop {
             let request = intake::receive(node, &peer, &mut requests).await?;
-            pass_on(&request.frame, &mut to_leader).await?;
+            if is_level_2 {
+                pass_on(&codec::encode(&(Time::now() - request.began)), &mut to_leader).await?;
+            }
+            let mut passing = pin!(pass_on(&request.frame, &mut to_leader));
+            // The client cannot see this hop move.
+            while timeout(UNDER_WAY_PAUSE, &mut passing).await.ok().transpose()?.is_none() {
+                if is_level_2 {
+                    pass_on(&codec::encode(&Reply::UnderWay), &mut *to_client.lock().await).await?;
+                }
+            }
         }
     };
     let down = async {
@@ -45,7 +62,7 @@ pub(super) async fn carry(node: &Node, client: Link) -> Result<(), DropReason> {
             let _turns = allowance.take_turns(count).await?;
             let reply =
                 replies.meter().while_moving(TRANSFER_TIMEOUT, replies.recv_bytes()).await?;
-            pass_on(&reply, &mut to_client).await?;
+            pass_on(&reply, &mut *to_client.lock().await).await?;
         }
     };
     let either = async {

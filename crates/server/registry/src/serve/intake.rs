@@ -1,5 +1,7 @@
 //! Takes in a client's frames, within what all the links of its key may use.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use ridgeline_control::limits::SHORT_FRAME_BYTES_MAX;
 use ridgeline_control::{LinkError, LinkReader, Peer, Turns, within};
@@ -10,7 +12,7 @@ use crate::node::Node;
 
 pub(super) struct Received {
     pub(super) frame: Bytes,
-    /// When its first byte came.
+    /// When its first byte came, to this replica or to the one that carried it.
     pub(super) began: Time,
     /// Those of a long frame. A short one, such as a revocation, waits for nothing.
     pub(super) turns: Option<Turns>,
@@ -21,8 +23,12 @@ pub(super) async fn receive(
     peer: &Peer,
     from: &mut LinkReader,
 ) -> Result<Received, LinkError> {
+    let delay = match from.has_delays() {
+        true => within(IDLE_TIMEOUT, from.recv()).await?,
+        false => Duration::ZERO,
+    };
     let length = within(IDLE_TIMEOUT, from.next_length()).await?;
-    let (began, mut turns) = (Time::now(), None);
+    let (began, mut turns) = (Time::now().checked_sub(delay).unwrap_or(Time::ZERO), None);
     if length > SHORT_FRAME_BYTES_MAX {
         turns = Some(from.allowance().take_turns(Turns::for_frame(length)).await?);
         if !may_send_long_frames(node, peer) {

@@ -7,6 +7,8 @@ use ridgeline_proof::{Binding, Challenge, Kind, Member, Receipt, Standing, Uploa
 use ridgeline_registry_client::{
     Answer, Change, ChangeId, NameState, Refusal, Reply, Request, Usage, commit_batches,
 };
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::group::{Group, UPLOAD, account, file, files, key_identity, receipt, refusal};
 
@@ -228,4 +230,33 @@ async fn a_hundred_thousand_names_are_committed_and_listed_in_order() {
         after = Some(next);
     }
     assert!(listed == live, "listed {} of {}", listed.len(), live.len());
+}
+
+#[tokio::test]
+async fn receipts_stay_fresh_while_their_commit_crosses_a_slow_detour() {
+    let group = Group::start(3).await;
+    let follower = group.replica_record((group.leader().await + 1) % 3).addresses.publish.unwrap();
+    let path = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = path.local_addr().unwrap();
+    tokio::spawn(async move {
+        let mut near = path.accept().await.unwrap().0.into_split();
+        let mut far = TcpStream::connect(follower).await.unwrap().into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut far.0, &mut near.1).await });
+        let mut tenth = [0; 2000];
+        while let Ok(length @ 1..) = near.0.read(&mut tenth).await {
+            far.1.write_all(&tenth[..length]).await.unwrap();
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    });
+    let mut link = dial(&key_identity(&group.key), address, Purpose::Detour).await.unwrap();
+    let bindings = files(&group.key, &format!("/studio/{}", "x".repeat(900)), 620);
+    let (began, challenge) = (std::time::Instant::now(), group.operator().challenge().await);
+    let receipts =
+        ["origin-0", "origin-1"].map(|it| receipt(it, *challenge.as_ref().unwrap(), &bindings));
+    let commit =
+        ridgeline_registry_client::Commit { upload: UPLOAD, bindings, receipts: receipts.into() };
+    link.send(&Request::Change(ChangeId([1; 16]), Change::Commit(commit))).await.unwrap();
+    let reply = Reply::receive(&mut link).await.unwrap();
+    assert!(began.elapsed() > ridgeline_registry_client::limits::RECEIPT_AGE_MAX);
+    assert!(matches!(reply, Reply::Answered(Answer::Done)), "{reply:?}");
 }
