@@ -1,6 +1,7 @@
 //! Releases, channels, `update` and `verify`, on real processes.
 
 mod builds;
+mod c_callbacks;
 mod c_reads;
 mod confinement;
 mod deltas;

@@ -45,6 +45,7 @@ enum {
 /* Hears how many bytes of the step are done; total is 0 until it is known. It runs on the calling
  * thread: at the start, about 20 times a second even if nothing moves, and after a success.
  * Return 0 to go on, or anything else to cancel. It must not throw or call this library.
+ * The work goes on while it runs, and a cancel that comes too late leaves the call's own result.
  * Every call takes NULL in its place.
  *
  * To pause, cancel and later make the same call. Downloading goes on from about where it was. */

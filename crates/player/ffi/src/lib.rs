@@ -14,6 +14,7 @@ mod status;
 
 use std::ffi::{CStr, c_char, c_void};
 use std::path::Path;
+use std::sync::atomic::{AtomicPtr, Ordering};
 use std::time::Duration;
 
 use ridgeline_client::Name;
@@ -199,9 +200,11 @@ pub unsafe extern "C" fn ridgeline_read(
     guard(|| {
         // SAFETY: the caller passes a string.
         let name = unsafe { parse_name(name)? };
-        let buffer = if length == 0 { buffer } else { given(buffer)? };
+        // Another thread fills it.
+        let buffer = AtomicPtr::new(if length == 0 { buffer } else { given(buffer)? });
         let store = |at: usize, bytes: &[u8]| {
             assert!(at + bytes.len() <= length);
+            let buffer = buffer.load(Ordering::Relaxed);
             // SAFETY: the caller passes room for `length` bytes.
             unsafe { buffer.add(at).copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) };
         };

@@ -1,16 +1,19 @@
 //! Blocking calls over the asynchronous library, with progress and cancelling by one callback.
 
 use std::ops::Range;
+use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use ridgeline_client::{Client, Config, Kind, Name};
 use ridgeline_install::{Install, Progress, RateLimit, Secret, SecretFile, Step};
 use tokio::runtime::{Builder, Runtime};
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::sync::Notify;
 
 use crate::Info;
 use crate::status::{Failure, Status};
@@ -109,7 +112,7 @@ impl Session {
         &self,
         name: &Name,
         range: Range<u64>,
-        store: impl Fn(usize, &[u8]),
+        store: impl Fn(usize, &[u8]) + Sync,
         listener: impl Listener,
     ) -> Result<(), Failure> {
         self.run(listener, async |gauge| {
@@ -206,28 +209,47 @@ impl Session {
         Ok(SecretFile::find(&self.client, name, &secret).await?)
     }
 
-    fn run<T>(
+    /// The work has a thread of its own. Calls share bulletins and proofs, so one that stood still
+    /// while its listener ran would hold up the others, and would run out of time itself.
+    fn run<T: Send>(
         &self,
         listener: impl Listener,
-        work: impl AsyncFnOnce(Gauge) -> Result<T, Failure>,
+        work: impl AsyncFnOnce(Gauge) -> Result<T, Failure> + Send,
     ) -> Result<T, Failure> {
         let progress =
             Arc::new(Mutex::new(Progress { step: Step::Downloading, done: 0, total: 0 }));
-        let gauge = Gauge { progress, is_committing: Arc::default() };
-        let cancelled = async {
-            let mut ticks = interval(REPORT_EVERY);
-            ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-            ticks.tick().await;
-            while listener(gauge.read()) || gauge.is_committing.load(Ordering::Relaxed) {
-                ticks.tick().await;
-            }
+        let (gauge, cancel) = (Gauge { progress, is_committing: Arc::default() }, Notify::new());
+        let is_committing = || gauge.is_committing.load(Ordering::Relaxed);
+        let cancelled = || Failure::new(Status::Cancelled, "cancelled");
+        if !listener(gauge.read()) {
+            return Err(cancelled());
+        }
+        let (running, ended) = mpsc::channel::<()>();
+        let work = || {
+            let _running = running;
+            let in_time = async {
+                cancel.notified().await;
+                !is_committing()
+            };
+            self.runtime.block_on(async {
+                tokio::select! {
+                    biased;
+                    true = in_time => Err(cancelled()),
+                    outcome = work(gauge.clone()) => outcome,
+                }
+            })
         };
-        let outcome = self.runtime.block_on(async {
-            tokio::select! {
-                biased;
-                () = cancelled => Err(Failure::new(Status::Cancelled, "cancelled")),
-                outcome = work(gauge.clone()) => outcome,
+        let outcome = thread::scope(|scope| {
+            let worker = thread::Builder::new().name("ridgeline".into()).spawn_scoped(scope, work);
+            let worker = worker.map_err(|why| Failure::new(Status::Error, why))?;
+            let mut goes_on = true;
+            while ended.recv_timeout(REPORT_EVERY) == Err(RecvTimeoutError::Timeout) {
+                if (goes_on || is_committing()) && !listener(gauge.read()) {
+                    goes_on = false;
+                    cancel.notify_one();
+                }
             }
+            worker.join().unwrap_or_else(|panic| resume_unwind(panic))
         });
         outcome.inspect(|_| _ = listener(gauge.read()))
     }
