@@ -1,30 +1,70 @@
-//! Releases that earlier versions published must install. `fixtures/make-release.sh` says what each
-//! archive holds.
+//! Releases that earlier versions published must install, and their installs must update.
+//! `fixtures/make-release.sh` and `fixtures/make-install.sh` say what each archive holds.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::path::Path;
-use std::process::Command;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
+use ridgeline_durable::state_file;
 use ridgeline_proof::{Kind, Name};
 use ridgeline_publisher::{Item, Publisher};
+use serde_json::json;
 
+use super::player::kept;
 use super::{downloaded, listing, small};
-use crate::common::{Overlay, text};
+use crate::common::{Overlay, run, text};
+
+/// Each archive in a folder of fixtures, unpacked beside an overlay of its own.
+fn unpacked(folder: &str) -> impl Iterator<Item = (PathBuf, Overlay)> {
+    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(folder);
+    let archives: Vec<_> = fs::read_dir(fixtures).unwrap().map(|it| it.unwrap().path()).collect();
+    assert!(!archives.is_empty());
+    archives.into_iter().map(|archive| {
+        let overlay = small();
+        run("tar", &["-xzf", text(&archive), "-C", text(&overlay.path(""))]);
+        (archive, overlay)
+    })
+}
+
+#[test]
+fn every_stored_install_knows_its_release_and_whose_its_files_are() {
+    for (archive, overlay) in unpacked("installs") {
+        let has_details = !archive.ends_with("0.3.0.tar.gz");
+        if has_details {
+            let (changed, adopted) = details(&overlay);
+            assert!(changed.keys().eq(["data/dropped", "data/numbers", "game", "mod"]));
+            assert!(adopted.iter().eq(["mod"]));
+        }
+        overlay.line("publish 1 /studio/1").succeeds();
+        overlay.line("publish 2 /studio/2 --channel /studio/stable").succeeds();
+        assert_eq!(overlay.line("verify game --dry-run").succeeds()["release"], "/studio/2");
+        assert_eq!(overlay.update()["changed"], json!([]));
+
+        // What this build writes has the stored form too.
+        let (changed, _) = details(&overlay);
+        let found = overlay.path("game/game").metadata().unwrap();
+        let nanos = i128::from(found.ctime()) * 1_000_000_000 + i128::from(found.ctime_nsec());
+        assert!(changed.get("game").is_none_or(|changed| *changed == nanos), "{changed:?}");
+
+        overlay.line("channel set /studio/stable /studio/1").succeeds();
+        let report = overlay.update();
+        overlay.assert_installed("1");
+        assert_eq!(report["removed"], json!(["mod", "data/dropped"]));
+        let kept = kept(&overlay, &report);
+        // Unpacking has renewed the times that could tell of a mod where there are no details.
+        assert!(kept == ["my mod"] || (kept.is_empty() && !has_details), "{kept:?}");
+    }
+}
+
+/// Each file's time of change in nanoseconds, and the adopted paths.
+fn details(overlay: &Overlay) -> (BTreeMap<String, i128>, BTreeSet<String>) {
+    state_file::read(&overlay.path("game/.ridgeline/install.details"), 1).unwrap().unwrap()
+}
 
 #[test]
 fn every_stored_release_installs_by_its_frames_its_deltas_and_its_preload() {
-    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/releases");
-    let archives: Vec<_> = fs::read_dir(fixtures).unwrap().map(|it| it.unwrap().path()).collect();
-    assert!(!archives.is_empty());
-    for archive in archives {
-        let overlay = small();
-        let mut tar = Command::new("tar");
-        assert!(
-            tar.args(["-xzf", text(&archive), "-C", text(&overlay.path(""))])
-                .status()
-                .unwrap()
-                .success()
-        );
+    for (_, overlay) in unpacked("releases") {
         publish_as_stored(&overlay);
         let update = |release: &str, folder: &str| {
             overlay.line(&format!("channel set /studio/stable /studio/{release}")).succeeds();
