@@ -5,8 +5,8 @@
 **Cause:** only a failed take-back gave `Error::Unfinished`.
 
 **Fix:** any failure of a call that would commit is wrapped in it while the record shows an unfinished commit. The record lists
-removals there too. The status stays the cause's.
+every removal and change of mode there too, so that a commit of nothing else is seen. The status stays the cause's.
 
-**Tests:** `a_failure_after_a_killed_update_says_that_the_install_is_mixed`.
+**Tests:** `a_failure_after_a_killed_update_says_that_the_install_is_mixed`, `so_does_a_failure_after_a_kill_among_the_removals_of_links`.
 
 **Cost:** none.

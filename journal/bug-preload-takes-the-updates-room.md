@@ -5,7 +5,8 @@
 **Cause:** the preload and the staged files need room at once.
 
 **Fix:** if deleting the release's preload, or else all preloads, makes enough room, the update does so and starts again.
+At first it also deleted them when a moved folder's disk was the full one, which gained nothing.
 
-**Tests:** `a_game_that_fits_the_disk_still_does_once_it_is_preloaded`.
+**Tests:** `a_game_that_fits_the_disk_still_does_once_it_is_preloaded`, `a_preload_is_kept_when_it_is_another_disk_that_is_full`.
 
 **Cost:** on such a disk the release is downloaded twice.

@@ -59,6 +59,7 @@ fn links_and_folders_among_an_installs_own_files_are_cleared_and_not_followed() 
         ("data/.ridgeline-local", link("drive/documents")),
         ("data/.ridgeline-local/stage", link("drive/documents")),
         ("data/.ridgeline-local/displaced", link("drive/documents")),
+        ("data/.ridgeline-local/displaced/1", link("drive/documents")),
         ("data/.ridgeline-local/stage/x/x", file("x")),
         (".ridgeline/stage", link("drive/documents")),
         (".ridgeline/stage/x/x", file("x")),

@@ -7,7 +7,7 @@ use std::process::Command;
 use serde_json::json;
 
 use super::player::kept;
-use super::{CHANNEL, MIB, Thing, file, listing, make, small, versions};
+use super::{CHANNEL, MIB, Thing, downloaded, file, listing, make, small, versions};
 use crate::common::{BINARY, Mount, Outcome, noise, run, text};
 
 #[test]
@@ -126,6 +126,23 @@ fn a_game_that_fits_the_disk_still_does_once_it_is_preloaded() {
         overlay.update();
         overlay.assert_installed(if is_patched { "2" } else { "1" });
     }
+}
+
+#[test]
+fn a_preload_is_kept_when_it_is_another_disk_that_is_full() {
+    let overlay = small();
+    let _data = Mount::tmpfs(overlay.path("game/data"), 4);
+    overlay.release("1", &[("data/pack", file("1"))]);
+    overlay.update();
+    overlay.release("2", &[("data/pack", Thing::File(noise(1, 3 * MIB)))]);
+    overlay.line("update /studio/stable game --download-only").succeeds();
+    fs::write(overlay.path("game/data/video"), noise(2, 2 * MIB)).unwrap();
+    assert!(overlay.line("update /studio/stable game").fails_with(1).contains("free space"));
+
+    fs::remove_file(overlay.path("game/data/video")).unwrap();
+    let report = overlay.update();
+    assert!(downloaded(&report) < MIB, "{report}");
+    overlay.assert_installed("2");
 }
 
 #[test]

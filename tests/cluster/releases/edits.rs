@@ -1,7 +1,9 @@
 //! Whose a file is: edits that keep its time, files that the player had first, and a lost record.
 
 use std::fs;
+use std::path::Path;
 use std::sync::mpsc;
+use std::time::{Duration, SystemTime};
 
 use ridgeline_client::{Client, Config};
 use ridgeline_install::{Install, Step};
@@ -9,6 +11,7 @@ use serde_json::json;
 
 use super::player::kept;
 use super::{CHANNEL, MIB, Thing, file, make, rot, small};
+use crate::common::Overlay;
 
 #[test]
 fn edits_that_keep_length_and_time_are_seen_and_kept() {
@@ -49,6 +52,54 @@ fn what_the_player_had_before_a_release_bundled_it_outlives_the_rollback() {
         overlay.line(&format!("channel set /studio/stable /studio/{version}")).succeeds();
         assert_eq!(overlay.update()["displaced"], json!([]));
     }
+}
+
+/// Rolls back a release that bundled the mod that `add` put at its path, in an install that has no
+/// details, as version 0.3.0 left it. Gives what was kept.
+fn roll_back_without_details(add: impl FnOnce(&Overlay, &Path)) -> Vec<String> {
+    let (overlay, game) = (small(), ("game", file("much longer than any mod")));
+    overlay.release("1", &[game.clone(), ("rules", file("1"))]);
+    overlay.update();
+    // On a fast disk the game can have been written and renamed in one tick of the clock.
+    std::thread::sleep(Duration::from_millis(50));
+    let path = overlay.path("game/game");
+    fs::set_permissions(&path, path.metadata().unwrap().permissions()).unwrap();
+    add(&overlay, &overlay.path("game/mod"));
+    for version in ["2", "3"] {
+        overlay
+            .release(version, &[game.clone(), ("mod", file("my mod")), ("rules", file(version))]);
+        overlay.update();
+        if version == "2" {
+            fs::remove_file(overlay.path("game/.ridgeline/install.details")).unwrap();
+        }
+    }
+    overlay.line("channel set /studio/stable /studio/1").succeeds();
+    let kept = kept(&overlay, &overlay.update());
+    overlay.assert_installed("1");
+    kept
+}
+
+#[test]
+fn a_mod_that_an_earlier_version_adopted_outlives_the_rollback() {
+    let write = |_: &Overlay, path: &Path| fs::write(path, "my mod").unwrap();
+    assert_eq!(roll_back_without_details(write), ["my mod"]);
+    let unpack = |overlay: &Overlay, path: &Path| {
+        write(overlay, path);
+        let packed = SystemTime::now() - Duration::from_hours(24);
+        fs::File::open(path).and_then(|file| file.set_modified(packed)).unwrap();
+    };
+    assert_eq!(roll_back_without_details(unpack), ["my mod"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a moved mod is deleted")]
+fn a_mod_that_was_moved_in_before_an_earlier_version_adopted_it_outlives_the_rollback() {
+    let kept = roll_back_without_details(|overlay, path| {
+        fs::write(overlay.path("download"), "my mod").unwrap();
+        std::thread::sleep(Duration::from_millis(50));
+        fs::rename(overlay.path("download"), path).unwrap();
+    });
+    assert_eq!(kept, ["my mod"], "known issue: a moved mod is deleted");
 }
 
 #[test]
@@ -94,7 +145,7 @@ fn an_install_of_an_earlier_version_is_read_once_and_an_untouched_one_not_at_all
     let runtime = tokio::runtime::Runtime::new().unwrap();
     for bytes in [6, 0] {
         // What changed in the same tick of the disk's clock as the details is read again.
-        std::thread::sleep(std::time::Duration::from_millis(50));
+        std::thread::sleep(Duration::from_millis(50));
         let outcome = runtime.block_on(install.update(&CHANNEL.parse().unwrap())).unwrap();
         assert!(outcome.changed.is_empty() && outcome.displaced.is_empty(), "{outcome:?}");
         assert_eq!(scanned.try_recv(), Ok(bytes));

@@ -7,11 +7,22 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
-/* Kills the process just before it renames something from or to the path in KILL_AT. */
+static int is_named(const char *variable, const char *from, const char *to) {
+    const char *path = getenv(variable);
+    return path && (!strcmp(from, path) || !strcmp(to, path));
+}
+
+/* Kills the process just before it renames something from or to the path in KILL_AT. For that in
+ * PAUSE_AT it once makes the folder "paused", and waits up to two minutes for it to be removed. */
 int rename(const char *from, const char *to) {
-    const char *path = getenv("KILL_AT");
-    if (path && (!strcmp(from, path) || !strcmp(to, path))) raise(SIGKILL);
+    static int pauses;
+    if (is_named("KILL_AT", from, to)) raise(SIGKILL);
+    if (is_named("PAUSE_AT", from, to) && pauses++ == 0 && mkdir("paused", 0700) == 0) {
+        for (int waits = 0; waits < 12000 && access("paused", F_OK) == 0; waits++) usleep(10000);
+    }
     return renameat(AT_FDCWD, from, AT_FDCWD, to);
 }
 
@@ -23,4 +34,14 @@ int chmod(const char *path, mode_t mode) {
         return -1;
     }
     return fchmodat(AT_FDCWD, path, mode, 0);
+}
+
+/* If FAT_TIMES is set, a file has one time for its last write and its last change, in even seconds. */
+int statx(int folder, const char *path, int flags, unsigned mask, struct statx *found) {
+    int result = syscall(SYS_statx, folder, path, flags, mask, found);
+    if (result == 0 && getenv("FAT_TIMES")) {
+        found->stx_mtime = (struct statx_timestamp){.tv_sec = found->stx_mtime.tv_sec & ~1};
+        found->stx_ctime = found->stx_mtime;
+    }
+    return result;
 }

@@ -1,12 +1,14 @@
-//! Updates that are killed at an exact step, or meet a fault of the disk.
+//! Updates that are killed or paused at an exact step, or meet a fault of the disk.
 
 use std::fs;
 use std::os::unix::process::ExitStatusExt;
 use std::process::Command;
 
+use ridgeline_proof::limits::LEASE;
+
 use super::player::kept;
-use super::{CHANNEL, Thing, file, make, small};
-use crate::common::{Outcome, Overlay, run, text};
+use super::{CHANNEL, Thing, file, make, rot, small};
+use crate::common::{Outcome, Overlay, eventually, run, text};
 
 impl Overlay {
     /// An update with one of the faults of `faults.c`.
@@ -24,6 +26,79 @@ impl Overlay {
         let status = self.faulty_update("KILL_AT", path).status().unwrap();
         assert_eq!(status.signal(), Some(9), "{status}");
     }
+
+    /// Does something while a faulty update waits where its `PAUSE_AT` says.
+    fn while_paused(&self, mut update: Command, act: impl FnOnce()) -> Outcome {
+        std::thread::scope(|scope| {
+            let update = scope.spawn(move || Outcome::of(&mut update));
+            eventually("the update has paused", || self.path("paused").exists());
+            act();
+            fs::remove_dir(self.path("paused")).unwrap();
+            update.join().unwrap()
+        })
+    }
+}
+
+/// An update to release 2 whose key's lease runs out among its renames.
+fn outlast_the_lease(act: impl FnOnce(&Overlay)) -> (Overlay, Outcome) {
+    let overlay = small();
+    overlay.release("1", &["a", "b", "dropped"].map(|path| (path, file("1"))));
+    overlay.update();
+    overlay.release("2", &["a", "b", "new"].map(|path| (path, file("2"))));
+    let outcome = overlay.while_paused(overlay.faulty_update("PAUSE_AT", "game/b"), || {
+        act(&overlay);
+        std::thread::sleep(LEASE);
+    });
+    (overlay, outcome)
+}
+
+#[test]
+fn a_release_that_is_revoked_among_its_renames_is_taken_back() {
+    let (overlay, outcome) = outlast_the_lease(Overlay::revoke_key);
+    assert!(!outcome.fails_with(4).contains("half done"));
+    overlay.assert_installed("1");
+}
+
+#[test]
+fn a_slow_commit_ends_though_its_key_is_replaced_meanwhile() {
+    let (overlay, outcome) = outlast_the_lease(|overlay| {
+        overlay.revoke_key();
+        overlay.line("key add studio").succeeds();
+        overlay.line("key resign studio").succeeds();
+    });
+    outcome.succeeds();
+    overlay.assert_installed("2");
+}
+
+#[test]
+fn on_a_disk_with_one_time_edits_that_keep_it_are_seen_and_kept() {
+    let overlay = small();
+    let on_fat = || overlay.faulty_update("FAT_TIMES", "1");
+    overlay.release("1", &["a", "b", "stays"].map(|path| (path, file("1111"))));
+    Outcome::of(&mut on_fat()).succeeds();
+    // Times from the tick in which the details were written would not be believed on any disk.
+    let details = fs::File::open(overlay.path("game/.ridgeline/install.details"));
+    let _ = details.and_then(|it| it.set_modified(std::time::UNIX_EPOCH));
+    rot(&overlay.path("game/stays"), 0);
+    overlay.release("2", &[("a", file("2")), ("b", file("2")), ("stays", file("1111"))]);
+
+    let mut update = on_fat();
+    update.env("PAUSE_AT", "game/a");
+    let report = overlay.while_paused(update, || rot(&overlay.path("game/b"), 1)).succeeds();
+    assert_eq!(kept(&overlay, &report), ["1rot", "rot1"]);
+    overlay.assert_installed("2");
+}
+
+#[test]
+fn an_edit_during_an_update_is_not_hidden_by_a_change_of_mode() {
+    let overlay = small();
+    overlay.release("1", &[("a", file("1")), ("tool", file("1111"))]);
+    overlay.update();
+    overlay.release("2", &[("a", file("2")), ("tool", Thing::Program("1111".into()))]);
+    let update = overlay.faulty_update("PAUSE_AT", "game/a");
+    overlay.while_paused(update, || rot(&overlay.path("game/tool"), 0)).succeeds();
+    assert_eq!(kept(&overlay, &overlay.update()), ["rot1"]);
+    overlay.assert_installed("2");
 }
 
 #[test]
@@ -62,6 +137,23 @@ fn a_failure_after_a_killed_update_says_that_the_install_is_mixed() {
         overlay.kill("edge-0").unwrap();
         assert!(!overlay.line(offline).fails_with(5).contains("before starting the game"));
     }
+}
+
+#[test]
+fn so_does_a_failure_after_a_kill_among_the_removals_of_links() {
+    let (mut overlay, game) = (small(), ("game", file("1")));
+    let [a, b] = ["a", "b"].map(|path| (path, Thing::Link("game".into())));
+    overlay.release("1", &[a, b, game.clone()]);
+    overlay.update();
+    overlay.release("2", &[game]);
+    overlay.kill_update_at("game/a");
+
+    overlay.kill("edge-0").unwrap();
+    let error = overlay.line("update /studio/stable game --timeout 1").fails_with(5);
+    assert!(error.contains("before starting the game"), "{error}");
+    overlay.revive("edge-0");
+    assert!(kept(&overlay, &overlay.update()).is_empty());
+    overlay.assert_installed("2");
 }
 
 #[test]

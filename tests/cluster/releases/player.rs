@@ -261,3 +261,12 @@ fn progress_goes_on_from_where_a_pause_left_it() {
         );
     }
 }
+
+#[test]
+fn an_empty_path_is_not_taken_for_the_current_folder() {
+    let overlay = small();
+    let install = Install::new(Client::new(Config::of(overlay.config()).unwrap()).unwrap(), "");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let error = runtime.block_on(install.preload(&CHANNEL.parse().unwrap())).unwrap_err();
+    assert_eq!(error.status(), ridgeline_client::Status::BadArgument, "{error}");
+}

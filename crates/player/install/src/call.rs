@@ -5,6 +5,7 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use futures_util::future::join;
 use ridgeline_client::{Client, File};
 use ridgeline_proof::{KeyId, Kind, Name};
 use ridgeline_release::{Header, Manifest, ManifestError, Secret};
@@ -27,7 +28,7 @@ use crate::release::Release;
 use crate::site::Site;
 use crate::stage::{self, Gaps, Sound};
 use crate::survey::Survey;
-use crate::threads::blocking;
+use crate::threads::{Ask, blocking};
 use crate::work::Work;
 use crate::{preflight, request, running, same_game, supply};
 
@@ -127,7 +128,8 @@ impl Call {
             match self.look(site.clone(), Some(&remote), &kept, watcher.clone()).await {
                 // It is better to download again than to refuse a game that fits.
                 Err(Error::NoSpace { needed, free })
-                    if preloading::make_way(&preload, needed - free).await? =>
+                    if site.own_disk_is_full()
+                        && preloading::make_way(&preload, needed - free).await? =>
                 {
                     let call = Self { site: Some(site), ..self };
                     return Box::pin(call.run(watcher)).await;
@@ -156,18 +158,15 @@ impl Call {
         let prepared = blocking(&work, move |work| commit::prepare(work, &staged, sound)).await?;
         let signer = Some(remote.valid_key().await?);
         (self.options.before_commit)();
+        // The commit may be held up for any time, so the key's lease must hold at its end too.
+        let (confirm, answer) = Ask::new(async { Ok(remote.bound.file().check_key().await?) });
         let commit = move |work: &Work| {
             let others = preload.others.iter().zip(spent);
             let spent = others.filter_map(|(log, is_spent)| is_spent.then_some(log));
-            self.commit(
-                work,
-                findings,
-                prepared,
-                signer,
-                preload.of_release().into_iter().chain(spent),
-            )
+            let spent = preload.of_release().into_iter().chain(spent);
+            self.commit(work, findings, prepared, confirm, signer, spent)
         };
-        Ok(outcome.after(blocking(&work, commit).await?))
+        Ok(outcome.after(join(blocking(&work, commit), answer).await.0?))
     }
 
     /// Downloads what [`Call::bring`] would, and keeps it.
@@ -236,8 +235,11 @@ impl Call {
         let prepared = blocking(&work, prepare).await?;
         self.check_signer(&work.site).await?;
         (self.options.before_commit)();
-        let commit = move |work: &Work| self.commit(work, findings, prepared, None, [].into_iter());
-        Ok(outcome.after(blocking(&work, commit).await?))
+        let call = self.clone();
+        let (confirm, answer) = Ask::new(self.check_signer(&work.site));
+        let commit =
+            move |work: &Work| call.commit(work, findings, prepared, confirm, None, [].into_iter());
+        Ok(outcome.after(join(blocking(&work, commit), answer).await.0?))
     }
 
     /// A thief's release is retired too, once the studio has undone the theft.
@@ -398,6 +400,7 @@ impl Call {
         work: &Work,
         findings: Findings,
         prepared: Prepared,
+        confirm: Ask,
         signer: Option<KeyId>,
         spent: impl Iterator<Item = &'a Log>,
     ) -> Result<Committed, Error> {
@@ -406,12 +409,13 @@ impl Call {
         running::check(work, &changes)?;
         let followed = work.site.channels()?;
         work.site.follow(self.channel.as_ref(), other_game || !was_install)?;
-        let mut committed = commit::apply(work, changes, prepared).inspect_err(|error| {
-            // The old game is still there, so the channel has not earned the right to replace it.
-            if !matches!(error, Error::Unfinished(_)) {
-                let _ = work.site.set_channels(&followed);
-            }
-        })?;
+        let mut committed =
+            commit::apply(work, changes, prepared, confirm).inspect_err(|error| {
+                // The old game is still there, so the channel has not earned the right to replace it.
+                if !matches!(error, Error::Unfinished(_)) {
+                    let _ = work.site.set_channels(&followed);
+                }
+            })?;
         if let Some(key) = signer {
             committed.warnings.extend(work.site.set_signer(&self.release, key).err());
         }

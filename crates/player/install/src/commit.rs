@@ -1,10 +1,11 @@
 //! Puts the staged files in place. Until this begins, the installed release is untouched.
 //!
-//! An error takes every change back. Once the last file is in place the commit has happened, and
-//! whatever fails after that is only a warning. There is nothing to replay after a crash: the record says which
-//! paths may be ours, and the next survey finds out how far the commit came.
+//! An error takes every change back. Once the last file is in place, and the release's key is still
+//! valid, the commit has happened, and whatever fails after that is only a warning. There is nothing to
+//! replay after a crash: the record says which paths may be ours, and the next survey finds out how far
+//! the commit came.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -19,6 +20,7 @@ use crate::site::Site;
 use crate::spelling::ShortNames;
 use crate::stage::Sound;
 use crate::survey::digest;
+use crate::threads::Ask;
 use crate::undo::Undo;
 use crate::volume::set_executable;
 use crate::work::Work;
@@ -40,25 +42,28 @@ pub(crate) fn prepare(work: &Work, staged: &[usize], _: Sound) -> Result<Prepare
     sync(&work.site, staged.collect()).map(Prepared)
 }
 
+/// `confirm` is asked once every file is in place, and its error takes them back.
 /// An error other than [`Error::Unfinished`] leaves the old release, and the record of it.
-pub(crate) fn apply(work: &Work, changes: Changes, _: Prepared) -> Result<Committed, Error> {
+pub(crate) fn apply(
+    work: &Work,
+    changes: Changes,
+    _: Prepared,
+    confirm: Ask,
+) -> Result<Committed, Error> {
     let Work { site, manifest, release, .. } = work;
     let before = Record::read(&site.root)?;
-    let to_place = changes.place.iter().map(|&at| Shipped::unstamped(&manifest.entries()[at]));
-    // Version 0.3.0 would delete any link that is listed here, whatever its target.
-    let to_remove = changes.remove.iter().filter(|path| !changes.precious.contains(*path));
-    let to_remove = to_remove.map(|path| (path.clone(), changes.ours[path]));
     let record = Record {
         release: Some(release.clone()),
         placed: changes.ours.clone(),
-        incoming: to_place.chain(to_remove.filter(|(_, it)| *it != Shipped::Link)).collect(),
+        incoming: incoming(&changes, manifest),
         adopted: changes.adopted.clone(),
+        lacks_details: false,
     };
     let begun = record.write(&site.root);
 
     let (undo, displaced, short_names) = Default::default();
     let mut commit = Commit { work, record, undo, displaced, short_names };
-    if let Err(cause) = begun.and_then(|()| commit.carry_out(&changes)) {
+    if let Err(cause) = begun.and_then(|()| commit.carry_out(&changes, confirm)) {
         let restore_record = || match Record::read(&site.root) {
             Ok(record) if record == before => Ok(()),
             _ => before.write(&site.root),
@@ -75,6 +80,21 @@ pub(crate) fn apply(work: &Work, changes: Changes, _: Prepared) -> Result<Commit
     Ok(Committed { displaced, warnings })
 }
 
+/// Every path that is to change, so that a kill at any of them is seen.
+fn incoming(changes: &Changes, manifest: &Manifest) -> BTreeMap<String, Shipped> {
+    let entry = |&at: &usize| &manifest.entries()[at];
+    let to_place = changes.place.iter().map(entry).map(Shipped::unstamped);
+    let to_set = changes.set_mode.iter().map(|at| (entry(at).path.clone(), Shipped::NOTHING));
+    let to_remove = changes.remove.iter().map(|path| match changes.ours[path] {
+        // Version 0.3.0 would delete any link that is listed as one, whatever its target.
+        ours if ours == Shipped::Link || changes.precious.contains(path) => {
+            (path.clone(), Shipped::NOTHING)
+        }
+        ours => (path.clone(), ours),
+    });
+    to_place.chain(to_set).chain(to_remove).collect()
+}
+
 struct Commit<'a> {
     work: &'a Work,
     record: Record,
@@ -84,7 +104,7 @@ struct Commit<'a> {
 }
 
 impl Commit<'_> {
-    fn carry_out(&mut self, changes: &Changes) -> Result<(), Error> {
+    fn carry_out(&mut self, changes: &Changes, confirm: Ask) -> Result<(), Error> {
         let Work { site, manifest, .. } = self.work;
         for path in &changes.remove {
             let cleared = self.clear(path, changes.precious.contains(path), None);
@@ -97,10 +117,12 @@ impl Commit<'_> {
         }
         for Entry { path, node } in changes.set_mode.iter().map(|&at| &manifest.entries()[at]) {
             let (full, run) = (site.root.join(path), is_program(node));
-            check_way(site, path)
-                .and_then(|()| self.undo.set_executable(&full, run))
-                .map_err(at(&full))?;
-            if let Some(Shipped::File(_, Some(stamp))) = self.record.placed.get_mut(path) {
+            let found = check_way(site, path).and_then(|()| full.symlink_metadata());
+            let before = Stamp::of(&full, &found.map_err(at(&full))?);
+            self.undo.set_executable(&full, run).map_err(at(&full))?;
+            if let Some(Shipped::File(_, Some(stamp))) = self.record.placed.get_mut(path)
+                && *stamp == before
+            {
                 *stamp = stamp.renewed(&full);
             }
         }
@@ -114,6 +136,7 @@ impl Commit<'_> {
             let homes = self.displaced.iter().map(|path| folder_of(path).to_owned());
             sync(site, kept.map(|path| site.root.join(path)).chain(homes).collect())?;
         }
+        confirm.ask()?;
         fs::rename(site.new_manifest(), site.old_manifest()).map_err(at(&site.new_manifest()))
     }
 
@@ -207,7 +230,7 @@ fn is_still(shipped: &Shipped, path: &Path, found: &Metadata) -> bool {
             let has_digest = || File::open(path).and_then(digest).is_ok_and(|it| it == *wanted);
             found.is_file()
                 && found.len() == stamp.length
-                && (*stamp == Stamp::of(path, found) || has_digest())
+                && (stamp.vouches_for(&Stamp::of(path, found)) || has_digest())
         }
         Shipped::Link => found.is_symlink(),
         Shipped::Folder => true,

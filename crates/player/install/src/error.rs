@@ -26,6 +26,9 @@ pub enum Error {
     /// The folder has no install to verify.
     #[error("nothing is installed in {0}")]
     NotInstalled(PathBuf),
+    /// The folder's path is empty, as that of a setting which was never made.
+    #[error("the install's folder is an empty path")]
+    EmptyPath,
     /// Another process is working on the folder.
     #[error("another update is running in {0}")]
     Busy(PathBuf),
@@ -101,7 +104,7 @@ impl Error {
     pub fn status(&self) -> Status {
         match self {
             Self::Download(error) => error.status(),
-            Self::NotARelease(_) | Self::NotInstalled(_) => Status::BadArgument,
+            Self::NotARelease(_) | Self::NotInstalled(_) | Self::EmptyPath => Status::BadArgument,
             Self::Retired { .. } => Status::NotFound,
             Self::NoSpace { .. } => Status::DiskFull,
             Self::Disk { cause, .. } => Status::of_disk(cause),

@@ -4,6 +4,8 @@
 use std::fs::Metadata;
 use std::path::Path;
 
+use crate::limits::COARSE_TIME_NANOS;
+
 /// Equal for two paths that name one file, folder or link: its volume, and its number there.
 pub(crate) type Identity = (u64, u64);
 
@@ -13,9 +15,14 @@ pub(crate) fn identity(path: &Path) -> Option<Identity> {
 }
 
 /// When the file at `path`, of which `found` was just read, last changed in any way. Unlike the time
-/// of its last write, a tool cannot put that back.
+/// of its last write, a tool cannot put that back. `None` if the disk keeps no such time.
 pub(crate) fn changed(path: &Path, found: &Metadata) -> Option<i128> {
-    system::changed(path, found)
+    system::changed(path, found).filter(|nanos| nanos % COARSE_TIME_NANOS != 0)
+}
+
+/// When a file was last written, on the scale of [`changed`].
+pub(crate) fn written(found: &Metadata) -> i128 {
+    system::written(found)
 }
 
 #[cfg(unix)]
@@ -31,13 +38,17 @@ mod system {
     pub fn changed(_: &Path, found: &Metadata) -> Option<i128> {
         Some(i128::from(found.ctime()) * 1_000_000_000 + i128::from(found.ctime_nsec()))
     }
+
+    pub fn written(found: &Metadata) -> i128 {
+        i128::from(found.mtime()) * 1_000_000_000 + i128::from(found.mtime_nsec())
+    }
 }
 
 #[cfg(windows)]
 #[expect(unsafe_code, reason = "the standard library's ways to these are unstable")]
 mod system {
     use std::fs::{File, Metadata};
-    use std::os::windows::fs::OpenOptionsExt;
+    use std::os::windows::fs::{MetadataExt, OpenOptionsExt};
     use std::os::windows::io::AsRawHandle;
     use std::path::Path;
 
@@ -64,6 +75,10 @@ mod system {
             GetFileInformationByHandleEx(handle, FileBasicInfo, (&raw mut it).cast(), size)
         };
         (result != 0).then_some(i128::from(it.ChangeTime) * 100)
+    }
+
+    pub fn written(found: &Metadata) -> i128 {
+        i128::from(found.last_write_time()) * 100
     }
 
     /// Opens a folder too, follows no link, and is in no other program's way.

@@ -82,7 +82,7 @@ impl Install {
     }
 
     /// Brings the folder to the release that `channel` points to. A file that is to stay is not read
-    /// if its length and times are as the last call left them.
+    /// if its length and times are as the last call left them, unless it is on FAT or exFAT.
     pub async fn update(&self, channel: &Name) -> Result<Outcome, Error> {
         self.follow(channel, Mode::Update).await
     }

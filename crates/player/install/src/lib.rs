@@ -25,6 +25,7 @@
 //! `preload` and the rate limit. `site` is the install's own folder, and `record` says which paths
 //! are ours.
 
+mod adoption;
 mod bound;
 mod call;
 mod changes;

@@ -66,6 +66,10 @@ pub const CANCELLED_CALL_WAIT_MAX: Duration = Duration::from_secs(120);
 /// A longer name is tried on the disk first. eCryptfs, the tightest in common use, takes 143 bytes.
 pub const PLAIN_NAME_BYTES_MAX: usize = 100;
 
+/// A time of change that is a multiple of this is not believed. FAT and exFAT keep none, and give
+/// zero or another of the file's times, which are never finer. On other disks it is a rare chance.
+pub const COARSE_TIME_NANOS: i128 = 10_000_000;
+
 /// A longer chain of links is taken for a loop, as Linux does.
 pub const LINKS_FOLLOWED_MAX: usize = 40;
 

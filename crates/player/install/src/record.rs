@@ -36,6 +36,11 @@ impl Stamp {
         Self { length: file.len(), modified_nanos, changed: inode::changed(path, file) }
     }
 
+    /// Whether a file that has the stamp `now` cannot have changed since it had this one.
+    pub fn vouches_for(&self, now: &Self) -> bool {
+        self == now && self.changed.is_some()
+    }
+
     /// The stamp once we have moved the file to `path`, or changed its mode there.
     pub fn renewed(self, path: &Path) -> Self {
         let changed = path.symlink_metadata().ok().and_then(|now| inode::changed(path, &now));
@@ -52,6 +57,9 @@ pub(crate) enum Shipped {
 }
 
 impl Shipped {
+    /// Stands in [`Record::incoming`] for a change that gives no claim to what is at its path.
+    pub const NOTHING: Self = Self::File(Hash::ZERO, None);
+
     pub fn of(node: &Node, stamp: Option<Stamp>) -> Self {
         match node {
             Node::Folder => Self::Folder,
@@ -72,12 +80,14 @@ pub(crate) struct Record {
     /// The release of the latest commit that began.
     pub release: Option<Name>,
     pub placed: BTreeMap<String, Shipped>,
-    /// What an unfinished commit meant to place or remove. A file here is ours only if it has that
-    /// digest.
+    /// What an unfinished commit meant to change. A file here is ours only if it has that digest.
     pub incoming: BTreeMap<String, Shipped>,
     /// Those of `placed` that the player had before a release did. They are never deleted.
     #[serde(skip)]
     pub adopted: BTreeSet<String>,
+    /// No details were found, so `adopted` says nothing.
+    #[serde(skip)]
+    pub lacks_details: bool,
 }
 
 /// The fields that the first file leaves out.
@@ -99,13 +109,15 @@ impl Record {
         {
             record.placed = manifest.entries().iter().map(Shipped::unstamped).collect();
         }
-        let Details { changed, adopted } = Details::read(&own.join(DETAILS))?;
+        let details: Details = read_or_default(&own.join(DETAILS))?;
+        let lacks_details = details == Details::default();
+        let Details { changed, adopted } = details.settled(&own.join(DETAILS));
         for (path, shipped) in &mut record.placed {
             if let Shipped::File(_, Some(stamp)) = shipped {
                 stamp.changed = changed.get(path).copied();
             }
         }
-        Ok(Self { adopted, ..record })
+        Ok(Self { adopted, lacks_details, ..record })
     }
 
     /// The details go first, so that a file is known to be adopted before it is known to be ours.
@@ -116,7 +128,7 @@ impl Record {
         });
         let details = Details { changed: changed.collect(), adopted: self.adopted.clone() };
         let [first, second] = [RECORD, DETAILS].map(|name| root.join(STATE_FOLDER).join(name));
-        if Details::read(&second)? != details {
+        if read_or_default::<Details>(&second)?.settled(&second) != details {
             state_file::write(&second, FORMAT, &details).map_err(at(&second))?;
         }
         state_file::write(&first, FORMAT, self).map_err(at(&first))
@@ -130,12 +142,11 @@ impl Record {
 
 impl Details {
     /// A disk's clock ticks coarsely, so a file that changed in the tick in which these were written
-    /// could change again and keep its time. Such times are left out.
-    fn read(path: &Path) -> Result<Self, Error> {
-        let mut details: Self = read_or_default(path)?;
+    /// to `path` could change again and keep its time. Such times are left out.
+    fn settled(mut self, path: &Path) -> Self {
         let written = path.symlink_metadata().ok().and_then(|it| inode::changed(path, &it));
-        details.changed.retain(|_, changed| Some(*changed) != written);
-        Ok(details)
+        self.changed.retain(|_, changed| Some(*changed) != written);
+        self
     }
 }
 

@@ -35,6 +35,9 @@ pub(crate) struct Request {
 impl Request {
     pub async fn run(self) -> Result<Outcome, Error> {
         let (folder, mode) = (self.options.folder.clone(), self.mode);
+        if folder.as_os_str().is_empty() {
+            return Err(Error::EmptyPath);
+        }
         let listener = self.options.listener.clone();
         let watcher = Watcher { listener, cancelled: CancellationToken::new() };
         let _cancel_when_dropped = watcher.cancelled.clone().drop_guard();

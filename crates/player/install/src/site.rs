@@ -6,12 +6,14 @@ use std::fs::{self, File, Metadata, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use ridgeline_durable::{folder_of, if_present, state_file};
 use ridgeline_proof::{Hash, KeyId, Name};
 use ridgeline_release::{LOCAL_FOLDER, STATE_FOLDER};
 
 use crate::error::{Error, at};
+use crate::inode::identity;
 use crate::kept::{Base, Kept};
 use crate::limits::CHANNELS_REMEMBERED_MAX;
 use crate::preload;
@@ -40,6 +42,8 @@ pub(crate) struct Site {
     first: Volume,
     /// The other volumes, each by the path of its top folder. The survey finds them.
     others: OnceLock<BTreeMap<String, Volume>>,
+    /// Whether the disk that [`Site::make_room`] last found too full is that of our own folder.
+    own_disk_is_full: AtomicBool,
     /// A view has none, and changes nothing.
     lock: Option<(File, Turn)>,
 }
@@ -87,7 +91,8 @@ impl Site {
     pub fn view(root: &Path) -> Self {
         let own = root.join(STATE_FOLDER);
         let first = Volume::new(own.clone());
-        Self { root: root.to_owned(), own, first, others: OnceLock::new(), lock: None }
+        let (others, own_disk_is_full, lock) = Default::default();
+        Self { root: root.to_owned(), own, first, others, own_disk_is_full, lock }
     }
 
     /// What may save downloading a manifest.
@@ -221,10 +226,18 @@ impl Site {
             let free = fs::create_dir_all(stage).and_then(|()| fs4::available_space(stage));
             let free = free.map_err(at(stage))?;
             if needed > free {
+                let disk = |path: &Path| identity(path).map(|(disk, _)| disk);
+                let is_own = disk(stage) == disk(&self.first.stage());
+                self.own_disk_is_full.store(is_own, Ordering::Relaxed);
                 return Err(Error::NoSpace { needed, free });
             }
         }
         Ok(())
+    }
+
+    /// Whether deleting preloads could give the room that [`Site::make_room`] did not find.
+    pub fn own_disk_is_full(&self) -> bool {
+        self.own_disk_is_full.load(Ordering::Relaxed)
     }
 
     /// A free path, in a folder that exists, where the player's version of `path` can be kept.
@@ -233,9 +246,10 @@ impl Site {
         let mut homes = (1..).map(|number: u64| displaced.join(number.to_string()));
         // An earlier link with a parent's name must not be followed.
         let is_free = |home: &PathBuf| {
-            let mut parents = Path::new(path).ancestors().skip(1).map(|part| home.join(part));
-            let blocked = |part: PathBuf| part.symlink_metadata().is_ok_and(|it| !it.is_dir());
-            !parents.any(blocked) && home.join(path).symlink_metadata().is_err()
+            let to = home.join(path);
+            let mut parents = to.ancestors().skip(1).take_while(|part| *part != displaced);
+            let blocked = |part: &Path| part.symlink_metadata().is_ok_and(|it| !it.is_dir());
+            !parents.any(blocked) && to.symlink_metadata().is_err()
         };
         let to = homes.find(is_free).expect("the numbers never end").join(path);
         fs::create_dir_all(folder_of(&to)).map(|()| to)

@@ -15,6 +15,7 @@ use ridgeline_release::{
     Content, Entry, Manifest, ManifestError, Node, STATE_FOLDER, folded, is_executable, portable,
 };
 
+use crate::adoption;
 use crate::changes::{Changes, parent};
 use crate::error::{Error, at};
 use crate::inode::identity;
@@ -65,7 +66,7 @@ impl Found<'_> {
             Self::Link(_) => Some(Shipped::Link),
             Self::File { stamp, .. } => Some(match self.digest() {
                 Some(digest) => Shipped::File(digest, Some(*stamp)),
-                None => Shipped::File(Hash::ZERO, None),
+                None => Shipped::NOTHING,
             }),
             Self::Special => None,
         }
@@ -130,6 +131,11 @@ impl<'a> Survey<'a> {
         }
         survey.read(&site.root, [new, old], &known, watcher);
         survey.recognise(record, [new, old]);
+        if record.lacks_details {
+            let files = survey.our_files().map(|(path, content)| (path, content.length()));
+            let adopted = adoption::by_times(&site.root, &Vec::from_iter(files));
+            survey.adopted = adopted.into_iter().map(str::to_owned).collect();
+        }
         survey.forget_aliases(site, new);
         Ok(survey)
     }
@@ -250,7 +256,7 @@ impl<'a> Survey<'a> {
         for (path, found) in &mut self.found {
             if let Found::File { stamp, content, .. } = found
                 && let Some(Shipped::File(digest, stamped)) = record.placed.get(path)
-                && *stamped == Some(*stamp)
+                && stamped.is_some_and(|stamped| stamped.vouches_for(stamp))
                 && matches!(new.get(path), Some(Node::File { content, .. }) if content.digest == *digest)
             {
                 *content = known.get(digest).copied().map(Cow::Borrowed);
