@@ -15,6 +15,7 @@ Cores and origins are never barred.
 `a_download_waits_while_the_catalogue_is_behind_and_then_goes_on`, and `tests/programs/lag.rs`, which also has publishers go flat out.
 
 **Cost.** An edge that needs over 8 s for a publish's entries serves nothing until it has them. For 18,600 files at 400 ms and 2%
-loss that is no time with BBR, which control links ask for, and about 100 s where only CUBIC is to be had. Sending retires ahead
-of the pages would avoid it, but an edge could believe that none is withheld only from a new signed field of the bulletin, which
+loss that is no time with BBR, which control links ask for, and about 100 s where only CUBIC is to be had. On that path with BBR, a publisher that went flat
+out (16 such releases in a minute) had the edge refuse a cached file for 74 s of 83. On loopback four such publishers cost no request.
+`an_edge_that_is_behind_a_large_publish_still_serves_its_live_names` shows this known issue. Sending retires ahead of the pages would avoid it, but an edge could believe that none is withheld only from a new signed field of the bulletin, which
 released launchers decode.
