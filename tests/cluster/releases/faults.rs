@@ -102,6 +102,26 @@ fn an_edit_during_an_update_is_not_hidden_by_a_change_of_mode() {
 }
 
 #[test]
+fn two_files_that_turn_out_to_be_one_are_taken_back() {
+    let overlay = small();
+    overlay.release("1", &[("z", file("1"))]);
+    overlay.update();
+    overlay.release("2", &[("A", file("upper")), ("a", file("lower")), ("z", file("2"))]);
+    // What a folder that ignores case makes of them, though the rest of its disk does not.
+    let merge = || {
+        let [upper, lower] = ["game/A", "game/a"].map(|path| overlay.path(path));
+        fs::remove_file(&upper).and_then(|()| fs::hard_link(lower, upper)).unwrap();
+    };
+    let outcome = overlay.while_paused(overlay.faulty_update("PAUSE_AT", "game/z"), merge);
+    assert!(outcome.fails_with(1).contains("the same file on this disk"));
+    overlay.assert_installed("1");
+    // The link has gone back to the stage. Without it this disk holds both.
+    fs::remove_dir_all(overlay.path("game/.ridgeline/stage")).unwrap();
+    overlay.update();
+    overlay.assert_installed("2");
+}
+
+#[test]
 fn the_players_links_outlive_a_killed_update() {
     let (overlay, link) = (small(), |target: &str| Thing::Link(target.into()));
     overlay.release("1", &[("a", link("1")), ("m", file("1")), ("shipped", link("1"))]);

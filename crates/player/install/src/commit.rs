@@ -17,7 +17,7 @@ use crate::changes::{Changes, is_program, parent};
 use crate::error::{Error, at};
 use crate::record::{Record, Shipped, Stamp};
 use crate::site::Site;
-use crate::spelling::ShortNames;
+use crate::spelling::{self, ShortNames};
 use crate::stage::Sound;
 use crate::survey::digest;
 use crate::threads::Ask;
@@ -143,6 +143,7 @@ impl Commit<'_> {
     /// On a disk that takes two names for one, placing or removing a path can take another away.
     fn check_all_are_there(&self) -> Result<(), Error> {
         let Work { site, manifest, .. } = self.work;
+        spelling::check_apart(&site.root, manifest)?;
         let mut short_names = ShortNames::default();
         manifest.entries().iter().try_for_each(|Entry { path, .. }| {
             let full = site.root.join(path);

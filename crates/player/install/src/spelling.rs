@@ -9,7 +9,9 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use ridgeline_durable::folder_of;
-use ridgeline_release::{LOCAL_FOLDER, ManifestError, STATE_FOLDER, folded, windows_objection};
+use ridgeline_release::{
+    LOCAL_FOLDER, Manifest, ManifestError, STATE_FOLDER, folded, windows_objection,
+};
 
 use crate::changes::{Changes, name, parent};
 use crate::error::{Error, at};
@@ -79,6 +81,23 @@ fn try_names(root: &Path, trial: &Path, paths: &[&str]) -> Result<(), Error> {
     paths.iter().find(is_altered).map_or(Ok(()), |path| {
         Err(refused(path, io::Error::other("it stores another name in its place")))
     })
+}
+
+/// Fails if two different things of `manifest` have become one under `root`. A single folder can
+/// ignore case where the rest of its disk does not, and a trial elsewhere does not show that.
+pub(crate) fn check_apart(root: &Path, manifest: &Manifest) -> Result<(), ManifestError> {
+    let mut seen = HashMap::new();
+    for entry in manifest.entries() {
+        // Equal files may be hard links of one another.
+        if let Some(other) = seen.insert(folded(&entry.path), entry)
+            && other.node != entry.node
+            && let Some(found) = identity(&root.join(&entry.path))
+            && identity(&root.join(&other.path)) == Some(found)
+        {
+            return Err(ManifestError::Collision(other.path.clone(), entry.path.clone()));
+        }
+    }
+    Ok(())
 }
 
 /// Tells a file's own name from its short one. Which short name a file has depends on what else its
