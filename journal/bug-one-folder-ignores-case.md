@@ -8,4 +8,5 @@
 
 **Test:** `two_files_that_turn_out_to_be_one_are_taken_back`, which merges them with a hard link.
 
-**Cost:** such a release is refused only after its download.
+**Cost:** such a release is refused only after its download. The old file comes back under the other spelling, which
+that folder takes for the same name.
