@@ -3,11 +3,14 @@
 **How it showed.** `retire --now` came while `channel set --delta` was uploading. The delta, which holds the release's
 bytes, stayed live.
 
-**Cause.** Nothing looked at the release after the delta was made.
+**Cause.** The registry took a delta for a retired release, and `retire` took only the names that it had listed at its
+start.
 
-**Fix.** The command looks after the delta's commit. If the release is no longer live it retires the delta, or with the
-root key deletes it with a deleted release.
+**Fix.** The leader refuses a commit of nothing but a retired release's own parts, unless a claim shows that the release
+is being published again. `retire` looks for new parts once the release is withdrawn. Having `channel set` look after its
+commit was tried first. It missed a kill just then, and a retire that had listed the names but not yet taken them.
 
-**Test.** `a_delta_does_not_outlive_a_release_that_is_deleted_while_it_is_made`.
+**Test.** `a_delta_does_not_outlive_a_release_that_is_deleted_while_it_is_made`,
+`a_retired_release_gains_no_delta_unless_it_is_being_published_again`, `a_retire_takes_a_delta_that_came_after_it_began`.
 
-**Cost.** The delta is live for two round trips, and stays so if the command is killed just then.
+**Cost.** One more question for each release that is retired. A publisher's retires and commits take turns on the leader.

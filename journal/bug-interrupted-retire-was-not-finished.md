@@ -5,9 +5,10 @@ live.
 
 **Cause.** The manifest goes first, and with none to read the rerun took no live file.
 
-**Fix.** It takes those that the catalogue shows were bound with the release, and lists other older ones. `--free` and
-`key undo --now` free a large release after its files, since a rerun finds them by it.
+**Fix.** The rerun reads the manifest from an origin. So that it is still there, `--now` first retires a large release, and
+deletes or frees it after its files.
 
-**Test.** `a_retire_that_took_only_the_manifest_is_finished_by_a_rerun`, `a_large_release_is_freed_only_after_its_last_file`.
+**Test.** `a_retire_that_took_only_the_manifest_is_finished_by_a_rerun`, `a_large_release_is_freed_only_after_its_last_file`,
+`a_large_release_is_deleted_only_after_its_last_file`.
 
 **Cost.** A rerun also retires a file of the release that was brought back by itself.

@@ -8,7 +8,12 @@ could bring the files back.
 **Fix.** They are also looked up just before it. If one is retired, the upload is aborted, which ends its claim, and the
 publish starts over.
 
-**Test.** `a_release_is_not_bound_while_one_of_its_files_is_retired`.
+A retire can still come between that look and the commit. So a challenge carries the catalogue's size, and the leader calls
+a release's receipts stale if a name under it has gone since. The publisher then gets new ones, and looks again. No logged
+rule or message changes.
 
-**Cost.** One more look-up for a release of several commits. A retire within that last round trip is still mended only
-afterwards.
+**Test.** `a_release_is_not_bound_while_one_of_its_files_is_retired`,
+`a_release_is_not_bound_if_a_name_under_it_went_after_its_receipts`.
+
+**Cost.** One more look-up for a release of several commits. The leader reads the entries since the challenge, but only
+the last 16,384. A retire before those is mended only after the commit.

@@ -10,7 +10,8 @@ the earliest name that the build has, since older programs log no start. Names a
 publish that dies during its upload, which is most of its time.
 
 **Test.** `the_rerun_of_a_publish_that_bound_only_a_file_leaves_a_rollback_alone`,
-`the_rerun_of_a_publish_that_bound_nothing_leaves_a_rollback_alone`.
+`the_rerun_of_a_publish_that_bound_nothing_leaves_a_rollback_alone`,
+`the_rerun_of_a_small_files_publish_that_bound_nothing_leaves_a_rollback_alone`.
 
-**Cost.** One more commit and about 100 bytes of history. Files of up to 64 MiB log no start, since live video would fill
-the history. A file of the build that was published separately dates it too, so the move may then need `channel set`.
+**Cost.** One more commit and about 100 bytes of history. Small files were spared that at first, for the sake of live
+video, but their reruns then overwrote rollbacks. A file of the build that was published separately dates it too, so the move may then need `channel set`.

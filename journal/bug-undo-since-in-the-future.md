@@ -5,10 +5,14 @@ and was signed with the new key.
 
 **Cause.** Nothing compared `--since` with the catalogue.
 
-**Fix.** A start that is later than every entry of the publisher is refused, with the number to give if the thief did
-nothing. No clock is asked, since the local one may be the wrong one.
+**Fix.** A start that is later than every entry of the stolen keys is refused, with the number to give if the thief did
+nothing. No clock is asked, since the local one may be the wrong one. Counting every entry of the publisher was tried
+first, but one replay under another key then let any past time through.
 
-**Test.** `a_start_that_is_later_than_all_that_happened_is_refused`.
+**Test.** `a_start_that_is_later_than_all_that_happened_is_refused`, `a_start_after_which_only_other_keys_acted_is_refused`.
 
-**Cost.** A span in which nothing happened now needs that number. A time that is too late, but has some entry after it,
-cannot be told from a true one.
+**Cost.** A span in which those keys did nothing now needs that number.
+
+**Left open.** A late start passes if a stolen key was used after it. The catalogue is then the same as if the owner had
+published what came before, so only the user can tell, by `--dry-run`. Signing only what is in the record would close it,
+but leave a publisher with no record offline. The test is `a_late_start_after_which_the_stolen_key_acted_is_refused`.

@@ -10,10 +10,10 @@ use ridgeline_client::Client;
 use ridgeline_config::Config;
 use ridgeline_proof::limits::REVOCATION_WINDOW;
 use ridgeline_proof::{Binding, Kind, Name, Tables};
-use ridgeline_publisher::{Error, Publisher, published_with};
+use ridgeline_publisher::{Error, Origins, published_with};
 use ridgeline_registry_client::limits::name_batches;
 use ridgeline_registry_client::{Known, Life, NameState, Refusal, RegistryClient, Span};
-use ridgeline_release::Manifest;
+use ridgeline_release::{Manifest, STATE_FOLDER};
 
 use crate::exit::Exit;
 use crate::listing::is_internal;
@@ -83,7 +83,7 @@ async fn releases_over(client: &RegistryClient, chosen: &[Known]) -> Result<Vec<
 pub enum Part {
     Yes,
     No,
-    /// Only the manifest could tell, and no edge serves it.
+    /// Only the manifest could tell, and it cannot be read or trusted.
     Unsure,
 }
 
@@ -98,22 +98,33 @@ pub struct Parts {
 impl Parts {
     /// By the manifest, which must be served.
     pub async fn by_manifest(config: &Config, release: &Known) -> Result<Self> {
-        let certain = listed_files(config, &release.binding.name).await?;
-        Ok(Self { release: release.clone(), certain, last_unsure: None })
+        Ok(Self::of(release, listed_files(config, &release.binding.name).await?))
     }
 
-    /// By the catalogue alone.
-    pub async fn by_catalogue(client: &RegistryClient, release: &Known) -> Result<Self> {
-        let (span, mut under) = (Span::Prefix(format!("{}/", release.binding.name)), Vec::new());
-        if release.binding.kind == Kind::Release {
-            client.survey(span, |known| under.push(known)).await.map_err(failed)?;
+    /// By the manifest as origins have it. Under a revoked key it may list the owner's older names,
+    /// so it only confirms those that the catalogue shows were bound with it.
+    pub async fn by_origins(client: &RegistryClient, release: &Known) -> Result<Self> {
+        let (mut parts, mut under) = (Self::of(release, HashSet::new()), Vec::new());
+        let Binding { name, kind: Kind::Release, key, .. } = &release.binding else {
+            return Ok(parts);
+        };
+        let tables = client.tables().await.map_err(failed)?;
+        match stored_files(client, &tables, &release.binding).await {
+            Ok(listed) if !tables.is_revoked(*key) => return Ok(Self::of(release, listed)),
+            Ok(listed) => parts.certain = listed,
+            Err(error) => tracing::warn!("cannot read the manifest of {name}: {error:#}"),
         }
-        let certain = published_with(release, &under);
-        let mut parts =
-            Self { release: release.clone(), certain, last_unsure: Some(release.first) };
+        let span = Span::Prefix(format!("{name}/"));
+        client.survey(span, |known| under.push(known)).await.map_err(failed)?;
+        parts.certain = &parts.certain & &published_with(release, &under);
+        parts.last_unsure = Some(release.first);
         let unsure = under.iter().filter(|it| parts.judge(it) == Part::Unsure);
         parts.last_unsure = unsure.map(|it| it.first).max();
         Ok(parts)
+    }
+
+    fn of(release: &Known, certain: HashSet<Name>) -> Self {
+        Self { release: release.clone(), certain, last_unsure: None }
     }
 
     /// Judges any name. The release is a part of itself.
@@ -138,10 +149,25 @@ async fn listed_files(config: &Config, release: &Name) -> Result<HashSet<Name>> 
         bytes.extend_from_slice(&chunk.bytes);
         Manifest::check_length(bytes.len() as u64)?;
     }
+    Ok(files_in(release, &bytes))
+}
+
+/// The same, by its manifest on an origin.
+async fn stored_files(
+    client: &RegistryClient,
+    tables: &Tables,
+    release: &Binding,
+) -> Result<HashSet<Name>> {
+    Manifest::check_length(release.length)?;
+    let origins = Origins::new(client.identity(), tables, &release.name.publisher())?;
+    Ok(files_in(&release.name, &origins.manifest(release).await?))
+}
+
+fn files_in(release: &Name, manifest: &[u8]) -> HashSet<Name> {
     // A manifest that cannot be read is secret, and then its files have no names of their own.
-    let manifest = Manifest::decode(&bytes);
+    let manifest = Manifest::decode(manifest);
     let paths = manifest.iter().flat_map(|manifest| manifest.files()).map(|(path, _)| path);
-    Ok(paths.filter_map(|path| release.join(path).ok()).collect())
+    paths.filter_map(|path| release.join(path).ok()).collect()
 }
 
 /// The names in the order in which to withdraw them: releases before files.
@@ -223,12 +249,9 @@ pub struct Unstored {
 
 /// Takes such names out of `chosen`, with the releases over them. A restored registry may hold names
 /// that origins have deleted.
-pub async fn drop_unstored(
-    publisher: &Publisher,
-    chosen: &mut Vec<Known>,
-) -> Result<Unstored, Error> {
+pub async fn drop_unstored(origins: &Origins, chosen: &mut Vec<Known>) -> Result<Unstored, Error> {
     let bindings = Vec::from_iter(chosen.iter().map(|it| it.binding.clone()));
-    let (names, is_lost) = match publisher.check_stored(&bindings).await {
+    let (names, is_lost) = match origins.check_stored(&bindings).await {
         Err(Error::Unstored { names, is_lost }) => (names, is_lost),
         checked => return checked.map(|()| Unstored::default()),
     };
@@ -275,14 +298,37 @@ pub async fn free(operator: &RegistryClient, tables: &Tables, chosen: &[Known]) 
         tracing::warn!("waiting {REVOCATION_WINDOW:?}, until no relay can serve the old content");
         tokio::time::sleep(REVOCATION_WINDOW).await;
     }
+    operator.free(&deletion_order(operator, chosen).await?).await.map_err(failed)
+}
+
+/// Withdraws names, and has origins delete them at once.
+pub async fn purge(operator: &RegistryClient, chosen: &[Known]) -> Result<()> {
+    operator.purge(&deletion_order(operator, chosen).await?).await.map_err(failed)
+}
+
+/// A rerun finds a release's files by its manifest. So if there will be several changes, this retires
+/// the releases, and puts them last.
+async fn deletion_order(operator: &RegistryClient, chosen: &[Known]) -> Result<Vec<Name>> {
     let mut names = withdrawal_order(chosen);
-    // A freed release leaves no trace of which files were its own, so of several changes it is in the last.
     if name_batches(&names).nth(1).is_some() {
         let releases = chosen.iter().filter(|it| it.binding.kind == Kind::Release).count();
         operator.retire(&names[..releases]).await.map_err(failed)?;
         names.rotate_left(releases);
     }
-    operator.free(&names).await.map_err(failed)
+    Ok(names)
+}
+
+/// The deltas that the `withdrawn` releases gained after they were chosen. They can gain no more.
+pub async fn late_parts(client: &RegistryClient, withdrawn: &[Known]) -> Result<Vec<Known>> {
+    let mut late = Vec::new();
+    let releases = withdrawn.iter().filter(|it| it.binding.kind == Kind::Release);
+    for Known { binding, first, .. } in releases {
+        let span = Span::Prefix(format!("{}/{STATE_FOLDER}/", binding.name));
+        let note =
+            |it: Known| late.extend((it.life == Life::Live && it.first > *first).then_some(it));
+        client.survey_between(u64::MAX..u64::MAX, span, note).await.map_err(failed)?;
+    }
+    Ok(late)
 }
 
 /// The live and held names that keep bytes of the `deleted` ones on origins, by sharing their trees.

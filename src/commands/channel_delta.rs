@@ -11,7 +11,7 @@ use ridgeline_draft::LaterDelta;
 use ridgeline_install::{Error, Estimate};
 use ridgeline_proof::Name;
 use ridgeline_publisher::{Item, Publisher};
-use ridgeline_registry_client::{Life, NameState};
+use ridgeline_registry_client::NameState;
 use ridgeline_release::{ManifestError, Secret, delta_name};
 
 use super::published::Releases;
@@ -73,7 +73,7 @@ impl DeltaArgs {
             if matches!(state.map_err(registry::failed)?[..], [NameState::Bound(_)]) {
                 continue;
             }
-            let added = add_delta(config, &publisher, &releases, base, release).await;
+            let added = add_delta(&publisher, &releases, base, release).await;
             added.with_context(|| {
                 format!("cannot make a delta from {base}, so the channel has not moved")
             })?;
@@ -120,7 +120,6 @@ impl DeltaArgs {
 }
 
 async fn add_delta(
-    config: &Config,
     publisher: &Publisher,
     releases: &Releases,
     base: &Name,
@@ -141,20 +140,10 @@ async fn add_delta(
         bar.set_length(total);
         bar.set_position(done);
     };
-    let name = release.name().clone();
     let delta = LaterDelta::make(base, release, show).await?.map_err(update::failed)?;
     let item = Item::path(delta.name.clone(), &delta.path);
-    publisher.publish(vec![item]).await.map_err(publish::failed)?;
-    // A retire that came before the delta's commit has missed it, and it holds the release's bytes.
-    let life = publisher.registry().known(&name).await.map_err(registry::failed)?.map(|it| it.life);
-    let delta = std::slice::from_ref(&delta.name);
-    let withdrawn = match (life, registry::as_operator(config)) {
-        (Some(Life::Live), _) => return Ok(()),
-        (None | Some(Life::Gone), Ok(operator)) => operator.purge(delta).await,
-        _ => publisher.registry().retire(delta).await,
-    };
-    withdrawn.map_err(registry::failed).with_context(|| format!("retire {}", delta[0]))?;
-    Err(Exit::NotFound.because(anyhow!("{name} was retired meanwhile, so its delta is too")))
+    // The registry refuses it if the release has been retired meanwhile.
+    publisher.publish(vec![item]).await.map(drop).map_err(publish::failed)
 }
 
 fn explain(error: Error) -> anyhow::Error {

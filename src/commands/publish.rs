@@ -21,10 +21,6 @@ use crate::moving::Announcement;
 use crate::output::{Report, progress_bar};
 use crate::registry;
 
-/// A longer file's publish has its start logged, as a folder's has. Segments of live video are
-/// shorter, and there are too many of them to spend history on that.
-const QUICK_BYTES_MAX: u64 = 64 << 20;
-
 #[derive(clap::Args)]
 pub struct Args {
     /// A file, or a folder to publish as a release
@@ -82,12 +78,10 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
         announcement =
             Some(Announcement::begin(client, channel, &args.name, if_at, has_file).await?);
     }
-    let checked =
-        args.checks.check(&publisher, &args.path, &args.name, args.channel.as_ref(), &args.release);
-    let build = checked.await?;
-    let is_slow =
-        build.is_some() || args.path.metadata().is_ok_and(|it| it.len() > QUICK_BYTES_MAX);
-    if let Some(it) = announcement.as_ref().filter(|_| is_slow && !args.dry_run) {
+    let Args { path, name, channel, release, dry_run, .. } = args;
+    let build =
+        args.checks.check(&publisher, path, name, channel.as_ref(), release, *dry_run).await?;
+    if let Some(it) = announcement.as_ref().filter(|_| !args.dry_run) {
         it.leave_trace(publisher.registry()).await?;
     }
     let sending = send_or_mend(args, config, build.as_ref(), &publisher);

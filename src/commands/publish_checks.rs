@@ -45,6 +45,7 @@ impl CheckArgs {
         name: &Name,
         channel: Option<&Name>,
         release: &ReleaseArgs,
+        is_dry_run: bool,
     ) -> Result<Option<Arc<Build>>> {
         let unreadable = || format!("cannot read {}", path.display());
         let found = path.metadata().with_context(unreadable)?;
@@ -94,7 +95,8 @@ impl CheckArgs {
                 publish_secrecy::check(registry, &intent.name, intent.channel.as_ref()).await?
             }
             Kind::File => {
-                publish_secrecy::check_file(registry, &intent.name, intent.channel.as_ref()).await?
+                let channel = intent.channel.as_ref();
+                publish_secrecy::check_file(registry, &intent.name, channel, is_dry_run).await?
             }
         }
         Ok(build)

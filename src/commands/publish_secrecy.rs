@@ -12,6 +12,9 @@ use ridgeline_release::{STATE_FOLDER, delta_name, secret_mark_name};
 
 use crate::{listing, registry};
 
+/// A folder of more names than this is searched for secrets with no mark only once.
+const SEARCHED_NAMES_MAX: usize = 256;
+
 /// Fails unless the release `name` may be public without `--public`.
 pub async fn check(registry: &RegistryClient, name: &Name, channel: Option<&Name>) -> Result<()> {
     let follows = match channel {
@@ -42,11 +45,17 @@ pub async fn check_file(
     registry: &RegistryClient,
     name: &Name,
     channel: Option<&Name>,
+    is_dry_run: bool,
 ) -> Result<()> {
-    let folder = |name: &Name| name.as_str().rsplit_once('/').map(|it| format!("{}/", it.0));
     let beside = async {
-        let marked = marked(registry, folder(name).unwrap_or_default()).await?;
-        Ok(Vec::from_iter(marked.into_iter().filter(|it| folder(it) == folder(name))))
+        let marked = marked(registry, folder_of(name).to_owned()).await?;
+        let marked =
+            Vec::from_iter(marked.into_iter().filter(|it| folder_of(it) == folder_of(name)));
+        if marked.is_empty() {
+            unmarked(registry, folder_of(name), is_dry_run).await
+        } else {
+            Ok(marked)
+        }
     };
     let (beside, before) = tokio::try_join!(beside, releases_before(registry, channel))?;
     let earlier = [beside, before].concat();
@@ -58,6 +67,39 @@ pub async fn check_file(
         check_public(registry, release).await?;
     }
     Ok(())
+}
+
+/// With its last slash.
+fn folder_of(name: &Name) -> &str {
+    name.as_str().trim_end_matches(|it| it != '/')
+}
+
+/// The secret releases of version 0.2.0 that are right in `folder`. Finding them means reading all
+/// of it, so a large one that has none gets an entry that says so, in the log of a channel that never
+/// exists. A later secret release has a mark.
+async fn unmarked(registry: &RegistryClient, folder: &str, is_dry_run: bool) -> Result<Vec<Name>> {
+    let log = format!("{folder}{STATE_FOLDER}/searched").parse::<Name>().ok();
+    if let Some(log) = log.clone() {
+        let mut is_searched = false;
+        let read = registry.log(Log::Channels, Span::One(log), 0, |_, _| is_searched = true);
+        read.await.map_err(registry::failed)?;
+        if is_searched {
+            return Ok(Vec::new());
+        }
+    }
+    let (mut releases, mut count) = (Releases::default(), 0);
+    let note = |known| {
+        releases.see(&known);
+        count += 1;
+    };
+    registry.survey(Span::Prefix(folder.to_owned()), note).await.map_err(registry::failed)?;
+    let found = Vec::from_iter(releases.secret().filter(|it| folder_of(it) == folder).cloned());
+    if let Some(log) = log.filter(|_| found.is_empty() && count > SEARCHED_NAMES_MAX && !is_dry_run)
+    {
+        // Without the entry, the next publish only searches again.
+        let _ = registry.keep_channel(log).await;
+    }
+    Ok(found)
 }
 
 /// The release that a channel points to, and the one that it was rolled back from.

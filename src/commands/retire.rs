@@ -8,7 +8,7 @@ use indicatif::DecimalBytes;
 use ridgeline_config::Config;
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{Binding, Kind, Name, Tables};
-use ridgeline_publisher::Publisher;
+use ridgeline_publisher::{Origins, Publisher};
 use ridgeline_registry_client::limits::PATIENCE;
 use ridgeline_registry_client::{
     Error, Known, Life, Log, Refusal, RegistryClient, Span, dates_log,
@@ -168,15 +168,29 @@ async fn withdraw(
     if let Some(why) = spared.iter().find(is_fatal).filter(|_| args.older_than.is_none()) {
         return Err(failed(why.clone()));
     }
-    let names = retiring::withdrawal_order(chosen);
-    match args {
-        Args { dry_run: true, free: true, .. } => retiring::check_revoked(tables, chosen)?,
-        Args { dry_run: true, .. } => {}
-        Args { free: true, .. } => retiring::free(client, tables, chosen).await?,
-        Args { now: true, .. } => client.purge(&names).await.map_err(failed)?,
-        _ => client.retire(&names).await.map_err(failed)?,
+    take(client, tables, args, chosen).await?;
+    if !args.dry_run && !args.free {
+        let mut late = retiring::late_parts(client, chosen).await?;
+        retiring::spare_needed(config, client, tables, &mut late).await?;
+        take(client, tables, args, &late).await?;
+        chosen.extend(late);
     }
     Ok(spared)
+}
+
+async fn take(
+    client: &RegistryClient,
+    tables: &Tables,
+    args: &Args,
+    names: &[Known],
+) -> Result<()> {
+    match args {
+        Args { dry_run: true, free: true, .. } => retiring::check_revoked(tables, names),
+        Args { dry_run: true, .. } => Ok(()),
+        Args { free: true, .. } => retiring::free(client, tables, names).await,
+        Args { now: true, .. } => retiring::purge(client, names).await,
+        _ => client.retire(&retiring::withdrawal_order(names)).await.map_err(failed),
+    }
 }
 
 /// A name under a revoked key is also signed again, but only if this machine signed it before.
@@ -202,9 +216,11 @@ async fn undo(
     let broken = retiring::make_whole(client, chosen, can_return).await?;
     let mut unstored = Unstored::default();
     if !args.dry_run {
-        if let Some(publisher) = witness(config, chosen).await? {
-            unstored =
-                retiring::drop_unstored(&publisher, chosen).await.map_err(publish::failed)?;
+        if let Some(first) = chosen.first() {
+            let origins = witnesses(config, client, tables, &first.binding.name).await;
+            let checked = retiring::drop_unstored(&origins.map_err(publish::failed)?, chosen).await;
+            let unknown = "cannot learn from the origins whether they still have the content";
+            unstored = checked.map_err(publish::failed).context(unknown)?;
         }
         retiring::restore(client, chosen).await?;
         if let Some((_, publisher)) = &signer {
@@ -244,15 +260,18 @@ async fn undo(
     Err(exit.because(anyhow!(text.concat().trim_end().to_owned())))
 }
 
-/// A key with which to ask the origins about `chosen`. They do not tell the root key, or another folder's.
-async fn witness(config: &Config, chosen: &[Known]) -> Result<Option<Publisher>> {
-    let Some(first) = chosen.first() else { return Ok(None) };
-    match Publisher::connect_for(config, &first.binding.name, PATIENCE).await {
+/// The origins of `name`. They read the bytes back only for a publisher's key, so that comes first.
+async fn witnesses(
+    config: &Config,
+    client: &RegistryClient,
+    tables: &Tables,
+    name: &Name,
+) -> Result<Origins, ridgeline_publisher::Error> {
+    match Publisher::connect_for(config, name, PATIENCE).await {
         Err(error) if !error.is_temporary() => {
-            tracing::warn!("cannot ask the origins whether they still have the content: {error}");
-            Ok(None)
+            Origins::new(client.identity(), tables, &name.publisher())
         }
-        connected => connected.map(Some).map_err(publish::failed),
+        connected => connected?.origins().await,
     }
 }
 
@@ -333,7 +352,7 @@ async fn keep_parts(
             "cannot read from an edge which files the release has; --recursive takes all under its \
              name",
         )?,
-        false => Parts::by_catalogue(client, release).await?,
+        false => Parts::by_origins(client, release).await?,
     };
     let others = files.extract_if(.., |file| parts.judge(file) != Part::Yes);
     Ok(others.filter(|it| parts.judge(it) == Part::Unsure).map(|it| it.binding.name).collect())
@@ -371,8 +390,8 @@ fn report(args: &Args, choice: &Choice, spared: &[Refusal], keepers: &[Name]) ->
         keepers,
     );
     let doubt = excerpt(
-        "\nThese are left. They are older than the release, and no edge serves its manifest to say \
-         whether they are its files. Retire each that is:",
+        "\nThese are left. They are older than the release, whose manifest is unreadable or \
+         under a revoked key. Retire each that is one of its files, or give --recursive:",
         unsure,
     );
     ensure!(!args.now || doubt.is_empty(), "{}{}", text.trim_end(), doubt.trim_end());

@@ -47,6 +47,13 @@ pub struct Damage {
     pub suspects: BTreeSet<KeyId>,
 }
 
+/// How far this run has come.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Stage {
+    BeforeRepair,
+    AfterRepair,
+}
+
 /// When a name was first bound, beside `--since`.
 #[derive(Clone, Copy, PartialEq)]
 enum Age {
@@ -71,8 +78,8 @@ enum Trail<T> {
 }
 
 impl Theft {
-    /// Reads the registry.
-    pub async fn assess(&self, client: &RegistryClient) -> Result<Damage> {
+    /// Reads the registry. A repair wipes out traces of the keys, so `--since` is checked only before.
+    pub async fn assess(&self, client: &RegistryClient, stage: Stage) -> Result<Damage> {
         let tables = client.tables().await.map_err(failed)?;
         let mut logs = Vec::new();
         let all = Span::Prefix(format!("/{}/", self.publisher));
@@ -83,7 +90,9 @@ impl Theft {
         let note = |at, entry| logs.push((at, entry));
         client.log(Log::Retires, all.clone(), since, note).await.map_err(failed)?;
         let boundary = self.since.place(&logs)?;
-        self.since.check_not_late(client, all, &logs, boundary).await?;
+        if stage == Stage::BeforeRepair {
+            self.since.check_not_late(client, (all, &self.keys), &logs, boundary).await?;
+        }
         let opening = OpeningPublish::find(client, self.since, &self.keys, &logs).await?;
         let (mut names, mut channels) = (BTreeMap::new(), BTreeMap::new());
         for (_, entry) in logs.into_iter().filter(|(at, _)| *at >= boundary.start) {

@@ -16,7 +16,7 @@ use ridgeline_proof::{GrantedKey, KeyId, Name, Tables};
 use ridgeline_publisher::{Error, Publisher};
 use ridgeline_registry_client::{Known, Life, Refusal, RegistryClient, Sighting};
 
-use self::damage::{Damage, Theft};
+use self::damage::{Damage, Stage, Theft};
 use self::report::Tasks;
 use self::since::Since;
 use super::publish;
@@ -68,7 +68,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         let keys = args.key_id.clone();
         let theft = Theft { keys, since: args.since, publisher, prefix, record };
 
-        let mut damage = theft.assess(&client).await?;
+        let mut damage = theft.assess(&client, Stage::BeforeRepair).await?;
         let mut planned = Tasks::of(&args, &damage);
         if args.dry_run {
             return Ok(report::dry_run(&args, &planned, &damage));
@@ -80,7 +80,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
                 break;
             }
             repair.pass(&damage).await?;
-            damage = theft.assess(&repair.client).await?;
+            damage = theft.assess(&repair.client, Stage::AfterRepair).await?;
             let before = std::mem::replace(&mut left, Tasks::of(&args, &damage));
             if left == before {
                 break;
@@ -150,7 +150,8 @@ impl Repair<'_> {
     }
 
     async fn restore(&mut self, mut names: Vec<Known>) -> Result<()> {
-        let unstored = retiring::drop_unstored(&self.owner, &mut names).await;
+        let origins = self.owner.origins().await.map_err(publish::failed)?;
+        let unstored = retiring::drop_unstored(&origins, &mut names).await;
         let why = |name| format!("too few origins have the bytes of {name}");
         self.obstacles.extend(unstored.map_err(publish::failed)?.names.iter().map(why));
         retiring::restore(&self.client, &names).await

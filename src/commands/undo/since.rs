@@ -54,32 +54,40 @@ impl Since {
         moves.iter().filter(|(_, entry)| is_older(entry)).map(|(at, _)| *at).max().unwrap_or(0)
     }
 
-    /// Refuses a start that is later than all that the publisher has done, since the thief's names
-    /// would then pass for older. No clock is asked: this machine's may be the wrong one.
+    /// Refuses a start that is later than all that the stolen `keys` have done, since the thief's
+    /// names would then pass for older. No clock is asked: this machine's may be the wrong one.
     pub async fn check_not_late(
         self,
         client: &RegistryClient,
-        all: Span,
+        (all, keys): (Span, &[KeyId]),
         logs: &[(u64, Entry)],
         boundary: Boundary,
     ) -> Result<()> {
-        let logged = logs.iter().map(|(at, _)| at + 1).max().unwrap_or(0);
-        let mut end = logged;
-        if boundary.older == 0 || boundary.start < end {
+        let acts = logs.iter().filter_map(|(at, entry)| Some((*at, act_of(entry)?)));
+        let stolen = acts.filter(|(_, act)| act.key.is_some_and(|key| keys.contains(&key)));
+        let last = stolen.max_by_key(|(at, _)| *at);
+        let logged = last.map_or(0, |(at, _)| at + 1);
+        if boundary.older == 0 || boundary.start < logged {
             return Ok(());
         }
-        // The second look finds names that an earlier run has freed.
+        // The second look finds names that an earlier run has freed or signed again.
+        let mut end = logged;
         for before in [u64::MAX, boundary.start.saturating_add(1)] {
-            let note = |known: Known| end = end.max(known.first + 1);
-            let entries = logged..before;
-            client.survey_between(entries, all.clone(), note).await.map_err(failed)?;
+            let note = |known: Known| {
+                if keys.contains(&known.binding.key) {
+                    end = end.max(known.first + 1);
+                }
+            };
+            client.survey_between(logged..before, all.clone(), note).await.map_err(failed)?;
         }
-        let last =
-            logs.iter().filter_map(|(at, entry)| Some((at, act_of(entry)?))).max_by_key(|it| it.0);
+        let is_in_time = match self {
+            Self::Entry(start) => start <= end,
+            Self::UnixSeconds(_) => boundary.older < end && boundary.start != u64::MAX,
+        };
         let dated = last.map(|(_, act)| format!(", and the last date is {}", listing::date(act)));
         ensure!(
-            boundary.start <= end,
-            "--since is later than all that this publisher has done: its entries are below {end}{}. \
+            is_in_time,
+            "--since is later than all that these keys have done: their entries are below {end}{}. \
              Times are in UTC, and a bare number is an entry. If the thief did nothing, so that every \
              name is to be signed as yours, give --since {end}",
             dated.unwrap_or_default()
@@ -169,7 +177,7 @@ impl OpeningPublish {
         let start = recent.map(|(at, _)| *at).min().filter(|_| date.is_some()).unwrap_or(0);
         let last_move = earlier().map(|(at, _)| *at).filter(|at| *at < known.first).max();
         let start = start.max(last_move.unwrap_or(0));
-        let parts = Parts::by_catalogue(client, &known).await?;
+        let parts = Parts::by_origins(client, &known).await?;
         // Once the release is freed nothing marks the names beside it as unsure, so it waits too.
         let is_alone = parts.last_unsure.is_none_or(|entry| entry < start);
         let is_certain = is_alone && date.is_some() && matches!(since, Since::Entry(_));

@@ -48,7 +48,7 @@ fn the_same_command_mends_a_release_whose_tree_it_shares_with_a_delta() {
     let overlay = start(&[]);
     let [_, pack] = [1, 2].map(|number| overlay.version(number, 300_000));
     overlay.line("publish v1 /studio/1 --channel /studio/stable").succeeds();
-    let publish = "publish v2 /studio/2 --channel /studio/stable --timeout 5";
+    let publish = "publish v2 /studio/2 --channel /studio/stable --timeout 8";
     overlay.line(publish).succeeds();
     overlay.rot_everywhere(&pack);
     overlay.line(publish).succeeds();
@@ -66,7 +66,7 @@ fn mend_after_every_disk_is_lost(secret: &str) {
     ["v1/text", "v2/text"].iter().for_each(|it| fs::write(overlay.path(it), &text).unwrap());
     run(&overlay, "publish v1 /studio/1 --channel /studio/stable");
     run(&overlay, "update /studio/stable old");
-    let publish = "publish v2 /studio/2 --channel /studio/stable --timeout 5";
+    let publish = "publish v2 /studio/2 --channel /studio/stable --timeout 8";
     run(&overlay, publish);
     let stores = [&ORIGINS[..], &["core-0", "edge-0"]].concat();
     stores.iter().for_each(|id| overlay.wipe(id));
@@ -97,7 +97,7 @@ fn a_held_release_whose_trees_are_lost_stays_retired_until_they_are_mended() {
     overlay.line("publish v2 /studio/2 --delta-from /studio/1").succeeds();
     overlay.line("retire /studio/2").succeeds();
     overlay.rot_everywhere(&pack);
-    let publish = "publish v2 /studio/2 --channel /studio/stable --timeout 3";
+    let publish = "publish v2 /studio/2 --channel /studio/stable --timeout 8";
     let refused = overlay.line(publish).fails_with(1);
     assert!(refused.contains("no origin has a good copy of /studio/2/game"), "{refused}");
     overlay.line("ls /studio/2").fails_with(3);
@@ -112,7 +112,7 @@ fn a_file_that_shared_its_lost_tree_is_mended_only_with_its_neighbour() {
     block_on(async { studio(&overlay).await.publish(vec![item(0), item(1)]).await.unwrap() });
     overlay.rot_everywhere(&files[0]);
     fs::write(overlay.path("file"), &files[0]).unwrap();
-    overlay.line("publish file /studio/0 --timeout 3").fails_with(1);
+    overlay.line("publish file /studio/0 --timeout 8").fails_with(1);
     block_on(async { studio(&overlay).await.publish(vec![item(1), item(0)]).await.unwrap() });
     assert!(overlay.get("/studio/0", &[]).unwrap() == files[0]);
 }

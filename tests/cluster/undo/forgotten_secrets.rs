@@ -3,6 +3,7 @@
 use ridgeline_proof::Kind;
 use ridgeline_proof::testing::name;
 use ridgeline_publisher::Item;
+use ridgeline_registry_client::{Log, Span};
 use ridgeline_release::delta_name;
 
 use super::interruptions::block_on;
@@ -73,8 +74,26 @@ fn after_a_secret_release_with_no_mark_has_been_deleted() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an unmarked secret does not guard its folder")]
 fn for_a_single_file_in_the_folder_of_a_secret_one_with_no_mark() {
-    let code = after_unmarked_secret().line("publish one/game /studio/2").code;
-    assert_ne!(code, 0, "known issue: an unmarked secret does not guard its folder");
+    let overlay = after_unmarked_secret();
+    let file = |at| Item::bytes(name(&format!("/studio/0/{at}")), "x");
+    block_on(async { overlay.studio().await.publish((0..300).map(file).collect()).await.unwrap() });
+    for _ in 0..2 {
+        assert_refused(&overlay, "publish one/game /studio/2");
+    }
+
+    // A large folder with no secret is searched once, and a dry run leaves no word of that.
+    let searches = || {
+        let (log, mut count) = (Span::One(name("/studio/0/.ridgeline/searched")), 0);
+        let note = |_, _| count += 1;
+        block_on(async {
+            overlay.studio().await.registry().log(Log::Channels, log, 0, note).await
+        })
+        .unwrap();
+        count
+    };
+    for (words, expected) in [("a --dry-run", 0), ("a", 1), ("b", 1)] {
+        overlay.line(&format!("publish one/game /studio/0/{words}")).succeeds();
+        assert_eq!(searches(), expected, "{words}");
+    }
 }

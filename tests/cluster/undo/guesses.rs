@@ -3,8 +3,14 @@
 use std::fs;
 use std::time::{Duration, SystemTime};
 
+use ridgeline_proof::testing::name;
+use ridgeline_publisher::Item;
+use ridgeline_registry_client::limits::NAMES_MAX;
+
+use super::interruptions::block_on;
 use super::start;
 use super::theft::next_second;
+use crate::common::Outcome;
 
 #[test]
 fn a_start_that_is_later_than_all_that_happened_is_refused() {
@@ -31,6 +37,71 @@ fn a_start_that_is_later_than_all_that_happened_is_refused() {
     assert_eq!(overlay.installed("/studio/stable"), "good");
 }
 
+/// Undoes a theft from a moment too late, after which `server` has published a replay.
+fn undo_too_late(server: &str) -> Outcome {
+    let overlay = start();
+    overlay.build("evil");
+    overlay.export("thief");
+    let key = overlay.add_key("--folder /studio/replays");
+    overlay.line(&format!("overlay export publisher studio server --key {key}")).succeeds();
+    overlay.on("thief", "publish evil /studio/2 --channel /studio/stable").succeeds();
+    let late = next_second();
+    overlay.on(server, "publish evil/game /studio/replays/a").succeeds();
+    overlay.revoke_key();
+    overlay.add_key("");
+    overlay.line(&format!("key undo {} --since {late}", overlay.key))
+}
+
+#[test]
+fn a_start_after_which_only_other_keys_acted_is_refused() {
+    assert!(undo_too_late("server").fails_with(1).contains("later than all"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a late start passes if the stolen key was used after it")]
+fn a_late_start_after_which_the_stolen_key_acted_is_refused() {
+    let code = undo_too_late("thief").code;
+    assert_ne!(code, 0, "known issue: a late start passes if the stolen key was used after it");
+}
+
+#[test]
+fn names_that_look_like_a_releases_first_commit_are_not_deleted_with_it() {
+    for is_stolen in [false, true] {
+        let overlay = start();
+        overlay.build("evil");
+        // They fill a commit and their trees, and sort before the release's files.
+        let replay = |at| Item::bytes(name(&format!("/studio/replays/{at:05}")), "ours");
+        let replays = (0..NAMES_MAX).map(replay).collect();
+        block_on(async { overlay.studio().await.publish(replays).await.unwrap() });
+        overlay.line("publish evil /studio/replays").succeeds();
+        if is_stolen {
+            overlay.revoke_key();
+        } else {
+            overlay.line("retire /studio/replays").succeeds();
+            overlay.line("retire /studio/replays/00000").succeeds();
+        }
+        let deleted = overlay.line("retire /studio/replays --now");
+        let left = [overlay.names("--all"), overlay.names("--all --held")].concat();
+        assert_eq!(left.len(), NAMES_MAX);
+        assert_eq!(deleted.code, i32::from(is_stolen));
+    }
+}
+
+#[test]
+fn a_held_release_whose_manifest_no_origin_gives_loses_no_file_on_a_guess() {
+    let mut overlay = start();
+    overlay.build("one");
+    overlay.export("builder");
+    overlay.line("publish one /studio/1").succeeds();
+    overlay.line("retire /studio/1").succeeds();
+    overlay.line("retire /studio/1/game --undo").succeeds();
+    assert_eq!(overlay.on("builder", "retire /studio/1").succeeds()["names"], 1);
+    ["origin-0", "origin-1", "origin-2"].iter().for_each(|id| overlay.kill(id).unwrap());
+    assert!(overlay.line("retire /studio/1 --now").fails_with(1).contains("/studio/1/game"));
+    overlay.line("retire /studio/1 --now --recursive").succeeds();
+    assert_eq!(overlay.names("--all --held"), [""; 0]);
+}
+
 #[test]
 fn freeing_a_thiefs_release_leaves_the_older_names_under_it() {
     let overlay = start();
@@ -47,6 +118,18 @@ fn freeing_a_thiefs_release_leaves_the_older_names_under_it() {
     overlay.line("key resign").succeeds();
     assert_eq!(overlay.get("/studio/replays/a", &[]).unwrap(), b"ours");
     overlay.publish("/studio/replays/game", b"the thief's names are free");
+}
+
+#[test]
+fn an_older_name_that_a_thiefs_manifest_lists_is_not_deleted_with_it() {
+    let overlay = start();
+    overlay.build("evil");
+    overlay.publish("/studio/replays/a", b"ours");
+    fs::write(overlay.path("evil/a"), "ours").unwrap();
+    overlay.line("publish evil /studio/replays").succeeds();
+    overlay.revoke_key();
+    assert!(overlay.line("retire /studio/replays --now").fails_with(1).contains("replays/a"));
+    assert_eq!(overlay.names("--all"), ["/studio/replays/a"]);
 }
 
 #[test]
@@ -80,8 +163,7 @@ fn deleting_a_held_release_leaves_the_holds_of_its_neighbours() {
     for name in ["/studio/1", "/studio/1/before", "/studio/1/later"] {
         overlay.line(&format!("retire {name}")).succeeds();
     }
-    let left = overlay.line("retire /studio/1 --now").fails_with(1);
-    assert!(left.contains("/studio/1/before") && !left.contains("/studio/1/later"), "{left}");
+    assert_eq!(overlay.line("retire /studio/1 --now").succeeds()["other_names"], 2);
     overlay.line("retire /studio/1 --recursive --undo").succeeds();
     assert_eq!(overlay.names("--all"), ["/studio/1/before", "/studio/1/later"]);
 }
@@ -110,7 +192,7 @@ fn ages_go_by_the_registrys_clock_if_this_machines_is_ahead() {
         let mut command = overlay.command();
         command.env("LD_PRELOAD", &library).env("FAKETIME", "+31d").env("DONT_FAKE_MONOTONIC", "1");
         command.args(["retire", "/studio/replays", "--recursive", "--now", "--older-than", age]);
-        crate::common::Outcome::of(&mut command).succeeds()["names"].take()
+        Outcome::of(&mut command).succeeds()["names"].take()
     };
     assert_eq!(retire("30d"), 0);
     std::thread::sleep(Duration::from_secs(2));

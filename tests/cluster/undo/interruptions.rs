@@ -8,7 +8,7 @@ use ridgeline_proof::testing::{label, name};
 use ridgeline_proof::{Kind, UploadId};
 use ridgeline_publisher::{Item, Publisher};
 use ridgeline_registry_client::limits::NAMES_MAX;
-use ridgeline_registry_client::{Known, Log, RegistryClient, Span};
+use ridgeline_registry_client::{Known, Life, Log, RegistryClient, Span};
 
 use super::start;
 use crate::common::{Outcome, Overlay, eventually, noise};
@@ -47,9 +47,9 @@ fn manifest() -> Item {
 /// An overlay with a release too large for one change, under a revoked key, and with a new key.
 fn with_large_revoked_release() -> Overlay {
     let overlay = start();
-    let file = |at| Item::bytes(name(&format!("/studio/1/{at:05}")), "x");
-    let items = (0..=NAMES_MAX).map(file).chain([manifest()]).collect();
-    block_on(async { overlay.studio().await.publish(items).await.unwrap() });
+    fs::create_dir(overlay.path("many")).unwrap();
+    (0..=NAMES_MAX).for_each(|at| fs::write(overlay.path(&format!("many/{at:05}")), "x").unwrap());
+    overlay.line("publish many /studio/1").succeeds();
     overlay.revoke_key();
     overlay.add_key("");
     overlay
@@ -88,6 +88,25 @@ fn a_large_release_is_freed_only_after_its_last_file() {
     let overlay = with_large_revoked_release();
     overlay.line("retire /studio/1 --now --free").succeeds();
     block_on(assert_release_changed_last(&overlay));
+}
+
+#[test]
+fn a_large_release_is_deleted_only_after_its_last_file() {
+    let overlay = with_large_revoked_release();
+    overlay.line("retire /studio/1 --now").succeeds();
+    block_on(async {
+        let publisher = overlay.studio().await;
+        let is_gone_before = async |size, text: &str| {
+            let (span, mut is_gone) = (Span::One(name(text)), false);
+            let note = |it: Known| is_gone = it.life == Life::Gone;
+            publisher.registry().survey_between(0..size, span, note).await.unwrap();
+            is_gone
+        };
+        let amid = NAMES_MAX as u64 * 3 / 2;
+        assert!(is_gone_before(amid, "/studio/1/00000").await);
+        assert!(!is_gone_before(amid, "/studio/1").await);
+        assert!(is_gone_before(u64::MAX, "/studio/1").await);
+    });
 }
 
 #[test]
@@ -155,7 +174,11 @@ fn rerun_after_rollback(source: &str) -> Outcome {
         |number| format!("publish {source} /studio/{number} --channel /studio/stable --no-delta");
     (1..=2).for_each(|number| _ = overlay.line(&publish(number)).succeeds());
     ["origin-1", "origin-2"].iter().for_each(|id| overlay.kill(id).unwrap());
-    overlay.line(&format!("{} --timeout 2", publish(3))).fails_with(5);
+    // On a busy machine it may give up on the registry first, before it has begun.
+    eventually("it fails for lack of origins", || {
+        let failed = overlay.line(&format!("{} --timeout 2", publish(3))).fails_with(5);
+        failed.contains("origins are needed")
+    });
     overlay.line("channel set /studio/stable /studio/1 --no-estimate").succeeds();
     overlay.revive("origin-1");
     overlay.line(&publish(3))
@@ -167,10 +190,8 @@ fn the_rerun_of_a_publish_that_bound_nothing_leaves_a_rollback_alone() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a small file's failed publish leaves no trace")]
 fn the_rerun_of_a_small_files_publish_that_bound_nothing_leaves_a_rollback_alone() {
-    let code = rerun_after_rollback("one/game").code;
-    assert_ne!(code, 0, "known issue: a small file's failed publish leaves no trace");
+    assert!(rerun_after_rollback("one/game").fails_with(1).contains("moved it to /studio/1"));
 }
 
 #[test]
@@ -202,6 +223,27 @@ fn a_delta_does_not_outlive_a_release_that_is_deleted_while_it_is_made() {
     overlay.overtake("channel set /studio/stable /studio/2 --delta", delete).fails_with(3);
     let left = [overlay.names("--all"), overlay.names("--all --held")].concat();
     assert!(left.iter().all(|name| !name.starts_with("/studio/2")), "{left:?}");
+}
+
+#[test]
+fn a_retire_takes_a_delta_that_came_after_it_began() {
+    let overlay = start();
+    overlay.build("one");
+    overlay.line("publish one /studio/1").succeeds();
+    let listings = |it: &Overlay| {
+        let metrics = it.metrics("registry-0").unwrap();
+        metrics.sum_where("registry_requests", "kind", "survey_between")
+    };
+    // It lists the release and what is under it, and then waits for the manifest.
+    overlay.pause("edge-0").unwrap();
+    let (before, mut command) = (listings(&overlay), overlay.command());
+    let retire = std::thread::spawn(move || Outcome::of(command.args(["retire", "/studio/1"])));
+    eventually("it has listed the names", || listings(&overlay) >= before + 2.0);
+    let delta = Item::bytes(name("/studio/1/.ridgeline/late"), "delta");
+    block_on(async { overlay.studio().await.publish(vec![delta]).await.unwrap() });
+    overlay.resume("edge-0").unwrap();
+    retire.join().unwrap().succeeds();
+    assert_eq!(overlay.names("--all"), [""; 0]);
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod guesses;
 mod history;
 mod interruptions;
 mod keys;
+mod manifests;
 mod moves;
 mod quotas;
 mod restores;

@@ -35,12 +35,12 @@ fn content_that_origins_have_deleted_is_not_brought_back() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the root key cannot ask origins")]
 fn deleted_content_is_not_brought_back_by_the_root_key_alone() {
-    let overlay = restored(&["retire /studio/lost"], &[]);
+    let overlay = restored(&["retire /studio/kept", "retire /studio/lost"], &[]);
     std::fs::remove_dir_all(overlay.config().keys.as_ref().unwrap()).unwrap();
-    let code = overlay.line("retire /studio/lost --undo").code;
-    assert_ne!(code, 0, "known issue: the root key cannot ask origins");
+    overlay.line("retire /studio/lost --undo").fails_with(3);
+    overlay.line("retire /studio/kept --undo").succeeds();
+    assert_eq!(overlay.names("/studio"), ["/studio/kept"]);
 }
 
 #[test]

@@ -1,6 +1,8 @@
 //! The messages of upload and repair links.
 
-use ridgeline_proof::{Binding, Challenge, Hash, Label, PayloadHash, Receipt, Signed, UploadId};
+use ridgeline_proof::{
+    Binding, Challenge, Hash, Label, Name, PayloadHash, Receipt, Signed, UploadId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Layout, Ranges, Sketch};
@@ -50,7 +52,7 @@ pub struct Put {
 pub enum Request {
     /// Gets [`Success::Lacking`]. The requests that follow belong to the same upload.
     Offer {
-        /// The upload, or `None` for a dry run, which changes nothing.
+        /// The upload, or `None` for a dry run, which changes nothing. The operator may ask for that.
         upload: Option<UploadId>,
         /// The serial of the account, as the publisher knows it. An origin that has an older one
         /// catches up first, so that a new quota holds at once.
@@ -79,6 +81,16 @@ pub enum Request {
     /// Has all of a publisher's unfinished uploads aborted and deleted. Gets [`Success::Stored`]
     /// as it was before. The operator may ask too.
     Abandon(Label),
+    /// Gets [`Success::Bytes`] of a release's manifest, also one that no edge serves. The operator may
+    /// ask too.
+    Manifest {
+        /// The release.
+        name: Name,
+        /// The tree that has the first byte wanted.
+        root: Hash,
+        /// Where that byte is in the manifest.
+        offset: u64,
+    },
 }
 
 /// An origin's answer to one [`Request`].
@@ -99,6 +111,8 @@ pub enum Success {
     Stored(Stored),
     /// Not the reply yet: the origin has stored others' trees lately, and this request is queued.
     Working,
+    /// The next bytes, at most [`crate::limits::PIECE_BYTES`].
+    Bytes(Vec<u8>),
 }
 
 /// What one publisher's trees take on an origin. A byte that several trees share counts once, in

@@ -17,6 +17,7 @@ mod limits;
 mod metrics;
 mod piecing;
 mod pins;
+mod questions;
 mod quota;
 mod reads;
 mod repair;

@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use crate::limits::{REPLIES_PENDING_MAX, REVOKED_LINK_TIME, WORKING_INTERVAL};
 use crate::pins::{may_use, pin_those_here};
 use crate::store::{Arrival, Flaw, Incoming, Pin, TreeRow};
-use crate::{Replica, seal, transfer};
+use crate::{Replica, questions, seal, transfer};
 
 /// A reply that may still be waiting for the disk.
 type Pending = BoxFuture<'static, Reply>;
@@ -62,7 +62,13 @@ pub async fn serve(replica: &Replica, mut link: Link, key: GrantedKey) -> Result
 /// The operator may ask what publishers store, and free their unfinished uploads.
 pub async fn serve_operator(replica: &Replica, mut link: Link) -> Result<(), LinkError> {
     loop {
-        let reply = account_for(replica, link.recv().await?).await;
+        let reply = match link.recv().await? {
+            Request::Offer { upload: None, trees, .. } => questions::lacking(replica, trees).await,
+            Request::Manifest { name, root, offset } => {
+                questions::manifest(replica, name, root, offset).await
+            }
+            request => account_for(replica, request).await,
+        };
         link.send(&reply).await?;
     }
 }
@@ -128,6 +134,12 @@ impl Session<'_> {
             Request::Sign(challenge) => self.sign(challenge).await,
             Request::Hashes(roots) => self.hashes(roots).await,
             Request::Stored(_) | Request::Abandon(_) => self.own_account(request).await,
+            Request::Manifest { name, root, offset } => match self.authorize().await {
+                Ok(_) if self.key.may_sign(&name) => {
+                    questions::manifest(self.replica, name, root, offset).await
+                }
+                other => Err(other.err().unwrap_or(Refused::NotAllowed)),
+            },
         };
         Ok(ready(reply).boxed())
     }
@@ -322,7 +334,7 @@ fn outline(replica: &Replica, root: &Hash) -> Result<seal::SharedOutline, Refuse
     Err(Refused::Lacking(*root))
 }
 
-fn check_count(trees: usize) -> Result<(), Refused> {
+pub fn check_count(trees: usize) -> Result<(), Refused> {
     let too_many = || invalid(format_args!("a request may name {REQUEST_TREES_MAX} trees"));
     (trees <= REQUEST_TREES_MAX).then_some(()).ok_or_else(too_many)
 }

@@ -17,8 +17,7 @@ use tokio::time::sleep;
 use crate::limits::{CENSUS_PAUSE, RETRY_PAUSE};
 use crate::plan::roots_of;
 use crate::publisher::Mode;
-use crate::stored::origins_of;
-use crate::{Error, Fault, Publisher};
+use crate::{Error, Fault, Origins};
 
 /// The trees of which too few origins have a good copy.
 #[derive(Default)]
@@ -45,7 +44,7 @@ impl Scarce {
     }
 }
 
-impl Publisher {
+impl Origins {
     /// Has the origins read back the trees of these live or held names. Fails with
     /// [`Error::Unstored`] if a majority does not have each of them within the patience.
     pub async fn check_stored(&self, bindings: &[Binding]) -> Result<(), Error> {
@@ -68,14 +67,16 @@ impl Publisher {
         Ok(scarce)
     }
 
-    /// Asks every origin once. They read the bytes back, but in a dry run their indexes answer.
+    /// Asks every origin once. They read the bytes back, but in a dry run, and to the operator, their
+    /// indexes answer.
     pub(crate) async fn census(&self, roots: HashSet<Hash>, mode: Mode) -> Result<Scarce, Error> {
         if roots.is_empty() {
             return Ok(Scarce::default());
         }
-        let origins = origins_of(&self.tables().await?, self.label())?;
+        let origins = &self.members;
         let (roots, needed) = (Vec::from_iter(roots), origins.len() / 2 + 1);
-        let upload = (mode == Mode::Real).then(|| UploadId(random_bytes()));
+        let reads_back = mode == Mode::Real && self.key.is_some();
+        let upload = reads_back.then(|| UploadId(random_bytes()));
         let ask = async |at: usize| (at, self.trees_of(&origins[at], upload, &roots).await);
         let mut answers: FuturesUnordered<_> = (0..origins.len()).map(ask).collect();
         let mut copies: HashMap<_, _> = roots.iter().map(|root| (*root, 0)).collect();
@@ -87,8 +88,12 @@ impl Publisher {
                 Ok(here) => {
                     here.into_iter().for_each(|it| _ = copies.entry(it).and_modify(|n| *n += 1))
                 }
-                Err(Fault::Refused(Refused::Revoked)) => return Err(Error::Revoked(self.key())),
-                Err(fault) => faults.push((origins[at].id.clone(), fault)),
+                Err(fault) => match (&fault, self.key) {
+                    (Fault::Refused(Refused::Revoked), Some(key)) => {
+                        return Err(Error::Revoked(key));
+                    }
+                    _ => faults.push((origins[at].id.clone(), fault)),
+                },
             }
             copies.retain(|_, count| *count < needed);
         }

@@ -1,9 +1,8 @@
-//! Tells from the catalogue alone which names a release's own publish bound, for when no edge serves
-//! its manifest.
+//! Tells which names a release's own publish may have bound. A thief's manifest can list the owner's.
 //!
 //! A publish binds its files in byte order, then the release's own parts, and the manifest last. It
-//! fills each commit, and each tree of small files, before it begins the next. A name that fits this
-//! pattern all the way up to the manifest came with it. One that does not may still be listed there.
+//! fills each commit, and each tree of small files, before it begins the next. A name that breaks this
+//! pattern came earlier. One that fits it may have too, so only the manifest can confirm it.
 
 use std::collections::HashSet;
 
@@ -15,7 +14,7 @@ use ridgeline_release::STATE_FOLDER;
 
 use crate::limits::SHARED_SEGMENTS_MAX;
 
-/// Those of `under`, which are all the names under `release` in any state, that were bound with it.
+/// Those of `under`, which are all the names under `release` in any state, that fit the pattern.
 pub fn published_with(release: &Known, under: &[Known]) -> HashSet<Name> {
     let mut earlier: Vec<_> = under.iter().filter(|it| it.first < release.first).collect();
     earlier.push(release);
@@ -95,17 +94,5 @@ mod tests {
             let (release, under) = catalogue.split_last().unwrap();
             assert!(published_with(release, under) == expected, "{neighbour} {length} {files}");
         }
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: a large neighbour passes for the first file")]
-    fn a_large_neighbour_that_sorts_first_and_is_the_entry_before_is_not_taken() {
-        let (mut catalogue, neighbour) = (Vec::new(), name("/studio/1/a"));
-        publish(&mut catalogue, 1, vec![Item::bytes(neighbour.clone(), vec![7; LARGE])]);
-        let manifest = Item::bytes(name("/studio/1"), "manifest").of_kind(Kind::Release);
-        publish(&mut catalogue, 0, vec![Item::bytes(name("/studio/1/b"), "b"), manifest]);
-        let (release, under) = catalogue.split_last().unwrap();
-        let is_taken = published_with(release, under).contains(&neighbour);
-        assert!(!is_taken, "known issue: a large neighbour passes for the first file");
     }
 }

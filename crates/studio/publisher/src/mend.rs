@@ -50,7 +50,11 @@ impl Publisher {
         mode: Mode,
     ) -> Result<Vec<u64>, Error> {
         kept.extend(self.other_parts(&kept, sources).await?);
-        let mut scarce = self.census(&roots_of(&kept) - sends, mode).await?;
+        let roots = &roots_of(&kept) - sends;
+        if roots.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut scarce = self.origins().await?.census(roots, mode).await?;
         if scarce.roots.is_empty() {
             return Ok(Vec::new());
         }
@@ -65,9 +69,10 @@ impl Publisher {
         if !plan.trees.is_empty() {
             sent = self.send(plan, sources.clone(), self.tables().await?, mode).await?;
         }
+        let origins = self.origins().await?;
         let scarce = match mode {
-            Mode::Real => self.await_repair(scarce.roots).await?,
-            Mode::Dry => self.census(scarce.roots, mode).await?,
+            Mode::Real => origins.await_repair(scarce.roots).await?,
+            Mode::Dry => origins.census(scarce.roots, mode).await?,
         };
         scarce.check(&kept).map(|()| sent)
     }

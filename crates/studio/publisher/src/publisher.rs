@@ -370,7 +370,10 @@ impl Publisher {
         let id = upload.id();
         drop(upload);
         let is_hopeless = matches!(error, Error::Changed(_) | Error::Withdrawn(_))
-            || matches!(error.refusal(), Some(Refusal::Conflict(_) | Refusal::ChannelClash(_)));
+            || matches!(
+                error.refusal(),
+                Some(Refusal::Conflict(_) | Refusal::ChannelClash(_) | Refusal::UnknownName(_))
+            );
         if is_hopeless && let Err(error) = self.registry.abort(id).await {
             tracing::debug!(%error, "cannot abort an upload; origins will collect it later");
         }

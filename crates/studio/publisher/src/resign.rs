@@ -111,7 +111,7 @@ impl Publisher {
             Err(error) if error.is_for_lack_of_bytes() => {}
             signed => return signed,
         }
-        let scarce = self.census(roots_of(&bindings), Mode::Real).await?;
+        let scarce = self.origins().await?.census(roots_of(&bindings), Mode::Real).await?;
         let verdict = scarce.check(&bindings);
         bindings.retain(|it| !scarce.hits(it));
         self.commit_again(bindings).await.and(verdict)

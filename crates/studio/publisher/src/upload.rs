@@ -160,7 +160,8 @@ impl Upload {
     }
 
     /// The registry guards a release's files only from the moment that the release is bound. Until
-    /// then a retire or an expiry can take those that are not in the same commit.
+    /// then a retire or an expiry can take those that are not in the same commit. The leader
+    /// refuses the receipts if one comes after them, so this look must follow them.
     async fn check_files_live(&self, commit: &Range<usize>) -> Result<(), Error> {
         let Plan { bindings, standing, .. } = &*self.plan;
         if self.plan.signs_again() {

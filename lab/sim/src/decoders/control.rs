@@ -246,6 +246,7 @@ fn upload_requests() -> Vec<Vec<u8>> {
         upload::Request::Put(Put { root, layout: layout(), sketch: sketch(), sent: need() }),
         upload::Request::Seal(vec![binding()]),
         upload::Request::Sign(CHALLENGE),
+        upload::Request::Manifest { name: binding().name, root, offset: 1 },
     ];
     let fetches = [Fetch::Describe(vec![root]), Fetch::Read(vec![(root, need().ranges)])];
     [encode_each(requests), encode_each(fetches)].concat()
@@ -265,6 +266,7 @@ fn upload_replies() -> Vec<Vec<u8>> {
     let replies = [
         Ok(Success::Lacking(vec![None, Some(need())])),
         Ok(Success::Receipt(receipt())),
+        Ok(Success::Bytes(vec![1])),
         Err(Refused::Disk("full".into())),
     ];
     [encode_each(replies), encode_each([Some((layout(), sketch()))])].concat()

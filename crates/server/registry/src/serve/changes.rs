@@ -11,6 +11,7 @@ use ridgeline_registry_client::{Change, ChangeId};
 use super::lines::Place;
 use super::requests::{Asker, Desk, Unanswered};
 use crate::limits::{CHANGE_COST_NAMES, MOVE_COST_NAMES};
+use crate::state::rules::overtaken::Stake;
 use crate::state::rules::vetting::{self, Search};
 use crate::state::{Action, Encoded, Proposal, Step};
 
@@ -35,10 +36,14 @@ impl Desk {
                 _ => Ok(self.node.propose(Encoded::new(&proposal)).await??),
             };
         };
+        let since = match &change {
+            Change::Commit(commit) => self.stopwatch.size_before(&commit.receipts),
+            _ => None,
+        };
         let (desk, asking) = (self.clone(), asker.clone());
         let check = move || desk.checker(&asking, &ledger).change(id, change);
         let mut proposal = blocking(check).await?;
-        let _in_line = self.vet(asker, &mut proposal).await?;
+        let _in_line = self.vet(asker, &mut proposal, since).await?;
         let change = blocking(move || Encoded::new(&proposal)).await;
         // A binding of many trees weighs as much as the names that would fill its bytes.
         let names = names.max(change.len() * NAMES_MAX / BINDINGS_BYTES_MAX);
@@ -47,11 +52,13 @@ impl Desk {
         Ok(self.node.propose(change).await??)
     }
 
-    /// Makes the refusals of [`vetting`]. They hold for as long as the places that it returns.
+    /// Makes the refusals of [`vetting`]. They hold for as long as the places that it returns. A
+    /// commit gives the size of the catalogue `since` which its sender may have missed a retire.
     async fn vet(
         &self,
         asker: &Asker,
         Proposal { key, action, .. }: &mut Proposal,
+        since: Option<u64>,
     ) -> Result<Vec<Place>, Unanswered> {
         let Action::Dated(_, step) = action else { return Ok(Vec::new()) };
         let (key, lines) = (*key, &self.node.publishers);
@@ -61,7 +68,18 @@ impl Desk {
                 ChannelRow { channel: it.channel.clone(), release: it.release.clone() }
             }
             Step::Commit(stored) | Step::SignAgain(stored) => {
-                return Ok(vec![asker.wait(lines.beside_others(stored.publisher.clone())).await?]);
+                let place = asker.wait(lines.beside_others(stored.publisher.clone())).await?;
+                if let Some(stake) = since.and_then(|since| Stake::of(stored, since)) {
+                    self.read(move |it, names| stake.vet(it, names)).await?;
+                }
+                return Ok(vec![place]);
+            }
+            Step::Hold(wanted) | Step::Purge(wanted) | Step::Free(wanted) => {
+                let mut places = Vec::new();
+                for publisher in BTreeSet::<Label>::from_iter(wanted.iter().map(Name::publisher)) {
+                    places.push(asker.wait(lines.alone(publisher)).await?);
+                }
+                return Ok(places);
             }
             Step::Restore(wanted) => {
                 let (wanted, mut places) = (wanted.clone(), Vec::new());

@@ -22,13 +22,25 @@ impl Stopwatch {
         Self(u64::from_le_bytes(random_bytes()))
     }
 
-    pub(super) fn challenge(self, now: Time) -> Challenge {
-        Challenge { clock: self.0, issued_ms: (now - Time::ZERO).as_millis() as u64 }
+    /// The catalogue's `size` rides on the clock's number, so the leader need not remember it.
+    pub(super) fn challenge(self, now: Time, size: u64) -> Challenge {
+        let issued_ms = (now - Time::ZERO).as_millis() as u64;
+        Challenge { clock: self.0.wrapping_add(size), issued_ms }
     }
 
-    fn is_fresh(self, now: Time, challenge: Challenge) -> bool {
-        let age_ms = self.challenge(now).issued_ms.checked_sub(challenge.issued_ms);
-        challenge.clock == self.0
+    fn size_at(self, challenge: Challenge) -> u64 {
+        challenge.clock.wrapping_sub(self.0)
+    }
+
+    /// The size of the catalogue before any origin was asked for these receipts.
+    pub(super) fn size_before(self, receipts: &[Signed<Receipt>]) -> Option<u64> {
+        let receipts = receipts.iter().filter_map(|it| it.peek_unverified().ok());
+        receipts.map(|it| self.size_at(it.challenge)).min()
+    }
+
+    fn is_fresh(self, now: Time, size: u64, challenge: Challenge) -> bool {
+        let age_ms = self.challenge(now, size).issued_ms.checked_sub(challenge.issued_ms);
+        self.size_at(challenge) <= size
             && age_ms.is_some_and(|ms| ms <= RECEIPT_AGE_MAX.as_millis() as u64)
     }
 }
@@ -207,7 +219,8 @@ impl Checker<'_> {
         let fitting =
             |receipt: &Receipt| (receipt.upload, receipt.bindings) == (commit.upload, bindings);
         let signer = |receipt: Receipt| {
-            let is_fresh = self.stopwatch.is_fresh(self.now, receipt.challenge);
+            let size = self.ledger.catalogue.size;
+            let is_fresh = self.stopwatch.is_fresh(self.now, size, receipt.challenge);
             is_fresh.then_some((receipt.origin, receipt.incarnation)).ok_or(Refusal::StaleReceipts)
         };
         commit.receipts.iter().filter_map(open).filter(fitting).map(signer).collect()

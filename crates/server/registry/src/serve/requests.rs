@@ -57,7 +57,7 @@ impl Asker {
 
 pub(super) struct Desk {
     pub(super) node: Arc<Node>,
-    stopwatch: Stopwatch,
+    pub(super) stopwatch: Stopwatch,
     pub(super) backlog: Semaphore,
     /// The copies of one change, by its id.
     pub(super) copies: Lines<[u8; 16]>,
@@ -175,7 +175,9 @@ impl Desk {
         self.checker(asker, ledger).query(&query)?;
         Ok(encode(match query {
             Query::Tables => return Ok(self.encoded_tables(&ledger.tables)),
-            Query::Challenge => Answer::Challenge(self.stopwatch.challenge(Time::now())),
+            Query::Challenge => {
+                Answer::Challenge(self.stopwatch.challenge(Time::now(), ledger.catalogue.size))
+            }
             Query::Backup => Answer::Done,
             Query::Expiries { prefix } => {
                 let all = ledger.raised.expiries.iter().map(|(folder, it)| (folder.clone(), *it));

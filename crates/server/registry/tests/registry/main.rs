@@ -8,6 +8,7 @@ mod group;
 mod holds;
 mod names;
 mod old_voters;
+mod overtaken;
 mod recovery;
 mod rot;
 mod rounds;

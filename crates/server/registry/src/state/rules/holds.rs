@@ -11,7 +11,7 @@ use super::{Draft, Failure};
 use crate::limits::PLAIN_FOLDERS_KEPT;
 
 /// The folder in which a release keeps its own parts. It may gain some after it is published.
-const PARTS_FOLDER: &str = ".ridgeline";
+pub(super) const PARTS_FOLDER: &str = ".ridgeline";
 
 /// How far a name is taken back.
 #[derive(Clone, Copy, PartialEq, Eq)]

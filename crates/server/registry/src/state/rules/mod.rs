@@ -12,6 +12,7 @@ mod dates;
 mod expiry;
 mod first_version;
 mod holds;
+pub(crate) mod overtaken;
 pub(crate) mod vetting;
 
 use std::io;

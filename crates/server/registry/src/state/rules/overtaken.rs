@@ -1,0 +1,63 @@
+//! The leader's refusals of a commit that a retire has overtaken.
+//!
+//! A publisher looks a release up before it commits, and could not put right what a retire has done
+//! in between if it died. The verdict holds only while no retire of the publisher is under way.
+
+use ridgeline_proof::catalogue::Entry;
+use ridgeline_proof::{Kind, Name, UploadId};
+use ridgeline_registry_client::{Life, Refusal};
+
+use super::Failure;
+use super::holds::PARTS_FOLDER;
+use crate::limits::OVERTAKING_ENTRIES_MAX;
+use crate::state::{Ledger, Names, Stored};
+
+/// What a retire could spoil in a commit.
+pub(crate) enum Stake {
+    /// It binds these releases, whose files were looked up after the entry at this position.
+    Files(Vec<Name>, u64),
+    /// It only adds deltas and the like to this release.
+    Parts(Name, UploadId),
+}
+
+impl Stake {
+    pub(crate) fn of(Stored { bindings, upload, .. }: &Stored, since: u64) -> Option<Self> {
+        let releases = bindings.iter().filter(|it| it.kind == Kind::Release);
+        let releases = Vec::from_iter(releases.map(|it| it.name.clone()));
+        if !releases.is_empty() {
+            return Some(Self::Files(releases, since));
+        }
+        let has_all = |folder: &Name| {
+            let parts = folder.join(PARTS_FOLDER);
+            parts.is_ok_and(|parts| bindings.iter().all(|it| it.name.is_under(&parts)))
+        };
+        bindings.first()?.name.folders().find(has_all).map(|release| Self::Parts(release, *upload))
+    }
+
+    pub(crate) fn vet(&self, ledger: &Ledger, names: &Names) -> Result<(), Failure> {
+        match self {
+            // With new receipts the publisher looks again.
+            Self::Files(releases, since) => {
+                let end = ledger.catalogue.size;
+                for position in end.saturating_sub(OVERTAKING_ENTRIES_MAX).max(*since)..end {
+                    if let Entry::Hold { name, .. } | Entry::Retire(name) =
+                        names.catalogue.entry(position)?
+                        && releases.iter().any(|release| name.is_under(release))
+                    {
+                        return Err(Refusal::StaleReceipts.into());
+                    }
+                }
+            }
+            // An upload with a claim has more commits, and the release comes back in its last.
+            Self::Parts(release, upload) => {
+                if let Some((binding, Life::Held { .. } | Life::Gone)) = names.find(release)?
+                    && binding.kind == Kind::Release
+                    && !ledger.claims.contains_key(upload)
+                {
+                    return Err(Refusal::UnknownName(binding.name).into());
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,53 @@
+//! Commits that a retire has overtaken, and whose sender does nothing more.
+
+use ridgeline_proof::{Binding, Kind};
+use ridgeline_registry_client::Refusal;
+
+use crate::group::{Group, UPLOAD, file, receipt, refusal};
+
+fn manifest(group: &Group, name: &str) -> [Binding; 1] {
+    [Binding { kind: Kind::Release, ..file(&group.key, name, b"manifest") }]
+}
+
+#[tokio::test]
+async fn a_release_is_not_bound_if_a_name_under_it_went_after_its_receipts() {
+    let group = Group::start(1).await;
+    let (client, operator) = (group.publisher(&group.key), group.operator());
+    let stale = Some(Refusal::StaleReceipts);
+    for (release, taken, is_purged, expected) in [
+        ("/studio/1", "/studio/1/game", false, stale.clone()),
+        ("/studio/2", "/studio/2/game", true, stale),
+        ("/studio/3", "/studio/30/game", false, None),
+    ] {
+        let (taken, manifest) = ([group.publish(taken).await.name], manifest(&group, release));
+        let challenge = client.challenge().await.unwrap();
+        let receipts = ["origin-0", "origin-1"].map(|it| receipt(it, challenge, &manifest));
+        match is_purged {
+            true => operator.purge(&taken).await.unwrap(),
+            false => client.retire(&taken).await.unwrap(),
+        }
+        let outcome = client.commit(UPLOAD, manifest.to_vec(), receipts.into()).await;
+        assert_eq!(outcome.is_err().then(|| refusal(outcome)), expected, "{release}");
+        // With new receipts the publisher has looked again, and found that it is no file of its own.
+        group.commit(&group.key, &manifest).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_retired_release_gains_no_delta_unless_it_is_being_published_again() {
+    let group = Group::start(1).await;
+    let (client, manifest) = (group.publisher(&group.key), manifest(&group, "/studio/1"));
+    let release = [manifest[0].name.clone()];
+    let delta = [file(&group.key, "/studio/1/.ridgeline/delta", b"delta")];
+    group.commit(&group.key, &manifest).await.unwrap();
+    let refused = Refusal::UnknownName(release[0].clone());
+    client.retire(&release).await.unwrap();
+    assert_eq!(refusal(group.commit(&group.key, &delta).await), refused);
+    group.operator().purge(&release).await.unwrap();
+    assert_eq!(refusal(group.commit(&group.key, &delta).await), refused);
+
+    client.claim(UPLOAD, &[delta.clone(), manifest.clone()].concat()).await.unwrap();
+    group.commit(&group.key, &delta).await.unwrap();
+    group.commit(&group.key, &manifest).await.unwrap();
+    group.publish("/studio/1/.ridgeline/later").await;
+}
