@@ -8,7 +8,7 @@ last 300 s.
 
 **Fix.** `retiring::Parts` answers yes, no or unsure for both. It reads the manifest from an origin. A thief's manifest
 may list the owner's names, so under a revoked key yes also needs the pattern that one publish leaves in the catalogue
-(`footprint.rs`): unbroken positions or full commits, byte order, and full trees. Unsure names are listed and left.
+(`footprint.rs`): unbroken positions or a tree that spans the gap, byte order, and full trees. Unsure names are listed and left.
 Refusing outright would have left no way to free the thief's name.
 
 The pattern alone was tried first. It took a batch of 4,096 replays for a release's first commit, and a large neighbour
@@ -21,5 +21,6 @@ the next pass then found no release, and signed the unsure names as older.
 `discarding_a_thiefs_first_release_leaves_the_older_names_under_it`, and
 `names_that_look_like_a_releases_first_commit_are_not_deleted_with_it`.
 
-**Cost.** A new question to origins. If none answers it, every older name under the release is unsure. A thief who writes
-a manifest by hand can still list names that fit the pattern, which then are files of that release.
+**Cost.** A new question to origins. If none answers it, every older name under the release is unsure. So are the first files of a
+revoked release if a commit ended just where a tree did. A thief's manifest can still list a neighbour of over 4 MiB that
+sorts first and is the very entry before, which then goes with the release.

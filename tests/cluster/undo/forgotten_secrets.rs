@@ -57,13 +57,22 @@ fn for_a_single_file_in_the_folder_or_on_the_channel_of_a_secret_one() {
     }
 }
 
-/// Has `/studio/1`, with the names that version 0.2.0 gave a secret release.
-fn after_unmarked_secret() -> Overlay {
-    let (overlay, release) = (after(&[]), name("/studio/1"));
-    let delta = Item::bytes(delta_name(&release, None).unwrap(), "delta");
-    let items = vec![delta, Item::bytes(release, "manifest").of_kind(Kind::Release)];
+/// Publishes the names that version 0.2.0 gave a secret release.
+fn publish_unmarked_secret(overlay: &Overlay, release: &str) {
+    let delta = Item::bytes(delta_name(&name(release), None).unwrap(), "delta");
+    let items = vec![delta, Item::bytes(name(release), "manifest").of_kind(Kind::Release)];
     block_on(async { overlay.studio().await.publish(items).await.unwrap() });
+}
+
+fn after_unmarked_secret() -> Overlay {
+    let overlay = after(&[]);
+    publish_unmarked_secret(&overlay, "/studio/1");
     overlay
+}
+
+fn fill_folder(overlay: &Overlay) {
+    let file = |at| Item::bytes(name(&format!("/studio/0/{at}")), "x");
+    block_on(async { overlay.studio().await.publish((0..300).map(file).collect()).await.unwrap() });
 }
 
 #[test]
@@ -76,8 +85,7 @@ fn after_a_secret_release_with_no_mark_has_been_deleted() {
 #[test]
 fn for_a_single_file_in_the_folder_of_a_secret_one_with_no_mark() {
     let overlay = after_unmarked_secret();
-    let file = |at| Item::bytes(name(&format!("/studio/0/{at}")), "x");
-    block_on(async { overlay.studio().await.publish((0..300).map(file).collect()).await.unwrap() });
+    fill_folder(&overlay);
     for _ in 0..2 {
         assert_refused(&overlay, "publish one/game /studio/2");
     }
@@ -96,4 +104,15 @@ fn for_a_single_file_in_the_folder_of_a_secret_one_with_no_mark() {
         overlay.line(&format!("publish one/game /studio/0/{words}")).succeeds();
         assert_eq!(searches(), expected, "{words}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a folder is searched for unmarked secrets only once")]
+fn beside_a_secret_file_with_no_mark_that_came_after_its_folder_was_searched() {
+    let overlay = after(&[]);
+    fill_folder(&overlay);
+    overlay.line("publish one/game /studio/0/a").succeeds();
+    publish_unmarked_secret(&overlay, "/studio/0/b");
+    let code = overlay.line("publish one/game /studio/0/c").code;
+    assert_ne!(code, 0, "known issue: a folder is searched for unmarked secrets only once");
 }

@@ -4,6 +4,7 @@ use std::fs;
 use std::sync::{Arc, Mutex};
 
 use ridgeline_control::Identity;
+use ridgeline_proof::limits::SEGMENT_BYTES;
 use ridgeline_proof::testing::{label, name};
 use ridgeline_proof::{Kind, UploadId};
 use ridgeline_publisher::{Item, Publisher};
@@ -49,6 +50,8 @@ fn with_large_revoked_release() -> Overlay {
     let overlay = start();
     fs::create_dir(overlay.path("many")).unwrap();
     (0..=NAMES_MAX).for_each(|at| fs::write(overlay.path(&format!("many/{at:05}")), "x").unwrap());
+    // The first commit then ends in the middle of a tree, which shows that the second belongs with it.
+    fs::write(overlay.path("many/00000"), noise(0, SEGMENT_BYTES + 1)).unwrap();
     overlay.line("publish many /studio/1").succeeds();
     overlay.revoke_key();
     overlay.add_key("");

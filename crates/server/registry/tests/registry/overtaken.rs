@@ -1,9 +1,10 @@
 //! Commits that a retire has overtaken, and whose sender does nothing more.
 
-use ridgeline_proof::{Binding, Kind};
-use ridgeline_registry_client::Refusal;
+use ridgeline_proof::{Binding, Challenge, Kind};
+use ridgeline_registry_client::limits::NAMES_MAX;
+use ridgeline_registry_client::{Refusal, commit_batches};
 
-use crate::group::{Group, UPLOAD, file, receipt, refusal};
+use crate::group::{Group, UPLOAD, file, files, receipt, refusal};
 
 fn manifest(group: &Group, name: &str) -> [Binding; 1] {
     [Binding { kind: Kind::Release, ..file(&group.key, name, b"manifest") }]
@@ -50,4 +51,27 @@ async fn a_retired_release_gains_no_delta_unless_it_is_being_published_again() {
     group.commit(&group.key, &delta).await.unwrap();
     group.commit(&group.key, &manifest).await.unwrap();
     group.publish("/studio/1/.ridgeline/later").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a retire is missed behind a flood of entries")]
+async fn a_release_is_not_bound_however_many_entries_follow_the_retire() {
+    let group = Group::start(1).await;
+    let (client, manifest) = (group.publisher(&group.key), manifest(&group, "/studio/1"));
+    let others = files(&group.key, "/studio/other", NAMES_MAX);
+    for batch in commit_batches(&others) {
+        group.commit(&group.key, batch).await.unwrap();
+    }
+    let others = Vec::from_iter(others.into_iter().map(|it| it.name));
+    let taken = [group.publish("/studio/1/game").await.name];
+    let challenge = client.challenge().await.unwrap();
+    client.retire(&taken).await.unwrap();
+    client.retire(&others).await.unwrap();
+    client.restore(&others).await.unwrap();
+    client.retire(&others).await.unwrap();
+    // However long that took, the receipts are not refused for their age.
+    let challenge = Challenge { clock: challenge.clock, ..client.challenge().await.unwrap() };
+    let receipts = ["origin-0", "origin-1"].map(|it| receipt(it, challenge, &manifest));
+    let outcome = client.commit(UPLOAD, manifest.to_vec(), receipts.into()).await;
+    assert!(outcome.is_err(), "known issue: a retire is missed behind a flood of entries");
 }
