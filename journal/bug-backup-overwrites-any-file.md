@@ -19,3 +19,5 @@ refuse a folder with state. `get -o` replaces its file, as every downloader does
 ## Test
 
 `a_backup_replaces_only_an_earlier_backup`, in `tests/cluster/registry.rs`.
+
+Found by: the audit of 0.3.0.

@@ -17,3 +17,5 @@ with EIO, or hung, served nothing new and said `ok`.
 in `relay/src/directory/lookups.rs`.
 
 **Cost.** One EIO makes a relay fetch its catalogue again, and a replica exit.
+
+Found by: the audit of 0.3.0.

@@ -12,3 +12,5 @@ second edge.
 
 **Cost.** A path that a secret release lacks takes two searches. A liar that denies the release while the honest edges are late
 learns the hash of the path. The player cannot tell that from an honest denial beside a busy liar, so one of the two had to give.
+
+Found by: a review of the fixes near it.

@@ -9,3 +9,5 @@
 **Test.** `a_build_machine_with_no_key_can_see_where_a_channel_points`.
 
 **Cost.** Nothing.
+
+Found by: the audit of 0.3.0.

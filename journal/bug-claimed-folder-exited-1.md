@@ -9,3 +9,5 @@
 **Test.** `a_publish_into_a_folder_that_a_dead_one_has_claimed_may_be_tried_again`.
 
 **Cost.** Nothing.
+
+Found by: the audit of 0.3.0.

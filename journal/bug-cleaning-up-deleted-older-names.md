@@ -24,3 +24,5 @@ the next pass then found no release, and signed the unsure names as older.
 **Cost.** A new question to origins. If none answers it, every older name under the release is unsure. So are the first files of a
 revoked release if a commit ended just where a tree did. A thief's manifest can still list a neighbour of over 4 MiB that
 sorts first and is the very entry before, which then goes with the release.
+
+Found by: the audit of 0.3.0.

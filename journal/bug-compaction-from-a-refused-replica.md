@@ -12,3 +12,5 @@ and must cover the compaction's size. A node whose catalogue turns out to have d
 **Test.** `a_parent_whose_bulletins_are_refused_gives_no_compaction`, in `follower/tests/following/compactions.rs`.
 
 **Cost.** One more link and one round for each new compaction.
+
+Found by: the audit of 0.3.0.

@@ -10,3 +10,5 @@ CUBIC, and `status` said nothing.
 **Test.** `a_control_that_is_no_longer_allowed_gives_way_to_bbr_and_is_reported`. It plays the refusal, since that list is the whole host's.
 
 **Cost.** None. Only a restart brings the control back, as the node has given up its privileges.
+
+Found by: the audit of 0.3.0.

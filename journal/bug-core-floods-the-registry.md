@@ -14,3 +14,5 @@ can have. Reading showed that a round can ask for the whole tables in the same w
 `a_key_that_reads_nothing_has_few_long_replies_built_for_it`.
 
 **Cost:** after a link breaks in mid-report, that core's next report waits up to 10 s.
+
+Found by: the audit of 0.3.0.

@@ -12,3 +12,5 @@ of all that it owes.
 **Test.** `a_parent_that_trickles_proofs_loses_all_of_its_asks_within_seconds`.
 
 **Cost.** A core that keeps losing races by a factor of eight loses its backlog sooner.
+
+Found by: the audit of 0.3.0.

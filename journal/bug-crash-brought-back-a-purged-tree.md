@@ -13,3 +13,5 @@ any tree that the catalogue names, since nothing is collected until the origin h
 **Test.** `a_purged_tree_whose_space_a_crash_left_unfreed_is_deleted_again`, in `tests/cluster/publishing/evidence.rs`.
 
 **Cost.** The few trees of an upload that a crash caught between pack and index are sent again, unless it resumes within seconds.
+
+Found by: a review of the fixes near it.

@@ -24,3 +24,5 @@ Two syncs for each commit to the log, where there was one.
 
 The broken seal alone would make a lone replica wait, but the operator's `recover --force` would then lose the entry
 unawares. That is still so for the one bit that says which commit is the last.
+
+Found by: the audit of 0.3.0.

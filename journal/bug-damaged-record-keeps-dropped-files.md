@@ -9,3 +9,5 @@
 **Tests:** `an_update_after_a_damaged_record_displaces_what_the_release_dropped`.
 
 **Cost:** none.
+
+Found by: the audit of 0.3.0.

@@ -11,3 +11,5 @@ whether the kernel had a route.
 
 **Cost.** Such a player waits 0.25 s more for each connection. One that has both routes and a blocked data port
 reaches HTTP 0.25 s later.
+
+Found by: the audit of 0.3.0.

@@ -12,3 +12,5 @@ and expiries cut their batches to fit.
 **Test:** `very_deep_names_are_retired_a_few_at_a_time`.
 
 **Cost:** a command of 0.3.0 is refused if a full batch of its names is on average over 16 folders deep.
+
+Found by: the audit of 0.3.0.

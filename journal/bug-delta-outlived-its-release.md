@@ -14,3 +14,5 @@ commit was tried first. It missed a kill just then, and a retire that had listed
 `a_retired_release_gains_no_delta_unless_it_is_being_published_again`, `a_retire_takes_a_delta_that_came_after_it_began`.
 
 **Cost.** One more question for each release that is retired. A publisher's retires and commits take turns on the leader.
+
+Found by: the audit of 0.3.0.

@@ -10,3 +10,5 @@ the folder that the link named.
 **Test:** `links_and_folders_among_an_installs_own_files_are_cleared_and_not_followed`.
 
 **Cost:** none.
+
+Found by: a review of the fixes near it.

@@ -12,3 +12,5 @@ moving, its rows are bounded, and it is decoded on another thread.
 **Test:** `an_edge_saves_up_no_reports_and_sends_no_longer_one_than_an_honest_edge`.
 
 **Cost:** none.
+
+Found by: the audit of 0.3.0.

@@ -12,3 +12,5 @@ tunnel, or a request for a second edge, is challenged.
 **Test.** `a_challenge_for_one_edge_does_not_keep_the_password_from_the_next`.
 
 **Cost.** Behind such a proxy a wrong password is refused twice, not once.
+
+Found by: the audit of 0.3.0.

@@ -19,3 +19,5 @@ loss that is no time with BBR, which control links ask for, and about 100 s wher
 out (16 such releases in a minute) had the edge refuse a cached file for 74 s of 83. On loopback four such publishers cost no request.
 `an_edge_that_is_behind_a_large_publish_still_serves_its_live_names` shows this known issue. Sending retires ahead of the pages would avoid it, but an edge could believe that none is withheld only from a new signed field of the bulletin, which
 released launchers decode.
+
+Found by: the audit of 0.3.0.

@@ -13,3 +13,5 @@ Setting a file's mode renews its stamp only if that still held, or it would hide
 `a_file_that_was_only_touched_or_linked_is_not_the_players`.
 
 **Cost:** large changed files are read once more. The first update after the upgrade, or after a copy, reads the whole install.
+
+Found by: the audit of 0.3.0.

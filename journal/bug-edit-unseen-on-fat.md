@@ -11,3 +11,5 @@ those disks is finer. A trial on a scratch file was passed over, since a driver 
 
 **Cost:** on such disks, and others with coarse times, every `update` and dry run reads the whole install, and a file that is
 replaced is read twice. Nothing but its bytes tells an edited file there from a sound one.
+
+Found by: a review of the fixes near it.

@@ -12,3 +12,5 @@ from the registry only for children of version 0.2.
 **Test.** `an_empty_edge_starts_below_a_core_whose_compaction_has_become_void`, in `follower/tests/following/compactions.rs`.
 
 **Cost.** Such an edge copies the dead entries too, and each core borrows one page at a time.
+
+Found by: the audit of 0.3.0.

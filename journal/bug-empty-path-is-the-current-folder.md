@@ -10,3 +10,5 @@ made `.ridgeline` there, and failed with "cannot use : No such file".
 **Test:** `an_empty_path_is_not_taken_for_the_current_folder`.
 
 **Cost:** none.
+
+Found by: a review of the fixes near it.

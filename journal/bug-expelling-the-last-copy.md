@@ -17,3 +17,5 @@ any origin now takes `--force`, as does a change that would harm even a healthy 
 the offline key in `operating/folders.rs`.
 
 **Cost:** about 2 s a change, and up to 10 s for a refusal. Expelling an origin needs its peers' metrics, or `--force`.
+
+Found by: the audit of 0.3.0.

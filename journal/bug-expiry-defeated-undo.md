@@ -12,3 +12,5 @@ would have prevented that retire.
 
 **Cost.** It also comes back if the owner retired it on purpose, since the log cannot tell. Moving the channel first
 prevents that.
+
+Found by: the audit of 0.3.0.

@@ -11,3 +11,5 @@ logged rule takes no more than it is given. It looks once more, and logs, with t
 **Test:** `an_expiry_leaves_a_live_release_its_files_under_a_revoked_key`.
 
 **Cost:** such files stay until their release goes, or someone retires them.
+
+Found by: the audit of 0.3.0.

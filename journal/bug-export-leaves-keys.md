@@ -12,3 +12,5 @@ would stop a studio's publishing.
 **Test:** `an_export_refuses_a_folder_with_a_key_that_is_not_for_its_user`.
 
 **Cost:** replacing a `--key` export's key takes moving the old file out, or a new folder.
+
+Found by: the audit of 0.3.0.

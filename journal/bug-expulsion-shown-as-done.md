@@ -12,3 +12,5 @@ old one stood, so a watcher that had lost its edges listed an expelled node for 
 `a_watcher_that_reaches_no_edge_takes_an_expulsion_from_its_folder`.
 
 **Cost:** one read of the tables for each change, and 6 s more before a time-out.
+
+Found by: the audit of 0.3.0.

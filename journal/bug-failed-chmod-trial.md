@@ -9,3 +9,5 @@
 **Tests:** `one_failed_chmod_does_not_leave_a_game_that_cannot_run`.
 
 **Cost:** none.
+
+Found by: the audit of 0.3.0.

@@ -11,3 +11,5 @@ and entries and blocks are counted first, so a thief's own manifest takes no mor
 `a_false_entry_is_refused_before_the_rest_are_read`.
 
 **Cost:** a true delta whose manifest packs over 32-fold lends nothing to other releases.
+
+Found by: the audit of 0.3.0.

@@ -14,3 +14,5 @@ later word won. Now a third edge decides, and with none the call is unavailable.
 `one_edge_cannot_make_an_absent_name_a_revoked_one` and `an_outage_while_a_key_is_replaced_is_no_revocation`.
 
 **Cost.** One more look-up after an edge has shown a revoked binding.
+
+Found by: the audit of 0.3.0.

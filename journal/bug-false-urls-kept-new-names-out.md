@@ -9,3 +9,5 @@
 **Test.** `an_address_that_fills_the_pool_with_false_names_keeps_no_new_name_from_another`.
 
 **Cost.** With many addresses, as many requests may wait as there are connections.
+
+Found by: the audit of 0.3.0.

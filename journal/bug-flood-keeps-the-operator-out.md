@@ -13,3 +13,5 @@ replica's key before it connects.
 
 **Cost:** a flood can take 3% more of a core. One from over 30,000 real addresses still spends the reserve, and a
 revocation must then be delivered from a member's host.
+
+Found by: the audit of 0.3.0.

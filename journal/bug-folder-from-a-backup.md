@@ -10,3 +10,5 @@ changes of such a node are refused before anything is written: rotating twice wo
 **Tests:** `a_folder_from_a_backup_expels_nodes_that_have_changed_since`, `a_refused_change_leaves_the_operators_records_alone`.
 
 **Cost:** `apply` refuses such a folder until those nodes are expelled.
+
+Found by: the audit of 0.3.0.

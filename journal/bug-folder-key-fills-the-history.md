@@ -10,3 +10,5 @@ which leaves an eighth. It can still rescue a channel from a revoked release.
 **Test:** `a_folder_keys_rollbacks_leave_room_for_the_next_release`.
 
 **Cost:** past that point a rollback needs the publisher's own key.
+
+Found by: the audit of 0.3.0.

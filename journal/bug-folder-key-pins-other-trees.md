@@ -25,3 +25,5 @@ in `tests/cluster/publishing/protocol/folders.rs`.
 ## Cost
 
 One more read of a header for each stored tree that such a key offers, beside the read of the whole tree.
+
+Found by: the author of the origins' fixes, by reading.

@@ -27,3 +27,5 @@ until they are revoked.
 
 A least rate only makes the thief send faster, and fails honest slow lines. An allowance for each key would let a publisher
 with eight keys hold up everyone.
+
+Found by: the audit of 0.3.0.

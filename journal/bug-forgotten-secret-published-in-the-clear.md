@@ -16,3 +16,5 @@ gone.
 four or so with a channel. A first release of a channel reads all the names that the publisher ever had. A secret file
 of 0.2.0 has no mark, so a single file's folder is read too. Doing that for every replay would load the leader, so a folder
 of over 256 names that has none gets an entry that says so. A secret file that a 0.2.0 program adds after that is missed.
+
+Found by: the audit of 0.3.0.

@@ -12,3 +12,5 @@ and group where it may. The commit syncs the folder, unless that cannot be opene
 `a_file_that_get_has_replaced_stays_replaced`.
 
 **Cost.** One more sync for each file.
+
+Found by: the audit of 0.3.0.

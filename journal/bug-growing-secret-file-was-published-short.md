@@ -10,3 +10,5 @@ start for ever.
 **Test.** `a_secret_file_that_grows_during_its_publish_is_not_bound`.
 
 **Cost.** Nothing.
+
+Found by: the audit of 0.3.0.

@@ -15,3 +15,5 @@ The log is made under a temporary name, and renamed once it is whole.
 ## Test
 
 `a_disk_that_is_full_at_the_first_start_leaves_a_folder_that_starts_later`, in `tests/cluster/registry_disks.rs`.
+
+Found by: the audit of 0.3.0.

@@ -12,3 +12,5 @@ and asks again.
 **Test.** `a_process_that_has_left_its_folder_answers_for_new_names_and_outlasts_them`.
 
 **Cost.** None beyond that fix's.
+
+Found by: the audit of 0.3.0.

@@ -10,3 +10,5 @@ before slow readers could pass by a full cache.
 **Test.** `both_processes_of_a_hand_over_fit_the_host`.
 
 **Cost.** On a host under 2 GiB, the old process reads more of its last responses from disk.
+
+Found by: the audit of 0.3.0.

@@ -12,3 +12,5 @@ later, the supervisor ends with an error, so that it is restarted.
 
 **Cost.** A successor that only waits for a very slow disk is killed too, and the node then needs a plain restart to change its program. One
 that spins for ever is still waited for.
+
+Found by: the audit of 0.3.0.

@@ -9,3 +9,5 @@
 **Tests:** `preloading_the_installed_release_keeps_another_channels_preload`.
 
 **Cost:** none.
+
+Found by: the audit of 0.3.0.

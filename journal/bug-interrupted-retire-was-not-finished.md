@@ -12,3 +12,5 @@ deletes or frees it after its files.
 `a_large_release_is_deleted_only_after_its_last_file`.
 
 **Cost.** A rerun also retires a file of the release that was brought back by itself.
+
+Found by: the audit of 0.3.0.

@@ -9,3 +9,5 @@
 **Tests:** `the_kept_manifest_outlasts_a_power_cut`.
 
 **Cost:** up to two syncs an update.
+
+Found by: the audit of 0.3.0.

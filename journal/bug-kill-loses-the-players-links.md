@@ -9,3 +9,5 @@
 **Tests:** `the_players_links_outlive_a_killed_update`.
 
 **Cost:** after a kill and a rollback, a link of the abandoned release is displaced needlessly.
+
+Found by: the audit of 0.3.0.

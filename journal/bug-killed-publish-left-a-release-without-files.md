@@ -17,3 +17,5 @@ rule or message changes.
 
 **Cost.** One more look-up for a release of several commits. The leader reads the entries since the challenge, but only
 the last 16,384. A retire before those is mended only after the commit.
+
+Found by: the audit of 0.3.0.

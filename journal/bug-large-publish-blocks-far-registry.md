@@ -22,3 +22,5 @@ A replica that carries a detour tells the leader how long it has held each reque
 
 **Cost:** a revocation still waits behind the commits that are in the log, at most two: on that path without BBR,
 about a minute. The command waits with it.
+
+Found by: the audit of 0.3.0.

@@ -21,3 +21,5 @@ busy makes the log try an empty commit. Slow applying alone never counts, or a h
 ## Cost
 
 At most two more syncs a second while the state is busy.
+
+Found by: the audit of 0.3.0.

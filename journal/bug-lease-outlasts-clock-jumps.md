@@ -13,3 +13,5 @@ first, and made `follower_lease_age_seconds` show an hour's pause as 10 s.
 **Test.** `time::tests::the_clock_for_leases_goes_on_however_often_the_date_jumps_by_decades` in `proof`.
 
 **Cost.** None.
+
+Found by: the audit of 0.3.0.

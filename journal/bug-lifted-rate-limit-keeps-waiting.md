@@ -9,3 +9,5 @@
 **Tests:** `a_limit_that_is_lifted_or_raised_frees_those_who_wait`.
 
 **Cost:** none.
+
+Found by: the audit of 0.3.0.

@@ -16,3 +16,5 @@ ending is drawn if the plain name is taken.
 **Still open.** A user who binds the names by which nodes share the XDP program leaves a starting node without it, which it reports. A slot is
 owned by binding its name, so random names need another lock that running nodes of 0.3.0 also heed.
 `a_stranger_who_binds_the_sharing_names_keeps_no_node_from_filtering` shows it.
+
+Found by: the audit of 0.3.0.

@@ -30,3 +30,5 @@ process and upgrades cost nothing. A lone replica needs a tmpfs at `/dev/shm` th
 
 A permit in the data folder would work across containers, but a snapshot taken just after the recovery would hold it. Instead,
 a recovered replica with no seal starts once the replicas in its member table have answered, even with empty disks.
+
+Found by: the audit of 0.3.0.

@@ -15,3 +15,5 @@ It had to stay open to a replica that it had never heard of, which might show th
 ## Test
 
 `a_lone_replica_that_has_started_resets_strangers_on_its_control_port`, in `tests/registry/recovery.rs`.
+
+Found by: the audit of 0.3.0.

@@ -10,3 +10,5 @@ keeping is the safe side. Refusing such pairs would have left those that are alr
 **Test:** `a_longer_expiry_holds_inside_a_shorter_one`.
 
 **Cost:** a key for a folder can keep its names past an expiry above it. `expire` lists that.
+
+Found by: the audit of 0.3.0.

@@ -16,3 +16,5 @@ the lease must be drawn a second later.
 `a_second_node_is_not_rotated_before_the_first_has_its_key`.
 
 **Cost:** rotating the only node of a role needs `--force`.
+
+Found by: the audit of 0.3.0.

@@ -10,3 +10,5 @@ every removal and change of mode there too, so that a commit of nothing else is 
 **Tests:** `a_failure_after_a_killed_update_says_that_the_install_is_mixed`, `so_does_a_failure_after_a_kill_among_the_removals_of_links`.
 
 **Cost:** none.
+
+Found by: the audit of 0.3.0.

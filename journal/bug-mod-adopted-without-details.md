@@ -17,3 +17,5 @@ release has also published.
 `a_mod_that_was_moved_in_before_an_earlier_version_adopted_it_outlives_the_rollback`.
 
 **Cost:** a shipped file that the player restored from a backup under 0.3.0 is displaced once.
+
+Found by: a review of the fixes near it.

@@ -9,3 +9,5 @@
 **Test:** `a_negative_report_takes_nothing_from_what_was_served`.
 
 **Cost:** none. A stolen relay can still report too much.
+
+Found by: the audit of 0.3.0.

@@ -29,3 +29,5 @@ two. All three panicked before.
 ## Cost
 
 None. An honest run's fingerprint is a hash of hashes, so it never equalled a chunk's.
+
+Found by: the audit of 0.3.0.

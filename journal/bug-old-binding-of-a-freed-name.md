@@ -16,3 +16,5 @@ unavailable. Asking two edges in every `open` would end that, but adds a round t
 **Tests.** `freed::*`, of which `one_edge_cannot_fail_a_read_of_the_new_bytes` is expected to fail.
 
 **Cost.** One bulletin and one look-up after a false first segment.
+
+Found by: a review of the fixes near it.

@@ -11,3 +11,5 @@ names of a publisher who has stopped, so that is just the fallback for a full hi
 **Test.** `ages_go_by_the_registrys_clock_if_this_machines_is_ahead`.
 
 **Cost.** About 100 bytes of history, in the runs where the publisher's last date does not settle it.
+
+Found by: the audit of 0.3.0.

@@ -15,3 +15,5 @@ their network comes out of it.
 neighbours have been charged, and so fails every time without the fix.
 
 **Cost.** A network of three or more bots may waste six connections a second without debt, where it was two.
+
+Found by: the audit of 0.3.0.

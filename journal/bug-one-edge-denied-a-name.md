@@ -15,3 +15,5 @@ as a time-out.
 **Cost.** Beside only a frozen or cut-off edge, "not found" takes 3 s. With two edges, a liar that is always busy
 turns a true "not found" into a time-out. That would have let it stop updates, which look for deltas that may not
 exist, so those use `open_optional` and wait 1 s. A false denial there costs only bytes.
+
+Found by: the audit of 0.3.0.

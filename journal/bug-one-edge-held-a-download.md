@@ -16,3 +16,5 @@ segments of its later runs come, because a run that was refused once is queued b
 **Tests.** `stalling::`, and `an_empty_frame_does_not_end_a_stall_and_a_stray_byte_is_no_flow`.
 
 **Cost.** A record that takes over 1 s is fetched twice.
+
+Found by: the audit of 0.3.0.

@@ -15,3 +15,5 @@ edge that serves the content has vouched already.
 
 **Cost.** Nothing where the two edges differ. Otherwise the first byte waits for one look-up, and a connection if there
 is none. If no other edge of the region answers, it waits 1 s, once in 10 s.
+
+Found by: the audit of 0.3.0.

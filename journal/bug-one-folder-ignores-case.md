@@ -10,3 +10,5 @@
 
 **Cost:** such a release is refused only after its download. The old file comes back under the other spelling, which
 that folder takes for the same name.
+
+Found by: a review of the fixes near it.

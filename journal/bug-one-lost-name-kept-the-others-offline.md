@@ -12,3 +12,5 @@ key that the registry does not know is passed over.
 `a_key_that_the_registry_no_longer_knows_is_passed_over`.
 
 **Cost.** Each page with a lost name waits 20 s for repair first.
+
+Found by: the audit of 0.3.0.

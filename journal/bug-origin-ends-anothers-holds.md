@@ -11,3 +11,5 @@ since a publisher may change groups once its holds are over.
 **Test:** `an_origin_ends_no_hold_of_another_group`.
 
 **Cost:** the leader reads each of those entries once more.
+
+Found by: the audit of 0.3.0.

@@ -35,3 +35,5 @@ catalogue is small from its start. They now wait for it to become so.
   in 2 s.
 - Letting an origin with no index start from a compaction keeps its start quick. But one that lost only its index would keep
   purged bytes, and a false gap would still delete live trees once the hold had passed.
+
+Found by: the audit of 0.3.0.

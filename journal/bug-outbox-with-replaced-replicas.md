@@ -14,3 +14,5 @@ serial, or the granted key is since revoked. One refused record no longer holds 
 `changes_that_later_ones_replaced_can_be_submitted_again`.
 
 **Cost:** none. A replaced record that is submitted without its successor still exits 1, since it may never have been in force.
+
+Found by: the audit of 0.3.0.

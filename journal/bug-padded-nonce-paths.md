@@ -11,3 +11,5 @@ fullest tree adds 16. A longer path counts as a bad bulletin, and the next paren
 **Test.** `no_path_that_a_node_takes_is_too_long_for_those_below_it`, in `follower/tests/rounds.rs`.
 
 **Cost.** None: an honest path to a core has at most 28 steps.
+
+Found by: the audit of 0.3.0.

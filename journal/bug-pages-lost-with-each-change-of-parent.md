@@ -20,3 +20,5 @@ and with time-outs on progress a core could trickle one page for two minutes. A 
 
 **Cost.** A slow page may be sent twice. A lost race is followed by twice its time without one, which bounds that at a sixth
 of a slow line.
+
+Found by: the audit of 0.3.0.

@@ -10,3 +10,5 @@
 **Test.** `time_in_which_the_player_was_paused_is_not_held_against_the_second_edge`.
 
 **Cost.** None.
+
+Found by: a review of the fixes near it.

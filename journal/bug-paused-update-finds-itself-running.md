@@ -9,3 +9,5 @@
 **Tests:** `a_cancelled_call_can_be_made_again_at_once`.
 
 **Cost:** none.
+
+Found by: the audit of 0.3.0.

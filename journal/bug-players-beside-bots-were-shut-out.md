@@ -15,3 +15,5 @@ sixteenth. So it moves, and leaves the debtors once it has shown that it reads.
 **Still open.** Bots that connect far faster than the ration use it up, and a player at their address then mostly gets a reset. Nothing
 tells the two apart before a connection is read, and reading every one is the cost that the ration exists to avoid.
 `a_player_gets_in_beside_bots_at_its_address_that_keep_connecting` shows it.
+
+Found by: the audit of 0.3.0.

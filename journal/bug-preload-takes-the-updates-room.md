@@ -10,3 +10,5 @@ At first it also deleted them when a moved folder's disk was the full one, which
 **Tests:** `a_game_that_fits_the_disk_still_does_once_it_is_preloaded`, `a_preload_is_kept_when_it_is_another_disk_that_is_full`.
 
 **Cost:** on such a disk the release is downloaded twice.
+
+Found by: the audit of 0.3.0.

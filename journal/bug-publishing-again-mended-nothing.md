@@ -16,3 +16,5 @@ tree that is lacking, and needs signatures of the asking key.
 
 **Cost.** A rerun reads all of the release back on the origins. A tree that cannot be made again costs one `--timeout`,
 in which origins may repair it, and a release costs two.
+
+Found by: the audit of 0.3.0.

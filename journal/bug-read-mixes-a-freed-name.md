@@ -9,3 +9,5 @@
 **Tests:** `a_read_after_a_name_was_freed_gives_the_file_that_it_stands_for_now`.
 
 **Cost:** one look-up of the release for each read.
+
+Found by: the audit of 0.3.0.

@@ -16,3 +16,5 @@ user. Changing the files' owner afterwards would not do, since the seal is kept 
 ## Test
 
 `root_is_refused_the_folder_of_another_users_replica`, in `tests/cluster/registry_disks.rs`.
+
+Found by: the audit of 0.3.0.

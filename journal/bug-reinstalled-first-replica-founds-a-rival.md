@@ -22,3 +22,5 @@ blames neither.
 ## What failed, and what is left
 
 Having `found` ask the others would not do: at a first start they need not be up, so silence proves nothing.
+
+Found by: the audit of 0.3.0.

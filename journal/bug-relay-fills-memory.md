@@ -12,3 +12,5 @@ an honest peer can send. An origin checks its peer when a frame begins.
 **Test:** `tests/long_lists.rs` of the proof crate, `an_origin_leaves_an_edges_long_frame_unread`.
 
 **Cost:** none.
+
+Found by: the audit of 0.3.0.

@@ -15,3 +15,5 @@ Its catalogue had the lone replica's entries, and after the restart it no longer
 ## Test
 
 `such_a_replica_acknowledges_nothing_and_leases_no_relay_until_another_calls`, in `tests/cluster/registry.rs`.
+
+Found by: the audit of 0.3.0.

@@ -11,3 +11,5 @@ stage are cleared, which also frees installs that were hit earlier.
 `links_and_folders_among_an_installs_own_files_are_cleared_and_not_followed`.
 
 **Cost:** two more `stat` calls for each folder.
+
+Found by: the audit of 0.3.0.

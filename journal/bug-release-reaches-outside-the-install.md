@@ -13,3 +13,5 @@ through no link but the player's. Trying every name was rejected: it doubles the
 **Tests:** `releases::confinement`, `a_release_with_two_spellings_of_one_name_is_refused_before_any_change`.
 
 **Cost:** one `lstat` for each folder above each changed path, and an empty file for each name in a folder with an unusual one.
+
+Found by: the audit of 0.3.0.

@@ -10,3 +10,5 @@ and its files were not. An expiry could then retire them.
 **Test.** `a_release_is_signed_again_only_after_its_last_file`.
 
 **Cost.** No release is back until all files are.
+
+Found by: the audit of 0.3.0.

@@ -15,3 +15,5 @@ bulletin, ahead of those entries, so such bytes are held back for 1 s before the
 
 **Cost.** What the kernel already holds under a revoked key is cut off 1 s later than before, at most 9.5 s after the revocation.
 An edge that gets the new signatures over 1 s after the revocation still resets its downloads.
+
+Found by: the audit of 0.3.0.

@@ -24,3 +24,5 @@ is freed memory that the allocator keeps.
 
 None. Calling `malloc_trim` after each save, or limiting glibc's arenas, might give that memory back. Neither was tried, and we did
 not run long enough to see whether it levels off.
+
+Found by: the audit of 0.3.0.

@@ -17,3 +17,5 @@ No other rule reads a page of the index.
 
 **Cost:** one publisher's moves are logged one at a time, between its commits. While a replica of 0.3.0 leads, the old
 fault remains.
+
+Found by: the audit of 0.3.0.

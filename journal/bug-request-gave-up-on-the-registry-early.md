@@ -12,3 +12,5 @@ ask or a begun response, as before.
 **Test.** `a_request_for_an_unknown_name_waits_a_whole_lease_for_the_registry`, in `tests/cluster/partitions.rs`.
 
 **Cost.** While the registry is away, such a request holds its place twice as long.
+
+Found by: the audit of 0.3.0.

@@ -15,3 +15,5 @@ publish that dies during its upload, which is most of its time.
 
 **Cost.** One more commit and about 100 bytes of history. Small files were spared that at first, for the sake of live
 video, but their reruns then overwrote rollbacks. A file of the build that was published separately dates it too, so the move may then need `channel set`.
+
+Found by: the audit of 0.3.0.

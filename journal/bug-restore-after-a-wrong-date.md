@@ -20,3 +20,5 @@ A restore's era is the date, and nodes follow only higher eras.
 
 It takes the operator's step. The backup predates the first restore and every replica's disk is lost, so only relays and origins
 know that era. A registry that took their word would let one stolen relay raise its era to the last number.
+
+Found by: the audit of 0.3.0.

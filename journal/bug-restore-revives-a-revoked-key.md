@@ -25,3 +25,5 @@ A new file, `revocations`, on cores and origins.
 
 The key works from the registry's start until the first core or origin has had a round, usually under a second. What a thief
 does in that time is for `key undo`. The registry cannot wait for the nodes, since all may be wiped or away.
+
+Found by: the audit of 0.3.0.

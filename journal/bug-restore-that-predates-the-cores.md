@@ -11,3 +11,5 @@ of the list. They go once a table offers the parent that answers.
 **Test.** `an_edge_keeps_its_cores_through_a_restore_that_predates_them`, in `follower/tests/following/parents.rs`.
 
 **Cost.** None.
+
+Found by: the audit of 0.3.0.

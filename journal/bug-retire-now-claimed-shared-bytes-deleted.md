@@ -10,3 +10,5 @@ bytes still stay until they are deleted too.
 **Test.** `deleting_a_file_says_which_names_keep_its_bytes`.
 
 **Cost.** In that case it reads all of the publisher's live and held names.
+
+Found by: the audit of 0.3.0.

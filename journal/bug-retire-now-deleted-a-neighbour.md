@@ -11,3 +11,5 @@ with it.
 **Test.** `deleting_a_held_release_leaves_the_holds_of_its_neighbours`.
 
 **Cost.** `--now` exits 1 while older names are left that may be the release's.
+
+Found by: the audit of 0.3.0.

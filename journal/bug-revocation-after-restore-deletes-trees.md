@@ -23,3 +23,5 @@ deletion. A tree with no name and no pin may have had a name, so it is kept for 
 ## Cost
 
 Such trees count against the quota for a week by default, and not a day. `publisher abort-uploads` frees them.
+
+Found by: the audit of 0.3.0.

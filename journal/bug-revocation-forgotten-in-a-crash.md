@@ -11,3 +11,5 @@ at most 1 s, so that a full or hung disk does not cost the lease. The periodic s
 **Test.** `a_revocation_is_on_disk_by_the_time_that_it_extends_the_lease`, in `follower/tests/following/memory.rs`.
 
 **Cost.** One sync of a small file for each revocation.
+
+Found by: the audit of 0.3.0.

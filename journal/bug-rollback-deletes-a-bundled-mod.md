@@ -9,3 +9,5 @@
 **Tests:** `what_the_player_had_before_a_release_bundled_it_outlives_the_rollback`.
 
 **Cost:** each file of a copy that was installed by other means is displaced once, when a release first changes it.
+
+Found by: the audit of 0.3.0.

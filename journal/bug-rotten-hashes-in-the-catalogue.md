@@ -16,3 +16,5 @@ would stop a lone replica that has every entry intact, and tell its operator to 
 which exit on damage.
 
 **Cost.** A proof that misses the cache reads two hashes at each level where it read one, and hashes them.
+
+Found by: the audit of 0.3.0.

@@ -28,3 +28,5 @@ loses its header, and the other two lose neighbouring segments. `piecing.rs`, be
 
 A tree that cannot be completed is read about three times on each origin, by each origin, every 30 s. A copy with a damaged
 header gives nothing, since the header says where its bytes are.
+
+Found by: the audit of 0.3.0.

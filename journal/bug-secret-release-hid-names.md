@@ -10,3 +10,5 @@ reported only if nothing nearer is published.
 **Test.** `a_secret_release_hides_no_name_that_is_published_under_it`.
 
 **Cost.** With a wrong secret, an edge is asked for the hash of the path, as it is with no secret.
+
+Found by: the audit of 0.3.0.

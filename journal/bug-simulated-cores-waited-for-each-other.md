@@ -13,3 +13,5 @@ Asking the next parent after at most 2 s or 1.5 s, in place of 3 s, was tried al
 **Test.** `no_seed_breaks_a_promise` in `lab/sim` now also runs seeds 7700793 and 7700933.
 
 **Cost.** None.
+
+Found by: the audit of 0.3.0.

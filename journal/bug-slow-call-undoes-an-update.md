@@ -10,3 +10,5 @@ call is refused if another has installed something meanwhile.
 **Tests:** `a_slow_update_or_repair_does_not_undo_a_later_update`.
 
 **Cost:** the lock is also held while a call waits for its first answer.
+
+Found by: the audit of 0.3.0.

@@ -11,3 +11,5 @@ bulletin that other calls were waiting for.
 **Test:** `a_callback_that_waits_holds_up_no_other_threads_call`.
 
 **Cost:** a thread for each call. A callback that waits no longer holds its own call up, so its cancel can come too late.
+
+Found by: a review of the fixes near it.

@@ -11,3 +11,5 @@ that was read ahead.
 **Test.** `a_slow_reader_of_a_short_piece_does_not_wait_for_a_cache_that_is_all_in_use`.
 
 **Cost.** More short pieces pass by the cache while it is full.
+
+Found by: the audit of 0.3.0.

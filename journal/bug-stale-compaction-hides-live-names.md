@@ -16,3 +16,5 @@ took its gaps for gaps in the true catalogue.
 ## Test
 
 `such_a_replica_acknowledges_nothing_and_leases_no_relay_until_another_calls`, in `tests/cluster/registry.rs`.
+
+Found by: the audit of 0.3.0.

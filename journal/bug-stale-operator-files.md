@@ -8,3 +8,5 @@
 | A killed `apply` left `edges.toml` stale | A rerun had no step, and wrote nothing. `apply --yes` and `sync` rewrite the lists and seeds | `apply_writes_the_edge_list_that_a_killed_run_did_not` |
 
 **Cost:** those two commands write one file for each node.
+
+Found by: the audit of 0.3.0.

@@ -13,3 +13,5 @@ change alone left 20 of 36 runs failing.
 **Test.** That one, in `tests/cluster/registry_recovery.rs`.
 
 **Cost.** One round for each repeated receipt.
+
+Found by: a review of the fixes near it.

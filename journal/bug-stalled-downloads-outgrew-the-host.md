@@ -14,3 +14,5 @@ waiting for it.
 **Test.** `downloads_that_stall_take_no_edge_past_its_host_s_memory`.
 
 **Cost.** A small host takes fewer players unless `serve.connections_max` is set: 1,536 on 1 GiB, and 12,288 on 8 GiB.
+
+Found by: the audit of 0.3.0.

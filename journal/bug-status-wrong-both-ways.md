@@ -15,3 +15,5 @@ role has no node, or a group with live names no origin. Only the registry knows 
 `an_overlay_with_no_origin_or_no_core_left_does_not_serve_everything`.
 
 **Cost:** an origin that lacks trees while its peers are down says `degraded`. Held trees count as well as live ones.
+
+Found by: the audit of 0.3.0.

@@ -11,3 +11,5 @@ because the channel may need those very names to go back.
 **Test:** `no_name_hides_a_file_by_an_undo_or_by_a_channel_that_leaves_its_folder`.
 
 **Cost:** to move a channel out of its own folder, delete it, retire what is under it, and set it again.
+
+Found by: the audit of 0.3.0.

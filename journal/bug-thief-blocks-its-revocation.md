@@ -17,3 +17,5 @@ its client's key at both replicas.
 
 **Cost:** one key has at most 16 costly requests under way on a replica. Until it is revoked, a thief can hold up the
 publishes of that same key.
+
+Found by: the audit of 0.3.0.

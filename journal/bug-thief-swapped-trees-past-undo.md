@@ -10,3 +10,5 @@ undo` then left the game offline.
 **Test.** `an_older_file_that_the_thief_bound_to_other_trees_comes_back`.
 
 **Cost.** Nothing.
+
+Found by: the audit of 0.3.0.

@@ -14,3 +14,5 @@ networks would do the same. A bot that is closed and comes back cannot push out 
 
 **Cost.** When honest downloads alone fill the table, a newcomer from a small network now closes one of a large carrier's,
 where it was refused before.
+
+Found by: the audit of 0.3.0.

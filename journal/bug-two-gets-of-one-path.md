@@ -15,3 +15,5 @@ key is checked before the commit, as a public one's is, and so is each chunk's h
 
 **Cost.** A secret download that 0.3.0 left as `NAME.ridgeline-partial` starts again. Taking that file over would
 be unsafe, since nothing shows whether its writer is still running.
+
+Found by: the audit of 0.3.0.

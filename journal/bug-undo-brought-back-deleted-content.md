@@ -12,3 +12,5 @@ with any release over it.
 
 **Cost.** An undo needs a majority of origins. They answer the root key from their indexes, without reading back, and
 those of 0.3.0 not at all. Warning and going on without a publisher's key was tried first, and left the bug there.
+
+Found by: the audit of 0.3.0.

@@ -16,3 +16,5 @@ first, but one replay under another key then let any past time through.
 **Left open.** A late start passes if a stolen key was used after it. The catalogue is then the same as if the owner had
 published what came before, so only the user can tell, by `--dry-run`. Signing only what is in the record would close it,
 but leave a publisher with no record offline. The test is `a_late_start_after_which_the_stolen_key_acted_is_refused`.
+
+Found by: the audit of 0.3.0.

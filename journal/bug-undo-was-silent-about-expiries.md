@@ -9,3 +9,5 @@
 **Test.** `a_release_that_expired_after_the_thief_moved_its_channel_comes_back`.
 
 **Cost.** Nothing.
+
+Found by: the audit of 0.3.0.

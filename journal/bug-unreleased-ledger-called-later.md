@@ -15,3 +15,5 @@ Format 3 is refused as never released, with the advice to let the replica copy t
 ## Test
 
 `a_ledger_of_a_format_that_was_never_released_is_refused_as_such`, in `tests/registry/recovery.rs`.
+
+Found by: the audit of 0.3.0.

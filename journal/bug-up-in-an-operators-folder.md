@@ -7,3 +7,5 @@
 **Fix:** before it writes anything, it requires the relative data root that every local cluster has had, and a sign of an earlier run.
 
 **Test:** `up_leaves_a_real_overlays_folder_alone`. **Cost:** none.
+
+Found by: the audit of 0.3.0.

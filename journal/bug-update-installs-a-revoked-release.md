@@ -15,3 +15,5 @@ would have been simpler, but a slow disk would never finish one.
 
 **Cost:** a new bulletin for each call, so an update that loses every edge at its very end fails, and keeps what it staged.
 A commit of over 8 s needs an edge at its end too.
+
+Found by: the audit of 0.3.0.

@@ -11,3 +11,5 @@ where the kernel still finds a moved file under its other spelling, so a file th
 **Tests:** `a_name_whose_accent_is_recomposed_stays_installed`, `a_short_name_takes_no_other_file_away`.
 
 **Cost:** two `lstat` calls for each entry in an update that changes something.
+
+Found by: the audit of 0.3.0.

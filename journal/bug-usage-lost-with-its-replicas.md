@@ -26,3 +26,5 @@ A new call between replicas, which those of 0.3.0 are not sent.
 
 A report that is on its way during the copy can be missed or counted twice on that replica. Putting the sums in the log would
 make them exact, but would let any core fill it.
+
+Found by: the audit of 0.3.0.

@@ -10,3 +10,5 @@ then installed it through honest edges.
 **Test.** `a_warm_client_does_not_open_a_release_that_was_retired_before_the_call`.
 
 **Cost.** A bulletin and a second look-up for each release that a warm client opens.
+
+Found by: the audit of 0.3.0.
