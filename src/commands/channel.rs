@@ -30,6 +30,7 @@ enum Action {
         /// A release or a file of the same publisher
         release: Name,
         /// Let it go from a release to a single file, or the other way
+        // `CheckArgs` says why this is off, and when to turn it on.
         #[arg(long)]
         allow_kind_change: bool,
         /// Move it only if it still points to this
@@ -79,6 +80,7 @@ async fn set(
     context: &Context,
     channel: Name,
     release: Name,
+    // `CheckArgs` says why this is off, and when to turn it on.
     allow_kind_change: bool,
     mut if_at: Option<Name>,
     deltas: &DeltaArgs,

@@ -34,6 +34,10 @@ const SUGGESTED_BYTES_MIN: u64 = 256 << 10;
 #[derive(clap::Args)]
 pub struct DeltaArgs {
     /// First publish a delta from the channel's present release, if there is none
+    // It cut a rollback between two 44 MB builds from 13.57 MB to 2.69 MB for each player, in one
+    // run. Off, because the move waits for the delta, there 8.2 s, and a rollback is often urgent.
+    // Turn it on when many players have the present release and the move can wait. See
+    // journal/deltas-and-secrets.md.
     #[arg(long)]
     delta: bool,
     /// First publish a delta from this release, if there is none. May be repeated

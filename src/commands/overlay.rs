@@ -106,6 +106,7 @@ struct NewNode {
     #[arg(long)]
     group: Option<Label>,
     /// Have an edge serve HTTPS too
+    // `NodeSpec::https` says why this is off, and when to turn it on.
     #[arg(long)]
     https: bool,
     /// A private address for /metrics and /healthz [default: the host]

@@ -17,6 +17,9 @@ use crate::exit::Exit;
 const CHECKSUM_EXTENSIONS: [&str; 7] =
     ["sha256", "sha256sum", "b3", "blake3", "hash", "checksum", "digest"];
 
+// Each `allow` lets through a build that a check refuses, and has no gain to measure. They are off
+// because such a build is usually a mistake, which reaches every player. Turn one on after reading
+// the refusal, if the build is meant so. See journal/release-review.md.
 #[derive(clap::Args)]
 pub struct CheckArgs {
     /// Leave out paths of a folder that match this .gitignore pattern. May be repeated

@@ -30,9 +30,16 @@ pub struct ReleaseArgs {
     #[arg(long)]
     no_delta: bool,
     /// Encrypt content and file names with the secret in this file (see `secret new`)
+    // It keeps a build from whoever lacks the secret, and costs at most 0.5% more bytes, or the
+    // whole manifest for a short range. Off, because browsers and players without the secret can
+    // then read nothing. Turn it on for paid builds, and for preloads before a launch. See
+    // journal/deltas-and-secrets.md.
     #[arg(long, value_name = "FILE")]
     pub secret: Option<PathBuf>,
     /// Confirm a public release or file that follows a secret one
+    // It has no gain to measure. Off, because a forgotten `--secret` would publish the build for
+    // good. Turn it on when a secret game is meant to become public. See
+    // journal/bug-forgotten-secret-published-in-the-clear.md.
     #[arg(long, conflicts_with = "secret")]
     pub public: bool,
     /// The secret of a release to make a delta from, if it has another. May be repeated

@@ -39,6 +39,9 @@ pub struct Args {
     #[arg(long, conflicts_with = "now")]
     undo: bool,
     /// Have origins delete it at once, so that it cannot be brought back. Needs the root key
+    // This and `free` give back the room, or the name, at once, and have no gain to measure. Off,
+    // because they end the hold that lets a retire be undone. Turn them on for a leak, or for a
+    // name that a thief took. See journal/undoing.md.
     #[arg(long)]
     now: bool,
     /// Also let the names be bound to other content. Only for names that a revoked key published

@@ -23,6 +23,9 @@ pub struct Args {
     /// The install's folder
     dir: PathBuf,
     /// Allow another game to take the installed one's place, which deletes it
+    // It reuses a folder for another game, and has no gain to measure. Off, because a mistyped
+    // channel would delete the installed one. Turn it on once the player has agreed. See
+    // journal/safe-updates.md.
     #[arg(long)]
     replace: bool,
     /// A file or folder in DIR that may be updated while it runs, such as the launcher that calls

@@ -25,9 +25,15 @@ pub struct Args {
     #[arg(long)]
     check: bool,
     /// Take the place of this node's running process. An edge refuses no connection meanwhile
+    // An edge keeps both its port and its slow downloads across a restart; no gain in speed was
+    // measured. Off, so that starting a node twice by mistake ends nothing. Turn it on to upgrade a
+    // node, or change its file, by hand. See journal/taking-over.md.
     #[arg(long, conflicts_with = "check")]
     take_over: bool,
     /// Run the node as a child process, and on SIGUSR2 start another that takes over
+    // It gives what `--take-over` does under a service manager, which needs one lasting process.
+    // Off, because that process keeps the capabilities that the node gives up. Turn it on under
+    // systemd, as the packaged unit does. See journal/taking-over.md.
     #[arg(long, conflicts_with_all = ["check", "take_over"])]
     supervise: bool,
     /// Stop when stdin closes, as the nodes of a local cluster do

@@ -32,6 +32,9 @@ const DIAL_TIME_MAX: Duration = Duration::from_secs(3);
 pub struct Leaving {
     pub id: Label,
     /// Do it even if that stops delivery or loses content, as for a stolen node
+    // It skips a check that takes about 2 s, and its refusal. Off, because the node may have the
+    // last copy of some content, or the deciding vote. Turn it on when a node is stolen. See
+    // journal/bug-expelling-the-last-copy.md.
     #[arg(long)]
     force: bool,
 }

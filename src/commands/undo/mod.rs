@@ -42,6 +42,8 @@ pub struct Args {
     #[arg(long)]
     discard: bool,
     /// With --discard: delete them at once, and free the names for other content. Needs the root key
+    // Off for the reason that `retire --now` is. Turn it on if what the thief published must not
+    // stay on any disk. It has no gain to measure. See journal/undoing.md.
     #[arg(long, requires = "discard")]
     now: bool,
     /// Say what would be done, but change nothing

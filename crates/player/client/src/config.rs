@@ -32,6 +32,9 @@ pub struct Config {
     pub edges: Vec<Edge>,
     /// Whether to learn the current edges from the overlay. A file turns it on by naming an
     /// `edge_list` or `edge_hosts`.
+    // With it a shipped launcher outlives the edges that it was shipped with; no gain in speed was
+    // measured. Off, so that a program that gives its own list gets exactly those edges. Turn it on
+    // in anything that players keep. See journal/leaving-an-edge.md.
     pub learn_edges: bool,
     /// Host names that lead to some edge, to learn the others from when no known edge answers.
     pub edge_hosts: Vec<Host>,
@@ -47,6 +50,9 @@ pub struct Config {
     /// What has been measured of the regions and the line. A file keeps it beside `edge_cache`.
     pub memory: Memory,
     /// The bytes a second to take at most. No edge is added to a download that gets about as much.
+    // It leaves the rest of the line to a running game; no gain was measured. Off, because it only
+    // slows a download. Set it for downloads in the background. journal/a-region-is-one-cache.md
+    // explains when edges are added, though not this limit.
     pub line_rate: Option<NonZeroU64>,
     /// The only transport to use. By default it is the data port, and HTTP where that is blocked.
     pub via: Option<Via>,

@@ -35,6 +35,9 @@ pub struct NodeSection {
     /// The address that `/metrics` and `/healthz` listen on, if it is not the one in the record.
     pub admin_bind: Option<IpAddr>,
     /// Who may read `/metrics`, besides loopback and private addresses.
+    // It lets a watcher on a public address read the counters, and has no gain to measure. Off,
+    // because they would show an attacker what a flood achieves. Set it if no private network joins
+    // the watcher to the nodes. journal/release-review.md records the exposure.
     #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "networks")]
     pub metrics_readers: Vec<IpNet>,
 }

@@ -26,6 +26,9 @@ use std::sync::LazyLock;
 
 /// Whether this build has the feature `planted-bugs`. In any other every switch is off, so no
 /// environment can make it lie or break a promise, and the compiler removes what a switch guards.
+// The switches show that the checker finds a broken promise, and what each defence is worth; they
+// gain a user nothing. They are off because each one breaks a promise or a defence. Turn them on
+// only in the lab. journal/promise-checker.md records how often each bug was caught.
 pub const HAS_SWITCHES: bool = cfg!(feature = "planted-bugs");
 
 /// The switches that are asked for: the comma-separated environment variable `RIDGELINE_LAB`.

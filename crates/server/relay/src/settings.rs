@@ -12,6 +12,10 @@ pub struct Settings {
     pub memory_mib: u64,
     /// Take all of that memory at the start. In a virtual machine the first use of a page can cost more
     /// than the fetch that fills it.
+    // It moves the first touches to the start. In a virtual machine they took 12-50% of a cold
+    // edge's time; the gain of the switch itself was not measured. Off, because an idle relay must
+    // stay under 30 MB. Turn it on in a virtual machine that runs only this relay. See
+    // journal/cold-path.md, journal/caching.md and journal/runs.md.
     pub touch_memory: bool,
     /// The size of the disk cache, in MiB. Zero turns it off. Origins have none.
     pub disk_mib: u64,
@@ -20,6 +24,9 @@ pub struct Settings {
     /// The most root signatures to check in a second. Each takes about 40 µs.
     pub signature_checks_per_second: NonZeroU32,
     /// Names published at or under these are fetched at once, before anyone asks for them.
+    // It fills the edges before a launch. By arithmetic that takes 4-10 s at best for a 2 GB patch;
+    // the gain was not measured. Off, because it spends links and cache on what nobody may ask for.
+    // Turn it on for what nearly every player will fetch. See journal/what-gives-way.md.
     pub prewarm: Vec<String>,
     /// The most that pre-warming fetches in a second, in MiB.
     pub prewarm_mib_per_second: NonZeroU32,

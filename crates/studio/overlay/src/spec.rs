@@ -45,6 +45,9 @@ pub struct NodeSpec {
     /// An origin's group.
     pub group: Option<Label>,
     /// Whether an edge also serves HTTPS.
+    // It hides what players fetch, and lets HTTPS pages use the edge; it gains no speed, as
+    // encryption sets the pace. Off, because it needs a certificate for the edge's host name. Turn
+    // it on for browsers, and for networks that pass only TLS. See journal/benchmarks.md.
     #[serde(default)]
     pub https: bool,
     /// An address on a private network for `/metrics` and `/healthz`.
