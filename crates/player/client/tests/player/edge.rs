@@ -69,6 +69,8 @@ impl TestEdge {
 
     /// An honest edge, in a region of its own name.
     pub fn start_on(overlay: &Overlay, id: &str, host: IpAddr) -> Self {
+        // The edges of all tests that run at once hold more than the usual limit of 1,024.
+        rlimit::increase_nofile_limit(u64::MAX).unwrap();
         let conduct = Mutex::new(Box::new(honestly) as Box<Conduct>);
         let relay = Arc::new(Relay { overlay: overlay.clone(), conduct, state: Mutex::default() });
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
