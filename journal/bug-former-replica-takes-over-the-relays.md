@@ -12,13 +12,19 @@ Records, not ids, so that a replaced key is refused too. They are synced as soon
 A node that was away, or has an empty disk, has not heard of the change. So one with no lease asks each of its other parents,
 for up to 3 s, before it follows a new era (`doubt.rs`).
 
+That alone left a node with the thief for good if no honest parent answered in time. So the file also keeps the era in which each
+key last signed. Tables of another era that admit none of the signers of the node's own take it there, even if that era is
+earlier. Rounds stay with a parent that answers, so in an era that a thief could have begun, a node asks another parent every 2 s
+(`second_opinion.rs`). A stolen key gains nothing by this rule, since it could always begin a later era.
+
 **Tests.** In `follower/tests/following/memory.rs`: `an_expelled_replica_is_followed_in_no_era` and
-`a_replicas_old_key_is_followed_in_no_era`, which also crash the node and restore the registry to before the change, and
-`a_node_that_missed_an_expulsion_asks_the_others_before_it_follows_a_recovery`.
+`a_replicas_old_key_is_followed_in_no_era`, which also crash the node and restore the registry to before the change. For nodes that
+missed the change, all of `usurpers.rs` beside it.
 
 **Cost.** A backup must be restored on a replica in good standing, with its current key. After a restore, each tier with a silent
-parent returns up to 3 s later.
+parent returns up to 3 s later, and from then on each node makes one more handshake every 2 s.
 
-**Still open.** If no honest parent answers in that time, the node cannot tell the thief from the operator, and stays in the thief's
-era: `a_node_that_could_ask_only_an_expelled_replica_returns_to_the_true_registry` is expected to fail. A full cure needs the root
-key's signature on each new era, or a way back from an era whose signer turns out to be expelled.
+**Still open.** For as long as such a node reaches no honest parent, it follows the thief:
+`a_node_that_missed_an_expulsion_and_can_ask_only_that_replica_waits` is expected to fail. It sees just what it would after the
+operator's own recovery. The root key's signature on each era would tell the two apart, but recovery would then need that key, and a
+thief with a changed program could still sign in the old era.

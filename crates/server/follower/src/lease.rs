@@ -27,7 +27,8 @@ pub struct View {
 }
 
 /// How far the registry is known to have got. A node keeps this across restarts, and follows no
-/// other founding, no earlier era, and no registry that has lost part of this one.
+/// other founding, no earlier era, and no registry that has lost part of this one, unless this one
+/// turns out to be a thief's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
     pub(crate) era: u64,
@@ -161,6 +162,12 @@ impl Lease {
         !is_informed && era::replaces(era, self.mark.map_or(0, |mark| mark.era))
     }
 
+    /// Whether these tables, of another `era`, show that the node has followed only former replicas
+    /// since it left that one.
+    pub(crate) fn is_unmasked_by(&self, era: u64, tables: &Tables) -> bool {
+        self.mark.is_some_and(|mark| self.replicas.are_usurpers(mark.era, era, tables))
+    }
+
     /// Whether a bulletin has all that is known, or why it is not the registry's. `tables` must be
     /// its own.
     pub(crate) fn judge(&self, confirmed: &Confirmed, tables: &Tables) -> Result<bool, Failure> {
@@ -169,7 +176,8 @@ impl Lease {
         if !self.replicas.admit(signer) || in_era.is_some_and(|view| !view.tables.admits(signer)) {
             return Err(Failure::FormerReplica);
         }
-        let known = self.mark.filter(|_| !era::is_planted_away());
+        let known =
+            self.mark.filter(|_| !era::is_planted_away() && !self.is_unmasked_by(era, tables));
         known.map_or(Ok(true), |it| it.is_reached_by(Mark::of(confirmed.bulletin(), tables)))
     }
 
@@ -198,6 +206,13 @@ impl Lease {
         };
         // The later state is as fresh as the later nonce.
         next.drawn = in_era.map_or(drawn, |view| drawn.max(view.drawn));
+        if self.is_unmasked_by(bulletin.era, tables) {
+            tracing::warn!(
+                "the registry that this node has followed was a former replica's; leaving it for era {}",
+                bulletin.era
+            );
+        }
+        self.replicas.followed(confirmed.replica(), bulletin.era);
         let mark = Some(Mark::of(&next.bulletin, &next.tables));
         if mark != self.mark {
             (self.mark, self.marked) = (mark, now);

@@ -52,6 +52,10 @@ pub const FLIGHT_TIME_MAX: Duration = Duration::from_secs(4);
 /// open a far link and ask.
 pub const NEW_ERA_WAIT_MAX: Duration = Duration::from_secs(3);
 
+/// The pause between a node's questions to its other parents, in an era that may be a thief's. Each
+/// costs that parent a handshake.
+pub const SECOND_OPINION_PAUSE: Duration = Duration::from_secs(2);
+
 /// The pause before asking the next parent. It doubles with each failure in a row.
 pub const RETRY_PAUSE_MIN: Duration = Duration::from_millis(5);
 

@@ -6,3 +6,4 @@ mod memory;
 mod pages;
 mod parents;
 mod scene;
+mod usurpers;

@@ -7,10 +7,10 @@ use ridgeline_proof::{Member, Role, Standing, Time};
 use ridgeline_wire::Refusal;
 use tempfile::TempDir;
 
-use crate::scene::{Child, Parent, Registry, edge, key, two_cores, within};
+use crate::scene::{Child, Parent, Registry, edge, key, within};
 
 /// What a crash at this moment would leave of a node's folder, but for its catalogue.
-fn after_a_crash(folder: &Path) -> TempDir {
+pub fn after_a_crash(folder: &Path) -> TempDir {
     let copy = tempfile::tempdir().unwrap();
     for file in std::fs::read_dir(folder).unwrap().map(Result::unwrap) {
         // Folders and files that are being replaced are left out.
@@ -19,7 +19,7 @@ fn after_a_crash(folder: &Path) -> TempDir {
     copy
 }
 
-fn era_of(child: &Child) -> Option<u64> {
+pub fn era_of(child: &Child) -> Option<u64> {
     child.view().map(|view| view.bulletin.era)
 }
 
@@ -64,46 +64,6 @@ async fn an_expelled_replica_is_followed_in_no_era() {
 #[tokio::test]
 async fn a_replicas_old_key_is_followed_in_no_era() {
     a_former_replica_takes_over_no_node(|it| Member { key: secret("new").public(), ..it }).await;
-}
-
-/// A node starts after a replica was expelled and recovered by its thief, whom it asks first.
-/// Gives whether it follows the true registry once that answers.
-async fn finds_the_true_registry(has_old_disk: bool, is_away_at_first: bool) -> bool {
-    let (registry, stolen) = (Registry::new(), Registry::new());
-    let former = member("registry-1", Role::Registry, ([127, 0, 0, 1], 1).into());
-    registry.list(&former);
-    let ([thief, honest], folder) = (two_cores(&registry).await, tempfile::tempdir().unwrap());
-    let start = || Child::start(&edge(), folder.path(), [&thief.member, &honest.member]);
-    if has_old_disk {
-        let child = start();
-        assert!(within(20, || child.caught_up()).await);
-    }
-    stolen.change().signer = former.clone();
-    stolen.restore(registry.change().tables.clone());
-    thief.follow(&stolen);
-    registry.list(&Member { standing: Standing::Expelled, serial: 2, ..former });
-
-    honest.conduct().refuses_rounds = is_away_at_first;
-    let child = start();
-    assert!(within(20, || child.caught_up()).await);
-    honest.conduct().refuses_rounds = false;
-    within(8, || era_of(&child) == Some(1)).await
-}
-
-#[tokio::test]
-async fn a_node_that_missed_an_expulsion_asks_the_others_before_it_follows_a_recovery() {
-    for has_old_disk in [true, false] {
-        assert!(finds_the_true_registry(has_old_disk, false).await);
-    }
-}
-
-#[tokio::test]
-#[should_panic(
-    expected = "known issue: a node that could ask only an expelled replica stays with it"
-)]
-async fn a_node_that_could_ask_only_an_expelled_replica_returns_to_the_true_registry() {
-    let returns = finds_the_true_registry(true, true).await;
-    assert!(returns, "known issue: a node that could ask only an expelled replica stays with it");
 }
 
 #[tokio::test]

@@ -1,0 +1,166 @@
+//! A node that was away when a replica was replaced, and meets whoever has that replica's folder.
+
+use std::path::Path;
+
+use ridgeline_proof::testing::{member, secret};
+use ridgeline_proof::{Member, Role, Standing, Time};
+use ridgeline_wire::Refusal;
+use tempfile::TempDir;
+
+use crate::memory::{after_a_crash, era_of};
+use crate::scene::{Child, Parent, Registry, edge, key, two_cores, within};
+
+/// The node prefers the parent that speaks for the stolen replica.
+struct Theft {
+    registry: Registry,
+    stolen: Registry,
+    former: Member,
+    thief: Parent,
+    honest: Parent,
+    folder: TempDir,
+}
+
+impl Theft {
+    /// The thief has recovered the replica, which the operator has yet to replace.
+    async fn new(has_old_disk: bool) -> Self {
+        let (registry, stolen) = (Registry::new(), Registry::new());
+        let former = member("registry-1", Role::Registry, ([127, 0, 0, 1], 1).into());
+        registry.list(&former);
+        registry.list(&edge());
+        let ([thief, honest], folder) = (two_cores(&registry).await, tempfile::tempdir().unwrap());
+        let it = Self { registry, stolen, former, thief, honest, folder };
+        if has_old_disk {
+            let child = it.start(it.folder.path());
+            assert!(within(20, || child.caught_up()).await);
+        }
+        it.stolen.change().signer = it.former.clone();
+        it.stolen.restore(it.registry.change().tables.clone());
+        it.stolen.publish(10..15);
+        it.thief.follow(&it.stolen);
+        it
+    }
+
+    /// The operator replaces the replica's record, and revokes a key.
+    fn answer(&self, replace: fn(Member) -> Member) {
+        self.registry.list(&Member { serial: 2, ..replace(self.former.clone()) });
+        self.registry.publish(0..3);
+        let tables = &mut self.registry.change().tables;
+        tables.keys = tables.keys.with(key().revoked_row()).unwrap();
+    }
+
+    fn start(&self, folder: &Path) -> Child {
+        Child::start(&edge(), folder, [&self.thief.member, &self.honest.member])
+    }
+
+    /// A node that has followed the thief, since its other parent was away.
+    async fn misled(&self) -> Child {
+        self.honest.conduct().refuses_rounds = true;
+        let child = self.start(self.folder.path());
+        assert!(within(20, || follows(&child, &self.stolen)).await);
+        child
+    }
+
+    async fn assert_that_it_returns(&self, child: &Child) {
+        self.honest.conduct().refuses_rounds = false;
+        assert!(within(30, || follows(child, &self.registry)).await, "it stays with the thief");
+        assert_eq!(child.may_use(Time::now(), key().row.id), Err(Refusal::Revoked));
+    }
+}
+
+fn follows(child: &Child, registry: &Registry) -> bool {
+    let state = registry.change();
+    era_of(child) == Some(state.era)
+        && child.catalogue().current().head() == state.catalogue.head()
+        && child.caught_up()
+}
+
+fn expel(record: Member) -> Member {
+    Member { standing: Standing::Expelled, ..record }
+}
+
+#[tokio::test]
+async fn a_node_that_missed_an_expulsion_asks_the_others_before_it_follows_a_recovery() {
+    for has_old_disk in [true, false] {
+        let theft = Theft::new(has_old_disk).await;
+        theft.answer(expel);
+        let child = theft.start(theft.folder.path());
+        assert_eq!(child.first_view().await.bulletin.era, 1);
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_could_ask_only_an_expelled_replica_returns_to_the_true_registry() {
+    let theft = Theft::new(true).await;
+    theft.answer(expel);
+    let child = theft.misled().await;
+    // A second recovery does not hide the way back.
+    let tables = theft.stolen.change().tables.clone();
+    theft.stolen.restore(tables);
+    assert!(within(20, || follows(&child, &theft.stolen)).await);
+    theft.assert_that_it_returns(&child).await;
+
+    theft.honest.conduct().refuses_rounds = true;
+    assert!(!within(2, || era_of(&child) != Some(1)).await);
+}
+
+#[tokio::test]
+async fn a_node_that_followed_a_replicas_old_key_returns_after_a_crash_with_the_thief_gone() {
+    let theft = Theft::new(false).await;
+    theft.answer(|it| Member { key: secret("new").public(), ..it });
+    let child = theft.misled().await;
+    child.leave_folder();
+    let left = after_a_crash(theft.folder.path());
+    drop(child);
+    theft.thief.conduct().refuses_rounds = true;
+    theft.assert_that_it_returns(&theft.start(left.path())).await;
+}
+
+#[tokio::test]
+async fn a_node_leaves_an_expelled_replica_for_the_operators_later_recovery() {
+    let theft = Theft::new(true).await;
+    let child = theft.misled().await;
+    theft.answer(expel);
+    theft.registry.change().era = theft.stolen.change().era + 1;
+    theft.assert_that_it_returns(&child).await;
+}
+
+#[tokio::test]
+async fn an_empty_node_leaves_a_registry_that_an_expelled_replica_has_founded() {
+    let theft = Theft::new(false).await;
+    theft.answer(expel);
+    theft.stolen.change().era = 2;
+    theft.stolen.change().tables = Default::default();
+    theft.stolen.list(&theft.former);
+    theft.assert_that_it_returns(&theft.misled().await).await;
+}
+
+#[tokio::test]
+async fn no_node_leaves_an_era_that_a_replica_in_good_standing_has_signed() {
+    let theft = Theft::new(false).await;
+    let good = member("registry-2", Role::Registry, ([127, 0, 0, 1], 2).into());
+    theft.stolen.change().signer = good;
+    let child = theft.misled().await;
+    let (era, sequence) = {
+        let mut state = theft.stolen.change();
+        state.signer = theft.former.clone();
+        (state.era, state.sequence)
+    };
+    assert!(within(20, || child.view().unwrap().bulletin.sequence >= sequence).await);
+
+    // The registry that the restore has replaced is still running.
+    theft.answer(expel);
+    theft.honest.conduct().refuses_rounds = false;
+    theft.thief.conduct().refuses_rounds = true;
+    assert!(!within(5, || era_of(&child) != Some(era)).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a node that can ask only an expelled replica follows it")]
+async fn a_node_that_missed_an_expulsion_and_can_ask_only_that_replica_waits() {
+    let theft = Theft::new(true).await;
+    theft.answer(expel);
+    theft.honest.conduct().refuses_rounds = true;
+    let child = theft.start(theft.folder.path());
+    let is_misled = within(20, || child.caught_up()).await;
+    assert!(!is_misled, "known issue: a node that can ask only an expelled replica follows it");
+}
