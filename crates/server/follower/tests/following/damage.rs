@@ -6,13 +6,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use ridgeline_proof::Role;
 
-use crate::scene::{Child, Parent, Registry, edge, within};
+use crate::scene::{Child, Parent, Registry, edge, scratch, within};
 
 #[tokio::test]
 async fn reads_that_meet_the_damage_while_it_is_being_mended_do_not_stop_that() {
     let registry = Registry::new();
     let core = Parent::start("core-0", Role::Core, &registry).await;
-    let (size, folder) = (registry.publish(0..4000), tempfile::tempdir().unwrap());
+    let (size, folder) = (registry.publish(0..4000), scratch());
     let child = Child::start(&edge(), folder.path(), [&core.member]);
     assert!(within(20, || child.caught_up()).await);
     for _ in 0..5 {

@@ -7,11 +7,11 @@ use ridgeline_proof::{Member, Role, Standing, Time};
 use ridgeline_wire::Refusal;
 use tempfile::TempDir;
 
-use crate::scene::{Child, Parent, Registry, edge, key, within};
+use crate::scene::{Child, Parent, Registry, edge, key, scratch, within};
 
 /// What a crash at this moment would leave of a node's folder, but for its catalogue.
 pub fn after_a_crash(folder: &Path) -> TempDir {
-    let copy = tempfile::tempdir().unwrap();
+    let copy = scratch();
     for file in std::fs::read_dir(folder).unwrap().map(Result::unwrap) {
         // Folders and files that are being replaced are left out.
         let _ = std::fs::copy(file.path(), copy.path().join(file.file_name()));
@@ -29,7 +29,7 @@ async fn a_former_replica_takes_over_no_node(replace: fn(Member) -> Member) {
     let former = member("registry-1", Role::Registry, ([127, 0, 0, 1], 1).into());
     registry.list(&former);
     let core = Parent::start("core-0", Role::Core, &registry).await;
-    let folder = tempfile::tempdir().unwrap();
+    let folder = scratch();
     let child = Child::start(&edge(), folder.path(), [&core.member]);
     assert!(within(20, || child.caught_up()).await);
     stolen.change().signer = former.clone();
@@ -70,7 +70,7 @@ async fn a_replicas_old_key_is_followed_in_no_era() {
 async fn a_revocation_is_on_disk_by_the_time_that_it_extends_the_lease() {
     let registry = Registry::new();
     let core = Parent::start("core-0", Role::Core, &registry).await;
-    let folder = tempfile::tempdir().unwrap();
+    let folder = scratch();
     let child = Child::start(&edge(), folder.path(), [&core.member]);
     assert!(within(20, || child.caught_up()).await);
     let before = registry.change().tables.clone();

@@ -44,7 +44,7 @@ pub struct Registry(Arc<Mutex<State>>);
 
 impl Registry {
     pub fn new() -> Self {
-        let folder = tempfile::tempdir().unwrap();
+        let folder = scratch();
         let mut tables = Tables::default();
         tables.keys = tables.keys.with(key().row).unwrap();
         Self(Arc::new(Mutex::new(State {
@@ -98,6 +98,11 @@ impl Registry {
         };
         Round { attestation, changes: tables.changes_since(&have) }
     }
+}
+
+/// A folder in memory. A busy disk could take longer over a sync than a node waits for one.
+pub fn scratch() -> TempDir {
+    tempfile::tempdir_in("/dev/shm").unwrap()
 }
 
 pub fn key() -> TestKey {
@@ -256,7 +261,7 @@ impl Child {
     }
 
     pub fn empty<'a>(me: &Member, seeds: impl IntoIterator<Item = &'a Member>) -> Self {
-        let folder = tempfile::tempdir().unwrap();
+        let folder = scratch();
         let mut child = Self::start(me, folder.path(), seeds);
         child._folder = Some(folder);
         child

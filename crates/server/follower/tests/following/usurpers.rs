@@ -8,7 +8,7 @@ use ridgeline_wire::Refusal;
 use tempfile::TempDir;
 
 use crate::memory::{after_a_crash, era_of};
-use crate::scene::{Child, Parent, Registry, edge, key, two_cores, within};
+use crate::scene::{Child, Parent, Registry, edge, key, scratch, two_cores, within};
 
 /// The node prefers the parent that speaks for the stolen replica.
 struct Theft {
@@ -27,7 +27,7 @@ impl Theft {
         let former = member("registry-1", Role::Registry, ([127, 0, 0, 1], 1).into());
         registry.list(&former);
         registry.list(&edge());
-        let ([thief, honest], folder) = (two_cores(&registry).await, tempfile::tempdir().unwrap());
+        let ([thief, honest], folder) = (two_cores(&registry).await, scratch());
         let it = Self { registry, stolen, former, thief, honest, folder };
         if has_old_disk {
             let child = it.start(it.folder.path());
