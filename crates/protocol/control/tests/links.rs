@@ -1,6 +1,6 @@
 //! Who can open a control link, and what it carries.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
 use ridgeline_control::limits::{
@@ -12,7 +12,8 @@ use ridgeline_control::{
 };
 use ridgeline_metrics::Registry;
 use ridgeline_proof::testing::{TestKey, content, member, operator, secret};
-use ridgeline_proof::{Role, SecretKey};
+use ridgeline_proof::{Role, SecretKey, Time};
+use socket2::SockRef;
 use tokio::net::{TcpSocket, TcpStream};
 
 fn any_port() -> SocketAddr {
@@ -44,6 +45,19 @@ async fn until_counted(metrics: &Registry, reason: &str) {
             return;
         }
         tokio::task::yield_now().await;
+    }
+}
+
+/// Opens a connection from each host in turn: 20,000 a second by the clock of this thread, and so of
+/// the listener, however slow the machine is.
+async fn flood(listener: &Listener, hosts: impl Iterator<Item = IpAddr>) {
+    for host in hosts {
+        Time::simulate(Some(Time::now() + Duration::from_micros(50)));
+        let socket = TcpSocket::new_v4().unwrap();
+        // An orderly close would keep the port from every other test for a minute.
+        SockRef::from(&socket).set_linger(Some(Duration::ZERO)).unwrap();
+        socket.bind((host, 0).into()).unwrap();
+        drop(socket.connect(listener.local_addr()).await);
     }
 }
 
@@ -120,13 +134,8 @@ async fn a_flood_from_a_stranger_or_from_one_member_leaves_other_members_their_t
     for (is_member, reason) in [(false, "over_budget"), (true, "over_share")] {
         let members = Admission::members(move |from| is_member || from != flooder.ip());
         let (mut listener, metrics) = listen(members.and_strangers()).await;
-        let flood = async {
-            for _ in 0..10 * FAMILIAR_HANDSHAKES_PER_SECOND {
-                let socket = TcpSocket::new_v4().unwrap();
-                socket.bind(flooder).unwrap();
-                drop(socket.connect(listener.local_addr()).await);
-            }
-        };
+        let flood =
+            flood(&listener, (0..10 * FAMILIAR_HANDSHAKES_PER_SECOND).map(|_| flooder.ip()));
         let edge = node("edge-0", &operator());
         let honest = async {
             until_counted(&metrics, reason).await;
@@ -143,16 +152,7 @@ async fn a_flood_from_a_stranger_or_from_one_member_leaves_other_members_their_t
 #[tokio::test]
 async fn a_flood_of_strangers_leaves_a_new_address_its_turn() {
     let (listener, metrics) = listen(anyone()).await;
-    let connect_from = async |from: [u8; 4]| {
-        let socket = TcpSocket::new_v4().unwrap();
-        socket.bind((from, 0).into()).unwrap();
-        drop(socket.connect(listener.local_addr()).await);
-    };
-    let flood = async {
-        for bot in (0..20).cycle().take(200_000) {
-            connect_from([127, 0, 1, bot]).await;
-        }
-    };
+    let flood = flood(&listener, (0..20).cycle().take(200_000).map(|bot| [127, 0, 1, bot].into()));
     let operator = async {
         until_counted(&metrics, "over_budget").await;
         for host in 1..=20 {
