@@ -24,8 +24,7 @@ pub(super) struct Account {
     /// What it has earned, fading as credit does.
     earned: f64,
     at: Time,
-    /// An address's debt stops at twice its allowance, and a network may waste three times that
-    /// allowance. So one bot leaves its neighbours as much as an address has.
+    /// A network may waste twice as much as an address.
     is_network: bool,
 }
 
@@ -41,6 +40,12 @@ impl Account {
         self.balance += amount;
         self.earned += amount.max(0.0);
         amount
+    }
+
+    /// The part of the amount just posted that lay within the allowance. `counted` is what that gave.
+    pub fn within_allowance(&self, counted: f64) -> f64 {
+        let floor = -self.allowance();
+        self.balance.max(floor) - (self.balance - counted).max(floor)
     }
 
     pub fn standing(&mut self, now: Time) -> Standing {
@@ -59,14 +64,14 @@ impl Account {
     }
 
     fn allowance(&self) -> f64 {
-        WASTE_ALLOWED.as_secs_f64() * if self.is_network { 3.0 } else { 1.0 }
+        WASTE_ALLOWED.as_secs_f64() * if self.is_network { 2.0 } else { 1.0 }
     }
 
     /// Credit fades within a few laps, so that a good name cannot be saved up for an attack.
     fn age(&mut self, now: Time) {
         let elapsed = now - self.at;
         let kept = (-elapsed.div_duration_f64(LAP_TIME)).exp();
-        let forgiven = self.allowance() * elapsed.div_duration_f64(DEBT_FORGIVEN_IN);
+        let forgiven = WASTE_ALLOWED.as_secs_f64() * elapsed.div_duration_f64(DEBT_FORGIVEN_IN);
         self.at = self.at.max(now);
         self.earned *= kept;
         self.balance = match self.balance {

@@ -40,6 +40,8 @@ pub struct Admission {
 #[derive(Default)]
 struct Entry {
     account: Account,
+    /// The one address of a network whose debt is its own affair.
+    lone_debtor: Option<Payer>,
     /// Until when its latest waste counts against it, unless it takes content first.
     doubted_until: Time,
     /// When the connections that it has opened in debt will be within its ration.
@@ -67,13 +69,25 @@ impl Default for Ledger {
 impl Ledger {
     /// Adds what [`Conduct::settle`](super::Conduct::settle) gave to a payer's accounts.
     pub fn post(&mut self, now: Time, payer: Payer, amount: f64) {
-        let counted = self.with(payer, |entry| {
+        let (counted, allowed) = self.with(payer, |entry| {
             entry.doubted_until = if amount < 0.0 { now + 2 * DEBT_FORGIVEN_IN } else { now };
-            entry.account.post(now, amount)
+            let counted = entry.account.post(now, amount);
+            (counted, entry.account.within_allowance(counted))
         });
-        if payer.network() != payer {
-            self.with(payer.network(), |entry| entry.account.post(now, counted));
+        if payer.network() == payer {
+            return;
         }
+        // A network is not charged for the debt of one address, so one bot leaves its neighbours as
+        // much as an address has.
+        let is_alone = self
+            .with(payer.network(), |entry| entry.lone_debtor)
+            .is_none_or(|lone| lone == payer || self.standing(now, lone) != Standing::Debtor);
+        self.with(payer.network(), |entry| {
+            if is_alone {
+                entry.lone_debtor = Some(payer);
+            }
+            entry.account.post(now, if is_alone { allowed } else { counted })
+        });
     }
 
     /// The terms on which `worker` serves a connection whose own record says `own`.
@@ -154,17 +168,16 @@ impl Ledger {
 
     /// The prefix whose debt a stranger at `payer` shares. An address in good standing shares none.
     fn debtor(&mut self, now: Time, payer: Payer) -> Option<Payer> {
-        let mut standing = |payer| {
-            self.entries
-                .get_mut(&payer)
-                .map_or(Standing::Unknown, |mut it| it.account.standing(now))
-        };
-        match (standing(payer), standing(payer.network())) {
+        match (self.standing(now, payer), self.standing(now, payer.network())) {
             (Standing::Good, _) => None,
             (_, Standing::Debtor) => Some(payer.network()),
             (Standing::Debtor, _) => Some(payer),
             (Standing::Unknown, _) => None,
         }
+    }
+
+    fn standing(&mut self, now: Time, payer: Payer) -> Standing {
+        self.entries.get_mut(&payer).map_or(Standing::Unknown, |mut it| it.account.standing(now))
     }
 
     fn with<T>(&mut self, payer: Payer, change: impl FnOnce(&mut Entry) -> T) -> T {

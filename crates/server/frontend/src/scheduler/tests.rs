@@ -290,6 +290,25 @@ fn a_bot_leaves_its_neighbour_all_that_an_address_may_waste() {
 }
 
 #[test]
+fn a_network_is_forgiven_no_faster_than_an_address() {
+    let mut ledger = Ledger::default();
+    // Four connections a second, each from another address.
+    let time = |host: u8| Time::ZERO + u32::from(host) * Duration::from_millis(250);
+    (0..100).for_each(|host| waste(&mut ledger, time(host), at(0, host), 1));
+    assert!(is_debtor(&mut ledger, time(100), at(0, 200)));
+}
+
+#[test]
+fn two_bots_that_keep_on_keep_their_network_in_debt() {
+    let (mut ledger, mut now) = (Ledger::default(), Time::ZERO);
+    for _ in 0..1000 {
+        now += SWEEP_EVERY;
+        [1, 2].into_iter().for_each(|host| waste(&mut ledger, now, at(0, host), 100));
+        assert!(is_debtor(&mut ledger, now, at(0, 3)));
+    }
+}
+
+#[test]
 fn a_debtor_may_open_as_many_connections_as_its_players_pay_for() {
     let admitted_in_a_second = |income: Duration| {
         let (mut ledger, terms, mut admitted) = (Ledger::default(), at(0, 1), 0);
