@@ -10,8 +10,6 @@ use crate::common::{BINARY, Outcome, eventually, noise};
 
 const LAYOUT: &str = r#"nodes = [
 { id = "registry", role = "registry", region = "eu", host = "192.0.2.10" },
-{ id = "registry-1", role = "registry", region = "eu", host = "192.0.2.10", port = 7430 },
-{ id = "registry-2", role = "registry", region = "eu", host = "192.0.2.10", port = 7440 },
 { id = "origin", role = "origin", region = "eu", host = "192.0.2.10", port = 7410 },
 { id = "core", role = "core", region = "eu", host = "192.0.2.20" },
 { id = "edge", role = "edge", region = "eu", host = ["192.0.2.30", "2001:db8::30"], ports = { http = 80, https = 443 } },
@@ -130,9 +128,7 @@ fn players_with_one_ip_version_are_served_on_ports_80_and_443_through_a_core_beh
         |hub: &Host, words| hub.ridgeline(&format!("{words} --config net/ridgeline.toml"));
     issue(folder.path(), &["192.0.2.30", "2001:db8::30"], 2090);
     let (certificate, key) = (path("cert.pem"), path("key.pem"));
-    for id in ["registry", "registry-1", "registry-2", "origin", "core-both"] {
-        hub.start(id, "");
-    }
+    ["registry", "origin", "core-both"].into_iter().for_each(|id| hub.start(id, ""));
     core.start("core", "bind = '10.0.0.2'");
     edge.start("edge", &format!("[http]\ncertificate = {certificate:?}\nprivate_key = {key:?}"));
     calls_4.start("edge-calls-4", "metrics_readers = ['2001:db8::40']");

@@ -141,13 +141,15 @@ async fn an_open_link_ends_when_its_key_is_replaced() {
 
 #[tokio::test]
 async fn the_control_port_is_for_replicas_origins_and_cores() {
-    let group = Group::start(3).await;
-    let address = group.replica_record(0).addresses.control;
-    let mut edge = group.member("edge-0");
-    assert!(dial(&identity(&edge), address, Purpose::Rounds).await.is_err());
+    for replicas in [1, 3] {
+        let group = Group::start(replicas).await;
+        let address = group.replica_record(0).addresses.control;
+        let mut edge = group.member("edge-0");
+        assert!(dial(&identity(&edge), address, Purpose::Rounds).await.is_err());
 
-    edge.addresses = group.member("core-0").addresses;
-    let mut link = dial(&identity(&edge), address, Purpose::Rounds).await.unwrap();
-    assert!(link.call::<_, RoundReply>(&round_request().1).await.is_err());
-    assert!(group.follow(0, Purpose::Raft).await.recv_bytes().await.is_err());
+        edge.addresses = group.member("core-0").addresses;
+        let mut link = dial(&identity(&edge), address, Purpose::Rounds).await.unwrap();
+        assert!(link.call::<_, RoundReply>(&round_request().1).await.is_err());
+        assert!(group.follow(0, Purpose::Raft).await.recv_bytes().await.is_err());
+    }
 }
