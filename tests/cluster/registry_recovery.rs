@@ -73,3 +73,26 @@ fn usage_outlasts_every_replica_that_counted_it() {
     overlay.revive("registry-1");
     assert_eq!(bytes(&overlay), 1000);
 }
+
+#[test]
+fn a_replica_that_was_cut_off_finds_a_leader_that_was_added_meanwhile() {
+    let mut overlay = Overlay::start_with(|it| (it.origins, it.cores, it.edges) = (1, 1, 1));
+    overlay.pause("registry-2").unwrap();
+    // What waits in its sockets must not be news of the new replicas.
+    overlay.publish("/studio/a", b"a");
+    for (id, host) in [("registry-3", "127.0.0.3"), ("registry-4", "127.0.0.4")] {
+        overlay.add_node_at(id, host, "--role registry --region region-0");
+    }
+    let metric = |id, name| overlay.metrics(id).unwrap().sum(name);
+    eventually("five vote", || metric("registry-3", "registry_voters") == 5.0);
+    for id in ["registry-0", "registry-1"] {
+        overlay.line(&format!("overlay drain {id}")).succeeds();
+    }
+    eventually("three vote", || metric("registry-3", "registry_voters") == 3.0);
+    overlay.leader(&["registry-3", "registry-4"]);
+    overlay.publish("/studio/b", b"b");
+
+    overlay.resume("registry-2").unwrap();
+    let entries = |id| metric(id, "registry_catalogue_entries");
+    eventually("it catches up", || entries("registry-2") == entries("registry-3"));
+}

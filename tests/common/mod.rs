@@ -91,7 +91,12 @@ impl Overlay {
 
     /// Issues a node with these options of `overlay add`, starts it and waits until it is healthy.
     pub fn add_node(&mut self, id: &str, options: &str) {
-        let place = format!("--host 127.0.0.1 --port {}", self.claim_ports().unwrap());
+        self.add_node_at(id, "127.0.0.1", options);
+    }
+
+    /// The same, on another loopback address.
+    pub fn add_node_at(&mut self, id: &str, host: &str, options: &str) {
+        let place = format!("--host {host} --port {}", self.claim_ports().unwrap());
         let mut issued = self.line(&format!("overlay add {id} {options} {place}")).succeeds();
         self.adopt(&serde_json::from_value(issued["member"].take()).unwrap()).unwrap();
         self.wait_until_healthy(id).unwrap();

@@ -69,8 +69,8 @@ pub const fn install_timeout(entries: u64) -> Duration {
 /// are closed.
 pub const IDLE_LINKS_MAX: usize = READS_MAX + 5;
 
-/// How long a replica waits for the entries that the others reported before it asks again. The
-/// only copy of an entry that was never committed may be gone.
+/// How long a replica waits for a leader, or for the entries that the others reported, before it
+/// asks again. The only copy of an entry that was never committed may be gone.
 pub const FLOOR_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The pause before a starting replica asks the others again, and between looks at its own vote.

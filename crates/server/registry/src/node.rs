@@ -300,7 +300,7 @@ impl Node {
 
 /// Whether the replica has lately heard from a majority, or from its leader. openraft's leader
 /// keeps its state for as long as nobody deposes it, even alone.
-fn is_in_touch(report: &Report) -> bool {
+pub(crate) fn is_in_touch(report: &Report) -> bool {
     let is_alone = report.membership_config.voter_ids().eq([report.id.clone()]);
     let heard = match report.state.is_leader() {
         true if is_alone => return true,

@@ -21,7 +21,7 @@ use super::restarts::{Answer, Answers, Roll};
 use super::{LogId, StoredMembership, Vote};
 use crate::compare::Verdict;
 use crate::limits::{CALL_TIMEOUT, FLOOR_PATIENCE, POLL_PAUSE, START_QUIET, TERMS_SKIPPED};
-use crate::node::{Joined, Node, Phase};
+use crate::node::{Joined, Node, Phase, is_in_touch};
 
 /// How far one replica has got.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -109,7 +109,11 @@ impl<'a> Survey<'a> {
 
     fn note_removals(&self) {
         let ledger = self.node.state.ledger();
-        let Some(far) = self.furthest().filter(|far| far.era == ledger.era) else { return };
+        // A running replica may have got further since it was answered.
+        let is_later = |far: &&Progress| {
+            far.era == ledger.era && far.membership.log_id() > ledger.membership.log_id()
+        };
+        let Some(far) = self.furthest().filter(is_later) else { return };
         // Until it is committed, a change in our own log may yet be undone.
         for (id, _) in ledger.membership.nodes() {
             if far.membership.get_node(id).is_none() {
@@ -274,7 +278,12 @@ pub(crate) async fn recall(node: &Node) -> io::Error {
         if !memory.remembers() && node.log.last() >= memory.floor() {
             memory.caught_up();
         }
-        let is_stuck = !memory.remembers() && node.now() - asked > node.patience(FLOOR_PATIENCE);
+        // The leader may be a replica that it has never heard of, and whose calls it refuses.
+        let is_lost = node.joined().is_some_and(|joined| !is_in_touch(&joined.report()));
+        if memory.remembers() && !is_lost {
+            asked = node.now();
+        }
+        let is_stuck = node.now() - asked > node.patience(FLOOR_PATIENCE);
         if is_stuck || memory.is_outdated() {
             if let Err(error) = ask_again(node).await {
                 return error;
@@ -285,8 +294,9 @@ pub(crate) async fn recall(node: &Node) -> io::Error {
     }
 }
 
-/// Lowers a floor that no replica holds any more. Also replaces an incarnation that looks ended,
-/// which happens when a start that never got through announced a later one to a few replicas.
+/// Learns of new replicas, and lowers a floor that no replica holds any more. Also replaces an
+/// incarnation that looks ended, which happens when a start that never got through announced a
+/// later one to a few replicas.
 async fn ask_again(node: &Node) -> io::Result<()> {
     let next = node.memory.is_outdated().then(|| node.memory.next_incarnation());
     let mut survey = Survey::new(node);
@@ -391,4 +401,39 @@ async fn found(node: &Node, seeds: &[Member]) -> io::Result<()> {
     // Nothing has been committed yet, so there is nothing to have forgotten.
     node.memory.caught_up();
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use ridgeline_control::{Credential, Identity};
+    use ridgeline_metrics::Registry;
+    use ridgeline_proof::Role;
+    use ridgeline_proof::testing::{member, operator, secret};
+
+    use super::*;
+    use crate::metrics::Metrics;
+    use crate::raft::{Log, seat};
+    use crate::state::{Ledger, State};
+
+    /// A replica that asks again is running, and may catch up while it waits for the answers.
+    #[tokio::test]
+    async fn a_replica_that_was_added_after_the_answers_is_not_taken_for_removed() {
+        let [me, added] = ["registry-0", "registry-1"]
+            .map(|id| member(id, Role::Registry, ([127, 0, 0, 1], 7000).into()));
+        let credential = Credential::Node(operator().sign(&me));
+        let identity = Identity::new(operator().public(), secret("registry-0"), credential);
+        let folder = tempfile::tempdir().unwrap();
+        let (log, state) = (Log::open(folder.path()).unwrap(), State::open(folder.path()).unwrap());
+        state.replace(first_ledger(&me, &[]).unwrap()).unwrap();
+        let metrics = Metrics::register(&mut Registry::default());
+        let node = Node::new(identity.unwrap(), me.clone(), log, state, metrics);
+        let mut survey = Survey::new(&node);
+        survey.ask().await.unwrap();
+
+        let mut later = Ledger::clone(&node.state.ledger());
+        seat(&mut later, &me.id, [me.clone(), added.clone()].into_iter());
+        node.state.replace(later).unwrap();
+        survey.note_removals();
+        assert!(node.directory.admits_replica(&added));
+    }
 }
