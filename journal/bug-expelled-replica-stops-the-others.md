@@ -32,4 +32,5 @@ while a replica of an earlier era answers whose membership lacks all that speak 
 (`an_empty_replica_with_old_seeds_does_not_follow_an_expelled_one`).
 
 A replica with old seeds that missed the expulsion, and reaches only the thief, cannot know better. With state it exits and
-names the latest seeds as the cure. With none it follows the thief.
+names the latest seeds as the cure. With none it follows the thief. Both now
+need it to lack [its own notes](bug-old-seeds-mislead-a-replica.md) of the expulsion too.

@@ -38,7 +38,6 @@ voters and one newcomer. If those two voters go back, the newcomer is the only s
 The second line at first missed a fork in its own test. Both histories began at the same term and elect in the same order, so
 different entries can have the same ids. A start that no majority vouches for now skips a random number of terms.
 
-Two old disks of five with old seeds still start alone and acknowledge changes, until the others return and one side
-stops. The model shows that no wait can prevent it, and `two_old_disks_with_old_seeds_sign_nothing_that_lacks_a_revocation`
-is expected to fail. The second line knows only what was applied and saved, which after
+Two old disks of five with old seeds still started alone, and the model shows that no wait can prevent it. So replicas now
+[keep notes outside their data folders](bug-old-seeds-mislead-a-replica.md). The second line knows only what was applied and saved, which after
 a crash reaches at least to the last change of replicas.

@@ -240,6 +240,7 @@ fn lose_the_first_replicas_disk(has_old_disk: bool) -> Overlay {
 
     fs::write(&seeds, first_seeds).unwrap();
     overlay.wipe("registry-0");
+    fs::remove_dir_all(seeds.with_file_name("learned")).unwrap();
     if has_old_disk {
         fs::rename(old_disk, disk).unwrap();
     }

@@ -96,3 +96,18 @@ fn a_replica_that_was_cut_off_finds_a_leader_that_was_added_meanwhile() {
     let entries = |id| metric(id, "registry_catalogue_entries");
     eventually("it catches up", || entries("registry-2") == entries("registry-3"));
 }
+
+#[test]
+fn a_replica_with_an_empty_disk_and_old_seeds_knows_the_replicas_that_were_added_since() {
+    let mut overlay = one_replica();
+    let seeds = overlay.path("cluster/nodes/registry-0/seeds.toml");
+    let first_seeds = fs::read(&seeds).unwrap();
+    overlay.add_node("registry-1", "--role registry --region region-0");
+    overlay.kill("registry-1").unwrap();
+    overlay.wipe("registry-0");
+    fs::write(&seeds, first_seeds).unwrap();
+    overlay.restart("registry-0").unwrap();
+    let log = overlay.path("cluster/logs/registry-0.log");
+    let waits = || fs::read_to_string(&log).unwrap().contains("waiting to hear from: registry-1");
+    eventually("it waits for the other", waits);
+}

@@ -67,7 +67,8 @@ impl Running {
         let (identity, data_dir) = (identity.clone(), &file.node.data_dir);
         let job: Arc<dyn Job> = if member.role == Role::Registry {
             let (members, permit) = (file.seeds()?, Some(file.founding_permit()));
-            let settings = ridgeline_registry::Settings { members, permit };
+            let settings =
+                ridgeline_registry::Settings { members, permit, learned: file.node.learned() };
             Arc::new(Replica::start(identity, data_dir, settings, &mut metrics)?)
         } else {
             let (file, filter) = (file.fitted_to(&Host::probe(data_dir), member), filter.clone());

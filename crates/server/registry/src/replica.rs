@@ -19,6 +19,7 @@ use crate::metrics::Metrics;
 use crate::node::{Node, explain};
 use crate::raft::Log;
 use crate::raft::founding::Beginning;
+use crate::roster::Roster;
 use crate::serve;
 use crate::state::{self, State};
 
@@ -29,6 +30,8 @@ pub struct Settings {
     pub members: Vec<Signed<Member>>,
     /// Where its permit to found the registry is, if it has one. It deletes that file.
     pub permit: Option<PathBuf>,
+    /// A folder outside its data folder, where it notes the replicas that it learns of.
+    pub learned: PathBuf,
 }
 
 /// A running replica, on threads of its own. Dropping it is as abrupt as a crash.
@@ -42,6 +45,7 @@ pub struct Replica {
 struct Shared {
     identity: Identity,
     data_dir: PathBuf,
+    roster: Arc<Roster>,
     metrics: Metrics,
     quotas: QuotaGauges,
     /// Of the control port, and of the publish port.
@@ -81,10 +85,11 @@ impl Replica {
         metrics: &mut Registry,
     ) -> io::Result<Self> {
         let seeds = open_seeds(&identity, &settings.members)?;
-        let beginning = Beginning { seeds, permit: settings.permit };
+        let roster = Arc::new(Roster::new(settings.learned, *identity.anchor()));
         let shared = Arc::new(Shared {
             identity,
             data_dir: data_dir.to_owned(),
+            roster,
             metrics: Metrics::register(metrics.sub_registry_with_prefix("registry")),
             quotas: register_quotas(metrics),
             drops: [false, true].map(|strangers| Listener::register(strangers, metrics)),
@@ -100,7 +105,7 @@ impl Replica {
         let keeper = std::thread::Builder::new().name("registry-keeper".to_owned());
         let keeper = keeper.spawn({
             let shared = shared.clone();
-            move || match shared.launch(beginning) {
+            move || match shared.launch(seeds, settings.permit) {
                 Ok(running) => {
                     let _ = started.send(Ok(()));
                     shared.keep(running, inbox);
@@ -161,12 +166,18 @@ impl Drop for Replica {
 }
 
 impl Shared {
-    fn launch(&self, beginning: Beginning) -> io::Result<(Arc<Node>, Threads)> {
+    fn launch(
+        &self,
+        seeds: Vec<Member>,
+        permit: Option<PathBuf>,
+    ) -> io::Result<(Arc<Node>, Threads)> {
         let (me, data_dir) = (own_record(&self.identity)?, &self.data_dir);
         let log = Log::open(data_dir).map_err(cannot_open(data_dir))?;
         let state = State::open(data_dir).map_err(cannot_open(data_dir))?;
         let node = Arc::new(Node::new(self.identity.clone(), me, log, state, self.metrics.clone()));
-        node.directory.learn(&beginning.seeds);
+        node.directory.learn(&seeds);
+        node.directory.learn(&self.roster.replicas(&node.state.ledger()));
+        let beginning = Beginning { seeds, permit, roster: Some(self.roster.clone()) };
         let threads = Threads::listen(&node, self.drops.clone())?;
         threads.control.spawn(node.clone().run(beginning));
         threads.control.spawn(state::watch_quotas(node.state.clone(), self.quotas.clone()));
@@ -217,7 +228,7 @@ impl Shared {
         drop((threads, node));
         let aside = state::set_aside(&self.data_dir)?;
         tracing::warn!("the old state is in {}; copying the others'", aside.display());
-        self.launch(Beginning { seeds, permit: None })
+        self.launch(seeds, None)
     }
 }
 

@@ -42,7 +42,7 @@ impl SimulatedReplica {
             [(); 2].map(|()| Listener::simulated(node.me.addresses.control));
         tokio::spawn(serve::control(node.clone(), members_port));
         tokio::spawn(serve::publish(node.clone(), public_port));
-        tokio::spawn(node.clone().run(Beginning { seeds, permit: Some(permit) }));
+        tokio::spawn(node.clone().run(Beginning { seeds, permit: Some(permit), roster: None }));
         Ok(Self { node, control, publish })
     }
 

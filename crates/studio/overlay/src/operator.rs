@@ -246,6 +246,12 @@ impl Operator {
     /// Writes a node's key and credential into its folder, and the record into ours.
     fn issue(&self, member: &Member, key: &SecretKey) -> Result<()> {
         write_secret(&self.node_folder(&member.id).join("node.key"), key)?;
+        if member.role == Role::Registry {
+            // Under systemd it may write there, but could not make the folder.
+            let learned = self.node_folder(&member.id).join(NodeSection::LEARNED);
+            std::fs::create_dir_all(&learned)
+                .with_context(|| format!("cannot create {}", learned.display()))?;
+        }
         self.write_credential(member)
     }
 

@@ -1,10 +1,11 @@
 //! The founder loses its disk, and its seeds are those of the day when it was the only replica.
 
+use std::fs;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use ridgeline_config::Seeds;
 use ridgeline_config::file::{self, Access};
+use ridgeline_config::{NodeSection, Seeds};
 use ridgeline_proof::Label;
 use tokio::time::sleep;
 
@@ -28,6 +29,7 @@ pub async fn play(rig: &Rig, load: &Load) -> Result<()> {
     let mut seeds: Seeds = file::read_toml(&path)?;
     seeds.members.retain(|seed| seed.peek_unverified().is_ok_and(|it| it.id == founder));
     file::write_toml(&path, "Stale seeds.", &seeds, Access::Shared)?;
+    fs::remove_dir_all(path.with_file_name(NodeSection::LEARNED))?;
 
     // The operator reaches only the founder, so `overlay sync` would give it every member.
     let cuts = |other: &Label| {

@@ -1,6 +1,6 @@
 //! The second line behind the start-up rule: a replica never gives up an entry that it has applied.
 //!
-//! Former voters whose disks and seeds are all old can start a history of their own, since nothing
+//! Former voters whose hosts have gone back whole can start a history of their own, since nothing
 //! tells them of the others. Raft would let either history overwrite the other.
 
 use std::io;

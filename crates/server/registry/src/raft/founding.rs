@@ -5,12 +5,14 @@
 //! to one replica, and that the replica deletes first.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::{fs, io};
 
 use ridgeline_durable::{folder_of, if_present, sync_folder};
 use ridgeline_proof::{Member, Role, Standing, Tables, TablesChanges, era};
 
 use super::seat;
+use crate::roster::Roster;
 use crate::state::{LEVEL, Ledger};
 
 /// What a replica with no state starts from.
@@ -19,6 +21,7 @@ pub(crate) struct Beginning {
     pub(crate) seeds: Vec<Member>,
     /// Where its permit is, if it has one.
     pub(crate) permit: Option<PathBuf>,
+    pub(crate) roster: Option<Arc<Roster>>,
 }
 
 impl Beginning {

@@ -10,6 +10,7 @@ use openraft::{RaftSnapshotBuilder, alias};
 use ridgeline_durable::blocking;
 
 use super::{LogEntry, LogId, StoredMembership, Types};
+use crate::roster::Roster;
 use crate::state::{Ledger, Outcome, State};
 
 pub(super) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
@@ -23,14 +24,25 @@ pub(crate) enum SnapshotData {
     Received(File),
 }
 
-pub(crate) struct Machine(pub(super) Arc<State>);
+pub(crate) struct Machine {
+    pub(super) state: Arc<State>,
+    pub(super) roster: Option<Arc<Roster>>,
+}
+
+impl Machine {
+    async fn note_replicas(&self) {
+        if let Some(roster) = &self.roster {
+            roster.note(self.state.ledger()).await;
+        }
+    }
+}
 
 impl RaftStateMachine<Types> for Machine {
     type SnapshotData = SnapshotData;
     type SnapshotBuilder = Builder;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
-        let ledger = self.0.ledger();
+        let ledger = self.state.ledger();
         Ok((ledger.applied.clone(), ledger.membership.clone()))
     }
 
@@ -39,8 +51,11 @@ impl RaftStateMachine<Types> for Machine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            let state = self.0.clone();
+            let (state, before) = (self.state.clone(), self.state.ledger());
             let outcome = blocking(move || apply(&state, entry)).await?;
+            if replicas_differ(&before, &self.state.ledger()) {
+                self.note_replicas().await;
+            }
             if let Some(responder) = responder {
                 responder.send(outcome);
             }
@@ -49,19 +64,21 @@ impl RaftStateMachine<Types> for Machine {
     }
 
     async fn get_snapshot_builder(&mut self) -> Builder {
-        Builder { state: self.0.clone(), ledger: self.0.ledger() }
+        Builder { state: self.state.clone(), ledger: self.state.ledger() }
     }
 
     async fn install_snapshot(&mut self, _: &SnapshotMeta, data: SnapshotData) -> io::Result<()> {
         let SnapshotData::Received(image) = data else {
             return Err(io::Error::other("a replica is never behind its own snapshot"));
         };
-        let state = self.0.clone();
-        blocking(move || state.replace(state.load_image(BufReader::new(image))?)).await
+        let state = self.state.clone();
+        blocking(move || state.replace(state.load_image(BufReader::new(image))?)).await?;
+        self.note_replicas().await;
+        Ok(())
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        Ok(Some(self.0.saved()).filter(|saved| saved.applied.is_some()).map(snapshot_of))
+        Ok(Some(self.state.saved()).filter(|saved| saved.applied.is_some()).map(snapshot_of))
     }
 }
 
@@ -70,13 +87,14 @@ impl RaftStateMachine<Types> for Machine {
 fn apply(state: &State, entry: LogEntry) -> io::Result<Outcome> {
     let before = state.ledger();
     let (outcome, after) = (state.apply(entry)?, state.ledger());
-    let members_differ = before.tables.members.head() != after.tables.members.head();
-    if before.membership.log_id() != after.membership.log_id()
-        || members_differ && !before.replicas().eq(after.replicas())
-    {
+    if before.membership.log_id() != after.membership.log_id() || replicas_differ(&before, &after) {
         state.save(after)?;
     }
     Ok(outcome)
+}
+
+fn replicas_differ(one: &Ledger, other: &Ledger) -> bool {
+    one.tables.members.head() != other.tables.members.head() && !one.replicas().eq(other.replicas())
 }
 
 pub(crate) struct Builder {

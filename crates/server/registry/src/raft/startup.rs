@@ -30,6 +30,7 @@ pub(super) struct Progress {
     vote: Option<Vote>,
     /// `None` if it has no state.
     last: Option<LogId>,
+    /// With no state, the replicas that it has heard of, of which the asker may know nothing.
     membership: StoredMembership,
     /// The last entry that it may have helped to commit. A replica that is losing its vote may be
     /// the only one that remembers such an entry, and can still be elected until that is settled.
@@ -49,6 +50,12 @@ impl Progress {
             true => last.clone(),
             false => membership.log_id().clone().filter(|_| sets.last().is_some_and(votes)),
         };
+        let heard_of = || {
+            let replicas = node.directory.heard_of_replicas().into_iter();
+            let replicas: BTreeMap<_, _> = replicas.map(|it| (it.id.clone(), it)).collect();
+            StoredMembership::new(None, replicas.into())
+        };
+        let membership = if last.is_some() { membership } else { heard_of() };
         Self { era: ledger.era, vote: node.log.vote(), last, membership, voted_until }
     }
 
@@ -268,7 +275,11 @@ pub(crate) async fn join(node: &Node, beginning: Beginning) -> io::Result<Joined
     if !node.memory.remembers() {
         node.memory.set_floor(survey.last());
     }
-    Ok(Joined { raft: super::start(node).await?, era: survey.era(), found: survey.last() })
+    if let Some(roster) = &beginning.roster {
+        roster.note(node.state.ledger()).await;
+    }
+    let raft = super::start(node, beginning.roster).await?;
+    Ok(Joined { raft, era: survey.era(), found: survey.last() })
 }
 
 /// Finishes what [`join`] began, while Raft runs. Returns only if the replica must stop.

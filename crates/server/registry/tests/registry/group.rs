@@ -80,6 +80,10 @@ impl Group {
         self.path(&format!("registry-{at}"))
     }
 
+    pub fn learned(&self, at: usize) -> PathBuf {
+        self.path(&format!("learned-{at}"))
+    }
+
     pub fn path(&self, name: &str) -> PathBuf {
         self.scratch.path().join(name)
     }
@@ -87,7 +91,8 @@ impl Group {
     pub fn try_start(&mut self, at: usize) -> std::io::Result<()> {
         let members = self.founders.iter().map(|member| operator().sign(member)).collect();
         let (me, mut metrics) = (identity(&self.replica_record(at)), Registry::default());
-        let settings = Settings { members, permit: (at == 0).then(|| self.path("permit")) };
+        let permit = (at == 0).then(|| self.path("permit"));
+        let settings = Settings { members, permit, learned: self.learned(at) };
         let replica = Replica::start(me, &self.folder(at), settings, &mut metrics)?;
         self.running[at] = Some((replica, metrics));
         Ok(())
@@ -116,7 +121,13 @@ impl Group {
         replicas.into_iter().for_each(|at| self.founders.push(self.replica_record(at)));
     }
 
+    /// Leaves the replica nothing but its identity and seeds.
     pub fn wipe(&mut self, at: usize) {
+        self.wipe_data(at);
+        ridgeline_durable::if_present(std::fs::remove_dir_all(self.learned(at))).unwrap();
+    }
+
+    pub fn wipe_data(&mut self, at: usize) {
         self.crash([at]);
         std::fs::remove_dir_all(self.folder(at)).unwrap();
     }

@@ -2,9 +2,12 @@
 
 use ridgeline_proof::testing::operator;
 use ridgeline_proof::{Member, Standing};
-use ridgeline_registry::recovery::{found, inspect, recover};
+use ridgeline_registry::recovery::{found, inspect, recover, restore};
 
 use crate::group::{Group, copy_folder, eventually, identity, is_revoked};
+
+/// [`Group::wipe`] if the whole host is lost, or [`Group::wipe_data`].
+type Wipe = fn(&mut Group, usize);
 
 impl Group {
     /// Signs a replica's next record.
@@ -27,8 +30,8 @@ impl Group {
         self.start_each([at]);
     }
 
-    fn roll_back(&mut self, at: usize) {
-        self.wipe(at);
+    fn roll_back(&mut self, at: usize, wipe: Wipe) {
+        wipe(self, at);
         copy_folder(&self.path(&format!("old-{at}")), &self.folder(at));
     }
 
@@ -55,7 +58,7 @@ async fn a_disk_from_when_a_replica_was_alone_waits_for_the_others_even_with_old
     group.grow(1, 2).await;
     group.grow(2, 3).await;
     group.revoke_and_crash().await;
-    group.roll_back(0);
+    group.roll_back(0, Group::wipe);
     group.start_each([0]);
     group.assert_waits_for(&[1, 2]).await;
 }
@@ -71,7 +74,7 @@ async fn a_disk_from_before_two_learners_got_their_votes_overwrites_no_majority(
     group.start_each([1, 2]);
     group.wait_for_voters(3).await;
     group.revoke_and_crash().await;
-    group.roll_back(0);
+    group.roll_back(0, Group::wipe);
     group.start_each([0]);
     group.assert_waits_for(&[1, 2]).await;
 }
@@ -89,30 +92,79 @@ async fn two_empty_disks_of_five_and_a_replica_that_missed_the_growth_lose_nothi
     group.assert_waits_for(&[3, 4]).await;
 }
 
-/// With their old seeds too, nothing tells the two that there are others.
-async fn two_of_five_with_disks_and_seeds_from_when_they_were_alone() -> Group {
+async fn two_of_five_with_disks_and_seeds_from_when_they_were_alone(wipe: Wipe) -> Group {
     let mut group = Group::start(2).await;
     (0..2).for_each(|at| group.save_disk(at));
     for at in 2..5 {
         group.grow(at, at as u64 + 1).await;
     }
     group.revoke_and_crash().await;
-    (0..2).for_each(|at| group.roll_back(at));
+    (0..2).for_each(|at| group.roll_back(at, wipe));
     group.start_each(0..2);
     group
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: two old disks with old seeds")]
 async fn two_old_disks_with_old_seeds_sign_nothing_that_lacks_a_revocation() {
-    let group = two_of_five_with_disks_and_seeds_from_when_they_were_alone().await;
+    let two = two_of_five_with_disks_and_seeds_from_when_they_were_alone(Group::wipe_data);
+    two.await.assert_waits_for(&[2, 3, 4]).await;
+}
+
+#[tokio::test]
+async fn two_empty_disks_with_old_seeds_do_not_follow_a_replica_that_missed_the_growth() {
+    let mut group = Group::start(3).await;
+    group.crash([2]);
+    group.grow(3, 4).await;
+    group.grow(4, 5).await;
+    group.revoke_and_crash().await;
+    (0..2).for_each(|at| group.wipe_data(at));
+    group.start_each(0..3);
+    group.assert_waits_for(&[3, 4]).await;
+}
+
+#[tokio::test]
+async fn replicas_that_a_restore_lost_block_no_later_start() {
+    let (mut group, mut backup) = (Group::start(3).await, Vec::new());
+    group.operator().backup(&mut backup).await.unwrap();
+    group.grow(3, 4).await;
+    group.grow(4, 5).await;
+    (0..5).for_each(|at| group.wipe_data(at));
+    restore(&identity(&group.replica_record(0)), &group.folder(0), &backup[..], 0).unwrap();
+    group.start_each(0..3);
+    group.wait_for_voters(3).await;
+    group.revoke(&group.key).await;
+    for at in 0..3 {
+        eventually(async || group.round(at).await).await;
+    }
+    group.crash(0..3);
+    group.reboot(0..3);
+    group.start_each(0..3);
+    assert!(is_revoked(&group.next_round().await.2, &group.key));
+}
+
+#[tokio::test]
+async fn a_replica_that_cannot_write_its_notes_runs_on() {
+    let mut group = Group::start(1).await;
+    std::fs::remove_dir_all(group.learned(0)).unwrap();
+    std::fs::write(group.learned(0), "not a folder").unwrap();
+    group.grow(1, 2).await;
+    group.revoke_and_crash().await;
+    group.start_each(0..2);
+    assert!(is_revoked(&group.next_round().await.2, &group.key));
+}
+
+/// Nothing on the two hosts differs from what a power cut at that earlier time would have left.
+#[tokio::test]
+#[should_panic(expected = "known issue: two hosts that went back whole")]
+async fn two_hosts_that_went_back_whole_sign_nothing_that_lacks_a_revocation() {
+    let group = two_of_five_with_disks_and_seeds_from_when_they_were_alone(Group::wipe).await;
     let tables = group.next_round().await.2;
-    assert!(is_revoked(&tables, &group.key), "known issue: two old disks with old seeds");
+    assert!(is_revoked(&tables, &group.key), "known issue: two hosts that went back whole");
 }
 
 #[tokio::test]
 async fn a_replica_stops_sooner_than_give_up_what_it_knows_was_committed() {
-    let mut group = two_of_five_with_disks_and_seeds_from_when_they_were_alone().await;
+    let mut group = two_of_five_with_disks_and_seeds_from_when_they_were_alone(Group::wipe).await;
     let other = group.grant("studio", 1).await;
     group.revoke(&other).await;
     // As `overlay sync` would. Until then they admit none of the others' addresses.
@@ -218,24 +270,42 @@ async fn an_expelled_replica_stops_none_that_missed_its_expulsion() {
 }
 
 /// Replica 0 is wiped, and its seeds name replica 3, whose thief runs it in the era returned.
-async fn an_empty_replica_and_a_thief() -> (Group, u64) {
+async fn an_empty_replica_and_a_thief(wipe: Wipe) -> (Group, u64) {
     let mut group = Group::start(4).await;
     group.crash([3]);
     group.set_standing(3, Standing::Expelled, 2).await;
     group.wait_for_voters(3).await;
     group.revoke(&group.key).await;
     let thiefs = recover(&identity(&group.replica_record(3)), &group.folder(3), 0).unwrap().era;
-    group.wipe(0);
+    eventually(async || (group.metric(0, "voters") == 3).then_some(())).await;
+    eventually(async || group.round(0).await).await;
+    wipe(&mut group, 0);
     group.start_each([3]);
     group.wait_until_healthy().await;
     (group, thiefs)
 }
 
+#[tokio::test]
+async fn an_empty_replica_with_old_seeds_that_reaches_only_an_expelled_one_waits() {
+    let (mut group, thiefs) = an_empty_replica_and_a_thief(Group::wipe_data).await;
+    group.crash([1, 2]);
+    group.start_each([0]);
+    let waits = |why: &String| why.ends_with("waiting to hear from: registry-1, registry-2");
+    eventually(async || {
+        assert_ne!(group.metric(0, "era"), thiefs);
+        group.replica(0).health().err().filter(waits)
+    })
+    .await;
+    group.start_each([1, 2]);
+    let (bulletin, tables) = eventually(async || group.round(0).await).await;
+    assert!(bulletin.era != thiefs && is_revoked(&tables, &group.key));
+}
+
 /// To it, the thief looks just like the replica that the operator has recovered.
 #[tokio::test]
 #[should_panic(expected = "known issue: it follows the only replica that it reaches")]
-async fn an_empty_replica_with_old_seeds_that_reaches_only_an_expelled_one_waits() {
-    let (mut group, thiefs) = an_empty_replica_and_a_thief().await;
+async fn a_reinstalled_replica_with_old_seeds_that_reaches_only_an_expelled_one_waits() {
+    let (mut group, thiefs) = an_empty_replica_and_a_thief(Group::wipe).await;
     group.crash([1, 2]);
     group.start_each([0]);
     let era = eventually(async || Some(group.metric(0, "era")).filter(|&era| era != 0)).await;
@@ -244,7 +314,7 @@ async fn an_empty_replica_with_old_seeds_that_reaches_only_an_expelled_one_waits
 
 #[tokio::test]
 async fn an_empty_replica_with_old_seeds_does_not_follow_an_expelled_one() {
-    let (mut group, thiefs) = an_empty_replica_and_a_thief().await;
+    let (mut group, thiefs) = an_empty_replica_and_a_thief(Group::wipe).await;
     group.start_each([0]);
     let waiting = eventually(async || {
         assert_ne!(group.metric(0, "era"), thiefs);
