@@ -22,7 +22,16 @@ is freed memory that the allocator keeps.
 
 ## Fix
 
-None. Calling `malloc_trim` after each save, or limiting glibc's arenas, might give that memory back. Neither was tried, and we did
-not run long enough to see whether it levels off.
+A replica calls `malloc_trim` every 10 s (`allocator.rs`). After 50 large nightlies it then held 127 MB, against 220 MB, in one
+run each of `benches/history.sh 50`.
+
+## Test
+
+`a_replica_gives_back_the_holes_in_its_heap`, in the registry's `tests/memory.rs`. It makes the holes itself: after real publishes,
+the difference was 5 MiB against 14, too little for a test that must never fail by chance.
+
+## Cost
+
+Each call locks the allocator's heaps, one after another.
 
 Found by: the audit of 0.3.0.

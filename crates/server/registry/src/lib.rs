@@ -14,6 +14,7 @@
 //! A replica trusts the operator's signature, other replicas and origins' receipts. It does not
 //! trust publishers, relays, or that its own disk is as new as when it stopped.
 
+mod allocator;
 mod compare;
 mod directory;
 mod freshness;

@@ -90,6 +90,9 @@ pub const UNSAVED_ENTRIES_MAX: u64 = 1024;
 /// a crash, and the log's copy in memory.
 pub const UNSAVED_BYTES_MAX: usize = 16 << 20;
 
+/// How often freed memory is given back. Each time locks the allocator's heaps, one after another.
+pub const TRIM_PAUSE: Duration = Duration::from_secs(10);
+
 /// Entries kept when the log is cut. A replica further behind gets a snapshot.
 pub const ENTRIES_KEPT: u64 = 32;
 

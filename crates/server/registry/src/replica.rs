@@ -13,6 +13,7 @@ use ridgeline_proof::{Member, Role, Signed};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
+use crate::allocator;
 use crate::compare::Verdict;
 use crate::limits::BULK_THREADS;
 use crate::metrics::Metrics;
@@ -181,6 +182,7 @@ impl Shared {
         let threads = Threads::listen(&node, self.drops.clone())?;
         threads.control.spawn(node.clone().run(beginning));
         threads.control.spawn(state::watch_quotas(node.state.clone(), self.quotas.clone()));
+        threads.control.spawn(allocator::trim_now_and_then());
         *self.node.lock() = Ok(node.clone());
         Ok((node, threads))
     }
