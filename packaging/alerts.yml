@@ -32,6 +32,13 @@ groups:
         annotations:
           summary: "{{ $value }} {{ $labels.role }} nodes in {{ $labels.region }} reach no parent for some files, and can serve only cached copies of those"
 
+      - alert: RidgelineGroupWithoutOrigins
+        expr: max(ridgeline_registry_stranded_publishers) > 0
+        for: 10s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} publishers have live names in a group that has no origin left"
+
       # The ports count in different units, so each is a share of its own requests.
       - alert: RidgelineRequestsFailing
         expr: >-

@@ -57,8 +57,8 @@ impl Fleet {
         self.add(members);
     }
 
-    /// A publisher with live names in a group whose origins have all been expelled. Only the
-    /// registry knows of publishers, so finding one takes the root key.
+    /// A publisher with live names in a group whose origins have all been expelled. This takes the
+    /// root key, but no replica's metrics.
     pub async fn stranded_publisher(&self) -> Option<Publisher> {
         let (gone, present): (Vec<_>, Vec<_>) =
             self.members().into_iter().partition(Member::is_expelled);

@@ -72,6 +72,8 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         Err(Exit::Unavailable.because(anyhow!("the overlay has no {role}")))
     } else if let Some(Publisher { group, .. }) = stranded.filter(|_| args.check) {
         Err(Exit::Unavailable.because(anyhow!("the group {group} has no origin")))
+    } else if args.check && nodes.iter().any(Reading::sees_stranded_names) {
+        Err(Exit::Unavailable.because(anyhow!("a group with live names has no origin")))
     } else if let Some(id) = unexpelled.first().filter(|_| args.check) {
         Err(Exit::Unavailable.because(anyhow!("{id} is still admitted: expel it again")))
     } else {

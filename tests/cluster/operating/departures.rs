@@ -57,7 +57,6 @@ fn status_says_when_a_group_in_use_has_no_origin_left() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a watcher misses a group with no origin")]
 fn a_watcher_says_when_a_group_in_use_has_no_origin_left() {
     let mut overlay = start([1, 1, 1, 1]);
     overlay.add_node("origin-b", "--role origin --region region-0 --group second");
@@ -70,8 +69,9 @@ fn a_watcher_says_when_a_group_in_use_has_no_origin_left() {
         status = overlay.line("status --config watcher/ridgeline.toml").succeeds();
         status["healthy"] == 4 && status["total"] == 4
     });
-    let state = &status["delivery"]["state"];
-    assert_ne!(state, "served", "known issue: a watcher misses a group with no origin");
+    assert_eq!(status["delivery"]["state"], "impaired");
+    let failed = overlay.line("status --check --config watcher/ridgeline.toml").fails_with(5);
+    assert!(failed.contains("has no origin"), "{failed}");
 }
 
 #[test]

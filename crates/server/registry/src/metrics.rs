@@ -1,8 +1,11 @@
 //! What a replica counts.
 
+use std::collections::HashSet;
+
 use openraft::{LogIdOptionExt, LogIndexOptionExt};
 use ridgeline_control::LinkError;
 use ridgeline_metrics::{Counter, Family, Gauge, Labelled, count_reason, metrics};
+use ridgeline_proof::Role;
 use ridgeline_registry_client::Refusal;
 
 use crate::raft::Report;
@@ -76,6 +79,8 @@ metrics! {
         served_downloads: Family<[(&'static str, String); 2], Gauge>,
         /// Entries in the catalogue.
         catalogue_entries: Gauge,
+        /// Publishers that have live names, and whose group has no origin left.
+        stranded_publishers: Gauge,
     }
 }
 
@@ -102,5 +107,12 @@ impl Metrics {
         let logged = report.last_log_index.next_index().saturating_sub(report.purged.next_index());
         self.log_entries.set(logged as i64);
         self.catalogue_entries.set(ledger.catalogue.size as i64);
+        let origins = ledger.tables.serving_as(Role::Origin);
+        let groups = HashSet::<_>::from_iter(origins.flat_map(|it| &it.group));
+        let stranded =
+            ledger.tables.publishers.rows().filter(|it| {
+                ledger.balance(&it.name).live.names > 0 && !groups.contains(&it.group)
+            });
+        self.stranded_publishers.set(stranded.count() as i64);
     }
 }

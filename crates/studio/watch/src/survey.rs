@@ -150,6 +150,12 @@ impl Reading {
         age.is_some_and(|age| age <= FRESH_LEASE_SECONDS_MAX)
     }
 
+    /// Whether it is a replica that knows of live names whose group has no origin left.
+    pub fn sees_stranded_names(&self) -> bool {
+        let sees = |it: &Metrics| it.sum("registry_stranded_publishers") > 0.0;
+        self.role == Role::Registry && self.serves() && self.metrics.as_ref().is_some_and(sees)
+    }
+
     /// What an operator should know of, if anything.
     pub fn trouble(&self) -> Option<String> {
         match (&self.health, &self.figures) {

@@ -198,6 +198,9 @@ fn worst_fault(nodes: &[Node]) -> Option<Fault> {
         return fault(Impaired, cached_only, "no origin answers".into(), &cores);
     }
     let cached_only = "Some publishers' players get only files that are cached";
+    if replicas.with(|node| node.reading.sees_stranded_names()).any() {
+        return fault(Impaired, cached_only, "their group has no origin left".into(), &cores);
+    }
     let groups: BTreeSet<_> = origins.0.iter().flat_map(|node| &node.reading.group).collect();
     for group in groups {
         let answering = origins.with(|it| it.reading.group.as_ref() == Some(group) && !is_down(it));
