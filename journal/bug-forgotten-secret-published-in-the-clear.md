@@ -15,6 +15,7 @@ gone.
 **Cost.** A public file beside a secret one needs `--public`. Each file costs one more question to the registry, and
 four or so with a channel. A first release of a channel reads all the names that the publisher ever had. A secret file
 of 0.2.0 has no mark, so a single file's folder is read too. Doing that for every replay would load the leader, so a folder
-of over 256 names that has none gets an entry that says so. A secret file that a 0.2.0 program adds after that is missed.
+of over 256 names that has none gets an entry that says so. A 0.2.0 program may add one later, so the leader then logs
+an entry before its commit, and that folder is always read. A leader of 0.3.0 does not.
 
 Found by: the audit of 0.3.0.

@@ -7,7 +7,9 @@ use std::collections::HashMap;
 use anyhow::{Result, anyhow, ensure};
 use ridgeline_proof::catalogue::{ChannelMove, Entry};
 use ridgeline_proof::{Kind, Name};
-use ridgeline_registry_client::{Error, Known, Log, NameState, Refusal, RegistryClient, Span};
+use ridgeline_registry_client::{
+    Error, Known, Log, NameState, Refusal, RegistryClient, Span, unmarked_log,
+};
 use ridgeline_release::{STATE_FOLDER, delta_name, secret_mark_name};
 
 use crate::{listing, registry};
@@ -51,11 +53,7 @@ pub async fn check_file(
         let marked = marked(registry, folder_of(name).to_owned()).await?;
         let marked =
             Vec::from_iter(marked.into_iter().filter(|it| folder_of(it) == folder_of(name)));
-        if marked.is_empty() {
-            unmarked(registry, folder_of(name), is_dry_run).await
-        } else {
-            Ok(marked)
-        }
+        if marked.is_empty() { unmarked(registry, name, is_dry_run).await } else { Ok(marked) }
     };
     let (beside, before) = tokio::try_join!(beside, releases_before(registry, channel))?;
     let earlier = [beside, before].concat();
@@ -74,18 +72,18 @@ fn folder_of(name: &Name) -> &str {
     name.as_str().trim_end_matches(|it| it != '/')
 }
 
-/// The secret releases of version 0.2.0 that are right in `folder`. Finding them means reading all
-/// of it, so a large one that has none gets an entry that says so, in the log of a channel that never
-/// exists. A later secret release has a mark.
-async fn unmarked(registry: &RegistryClient, folder: &str, is_dry_run: bool) -> Result<Vec<Name>> {
+/// The secret releases of version 0.2.0 that are in the same folder as `name`. Finding them means
+/// reading all of it, so a large one that has none gets an entry that says so, in the log of a channel
+/// that never exists. The leader logs in another that such a release has come.
+async fn unmarked(registry: &RegistryClient, name: &Name, is_dry_run: bool) -> Result<Vec<Name>> {
+    let folder = folder_of(name);
     let log = format!("{folder}{STATE_FOLDER}/searched").parse::<Name>().ok();
-    if let Some(log) = log.clone() {
-        let mut is_searched = false;
-        let read = registry.log(Log::Channels, Span::One(log), 0, |_, _| is_searched = true);
-        read.await.map_err(registry::failed)?;
-        if is_searched {
-            return Ok(Vec::new());
-        }
+    let (is_searched, has_come) = tokio::try_join!(
+        has_entry(registry, log.clone()),
+        has_entry(registry, unmarked_log(name))
+    )?;
+    if is_searched && !has_come {
+        return Ok(Vec::new());
     }
     let (mut releases, mut count) = (Releases::default(), 0);
     let note = |known| {
@@ -94,12 +92,20 @@ async fn unmarked(registry: &RegistryClient, folder: &str, is_dry_run: bool) -> 
     };
     registry.survey(Span::Prefix(folder.to_owned()), note).await.map_err(registry::failed)?;
     let found = Vec::from_iter(releases.secret().filter(|it| folder_of(it) == folder).cloned());
-    if let Some(log) = log.filter(|_| found.is_empty() && count > SEARCHED_NAMES_MAX && !is_dry_run)
-    {
+    let is_worth_an_entry = found.is_empty() && count > SEARCHED_NAMES_MAX && !is_searched;
+    if let Some(log) = log.filter(|_| is_worth_an_entry && !is_dry_run) {
         // Without the entry, the next publish only searches again.
         let _ = registry.keep_channel(log).await;
     }
     Ok(found)
+}
+
+async fn has_entry(registry: &RegistryClient, log: Option<Name>) -> Result<bool> {
+    let Some(log) = log else { return Ok(false) };
+    let mut has_entry = false;
+    let read = registry.log(Log::Channels, Span::One(log), 0, |_, _| has_entry = true);
+    read.await.map_err(registry::failed)?;
+    Ok(has_entry)
 }
 
 /// The release that a channel points to, and the one that it was rolled back from.

@@ -107,12 +107,10 @@ fn for_a_single_file_in_the_folder_of_a_secret_one_with_no_mark() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a folder is searched for unmarked secrets only once")]
 fn beside_a_secret_file_with_no_mark_that_came_after_its_folder_was_searched() {
     let overlay = after(&[]);
     fill_folder(&overlay);
     overlay.line("publish one/game /studio/0/a").succeeds();
     publish_unmarked_secret(&overlay, "/studio/0/b");
-    let code = overlay.line("publish one/game /studio/0/c").code;
-    assert_ne!(code, 0, "known issue: a folder is searched for unmarked secrets only once");
+    assert_refused(&overlay, "publish one/game /studio/0/c");
 }

@@ -18,7 +18,7 @@ pub use client::RegistryClient;
 pub use limits::commit_batches;
 pub use message::{
     Answer, Change, ChangeId, Commit, Expiry, Known, Life, Listing, Log, Move, NameState, Query,
-    Reply, Request, Span, Survey, Total, UploadClaim, dates_log,
+    Reply, Request, Span, Survey, Total, UploadClaim, dates_log, unmarked_log,
 };
 pub use quota::{Balance, Quota, Usage};
 pub use refusal::{Error, Refusal};

@@ -293,6 +293,12 @@ pub fn dates_log(publisher: &Label) -> Name {
     format!("/{publisher}/.ridgeline/dates").parse().expect("a label can begin a name")
 }
 
+/// The name under which [`Log::Channels`] has an entry if the leader has seen a secret release with
+/// no mark, as version 0.2.0 makes them, in the same folder as `name`.
+pub fn unmarked_log(name: &Name) -> Option<Name> {
+    format!("{}/.ridgeline/unmarked", name.as_str().rsplit_once('/')?.0).parse().ok()
+}
+
 /// Entries of the catalogue that can be listed without going through every name.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Log {

@@ -4,16 +4,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ridgeline_durable::blocking;
-use ridgeline_proof::{ChannelRow, Label, Name};
+use ridgeline_proof::{ChannelRow, KeyId, Kind, Label, Name, random_bytes};
 use ridgeline_registry_client::limits::{BINDINGS_BYTES_MAX, FOLDERS_PER_NAME, NAMES_MAX, folders};
 use ridgeline_registry_client::{Change, ChangeId};
 
 use super::lines::Place;
 use super::requests::{Asker, Desk, Unanswered};
-use crate::limits::{CHANGE_COST_NAMES, MOVE_COST_NAMES};
-use crate::state::rules::overtaken::Stake;
+use crate::limits::{CHANGE_COST_NAMES, MOVE_COST_NAMES, OVERTAKING_ENTRIES_MAX};
+use crate::state::rules::overtaken::{Stake, vet_files};
+use crate::state::rules::unmarked::Suspect;
 use crate::state::rules::vetting::{self, Search};
-use crate::state::{Action, Encoded, Proposal, Step};
+use crate::state::{Action, Encoded, Proposal, Step, Stored};
 
 impl Desk {
     pub(super) async fn change(
@@ -60,7 +61,7 @@ impl Desk {
         Proposal { key, action, .. }: &mut Proposal,
         since: Option<u64>,
     ) -> Result<Vec<Place>, Unanswered> {
-        let Action::Dated(_, step) = action else { return Ok(Vec::new()) };
+        let Action::Dated(date, step) = action else { return Ok(Vec::new()) };
         let (key, lines) = (*key, &self.node.publishers);
         let row = match step {
             Step::MoveChannel { row, .. } => row.clone(),
@@ -68,9 +69,14 @@ impl Desk {
                 ChannelRow { channel: it.channel.clone(), release: it.release.clone() }
             }
             Step::Commit(stored) | Step::SignAgain(stored) => {
+                let mut stake = since.and_then(|since| Stake::of(stored, since));
+                if let Some(Stake::Files(releases, since)) = &mut stake {
+                    *since = self.catch_up(releases, *since).await?;
+                    self.log_if_unmarked(key, *date, stored).await?;
+                }
                 let place = asker.wait(lines.beside_others(stored.publisher.clone())).await?;
-                if let Some(stake) = since.and_then(|since| Stake::of(stored, since)) {
-                    self.read(move |it, names| stake.vet(it, names)).await?;
+                while let Some(left) = stake {
+                    stake = self.read(move |it, names| left.vet(it, names)).await?;
                 }
                 return Ok(vec![place]);
             }
@@ -105,6 +111,44 @@ impl Desk {
         Ok(vec![place])
     }
 
+    /// If many entries have come `since`, vets the files of `releases` up to the present, which it
+    /// returns. That may take long, so the publisher's other changes do not wait for it.
+    async fn catch_up(&self, releases: &BTreeSet<Name>, since: u64) -> Result<u64, Unanswered> {
+        let size = self.node.state.ledger().catalogue.size;
+        if size.saturating_sub(since) <= OVERTAKING_ENTRIES_MAX {
+            return Ok(since);
+        }
+        for release in releases {
+            let mut next = Some(None);
+            while let Some(after) = next {
+                let release = release.clone();
+                let page =
+                    self.read(move |_, names| vet_files(names, &release, since, after.as_ref()));
+                next = page.await?.map(Some);
+            }
+        }
+        Ok(size)
+    }
+
+    /// A commit whose entry is refused is refused too, so that no such release goes unnoticed.
+    async fn log_if_unmarked(
+        &self,
+        key: Option<KeyId>,
+        date: u64,
+        stored: &Stored,
+    ) -> Result<(), Unanswered> {
+        if self.node.state.ledger().level() >= 1
+            && let Some(suspect) = Suspect::of(stored)
+            && let Some(log) =
+                self.read(move |_, names| Ok(suspect.clone().log_due(names)?)).await?
+        {
+            let (id, action) =
+                (ChangeId(random_bytes()), Action::Dated(date, Step::KeepChannel(log)));
+            self.node.propose(Encoded::new(&Proposal { id, key, action })).await??;
+        }
+        Ok(())
+    }
+
     /// It may take long, so other work comes between its pages.
     pub(super) async fn search_under(&self, row: &ChannelRow) -> Result<Search, Unanswered> {
         let mut search = Search::begin(&self.node.state.ledger(), row);
@@ -124,6 +168,10 @@ pub(super) fn names_in(change: &Change) -> Option<usize> {
         | Change::Grant(_)
         | Change::Revoke(_)
         | Change::Incarnate(_) => return None,
+        // Like a move, it may need a search of a folder.
+        Change::Commit(commit) if commit.bindings.iter().any(|it| it.kind == Kind::Release) => {
+            commit.bindings.len().max(MOVE_COST_NAMES)
+        }
         Change::Commit(commit) | Change::SignAgain(commit) => commit.bindings.len(),
         Change::Retire(names)
         | Change::Restore(names)

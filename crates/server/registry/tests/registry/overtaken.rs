@@ -54,24 +54,34 @@ async fn a_retired_release_gains_no_delta_unless_it_is_being_published_again() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a retire is missed behind a flood of entries")]
 async fn a_release_is_not_bound_however_many_entries_follow_the_retire() {
     let group = Group::start(1).await;
-    let (client, manifest) = (group.publisher(&group.key), manifest(&group, "/studio/1"));
+    let (client, operator) = (group.publisher(&group.key), group.operator());
     let others = files(&group.key, "/studio/other", NAMES_MAX);
     for batch in commit_batches(&others) {
         group.commit(&group.key, batch).await.unwrap();
     }
     let others = Vec::from_iter(others.into_iter().map(|it| it.name));
-    let taken = [group.publish("/studio/1/game").await.name];
+    let mut games = Vec::new();
+    for release in 1..=3 {
+        games.push([group.publish(&format!("/studio/{release}/game")).await.name]);
+    }
+    client.retire(&games[2]).await.unwrap();
     let challenge = client.challenge().await.unwrap();
-    client.retire(&taken).await.unwrap();
+    client.retire(&games[0]).await.unwrap();
+    operator.purge(&games[1]).await.unwrap();
     client.retire(&others).await.unwrap();
     client.restore(&others).await.unwrap();
     client.retire(&others).await.unwrap();
-    // However long that took, the receipts are not refused for their age.
-    let challenge = Challenge { clock: challenge.clock, ..client.challenge().await.unwrap() };
-    let receipts = ["origin-0", "origin-1"].map(|it| receipt(it, challenge, &manifest));
-    let outcome = client.commit(UPLOAD, manifest.to_vec(), receipts.into()).await;
-    assert!(outcome.is_err(), "known issue: a retire is missed behind a flood of entries");
+    let stale = Some(Refusal::StaleReceipts);
+    for (release, expected) in
+        [("/studio/1", stale.clone()), ("/studio/2", stale), ("/studio/3", None)]
+    {
+        // However long that took, the receipts are not refused for their age.
+        let challenge = Challenge { clock: challenge.clock, ..client.challenge().await.unwrap() };
+        let manifest = manifest(&group, release);
+        let receipts = ["origin-0", "origin-1"].map(|it| receipt(it, challenge, &manifest));
+        let outcome = client.commit(UPLOAD, manifest.to_vec(), receipts.into()).await;
+        assert_eq!(outcome.is_err().then(|| refusal(outcome)), expected, "{release}");
+    }
 }

@@ -13,6 +13,7 @@ mod expiry;
 mod first_version;
 mod holds;
 pub(crate) mod overtaken;
+pub(crate) mod unmarked;
 pub(crate) mod vetting;
 
 use std::io;
