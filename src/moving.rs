@@ -64,7 +64,8 @@ pub struct Announcement {
     at_start: Sighting,
     /// Whether the channel had already moved on from an earlier run.
     is_stale: bool,
-    is_rerun: bool,
+    /// Whether a rerun could not otherwise tell that the channel has moved since this run began.
+    needs_trace: bool,
 }
 
 impl Announcement {
@@ -86,12 +87,15 @@ impl Announcement {
         let is_stale = if_at.is_none()
             && earlier_run.is_some_and(|run| at_start.last_entry > Some(run))
             && at_start.release.as_ref() != Some(release);
-        Ok(Self { release: release.clone(), at_start, is_stale, is_rerun: earlier_run.is_some() })
+        let needs_trace = if_at.is_none() && earlier_run.is_none();
+        Ok(Self { release: release.clone(), at_start, is_stale, needs_trace })
     }
 
     /// Logs that the publish has begun, for its rerun to find if it dies before its first commit.
     pub async fn leave_trace(&self, client: &RegistryClient) -> Result<()> {
-        let Some(log) = starts_log(&self.release).filter(|_| !self.is_rerun) else { return Ok(()) };
+        let Some(log) = starts_log(&self.release).filter(|_| self.needs_trace) else {
+            return Ok(());
+        };
         match client.keep_channel(log).await {
             // Version 0.2 logs no such entry, and a full history is for the publish to report.
             Ok(()) | Err(Error::Refused(_)) => Ok(()),

@@ -198,6 +198,22 @@ fn the_rerun_of_a_small_files_publish_that_bound_nothing_leaves_a_rollback_alone
 }
 
 #[test]
+fn a_publish_that_says_where_its_channel_is_logs_no_start() {
+    let overlay = start();
+    overlay.build("one");
+    overlay.line("publish one/game /studio/1 --channel /studio/now").succeeds();
+    overlay.line("publish one/game /studio/2 --channel /studio/now --if-at /studio/1").succeeds();
+    for (release, expected) in [("/studio/1", 1), ("/studio/2", 0)] {
+        let (logs, mut count) = (Span::Prefix(format!("{release}/")), 0);
+        block_on(async {
+            let publisher = overlay.studio().await;
+            publisher.registry().log(Log::Channels, logs, 0, |_, _| count += 1).await.unwrap();
+        });
+        assert_eq!(count, expected, "{release}");
+    }
+}
+
+#[test]
 fn a_publish_into_a_folder_that_a_dead_one_has_claimed_may_be_tried_again() {
     let overlay = start();
     overlay.build("one");
