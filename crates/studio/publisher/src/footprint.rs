@@ -1,8 +1,8 @@
 //! Tells which names a release's own publish may have bound. A thief's manifest can list the owner's.
 //!
-//! A publish binds its files in byte order, then the release's own parts, and the manifest last. It
-//! fills each tree of small files before it begins the next. An earlier name can fit this pattern by
-//! chance, so the manifest must list it too.
+//! A publish binds its files in byte order, then the release's own parts, and the manifest last, all
+//! under one key. It fills each tree of small files before it begins the next. An earlier name can fit
+//! this pattern by chance, so the manifest must list it too.
 
 use std::collections::HashSet;
 
@@ -49,7 +49,9 @@ pub fn published_with(release: &Known, under: &[Known]) -> HashSet<Name> {
                 break;
             }
         }
-        names.insert(binding.name.clone());
+        if binding.key == release.binding.key {
+            names.insert(binding.name.clone());
+        }
     }
     names
 }
@@ -116,6 +118,17 @@ mod tests {
     fn an_earlier_publish_that_fills_its_commit_and_its_trees_is_not_taken() {
         let file = |at| Item::bytes(name(&format!("/studio/1/a{at:04}")), "a");
         assert!(!is_taken((0..NAMES_MAX).map(file).collect(), 1));
+    }
+
+    #[test]
+    fn a_neighbour_under_another_key_is_not_taken() {
+        let (mut catalogue, neighbour) = (Vec::new(), name("/studio/1/a"));
+        publish(&mut catalogue, 1, vec![Item::bytes(neighbour.clone(), vec![7; LARGE])]);
+        catalogue[0].binding.key = TestKey::new("studio", 1).secret.public().id();
+        let manifest = Item::bytes(name("/studio/1"), "manifest").of_kind(Kind::Release);
+        publish(&mut catalogue, 0, vec![manifest]);
+        let (release, under) = catalogue.split_last().unwrap();
+        assert!(!published_with(release, under).contains(&neighbour));
     }
 
     #[test]
