@@ -42,9 +42,19 @@ pub fn actor(act: Act) -> String {
     act.key.map_or("the root key".to_owned(), |key| format!("key {key}"))
 }
 
+/// Whether a time must say that it is in UTC.
+#[derive(PartialEq)]
+pub enum Zone {
+    Required,
+    Optional,
+}
+
 /// Reads a UTC time, or a span before now such as `36h`.
-pub fn parse_time(text: &str) -> Option<SystemTime> {
+pub fn parse_time(text: &str, zone: Zone) -> Option<SystemTime> {
     let ago = humantime::parse_duration(text).ok();
     let ago = ago.map(|span| SystemTime::now().checked_sub(span).unwrap_or(SystemTime::UNIX_EPOCH));
-    ago.or_else(|| humantime::parse_rfc3339_weak(text).ok())
+    // After a fraction of a second, `humantime` passes over any offset.
+    let says_utc = text.ends_with('Z') || text.ends_with("+00:00");
+    let is_utc = says_utc || (zone == Zone::Optional && !text.contains('+'));
+    ago.or_else(|| humantime::parse_rfc3339_weak(text).ok().filter(|_| is_utc))
 }

@@ -27,7 +27,7 @@ pub struct Args {
 }
 
 fn parse_since(text: &str) -> Result<SystemTime> {
-    listing::parse_time(text).ok_or_else(|| {
+    listing::parse_time(text, listing::Zone::Optional).ok_or_else(|| {
         anyhow!("expected a time such as 2027-01-05T03:00:00Z, or a span such as 24h")
     })
 }

@@ -34,7 +34,7 @@ pub struct Args {
     /// The stolen keys, all of one publisher. They must be revoked
     #[arg(required = true)]
     key_id: Vec<KeyId>,
-    /// When the thief began: a UTC time such as "2027-01-05 03:00:00", a span before now such as
+    /// When the thief began: a UTC time such as 2027-01-05T03:00:00Z, a span before now such as
     /// 36h, or an entry number from `channel log`. All older names are signed again as yours
     #[arg(long, value_name = "WHEN", value_parser = Since::parse)]
     since: Since,

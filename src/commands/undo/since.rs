@@ -7,7 +7,7 @@ use ridgeline_proof::catalogue::{Act, ChannelMove, Entry};
 use ridgeline_proof::{KeyId, Name};
 use ridgeline_registry_client::{Known, RegistryClient, Span};
 
-use crate::listing;
+use crate::listing::{self, Zone};
 use crate::registry::failed;
 use crate::retiring::{Part, Parts};
 
@@ -35,8 +35,10 @@ impl Since {
         if let Ok(entry) = text.parse() {
             return Ok(Self::Entry(entry));
         }
-        let time = listing::parse_time(text).ok_or(
-            "expected a time such as 2027-01-05T03:00:00Z, a span such as 36h, or an entry number",
+        // A local time would have the thief's names signed, or the owner's discarded.
+        let time = listing::parse_time(text, Zone::Required).ok_or(
+            "expected a time in UTC that ends in Z, such as 2027-01-05T03:00:00Z, a span such as \
+             36h, or an entry number",
         )?;
         Ok(Self::UnixSeconds(
             time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs(),
@@ -199,6 +201,17 @@ impl OpeningPublish {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_time_that_may_be_local_is_refused() {
+        for utc in ["2027-01-05T03:00:00Z", "2027-01-05 03:00:00Z", "2027-01-05T03:00:00.5+00:00"] {
+            assert!(matches!(Since::parse(utc), Ok(Since::UnixSeconds(1_799_118_000))), "{utc}");
+        }
+        for local in ["2027-01-05 03:00:00", "2027-01-05T03:00:00.000+02:00"] {
+            assert!(Since::parse(local).is_err(), "{local}");
+        }
+        assert!(Since::parse("36h").is_ok());
+    }
 
     #[test]
     fn only_dated_bindings_are_placed_and_a_clock_that_went_back_is_refused() {
