@@ -15,9 +15,6 @@ so it gives little or no lease, but the next round starts from its tables.
 
 **Cost.** None on a fast path. A change of the tables that takes over 8 s to arrive still costs the lease until it has.
 
-**Still open.** An edge serves no name from a catalogue that is 8 s old, and the entries still have to cross the path. With the BBR
-that control links ask for, 18,600 files took 6 s at 400 ms and 2% loss, and nothing was refused. With CUBIC there, the edge was
-still behind after 80 s. To serve meanwhile it would need the registry's signed word on which names were retired, ahead of the pages.
-`an_edge_that_is_behind_a_large_publish_still_serves_its_live_names`, in `tests/programs/lag.rs`, is expected to fail.
+The entries still have to cross the path. [What an edge serves meanwhile](bug-lagging-edge-served-nothing.md) is a bug of its own.
 
 Found by: the audit of 0.3.0.

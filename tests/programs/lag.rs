@@ -1,5 +1,7 @@
 //! An edge whose catalogue has a hard time keeping up.
 
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -8,6 +10,9 @@ use ridgeline_proof::limits::REVOCATION_WINDOW;
 use crate::common::{Overlay, eventually};
 use crate::loss::enter_own_network;
 use crate::{output_of, overlay};
+
+/// More than sockets hold.
+const FILE_BYTES: usize = 32 << 20;
 
 /// Makes a folder of small files with long names.
 fn make_build(overlay: &Overlay, files: usize) {
@@ -32,15 +37,23 @@ fn slow_down(port: u16, rate: &str) {
     }
 }
 
-/// An overlay whose edge has cached two names, and has yet to copy the retire of one, 10 s ago.
-fn behind_a_large_publish(rate: &str) -> Overlay {
+/// An overlay whose edge has cached two names, and has yet to copy the retire of one, 10 s ago. Also a
+/// download of each that began before the retire.
+fn behind_a_large_publish(rate: &str) -> (Overlay, [TcpStream; 2]) {
     enter_own_network();
-    let overlay = overlay();
-    for name in ["/studio/leak", "/studio/live"] {
-        overlay.publish(name, b"cached");
+    let (overlay, names) = (overlay(), ["/studio/leak", "/studio/live"]);
+    for name in names {
+        overlay.publish(name, &vec![7; FILE_BYTES]);
         assert_eq!(overlay.curl("edge-0", name, &[]).0, 200);
     }
     make_build(&overlay, 18_000);
+    let downloads = names.map(|name| {
+        let mut link = TcpStream::connect(overlay.node("edge-0").unwrap().http.unwrap()).unwrap();
+        write!(link, "GET {name} HTTP/1.1\r\nHost: edge\r\nConnection: close\r\n\r\n").unwrap();
+        link.set_read_timeout(Some(REVOCATION_WINDOW)).unwrap();
+        link.read_exact(&mut [0]).unwrap();
+        link
+    });
     slow_down(overlay.node("core-0").unwrap().control.port(), rate);
     overlay.line("publish build /studio/game").succeeds();
     overlay.line("retire /studio/leak").succeeds();
@@ -48,25 +61,31 @@ fn behind_a_large_publish(rate: &str) -> Overlay {
 
     let lag = overlay.metrics("edge-0").unwrap().sum("follower_catalogue_lag");
     assert!(lag > 0.0, "the link is slow enough");
-    overlay
+    (overlay, downloads)
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: a slow edge serves nothing until it has copied a large publish"
-)]
 fn an_edge_that_is_behind_a_large_publish_still_serves_its_live_names() {
-    let status = behind_a_large_publish("300kbit").curl("edge-0", "/studio/live", &[]).0;
-    assert!(matches!(status, 200 | 503 | 504), "{status}");
-    assert_eq!(
-        status, 200,
-        "known issue: a slow edge serves nothing until it has copied a large publish"
-    );
+    let (overlay, downloads) = behind_a_large_publish("300kbit");
+    assert_eq!(overlay.curl("edge-0", "/studio/live", &[]).0, 200);
+    let is_finished = downloads.map(|mut link| {
+        let mut rest = Vec::new();
+        link.read_to_end(&mut rest).is_ok() && rest.len() > FILE_BYTES
+    });
+    assert_eq!(is_finished, [false, true]);
+    assert_eq!(overlay.curl("edge-0", "/studio/leak", &[]).0, 503);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a slow edge proves no name until it has copied a publish")]
+fn our_client_opens_a_live_name_at_an_edge_that_is_behind_a_large_publish() {
+    let got = behind_a_large_publish("300kbit").0.get("/studio/live", &["--timeout", "3"]);
+    assert!(got.is_ok(), "known issue: a slow edge proves no name until it has copied a publish");
 }
 
 #[test]
 fn an_edge_that_is_behind_a_large_publish_serves_no_retired_name_and_says_so() {
-    let overlay = behind_a_large_publish("3mbit");
+    let (overlay, _) = behind_a_large_publish("3mbit");
     let status = |name| overlay.curl("edge-0", name, &[]).0;
     let health = format!("http://{}/healthz", overlay.node("edge-0").unwrap().admin);
     let health = output_of(Command::new("curl").args(["-s", "--noproxy", "*", &health]));

@@ -1,6 +1,8 @@
 //! The catalogue's format: an append-only Merkle log whose head is in every bulletin.
 
 pub mod compaction;
+mod sworn;
+pub mod withdrawals;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -54,6 +56,11 @@ impl Entry {
             | Self::Free(name) => Some(name),
             Self::Abort(_) | Self::Channel(_) | Self::Revive { .. } => None,
         }
+    }
+
+    /// The name that it leaves with no binding.
+    pub fn withdrawn(&self) -> Option<&Name> {
+        self.name().filter(|_| !matches!(self, Self::Bind(_)))
     }
 }
 

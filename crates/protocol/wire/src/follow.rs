@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use ridgeline_proof::catalogue::Page;
 use ridgeline_proof::catalogue::compaction::{Gap, SignedCompaction, SparsePage};
+use ridgeline_proof::catalogue::withdrawals::SignedWithdrawals;
 use ridgeline_proof::{Attestation, Hash, Invalid, Label, TablesChanges, TablesHead, codec};
 use serde::{Deserialize, Serialize};
 
@@ -30,7 +31,7 @@ pub struct Round {
 /// The reply to a [`RoundRequest`].
 pub type RoundReply = Result<Round, Elsewhere>;
 
-/// Asks for catalogue entries, on a link of level 0.
+/// Asks for catalogue entries on a link of level 0, or for what they withdraw.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct PageRequest {
     /// The first entry wanted.
@@ -66,6 +67,9 @@ pub type SparseReply = Result<SparsePage, Elsewhere>;
 /// The parent's latest compaction, if it is later than the child's.
 pub type CompactionReply = Option<SignedCompaction>;
 
+/// The names that the first of the wanted entries withdraw, if a replica in reach has those.
+pub type WithdrawalsReply = Option<SignedWithdrawals>;
+
 /// What a catalogue link carries from level 1 on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CatalogueRequest {
@@ -76,6 +80,8 @@ pub enum CatalogueRequest {
         /// The size of the latest that the child knows, or zero.
         after: u64,
     },
+    /// From level 2 on: asks for a [`WithdrawalsReply`].
+    Withdrawals(PageRequest),
 }
 
 impl CatalogueRequest {

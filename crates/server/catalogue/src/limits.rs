@@ -40,3 +40,9 @@ pub(crate) const PACKED_LEVEL: u32 = 6;
 
 /// Fewer entries than this are not worth packing yet.
 pub(crate) const PACKED_ENTRIES_MIN: u64 = 1024;
+
+/// One answer on withdrawals covers this many reads of up to a page. The asker comes back for more.
+pub const WITHDRAWALS_READS_MAX: usize = 16;
+
+/// It ends with the read that takes it to this many names, so that a slow path soon delivers it.
+pub(crate) const WITHDRAWALS_NAMES: usize = 4096;

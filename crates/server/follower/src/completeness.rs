@@ -1,11 +1,14 @@
-//! How lately the catalogue had every entry of the registry's.
+//! How lately the catalogue had every entry of the registry's, and what those that it lacks withdraw.
 //!
 //! A busy catalogue is never level with the newest bulletin, so this keeps the sizes of several.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 
 use ridgeline_proof::Time;
+use ridgeline_proof::catalogue::withdrawals::{ShortId, Withdrawals};
 use ridgeline_proof::limits::LEASE;
+
+use crate::limits::{WITHDRAWALS_KEPT_MAX, WITHDRAWALS_LAG};
 
 #[derive(Debug, Default)]
 pub(crate) struct Completeness {
@@ -13,6 +16,10 @@ pub(crate) struct Completeness {
     as_of: Option<Time>,
     /// The sizes that it has yet to reach, each with its bulletin's time. Oldest first.
     owed: VecDeque<(u64, Time)>,
+    /// The entries from `applied` up to this withdraw only names in `withdrawn`.
+    foreseen: u64,
+    /// Each with a size that the catalogue reaches only after that entry.
+    withdrawn: HashMap<ShortId, u64>,
 }
 
 impl Completeness {
@@ -23,6 +30,36 @@ impl Completeness {
 
     pub fn applied(&self) -> u64 {
         self.applied
+    }
+
+    /// Every withdrawal that was acknowledged before this time is applied or foreseen.
+    pub fn withdrawals_as_of(&self) -> Option<Time> {
+        let foreseen = self.owed.iter().take_while(|(size, _)| *size <= self.foreseen).last();
+        self.as_of.max(foreseen.map(|&(_, drawn)| drawn))
+    }
+
+    pub fn foresees_withdrawals(&self) -> bool {
+        !self.withdrawn.is_empty()
+    }
+
+    /// Whether an entry that is not applied yet may withdraw this name.
+    pub fn will_withdraw(&self, name: ShortId) -> bool {
+        self.withdrawn.contains_key(&name)
+    }
+
+    /// The first entry of which nothing is known, if the catalogue has fallen far enough behind a
+    /// bulletin from `drawn` to ask. One that has yet to be complete may not be the registry's.
+    pub fn unforeseen(&self, drawn: Time) -> Option<u64> {
+        let is_due = self.as_of? + WITHDRAWALS_LAG <= drawn;
+        (is_due && self.withdrawn.len() < WITHDRAWALS_KEPT_MAX).then_some(self.foreseen)
+    }
+
+    /// Takes the registry's word on entries of the catalogue's era.
+    pub fn foresee(&mut self, Withdrawals { positions, names, .. }: Withdrawals) {
+        if self.as_of.is_some() && positions.contains(&self.foreseen) {
+            self.withdrawn.extend(names.into_iter().map(|name| (name, positions.end)));
+            self.foreseen = positions.end;
+        }
     }
 
     /// Takes a bulletin of the catalogue's era, whose nonce was drawn at `drawn`.
@@ -38,9 +75,13 @@ impl Completeness {
     /// Takes the number of entries that are applied. A fall means that the catalogue is emptied.
     pub fn set_applied(&mut self, applied: u64) {
         if applied < self.applied {
-            self.as_of = None;
+            (self.as_of, self.foreseen, self.withdrawn) = Default::default();
         }
-        self.applied = applied;
+        if applied > self.applied {
+            self.withdrawn.retain(|_, size| *size > applied);
+            self.withdrawn.shrink_to(2 * self.withdrawn.len());
+        }
+        (self.applied, self.foreseen) = (applied, self.foreseen.max(applied));
         self.settle();
     }
 
@@ -54,6 +95,10 @@ impl Completeness {
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
+
+    use ridgeline_proof::Hash;
+    use ridgeline_proof::catalogue::Head;
+    use ridgeline_proof::testing::name;
 
     use super::*;
 
@@ -81,6 +126,28 @@ mod tests {
             it.set_applied(5 * second);
         }
         assert_eq!((it.as_of(), it.owed.len()), (Some(at(1)), 9));
+    }
+
+    #[test]
+    fn withdrawals_are_known_as_far_as_they_are_foreseen_without_a_gap() {
+        let (gone, head) = (name("/a/gone").id().into(), Head { size: 30, root: Hash::ZERO });
+        let of = |positions, names| Withdrawals { head, positions, names };
+        let mut it = Completeness::default();
+        it.set_applied(10);
+        it.foresee(of(10..30, vec![]));
+        [(10, 1), (20, 2), (30, 3)].into_iter().for_each(|(size, then)| it.heard(size, at(then)));
+        it.foresee(of(11..30, vec![]));
+        assert_eq!((it.withdrawals_as_of(), it.unforeseen(at(3))), (Some(at(1)), Some(10)));
+
+        it.foresee(of(10..25, vec![gone]));
+        assert_eq!((it.as_of(), it.withdrawals_as_of()), (Some(at(1)), Some(at(2))));
+        it.set_applied(24);
+        assert!(it.will_withdraw(gone));
+        it.foresee(of(25..30, vec![]));
+        it.set_applied(25);
+        assert_eq!((it.will_withdraw(gone), it.withdrawals_as_of()), (false, Some(at(3))));
+        it.set_applied(0);
+        assert_eq!((it.withdrawals_as_of(), it.unforeseen(at(3))), (None, None));
     }
 
     #[test]

@@ -17,7 +17,8 @@ use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::catalogue::compaction::{Compaction, GapProof};
 use ridgeline_proof::limits::LEASE;
 use ridgeline_proof::{
-    Attestation, Budget, GrantedKey, Hash, KeyId, Label, Member, Role, Tables, Time, random_bytes,
+    Attestation, Budget, GrantedKey, Hash, KeyId, Label, Member, NameId, Role, Tables, Time,
+    random_bytes,
 };
 use ridgeline_wire::{Answer, Priority, Refusal, Waiter};
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
@@ -28,6 +29,7 @@ use crate::limits::{FLIGHT_TIME_MAX, LATE_REPLIES_MAX, nonces_max};
 use crate::metrics::{self, Metrics};
 use crate::saved::{self, Saved};
 use crate::served::Unreported;
+use crate::withdrawals::Errands;
 use crate::{
     CatalogueCopy, Lease, Pace, Permits, Rounds, Scope, View, children, compactions, driver, pages,
 };
@@ -93,16 +95,22 @@ pub(crate) struct Shared {
     pub child_budgets: Mutex<HashMap<(Label, Purpose), Budget>>,
     /// For a core: its link for pages that only a child needs.
     pub borrowing: tokio::sync::Mutex<pages::KeptLink>,
+    pub errands: Errands,
     pub metrics: Metrics,
     pub stopping: CancellationToken,
     /// Ends the tasks that write to the data folder.
     pub leaving: CancellationToken,
     /// Whether the folder is another process's. Whoever writes there holds it shared.
     has_left: RwLock<bool>,
-    completeness: Mutex<Completeness>,
+    /// Change it with [`Shared::update_completeness`].
+    pub completeness: Mutex<Completeness>,
+    /// See [`Follower::withdrawals_foreseen`].
+    pub withdrawals_foreseen: AtomicU64,
     /// Copies of what `completeness` says, for readers that take no lock. Zero is no time.
     applied: AtomicU64,
     complete_as_of: AtomicU64,
+    withdrawals_as_of: AtomicU64,
+    foresees_withdrawals: AtomicBool,
     applied_changed: Notify,
     thread: Mutex<Option<JoinHandle<()>>>,
 }
@@ -132,7 +140,10 @@ impl Shared {
         let mut completeness = self.completeness.lock();
         update(&mut completeness);
         let (size, as_of) = (completeness.applied(), completeness.as_of());
-        self.complete_as_of.store(as_of.map_or(0, Time::as_nanos), Ordering::Release);
+        let nanos = |time: Option<Time>| time.map_or(0, Time::as_nanos);
+        self.foresees_withdrawals.store(completeness.foresees_withdrawals(), Ordering::Release);
+        self.withdrawals_as_of.store(nanos(completeness.withdrawals_as_of()), Ordering::Release);
+        self.complete_as_of.store(nanos(as_of), Ordering::Release);
         if self.applied.swap(size, Ordering::AcqRel) != size {
             self.applied_changed.notify_waiters();
         }
@@ -224,6 +235,7 @@ impl Follower {
             member_addresses: ArcSwap::default(),
             child_budgets: Mutex::default(),
             borrowing: Default::default(),
+            errands: Errands::default(),
             metrics: metrics::register(metrics, shared.clone()),
             stopping: CancellationToken::new(),
             leaving: CancellationToken::new(),
@@ -231,6 +243,9 @@ impl Follower {
             completeness: Mutex::default(),
             applied: AtomicU64::new(0),
             complete_as_of: AtomicU64::new(0),
+            withdrawals_as_of: AtomicU64::new(0),
+            foresees_withdrawals: AtomicBool::new(false),
+            withdrawals_foreseen: AtomicU64::new(0),
             applied_changed: Notify::new(),
             thread: Mutex::default(),
         })))
@@ -348,6 +363,25 @@ impl Follower {
     /// catalogue lists no name that was retired longer ago.
     pub fn is_current(&self, now: Time) -> bool {
         self.complete_as_of().is_some_and(|then| now.counting_pauses() < then + LEASE)
+    }
+
+    /// Whether each name that was withdrawn over a [`LEASE`] before `now` is so in the catalogue, or is
+    /// one that it [will withdraw](Follower::will_withdraw). Takes no lock.
+    pub fn knows_withdrawals(&self, now: Time) -> bool {
+        let nanos = self.0.withdrawals_as_of.load(Ordering::Acquire);
+        nanos > 0 && now.counting_pauses() < Time::from_nanos(nanos) + LEASE
+    }
+
+    /// Whether an edge has heard that an entry which it has yet to apply withdraws this name. Ask before
+    /// looking the name up. Takes a lock only while there is some such name.
+    pub fn will_withdraw(&self, name: NameId) -> bool {
+        self.0.foresees_withdrawals.load(Ordering::Acquire)
+            && self.0.completeness.lock().will_withdraw(name.into())
+    }
+
+    /// A count that rises just after [`Follower::will_withdraw`] has become true of a name.
+    pub fn withdrawals_foreseen(&self) -> u64 {
+        self.0.withdrawals_foreseen.load(Ordering::Acquire)
     }
 
     /// Whether the catalogue has been emptied and has yet to catch up, so that it may lack names

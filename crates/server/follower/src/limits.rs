@@ -149,6 +149,19 @@ pub const PAGE_HOMING_INTERVAL: Duration = Duration::from_secs(30);
 /// Idle links that are kept for pages, since a far one takes over a second to open.
 pub const PAGE_LINKS_KEPT: usize = 2;
 
+/// An edge whose catalogue is this much older than its bulletin asks what the missing entries withdraw.
+/// That leaves time to open a far link and ask, before the catalogue is too old to serve from.
+pub const WITHDRAWALS_LAG: Duration = Duration::from_secs(1);
+
+/// The pause between its questions.
+pub const WITHDRAWALS_PAUSE: Duration = Duration::from_millis(250);
+
+/// The names that it keeps from the answers, at about 32 bytes each. Past it, it asks no more.
+pub const WITHDRAWALS_KEPT_MAX: usize = 1 << 19;
+
+/// Such questions that a core has under way for its children. Further ones wait.
+pub const WITHDRAWALS_LINKS_MAX: usize = 8;
+
 /// A node that starts this many entries behind asks its own region's parents first. Fewer entries
 /// cross any distance in a few round trips.
 pub const HOME_ENTRIES_MIN: u64 = 512;

@@ -195,7 +195,7 @@ impl Relay {
                 _ => {}
             }
         }
-        if entries.iter().any(|entry| entry.name().is_some() && !matches!(entry, Entry::Bind(_))) {
+        if entries.iter().any(|entry| entry.withdrawn().is_some()) {
             followed.note_withdrawals();
         }
         if !retired.is_empty() {

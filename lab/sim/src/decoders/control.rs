@@ -1,7 +1,9 @@
 //! Messages on control links, whose senders may hold a stolen key or a captured relay's.
 
 use ridgeline_control::{Credential, Purpose};
+use ridgeline_proof::catalogue::Head;
 use ridgeline_proof::catalogue::compaction::{GapProof, SignedCompaction, are_ordered, subtrees};
+use ridgeline_proof::catalogue::withdrawals::{SignedWithdrawals, Withdrawals};
 use ridgeline_proof::testing::{label, member, name, operator, secret};
 use ridgeline_proof::{
     Binding, Challenge, Hash, Kind, PayloadHash, Receipt, Revocation, Role, Tables, UploadId, codec,
@@ -15,7 +17,9 @@ use ridgeline_upload::{
     self as upload, Chunk, Described, Fetch, Fingerprint, Layout, Need, Offered, Put, Refused, Run,
     Sketch, Success,
 };
-use ridgeline_wire::follow::{CatalogueRequest, PageRequest, RoundRequest, SparseRequest};
+use ridgeline_wire::follow::{
+    CatalogueRequest, PageRequest, RoundRequest, SparseRequest, WithdrawalsReply,
+};
 use ridgeline_wire::served::{Amount, Item, Served, Tally};
 
 use super::{Decoder, encode_each, message};
@@ -26,6 +30,7 @@ pub const ALL: &[Decoder] = &[
     Decoder { name: "follower-request", samples: follower_requests, feed: follower_request },
     Decoder { name: "catalogue-request", samples: catalogue_requests, feed: catalogue_request },
     Decoder { name: "compaction", samples: compactions, feed: compaction },
+    Decoder { name: "withdrawals", samples: withdrawals_replies, feed: withdrawals_reply },
     Decoder { name: "served", samples: served_reports, feed: served_report },
     Decoder { name: "gap-proof", samples: gap_proofs, feed: gap_proof },
     Decoder { name: "registry-request", samples: registry_requests, feed: registry_request },
@@ -82,7 +87,11 @@ fn follower_request(bytes: &[u8]) -> bool {
 
 fn catalogue_requests() -> Vec<Vec<u8>> {
     let page = SparseRequest { positions: 3..900, gaps: vec![3..70, 71..800], size: 900 };
-    encode_each([CatalogueRequest::Page(page), CatalogueRequest::Compaction { after: 900 }])
+    encode_each([
+        CatalogueRequest::Page(page),
+        CatalogueRequest::Compaction { after: 900 },
+        CatalogueRequest::Withdrawals(PageRequest { from: 3, size: 900 }),
+    ])
 }
 
 fn catalogue_request(bytes: &[u8]) -> bool {
@@ -124,6 +133,23 @@ fn compaction(bytes: &[u8]) -> bool {
     let Some(Ok(compaction)) = checked else { return false };
     assert_eq!((compaction.size(), compaction.gaps()), signed_compaction().peek_unverified());
     true
+}
+
+fn withdrawals() -> Withdrawals {
+    let head = Head { size: 900, root: Hash::ZERO };
+    Withdrawals { head, positions: 3..800, names: vec![name("/a/b").id().into()] }
+}
+
+fn withdrawals_replies() -> Vec<Vec<u8>> {
+    let replica = member("registry-0", Role::Registry, ([127, 0, 0, 1], 1).into());
+    let signer = (&secret("registry-0"), operator().sign(&replica));
+    encode_each([Some(SignedWithdrawals::sign(signer, &withdrawals()))])
+}
+
+fn withdrawals_reply(bytes: &[u8]) -> bool {
+    let Some(Some(signed)) = message::<WithdrawalsReply>(bytes) else { return false };
+    let checked = signed.check(&operator().public(), 3, &withdrawals().head);
+    checked.inspect(|(it, _)| assert_eq!(*it, withdrawals())).is_ok()
 }
 
 fn gap_proofs() -> Vec<Vec<u8>> {

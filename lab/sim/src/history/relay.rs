@@ -9,7 +9,9 @@ use ridgeline_follower::Follower;
 use ridgeline_metrics::Registry;
 use ridgeline_proof::catalogue::compaction::SignedCompaction;
 use ridgeline_proof::{Hash, Member, Time, codec};
-use ridgeline_wire::follow::{CatalogueRequest, Elsewhere, SparseReply, SparseRequest};
+use ridgeline_wire::follow::{
+    CatalogueRequest, Elsewhere, SparseReply, SparseRequest, WithdrawalsReply,
+};
 use tokio::sync::mpsc::Sender;
 
 use crate::hosts::{NoCache, Program};
@@ -60,6 +62,7 @@ async fn lie(follower: Follower, mut link: Link) -> Result<(), LinkError> {
         let reply = match link.recv().await? {
             CatalogueRequest::Page(request) => codec::encode(&false_page(&follower, request)),
             CatalogueRequest::Compaction { .. } => false_compaction(&follower),
+            CatalogueRequest::Withdrawals(_) => codec::encode::<WithdrawalsReply>(&None),
         };
         link.send_bytes(&reply).await?;
     }

@@ -8,9 +8,10 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::catalogue::Page;
+use crate::catalogue::sworn::Sworn;
 use crate::hash::Domain;
 use crate::merkle::{self, Tree};
-use crate::{Hash, Invalid, Member, PublicKey, Record, Role, Signed, codec};
+use crate::{Hash, Invalid, Member, PublicKey, Record, Signed, codec};
 
 const GAP: Domain = Domain::new("ridgeline/1 catalogue gap");
 
@@ -35,27 +36,10 @@ impl Record for Statement {
     const DOMAIN: &'static str = "ridgeline/1 compaction";
 }
 
-/// A [`Statement`] with its signer's credential.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct Sworn {
-    statement: Signed<Statement>,
-    replica: Signed<Member>,
-}
-
-impl Sworn {
-    fn check(&self, anchor: &PublicKey) -> Result<(Statement, Member), Invalid> {
-        let replica = self.replica.open(anchor)?;
-        if replica.role != Role::Registry || replica.is_expelled() {
-            return Err(Invalid::WrongSigner);
-        }
-        Ok((self.statement.open(&replica.key)?, replica))
-    }
-}
-
 /// A compaction as it is sent and stored.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SignedCompaction {
-    sworn: Sworn,
+    sworn: Sworn<Statement>,
     #[serde(deserialize_with = "codec::at_most::<GAPS_MAX, _, _>")]
     gaps: Vec<Gap>,
 }
@@ -143,7 +127,7 @@ impl Compaction {
 /// Shows a player that a binding is overtaken, when the entry that overtook it is gone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GapProof {
-    sworn: Sworn,
+    sworn: Sworn<Statement>,
     gap: Gap,
     index: u64,
     path: Vec<Hash>,

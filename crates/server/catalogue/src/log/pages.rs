@@ -5,11 +5,14 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use ridgeline_proof::catalogue::compaction::{Gap, SparsePage, are_ordered, subtrees};
+use ridgeline_proof::catalogue::withdrawals::{ShortId, Withdrawals};
 use ridgeline_proof::catalogue::{Entry, Head, Page, leaf};
 use ridgeline_proof::{Hash, Invalid, merkle};
 
 use super::{Catalogue, Growth, decode};
-use crate::limits::{PAGE_BYTES, PAGE_GAPS_MAX, SLOTS_PER_READ};
+use crate::limits::{
+    PAGE_BYTES, PAGE_GAPS_MAX, SLOTS_PER_READ, WITHDRAWALS_NAMES, WITHDRAWALS_READS_MAX,
+};
 
 impl Catalogue {
     /// The entries from `from` on, to [`PAGE_BYTES`], proved against the head of the first `size`.
@@ -49,6 +52,22 @@ impl Catalogue {
         let node = |level, index| self.node(level, index, true);
         let page = Page { entries, path: merkle::stored_path(next - 1, size, node)? };
         Ok(SparsePage { page, subtrees: hashes })
+    }
+
+    /// What the first entries from `from` on withdraw, in a whole catalogue of `size` entries.
+    pub fn withdrawals(&self, from: u64, size: u64) -> io::Result<Withdrawals> {
+        self.check_within(from.saturating_add(1)..size)?;
+        let (head, mut names, mut end) = (Head::of(&self.frontier(size)?), Vec::new(), from);
+        for _ in 0..WITHDRAWALS_READS_MAX {
+            let entries = self.entries(end..size)?;
+            let withdrawn = entries.iter().filter_map(Entry::withdrawn);
+            names.extend(withdrawn.map(|name| ShortId::from(name.id())));
+            end += entries.len() as u64;
+            if end == size || names.len() >= WITHDRAWALS_NAMES {
+                break;
+            }
+        }
+        Ok(Withdrawals { head, positions: from..end, names })
     }
 
     /// The positions and the gaps to ask for next, on the way to `size` entries.

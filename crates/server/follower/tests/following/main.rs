@@ -7,3 +7,4 @@ mod pages;
 mod parents;
 mod scene;
 mod usurpers;
+mod withdrawals;

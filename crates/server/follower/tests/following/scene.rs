@@ -12,12 +12,14 @@ use ridgeline_control::{Admission, Credential, Identity, Link, LinkError, Listen
 use ridgeline_follower::{Catalogue, Follower, Observer};
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::catalogue::compaction::SignedCompaction;
+use ridgeline_proof::catalogue::withdrawals::SignedWithdrawals;
 use ridgeline_proof::testing::{TestKey, bulletin, member, name, operator, secret};
 use ridgeline_proof::{
     Attestation, Binding, Bulletin, KeyId, Member, NoncePath, Role, Tables, codec,
 };
 use ridgeline_wire::follow::{
-    CatalogueRequest, Elsewhere, Round, RoundReply, RoundRequest, SparseReply,
+    CatalogueRequest, Elsewhere, PageRequest, Round, RoundReply, RoundRequest, SparseReply,
+    WithdrawalsReply,
 };
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -87,6 +89,18 @@ impl Registry {
         state.catalogue.size()
     }
 
+    /// Retires the names with these numbers.
+    pub fn retire(&self, numbers: Range<u64>) {
+        let retire = |n| codec::encode(&Entry::Retire(name(&format!("/fern/{n}")))).into();
+        self.change().catalogue.append(&Vec::from_iter(numbers.map(retire))).unwrap();
+    }
+
+    fn withdrawals(&self, PageRequest { from, size }: PageRequest) -> WithdrawalsReply {
+        let State { signer, catalogue, .. } = &*self.0.lock();
+        let signer = (&secret(signer.id.as_str()), operator().sign(signer));
+        Some(SignedWithdrawals::sign(signer, &catalogue.withdrawals(from, size).ok()?))
+    }
+
     fn round(&self, RoundRequest { nonce, have, .. }: RoundRequest) -> Round {
         let State { signer, era, sequence, tables, catalogue, .. } = &*self.0.lock();
         let (era, catalogue) = (*era, catalogue.head());
@@ -123,6 +137,7 @@ pub struct Conduct {
 pub struct Parent {
     pub member: Member,
     registry: Arc<Mutex<Registry>>,
+    teller: Arc<Mutex<Option<Registry>>>,
     conduct: Arc<Mutex<Conduct>>,
     pages_asked: Arc<AtomicU32>,
 }
@@ -134,6 +149,7 @@ impl Parent {
         let parent = Self {
             member: member(id, role, path.local_addr().unwrap()),
             registry: Arc::new(Mutex::new(registry.clone())),
+            teller: Arc::default(),
             conduct: Arc::default(),
             pages_asked: Arc::default(),
         };
@@ -159,6 +175,11 @@ impl Parent {
     /// From now on it passes on what this registry says.
     pub fn follow(&self, registry: &Registry) {
         *self.registry.lock() = registry.clone();
+    }
+
+    /// From now on it takes withdrawals, and nothing else, from this registry.
+    pub fn take_withdrawals_from(&self, registry: &Registry) {
+        *self.teller.lock() = Some(registry.clone());
     }
 
     pub fn pages_asked(&self) -> u32 {
@@ -203,6 +224,10 @@ impl Parent {
                     }
                     CatalogueRequest::Compaction { .. } => {
                         codec::encode(&registry.0.lock().compaction)
+                    }
+                    CatalogueRequest::Withdrawals(it) => {
+                        let teller = self.teller.lock().clone().unwrap_or(registry);
+                        codec::encode(&teller.withdrawals(it))
                     }
                 },
                 _ if conduct.refuses_rounds => {

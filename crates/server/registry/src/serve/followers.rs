@@ -4,11 +4,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use ridgeline_control::{Link, LinkReader, LinkWriter, Purpose, within};
+use ridgeline_control::{Credential, Link, LinkReader, LinkWriter, Purpose, within};
 use ridgeline_durable::blocking;
+use ridgeline_proof::catalogue::withdrawals::SignedWithdrawals;
 use ridgeline_proof::{Budget, Label, Member, Role, TablesHead, codec};
 use ridgeline_wire::follow::{
-    CatalogueRequest, Elsewhere, Round, RoundReply, RoundRequest, SparseRequest, encode_page,
+    CatalogueRequest, Elsewhere, PageRequest, Round, RoundReply, RoundRequest, SparseRequest,
+    WithdrawalsReply, encode_page,
 };
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
@@ -77,14 +79,21 @@ impl Followers {
         loop {
             let request = CatalogueRequest::decode(&link.recv_bytes().await?, link.level());
             let request = request.or(Err(DropReason::Malformed))?;
-            let is_page = matches!(request, CatalogueRequest::Page(_));
-            let allowance = self.admit(peer, if is_page { "page" } else { "compaction" })?;
+            let kind = match request {
+                CatalogueRequest::Page(_) => "page",
+                CatalogueRequest::Compaction { .. } => "compaction",
+                CatalogueRequest::Withdrawals(_) => "withdrawals",
+            };
+            let allowance = self.admit(peer, kind)?;
             let _in_memory = allowance.pages.acquire().await;
             let reply = match request {
                 CatalogueRequest::Page(request) => self.page(request, link.level()).await,
                 CatalogueRequest::Compaction { after } => {
                     let latest = self.compaction.load_full().filter(|it| it.0 > after);
                     codec::encode(&latest.as_ref().map(|it| &it.1))
+                }
+                CatalogueRequest::Withdrawals(request) => {
+                    codec::encode(&self.withdrawals(request).await)
                 }
             };
             link.meter().while_moving(TRANSFER_TIMEOUT, link.send_bytes(&reply)).await?;
@@ -151,6 +160,18 @@ impl Followers {
         let (state, _reading) = (self.node.state.clone(), self.readers.acquire().await);
         let read = move || state.catalogue().sparse_page(positions, &gaps, size).or(Err(elsewhere));
         blocking(move || encode_page(read(), level)).await
+    }
+
+    /// The statement names the catalogue's head, so it too misleads nobody, whatever this replica lacks.
+    async fn withdrawals(&self, PageRequest { from, size }: PageRequest) -> WithdrawalsReply {
+        self.node.joined()?;
+        let (node, _reading) = (self.node.clone(), self.readers.acquire().await);
+        blocking(move || {
+            let Credential::Node(replica) = node.identity.credential() else { return None };
+            let withdrawals = node.state.catalogue().withdrawals(from, size).ok()?;
+            Some(SignedWithdrawals::sign((node.identity.secret(), replica.clone()), &withdrawals))
+        })
+        .await
     }
 
     fn admit(&self, peer: &Member, kind: &'static str) -> Result<Arc<Allowance>, DropReason> {

@@ -63,7 +63,7 @@ impl Followed {
     /// Whether any name may have been retired too long ago. Nodes above an edge may go on, since
     /// edges decide which names players get.
     fn is_barred(&self, now: Time) -> bool {
-        self.is_edge && !self.follower.is_current(now)
+        self.is_edge && !self.follower.knows_withdrawals(now)
     }
 
     /// Tries `find` on what memory holds, and queues it for the disk if that does not settle it.
@@ -82,7 +82,10 @@ impl Followed {
 
     fn listed(&self, now: Time, name: &NameId, reach: Reach) -> Result<Listed, Lack> {
         let (edition, was_refilling) = (self.edition(now), self.follower.is_refilling());
-        let latest = self.names.latest(self.follower.catalogue(), name, reach);
+        let latest = match self.follower.will_withdraw(*name) {
+            true => Err(Refusal::Busy.into()),
+            false => self.names.latest(self.follower.catalogue(), name, reach),
+        };
         let listed = latest.and_then(|latest| {
             // A catalogue that was emptied meanwhile may have given an entry that is overtaken.
             let edition = self.edition(now).and(edition)?;
@@ -156,7 +159,9 @@ impl Followed {
 
 impl Directory for Followed {
     fn is_ready(&self, now: Time) -> bool {
-        self.follower.leased(now) && self.has_caught_up() && !self.is_barred(now)
+        // An edge that is behind can prove no binding to a new player.
+        let is_behind = self.is_edge && !self.follower.is_current(now);
+        self.follower.leased(now) && self.has_caught_up() && !is_behind
     }
 
     fn may_use(&self, now: Time, key: KeyId) -> Result<(), Refusal> {
@@ -176,7 +181,14 @@ impl Directory for Followed {
     }
 
     fn edition(&self, now: Time) -> Result<u64, Refusal> {
-        if self.is_barred(now) { Err(Refusal::Busy) } else { Ok(self.edition.load(Acquire)) }
+        if self.is_barred(now) {
+            return Err(Refusal::Busy);
+        }
+        Ok(self.edition.load(Acquire) + self.follower.withdrawals_foreseen())
+    }
+
+    fn will_withdraw(&self, name: NameId) -> bool {
+        self.follower.will_withdraw(name)
     }
 
     fn files_at(&self, positions: Range<u64>) -> Lookup<Vec<Arc<BoundFile>>> {

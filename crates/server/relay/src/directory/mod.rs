@@ -74,9 +74,15 @@ pub trait Directory: Send + Sync + 'static {
     /// is too old to tell, which then sends no content.
     fn edition(&self, now: Time) -> Result<u64, Refusal>;
 
+    /// Whether an entry that this node has yet to copy withdraws the name.
+    fn will_withdraw(&self, _: NameId) -> bool {
+        false
+    }
+
     /// What has become of a binding that is being served. Ask whenever the edition has changed.
     fn fate(&self, now: Time, begun: &BoundFile) -> Fate {
         match self.file(now, begun.name_id()) {
+            _ if self.will_withdraw(begun.name_id()) => Fate::Withdrawn,
             Lookup::Ready(Some(found)) => Fate::of(begun, &found),
             _ => Fate::Unknown,
         }
