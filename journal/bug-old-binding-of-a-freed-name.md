@@ -10,11 +10,12 @@ old key was revoked. Bytes that did not fit a binding were never a reason to dou
 name. A later binding with other bytes is then remembered, so the old one is never taken again, and the call starts over.
 `Client::get` waits for the first segment, so that it can start over before its caller has seen a length.
 
-**Not fixed.** `Client::open` has returned the old length by then, so the first read of a range or of a release's part ends as
-unavailable. Asking two edges in every `open` would end that, but adds a round trip to each ranged read, and was not built.
+At first `Client::open` still returned on one edge's word. So a first ranged read ended as unavailable, and `ridgeline_stat` gave a
+retired file's length and digest. Now every `open` asks a second edge of the region, as those of releases and empty files did.
+Asking other regions too was not built: every file of a region with one edge would wait for a far one.
 
-**Tests.** `freed::*`, of which `one_edge_cannot_fail_a_read_of_the_new_bytes` is expected to fail.
+**Tests.** `freed::*`, and `one_edge_cannot_serve_a_retired_name_while_the_other_has_yet_to_greet`.
 
-**Cost.** One bulletin and one look-up after a false first segment.
+**Cost.** One bulletin and one look-up after a false first segment. One more look-up and round trip for each `open`.
 
 Found by: a review of the fixes near it.

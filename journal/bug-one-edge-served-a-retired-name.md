@@ -7,8 +7,8 @@ that was 150 ms late.
 late edge, left the liar both vouching and serving.
 
 **Fix.** A file remembers who showed its binding. If its first bytes come from that edge, another of the region is
-asked for the name before they are released. Empty files and releases are asked about when opened, since they can be
-used with no content fetched, and so is a download whose part was already complete. Asking two edges about every name was not built: it doubles look-ups, and an honest
+asked for the name before they are released. A name that is only opened is asked about at once, and so is a download whose part was
+already complete. Asking two edges about every whole download was not built: it doubles look-ups, and an honest
 edge that serves the content has vouched already.
 
 **Tests.** `witnesses::one_edge_cannot_serve_*` and `one_edge_cannot_release_the_finished_part_of_a_retired_name`.

@@ -99,7 +99,7 @@ impl Client {
     }
 
     /// Proves what a name stands for and that its key is valid, and fetches none of its content.
-    /// While a lease holds, this takes one round trip for a file.
+    /// While a lease holds, this takes a round trip to each of two edges for a file.
     pub async fn open(&self, name: &Name) -> Result<File, Error> {
         self.open_with(&mut Effort::new(&self.0), name).await
     }
@@ -125,14 +125,10 @@ impl Client {
         Ok(file)
     }
 
-    /// Waits for the lease. An empty file, or a release that is preloaded, is used with no content
-    /// fetched, so these get their witness now.
+    /// Waits for the lease, and for a second edge to have its say on the binding.
     async fn admit(file: &mut File, effort: &mut Effort<'_>) -> Result<(), Error> {
         file.permit(effort).await?;
-        if file.is_empty() || file.binding().kind == Kind::Release {
-            file.witness(None).await?;
-        }
-        Ok(())
+        file.witness(None).await
     }
 
     /// Starts reading a whole file. It saves round trips over [`Client::open`] and [`File::read`],
@@ -157,7 +153,6 @@ impl Client {
         let file = self.find(effort, name).await?;
         let begun = async {
             let mut reader = Reader::whole(file.clone(), early, effort).await?;
-            Box::pin(Self::admit(&mut reader.file().clone(), effort)).await?;
             reader.confirm().await.map(|()| reader)
         };
         match begun.await {

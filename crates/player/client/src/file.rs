@@ -159,6 +159,10 @@ impl File {
             let hearing = Hearing::new(Claim::Binding, voucher, Ok(self.clone()));
             let effort = &mut Effort::new(&self.shared);
             Box::pin(self.latest(effort, Some(hearing), Time::ZERO)).await?;
+            // With no second word and no content yet, bytes that do not fit may still outdate it.
+            if server.is_none() && effort.answered_by.is_none_or(|edge| edge == voucher) {
+                return Ok(());
+            }
         }
         self.is_witnessed.store(true, Ordering::Relaxed);
         Ok(())

@@ -115,7 +115,9 @@ impl Reader {
 
     /// Waits for a whole file's first segment, by which a second edge has had its say on the binding.
     pub(crate) async fn confirm(&mut self) -> Result<(), Error> {
-        if !self.file.is_witnessed() && !self.file.is_empty() {
+        if self.file.is_empty() {
+            Box::pin(self.file.witness(None)).await?;
+        } else if !self.file.is_witnessed() {
             self.segment(0).await?;
         }
         Ok(())

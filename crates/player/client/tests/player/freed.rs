@@ -1,6 +1,8 @@
 //! A name that was freed and bound to other bytes, and an edge that shows the old binding, whose
 //! key is still valid.
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
 use ridgeline_client::{Client, Error, Name};
 use ridgeline_wire::{Ask, Refusal};
@@ -59,26 +61,27 @@ async fn one_edge_cannot_revoke_a_release_that_was_published_again() {
     }
 }
 
-/// Opens and reads the name twice, as a player who asks the liar first.
-async fn open_and_read() -> (Result<Vec<u8>, Error>, Result<Vec<u8>, Error>) {
+#[tokio::test]
+async fn one_edge_cannot_fail_a_read_of_the_new_bytes() {
+    for liar in 0..2 {
+        let overlay = Overlay::default();
+        let (edges, config) = region(&overlay, 2);
+        let name = free(&overlay, &edges[liar], 100, 1, false);
+        edges[1 - liar].state().greets_after = Duration::from_millis(150);
+        let file = Client::new(config).unwrap().open(&name).await.unwrap();
+        assert_eq!(file.len(), NEW.len() as u64, "from {liar}");
+        assert_eq!(file.read(..).unwrap().to_vec().await.unwrap(), NEW);
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_a_regions_only_edge_opened_by_the_old_binding_is_worth_opening_again() {
     let overlay = Overlay::default();
     let (liar, honest) = (TestEdge::start(&overlay, "a"), TestEdge::start(&overlay, "b"));
     let name = free(&overlay, &liar, 100, 1, false);
     let client = client(&[&liar, &honest]);
     let read = async || client.open(&name).await?.read(..)?.to_vec().await;
-    (read().await, read().await)
-}
-
-#[tokio::test]
-async fn a_file_that_was_opened_by_the_old_binding_is_worth_opening_again() {
-    let (first, second) = open_and_read().await;
+    let first = read().await;
     assert!(matches!(first, Ok(_) | Err(Error::Unavailable { .. })), "{first:?}");
-    assert_eq!(second.unwrap(), NEW);
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: one edge fails the first read of a freed name")]
-async fn one_edge_cannot_fail_a_read_of_the_new_bytes() {
-    let (first, _) = open_and_read().await;
-    assert!(first.is_ok(), "known issue: one edge fails the first read of a freed name");
+    assert_eq!(read().await.unwrap(), NEW);
 }

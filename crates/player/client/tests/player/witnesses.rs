@@ -166,7 +166,10 @@ async fn one_edge_cannot_serve_a_retired_name_while_the_other_has_yet_to_greet()
             let outcome = fetch(&new_player(&config), name).await;
             assert!(matches!(outcome, Err(Error::NotFound(_))), "{name} from {liar}");
         }
-        assert!(matches!(new_player(&config).open(&names[2]).await, Err(Error::NotFound(_))));
+        for name in &names {
+            let outcome = new_player(&config).open(name).await;
+            assert!(matches!(outcome, Err(Error::NotFound(_))), "{name} from {liar}");
+        }
     }
 }
 
