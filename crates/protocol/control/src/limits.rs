@@ -46,7 +46,7 @@ pub const ADDRESS_HANDSHAKES_PER_SECOND: u32 = FAMILIAR_HANDSHAKES_PER_SECOND / 
 /// Handshakes a second that are held back for when those budgets are spent.
 pub const RESERVE_HANDSHAKES_PER_SECOND: u32 = 200;
 
-/// How many of those one address, or one IPv6 /64, gets in [`RESERVE_SPAN`]: enough for a command.
+/// How many of those one address, or one IPv6 /48, gets in [`RESERVE_SPAN`]: enough for a command.
 /// So it takes a flood from 30,000 addresses to keep the reserve spent.
 pub const RESERVE_HANDSHAKES_PER_ADDRESS: u32 = 4;
 

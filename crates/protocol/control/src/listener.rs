@@ -209,7 +209,7 @@ impl Reserve {
     fn take(&mut self, now: Time, from: IpAddr) -> bool {
         let from = match from {
             IpAddr::V4(_) => from,
-            IpAddr::V6(host) => Ipv6Addr::from_bits(host.to_bits() >> 64 << 64).into(),
+            IpAddr::V6(host) => Ipv6Addr::from_bits(host.to_bits() >> 80 << 80).into(),
         };
         let taken = self.taken.get(&from).filter(|(since, _)| now - *since < RESERVE_SPAN);
         let (since, count) = taken.copied().unwrap_or((now, 0));
@@ -312,5 +312,18 @@ impl Door {
 
     fn count(&self, reason: DropReason) {
         count_reason(&self.drops, reason);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_ipv6_network_cannot_spend_the_reserve() {
+        let (mut reserve, now) = (Reserve::new(), Time::now());
+        let host = |network, subnet| IpAddr::from([0x2001, 0xdb8, network, subnet, 0, 0, 0, 1]);
+        (0..=u16::MAX).for_each(|subnet| _ = reserve.take(now, host(1, subnet)));
+        assert!(reserve.take(now, host(2, 0)));
     }
 }

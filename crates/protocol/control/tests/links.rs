@@ -1,6 +1,6 @@
 //! Who can open a control link, and what it carries.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use ridgeline_control::limits::{
@@ -149,21 +149,35 @@ async fn a_flood_from_a_stranger_or_from_one_member_leaves_other_members_their_t
     }
 }
 
-#[tokio::test]
-async fn a_flood_of_strangers_leaves_a_new_address_its_turn() {
+/// Whether the operator opens a link at once from each of 20 new addresses, beside so many `bots`.
+async fn operator_passes_a_flood_from(bots: u32) -> bool {
     let (listener, metrics) = listen(anyone()).await;
-    let flood = flood(&listener, (0..20).cycle().take(200_000).map(|bot| [127, 0, 1, bot].into()));
+    let host = |bot| Ipv4Addr::from_bits(0x7f01_0001 + bot).into();
+    let flood = flood(&listener, (0..bots).cycle().take(200_000).map(host));
     let operator = async {
         until_counted(&metrics, "over_budget").await;
         for host in 1..=20 {
             let root = Identity::operator(operator()).bound_to(Some([127, 0, 2, host].into()));
-            dial(&root, listener.local_addr(), Purpose::Registry).await.unwrap();
+            dial(&root, listener.local_addr(), Purpose::Registry).await?;
         }
+        Ok::<_, LinkError>(())
     };
     tokio::select! {
         () = flood => panic!("the flood was never turned away"),
-        () = operator => {}
+        dialled = operator => dialled.is_ok(),
     }
+}
+
+#[tokio::test]
+async fn a_flood_of_strangers_leaves_a_new_address_its_turn() {
+    assert!(operator_passes_a_flood_from(20).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a flood from very many addresses")]
+async fn a_flood_from_very_many_addresses_leaves_a_new_address_its_turn() {
+    let has_passed = operator_passes_a_flood_from(60_000).await;
+    assert!(has_passed, "known issue: a flood from very many addresses turns the operator away");
 }
 
 #[tokio::test]
