@@ -3,10 +3,11 @@
 use std::time::Instant;
 
 use futures_util::future::join_all;
-use ridgeline_control::limits::REQUEST_FRAME_BYTES_MAX;
+use ridgeline_control::limits::{REQUEST_FRAME_BYTES_MAX, TURNS_PER_KEY};
 use ridgeline_control::{Credential, Identity, Link, Purpose, dial};
 use ridgeline_proof::limits::PUBLISHERS_MAX;
 use ridgeline_proof::{Member, Role, SecretKey};
+use ridgeline_wire::follow::{CatalogueRequest, SparseReply, SparseRequest};
 use ridgeline_wire::served::{Amount, Item, ROWS_MAX, Served};
 
 use crate::common::Overlay;
@@ -50,6 +51,24 @@ async fn an_edge_saves_up_no_reports_and_sends_no_longer_one_than_an_honest_edge
     let began = Instant::now();
     assert!(join_all(links.into_iter().map(|link| send(link, 1))).await.iter().all(Result::is_ok));
     assert!(began.elapsed().as_millis() >= 1500, "four go at once, and then four a second");
+}
+
+#[tokio::test]
+async fn a_core_has_few_pages_under_way_for_one_edge() {
+    let (overlay, edge) = with_stolen_edge().await;
+    // The core holds each of these for a second, in case the entries come.
+    let ahead = SparseRequest { positions: 0..1 << 40, gaps: Vec::new(), size: 1 << 40 };
+    let request = CatalogueRequest::Page(ahead);
+    let ask = async |mut link: Link| link.call::<_, SparseReply>(&request).await.is_ok();
+    let link = async || open(&overlay, "core-0", &edge, Purpose::Catalogue).await;
+    let began = Instant::now();
+    while !ask(link().await).await {
+        assert!(began.elapsed().as_secs() < 60, "the core never admits the edge");
+    }
+    let links = join_all((0..3 * TURNS_PER_KEY).map(|_| link())).await;
+    let began = Instant::now();
+    assert!(!join_all(links.into_iter().map(&ask)).await.contains(&false));
+    assert!(began.elapsed().as_secs() >= 3, "all were under way at once");
 }
 
 #[tokio::test]
