@@ -10,7 +10,7 @@ and each retry logged the change once more.
 **Fix:** a link's meter counts bytes received and acknowledged, and a transfer ends only when they stop or stay under
 8 KiB/s. A leader waits for as long as its log moves, and tells a client of link level 2 so twice a second. A second
 copy of a change waits for the first. Receipts are aged until their request begins to arrive. A leader whose log has
-stood still for 10 s is unhealthy. Nodes ask for BBR, which a host may lack. Smaller commits were rejected, since a
+stood still for 10 s is unhealthy. A transfer that is tried again counts as movement once it has outlasted a stall. Nodes ask for BBR, which a host may lack. Smaller commits were rejected, since a
 publish that fits one commit takes effect whole.
 
 The test then showed the same fault in the bindings that a publisher sends to a far origin, so uploads use the meter too.

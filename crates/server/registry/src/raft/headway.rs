@@ -5,11 +5,13 @@ use std::collections::HashMap;
 
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
+use ridgeline_control::limits::ROUND_TRIP_MAX;
+use ridgeline_control::patience;
 use ridgeline_proof::Label;
 use tokio::time::Instant;
 
 use super::Report;
-use crate::limits::WRITE_TIMEOUT;
+use crate::limits::{TRANSFER_TIMEOUT, WRITE_TIMEOUT};
 
 #[derive(Default)]
 pub(crate) struct Headway(Mutex<Seen>);
@@ -23,19 +25,29 @@ struct Seen {
     transfers: HashMap<Label, Transfer>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
 enum Transfer {
     /// Its link ends it if its bytes stop.
     UnderWay,
-    /// Trying again is no progress, until it succeeds.
     Failed,
+    /// Trying again is no progress, until it has lasted longer than stopped bytes would let it.
+    Again(Instant),
+}
+
+impl Transfer {
+    fn is_progress(&self) -> bool {
+        match self {
+            Self::UnderWay => true,
+            Self::Failed => false,
+            Self::Again(since) => since.elapsed() > patience(TRANSFER_TIMEOUT, ROUND_TRIP_MAX),
+        }
+    }
 }
 
 impl Headway {
     pub(crate) fn observe(&self, report: &Report) {
         let (mut seen, applied) = (self.0.lock(), report.last_applied.index());
         let is_waiting = report.state.is_leader() && report.last_log_index > applied;
-        let is_sending = seen.transfers.values().any(|it| *it == Transfer::UnderWay);
+        let is_sending = seen.transfers.values().any(Transfer::is_progress);
         let earlier = seen.moved.filter(|_| !is_sending && applied == seen.applied);
         seen.moved = is_waiting.then(|| earlier.unwrap_or_else(Instant::now));
         seen.applied = applied;
@@ -57,7 +69,8 @@ impl Headway {
         peer: &Label,
         transfer: impl Future<Output = Result<T, E>>,
     ) -> Result<T, E> {
-        self.0.lock().transfers.entry(peer.clone()).or_insert(Transfer::UnderWay);
+        let again = |last: &mut Transfer| *last = Transfer::Again(Instant::now());
+        self.0.lock().transfers.entry(peer.clone()).and_modify(again).or_insert(Transfer::UnderWay);
         let mut carrying = Carrying { headway: self, peer, has_arrived: false };
         transfer.await.inspect(|_| carrying.has_arrived = true)
     }
@@ -113,6 +126,10 @@ mod tests {
         let mut again = pin!(endless());
         assert!(again.as_mut().now_or_never().is_none());
         assert!(has_stopped(&report).await && !headway.is_moving());
+        assert!(
+            !has_stopped(&report).await && headway.is_moving(),
+            "only moving bytes last so long"
+        );
         report.last_log_index = None;
         assert!(!has_stopped(&report).await);
     }
