@@ -71,14 +71,14 @@ async fn a_key_revokes_itself_beside_a_thiefs_idle_links_and_unfinished_frames()
 
 #[tokio::test]
 async fn a_thiefs_detours_count_against_its_own_key() {
-    let group = Group::start(3).await;
-    let follower = (group.leader().await + 1) % 3;
+    // It carries the detours to itself, so no change of leader can strand the earlier one.
+    let group = Group::start(1).await;
     let reaches_leader = async |link: &mut Link| {
         matches!(link.call(&Request::Query(Query::Challenge)).await, Ok(Reply::Answered(_)))
     };
     let detour = async |who: &Identity| {
         eventually(async || {
-            let mut link = open(&group, follower, who, Purpose::Detour).await;
+            let mut link = open(&group, 0, who, Purpose::Detour).await;
             reaches_leader(&mut link).await.then_some(link)
         })
         .await

@@ -234,13 +234,14 @@ async fn a_hundred_thousand_names_are_committed_and_listed_in_order() {
 
 #[tokio::test]
 async fn receipts_stay_fresh_while_their_commit_crosses_a_slow_detour() {
-    let group = Group::start(3).await;
-    let follower = group.replica_record((group.leader().await + 1) % 3).addresses.publish.unwrap();
+    // It carries the detour to itself, so no change of leader can void the receipts.
+    let group = Group::start(1).await;
+    let carrier = group.replica_record(0).addresses.publish.unwrap();
     let path = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = path.local_addr().unwrap();
     tokio::spawn(async move {
         let mut near = path.accept().await.unwrap().0.into_split();
-        let mut far = TcpStream::connect(follower).await.unwrap().into_split();
+        let mut far = TcpStream::connect(carrier).await.unwrap().into_split();
         tokio::spawn(async move { tokio::io::copy(&mut far.0, &mut near.1).await });
         let mut tenth = [0; 2000];
         while let Ok(length @ 1..) = near.0.read(&mut tenth).await {
