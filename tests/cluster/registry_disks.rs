@@ -2,6 +2,8 @@
 
 use std::fs::{self, File};
 use std::process::Command;
+use std::thread;
+use std::time::Duration;
 
 use crate::common::{Mount, Overlay, eventually, run, text};
 use ridgeline_watch::probe::{self, Health};
@@ -26,9 +28,14 @@ impl Drop for Frozen<'_> {
 
 /// Gives a replica a new, empty ext4.
 fn own_disk(overlay: &mut Overlay, id: &str) -> Mount {
+    own_disk_with(overlay, id, &[])
+}
+
+/// Gives a replica an ext4 that is made with these options.
+fn own_disk_with(overlay: &mut Overlay, id: &str, options: &[&str]) -> Mount {
     let image = overlay.path(&format!("{id}.img"));
     File::create(&image).and_then(|image| image.set_len(200 << 20)).unwrap();
-    run("mkfs.ext4", &["-q", text(&image)]);
+    run("mkfs.ext4", &[options, &["-q", text(&image)]].concat());
     overlay.wipe(id);
     let folder = overlay.node(id).unwrap().data_dir.clone();
     let disk = Mount::new(folder, &["-o", "loop", text(&image)]);
@@ -53,6 +60,41 @@ fn a_leader_whose_disk_hangs_gives_way_and_says_so() {
 
     drop(frozen);
     overlay.wait_until_healthy(leader).unwrap();
+}
+
+#[test]
+fn an_undo_is_not_checked_ahead_of_a_move_that_is_stuck_in_the_log() {
+    let mut overlay = Overlay::start_with(|it| {
+        (it.registries, it.origins, it.cores, it.edges) = (1, 1, 1, 1);
+    });
+    fs::create_dir(overlay.path("build")).unwrap();
+    fs::write(overlay.path("build/a"), "of the release").unwrap();
+    overlay.line("publish build /studio/game").succeeds();
+    overlay.publish("/studio/live/a", b"stray");
+    overlay.kill("registry-0").unwrap();
+    let folder = overlay.node("registry-0").unwrap().data_dir.clone();
+    let disk = own_disk_with(&mut overlay, "registry-0", &["-d", text(&folder)]);
+
+    let gauge = |name| overlay.metrics("registry-0").unwrap().sum(name);
+    eventually("the gauges are set", || gauge("registry_catalogue_entries") > 0.0);
+    let entries = gauge("registry_catalogue_entries");
+    overlay.line("retire /studio/live/a").succeeds();
+    eventually("they count the retire", || gauge("registry_catalogue_entries") > entries);
+    let logged = || gauge("registry_log_entries");
+    let (before, frozen) = (logged(), Frozen::new(&disk));
+    thread::scope(|scope| {
+        scope.spawn(|| overlay.line("channel set /studio/live /studio/game"));
+        eventually("the move is in the log", || logged() > before);
+        scope.spawn(|| overlay.line("retire /studio/live/a --undo"));
+        // Longer than a leader's log may stand still.
+        thread::sleep(Duration::from_secs(13));
+        drop(frozen);
+    });
+    // It is logged behind both.
+    overlay.publish("/studio/later", b"later");
+    assert_eq!(overlay.curl("edge-0", "/studio/later", &[]).0, 200);
+    let (status, body) = overlay.curl("edge-0", "/studio/live/a", &["--location"]);
+    assert_eq!((status, str::from_utf8(&body)), (200, Ok("of the release")));
 }
 
 #[test]

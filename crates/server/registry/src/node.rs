@@ -189,19 +189,26 @@ impl Node {
         self.failure.get().cloned()
     }
 
-    /// After [`NotLeading`], the change may still take effect.
-    pub(crate) async fn propose(&self, change: Encoded) -> Result<Outcome, NotLeading> {
-        let raft = self.joined().ok_or(NotLeading)?.raft;
-        let write = async {
+    /// Logs a change only in the term of `seen`, a ledger from before its checks. It waits for as
+    /// long as that term lasts, so that its caller's places in line do too. After [`NotLeading`], the
+    /// change may still take effect, but before anything is checked in a later term.
+    pub(crate) async fn propose(
+        &self,
+        seen: &Ledger,
+        change: Encoded,
+    ) -> Result<Outcome, NotLeading> {
+        let joined = self.joined().ok_or(NotLeading)?;
+        let still_leads =
+            || leads_in_term_of(seen, &joined.report()).then_some(()).ok_or(NotLeading);
+        let mut write = std::pin::pin!(async {
             let _under_way = self.writes.read().await;
-            raft.client_write(change).await
-        };
-        let mut write = std::pin::pin!(write);
+            still_leads()?;
+            joined.raft.client_write(change).await.map(|it| it.data).or(Err(NotLeading))
+        });
         loop {
             match timeout(WRITE_TIMEOUT, &mut write).await {
-                Ok(written) => return written.map(|it| it.data).or(Err(NotLeading)),
-                Err(_) if self.peers.headway.is_moving() => {}
-                Err(_) => return Err(NotLeading),
+                Ok(written) => return written,
+                Err(_) => still_leads()?,
             }
         }
     }
@@ -277,8 +284,7 @@ impl Node {
     async fn steer(&self, joined: &Joined) -> Infallible {
         loop {
             let (report, ledger) = (joined.report(), self.state.ledger());
-            let leader_of = |id: &LogId| id.leader_id == report.vote.leader_id;
-            if report.state.is_leader() && ledger.applied.as_ref().is_some_and(leader_of) {
+            if leads_in_term_of(&ledger, &report) {
                 voters::adjust(&joined.raft, &report, &ledger, &self.writes).await;
                 self.raise_level(&report, &ledger).await;
             }
@@ -291,11 +297,18 @@ impl Node {
         let mut others = report.membership_config.nodes().filter(|(id, _)| **id != self.me.id);
         if ledger.level() < LEVEL && others.all(|(id, _)| self.peers.level(id) >= LEVEL) {
             let (id, action) = (ChangeId(random_bytes()), Action::Raise(LEVEL));
-            if self.propose(Encoded::new(&Proposal { id, key: None, action })).await.is_ok() {
+            if self.propose(ledger, Encoded::new(&Proposal { id, key: None, action })).await.is_ok()
+            {
                 tracing::info!("every replica is upgraded, so this version's rules are in force");
             }
         }
     }
+}
+
+/// Whether the replica leads, and the last entry of `ledger` is of this very term.
+fn leads_in_term_of(ledger: &Ledger, report: &Report) -> bool {
+    let is_own = |id: &LogId| id.leader_id == report.vote.leader_id;
+    report.state.is_leader() && ledger.applied.as_ref().is_some_and(is_own)
 }
 
 /// Whether the replica has lately heard from a majority, or from its leader. openraft's leader

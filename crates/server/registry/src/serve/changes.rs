@@ -34,15 +34,15 @@ impl Desk {
             return match proposal.action {
                 // Anyone may repeat a revocation, so a thief could otherwise fill the log.
                 Action::Revoke(key, _) if ledger.tables.is_revoked(key) => Ok(()),
-                _ => Ok(self.node.propose(Encoded::new(&proposal)).await??),
+                _ => Ok(self.node.propose(&ledger, Encoded::new(&proposal)).await??),
             };
         };
         let since = match &change {
             Change::Commit(commit) => self.stopwatch.size_before(&commit.receipts),
             _ => None,
         };
-        let (desk, asking) = (self.clone(), asker.clone());
-        let check = move || desk.checker(&asking, &ledger).change(id, change);
+        let (desk, asking, seen) = (self.clone(), asker.clone(), ledger.clone());
+        let check = move || desk.checker(&asking, &seen).change(id, change);
         let mut proposal = blocking(check).await?;
         let _in_line = self.vet(asker, &mut proposal, since).await?;
         let change = blocking(move || Encoded::new(&proposal)).await;
@@ -50,7 +50,7 @@ impl Desk {
         let names = names.max(change.len() * NAMES_MAX / BINDINGS_BYTES_MAX);
         let cost = (CHANGE_COST_NAMES + names).min(NAMES_MAX);
         let _in_log = asker.wait(self.backlog.acquire_many(cost as u32)).await?;
-        Ok(self.node.propose(change).await??)
+        Ok(self.node.propose(&ledger, change).await??)
     }
 
     /// Makes the refusals of [`vetting`]. They hold for as long as the places that it returns. A
@@ -78,6 +78,8 @@ impl Desk {
                 while let Some(left) = stake {
                     stake = self.read(move |it, names| left.vet(it, names)).await?;
                 }
+                let wanted = Vec::from_iter(stored.bindings.iter().map(|it| it.name.clone()));
+                self.read(move |it, names| vetting::vet_signing(it, names, &wanted)).await?;
                 return Ok(vec![place]);
             }
             Step::Hold(wanted) | Step::Purge(wanted) | Step::Free(wanted) => {
@@ -137,14 +139,15 @@ impl Desk {
         date: u64,
         stored: &Stored,
     ) -> Result<(), Unanswered> {
-        if self.node.state.ledger().level() >= 1
+        let seen = self.node.state.ledger();
+        if seen.level() >= 1
             && let Some(suspect) = Suspect::of(stored)
             && let Some(log) =
                 self.read(move |_, names| Ok(suspect.clone().log_due(names)?)).await?
         {
             let (id, action) =
                 (ChangeId(random_bytes()), Action::Dated(date, Step::KeepChannel(log)));
-            self.node.propose(Encoded::new(&Proposal { id, key, action })).await??;
+            self.node.propose(&seen, Encoded::new(&Proposal { id, key, action })).await??;
         }
         Ok(())
     }

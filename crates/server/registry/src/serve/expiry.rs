@@ -149,7 +149,8 @@ async fn expire(node: &Node, of: &(Name, Expiry), before: u64) -> io::Result<()>
             }
             // No release or channel may come between the last look and the log.
             let _alone = node.publishers.alone(of.0.publisher()).await;
-            if node.propose(change(due(names).await?)).await.is_err() {
+            let seen = node.state.ledger();
+            if node.propose(&seen, change(due(names).await?)).await.is_err() {
                 return Ok(());
             }
         }

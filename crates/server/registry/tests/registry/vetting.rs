@@ -9,7 +9,9 @@ use ridgeline_proof::{Binding, Kind, Member, Name};
 use ridgeline_registry_client::limits::NAMES_MAX;
 use ridgeline_registry_client::{Change, ChangeId, Life, Refusal, Reply, Request, commit_batches};
 
-use crate::group::{Group, account, eventually, file, files, identity, key_identity, refusal};
+use crate::group::{
+    Group, UPLOAD, account, eventually, file, files, identity, key_identity, receipt, refusal,
+};
 
 async fn release(group: &Group, key: &TestKey, name: &str) -> Name {
     let manifest = Binding { kind: Kind::Release, ..file(key, name, b"manifest") };
@@ -107,6 +109,24 @@ async fn no_name_hides_a_file_by_an_undo_or_by_a_channel_that_leaves_its_folder(
     group.revoke(&thief).await;
     client.restore(&inside).await.unwrap();
     client.move_channel(channel, inside[0].clone()).await.unwrap();
+}
+
+#[tokio::test]
+async fn no_name_hides_a_file_by_being_signed_again() {
+    let group = Group::start(1).await;
+    let stray = group.publish("/studio/live/a").await.name;
+    let new = group.grant("studio", 1).await;
+    let (game, client) = (release(&group, &new, "/studio/game").await, group.publisher(&new));
+    group.revoke(&group.key).await;
+    client.move_channel(name("/studio/live"), game).await.unwrap();
+
+    let again = [file(&new, stray.as_str(), stray.as_str().as_bytes())];
+    let challenge = client.challenge().await.unwrap();
+    let receipts = ["origin-0", "origin-2"].map(|origin| receipt(origin, challenge, &again));
+    let refused = Refusal::ShadowsChannel { name: stray.clone(), channel: name("/studio/live") };
+    assert_eq!(refusal(client.sign_again(UPLOAD, again.to_vec(), receipts.into()).await), refused);
+    assert_eq!(refusal(group.commit(&new, &again).await), refused);
+    client.retire(&[stray]).await.unwrap();
 }
 
 #[tokio::test]

@@ -103,22 +103,36 @@ pub(crate) fn vet_move(
     vet_shadows(ledger, names, row, target.kind, search)
 }
 
-/// Refuses to bring a name back where it would hide a file of a channel. A channel that a thief has
-/// moved is no obstacle, since it may be waiting for these very names to go back.
+/// Refuses to bring a name back from a hold where it would hide a file of a channel.
 pub(crate) fn vet_restore(ledger: &Ledger, names: &Names, wanted: &[Name]) -> Result<(), Failure> {
     for name in wanted {
-        let Err(refused) = check_name(ledger, names, name) else { continue };
-        let Failure::Refused(Refusal::ShadowsChannel { channel, .. }) = &refused else {
-            return Err(refused);
-        };
-        let mover = names.last_moves(channel, 1)?.pop().and_then(|(_, moved)| moved.by.key);
-        if matches!(names.find(name)?, Some((_, Life::Held { .. })))
-            && !mover.is_some_and(|key| ledger.tables.is_revoked(key))
-        {
-            return Err(refused);
+        if matches!(names.find(name)?, Some((_, Life::Held { .. }))) {
+            vet_return(ledger, names, name)?;
         }
     }
     Ok(())
+}
+
+/// The same for a name whose key is revoked, which a new signature brings back.
+pub(crate) fn vet_signing(ledger: &Ledger, names: &Names, wanted: &[Name]) -> Result<(), Failure> {
+    for name in wanted {
+        if names.live(name)?.is_some_and(|old| ledger.tables.is_revoked(old.key)) {
+            vet_return(ledger, names, name)?;
+        }
+    }
+    Ok(())
+}
+
+/// A channel that a thief has moved is no obstacle, since it may be waiting for this very name.
+fn vet_return(ledger: &Ledger, names: &Names, name: &Name) -> Result<(), Failure> {
+    let verdict = check_name(ledger, names, name);
+    if let Err(Failure::Refused(Refusal::ShadowsChannel { channel, .. })) = &verdict
+        && let Some((_, moved)) = names.last_moves(channel, 1)?.pop()
+        && moved.by.key.is_some_and(|key| ledger.tables.is_revoked(key))
+    {
+        return Ok(());
+    }
+    verdict
 }
 
 /// Those of the holds at these positions whose content is stored by `group`.
