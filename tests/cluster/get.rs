@@ -1,8 +1,8 @@
 //! `ridgeline get` as a process: its options, and what it leaves when it is killed.
 
 use std::fs;
-use std::io::{self, BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::process::Stdio;
 
 use ridgeline_overlay::local::Tweak;
@@ -145,40 +145,4 @@ fn an_edge_proves_a_retire_to_those_who_know_how_to_ask() {
     assert!(proof.check_any(&name, &head).unwrap().is_none());
     let refusal = put(Request::Ask(9, Ask::Binding { name, catalogue_size, page: 0 })).0;
     assert_eq!(refusal, Header::refused(9, Refusal::NotFound));
-}
-
-/// Passes one ordinary request and then closes, and refuses tunnels, as Squid does for these ports.
-fn pass_one_request(player: TcpStream) -> io::Result<u64> {
-    let mut lines = BufReader::new(&player).lines().map_while(Result::ok);
-    let first = lines.next().unwrap_or_default();
-    lines.find(String::is_empty);
-    let Some((edge, rest)) = first.strip_prefix("GET http://").and_then(|it| it.split_once('/'))
-    else {
-        return (&player).write_all(b"HTTP/1.1 403 Forbidden\r\n\r\n").map(|()| 0);
-    };
-    let mut upstream = TcpStream::connect(edge)?;
-    write!(upstream, "GET /{rest}\r\nhost: {edge}\r\nconnection: close\r\n\r\n")?;
-    io::copy(&mut upstream, &mut &player)
-}
-
-#[test]
-fn a_proxy_that_passes_only_ordinary_requests_is_enough() {
-    let bytes = noise(3, 20_000_001);
-    let overlay = overlay_with(&bytes);
-    overlay.publish("/studio/empty", b"");
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let proxy = format!("http://{}", listener.local_addr().unwrap());
-    std::thread::spawn(move || {
-        for player in listener.incoming().flatten() {
-            std::thread::spawn(|| pass_one_request(player));
-        }
-    });
-    for (name, code, expected) in [("patch", 0, &bytes[..]), ("empty", 0, b""), ("never", 3, b"")] {
-        let mut get = overlay.command();
-        get.args(["get", &format!("/studio/{name}"), "-o", "-", "--via", "http"]);
-        get.env("HTTP_PROXY", &proxy).env("HTTPS_PROXY", &proxy);
-        let output = get.env_remove("NO_PROXY").env_remove("no_proxy").output().unwrap();
-        assert_eq!(output.status.code(), Some(code), "{}", String::from_utf8_lossy(&output.stderr));
-        assert!(output.stdout == expected);
-    }
 }

@@ -17,6 +17,7 @@ mod operating;
 mod partitions;
 #[cfg(feature = "lab")]
 mod promises;
+mod proxies;
 mod publishing;
 mod registry;
 #[cfg(feature = "program-tests")]

@@ -269,6 +269,12 @@ pub const PLAIN_RUNS_MAX: usize = 3;
 /// The same for records.
 pub const PLAIN_RECORDS_MAX: usize = 3;
 
+/// How long such requests may all be quiet before the edge is asked for a greeting.
+pub const PLAIN_GREETING_AFTER: Duration = Duration::from_secs(1);
+
+/// How long they may be before it counts as silent. The greeting may need a new connection.
+pub const PLAIN_SILENCE: Duration = PLAIN_GREETING_AFTER.saturating_mul(3);
+
 /// How long a way that got through in place of the usual one is tried first for other edges.
 pub const DETOUR_FOR: Duration = Duration::from_secs(60);
 

@@ -24,7 +24,9 @@ use tokio::time::{Instant, interval};
 
 use super::dial::{self, Dialled, Dialler};
 use super::proxy::Proxy;
-use crate::limits::{BLOCK_BYTES, PLAIN_RECORDS_MAX, PLAIN_RUNS_MAX};
+use crate::limits::{
+    BLOCK_BYTES, PLAIN_GREETING_AFTER, PLAIN_RECORDS_MAX, PLAIN_RUNS_MAX, PLAIN_SILENCE,
+};
 
 struct Plain {
     dialler: Dialler,
@@ -62,15 +64,32 @@ impl Plain {
         // The asks that wait for a connection, and those that have one.
         let (mut waiting, mut open) = (VecDeque::new(), Vec::<(u32, Ask, AbortHandle)>::new());
         let (mut answers, mut alive) = (FuturesUnordered::new(), interval(ALIVE_EVERY));
+        // An edge that holds such a request sends no sign of life, so it is asked for a greeting.
+        let (mut heard, mut greetings) = (Instant::now(), FuturesUnordered::new());
         loop {
+            let was_idle = open.is_empty();
             tokio::select! {
                 read = link.read_buf(&mut input) => if read? == 0 { return Ok(()) },
-                Some(frame) = unwritten.recv() => link.write_all(&frame).await?,
-                _ = alive.tick(), if !open.is_empty() => link.write_all(&Header::ALIVE.encode()).await?,
+                Some(frame) = unwritten.recv() => {
+                    link.write_all(&frame).await?;
+                    heard = Instant::now();
+                }
+                _ = alive.tick(), if !was_idle => {
+                    if heard.elapsed() >= PLAIN_GREETING_AFTER && greetings.is_empty() {
+                        greetings.push(self.answer(Request::Level(LEVEL), &frames));
+                    }
+                    if heard.elapsed() < PLAIN_SILENCE {
+                        link.write_all(&Header::ALIVE.encode()).await?;
+                    }
+                }
+                Some(greeted) = greetings.next() => greeted?,
                 Some((id, outcome)) = answers.next() => {
                     open.retain(|(other, ..)| *other != id);
                     Result::unwrap_or(outcome, Ok(()))?;
                 }
+            }
+            if was_idle && greetings.is_empty() {
+                heard = Instant::now();
             }
             has_hello = has_hello || decode_hello(&mut input).map_err(io::Error::other)?.is_some();
             while has_hello
@@ -102,13 +121,8 @@ impl Plain {
 
     /// Passes on the answer's frames. Data goes by whole segments, so that others can pass between.
     async fn answer(&self, request: Request, frames: &mpsc::Sender<Bytes>) -> io::Result<()> {
-        let idle = std::iter::from_fn(|| self.idle.lock().pop()).find(|it| !it.is_closed());
-        let mut sender = match idle {
-            Some(sender) => sender,
-            None => self.connect().await?,
-        };
-        let (mut body, mut input) = (self.get(&mut sender, request).await?, BytesMut::new());
-        let mut splitter = Splitter::default();
+        let (sender, mut body) = self.send(request).await?;
+        let (mut input, mut splitter) = (BytesMut::new(), Splitter::default());
         while let Some(part) = body.frame().await {
             input.extend_from_slice(
                 &part.map_err(io::Error::other)?.into_data().unwrap_or_default(),
@@ -119,6 +133,21 @@ impl Plain {
         }
         self.idle.lock().push(sender);
         Ok(())
+    }
+
+    /// An idle connection may be closed at any moment, so a request that fails with one is repeated
+    /// on a new one (RFC 9112, 9.3.1).
+    async fn send(&self, request: Request) -> io::Result<(SendRequest<Empty<Bytes>>, Incoming)> {
+        let idle = std::iter::from_fn(|| self.idle.lock().pop()).find(|it| !it.is_closed());
+        if let Some(mut sender) = idle {
+            match self.get(&mut sender, request).await {
+                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+                outcome => return Ok((sender, outcome?)),
+            }
+        }
+        let mut sender = self.connect().await?;
+        let body = self.get(&mut sender, request).await?;
+        Ok((sender, body))
     }
 
     async fn connect(&self) -> io::Result<SendRequest<Empty<Bytes>>> {
@@ -141,10 +170,11 @@ impl Plain {
         let origin = self.proxy.as_ref().map(|_| format!("http://{}", self.target));
         let get = hyper::Request::get(origin.unwrap_or_default() + &request.to_path());
         let get = get.header(HOST, &self.target);
+        let aborted = |error| io::Error::new(io::ErrorKind::ConnectionAborted, error);
         let mut send = async |get: hyper::http::request::Builder| {
-            sender.ready().await.map_err(io::Error::other)?;
+            sender.ready().await.map_err(aborted)?;
             let get = get.body(Empty::new()).map_err(io::Error::other)?;
-            let response = sender.send_request(get).await.map_err(io::Error::other)?;
+            let response = sender.send_request(get).await.map_err(aborted)?;
             match response.status() {
                 StatusCode::OK => Ok(response.into_body()),
                 _ => Err(dial::refused_by_either(&response)),

@@ -1,0 +1,84 @@
+//! Proxies that refuse tunnels, as Squid does for these ports, and pass only ordinary requests.
+
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+
+use ridgeline_client::{Client, Config, Error, Via};
+
+use crate::common::{Overlay, noise};
+
+/// Passes one request. Then it closes, or if it is `silent`, does so only when the next one comes.
+fn pass_one_request(player: TcpStream, silent: bool) -> io::Result<()> {
+    let mut lines = BufReader::new(&player).lines().map_while(Result::ok);
+    let first = lines.next().unwrap_or_default();
+    lines.find(String::is_empty);
+    let Some((edge, rest)) = first.strip_prefix("GET http://").and_then(|it| it.split_once('/'))
+    else {
+        return (&player).write_all(b"HTTP/1.1 403 Forbidden\r\n\r\n");
+    };
+    let mut upstream = BufReader::new(TcpStream::connect(edge)?);
+    write!(upstream.get_mut(), "GET /{rest}\r\nhost: {edge}\r\nconnection: close\r\n\r\n")?;
+    let mut head = String::new();
+    while upstream.read_line(&mut head)? > 2 {}
+    if silent {
+        head = head.replace("connection: close\r\n", "");
+    }
+    io::copy(&mut head.as_bytes().chain(upstream), &mut &player)?;
+    if silent {
+        lines.next();
+    }
+    Ok(())
+}
+
+/// Gives its URL.
+fn start_proxy(silent: bool) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for player in listener.incoming().flatten() {
+            std::thread::spawn(move || pass_one_request(player, silent));
+        }
+    });
+    url
+}
+
+fn small_overlay() -> Overlay {
+    Overlay::start_with(|plan| (plan.registries, plan.origins) = (1, 1))
+}
+
+fn get_through(proxy: &str) {
+    let (bytes, overlay) = (noise(3, 20_000_001), small_overlay());
+    overlay.publish("/studio/patch", &bytes);
+    overlay.publish("/studio/empty", b"");
+    for (name, code, expected) in [("patch", 0, &bytes[..]), ("empty", 0, b""), ("never", 3, b"")] {
+        let mut get = overlay.command();
+        get.args(["get", &format!("/studio/{name}"), "-o", "-", "--via", "http"]);
+        get.env("HTTP_PROXY", proxy).env("HTTPS_PROXY", proxy);
+        let output = get.env_remove("NO_PROXY").env_remove("no_proxy").output().unwrap();
+        assert_eq!(output.status.code(), Some(code), "{}", String::from_utf8_lossy(&output.stderr));
+        assert!(output.stdout == expected);
+    }
+}
+
+#[test]
+fn a_proxy_that_passes_only_ordinary_requests_is_enough() {
+    get_through(&start_proxy(false));
+}
+
+#[test]
+fn a_proxy_may_close_an_idle_connection_just_as_it_is_used_again() {
+    get_through(&start_proxy(true));
+}
+
+#[test]
+fn a_frozen_edge_behind_a_proxy_does_not_hold_up_a_denial() {
+    let overlay = small_overlay();
+    let mut config = Config::of(overlay.config()).unwrap();
+    (config.proxy, config.via) = (Some(start_proxy(false)), Some(Via::Http));
+    let (runtime, name) = (tokio::runtime::Runtime::new().unwrap(), "/studio/no".parse().unwrap());
+    let client = Client::new(config).unwrap();
+    assert!(matches!(runtime.block_on(client.open(&name)), Err(Error::NotFound(_))));
+    overlay.pause("edge-0").unwrap();
+    let outcome = runtime.block_on(client.open(&name));
+    assert!(matches!(outcome, Err(Error::NotFound(_))), "{outcome:?}");
+}
