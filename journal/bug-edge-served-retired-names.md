@@ -8,7 +8,7 @@ unless it had not grown at all for 8 s.
 
 **Fix.** An edge gives a binding only if it knows every retire that is 8 s old (`Followed::is_barred`). Otherwise an HTTP
 request waits for the catalogue as it does for a new name, a player is told "busy", and `/healthz` says 503. Responses under way
-are held, not cut, and go on afterwards. Letting them run would have broken the promise for anyone who keeps a download open.
+are held, [for up to 60 s](bug-lagging-edge-held-downloads-for-ever.md), and go on afterwards. Letting them run would have broken the promise for anyone who keeps a download open.
 Cores and origins are never barred.
 
 **Tests.** `an_edge_that_slept_through_a_retire_and_a_compaction_neither_serves_nor_keeps_the_name`,

@@ -19,7 +19,7 @@ use tokio::net::TcpStream;
 
 use crate::connection::Connection;
 use crate::frontend::Protocol;
-use crate::limits::{SPLICE_BYTES_MIN, TURN_BYTES_MIN, UNSENT_BYTES};
+use crate::limits::{QUIET_MAX, SPLICE_BYTES_MIN, TURN_BYTES_MIN, UNSENT_BYTES};
 use crate::metrics::Cut;
 use crate::pace::Pace;
 use crate::socket::{fit_to_path, widen_window};
@@ -45,8 +45,8 @@ pub(crate) struct Sender {
     /// What had been written when it was last seen to have room. Only a write takes that away.
     had_room_at: Cell<Option<u64>>,
     undelivered: RefCell<Undelivered>,
-    /// Its task, while that waits for leave to write.
-    held: RefCell<Option<Waker>>,
+    /// Its task, while that waits for leave to write, and since when.
+    held: RefCell<Option<(Waker, Time)>>,
     /// Whether payloads reach the socket as they are, so that they need no copy.
     is_plain: bool,
     /// Large payloads that are about to be written.
@@ -182,13 +182,16 @@ impl Sender {
             self.release_spliced();
         }
         if self.may_send(now)? == Leave::Write
-            && let Some(task) = self.held.take()
+            && let Some((task, _)) = self.held.take()
         {
             // The wait was not the peer's.
             self.last_write.set(now);
             task.wake();
         }
-        Ok(())
+        match *self.held.borrow() {
+            Some((_, since)) if now - since > QUIET_MAX => Err(Cut::NoContent),
+            _ => Ok(()),
+        }
     }
 
     /// Makes closing orderly if nothing is left to take back. Otherwise it is a reset.
@@ -327,7 +330,8 @@ impl AsyncWrite for Wire {
         match connection.sender.may_send(now) {
             Ok(Leave::Write) => {}
             Ok(Leave::Wait) => {
-                connection.sender.held.replace(Some(cx.waker().clone()));
+                let since = connection.sender.held.take().map_or(now, |(_, since)| since);
+                connection.sender.held.replace(Some((cx.waker().clone(), since)));
                 return Poll::Pending;
             }
             Err(reason) => {

@@ -177,7 +177,7 @@ fn is_about_keys(why: Refusal) -> bool {
 enum Stage {
     /// It can still get a status, so it waits only for a change of key.
     Opening,
-    /// It also outlasts the loss of every parent, and any lag of the catalogue.
+    /// For [`QUIET_MAX`], it also outlasts the loss of every parent and a lag of the catalogue.
     Begun,
 }
 
@@ -252,9 +252,6 @@ impl Runs {
             let failing_for = now - *self.failing_since.get_or_insert(now);
             match stage {
                 Stage::Opening if is_about_keys(why) && failing_for < LEASE => {}
-                Stage::Begun if self.connection.directory().edition(now).is_err() => {
-                    self.failing_since = None;
-                }
                 Stage::Begun if failing_for <= QUIET_MAX => {}
                 _ => break (why, Cut::NoContent),
             }

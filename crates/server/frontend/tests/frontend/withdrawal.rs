@@ -4,7 +4,7 @@
 use std::io::{ErrorKind, Read};
 use std::thread::sleep;
 
-use ridgeline_frontend::limits::{NEW_KEY_WAIT, SWEEP_EVERY};
+use ridgeline_frontend::limits::{NEW_KEY_WAIT, QUIET_MAX, SWEEP_EVERY};
 use ridgeline_proof::testing::{TestKey, name};
 use ridgeline_wire::Refusal;
 
@@ -110,4 +110,19 @@ fn a_download_waits_while_the_catalogue_is_behind_and_then_goes_on() {
     client.0.get_ref().set_read_timeout(Some(PATIENCE)).unwrap();
     client.0.by_ref().take((bytes.len() - body.len()) as u64).read_to_end(&mut body).unwrap();
     assert!(body == bytes);
+}
+
+#[test]
+fn a_download_fails_if_the_catalogue_stays_behind_wherever_it_waits() {
+    let edge = Edge::start();
+    edge.publish(PATCH, 8 << 20);
+    edge.shelf.state().lost_from = Some(64);
+    let [mut paused, mut reading, mut drained] = [(); 3].map(|()| slow_reader(&edge, PATCH, &[]));
+    // This one waits to read, and the others to write.
+    drained.0.read_exact(&mut vec![0; 1 << 20]).unwrap();
+    edge.shelf.state().is_behind = true;
+    reading.0.get_ref().set_read_timeout(Some(QUIET_MAX + PATIENCE)).unwrap();
+    assert!(reading.expect_reset().len() < 300_000);
+    eventually(|| edge.metric("http_connections") == 0);
+    assert!(paused.expect_reset().len() < 20_000 && drained.expect_reset().is_empty());
 }
