@@ -97,3 +97,22 @@ fn both_processes_of_a_hand_over_fit_the_host() {
     // Sockets and page tables need some too.
     assert!(first.mib() + second.mib() < HOST_MIB * 7 / 8, "{} and {}", first.mib(), second.mib());
 }
+
+#[test]
+fn a_crowd_that_does_not_fit_beside_the_cache_gets_its_memory() {
+    let (overlay, edge) = start();
+    let address = overlay.node("edge-0").unwrap().http.unwrap();
+    let connect = |_| {
+        let mut stream = TcpStream::connect(address).unwrap();
+        stream
+            .write_all(b"GET /studio/big HTTP/1.1\r\nHost: x\r\nRange: bytes=0-0\r\n\r\n")
+            .unwrap();
+        stream.read_exact(&mut [0]).unwrap();
+        stream
+    };
+    let crowd = Vec::from_iter((0..900).map(connect));
+    assert_eq!(overlay.metrics("edge-0").unwrap().sum("http_cuts"), 0.0);
+    eventually("the cache has given way", || edge.mib() < HOST_MIB / 3);
+    drop(crowd);
+    fill_cache(&overlay, &edge);
+}

@@ -82,6 +82,8 @@ pub struct Parts<'a> {
     pub admits: Box<dyn Fn(IpAddr) -> bool + Send + Sync>,
     /// Holds debtors to their rations in the kernel.
     pub filter: Filter,
+    /// The memory that its connections share with the relay's cache, which gives way to them.
+    pub shared_bytes: Option<u64>,
     /// The operator's settings for every port.
     pub serve: &'a ServeSettings,
     /// Those for HTTP.
@@ -108,6 +110,7 @@ pub(crate) struct Shared {
     pub placement: Placement,
     /// The connections that one worker may have.
     pub capacity: usize,
+    pub shared_bytes: Option<u64>,
     pub round_waiters: Waiters,
     pub hasher: RandomState,
     /// Whether another process accepts on the same listeners.
@@ -139,7 +142,7 @@ impl Frontend {
         parts: Parts,
         registry: &mut Registry,
     ) -> Result<Self, StartError> {
-        let Parts { mut ports, relay, admits, filter, serve, http } = parts;
+        let Parts { mut ports, relay, admits, filter, shared_bytes, serve, http } = parts;
         let (mut listeners, metrics) = (Vec::new(), Metrics::register(registry));
         let second_host = ports.second_host;
         let mut listen = |address: &mut SocketAddr, protocol: Protocol| {
@@ -183,6 +186,7 @@ impl Frontend {
             inboxes,
             placement: Placement::new(workers),
             capacity: connections_max(serve).div_ceil(workers),
+            shared_bytes,
             round_waiters: Waiters::new(connections_max(serve).div_ceil(SMALL_PART as usize)),
             hasher: RandomState::default(),
             has_successor: false.into(),

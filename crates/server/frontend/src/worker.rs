@@ -19,7 +19,9 @@ use crate::connection::Connection;
 use crate::door::Door;
 use crate::eviction::{self, Claim, Holder};
 use crate::frontend::{Protocol, Shared};
-use crate::limits::{CONNECTIONS_MAX, EVICTION_SAMPLE, LAP_TIME, PATIENCE, SWEEP_EVERY};
+use crate::limits::{
+    CONNECTION_BYTES, CONNECTIONS_MAX, EVICTION_SAMPLE, LAP_TIME, PATIENCE, SWEEP_EVERY,
+};
 use crate::metrics::Cut;
 use crate::placement;
 use crate::scheduler::{Payer, Standing, Terms};
@@ -64,6 +66,15 @@ impl Local {
         let (served, relay) = (self.served.take(), &self.shared.relay);
         if !served.is_empty() && relay.member().role == ridgeline_proof::Role::Edge {
             relay.directory().count_served(served);
+        }
+    }
+
+    /// Leaves the cache what the connections of all workers could not come to need.
+    fn fit_cache(&self, now: Time) {
+        let Shared { shared_bytes, inboxes, relay, .. } = &*self.shared;
+        if let Some(shared) = shared_bytes.filter(|_| self.number == 0) {
+            let open: usize = inboxes.iter().map(|inbox| inbox.connections.load(Relaxed)).sum();
+            relay.fit_cache(now, shared.saturating_sub(open as u64 * CONNECTION_BYTES));
         }
     }
 
@@ -231,6 +242,7 @@ impl Worker {
             let (now, Local { turns, reader, .. }) = (Time::now(), &*self.local);
             turns.scheduler_mut().tick(now, !reader.backlog().is_zero());
             self.retain(|connection| connection.sweep(now));
+            self.local.fit_cache(now);
             self.local.report_served();
         }
     }

@@ -28,6 +28,9 @@ pub struct NodeFile {
     pub(crate) filter: ridgeline_filter::Settings,
     #[serde(default)]
     pub(crate) origin: ridgeline_origin::Settings,
+    /// The memory that an edge's cache and connections share, once it is fitted to its host.
+    #[serde(skip)]
+    pub(crate) shared_bytes: Option<u64>,
     #[serde(skip)]
     chosen: Chosen,
 }
@@ -62,7 +65,7 @@ impl NodeFile {
     pub(crate) fn fitted_to(&self, host: &Host, member: &Member) -> Self {
         let (role, is_local) = (member.role, member.addresses.control.ip().is_loopback());
         let mut fitted = self.clone();
-        let Self { relay, serve, chosen, .. } = &mut fitted;
+        let Self { relay, serve, shared_bytes, chosen, .. } = &mut fitted;
         if !chosen.relay.contains_key("memory_mib") {
             relay.memory_mib = host.memory_mib(role);
         }
@@ -73,8 +76,11 @@ impl NodeFile {
             serve.workers = host.workers();
         }
         // Those of other roles are children's, which are few and read through the cache.
-        if !chosen.serve.contains_key("connections_max") && role == Role::Edge {
-            serve.connections_max = host.connections(relay.memory_mib);
+        if role == Role::Edge {
+            *shared_bytes = Some(host.shared_bytes(relay.memory_mib));
+            if !chosen.serve.contains_key("connections_max") {
+                serve.connections_max = host.connections(relay.memory_mib);
+            }
         }
         serve.uplink_mbit = serve.uplink_mbit.or(host.uplink_mbit.filter(|_| !is_local));
         tracing::info!(

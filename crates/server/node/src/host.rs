@@ -4,10 +4,11 @@ use std::fs;
 use std::num::NonZeroU32;
 use std::path::Path;
 
-use ridgeline_frontend::limits::{CONNECTIONS_MAX, WORKERS_MAX};
+use ridgeline_frontend::limits::{CONNECTION_BYTES, CONNECTIONS_MAX, WORKERS_MAX};
 use ridgeline_proof::Role;
+use ridgeline_relay::limits::SHRUNK_PARTS;
 
-use crate::limits::{CONNECTION_BYTES, CONNECTIONS_MIN};
+use crate::limits::{CONNECTIONS_MIN, CONNECTIONS_WANTED};
 
 /// Cards that a hypervisor makes up. The speed that they report is no limit.
 const EMULATED_CARDS: [&str; 6] = ["virtio_net", "vmxnet3", "hv_netvsc", "vif", "e1000", "e1000e"];
@@ -44,10 +45,17 @@ impl Host {
         (self.memory_bytes >> 20) / if role == Role::Origin { 8 } else { 2 }
     }
 
-    /// As many as fit what the cache leaves, should each be a download that has stalled.
+    /// What an edge's cache and its connections share. The rest is for the catalogue and the kernel.
+    pub fn shared_bytes(&self, cache_mib: u64) -> u64 {
+        (self.memory_bytes / 8 * 7).max(cache_mib.saturating_mul(1 << 20))
+    }
+
+    /// As many as fit, should each be a download that has stalled.
     pub fn connections(&self, cache_mib: u64) -> usize {
-        let spare = (self.memory_bytes / 8 * 7).saturating_sub(cache_mib.saturating_mul(1 << 20));
-        ((spare / CONNECTION_BYTES) as usize).clamp(CONNECTIONS_MIN, CONNECTIONS_MAX)
+        let (shared, cache) = (self.shared_bytes(cache_mib), cache_mib.saturating_mul(1 << 20));
+        let beside = |cache: u64| ((shared - cache) / CONNECTION_BYTES) as usize;
+        let wanted = beside(cache / SHRUNK_PARTS as u64).min(CONNECTIONS_WANTED);
+        beside(cache).max(wanted).clamp(CONNECTIONS_MIN, CONNECTIONS_MAX)
     }
 
     /// Half, so that others can live on the same disk. The index of a cache of small files takes 2% of
@@ -149,13 +157,14 @@ mod tests {
     }
 
     #[test]
-    fn connections_get_what_the_cache_leaves() {
+    fn connections_fit_the_memory_and_a_large_cache_keeps_no_crowd_out() {
         let connections = |(gib, cache_mib): (u64, u64)| {
             let host = Host { cores: 4, memory_bytes: gib << 30, disk_bytes: 0, uplink_mbit: None };
             host.connections(cache_mib)
         };
-        let hosts = [(1, 512), (8, 4096), (8, 9000), (32, 16_384)];
-        assert_eq!(hosts.map(connections), [1536, 12_288, CONNECTIONS_MIN, CONNECTIONS_MAX]);
+        let hosts = [(0, 16), (1, 512), (4, 2048), (16, 14_336), (16, 8192), (32, 16_384)];
+        let expected = [CONNECTIONS_MIN, 3072, 12_288, 12_288, 24_576, CONNECTIONS_MAX];
+        assert_eq!(hosts.map(connections), expected);
     }
 
     #[test]

@@ -6,11 +6,11 @@ use std::time::Duration;
 /// uploads share them.
 pub const UPLOAD_THREADS_MAX: usize = 8;
 
-/// What a download that stalls may keep outside the cache: a passing piece, what waits in HTTP and TLS,
-/// and its socket's unsent bytes.
-pub const CONNECTION_BYTES: u64 = 256 << 10;
+/// Up to this many connections, an edge's cache gives way by default: 10,000 players, and some who only
+/// greet it. More are taken only where they fit beside the whole cache, so that bots gain no more.
+pub const CONNECTIONS_WANTED: usize = 12_288;
 
-/// The connections that an edge takes by default, however little memory its cache leaves.
+/// The connections that an edge takes by default, however little memory it has.
 pub const CONNECTIONS_MIN: usize = 512;
 
 /// How soon the process ends after a component has failed for good.

@@ -80,6 +80,7 @@ impl Server {
             relay: relay.clone(),
             admits: Box::new(move |address| is_edge || admission.admits_to_data_port(address)),
             filter,
+            shared_bytes: file.shared_bytes,
             serve: &file.serve,
             http: &file.http,
         };

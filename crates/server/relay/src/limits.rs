@@ -15,6 +15,9 @@ pub const PAGE_BYTES: usize = 4096;
 /// The smallest memory cache. A smaller setting is raised to it.
 pub const MEMORY_BYTES_MIN: usize = 8 * BLOCK_BYTES;
 
+/// A memory cache that gives way, to connections or to the node's next process, keeps one part in this many.
+pub const SHRUNK_PARTS: usize = 4;
+
 /// What a cached run costs beside its payloads and their hashes: its binding, path and table entries.
 pub const RUN_OVERHEAD_BYTES: usize = 1200;
 

@@ -101,6 +101,11 @@ impl Relay {
         self.cache.bytes_max()
     }
 
+    /// Has its memory cache take no more than `bytes` for now, as far as it can shrink.
+    pub fn fit_cache(&self, now: Time, bytes: u64) {
+        self.cache.fit(now, usize::try_from(bytes).unwrap_or(usize::MAX));
+    }
+
     /// Its counters.
     pub fn metrics(&self) -> &Metrics {
         &self.metrics

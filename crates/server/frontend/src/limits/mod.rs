@@ -18,6 +18,10 @@ pub const WORKERS_MAX: usize = 32;
 /// The most open connections by default. At the bound, a new one evicts one with a weaker claim.
 pub const CONNECTIONS_MAX: usize = 32_768;
 
+/// What a download that stalls may keep outside the cache: a passing piece, what waits in HTTP and TLS,
+/// and its socket's unsent bytes.
+pub const CONNECTION_BYTES: u64 = 256 << 10;
+
 /// Connections compared to choose one to evict. With 16, a flood that holds half of the table
 /// keeps a newcomer out once in 65,000 tries.
 pub const EVICTION_SAMPLE: usize = 16;

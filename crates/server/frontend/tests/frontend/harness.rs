@@ -60,6 +60,7 @@ impl Edge {
             relay: relay.clone(),
             admits: Box::new(|_| true),
             filter: Filter::default(),
+            shared_bytes: None,
             serve,
             http,
         };

@@ -190,6 +190,18 @@ impl Blocks {
         drop(self.pool.take(self.limit()));
     }
 
+    /// Moves the limit, and evicts the least read of what is over it.
+    pub fn fit(&mut self, search: Search, bytes_max: usize) {
+        let has_moved = std::mem::replace(&mut self.bytes_max, bytes_max) != bytes_max;
+        let is_over = self.pool.in_use() > self.limit() + 1;
+        if is_over {
+            self.make_room(search, Queue::Main);
+        }
+        if has_moved || is_over {
+            drop(self.pool.take(self.limit()));
+        }
+    }
+
     /// The most blocks that new runs may use. One more is for copying out of a block that goes.
     fn limit(&self) -> usize {
         let tables = self.overhead + self.history.footprint();

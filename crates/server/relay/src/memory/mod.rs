@@ -44,7 +44,7 @@ pub use self::run::{Claim, Payload, Run, Speed, Wait};
 use crate::id::{RunId, content_tag};
 use crate::limits::{
     BLOCK_BYTES, LARGE_BYTES_MIN, MEMORY_BYTES_MIN, READ_AHEAD_PARTS, READ_AHEAD_TIME_MAX,
-    READS_MAX, RETIRED_WATCHED_FOR, TRUSTED_BYTES,
+    READS_MAX, RETIRED_WATCHED_FOR, SHRUNK_PARTS, TRUSTED_BYTES,
 };
 use crate::recent::Recent;
 
@@ -210,9 +210,20 @@ impl Cache {
 
     /// From now on takes only a quarter of its size.
     pub(crate) fn shrink(&self) {
-        let bytes_max = (self.bytes_max() / 4).max(MEMORY_BYTES_MIN);
+        let bytes_max = self.bytes_min();
         self.bytes_max.store(bytes_max, Relaxed);
         self.blocks.lock().shrink(&self.index, bytes_max);
+    }
+
+    /// Until the next call takes only `bytes`, between a quarter of its size and all of it.
+    pub(crate) fn fit(&self, now: Time, bytes: usize) {
+        let mut blocks = self.blocks.lock();
+        let bytes = bytes.max(self.bytes_min()).min(self.bytes_max());
+        blocks.fit(Search { now, index: &self.index }, bytes);
+    }
+
+    fn bytes_min(&self) -> usize {
+        (self.bytes_max() / SHRUNK_PARTS).max(MEMORY_BYTES_MIN)
     }
 
     /// The most that it takes.

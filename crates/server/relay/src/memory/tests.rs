@@ -60,6 +60,19 @@ fn a_sweep_does_not_stop_the_cache_from_learning() {
 }
 
 #[test]
+fn a_cache_that_gives_way_keeps_what_is_popular_and_grows_back() {
+    let (cache, popular, cold) = (cache(96), samples(0..8, MIB), samples(8..70, MIB));
+    let hits = |files: &[Sample]| files.iter().filter(|sample| read(&cache, sample)).count();
+    assert_eq!([&popular, &popular, &popular, &cold].map(|files| hits(files)), [0, 8, 8, 0]);
+    cache.fit(Time::ZERO, 0);
+    assert!(cache.runs().len() <= 24, "{} MiB", cache.runs().len());
+    assert_eq!(hits(&popular), 8);
+    cache.fit(Time::ZERO, usize::MAX);
+    hits(&cold);
+    assert_eq!(hits(&cold), cold.len());
+}
+
+#[test]
 fn what_was_popular_makes_way_for_what_is() {
     let (cache, old, new) = (cache(32), samples(0..24, MIB), samples(24..48, MIB));
     for (files, passes) in [(&old, 6), (&new, 10)] {
