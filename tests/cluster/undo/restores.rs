@@ -3,22 +3,28 @@
 use super::start;
 use crate::common::{Overlay, eventually};
 
+fn await_trees(overlay: &Overlay, count: f64) {
+    for id in ["origin-0", "origin-1", "origin-2"] {
+        let metric = |name| overlay.metrics(id).unwrap().sum(name);
+        eventually("the origin has that many trees", || {
+            metric("origin_trees") == count && metric("origin_entries_behind") == 0.0
+        });
+    }
+}
+
 /// An overlay whose registry has `/studio/kept` and `/studio/lost`, and whose origins have only the
 /// first. `before_backup` and `after_backup` are commands.
 fn restored(before_backup: &[&str], after_backup: &[&str]) -> Overlay {
     let mut overlay = start();
     overlay.publish("/studio/kept", b"kept");
     overlay.publish("/studio/lost", b"lost");
+    // The gauge lags, and is also 1 before the second tree.
+    await_trees(&overlay, 2.0);
     let between = ["registry backup backup", "retire /studio/lost --now"];
     for step in [before_backup, &between, after_backup].concat() {
         overlay.line(step).succeeds();
     }
-    for id in ["origin-0", "origin-1", "origin-2"] {
-        let metric = |name| overlay.metrics(id).unwrap().sum(name);
-        eventually("it is deleted", || {
-            metric("origin_trees") == 1.0 && metric("origin_entries_behind") == 0.0
-        });
-    }
+    await_trees(&overlay, 1.0);
     overlay.wipe("registry-0");
     overlay.line("registry restore backup cluster/nodes/registry-0/node.toml").succeeds();
     overlay.revive("registry-0");
