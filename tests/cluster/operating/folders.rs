@@ -88,6 +88,8 @@ fn exporting_again_keeps_the_settings_that_were_added() {
     desk.run("overlay export launcher out --region eu").succeeds();
     let kept = Config::load(&desk.path("out/ridgeline.toml")).unwrap();
     assert_eq!((kept.edge_hosts.len(), kept.edge_sizes.len()), (1, 1));
+    desk.run("overlay export launcher out").succeeds();
+    assert!(Config::load(&desk.path("out/ridgeline.toml")).unwrap().region.is_some());
 }
 
 #[test]

@@ -32,7 +32,7 @@ impl Operator {
                 "the region {region} has no edge in use"
             );
         }
-        config.region = region;
+        config.region = region.or(config.region);
         self.finish_export(config, "A launcher's settings.")
     }
 
