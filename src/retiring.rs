@@ -10,7 +10,7 @@ use ridgeline_client::Client;
 use ridgeline_config::Config;
 use ridgeline_proof::limits::REVOCATION_WINDOW;
 use ridgeline_proof::{Binding, Kind, Name, Tables};
-use ridgeline_publisher::{Error, Origins, published_with};
+use ridgeline_publisher::{Error, Origins, files_in, published_with};
 use ridgeline_registry_client::limits::name_batches;
 use ridgeline_registry_client::{Known, Life, NameState, Refusal, RegistryClient, Span};
 use ridgeline_release::{Manifest, STATE_FOLDER};
@@ -158,16 +158,24 @@ async fn stored_files(
     tables: &Tables,
     release: &Binding,
 ) -> Result<HashSet<Name>> {
-    Manifest::check_length(release.length)?;
     let origins = Origins::new(client.identity(), tables, &release.name.publisher())?;
-    Ok(files_in(&release.name, &origins.manifest(release).await?))
+    Ok(origins.files_of(release).await?)
 }
 
-fn files_in(release: &Name, manifest: &[u8]) -> HashSet<Name> {
-    // A manifest that cannot be read is secret, and then its files have no names of their own.
-    let manifest = Manifest::decode(manifest);
-    let paths = manifest.iter().flat_map(|manifest| manifest.files()).map(|(path, _)| path);
-    paths.filter_map(|path| release.join(path).ok()).collect()
+/// Drops from `files` the neighbours of a release. With no manifest to read, it may need them all.
+pub async fn keep_needed(
+    client: &RegistryClient,
+    release: &Known,
+    files: &mut Vec<Known>,
+) -> Result<()> {
+    let is_own = |it: &Known| is_internal(&release.binding.name, &it.binding.name);
+    if !files.iter().all(is_own) {
+        let tables = client.tables().await.map_err(failed)?;
+        if let Ok(listed) = stored_files(client, &tables, &release.binding).await {
+            files.retain(|it| is_own(it) || listed.contains(&it.binding.name));
+        }
+    }
+    Ok(())
 }
 
 /// The names in the order in which to withdraw them: releases before files.
@@ -235,6 +243,7 @@ async fn absent_files(client: &RegistryClient, release: &Known) -> Result<Vec<Kn
     };
     client.survey(span, note).await.map_err(failed)?;
     let mut absent: Vec<_> = files.into_values().filter(|it| it.life != Life::Live).collect();
+    keep_needed(client, release, &mut absent).await?;
     absent.sort_by_key(|it| it.first);
     Ok(absent)
 }

@@ -1,6 +1,6 @@
 //! `ridgeline retire`.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context as _, Result, anyhow, ensure};
@@ -109,7 +109,11 @@ async fn keep_older(
     // This machine's date may be ahead. The last of the registry's own is not, and is often enough.
     let (age, latest) = (age.as_secs(), dates.last().map_or(0, |(_, date)| *date));
     let doubtful = latest.saturating_sub(age)..now.saturating_sub(age);
-    if !args.dry_run && dates.iter().any(|(_, date)| doubtful.contains(date)) {
+    let surely_older =
+        dates.iter().take_while(|(_, date)| *date < doubtful.start.min(doubtful.end));
+    let revivals = revivals(client, &args.name, surely_older.last().map_or(0, |it| it.0)).await?;
+    let mut all_dates = dates.iter().map(|(_, date)| date).chain(revivals.values());
+    if !args.dry_run && all_dates.any(|date| doubtful.contains(date)) {
         now = now.min(registrys_time(client, &args.name).await?.unwrap_or(latest));
     }
     // Names that have no date come before the first, and are at least as old as it is.
@@ -120,13 +124,37 @@ async fn keep_older(
             false => first_younger = first_younger.min(position),
         }
     }
-    let is_older = |it: &Known| has_older && it.first < first_younger;
+    let is_older = |it: &Known| {
+        let revived = revivals.get(&it.binding.name);
+        has_older
+            && it.first < first_younger
+            && revived.is_none_or(|date| *date < now.saturating_sub(age))
+    };
     let releases = chosen.iter().filter(|it| it.binding.kind == Kind::Release && is_older(it));
     let own_folders: HashSet<_> =
         releases.filter_map(|it| it.binding.name.join(STATE_FOLDER).ok()).collect();
     chosen
         .retain(|it| is_older(it) || it.binding.name.folders().any(|it| own_folders.contains(&it)));
     Ok(())
+}
+
+/// When `folder` and each name under it was last brought back or published again, if that was at the
+/// entry `since` or later.
+async fn revivals(
+    client: &RegistryClient,
+    folder: &Name,
+    since: u64,
+) -> Result<HashMap<Name, u64>> {
+    let mut dates = HashMap::new();
+    for span in [Span::One(folder.clone()), Span::Prefix(format!("{folder}/"))] {
+        let note = |_, entry| {
+            if let Entry::Revive { name, by } = entry {
+                dates.insert(name, by.unix_seconds);
+            }
+        };
+        client.log(Log::Retires, span, since, note).await.map_err(failed)?;
+    }
+    Ok(dates)
 }
 
 /// The position and the time of each entry of a channel's log.
@@ -347,7 +375,10 @@ async fn keep_parts(
         }
         _ => is_own(file) || file.first < release.first,
     });
-    if files.iter().all(is_own) || (args.undo && release.life != Life::Live) {
+    if args.undo && release.life != Life::Live {
+        retiring::keep_needed(client, release, files).await?;
+        return Ok(Vec::new());
+    } else if files.iter().all(is_own) {
         return Ok(Vec::new());
     }
     let parts = match release.life == Life::Live && !tables.is_revoked(release.binding.key) {

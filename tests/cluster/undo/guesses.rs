@@ -1,7 +1,7 @@
 //! Nothing is deleted, or signed again, on a guess.
 
 use std::fs;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use ridgeline_proof::testing::name;
 use ridgeline_publisher::Item;
@@ -178,6 +178,23 @@ fn deleting_a_file_says_which_names_keep_its_bytes() {
     let kept_by = |words| overlay.line(words).succeeds()["bytes_kept_by"].take().to_string();
     assert!(kept_by("retire /studio/1/data/level --now").contains("\"/studio/1/game\""));
     assert_eq!(kept_by("retire /studio/1 --recursive --now"), "[]");
+}
+
+#[test]
+fn a_name_that_is_published_again_or_brought_back_is_young_again() {
+    let overlay = start();
+    ["a", "b", "c"].iter().for_each(|it| overlay.publish(&format!("/studio/replays/{it}"), b"x"));
+    overlay.line("retire /studio/replays/a --now").succeeds();
+    overlay.line("retire /studio/replays/b").succeeds();
+    std::thread::sleep(Duration::from_secs(4));
+    let began = Instant::now();
+    overlay.publish("/studio/replays/a", b"x");
+    overlay.line("retire /studio/replays/b --undo").succeeds();
+    overlay.line("retire /studio/replays --recursive --older-than 3s --now").succeeds();
+    // On a busy machine they may have aged by now.
+    if began.elapsed() < Duration::from_secs(3) {
+        assert_eq!(overlay.names("--all"), ["/studio/replays/a", "/studio/replays/b"]);
+    }
 }
 
 #[cfg(feature = "program-tests")]

@@ -8,6 +8,7 @@ mod interruptions;
 mod keys;
 mod manifests;
 mod moves;
+mod neighbours;
 mod quotas;
 mod restores;
 mod retire;

@@ -41,7 +41,7 @@ pub use footprint::published_with;
 pub use foresee::Intent;
 pub use item::Item;
 pub use ledger::Vouched;
-pub use origins::Origins;
+pub use origins::{Origins, files_in};
 pub use progress::{Progress, Stage};
 pub use publisher::{Published, Publisher};
 pub use resign::{Resigned, Scope};

@@ -1,10 +1,14 @@
 //! A publisher's origins, as one of its keys or the operator asks them about stored names.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use ridgeline_control::{Identity, LinkError};
 use ridgeline_proof::limits::{SEGMENT_BYTES, TREE_LEAVES_MAX};
-use ridgeline_proof::{Binding, Hash, KeyId, Label, Member, Tables};
+use ridgeline_proof::{Binding, Hash, KeyId, Label, Member, Name, Tables};
+use ridgeline_release::Manifest;
 use ridgeline_upload::{Request, Success};
 
 use crate::limits::{PATIENCE, QUESTION_TIME_MAX};
@@ -43,20 +47,29 @@ impl Origins {
         })
     }
 
-    /// A release's manifest, from the first origin that has it. They keep it while it is held or
+    /// A release's manifest, from the first origin to give it. They keep it while it is held or
     /// under a revoked key, and for as long as any name shares its tree.
     pub async fn manifest(&self, release: &Binding) -> Result<Vec<u8>, Error> {
+        // One that hangs must not hold up a command that reads thousands.
+        let ask = async |at: usize| (at, self.manifest_from(&self.members[at], release).await);
+        let mut answers: FuturesUnordered<_> = (0..self.members.len()).map(ask).collect();
         let mut faults = Vec::new();
-        for origin in &self.members {
-            match self.manifest_from(origin, release).await {
+        while let Some((at, answer)) = answers.next().await {
+            match answer {
                 Ok(bytes) => return Ok(bytes),
-                Err(fault) => faults.push((origin.id.clone(), fault)),
+                Err(fault) => faults.push((self.members[at].id.clone(), fault)),
             }
         }
         Err(Error::NoMajority { needed: 1, origins: self.members.len(), faults })
     }
 
+    /// The names of the files in that manifest.
+    pub async fn files_of(&self, release: &Binding) -> Result<HashSet<Name>, Error> {
+        Ok(files_in(&release.name, &self.manifest(release).await?))
+    }
+
     async fn manifest_from(&self, origin: &Member, release: &Binding) -> Result<Vec<u8>, Fault> {
+        Manifest::check_length(release.length).or(Err(LinkError::Malformed))?;
         let (mut line, mut bytes) = (self.lines.open(&self.identity, origin).await?, Vec::new());
         while (bytes.len() as u64) < release.length {
             let leaf = release.first_leaf as usize + bytes.len() / SEGMENT_BYTES;
@@ -70,4 +83,12 @@ impl Origins {
         }
         (Hash::of(&bytes) == release.digest).then_some(bytes).ok_or(LinkError::Malformed.into())
     }
+}
+
+/// The names of the files that the `manifest` of `release` lists.
+pub fn files_in(release: &Name, manifest: &[u8]) -> HashSet<Name> {
+    // A manifest that cannot be read is secret, and then its files have no names of their own.
+    let manifest = Manifest::decode(manifest);
+    let paths = manifest.iter().flat_map(|manifest| manifest.files()).map(|(path, _)| path);
+    paths.filter_map(|path| release.join(path).ok()).collect()
 }

@@ -272,7 +272,10 @@ impl Publisher {
         let (new_names, new_trees, new_bytes) =
             (plan.bindings.len(), plan.trees.len(), plan.bytes());
 
-        let mut sent = self.mend(kept, &needed, &sources, mode).await?;
+        let mut sent = self.mend(kept.clone(), &needed, &sources, mode).await?;
+        if mode == Mode::Real {
+            self.adopt(kept).await;
+        }
         if !plan.trees.is_empty() {
             sent.extend(self.send(plan, sources, tables, mode).await?);
         }

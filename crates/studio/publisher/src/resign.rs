@@ -1,13 +1,15 @@
 //! Signs stored trees again under a new key, with no upload.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Binding, KeyId, KeyRow, Kind, Name, SignedRoot, Tables};
-use ridgeline_registry_client::Refusal;
+use ridgeline_registry_client::{Known, Refusal, Span};
+use ridgeline_release::STATE_FOLDER;
 
 use crate::item::unreadable;
 use crate::ledger::Vouched;
+use crate::mend::releases_among;
 use crate::plan::{Plan, roots_of};
 use crate::publisher::Mode;
 use crate::{Error, Publisher};
@@ -29,7 +31,7 @@ pub struct Resigned {
     /// The number of names now under our key, or retired while they were being signed.
     pub names: u64,
     /// Names left as they were: this machine has no record of signing them, or their key is later
-    /// than ours. Publishing the sources of those under a revoked key also restores them.
+    /// than ours, or they are releases that need such a name. Publishing the sources of those under a revoked key also restores them.
     pub unvouched: Vec<Name>,
     /// The valid keys that some of those names are under. Revoking one takes them offline.
     pub still_needed: BTreeSet<KeyId>,
@@ -79,22 +81,71 @@ impl Publisher {
             self.adopt(ours.iter().filter(|it| !vouched.contains(it)).cloned().collect()).await;
             // A release is listed before its files, and must not be served before they are.
             releases.extend(ours.extract_if(.., |it| it.kind == Kind::Release));
+            self.take_over_counting(ours, &mut resigned).await?;
             after = page.next;
             if after.is_none() {
-                ours.append(&mut releases);
-            }
-            resigned.names += ours.len() as u64;
-            match self.take_over(ours).await {
-                Err(Error::Unstored { names, .. }) => {
-                    resigned.names -= names.len() as u64;
-                    resigned.unstored.extend(names);
-                }
-                signed => signed?,
-            }
-            if after.is_none() {
-                return Ok(resigned);
+                break;
             }
         }
+        for left in [&mut resigned.unvouched, &mut resigned.unstored] {
+            left.extend(self.drop_broken(&mut releases, left).await?);
+        }
+        self.take_over_counting(releases, &mut resigned).await?;
+        Ok(resigned)
+    }
+
+    async fn take_over_counting(
+        &self,
+        bindings: Vec<Binding>,
+        resigned: &mut Resigned,
+    ) -> Result<(), Error> {
+        resigned.names += bindings.len() as u64;
+        match self.take_over(bindings).await {
+            Err(Error::Unstored { names, .. }) => {
+                resigned.names -= names.len() as u64;
+                resigned.unstored.extend(names);
+                Ok(())
+            }
+            signed => signed,
+        }
+    }
+
+    /// Takes out of `bindings`, and returns, the releases that would be served without a file if the
+    /// names `left` are not signed.
+    async fn drop_broken(
+        &self,
+        bindings: &mut Vec<Binding>,
+        left: &[Name],
+    ) -> Result<Vec<Name>, Error> {
+        let folders: HashSet<_> = left.iter().flat_map(Name::folders).collect();
+        let (left, mut broken) = (HashSet::from_iter(left), Vec::new());
+        for release in releases_among(bindings).filter(|it| folders.contains(it)) {
+            if self.needs_offline(release, &left).await? {
+                broken.push(release.clone());
+            }
+        }
+        bindings.retain(|it| !broken.contains(&it.name));
+        Ok(broken)
+    }
+
+    /// Whether a release needs one of `left` whose key is revoked. With no manifest to read, it may
+    /// need any older name under it.
+    async fn needs_offline(&self, release: &Name, left: &HashSet<&Name>) -> Result<bool, Error> {
+        let Some(known) = self.registry().known(release).await? else { return Ok(false) };
+        let (tables, mut offline) = (self.tables().await?, Vec::new());
+        let note = |Known { binding: Binding { name, key, .. }, first, .. }| {
+            if first < known.first && tables.is_revoked(key) && left.contains(&name) {
+                offline.push(name);
+            }
+        };
+        self.registry().survey(Span::Prefix(format!("{release}/")), note).await?;
+        if offline.is_empty() {
+            return Ok(false);
+        }
+        let listed = self.origins().await?.files_of(&known.binding).await.ok();
+        let parts = format!("{release}/{STATE_FOLDER}");
+        let is_listed = |name| listed.as_ref().is_none_or(|all| all.contains(name));
+        Ok(offline.iter().any(|name| name.is_within(&parts) || is_listed(name)))
     }
 
     /// Reads this machine's record of what it has signed.
@@ -112,8 +163,11 @@ impl Publisher {
             signed => return signed,
         }
         let scarce = self.origins().await?.census(roots_of(&bindings), Mode::Real).await?;
-        let verdict = scarce.check(&bindings);
+        let mut verdict = scarce.check(&bindings);
         bindings.retain(|it| !scarce.hits(it));
+        if let Err(Error::Unstored { names, .. }) = &mut verdict {
+            names.extend(self.drop_broken(&mut bindings, names).await?);
+        }
         self.commit_again(bindings).await.and(verdict)
     }
 
@@ -125,8 +179,8 @@ impl Publisher {
         self.send(plan, [].into(), self.tables().await?, Mode::Real).await.map(drop)
     }
 
-    /// Records names that were taken on trust, so that they can be signed again after a theft.
-    async fn adopt(&self, bindings: Vec<Binding>) {
+    /// Records names that are bound already, so that they can be signed again after a theft.
+    pub(crate) async fn adopt(&self, bindings: Vec<Binding>) {
         let ledger = self.ledger.clone();
         if !bindings.is_empty()
             && let Err(error) = blocking(move || ledger.record(&bindings)).await

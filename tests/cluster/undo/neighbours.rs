@@ -1,0 +1,59 @@
+//! A release comes back with all of its files, and with no other name under it.
+
+use serde_json::json;
+
+use super::start;
+use crate::common::Overlay;
+
+fn assert_whole(overlay: &Overlay, release: &str) {
+    overlay.line(&format!("channel set /studio/stable {release} --no-estimate")).succeeds();
+    assert_eq!(overlay.installed("/studio/stable"), "one");
+}
+
+#[test]
+fn undoing_a_releases_retire_neither_needs_nor_revives_a_neighbour() {
+    let overlay = start();
+    overlay.build("one");
+    for (release, now) in [("/studio/1", ""), ("/studio/2", " --now")] {
+        overlay.publish(&format!("{release}/notes"), b"notes");
+        overlay.line(&format!("publish one {release}")).succeeds();
+        let retired = overlay.line(&format!("retire {release}")).succeeds()["names"].take();
+        overlay.line(&format!("retire {release}/notes{now}")).succeeds();
+        assert_eq!(overlay.line(&format!("retire {release} --undo")).succeeds()["names"], retired);
+        assert_whole(&overlay, release);
+    }
+    assert!(overlay.names("--all").iter().all(|name| !name.ends_with("notes")));
+}
+
+#[test]
+fn a_publish_records_the_names_that_it_finds_bound() {
+    let overlay = start();
+    overlay.build("one");
+    overlay.export("builder");
+    overlay.on("builder", "publish one/game /studio/1/game").succeeds();
+    overlay.line("publish one /studio/1").succeeds();
+    overlay.revoke_key();
+    overlay.add_key("");
+    assert_eq!(overlay.line("key resign").succeeds()["skipped"], json!([]));
+    assert_whole(&overlay, "/studio/1");
+}
+
+#[test]
+fn a_release_is_not_signed_again_without_a_file_but_is_without_a_neighbour() {
+    let overlay = start();
+    overlay.build("one");
+    overlay.export("thief");
+    overlay.on("thief", "publish one/game /studio/2/junk").succeeds();
+    (1..=2).for_each(|it| _ = overlay.line(&format!("publish one /studio/{it}")).succeeds());
+    let second = overlay.add_key("");
+    overlay.export("thief");
+    overlay.revoke_key();
+    // That binds it to trees which the record does not have.
+    overlay.on("thief", "publish one/game /studio/1/game").succeeds();
+    overlay.line(&format!("key revoke {second}")).succeeds();
+    overlay.add_key("");
+    let skipped = overlay.line("key resign").succeeds()["skipped"].take();
+    assert_eq!(skipped, json!(["/studio/1/game", "/studio/2/junk", "/studio/1"]));
+    assert_eq!(overlay.get("/studio/1", &[]), Err(4));
+    assert_whole(&overlay, "/studio/2");
+}
