@@ -111,3 +111,24 @@ fn a_replica_with_an_empty_disk_and_old_seeds_knows_the_replicas_that_were_added
     let waits = || fs::read_to_string(&log).unwrap().contains("waiting to hear from: registry-1");
     eventually("it waits for the other", waits);
 }
+
+#[test]
+fn a_new_disk_gets_usage_from_the_replica_that_missed_none() {
+    let mut overlay = Overlay::start_with(|it| (it.origins, it.cores, it.edges) = (1, 1, 1));
+    overlay.publish("/studio/a", &[7; 1000]);
+    let shown = |it: &Overlay, id| it.metrics(id).unwrap().sum("registry_served_bytes");
+    // Each byte shows twice: under its name, and under its publisher.
+    let download = |it: &Overlay, counted_by: &[&'static str], sum| {
+        eventually("the edge serves", || it.curl("edge-0", "/studio/a", &[]).0 == 200);
+        eventually("it is counted", || counted_by.iter().all(|id| shown(it, id) >= sum));
+    };
+    download(&overlay, &["registry-0", "registry-1", "registry-2"], 2000.0);
+    overlay.stop("registry-0").unwrap();
+    download(&overlay, &["registry-1", "registry-2"], 4000.0);
+    // The core forgets what it had kept for the first replica.
+    overlay.kill("core-0").unwrap();
+    overlay.revive("registry-0");
+    overlay.wipe("registry-1");
+    overlay.revive("registry-1");
+    eventually("it has both downloads", || shown(&overlay, "registry-1") >= 4000.0);
+}

@@ -17,8 +17,8 @@ use crate::state::{Place, Rows};
 /// The first level of a link that knows [`Call::Served`].
 const LINK_LEVEL: u8 = 2;
 
-/// How a copy from one replica ended.
-enum Copied {
+/// How the reading of one replica's sums ended.
+enum Read {
     Done,
     NothingOffered,
     NoAnswer,
@@ -31,8 +31,8 @@ pub(crate) async fn copy_if_new(node: &Arc<Node>, joined: &Joined) -> Infallible
         while node.health().is_err() {
             sleep(POLL_PAUSE).await;
         }
-        loop {
-            match copy_from_any(node, joined).await {
+        for attempt in 0_u64.. {
+            match copy_from_fullest(node, joined, attempt > 0).await {
                 Ok(true) => break,
                 Ok(false) => {}
                 Err(error) => tracing::warn!("cannot copy what was served: {error}"),
@@ -44,21 +44,37 @@ pub(crate) async fn copy_if_new(node: &Arc<Node>, joined: &Joined) -> Infallible
 }
 
 /// Whether the sums are now whole: copied, or no other replica has any.
-async fn copy_from_any(node: &Arc<Node>, joined: &Joined) -> io::Result<bool> {
+///
+/// A replica that was away may have missed reports, so it copies the one that has counted most.
+/// Mixing their rows would count some twice, since each files a report under the time when it came.
+async fn copy_from_fullest(
+    node: &Arc<Node>,
+    joined: &Joined,
+    has_waited: bool,
+) -> io::Result<bool> {
     let (ledger, book) = (node.state.ledger(), node.clone());
-    let began = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    let (mut source, mut all_have_answered) = (None, true);
+    let (mut offers, mut all_have_answered) = (Vec::new(), true);
     for (_, other) in ledger.membership.nodes().filter(|(id, _)| **id != node.me.id) {
-        match copy(node, joined, other, Place::first()).await? {
-            Copied::Done => {
-                source = Some(other);
-                break;
-            }
-            Copied::NothingOffered => {}
-            Copied::NoAnswer => all_have_answered = false,
+        let mut sum = 0;
+        let add = |_, rows: Rows| {
+            sum += rows.iter().map(|(_, (bytes, _))| i128::from(*bytes)).sum::<i128>();
+            std::future::ready(Ok(()))
+        };
+        match read(node, joined, other, Place::first(), add).await? {
+            Read::Done => offers.push((sum, other)),
+            Read::NothingOffered => {}
+            Read::NoAnswer => all_have_answered = false,
         }
     }
-    if source.is_none() && !all_have_answered {
+    let source = offers.into_iter().max_by_key(|(sum, _)| *sum).map(|(_, source)| source);
+    // One that stays silent may be the replica that this one replaces.
+    if !(all_have_answered || has_waited && source.is_some()) {
+        return Ok(false);
+    }
+    let began = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    if let Some(source) = source
+        && !copy(node, joined, source, Place::first()).await?
+    {
         return Ok(false);
     }
     blocking(move || book.served.mark_whole()).await?;
@@ -70,27 +86,37 @@ async fn copy_from_any(node: &Arc<Node>, joined: &Joined) -> io::Result<bool> {
     Ok(true)
 }
 
-async fn copy(
-    node: &Arc<Node>,
+/// Whether it got to the end.
+async fn copy(node: &Arc<Node>, joined: &Joined, from: &Member, start: Place) -> io::Result<bool> {
+    let take = |place, rows| {
+        let node = node.clone();
+        blocking(move || node.served.take_page(&place, &rows))
+    };
+    let read = read(node, joined, from, start, take).await?;
+    node.served_changed.notify_one();
+    Ok(matches!(read, Read::Done))
+}
+
+async fn read<Visit: Future<Output = io::Result<()>>>(
+    node: &Node,
     joined: &Joined,
     from: &Member,
     start: Place,
-) -> io::Result<Copied> {
+    mut visit: impl FnMut(Place, Rows) -> Visit,
+) -> io::Result<Read> {
     if node.peers.level(&from.id) < LINK_LEVEL {
-        return Ok(Copied::NoAnswer);
+        return Ok(Read::NoAnswer);
     }
     let mut next = Some(start);
     while let Some(place) = next {
         let request = Request::Raft(joined.era, Call::Served(place.clone()));
         let rows: Rows = match node.peers.call(from, TRANSFER_TIMEOUT, &request).await {
             Ok((_, Some(rows))) => rows,
-            Ok((_, None)) => return Ok(Copied::NothingOffered),
-            Err(_) => return Ok(Copied::NoAnswer),
+            Ok((_, None)) => return Ok(Read::NothingOffered),
+            Err(_) => return Ok(Read::NoAnswer),
         };
         next = place.next(&rows);
-        let node = node.clone();
-        blocking(move || node.served.take_page(&place, &rows)).await?;
+        visit(place, rows).await?;
     }
-    node.served_changed.notify_one();
-    Ok(Copied::Done)
+    Ok(Read::Done)
 }
