@@ -65,6 +65,20 @@ pub fn member(id: &str, role: Role, address: SocketAddr) -> Member {
     }
 }
 
+/// For openraft's tests of storage, which number their nodes.
+impl From<u64> for Label {
+    fn from(number: u64) -> Self {
+        label(&format!("node-{number}"))
+    }
+}
+
+/// For the same tests.
+impl Default for Member {
+    fn default() -> Self {
+        member("node", Role::Registry, ([127, 0, 0, 1], 0).into())
+    }
+}
+
 /// A bulletin of era 0 with an empty catalogue.
 pub fn bulletin(nonces: Hash, sequence: u64, tables: &Tables) -> Bulletin {
     let catalogue = Head::of(&Frontier::default());

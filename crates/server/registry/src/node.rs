@@ -87,7 +87,8 @@ impl Node {
         log: Log,
         state: State,
         metrics: Metrics,
-    ) -> Self {
+    ) -> io::Result<Self> {
+        log.fit_to(&state.ledger().applied)?;
         let state = Arc::new(state);
         let directory = Arc::new(Directory::new(state.clone()));
         let memory = Arc::new(Memory::new(me.id.clone(), log.clone(), state.clone()));
@@ -96,7 +97,7 @@ impl Node {
         let (phase, failure) =
             (Mutex::new(Phase::Asking("asking the others".to_owned())), OnceLock::new());
         let (started, phase_changed) = (tokio::time::Instant::now(), Notify::new());
-        Self {
+        Ok(Self {
             identity,
             me,
             served: ServedBook::in_folder(state.folder()),
@@ -115,7 +116,7 @@ impl Node {
             failure,
             writes: RwLock::default(),
             log,
-        }
+        })
     }
 
     /// Joins the others and then looks after Raft, until something fails.

@@ -144,6 +144,7 @@ fn replay(data_dir: &Path) -> io::Result<(Log, State)> {
     let state = State::open_for_trial(data_dir).map_err(cannot_open(data_dir))?;
     let saved = state.ledger().applied.clone();
     saved.as_ref().ok_or_else(empty)?;
+    log.fit_to(&saved).map_err(cannot_open(data_dir))?;
     for entry in log.entries(saved.next_index()..) {
         // A refusal is an outcome like any other.
         let _ = state.apply(entry)?;

@@ -175,7 +175,8 @@ impl Shared {
         let (me, data_dir) = (own_record(&self.identity)?, &self.data_dir);
         let log = Log::open(data_dir).map_err(cannot_open(data_dir))?;
         let state = State::open(data_dir).map_err(cannot_open(data_dir))?;
-        let node = Arc::new(Node::new(self.identity.clone(), me, log, state, self.metrics.clone()));
+        let node = Node::new(self.identity.clone(), me, log, state, self.metrics.clone());
+        let node = Arc::new(node.map_err(cannot_open(data_dir))?);
         node.directory.learn(&seeds);
         node.directory.learn(&self.roster.replicas(&node.state.ledger()));
         let beginning = Beginning { seeds, permit, roster: Some(self.roster.clone()) };

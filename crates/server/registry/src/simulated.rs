@@ -36,7 +36,7 @@ impl SimulatedReplica {
     ) -> io::Result<Self> {
         let (me, metrics) = (own_record(&identity)?, Metrics::register(&mut Registry::default()));
         let (log, state) = (Log::open(data_dir)?, State::open(data_dir)?);
-        let node = Arc::new(Node::new(identity, me, log, state, metrics));
+        let node = Arc::new(Node::new(identity, me, log, state, metrics)?);
         node.directory.learn(&seeds);
         let [(control, members_port), (publish, public_port)] =
             [(); 2].map(|()| Listener::simulated(node.me.addresses.control));

@@ -105,6 +105,24 @@ impl Log {
         Ok(Self { contents, sealed, jobs, _writer: Arc::new(JoinOnDrop(writer)) })
     }
 
+    /// Makes the log go on from the last entry that the saved state has `applied`.
+    ///
+    /// The state is another file, and can be saved before a truncation is durable. A log that lacks
+    /// that entry has only entries that the state holds or has overtaken, so they are dropped.
+    pub(crate) fn fit_to(&self, applied: &Option<LogId>) -> io::Result<()> {
+        if self.purged() > *applied {
+            let cause = "the saved state is older than the start of the log";
+            return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
+        }
+        let Some(applied) = applied else { return Ok(()) };
+        match self.entries(..=applied.index).pop() {
+            Some(nearest) if nearest.log_id != *applied => {
+                self.submit(Write::TruncateFrom(0), drop)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// The incarnation that wrote the log, if the log is provably as it left it.
     pub(super) fn sealed(&self) -> Option<Incarnation> {
         self.sealed

@@ -38,9 +38,8 @@ struct Own {
 
 impl Memory {
     pub(crate) fn new(me: Label, log: Log, state: Arc<State>) -> Self {
-        // The seal covers the log alone. The saved state must reach to where the log begins.
-        let applied = &state.ledger().applied;
-        let sealed = log.sealed().filter(|_| applied.is_some() && *applied >= log.purged());
+        // The seal covers the log alone.
+        let sealed = log.sealed().filter(|_| state.ledger().applied.is_some());
         let own = Own { incarnation: sealed.unwrap_or_default(), remembers: true, floor: None };
         let memory = Self { me, log, state, own: Mutex::new(own), tally: Mutex::default() };
         if sealed.is_none() {

@@ -18,6 +18,8 @@ mod runtime;
 mod seal;
 pub(crate) mod server;
 pub(crate) mod startup;
+#[cfg(test)]
+mod storage_tests;
 pub(crate) mod usage;
 pub(crate) mod voters;
 

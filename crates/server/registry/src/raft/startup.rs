@@ -416,28 +416,22 @@ async fn found(node: &Node, seeds: &[Member]) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use ridgeline_control::{Credential, Identity};
-    use ridgeline_metrics::Registry;
     use ridgeline_proof::Role;
-    use ridgeline_proof::testing::{member, operator, secret};
+    use ridgeline_proof::testing::member;
 
     use super::*;
-    use crate::metrics::Metrics;
-    use crate::raft::{Log, seat};
-    use crate::state::{Ledger, State};
+    use crate::raft::seat;
+    use crate::raft::storage_tests::open_node;
+    use crate::state::Ledger;
 
     /// A replica that asks again is running, and may catch up while it waits for the answers.
     #[tokio::test]
     async fn a_replica_that_was_added_after_the_answers_is_not_taken_for_removed() {
-        let [me, added] = ["registry-0", "registry-1"]
-            .map(|id| member(id, Role::Registry, ([127, 0, 0, 1], 7000).into()));
-        let credential = Credential::Node(operator().sign(&me));
-        let identity = Identity::new(operator().public(), secret("registry-0"), credential);
         let folder = tempfile::tempdir().unwrap();
-        let (log, state) = (Log::open(folder.path()).unwrap(), State::open(folder.path()).unwrap());
-        state.replace(first_ledger(&me, &[]).unwrap()).unwrap();
-        let metrics = Metrics::register(&mut Registry::default());
-        let node = Node::new(identity.unwrap(), me.clone(), log, state, metrics);
+        let node = open_node(folder.path());
+        let (me, added) =
+            (&node.me, member("registry-1", Role::Registry, node.me.addresses.control));
+        node.state.replace(first_ledger(me, &[]).unwrap()).unwrap();
         let mut survey = Survey::new(&node);
         survey.ask().await.unwrap();
 
