@@ -20,7 +20,6 @@ A replica that carries a detour tells the leader how long it has held each reque
 **Test:** `a_full_commit_crosses_400_ms_with_2_percent_loss_and_a_revocation_follows`,
 `a_slow_transfer_is_headway_and_one_that_keeps_failing_is_not`, and `tests/transfers.rs` of the control crate.
 
-**Cost:** a revocation still waits behind the commits that are in the log, at most two: on that path without BBR,
-about a minute. The command waits with it.
+**Cost:** none. [A revocation still waited](bug-revocation-waited-behind-commits.md) behind the commits in the log.
 
 Found by: the audit of 0.3.0.

@@ -1,25 +1,58 @@
 //! A registry whose replicas are so far apart that one entry takes half a minute to cross.
 
-use std::fs;
 use std::time::Duration;
+use std::{fs, thread};
 
-use ridgeline_bench::link::world::World;
+use ridgeline_bench::link::world::{Place, World};
 
-use crate::common::{Overlay, text};
+use crate::common::{Outcome, Overlay, text};
 
-#[test]
-fn a_full_commit_crosses_400_ms_with_2_percent_loss_and_a_revocation_follows() {
-    let world = World::enter(2.0, |_, _| Duration::from_millis(400)).unwrap();
+const FAR: Duration = Duration::from_millis(400);
+
+fn start(round_trip: fn(Place, Place) -> Duration) -> (World, Overlay) {
+    let world = World::enter(2.0, round_trip).unwrap();
     let overlay = Overlay::start_with(|plan| {
         (plan.origins, plan.cores, plan.edges) = (1, 1, 1);
         world.lay(plan).unwrap();
     });
+    (world, overlay)
+}
+
+fn publish_a_full_commit(overlay: &Overlay) -> Outcome {
     let build = overlay.path("build");
     fs::create_dir(&build).unwrap();
     for number in 0..1000 {
         fs::write(build.join(number.to_string()), "x").unwrap();
     }
     let release = format!("/studio/{}", vec!["x".repeat(200); 4].join("/"));
-    overlay.ridgeline(&["publish", text(&build), &release]).succeeds();
+    overlay.ridgeline(&["publish", text(&build), &release])
+}
+
+#[test]
+fn a_full_commit_crosses_400_ms_with_2_percent_loss_and_a_revocation_follows() {
+    let (_world, overlay) = start(|_, _| FAR);
+    publish_a_full_commit(&overlay).succeeds();
     overlay.revoke_key();
+}
+
+#[test]
+fn a_revocation_does_not_wait_for_a_full_commit_to_cross() {
+    let (_world, overlay) =
+        start(|from, to| if from.is_user || to.is_user { Duration::ZERO } else { FAR });
+    let has_commit = |id: &str| {
+        overlay.metrics(id).unwrap().sum_where("registry_requests_total", "kind", "commit") > 0.0
+    };
+    thread::scope(|scope| {
+        let publish = scope.spawn(|| publish_a_full_commit(&overlay));
+        while !["registry-0", "registry-1", "registry-2"].into_iter().any(has_commit) {
+            assert!(!publish.is_finished(), "{:?}", publish.join());
+            thread::sleep(Duration::from_millis(100));
+        }
+        // Time for the leader's checks, so that the commit is first.
+        thread::sleep(Duration::from_secs(2));
+        overlay.revoke_key();
+        publish.join().unwrap().fails_with(4);
+    });
+    let listed = overlay.line("ls /studio").succeeds();
+    assert_eq!(listed["names"].as_array().unwrap().len(), 0, "the commit took effect first");
 }

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use ridgeline_control::limits::ROUND_TRIP_MAX;
+use ridgeline_control::limits::{REQUEST_FRAME_BYTES_MAX, ROUND_TRIP_MAX};
 use ridgeline_proof::limits::LEASE;
 use ridgeline_registry_client::limits::NAMES_MAX;
 
@@ -211,6 +211,18 @@ pub const BULK_THREADS: usize = 4;
 /// The work of the changes that are in the log but not yet applied, counted in names. Further ones
 /// wait outside the log, so a revocation is never behind more than two full commits.
 pub const BACKLOG_NAMES_MAX: usize = 2 * NAMES_MAX;
+
+/// The bytes of the short changes among them: two seconds' worth for CUBIC at 400 ms with 2% loss.
+pub const SHORT_BACKLOG_BYTES: usize = 64 << 10;
+
+/// A longer change is sent to the other replicas ahead of its entry.
+pub const SHORT_CHANGE_BYTES_MAX: usize = SHORT_BACKLOG_BYTES / 4;
+
+/// Such changes that are on their way to one replica. Further ones wait, until a majority has them.
+pub const AHEAD_LINKS_MAX: usize = 4;
+
+/// What a replica holds of them: the longest backlog, and an expiry. The oldest is dropped.
+pub const AHEAD_BYTES_HELD: usize = 3 * REQUEST_FRAME_BYTES_MAX;
 
 /// What a change costs beside its names, in the same unit.
 pub const CHANGE_COST_NAMES: usize = 32;

@@ -26,7 +26,7 @@ pub(super) fn check(node: &Node, leader: &Label, call: &Call) -> io::Result<()> 
         std::cmp::Ordering::Greater => theirs.leader_id < applied.leader_id,
     };
     let (vote, has_forked) = match call {
-        Call::Append(request) => {
+        Call::Append(request) | Call::AppendShort(request, _) => {
             let entries = request.entries.iter().map(|entry| &entry.log_id);
             (&request.vote, request.prev_log_id.iter().chain(entries).any(differs))
         }

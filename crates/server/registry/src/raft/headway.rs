@@ -2,6 +2,7 @@
 //! a log that has stopped is given up on.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use openraft::LogIdOptionExt;
 use parking_lot::Mutex;
@@ -23,6 +24,8 @@ struct Seen {
     moved: Option<Instant>,
     /// Of the last entries that were sent to each replica.
     transfers: HashMap<Label, Transfer>,
+    /// It has a clone for each change that is being sent ahead of its entry.
+    ahead: Arc<()>,
 }
 
 enum Transfer {
@@ -53,14 +56,22 @@ impl Headway {
         seen.applied = applied;
     }
 
-    /// Whether entries are waiting, and have lately been applied or on their way.
+    /// Whether changes are waiting, and have lately been applied or on their way.
     pub(crate) fn is_moving(&self) -> bool {
-        self.0.lock().moved.is_some_and(|moved| moved.elapsed() < WRITE_TIMEOUT / 2)
+        let seen = self.0.lock();
+        Arc::strong_count(&seen.ahead) > 1
+            || seen.moved.is_some_and(|moved| moved.elapsed() < WRITE_TIMEOUT / 2)
     }
 
     /// Whether entries have waited for [`WRITE_TIMEOUT`] with nothing happening.
     pub(crate) fn has_stopped(&self) -> bool {
         self.0.lock().moved.is_some_and(|moved| moved.elapsed() >= WRITE_TIMEOUT)
+    }
+
+    /// Follows the sending of a change that is not in the log yet. Its links end it if it stalls.
+    pub(super) async fn carry_ahead(&self, transfers: impl Future) {
+        let _under_way = self.0.lock().ahead.clone();
+        transfers.await;
     }
 
     /// Follows the sending of entries to `peer`.

@@ -1,5 +1,6 @@
 //! openraft, fitted to the state machine and to control links.
 
+pub(crate) mod ahead;
 pub(crate) mod campaigns;
 pub(crate) mod distances;
 mod forks;

@@ -19,6 +19,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::ahead::{self, Ahead};
 use super::distances::Distances;
 use super::headway::Headway;
 use super::machine::{Snapshot, SnapshotData, SnapshotMeta};
@@ -29,7 +30,7 @@ use super::{LogId, Types, Vote};
 use crate::directory::Directory;
 use crate::limits::{CALL_TIMEOUT, IDLE_LINKS_MAX, TRANSFER_TIMEOUT, install_timeout};
 use crate::serve::send_image;
-use crate::state::{ImageWriter, Place, State};
+use crate::state::{Encoded, ImageWriter, Place, State};
 
 /// A request on a Raft link. Each reply is a [`Sender`] and then the answer. A replica that cannot
 /// answer closes the link.
@@ -67,6 +68,11 @@ pub(super) enum Call {
     ToMajority,
     /// Gets a page of the sums of what was served, if the receiver has any to offer. Since level 2.
     Served(Place),
+    /// A change that is about to be logged, for the receiver to hold. Since level 2.
+    Ahead(Encoded),
+    /// Like `Append`, but each empty change stands for the one with the next of these hashes. Gets
+    /// `None` unless the receiver holds them all. Since level 2.
+    AppendShort(AppendEntriesRequest<Types>, Vec<Hash>),
 }
 
 /// The links to the other replicas. Clones share them.
@@ -77,10 +83,13 @@ pub(crate) struct Peers {
     state: Arc<State>,
     memory: Arc<Memory>,
     idle: Arc<Mutex<HashMap<Label, Vec<Link>>>>,
+    /// See [`Peers::apart`].
+    idle_apart: Arc<Mutex<HashMap<Label, Vec<Link>>>>,
     /// The level of the last link that was opened to each.
     levels: Arc<Mutex<HashMap<Label, u8>>>,
     pub(crate) distances: Arc<Distances>,
     pub(crate) headway: Arc<Headway>,
+    pub(super) ahead: Arc<Ahead>,
 }
 
 impl Peers {
@@ -96,10 +105,18 @@ impl Peers {
             state,
             memory,
             idle: Arc::default(),
+            idle_apart: Arc::default(),
             levels: Arc::default(),
             distances: Arc::default(),
             headway: Arc::default(),
+            ahead: Arc::default(),
         }
+    }
+
+    /// The same, with other links. One that the publish port's thread has opened depends on that
+    /// thread, which anyone can flood, so it must never carry a heartbeat.
+    pub(super) fn apart(&self) -> Self {
+        Self { idle: self.idle_apart.clone(), ..self.clone() }
     }
 
     /// Makes a call that takes at most `limit` if the peer is near, beside the time in which its
@@ -273,6 +290,18 @@ impl Caller {
         reply.map_err(|error| Unreachable::new(&error).into())
     }
 
+    async fn send_entries(
+        &self,
+        request: AppendEntriesRequest<Types>,
+    ) -> Result<(Incarnation, StreamAppendResult<Types>), RPCError<Types>> {
+        if let Some(short) = ahead::shorten(&self.peers, &self.peer.id, &request).await
+            && let (from, Some(reply)) = self.call(TRANSFER_TIMEOUT, short).await?
+        {
+            return Ok((from, reply));
+        }
+        self.call(TRANSFER_TIMEOUT, Call::Append(request)).await
+    }
+
     async fn send_snapshot(
         &self,
         vote: Vote,
@@ -303,8 +332,7 @@ impl RaftNetworkV2<Types> for Caller {
         let (from, reply): (_, StreamAppendResult<Types>) = if request.entries.is_empty() {
             self.call(CALL_TIMEOUT, Call::Append(request)).await?
         } else {
-            let transfer = self.call(TRANSFER_TIMEOUT, Call::Append(request));
-            self.peers.headway.carry(&self.peer.id, transfer).await?
+            self.peers.headway.carry(&self.peer.id, self.send_entries(request)).await?
         };
         let Ok(reached) = &reply else { return Ok(reply.map_err(Into::into)) };
         match self.peers.memory.count(&vote, (&self.peer.id, from), reached.clone()) {

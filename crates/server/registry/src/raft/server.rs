@@ -82,12 +82,20 @@ async fn answer(
     }
     let (raft, floor) = (&joined.raft, &node.memory.floor());
     let is_leaderless = || campaigns::is_leaderless(node, &joined.report());
+    let append = async |request| {
+        let reply = raft.append_entries(request).await;
+        reply.map(|reply| -> StreamAppendResult<Types> { reply.map_err(Into::into) })
+    };
     match call {
-        Call::Append(request) => encode(
-            raft.append_entries(request)
-                .await
-                .map(|reply| -> StreamAppendResult<Types> { reply.map_err(Into::into) }),
-        ),
+        Call::Append(request) => encode(append(request).await),
+        Call::AppendShort(request, hashes) => match node.peers.ahead.complete(request, &hashes) {
+            Some(request) => encode(append(request).await.map(Some)),
+            None => Ok(codec::encode(&None::<StreamAppendResult<Types>>)),
+        },
+        Call::Ahead(change) => {
+            node.peers.ahead.hold(change);
+            Ok(Vec::new())
+        }
         // The start-up rule: this replica may have acknowledged entries that it no longer has.
         Call::Vote(request) | Call::PreVote(request) if request.last_log_id < *floor => {
             let vote = node.log.vote().unwrap_or_else(|| Vote::new(0, node.me.id.clone()));

@@ -101,7 +101,7 @@ fn next_step(report: &Report, ledger: &Ledger) -> Option<ChangeMembers<Label, Me
         .then_some(ChangeMembers::ReplaceAllVoters(wanted))
 }
 
-fn is_up(report: &Report, id: &Label) -> bool {
+pub(super) fn is_up(report: &Report, id: &Label) -> bool {
     let heard = report.heartbeat.as_ref().and_then(|heard| heard.get(id)?.as_ref());
     *id == report.id || heard.is_some_and(|heard| heard.elapsed() < RAFT_LEASE)
 }

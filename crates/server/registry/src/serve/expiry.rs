@@ -18,6 +18,7 @@ use tokio::time::sleep;
 
 use crate::limits::{AGES_SAVE_PAUSE, EXPIRY_CHECKS, EXPIRY_PAUSE, EXPIRY_REST_FACTOR};
 use crate::node::Node;
+use crate::raft::ahead::make_way;
 use crate::state::{Action, Encoded, Proposal, Step};
 
 /// It is in the catalogue's folder, so it is set aside with that.
@@ -150,7 +151,9 @@ async fn expire(node: &Node, of: &(Name, Expiry), before: u64) -> io::Result<()>
             // No release or channel may come between the last look and the log.
             let _alone = node.publishers.alone(of.0.publisher()).await;
             let seen = node.state.ledger();
-            if node.propose(&seen, change(due(names).await?)).await.is_err() {
+            let change = change(due(names).await?);
+            let _room = make_way(node, &change).await;
+            if node.propose(&seen, change).await.is_err() {
                 return Ok(());
             }
         }

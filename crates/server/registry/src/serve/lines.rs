@@ -20,12 +20,12 @@ impl<K> Default for Lines<K> {
 }
 
 impl<K: Hash + Eq> Lines<K> {
-    pub(super) async fn alone(&self, key: K) -> Place {
+    pub(crate) async fn alone(&self, key: K) -> Place {
         Box::new(self.line(key).write_owned().await)
     }
 
     /// Waits only for those that must be alone.
-    pub(super) async fn beside_others(&self, key: K) -> Place {
+    pub(crate) async fn beside_others(&self, key: K) -> Place {
         Box::new(self.line(key).read_owned().await)
     }
 

@@ -4,7 +4,7 @@ use std::{fmt, io};
 
 use bytes::Bytes;
 use ridgeline_proof::{
-    Binding, ChannelRow, KeyId, KeyRow, Label, Member, Name, Publisher, Revocation, Signed,
+    Binding, ChannelRow, Hash, KeyId, KeyRow, Label, Member, Name, Publisher, Revocation, Signed,
     UploadId, codec,
 };
 use ridgeline_registry_client::{ChangeId, Expiry, Move, UploadClaim};
@@ -73,7 +73,7 @@ pub(crate) struct Stored<Origin = (Label, u64)> {
 }
 
 /// An encoded [`Proposal`], so that Raft's thread never copies or parses thousands of bindings.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Encoded(Bytes);
 
 impl Encoded {
@@ -88,6 +88,10 @@ impl Encoded {
 
     pub(crate) fn len(&self) -> usize {
         self.0.len()
+    }
+
+    pub(crate) fn hash(&self) -> Hash {
+        Hash::of(&self.0)
     }
 }
 
