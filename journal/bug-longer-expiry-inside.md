@@ -11,4 +11,7 @@ keeping is the safe side. Refusing such pairs would have left those that are alr
 
 **Cost:** a key for a folder can keep its names past an expiry above it. `expire` lists that.
 
+An inner expiry whose key is revoked still holds off the outer one, since a key may merely have been replaced. The
+list says so.
+
 Found by: the audit of 0.3.0.

@@ -13,6 +13,9 @@ use crate::exit::Exit;
 use crate::output::{Report, table};
 use crate::registry::{self, failed};
 
+const STOPPED: &str =
+    "stopped, since its key is revoked, and no shorter expiry acts here; set it again or remove it";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// A folder such as /studio/replays. With no option, the expiries at or under it are listed
@@ -49,7 +52,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     let (mut rows, mut listed) = (Vec::new(), Vec::new());
     for (folder, expiry) in expiries {
         let stopped = expiry.key.is_some_and(|key| tables.is_revoked(key));
-        let state = if stopped { "stopped, since its key is revoked; set it again" } else { "on" };
+        let state = if stopped { STOPPED } else { "on" };
         let after = format_duration(Duration::from_secs(expiry.seconds));
         rows.push([folder.to_string(), after.to_string(), state.to_owned()]);
         listed.push(json!({

@@ -245,6 +245,9 @@ async fn undo(
     let unknown = chosen.extract_if(.., |it| !can_return(&it.binding));
     let unknown: Vec<_> = unknown.map(|it| it.binding.name).collect();
     let broken = retiring::make_whole(client, chosen, can_return).await?;
+    // The registry lets a name back under a channel that a revoked key has moved, for `key undo`.
+    let names = Vec::from_iter(chosen.iter().map(|it| it.binding.name.clone()));
+    client.check_names(&names).await.map_err(failed)?;
     let mut unstored = Unstored::default();
     if !args.dry_run {
         if let Some(first) = chosen.first() {

@@ -119,3 +119,19 @@ fn a_dead_registry_is_named_as_the_cause() {
         error.contains("refused the connection")
     });
 }
+
+#[test]
+fn a_replaced_key_lets_no_name_back_in_front_of_a_channels_file() {
+    let overlay = start();
+    overlay.publish("/studio/stable/game", b"stray");
+    overlay.line("retire /studio/stable/game").succeeds();
+    overlay.build("one");
+    overlay.export("builder");
+    overlay.on("builder", "publish one /studio/1 --channel /studio/stable").succeeds();
+    overlay.add_key("");
+    overlay.line(&format!("key resign --all --trust {}", overlay.key)).succeeds();
+    overlay.revoke_key();
+    let refused = overlay.line("retire /studio/stable/game --undo");
+    assert!(refused.code != 0 && refused.stderr.contains("would hide a file"), "{refused:?}");
+    overlay.line("ls /studio/stable/").fails_with(3);
+}

@@ -126,7 +126,16 @@ async fn no_name_hides_a_file_by_being_signed_again() {
     let refused = Refusal::ShadowsChannel { name: stray.clone(), channel: name("/studio/live") };
     assert_eq!(refusal(client.sign_again(UPLOAD, again.to_vec(), receipts.into()).await), refused);
     assert_eq!(refusal(group.commit(&new, &again).await), refused);
-    client.retire(&[stray]).await.unwrap();
+
+    // That the key which moved the channel is replaced in its turn changes nothing.
+    let newest = group.grant("studio", 2).await;
+    group.revoke(&new).await;
+    let again = [file(&newest, stray.as_str(), stray.as_str().as_bytes())];
+    assert_eq!(refusal(group.commit(&newest, &again).await), refused);
+    // But `key undo` signs what it has just brought back, before it moves the channel.
+    group.operator().retire(std::slice::from_ref(&stray)).await.unwrap();
+    group.operator().restore(&[stray]).await.unwrap();
+    group.commit(&newest, &again).await.unwrap();
 }
 
 #[tokio::test]

@@ -107,7 +107,7 @@ pub(crate) fn vet_move(
 pub(crate) fn vet_restore(ledger: &Ledger, names: &Names, wanted: &[Name]) -> Result<(), Failure> {
     for name in wanted {
         if matches!(names.find(name)?, Some((_, Life::Held { .. }))) {
-            vet_return(ledger, names, name)?;
+            vet_return(ledger, names, name, ledger.catalogue.size)?;
         }
     }
     Ok(())
@@ -117,17 +117,19 @@ pub(crate) fn vet_restore(ledger: &Ledger, names: &Names, wanted: &[Name]) -> Re
 pub(crate) fn vet_signing(ledger: &Ledger, names: &Names, wanted: &[Name]) -> Result<(), Failure> {
     for name in wanted {
         if names.live(name)?.is_some_and(|old| ledger.tables.is_revoked(old.key)) {
-            vet_return(ledger, names, name)?;
+            vet_return(ledger, names, name, names.live_since(name)?.unwrap_or(0))?;
         }
     }
     Ok(())
 }
 
-/// A channel that a thief has moved is no obstacle, since it may be waiting for this very name.
-fn vet_return(ledger: &Ledger, names: &Names, name: &Name) -> Result<(), Failure> {
+/// A channel that a revoked key moved before the name became live at `since` is no obstacle: `key
+/// undo` needs that name in order to move it back. Any other command must ask first.
+fn vet_return(ledger: &Ledger, names: &Names, name: &Name, since: u64) -> Result<(), Failure> {
     let verdict = check_name(ledger, names, name);
     if let Err(Failure::Refused(Refusal::ShadowsChannel { channel, .. })) = &verdict
-        && let Some((_, moved)) = names.last_moves(channel, 1)?.pop()
+        && let Some((position, moved)) = names.last_moves(channel, 1)?.pop()
+        && position < since
         && moved.by.key.is_some_and(|key| ledger.tables.is_revoked(key))
     {
         return Ok(());
