@@ -96,7 +96,16 @@ impl Announcement {
         let Some(log) = starts_log(&self.release).filter(|_| self.needs_trace) else {
             return Ok(());
         };
-        match client.keep_channel(log).await {
+        let logged = async {
+            client.keep_channel(log).await?;
+            // A move since our look at the channel is older than that entry, but this one is not.
+            let channel = &self.at_start.channel;
+            if client.see_channel(channel).await?.has_moved_since(&self.at_start) {
+                client.keep_channel(channel.clone()).await?;
+            }
+            Ok(())
+        };
+        match logged.await {
             // Version 0.2 logs no such entry, and a full history is for the publish to report.
             Ok(()) | Err(Error::Refused(_)) => Ok(()),
             Err(error) => Err(failed(error)),

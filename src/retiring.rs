@@ -229,13 +229,20 @@ pub async fn make_whole(
 async fn absent_files(client: &RegistryClient, release: &Known) -> Result<Vec<Known>> {
     let Life::Held { position: retired, .. } = release.life else { return Ok(Vec::new()) };
     let (span, mut files) = (Span::Prefix(format!("{}/", release.binding.name)), HashMap::new());
-    let note = |then: Known| {
-        if (then.life, then.binding.kind) == (Life::Live, Kind::File) && then.first < release.first
-        {
-            files.insert(then.binding.name.clone(), Known { life: Life::Gone, ..then });
-        }
-    };
-    client.survey_between(0..retired, span.clone(), note).await.map_err(failed)?;
+    // An undo that a retire overtook has made it live, for a moment, without some of its files.
+    let mut were_kept = HashSet::new();
+    for end in [release.first, retired] {
+        let note = |then: Known| {
+            let name = &then.binding.name;
+            if (then.life, then.binding.kind) == (Life::Live, Kind::File)
+                && then.first < release.first
+            {
+                were_kept.extend((end == retired).then(|| name.clone()));
+                files.insert(name.clone(), Known { life: Life::Gone, ..then });
+            }
+        };
+        client.survey_between(0..end, span.clone(), note).await.map_err(failed)?;
+    }
     let note = |now: Known| {
         if let Some(file) = files.get_mut(&now.binding.name).filter(|it| it.first == now.first) {
             *file = now;
@@ -243,6 +250,10 @@ async fn absent_files(client: &RegistryClient, release: &Known) -> Result<Vec<Kn
     };
     client.survey(span, note).await.map_err(failed)?;
     let mut absent: Vec<_> = files.into_values().filter(|it| it.life != Life::Live).collect();
+    // A release that was deleted may have been published again without its first deltas.
+    absent.retain(|Known { binding: Binding { name, .. }, life, .. }| {
+        *life != Life::Gone || were_kept.contains(name) || !is_internal(&release.binding.name, name)
+    });
     keep_needed(client, release, &mut absent).await?;
     absent.sort_by_key(|it| it.first);
     Ok(absent)

@@ -79,11 +79,17 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
             Some(Announcement::begin(client, channel, &args.name, if_at, has_file).await?);
     }
     let Args { path, name, channel, release, dry_run, .. } = args;
-    let build =
-        args.checks.check(&publisher, path, name, channel.as_ref(), release, *dry_run).await?;
-    if let Some(it) = announcement.as_ref().filter(|_| !args.dry_run) {
-        it.leave_trace(publisher.registry()).await?;
-    }
+    // The checks of a large build take seconds, in which this may be killed.
+    let traced = async {
+        match announcement.as_ref().filter(|_| !dry_run) {
+            Some(it) => it.leave_trace(publisher.registry()).await,
+            None => Ok(()),
+        }
+    };
+    let checked = args.checks.check(&publisher, path, name, channel.as_ref(), release, *dry_run);
+    let (traced, build) = tokio::join!(traced, checked);
+    let build = build?;
+    traced?;
     let sending = send_or_mend(args, config, build.as_ref(), &publisher);
     let (published, summary) = beside(sending, warn_of_quotas(&publisher)).await?;
     match announcement {

@@ -76,7 +76,11 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         }
         let (mut spared, mut keepers) = (Vec::new(), Vec::new());
         match args.undo {
-            true => undo(config, &client, &tables, &args, &mut choice.names).await?,
+            true => {
+                let all = choice.names.len() + choice.others;
+                undo(config, &client, &tables, &args, &mut choice.names).await?;
+                choice.others = all.saturating_sub(choice.names.len());
+            }
             false => spared = withdraw(config, &client, &tables, &args, &mut choice).await?,
         }
         if args.now {

@@ -198,6 +198,34 @@ fn the_rerun_of_a_small_files_publish_that_bound_nothing_leaves_a_rollback_alone
 }
 
 #[test]
+fn the_rerun_of_a_publish_that_ended_in_its_checks_leaves_a_rollback_alone() {
+    let overlay = start();
+    overlay.build("one");
+    let publish = |number| format!("publish one /studio/{number} --channel /studio/stable");
+    (1..=2).for_each(|number| _ = overlay.line(&publish(number)).succeeds());
+    overlay.line(&format!("{} --exclude *", publish(3))).fails_with(1);
+    overlay.line("channel set /studio/stable /studio/1 --no-estimate").succeeds();
+    assert!(overlay.line(&publish(3)).fails_with(1).contains("moved it to /studio/1"));
+}
+
+#[test]
+fn an_undo_that_a_retire_overtook_brings_every_file_back_when_it_is_tried_again() {
+    let overlay = start();
+    overlay.build("one");
+    overlay.line("publish one /studio/1").succeeds();
+    let (all, release) = (overlay.names("--all"), [name("/studio/1")]);
+    block_on(async {
+        let publisher = overlay.studio().await;
+        let everything = Vec::from_iter(all.iter().map(|it| name(it)));
+        publisher.registry().retire(&everything).await.unwrap();
+        publisher.registry().restore(&release).await.unwrap();
+        publisher.registry().retire(&release).await.unwrap();
+    });
+    assert_eq!(overlay.line("retire /studio/1 --undo").succeeds()["other_names"], 0);
+    assert_eq!(overlay.names("--all"), all);
+}
+
+#[test]
 fn a_publish_that_says_where_its_channel_is_logs_no_start() {
     let overlay = start();
     overlay.build("one");
