@@ -56,20 +56,24 @@ fn what_the_player_had_before_a_release_bundled_it_outlives_the_rollback() {
 
 /// Rolls back a release that bundled the mod that `add` put at its path, in an install that has no
 /// details, as version 0.3.0 left it. Gives what was kept.
-fn roll_back_without_details(add: impl FnOnce(&Overlay, &Path)) -> Vec<String> {
+fn roll_back_without_details(the_mod: &str, add: impl FnOnce(&Overlay, &Path)) -> Vec<String> {
     let (overlay, game) = (small(), ("game", file("much longer than any mod")));
     overlay.release("1", &[game.clone(), ("rules", file("1"))]);
     overlay.update();
     // On a fast disk the game can have been written and renamed in one tick of the clock.
     std::thread::sleep(Duration::from_millis(50));
-    let path = overlay.path("game/game");
-    fs::set_permissions(&path, path.metadata().unwrap().permissions()).unwrap();
+    let renew = |name| {
+        let path = overlay.path(name);
+        fs::set_permissions(&path, path.metadata().unwrap().permissions()).unwrap();
+    };
+    renew("game/game");
     add(&overlay, &overlay.path("game/mod"));
     for version in ["2", "3"] {
-        overlay
-            .release(version, &[game.clone(), ("mod", file("my mod")), ("rules", file(version))]);
+        overlay.release(version, &[game.clone(), ("mod", file(the_mod)), ("rules", file(version))]);
         overlay.update();
         if version == "2" {
+            std::thread::sleep(Duration::from_millis(50));
+            renew("game/rules");
             fs::remove_file(overlay.path("game/.ridgeline/install.details")).unwrap();
         }
     }
@@ -82,19 +86,26 @@ fn roll_back_without_details(add: impl FnOnce(&Overlay, &Path)) -> Vec<String> {
 #[test]
 fn a_mod_that_an_earlier_version_adopted_outlives_the_rollback() {
     let write = |_: &Overlay, path: &Path| fs::write(path, "my mod").unwrap();
-    assert_eq!(roll_back_without_details(write), ["my mod"]);
+    assert_eq!(roll_back_without_details("my mod", write), ["my mod"]);
     let unpack = |overlay: &Overlay, path: &Path| {
         write(overlay, path);
         let packed = SystemTime::now() - Duration::from_hours(24);
         fs::File::open(path).and_then(|file| file.set_modified(packed)).unwrap();
     };
-    assert_eq!(roll_back_without_details(unpack), ["my mod"]);
+    assert_eq!(roll_back_without_details("my mod", unpack), ["my mod"]);
+}
+
+#[test]
+fn an_adopted_mod_that_is_larger_than_the_game_outlives_the_rollback() {
+    let large = "my mod, which is much longer than the game and its rules";
+    let kept = roll_back_without_details(large, |_, path| fs::write(path, large).unwrap());
+    assert_eq!(kept, [large]);
 }
 
 #[test]
 #[should_panic(expected = "known issue: a moved mod is deleted")]
 fn a_mod_that_was_moved_in_before_an_earlier_version_adopted_it_outlives_the_rollback() {
-    let kept = roll_back_without_details(|overlay, path| {
+    let kept = roll_back_without_details("my mod", |overlay, path| {
         fs::write(overlay.path("download"), "my mod").unwrap();
         std::thread::sleep(Duration::from_millis(50));
         fs::rename(overlay.path("download"), path).unwrap();

@@ -38,6 +38,7 @@ mod reader;
 mod resume;
 mod save;
 mod status;
+mod turn;
 mod window;
 mod withdrawals;
 
@@ -51,3 +52,4 @@ pub use reader::{Chunk, Reader};
 pub use ridgeline_config::{Edge, Host};
 pub use ridgeline_proof::{Binding, Kind, Label, Member, Name, PublicKey};
 pub use status::Status;
+pub use turn::Turn;

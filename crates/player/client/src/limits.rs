@@ -313,3 +313,7 @@ const _: () = assert!(RENEW_AFTER.as_millis() * 2 < LEASE.as_millis());
 /// The pages of one binding that are asked for at once: those of a 100 GB file. An edge reads 64
 /// look-ups ahead.
 pub const PAGES_AT_ONCE: usize = 48;
+
+/// How long a call waits for the threads of a cancelled one to let go of its file or folder. Each
+/// ends after one step, the longest of which is a sync.
+pub const CANCELLED_CALL_WAIT_MAX: Duration = Duration::from_secs(120);

@@ -3,14 +3,17 @@
 use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use ridgeline_durable::{folder_of, if_present, sync_folder};
+use ridgeline_durable::{blocking, folder_of, if_present, sync_folder};
 use ridgeline_proof::{Hash, Time};
 use same_file::Handle;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::Turn;
 use crate::limits::LOCK_WAIT_MAX;
 
-/// A download's hidden file, locked against other downloads to the same place. Its calls block.
+/// A download's hidden file, locked against other downloads to the same place.
 ///
 /// Dropping it leaves the file for the next attempt, which must check whatever it keeps.
 #[derive(Debug)]
@@ -18,6 +21,7 @@ pub struct Part {
     handle: Handle,
     path: PathBuf,
     target: PathBuf,
+    _turn: Arc<Turn>,
 }
 
 enum Stage {
@@ -27,8 +31,15 @@ enum Stage {
 
 impl Part {
     /// Opens the hidden file beside `target`, with what an earlier attempt left in it. A link is
-    /// written through, as any other program would.
-    pub fn open(target: &Path) -> io::Result<Self> {
+    /// written through, as any other program would. The caller keeps the guard until its call ends.
+    pub async fn open(target: &Path) -> io::Result<(Arc<Self>, DropGuard)> {
+        let (target, cancelled) = (target.to_owned(), CancellationToken::new());
+        let turn = Arc::new(Turn::wait(&target, &cancelled).await);
+        let call = cancelled.drop_guard();
+        Ok((Arc::new(blocking(move || Self::lock(&target, &turn)).await?), call))
+    }
+
+    fn lock(target: &Path, turn: &Arc<Turn>) -> io::Result<Self> {
         let target = follow(target)?;
         if target.to_string_lossy().ends_with(std::path::is_separator) || target.is_dir() {
             return Err(io::Error::other("it names a folder, not a file"));
@@ -41,12 +52,12 @@ impl Part {
         if path.is_symlink() {
             fs::remove_file(&path)?;
         }
-        // A download that was just cancelled may still be finishing a write.
         let (began, mut options) = (Time::now(), fs::File::options());
         options.read(true).write(true).create(true).truncate(false);
         loop {
             let handle = Handle::from_file(options.open(&path)?)?;
-            let part = Self { handle, path: path.clone(), target: target.clone() };
+            let part =
+                Self { handle, path: path.clone(), target: target.clone(), _turn: turn.clone() };
             // On a disk that has no locks, there is no telling.
             let is_taken = matches!(part.file().try_lock(), Err(TryLockError::WouldBlock));
             if !is_taken && part.is_in_place()? {
@@ -64,10 +75,15 @@ impl Part {
         self.handle.as_file()
     }
 
-    /// Makes its first `length` bytes the target, also after a power cut.
-    pub fn commit(&self, length: u64) -> io::Result<()> {
-        self.file().set_len(length)?;
-        self.file().sync_all()?;
+    /// Cuts it to `length` bytes, and puts those on the disk.
+    pub async fn sync(self: &Arc<Self>, length: u64) -> io::Result<()> {
+        let part = self.clone();
+        blocking(move || part.file().set_len(length).and_then(|()| part.file().sync_all())).await
+    }
+
+    /// Makes it the target, also after a power cut, once it is synced. This short step blocks, since
+    /// on another thread it could outlive a cancelled call.
+    pub fn commit(&self) -> io::Result<()> {
         if !self.is_in_place()? {
             return Err(io::Error::other("its partial file was deleted during the download"));
         }

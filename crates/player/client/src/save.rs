@@ -23,11 +23,10 @@ impl Reader {
     /// attempt keeps each 16 MiB of the hidden file that still matches the publisher's signature.
     pub async fn save(self, path: &Path, progress: impl FnMut(u64, u64)) -> Result<(), Error> {
         let disk = |cause| Error::Disk { path: path.to_owned(), cause };
-        let (target, resume) = (path.to_owned(), self.is_whole());
-        let part = Arc::new(blocking(move || Part::open(&target)).await.map_err(disk)?);
-        let total = self.remaining();
+        let (resume, total) = (self.is_whole(), self.remaining());
+        let (part, _call) = Part::open(path).await.map_err(disk)?;
         match self.fill(&part, total, progress).await {
-            Ok(()) => blocking(move || part.commit(total)).await.map_err(disk),
+            Ok(()) => part.commit().map_err(disk),
             Err(Stop::Disk(cause)) => Err(disk(cause)),
             Err(Stop::Download(error)) => {
                 part.abandon(resume && matches!(error, Error::Unavailable { .. }));
@@ -66,10 +65,11 @@ impl Reader {
         };
         writer.finish().await?;
         outcome?;
+        progress(done, total);
+        part.sync(total).await?;
         // What was kept, or written a while ago, is released by the rename.
         self.file().witness(None).await?;
         self.permit(&mut Effort::new(&self.file().shared.clone())).await?;
-        progress(done, total);
         Ok(())
     }
 }

@@ -13,7 +13,7 @@ pub(crate) fn by_times<'a>(root: &Path, files: &[(&'a str, u64)]) -> Vec<&'a str
     let found = files.iter().filter(|(path, _)| was_never_staged(&root.join(path)) == Some(true));
     let found: Vec<_> = found.copied().collect();
     // If the whole install was copied, every file looks so, and keeping all would double it.
-    if 2 * bytes(&found) > bytes(files) {
+    if 2 * bytes(&found) > bytes(files) && 2 * found.len() > files.len() {
         return Vec::new();
     }
     found.into_iter().map(|(path, _)| path).collect()

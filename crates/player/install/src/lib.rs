@@ -61,7 +61,6 @@ mod stage;
 mod supply;
 mod survey;
 mod threads;
-mod turn;
 mod undo;
 mod volume;
 mod wanted;

@@ -1,7 +1,5 @@
 //! Bounds on an install's memory and parallel work.
 
-use std::time::Duration;
-
 /// The most bytes of a file that are gathered for one write.
 pub const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
@@ -58,10 +56,6 @@ pub const BLOCK_BYTES: u64 = 4096;
 /// Past this many files, Linux syncs their whole filesystem once, which is faster than each alone.
 #[cfg(target_os = "linux")]
 pub const SEPARATE_SYNCS_MAX: usize = 64;
-
-/// How long a call waits for the threads of a cancelled one to let go of its folder. Each ends after
-/// one step, the longest of which is syncing the staged files.
-pub const CANCELLED_CALL_WAIT_MAX: Duration = Duration::from_secs(120);
 
 /// A longer name is tried on the disk first. eCryptfs, the tightest in common use, takes 143 bytes.
 pub const PLAIN_NAME_BYTES_MAX: usize = 100;

@@ -6,6 +6,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use ridgeline_client::Turn;
 use ridgeline_durable::blocking;
 use ridgeline_proof::Name;
 use tokio_util::sync::CancellationToken;
@@ -16,7 +17,6 @@ use crate::outcome::Outcome;
 use crate::progress::Watcher;
 use crate::record::Record;
 use crate::site::Site;
-use crate::turn::Turn;
 
 /// The release that a call is about.
 pub(crate) enum Target {

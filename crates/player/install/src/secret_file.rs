@@ -152,10 +152,10 @@ impl SecretFile {
         path: &Path,
         progress: impl FnMut(u64, u64),
     ) -> Result<(), Error> {
-        let (target, is_whole) = (path.to_owned(), self.is_whole(&range));
-        let part = Arc::new(blocking(move || Part::open(&target)).await.map_err(at(path))?);
+        let is_whole = self.is_whole(&range);
+        let (part, _call) = Part::open(path).await.map_err(at(path))?;
         match self.fill(&part, range, path, progress).await {
-            Ok(length) => blocking(move || part.commit(length)).await.map_err(at(path)),
+            Ok(()) => part.commit().map_err(at(path)),
             Err(error) => {
                 let may_pass =
                     matches!(error, Error::Disk { .. }) || error.status() == Status::Unavailable;
@@ -169,14 +169,14 @@ impl SecretFile {
         *range == (0..self.content().length())
     }
 
-    /// Returns the length of `range`, once `part` holds it and may be released.
+    /// Returns once `part` holds `range`, and may be released.
     async fn fill(
         &self,
         part: &Arc<Part>,
         mut range: Range<u64>,
         path: &Path,
         mut progress: impl FnMut(u64, u64),
-    ) -> Result<u64, Error> {
+    ) -> Result<(), Error> {
         let (is_whole, total) = (self.is_whole(&range), range.end.saturating_sub(range.start));
         let mut hasher = blake3::Hasher::new();
         if is_whole {
@@ -195,9 +195,10 @@ impl SecretFile {
         if is_whole && Hash::from(hasher.finalize()) != self.content().digest {
             return Err(Error::Inconsistent(self.name.clone()));
         }
+        part.sync(total).await.map_err(at(path))?;
         // What was kept, or written a while ago, is released by the commit.
         self.release.bound.file().check_key().await?;
-        Ok(total)
+        Ok(())
     }
 
     /// Hashes the first chunks of the file, as far as `part` holds them.

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use ridgeline_client::Turn;
 use ridgeline_durable::{folder_of, if_present, state_file};
 use ridgeline_proof::{Hash, KeyId, Name};
 use ridgeline_release::{LOCAL_FOLDER, STATE_FOLDER};
@@ -18,7 +19,6 @@ use crate::kept::{Base, Kept};
 use crate::limits::CHANNELS_REMEMBERED_MAX;
 use crate::preload;
 use crate::record::{Record, read_or_default};
-use crate::turn::Turn;
 use crate::volume::{Volume, clear_unless, keep_only_files};
 
 pub(crate) const FORMAT: u8 = 1;

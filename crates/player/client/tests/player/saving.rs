@@ -2,10 +2,13 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use ridgeline_client::{Error, Name};
 use ridgeline_wire::Refusal;
 use tempfile::TempDir;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Notify;
 
 use crate::edge::{TestEdge, client, honestly, impatient, until};
 use crate::overlay::{End, Overlay, SEGMENT};
@@ -149,4 +152,39 @@ async fn ranges_empty_files_and_long_names_are_saved() {
     assert_eq!(fs::read(&path).unwrap(), b"");
     let error = file.download(folder.path(), |_, _| {}).await.unwrap_err();
     assert!(error.to_string().ends_with("it names a folder, not a file"), "{error}");
+}
+
+#[test]
+fn a_save_that_is_cancelled_at_its_end_places_nothing_and_the_same_call_goes_on() {
+    let (overlay, folder) = (Overlay::default(), tempfile::tempdir().unwrap());
+    let (edge, (name, bytes)) = (TestEdge::start(&overlay, "a"), overlay.publish("/studio/f", 100));
+    for goes_on in [false, true] {
+        let path = folder.path().join(goes_on.to_string());
+        // With its one thread for the disk taken, the last sync is as slow as on a hard disk.
+        let slow = Builder::new_multi_thread()
+            .worker_threads(1)
+            .max_blocking_threads(1)
+            .enable_all()
+            .build();
+        let (slow, cancel) = (slow.unwrap(), Notify::new());
+        let progress = |done, total| {
+            if done == total {
+                slow.spawn_blocking(|| std::thread::sleep(Duration::from_secs(2)));
+                cancel.notify_one();
+            }
+        };
+        slow.block_on(async {
+            let reader = client(&[&edge]).get(&name).await.unwrap();
+            tokio::select! {
+                saved = reader.save(&path, progress) => panic!("{saved:?}"),
+                () = cancel.notified() => {}
+            }
+        });
+        if goes_on {
+            let again = async { client(&[&edge]).get(&name).await?.save(&path, |_, _| {}).await };
+            Runtime::new().unwrap().block_on(again).unwrap();
+        }
+        slow.block_on(slow.spawn_blocking(|| {})).unwrap();
+        assert_eq!(fs::read(&path).ok().as_ref(), goes_on.then_some(&bytes));
+    }
 }

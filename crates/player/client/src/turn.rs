@@ -1,4 +1,4 @@
-//! Lets a call wait for a cancelled one of this process, whose threads still hold the folder's lock.
+//! Lets a call wait for a cancelled one of this process, whose threads still hold a path's lock.
 
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
@@ -8,36 +8,35 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::limits::CANCELLED_CALL_WAIT_MAX;
 
-/// The calls that hold a folder's lock, or are about to try for it.
+/// The calls that hold a path's lock, or are about to try for it.
 static HOLDERS: Mutex<Vec<Holder>> = Mutex::new(Vec::new());
 
 struct Holder {
-    folder: PathBuf,
+    path: PathBuf,
     cancelled: CancellationToken,
     gone: CancellationToken,
 }
 
-/// A call's turn at a folder. It is to be dropped after the lock.
+/// A call's turn at a file or folder. It is to be dropped after the lock.
 #[derive(Debug)]
-pub(crate) struct Turn {
+pub struct Turn {
     _tell_when_gone: DropGuard,
 }
 
 impl Turn {
-    /// `cancelled` is the call's own token.
-    pub async fn wait(folder: &Path, cancelled: &CancellationToken) -> Self {
-        let folder = std::path::absolute(folder).unwrap_or_else(|_| folder.to_owned());
+    /// Waits for cancelled calls to let go of `path`. `cancelled` is the call's own token.
+    pub async fn wait(path: &Path, cancelled: &CancellationToken) -> Self {
+        let path = std::path::absolute(path).unwrap_or_else(|_| path.to_owned());
         let gone = CancellationToken::new();
         let turn = Self { _tell_when_gone: gone.clone().drop_guard() };
         let ending: Vec<_> = {
             let mut holders = HOLDERS.lock().unwrap_or_else(PoisonError::into_inner);
             holders.retain(|it| !it.gone.is_cancelled());
-            holders.push(Holder { folder: folder.clone(), cancelled: cancelled.clone(), gone });
-            let ending =
-                holders.iter().filter(|it| it.folder == folder && it.cancelled.is_cancelled());
+            holders.push(Holder { path: path.clone(), cancelled: cancelled.clone(), gone });
+            let ending = holders.iter().filter(|it| it.path == path && it.cancelled.is_cancelled());
             ending.map(|it| it.gone.clone().cancelled_owned()).collect()
         };
-        // After that the lock itself says that the folder is busy.
+        // After that the lock itself says that it is busy.
         let _ = tokio::time::timeout(CANCELLED_CALL_WAIT_MAX, join_all(ending)).await;
         turn
     }
