@@ -82,7 +82,7 @@ pub enum Request {
     /// as it was before. The operator may ask too.
     Abandon(Label),
     /// Gets [`Success::Bytes`] of a release's manifest, also one that no edge serves. The operator may
-    /// ask too.
+    /// ask too. Since level 2.
     Manifest {
         /// The release.
         name: Name,

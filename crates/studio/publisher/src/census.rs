@@ -140,6 +140,9 @@ impl Origins {
         let offer =
             Request::Offer { upload, serial: 0, trees: roots.iter().map(offered).collect() };
         let mut line = self.lines.open(&self.identity, origin).await?;
+        if self.key.is_none() {
+            line.check_level_2()?;
+        }
         match line.call(&offer, self.patience).await {
             Ok(Success::Lacking(needs)) if needs.len() == roots.len() => {
                 Ok(roots.iter().zip(needs).filter(|it| it.1.is_none()).map(|it| *it.0).collect())

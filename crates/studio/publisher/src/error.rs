@@ -147,13 +147,16 @@ pub enum Fault {
     Refused(#[from] Refused),
     #[error("is not the node at its address")]
     Impostor,
+    #[error("must be upgraded to answer that")]
+    Outdated,
 }
 
 impl Fault {
-    /// Whether the cause is the upload itself, and not the origin's state.
+    /// Whether the cause is the request itself, and not the origin's state.
     fn is_ours(&self) -> bool {
         use Refused::{HoldFull, Invalid, NotAllowed, OverQuota};
         matches!(self, Self::Refused(Invalid(_) | NotAllowed | OverQuota { .. } | HoldFull { .. }))
+            || matches!(self, Self::Outdated)
     }
 
     fn copy(&self) -> Self {
@@ -162,6 +165,7 @@ impl Fault {
             Self::Stalled(patience) => Self::Stalled(*patience),
             Self::Refused(refused) => Self::Refused(refused.clone()),
             Self::Impostor => Self::Impostor,
+            Self::Outdated => Self::Outdated,
         }
     }
 

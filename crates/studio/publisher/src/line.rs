@@ -34,9 +34,9 @@ impl Lines {
                 if link.peer().member().is_none_or(|peer| peer.id != origin.id) {
                     return Err(Fault::Impostor);
                 }
-                let (reader, writer) = link.split();
+                let (level, (reader, writer)) = (link.level(), link.split());
                 let receiver = Receiver { reader, replies: 0, unwanted: 0 };
-                (Sender { writer, requests: 0, is_torn: false }, receiver)
+                (Sender { writer, level, requests: 0, is_torn: false }, receiver)
             }
         };
         Ok(Line { halves: Some(halves), is_reused, address, home })
@@ -45,6 +45,7 @@ impl Lines {
 
 pub(crate) struct Sender {
     writer: LinkWriter,
+    level: u8,
     requests: usize,
     /// Whether a request has been sent only in part.
     is_torn: bool,
@@ -99,6 +100,11 @@ impl Line {
 
     pub(crate) fn meter(&mut self) -> Meter {
         self.halves().1.reader.meter()
+    }
+
+    /// Fails unless the origin knows [`Request::Manifest`], and answers the operator's offers.
+    pub(crate) fn check_level_2(&mut self) -> Result<(), Fault> {
+        (self.halves().0.level >= 2).then_some(()).ok_or(Fault::Outdated)
     }
 
     /// Makes one request, and fails if the origin shows no life for `patience`.

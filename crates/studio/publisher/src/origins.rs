@@ -71,6 +71,7 @@ impl Origins {
     async fn manifest_from(&self, origin: &Member, release: &Binding) -> Result<Vec<u8>, Fault> {
         Manifest::check_length(release.length).or(Err(LinkError::Malformed))?;
         let (mut line, mut bytes) = (self.lines.open(&self.identity, origin).await?, Vec::new());
+        line.check_level_2()?;
         while (bytes.len() as u64) < release.length {
             let leaf = release.first_leaf as usize + bytes.len() / SEGMENT_BYTES;
             let tree = release.trees.get(leaf / TREE_LEAVES_MAX as usize);
