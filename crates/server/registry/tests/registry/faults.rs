@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use ridgeline_proof::testing::{name, operator};
 use ridgeline_proof::{Binding, Member, Standing};
 use ridgeline_registry::limits::ENTRIES_KEPT;
-use ridgeline_registry_client::{NameState, Refusal, Span, commit_batches};
+use ridgeline_registry_client::{NameState, Refusal, commit_batches};
 use tokio::task::JoinSet;
 
 use crate::group::{Group, UPLOAD, copy_folder, eventually, file, files, is_revoked, refusal};
@@ -43,27 +43,24 @@ async fn nothing_is_lost_when_leader_after_leader_crashes_or_stops() {
     }
 }
 
-/// Each move is refused if it is applied or judged a second time.
+/// Keeping a channel adds an entry each time that it is applied.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_change_that_is_sent_again_to_the_next_leader_takes_effect_once() {
     let mut group = Group::start(3).await;
-    let targets = [group.publish("/studio/a").await.name, group.publish("/studio/b").await.name];
-    let is_over = Arc::new(AtomicBool::new(false));
-    let mut movers = JoinSet::new();
+    let target = group.publish("/studio/a").await.name;
+    let before = group.next_round().await.1.catalogue.size;
+    let (is_over, mut senders) = (Arc::new(AtomicBool::new(false)), JoinSet::new());
     for number in 0..8 {
-        let (client, targets) = (group.publisher(&group.key), targets.clone());
-        let (channel, is_over) = (name(&format!("/studio/channel-{number}")), is_over.clone());
-        movers.spawn(async move {
-            let mut moves = 0;
+        let (client, is_over) = (group.publisher(&group.key), is_over.clone());
+        let channel = name(&format!("/studio/channel-{number}"));
+        client.move_channel(channel.clone(), target.clone()).await.unwrap();
+        senders.spawn(async move {
+            let mut entries = 1;
             while !is_over.load(Ordering::Relaxed) {
-                let seen = client.see_channel(&channel).await.unwrap();
-                assert_eq!(seen.release.as_ref(), (moves > 0).then(|| &targets[(moves + 1) % 2]));
-                client.move_channel_from(&seen, &targets[moves % 2], false).await.unwrap();
-                moves += 1;
+                client.keep_channel(channel.clone()).await.unwrap();
+                entries += 1;
             }
-            let mut logged = 0;
-            client.channel_log(Span::One(channel), |_, _| logged += 1).await.unwrap();
-            assert_eq!(logged, moves);
+            entries
         });
     }
     for turn in 0..5 {
@@ -77,7 +74,8 @@ async fn a_change_that_is_sent_again_to_the_next_leader_takes_effect_once() {
         group.wait_until_healthy().await;
     }
     is_over.store(true, Ordering::Relaxed);
-    movers.join_all().await;
+    let acknowledged: u64 = senders.join_all().await.into_iter().sum();
+    assert_eq!(group.next_round().await.1.catalogue.size, before + acknowledged);
 }
 
 #[tokio::test]
