@@ -47,14 +47,19 @@ impl DataDir {
         }
         let (ours, mut found) = (format!("{id} of the overlay {anchor}\n"), Vec::new());
         lock.read_to_end(&mut found)?;
-        // A crash may have cut the line short or filled it with zeros. It then names nobody.
-        if !found.ends_with(b"\n") {
+        // One flipped bit can name another node, so the line is kept twice.
+        let copy = path.join("owner.copy");
+        let is_copy_ours = fs::read(&copy).is_ok_and(|line| line == ours.as_bytes());
+        if found != ours.as_bytes() {
+            // A crash may have cut the line short or filled it with zeros. It then names nobody.
+            let owner = String::from_utf8_lossy(found.trim_ascii());
+            ensure!(is_copy_ours || !found.ends_with(b"\n"), "{folder} holds the state of {owner}");
             lock.set_len(0)?;
             // A full disk must not stop a node that can still serve what it has.
             let _ = lock.write_all_at(ours.as_bytes(), 0);
-        } else {
-            let owner = String::from_utf8_lossy(found.trim_ascii());
-            ensure!(found == ours.as_bytes(), "{folder} holds the state of {owner}");
+        }
+        if !is_copy_ours {
+            let _ = fs::write(copy, ours);
         }
         if let Err(error) = close_to_others(path) {
             tracing::warn!("any user may be able to lock the files in {folder}: {error}");
@@ -87,6 +92,22 @@ mod tests {
         drop(held);
         assert!(claim("edge-1").unwrap_err().to_string().contains("holds the state of edge-0"));
         claim("edge-0").unwrap();
+    }
+
+    #[test]
+    fn a_flipped_bit_does_not_make_a_folder_another_nodes() {
+        let (folder, anchor) = (tempfile::tempdir().unwrap(), SecretKey::generate().public());
+        let claim =
+            |id: &str| DataDir::claim(folder.path(), &anchor, &id.parse().unwrap(), Duration::ZERO);
+        claim("edge-0").unwrap();
+        // In the node's number, and in the anchor.
+        for (file, at) in [("owner", 5), ("owner", 40), ("owner.copy", 5), ("owner", 5)] {
+            let mut line = fs::read(folder.path().join(file)).unwrap();
+            line[at] ^= 1;
+            fs::write(folder.path().join(file), line).unwrap();
+            claim("edge-0").unwrap();
+            claim("edge-1").unwrap_err();
+        }
     }
 
     #[test]
