@@ -23,7 +23,7 @@ is freed memory that the allocator keeps.
 ## Fix
 
 A replica calls `malloc_trim` every 10 s (`allocator.rs`). After 50 large nightlies it then held 127 MB, against 220 MB, in one
-run each of `benches/history.sh 50`.
+run each of `benches/history.sh 50`. No longer run was finished.
 
 ## Test
 

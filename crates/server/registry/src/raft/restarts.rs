@@ -151,10 +151,8 @@ impl<Id: Ord + Clone, T> Answers<Id, T> {
             _ if all_have_answered => true,
             // One that was never installed must not block the start. Giving it a vote took a
             // majority of an odd number of voters, so half of all replicas would have forgotten it.
-            (_, [learner]) => {
-                roll.admitted.contains(learner)
-                    && !voters.len().is_multiple_of(2)
-                    && voters.iter().all(|id| reach(id).is_some())
+            (_, [_]) => {
+                !voters.len().is_multiple_of(2) && voters.iter().all(|id| reach(id).is_some())
             }
             _ => false,
         }

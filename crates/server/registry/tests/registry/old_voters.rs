@@ -219,13 +219,17 @@ async fn a_recovered_replica_that_has_lost_its_seal_starts_with_the_others() {
 
 #[tokio::test]
 async fn a_replica_that_was_never_installed_blocks_no_start_after_a_power_cut() {
-    let mut group = Group::start(3).await;
-    group.set_standing(3, Standing::Active, 1).await;
-    group.seed([3]);
-    group.revoke(&group.key).await;
-    group.reboot(0..3);
-    group.start_each(0..3);
-    assert!(is_revoked(&group.next_round().await.2, &group.key));
+    for is_submitted in [true, false] {
+        let mut group = Group::start(3).await;
+        if is_submitted {
+            group.set_standing(3, Standing::Active, 1).await;
+        }
+        group.seed([3]);
+        group.revoke(&group.key).await;
+        group.reboot(0..3);
+        group.start_each(0..3);
+        assert!(is_revoked(&group.next_round().await.2, &group.key));
+    }
 }
 
 /// Replica 3 is expelled, and its thief recovers and starts it. `absent` hear nothing of that.

@@ -147,6 +147,14 @@ fn hearing_from_all_former_voters_is_not_enough() {
     }
 }
 
+/// Only here is there a single other replica, which may be silent whether or not a disk names it.
+#[test]
+fn a_fourth_replica_hides_no_entry_by_its_silence() {
+    for history in ["VVV- VVVl VVVV VVVV", "VVV- VVVl VVVV VVlV VVlV"] {
+        assert_eq!(loss(current, history, Seeds::Latest, 2), None, "{history}");
+    }
+}
+
 /// No wait can help, since nothing names the others. That is why [`crate::raft::forks`] exists.
 #[test]
 fn two_old_disks_with_old_seeds_can_fork_five() {
