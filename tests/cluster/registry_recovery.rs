@@ -37,6 +37,21 @@ fn a_revocation_that_a_restore_lost_comes_back_from_the_nodes_that_saw_it() {
 }
 
 #[test]
+fn relays_with_entries_that_a_restore_lost_come_back_to_a_longer_catalogue() {
+    let mut overlay = one_replica();
+    overlay.line("registry backup backup").succeeds();
+    overlay.publish("/studio/lost", b"lost");
+    assert_eq!(overlay.get("/studio/lost", &[]).unwrap(), b"lost");
+    overlay.kill("core-0").unwrap();
+
+    restore(&mut overlay, &[]);
+    (0..5).for_each(|number| overlay.publish(&format!("/studio/true-{number}"), b"true"));
+    overlay.revive("core-0");
+    eventually("the edge has heard", || overlay.curl("edge-0", "/studio/lost", &[]).0 == 404);
+    assert_eq!(overlay.get("/studio/true-0", &[]).unwrap(), b"true");
+}
+
+#[test]
 fn a_restore_is_followed_after_one_on_a_host_whose_date_was_ahead() {
     const YEAR_2100: u64 = 4_102_444_800_000;
     let mut overlay = one_replica();
