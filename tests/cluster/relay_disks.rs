@@ -45,6 +45,9 @@ fn retiring_at_once_purges_every_cache_even_of_a_relay_that_was_down() {
 mod mounted {
     use std::io::Write;
     use std::process::Command;
+    use std::time::Instant;
+
+    use ridgeline_watch::probe::{self, Health};
 
     use super::*;
     use crate::common::Mount;
@@ -125,6 +128,34 @@ mod mounted {
         fs::remove_file(disk.0.join("other")).unwrap();
         await_health(&overlay, "ok", "200");
         assert_eq!(overlay.curl("edge-0", "/studio/1", &[]).0, 404);
+    }
+
+    #[test]
+    fn a_core_whose_disk_is_full_keeps_no_edge_waiting_for_a_new_name() {
+        let mut overlay = Overlay::start_with(|plan| {
+            (plan.registries, plan.origins, plan.cores, plan.edges, plan.regions) = (1, 1, 2, 1, 2);
+        });
+        overlay.kill("core-0").unwrap();
+        let disk = Mount::tmpfs(overlay.node("core-0").unwrap().data_dir.clone(), 8);
+        overlay.revive("core-0");
+        fill_up(&disk.0.join("other"));
+        // The first are more than fits the pages that the catalogue has already.
+        let names = Vec::from_iter((0..9).map(|it| format!("/studio/{it}{}", "/long".repeat(150))));
+        names.iter().for_each(|name| overlay.publish(name, name.as_bytes()));
+        eventually("the core is stuck, and its edge is not", || {
+            let health = probe::health(overlay.node("core-0").unwrap().admin);
+            matches!(health, Health::Unhealthy(why) if why.contains("does not grow"))
+                && overlay.metrics("edge-0").unwrap().sum("follower_catalogue_lag") == 0.0
+        });
+
+        let time = |name: &String| {
+            let began = Instant::now();
+            assert!(overlay.curl("edge-0", name, &[]) == (200, name.clone().into_bytes()));
+            began.elapsed()
+        };
+        // A core that waited for its catalogue would hold each for 4 s.
+        let times = Vec::from_iter(names[6..].iter().rev().map(time));
+        assert!(times.iter().any(|time| time.as_secs() < 4), "{times:?}");
     }
 
     #[test]

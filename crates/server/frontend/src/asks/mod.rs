@@ -15,7 +15,7 @@ use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
 use ridgeline_proof::limits::SEGMENT_BYTES;
 use ridgeline_proof::{NameId, Time, payload_bytes};
-use ridgeline_relay::{Listed, Lookup};
+use ridgeline_relay::{Lag, Listed, Lookup};
 use ridgeline_wire::frame::{
     ALIVE_EVERY, ASKS_OPEN_MAX, CONNECTION, Header, IN_LINE_FOR, Kind, Request, decode_hello,
 };
@@ -357,6 +357,10 @@ async fn find(
         Err(Refusal::NotFound | Refusal::Busy | Refusal::Revoked)
             if connection.asker.is_member() =>
         {
+            // Waiting would only keep the child from a parent that has the name.
+            if matches!(connection.shared().relay.watch_lag(Time::now()), Lag::Stuck | Lag::Hung) {
+                return Err(Refusal::Unavailable);
+            }
             let round = timeout(ROUND_WAIT_MAX, connection.directory().catch_up());
             round.await.or(Err(Refusal::Unavailable))?;
             connection.directory().file(Time::now(), name).await
