@@ -13,8 +13,6 @@ ending is drawn if the plain name is taken.
 
 **Cost.** A backup job must be the folder's owner, in its group, or root.
 
-**Still open.** A user who binds the names by which nodes share the XDP program leaves a starting node without it, which it reports. A slot is
-owned by binding its name, so random names need another lock that running nodes of 0.3.0 also heed.
-`a_stranger_who_binds_the_sharing_names_keeps_no_node_from_filtering` shows it.
+The filter's socket names [were fixed later](bug-local-user-could-take-the-filter-away.md).
 
 Found by: the audit of 0.3.0.

@@ -65,15 +65,24 @@ pub fn load_xdp(instructions: &[u64]) -> io::Result<OwnedFd> {
     unsafe { Ok(OwnedFd::from_raw_fd(bpf(PROG_LOAD, &mut arguments)?)) }
 }
 
-/// Puts a socket into a map of sockets.
+/// Puts a socket into a map of sockets, unless another has that index.
 pub fn insert_socket(map: impl AsFd, index: u32, socket: impl AsFd) -> io::Result<()> {
     const MAP_UPDATE_ELEM: i32 = 2;
+    const NOEXIST: u32 = 1;
     let socket = number(&socket);
     let ([key_low, key_high], [value_low, value_high]) = (address(&index), address(&socket));
+    let mut arguments = [number(&map), 0, key_low, key_high, value_low, value_high, NOEXIST, 0];
     // SAFETY: the map's keys and values have four bytes, and both outlive the call.
-    unsafe {
-        bpf(MAP_UPDATE_ELEM, &mut [number(&map), 0, key_low, key_high, value_low, value_high])
-    }?;
+    unsafe { bpf(MAP_UPDATE_ELEM, &mut arguments) }?;
+    Ok(())
+}
+
+/// Takes a socket out of a map of sockets.
+pub fn remove_socket(map: impl AsFd, index: u32) -> io::Result<()> {
+    const MAP_DELETE_ELEM: i32 = 3;
+    let [key_low, key_high] = address(&index);
+    // SAFETY: the map's keys have four bytes, and this one outlives the call.
+    unsafe { bpf(MAP_DELETE_ELEM, &mut [number(&map), 0, key_low, key_high]) }?;
     Ok(())
 }
 

@@ -3,7 +3,11 @@
 //! The first attaches it. Each node then listens on an abstract Unix socket that is named after its
 //! slot, and hands the descriptors to any later node of the same user. The kernel frees the name when
 //! a node dies, and detaches the program when the last descriptor is closed, so nothing is left behind.
+//!
+//! Any user may bind such a name. So a slot belongs to whoever has a socket in the programs' own map,
+//! and a node that finds no slot's name free draws a random one, which the others find in `/proc`.
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
@@ -22,6 +26,9 @@ use crate::programs::{self, Programs, give_up_privileges};
 use crate::rules::limits::SLOTS;
 
 const DESCRIPTORS: usize = 6;
+
+/// How a random ending of a socket's name begins. Any other is a slot's number.
+const DRAWN: &str = "drawn-";
 
 /// The programs on one interface. They stay there as long as any process has this.
 #[derive(Debug)]
@@ -68,7 +75,8 @@ impl Attached {
 
     /// Gets the descriptors from another node. It needs no capability.
     pub fn join(interface: &Interface) -> Option<Self> {
-        let mut offers = (0..SLOTS as u32).filter_map(|slot| Self::ask(interface, slot).ok()?);
+        let endings = (0..SLOTS).map(|slot| slot.to_string()).chain(drawn_endings(interface));
+        let mut offers = endings.filter_map(|ending| Self::ask(interface, &ending).ok()?);
         offers.find(|offer| offer.is_on(interface))
     }
 
@@ -86,11 +94,12 @@ impl Attached {
         Ok(())
     }
 
-    fn ask(interface: &Interface, slot: u32) -> io::Result<Option<Self>> {
-        let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
+    fn ask(interface: &Interface, ending: &str) -> io::Result<Option<Self>> {
+        // It waits only once it is connected, when it can tell a stranger from a node.
+        let socket = Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)?;
+        socket.connect(&name(interface, ending)?)?;
+        socket.set_nonblocking(false)?;
         socket.set_read_timeout(Some(SHARING_PATIENCE))?;
-        socket.set_write_timeout(Some(SHARING_PATIENCE))?;
-        socket.connect(&name(interface, slot)?)?;
         let descriptors = <[_; DESCRIPTORS]>::try_from(descriptors::receive(&socket)?).ok();
         Ok(descriptors.map(|[judge, admit, tables, nodes, links @ ..]| Self {
             programs: Programs { judge, admit, tables, nodes },
@@ -111,45 +120,93 @@ impl Attached {
 #[derive(Debug)]
 pub(crate) struct Membership {
     pub slot: u32,
+    attached: Arc<Attached>,
+    _sign_of_life: Socket,
     listener: Arc<Socket>,
     host: Option<JoinHandle<()>>,
 }
 
 impl Membership {
-    /// Takes the first free slot, and hands `attached` to later nodes.
-    pub fn take(interface: &Interface, attached: Arc<Attached>) -> Result<Self> {
-        let listener = Arc::new(Socket::new(Domain::UNIX, Type::STREAM, None)?);
-        let is_free =
-            |&slot: &u32| name(interface, slot).and_then(|name| listener.bind(&name)).is_ok();
-        let slot = (0..SLOTS as u32)
-            .find(is_free)
-            .with_context(|| format!("all {SLOTS} slots are taken"))?;
-        listener.listen(SLOTS as i32)?;
-        let door = listener.clone();
+    /// Takes a free slot, and hands `attached` to later nodes. The programs act for that slot until
+    /// this is dropped, or `sign_of_life` is closed by the node's death.
+    pub fn take(
+        interface: &Interface,
+        attached: Arc<Attached>,
+        sign_of_life: Socket,
+    ) -> Result<Self> {
+        let claim = |slot| bpf::insert_socket(&attached.programs.nodes, slot, &sign_of_life);
+        // Nodes of 0.3.0 heed only the names, and take the lowest that is free.
+        let named = (0..SLOTS as u32).find_map(|slot| {
+            let listener = listen(interface, &slot.to_string()).ok()?;
+            claim(slot).ok().map(|()| (slot, listener))
+        });
+        let (slot, listener) = match named {
+            Some(named) => named,
+            None => {
+                let listener = listen(interface, &format!("{DRAWN}{:x}", getrandom::u64()?))?;
+                let is_settled = |(_, outcome): &(u32, io::Result<()>)| {
+                    !outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::AlreadyExists)
+                };
+                let mut tries = (0..SLOTS as u32).rev().map(|slot| (slot, claim(slot)));
+                let (slot, outcome) = tries
+                    .find(is_settled)
+                    .with_context(|| format!("all {SLOTS} slots are taken"))?;
+                outcome.map(|()| (slot, listener))?
+            }
+        };
+        let (door, shared) = (Arc::new(listener), attached.clone());
+        let mut membership = Self {
+            slot,
+            attached,
+            _sign_of_life: sign_of_life,
+            listener: door.clone(),
+            host: None,
+        };
         let host = thread::Builder::new().name("filter-sharing".into()).spawn(move || {
             let _ = give_up_privileges();
             loop {
                 match door.accept() {
-                    Ok((node, _)) => drop(attached.hand_to(&node)),
+                    Ok((node, _)) => drop(shared.hand_to(&node)),
                     // The listener has been shut down.
                     Err(error) if error.kind() == ErrorKind::InvalidInput => return,
                     Err(_) => thread::sleep(SHARING_PAUSE),
                 }
             }
         })?;
-        Ok(Self { slot, listener, host: Some(host) })
+        membership.host = Some(host);
+        Ok(membership)
     }
 }
 
 impl Drop for Membership {
     fn drop(&mut self) {
+        // The node may keep another descriptor of its sign of life.
+        let _ = bpf::remove_socket(&self.attached.programs.nodes, self.slot);
         let _ = self.listener.shutdown(std::net::Shutdown::Both);
         let _ = self.host.take().map(JoinHandle::join);
     }
 }
 
+fn listen(interface: &Interface, ending: &str) -> io::Result<Socket> {
+    let listener = Socket::new(Domain::UNIX, Type::STREAM, None)?;
+    listener.bind(&name(interface, ending)?)?;
+    listener.listen(SLOTS as i32)?;
+    Ok(listener)
+}
+
+/// The random endings that are bound now, by nodes or by anyone else.
+fn drawn_endings(interface: &Interface) -> BTreeSet<String> {
+    let sockets = std::fs::read("/proc/thread-self/net/unix").unwrap_or_default();
+    let (sockets, start) = (String::from_utf8_lossy(&sockets), format!("@{}", prefix(interface)));
+    let endings = sockets.split_whitespace().filter_map(|word| word.strip_prefix(&start));
+    endings.filter(|ending| ending.starts_with(DRAWN)).map(String::from).collect()
+}
+
+fn name(interface: &Interface, ending: &str) -> io::Result<SockAddr> {
+    SockAddr::unix(format!("\0{}{ending}", prefix(interface)))
+}
+
 /// Abstract names belong to the network namespace, as an interface's name does.
-fn name(interface: &Interface, slot: u32) -> io::Result<SockAddr> {
-    let (version, interface) = (programs::version(), &interface.name);
-    SockAddr::unix(format!("\0ridgeline-filter/{version:016x}/{interface}/{slot}"))
+fn prefix(interface: &Interface) -> String {
+    format!("ridgeline-filter/{:016x}/{}/", programs::version(), interface.name)
 }

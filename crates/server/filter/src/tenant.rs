@@ -10,6 +10,7 @@ use rustix::time::{ClockId, clock_gettime};
 use socket2::Socket;
 
 use crate::census::Connection;
+use crate::host;
 use crate::placement::{Interface, Place};
 use crate::programs::Mapped;
 use crate::rules::Verdict;
@@ -18,11 +19,9 @@ use crate::rules::packet::Address;
 use crate::rules::tables::{PortClaim, Role, Slot, Tables};
 use crate::rules::word::Word;
 use crate::sharing::{Attached, Membership};
-use crate::{bpf, host};
 
 #[derive(Debug)]
 pub(crate) struct Tenant {
-    _sign_of_life: Socket,
     place: Place,
     attached: Arc<Attached>,
     tables: Mapped,
@@ -30,16 +29,15 @@ pub(crate) struct Tenant {
 }
 
 impl Tenant {
-    /// The programs act for it from now until `sign_of_life` is closed.
+    /// The programs act for it from now until it is dropped, or the node dies.
     pub fn move_in(place: &Place, attached: Attached, sign_of_life: Socket) -> Result<Self> {
         let (tables, attached) = (Mapped::new(&attached.programs.tables)?, Arc::new(attached));
-        let membership = Membership::take(&place.interface, attached.clone())?;
+        let membership = Membership::take(&place.interface, attached.clone(), sign_of_life)?;
         let mut key = [0; 16];
         getrandom::fill(&mut key)?;
         furnish(&tables, membership.slot, place, key)?;
-        bpf::insert_socket(&attached.programs.nodes, membership.slot, &sign_of_life)?;
         let place = place.clone();
-        let tenant = Self { _sign_of_life: sign_of_life, place, attached, tables, membership };
+        let tenant = Self { place, attached, tables, membership };
         tenant.follow(&tenant.place.interface)?;
         Ok(tenant)
     }

@@ -3,9 +3,10 @@
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use prometheus_client::registry::Registry;
+use socket2::{Domain, SockAddr, Socket, Type};
 
 use super::frames::{Segment, datagram, icmp_error, too_big};
 use super::link::{
@@ -14,7 +15,9 @@ use super::link::{
 };
 use super::model::{DATA_PORT, NODE};
 use super::network::run;
+use crate::limits::SHARING_PATIENCE;
 use crate::rules::Verdict;
+use crate::rules::limits::SLOTS;
 use crate::rules::packet::{ACK, RST};
 use crate::{Filter, Settings, give_up_privileges};
 
@@ -34,25 +37,43 @@ fn connections_from_before_the_filter_and_after_it_lose_no_packet() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a local user can take the filter's socket names")]
 fn a_stranger_who_binds_the_sharing_names_keeps_no_node_from_filtering() {
-    let (_link, data) = (Veth::new(), address(NODE[0], DATA_PORT));
+    let (link, data) = (Veth::new(), address(NODE[0], DATA_PORT));
     let first = start(data);
     let sockets = std::fs::read_to_string("/proc/thread-self/net/unix").unwrap();
     let name = sockets.split_whitespace().find_map(|word| word.strip_prefix("@ridgeline-filter/"));
     let (interface, _) = name.unwrap().rsplit_once('/').unwrap();
     drop(first);
+    eventually(|| !has_program());
+    // Each has a full queue, which it never empties.
     let take = |slot| {
-        let name = format!("ridgeline-filter/{interface}/{slot}");
-        let socket = socket2::Socket::new(socket2::Domain::UNIX, socket2::Type::STREAM, None);
-        let (socket, name) =
-            (socket.unwrap(), socket2::SockAddr::unix(format!("\0{name}")).unwrap());
-        eventually(|| socket.bind(&name).is_ok());
-        socket
+        let name = SockAddr::unix(format!("\0ridgeline-filter/{interface}/{slot}")).unwrap();
+        let [door, caller] =
+            [(); 2].map(|()| Socket::new(Domain::UNIX, Type::STREAM, None).unwrap());
+        eventually(|| door.bind(&name).is_ok());
+        door.listen(0).and_then(|()| caller.connect(&name)).unwrap();
+        [door, caller]
     };
-    let _taken = Vec::from_iter((0..crate::rules::limits::SLOTS).map(take));
-    let filter = Filter::start(&Settings::default(), data, &[], &mut Registry::default()).unwrap();
-    assert!(filter.0.uses_xdp(), "known issue: a local user can take the filter's socket names");
+    let _taken = Vec::from_iter((0..SLOTS).map(take));
+    let (one, other) = (start(data), address(NODE[0], 2));
+    let (began, two) = (Instant::now(), start(other));
+    assert!(one.0.uses_xdp() && two.0.uses_xdp());
+    assert!(began.elapsed() < SHARING_PATIENCE * SLOTS as u32, "it waited for each name");
+    [data, other, other].into_iter().for_each(|to| link.send_datagram(to));
+    eventually(|| [&one, &two].map(|filter| counted(filter, Verdict::Datagram)) == [1, 2]);
+}
+
+#[test]
+fn a_node_that_leaves_frees_its_slot_while_it_still_runs() {
+    let _link = Veth::new();
+    let _staying = start(address(NODE[0], DATA_PORT));
+    let leave = |port| {
+        let filter = start(address(NODE[0], port));
+        assert!(filter.0.uses_xdp(), "{port}");
+        filter.leave();
+        filter
+    };
+    let _draining = Vec::from_iter((1..=SLOTS as u16).map(leave));
 }
 
 #[test]
