@@ -15,6 +15,7 @@ mod releases;
 mod repair;
 mod resign;
 mod sharing;
+mod trimming;
 
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};

@@ -13,11 +13,12 @@ use ridgeline_follower::{Catalogue, View};
 use ridgeline_proof::catalogue::{self, Entry, Head};
 use ridgeline_proof::merkle::Frontier;
 use ridgeline_proof::{Binding, Hash, Label, Name, UploadId, codec, lab};
-use ridgeline_upload::Refused;
+use ridgeline_upload::{Ranges, Refused};
 use tokio::time::{sleep, timeout};
 
 use crate::Replica;
 use crate::limits::{CATCH_UP_TIME_MAX, INDEX_BATCH_BYTES, INDEX_PAUSE, RETRY_PAUSE};
+use crate::seal::leaves_of;
 use crate::store::{Edit, Indexed, NamePlace, TreeRow};
 
 pub async fn run(replica: &Replica) -> Infallible {
@@ -136,6 +137,9 @@ struct Tally {
     publisher: Label,
     names: i32,
     holds: i32,
+    /// Leaves whose last entry here ends their binding, and those whose last keeps or makes one.
+    ended: Ranges,
+    bound: Ranges,
 }
 
 /// The sum of consecutive entries.
@@ -164,8 +168,9 @@ impl Batch {
                     return Ok(Some(0));
                 }
                 let place = NamePlace { binding: position, hold: None };
+                let earlier_bytes = self.move_name(sources, binding.name.clone(), |_| Some(place));
                 self.count(&binding, place, 1);
-                self.move_name(sources, binding.name, |_| Some(place))
+                earlier_bytes
             }
             Entry::Hold { name, .. } => self.move_name(sources, name, |earlier| {
                 earlier.map(|place| NamePlace { hold: Some(position), ..place })
@@ -206,10 +211,17 @@ impl Batch {
     }
 
     fn count(&mut self, binding: &Binding, place: NamePlace, change: i32) {
-        for tree in &binding.trees {
-            let new = || Tally { publisher: binding.name.publisher(), names: 0, holds: 0 };
+        for (tree, leaves) in leaves_of(binding) {
+            let (ended, bound) = Default::default();
+            let new =
+                || Tally { publisher: binding.name.publisher(), names: 0, holds: 0, ended, bound };
             let tally = self.trees.entry(tree.root).or_insert_with(new);
             *if place.hold.is_some() { &mut tally.holds } else { &mut tally.names } += change;
+            if leaves.len() < tree.leaves as usize && binding.length > 0 {
+                let (leaves, Tally { ended, bound, .. }) = (leaves.into(), tally);
+                let (to, from) = if change < 0 { (ended, bound) } else { (bound, ended) };
+                (*to, *from) = (to.with(&leaves), from.without(&leaves));
+            }
         }
     }
 
@@ -220,12 +232,14 @@ impl Batch {
         }
         self.names.iter().try_for_each(|(name, place)| edit.place_name(name, *place, now))?;
         self.aborted.iter().try_for_each(|upload| edit.abort(upload))?;
-        for (root, Tally { publisher, names, holds }) in self.trees {
+        for (root, Tally { publisher, names, holds, ended, bound }) in self.trees {
             edit.update(root, |slot| {
                 let mut row = slot.take().unwrap_or_else(|| TreeRow::new(publisher));
                 row.names = row.names.saturating_add_signed(names);
                 row.holds = row.holds.saturating_add_signed(holds);
                 row.dropped = !row.is_needed();
+                row.ended = row.ended.with(&ended).without(&bound);
+                row.is_trim_due = !row.ended.is_empty() && (row.is_trim_due || !ended.is_empty());
                 *slot = (row.is_needed() || row.stored.is_some()).then_some(row);
             })?;
         }

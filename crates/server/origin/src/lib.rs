@@ -27,6 +27,7 @@ mod session;
 mod settings;
 mod store;
 mod transfer;
+mod trimmer;
 mod upgrade;
 
 use std::convert::Infallible;

@@ -12,20 +12,20 @@ use crate::store::{bounds, span};
 use crate::{Replica, transfer};
 
 /// The payloads, from our own copy and from those at the ends of these repair links. A stretch that
-/// is whole in none is halved, so `None` means that some leaf is good in none.
+/// is whole in none is halved, so `None` means that some leaf is good in none. Those of `erased` are zeros.
 pub async fn gather(
     replica: &Replica,
     peers: Vec<Link>,
     root: Hash,
     layout: &Layout,
+    erased: &Ranges,
 ) -> io::Result<Option<Vec<u8>>> {
     let mut peers: Vec<_> = peers.into_iter().map(Link::split).collect();
-    let (bounds, mut payloads) = (bounds(layout), Vec::with_capacity(layout.bytes()));
-    // The first stretch is last, so that the payloads come in order.
-    let mut stretches = Vec::from_iter(std::iter::once(0..layout.leaves()));
+    let (bounds, mut payloads) = (bounds(layout), vec![0; layout.bytes()]);
+    let mut stretches = Vec::from_iter(erased.complement(layout.leaves() as u32).iter().map(span));
     while let Some(Range { start, end }) = stretches.pop() {
         match from_any(replica, &mut peers, root, bounds[start]..bounds[end]).await? {
-            Some(bytes) => payloads.extend(bytes),
+            Some(bytes) => payloads[span(bounds[start]..bounds[end])].copy_from_slice(&bytes),
             None if end - start == 1 => return Ok(None),
             None => stretches.extend([start.midpoint(end)..end, start..start.midpoint(end)]),
         }

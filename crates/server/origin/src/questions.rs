@@ -13,7 +13,7 @@ pub async fn lacking(replica: &Replica, trees: Vec<Offered>) -> Reply {
     let roots = Vec::from_iter(trees.iter().map(|tree| tree.root));
     let rows = replica.blocking(move |replica| replica.store.rows(&roots)).await.map_err(disk)?;
     let needs = trees.iter().zip(rows).map(|(tree, row)| {
-        row.is_none_or(|it| it.intact().is_none()).then(|| Need::whole(tree.sketch.bytes()))
+        row.is_none_or(|it| !it.has_all_in_use()).then(|| Need::whole(tree.sketch.bytes()))
     });
     Ok(Success::Lacking(needs.collect()))
 }

@@ -7,9 +7,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use ridgeline_control::{Link, LinkError, LinkReader, LinkWriter};
+use ridgeline_proof::limits::TREE_LEAVES_MAX;
 use ridgeline_proof::{Binding, Challenge, GrantedKey, Hash, Publisher, Receipt, Time, UploadId};
 use ridgeline_upload::limits::REQUEST_TREES_MAX;
-use ridgeline_upload::{Offered, Put, Refused, Reply, Request, Success};
+use ridgeline_upload::{Offered, Put, Ranges, Refused, Reply, Request, Success};
 use ridgeline_wire::Refusal;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
@@ -118,8 +119,8 @@ struct Session<'a> {
     reader: LinkReader,
     key: GrantedKey,
     upload: Option<UploadId>,
-    /// The hash of the bindings last sealed, and their trees.
-    sealed: Option<(Hash, Vec<Hash>)>,
+    /// The hash of the bindings last sealed, their trees, and their leaves in each.
+    sealed: Option<(Hash, Vec<Hash>, Vec<Ranges>)>,
     /// The bindings of the last receipt.
     signed: Option<Hash>,
 }
@@ -153,11 +154,17 @@ impl Session<'_> {
             self.replica.follower.fresh().await.or(Err(Refused::Unavailable))?;
         }
         let roots: Vec<_> = trees.iter().map(|tree| tree.root).collect();
-        let here = pin_those_here(self.replica, &self.key, &roots, pin).await?;
+        let rows = pin_those_here(self.replica, &self.key, &roots, pin).await?;
         let offer = move |replica: &Replica| {
-            let need =
-                |tree: &Offered| replica.store.need(&account.name, &tree.sketch, &tree.sources);
-            let needs = trees.iter().zip(here).map(|(tree, here)| (!here).then(|| need(tree)));
+            // One who offers no bytes asks about names that are bound already.
+            let is_here = |tree: &Offered, row: TreeRow| match tree.sketch.bytes() {
+                0 => row.has_all_in_use(),
+                _ => row.has(&Ranges::whole(TREE_LEAVES_MAX)),
+            };
+            let needs = trees.iter().zip(rows).map(|(tree, row)| {
+                let need = || replica.store.need(&account.name, &tree.sketch, &tree.sources);
+                (!row.is_some_and(|row| is_here(tree, row))).then(need)
+            });
             needs.map(Option::transpose).collect::<io::Result<_>>().map_err(disk)
         };
         self.replica.blocking(offer).await.map(Success::Lacking)
@@ -234,20 +241,23 @@ impl Session<'_> {
         };
         let (bindings, roots) = self.replica.blocking(check_signatures).await?;
         // Pinned first, so that no tree can be collected once it has been looked at.
-        all_here(&roots, pin_those_here(self.replica, &self.key, &roots, Some(pin)).await?)?;
+        let rows = pin_those_here(self.replica, &self.key, &roots, Some(pin)).await?;
+        all_here(&roots, rows.iter().map(Option::is_some))?;
         let check_content = move |replica: &Replica| {
             for binding in &bindings {
                 seal::check_content(binding, |root| outline(replica, root))?;
             }
-            Ok::<_, Refused>(Receipt::hash_bindings(&bindings))
+            let leaves = seal::leaves_by_tree(&bindings, &roots);
+            Ok::<_, Refused>((Receipt::hash_bindings(&bindings), roots, leaves))
         };
-        self.sealed = Some((self.replica.blocking(check_content).await?, roots));
+        self.sealed = Some(self.replica.blocking(check_content).await?);
         Ok(Success::Done)
     }
 
     async fn sign(&mut self, challenge: Challenge) -> Reply {
         let (_, Pin { upload, .. }) = (self.authorize().await?, self.pin()?);
-        let (bindings, roots) = self.sealed.clone().ok_or_else(|| invalid("nothing is sealed"))?;
+        let (bindings, roots, leaves) =
+            self.sealed.clone().ok_or_else(|| invalid("nothing is sealed"))?;
         // The last receipt was refused, perhaps by a restored registry that has yet to be heard of.
         if self.signed.replace(bindings) == Some(bindings) {
             self.replica.follower.fresh().await.or(Err(Refused::Unavailable))?;
@@ -256,8 +266,10 @@ impl Session<'_> {
         let incarnation = self.replica.incarnation().ok_or(Refused::Unavailable)?;
         let sign = move |replica: &Replica| {
             let rows = replica.store.rows(&roots).map_err(disk)?;
-            let is_kept = |row: &TreeRow| row.intact().is_some() && row.is_pinned_by(upload);
-            all_here(&roots, rows.iter().map(|row| row.as_ref().is_some_and(is_kept)))?;
+            let is_kept = |(row, leaves): (Option<TreeRow>, &Ranges)| {
+                row.is_some_and(|row| row.has(leaves) && row.is_pinned_by(upload))
+            };
+            all_here(&roots, rows.into_iter().zip(&leaves).map(is_kept))?;
             replica.metrics.origin_receipts.inc();
             let origin = replica.me.id.clone();
             let receipt = Receipt { origin, incarnation, upload, challenge, bindings };
@@ -269,7 +281,8 @@ impl Session<'_> {
     async fn hashes(&self, roots: Vec<Hash>) -> Reply {
         check_count(roots.len())?;
         self.authorize().await?;
-        all_here(&roots, pin_those_here(self.replica, &self.key, &roots, None).await?)?;
+        let rows = pin_those_here(self.replica, &self.key, &roots, None).await?;
+        all_here(&roots, rows.iter().map(Option::is_some))?;
         for &root in &roots {
             all_here(&[root], [may_use(self.replica, &self.key, root).await?])?;
         }

@@ -25,6 +25,7 @@ mod sharing;
 mod summary;
 #[cfg(test)]
 mod tests;
+mod trimming;
 
 use std::ops::Range;
 use std::path::Path;
@@ -45,15 +46,13 @@ use tokio::time::{Instant, sleep};
 pub use self::assembly::{Flaw, Incoming, Record};
 pub use self::check::{Checked, Loaded};
 use self::committer::{Change, Job};
-pub use self::coverage::Coverage;
-use self::coverage::Extent;
+pub use self::coverage::{Coverage, Extent};
 use self::index::Index;
 pub use self::index::{Edit, Indexed, NamePlace, Snapshot};
 use self::packs::{Packs, Retainer, Written};
 use self::record::Header;
-pub use self::record::{Located, Outline, bounds, span};
-use self::row::Placement;
-pub use self::row::{Pin, Purpose, TreeRow};
+pub use self::record::{Located, Outline, bounds, payloads_of, span};
+pub use self::row::{Pin, Placement, Purpose, TreeRow};
 pub use self::sharing::hooks;
 pub use self::summary::Summary;
 use crate::limits::{COMMIT_JOBS_MAX, OUTLINE_CACHE_BYTES, SIMULATED_COMMIT_TIME};
@@ -275,18 +274,22 @@ impl Store {
         Err(io::Error::new(io::ErrorKind::StorageFull, why))
     }
 
-    /// Stores a tree. A good copy in today's format is not replaced.
+    /// Stores a tree. A good copy in today's format is replaced only if it lacks leaves.
     pub fn put(&self, record: Record, arrival: Arrival) -> io::Result<Commit> {
         let Record { header, own, borrowed } = record;
         let front = header.encode();
         self.check_room((front.len() + own.len()) as u64)?;
-        let (pack, at, retainer) = self.shared.packs.append([&front, &own])?;
-        let unreadable = || io::Error::other("a tree's header would not read back");
-        let mut placement = Located::parse(&front, at).ok_or_else(unreadable)?.placement;
+        let (pack, mut placement, retainer) = self.append(&front, &own)?;
         if arrival == Arrival::Upgrade {
             placement.uncharged = placement.record.len;
         }
         Ok(self.list(&header, placement, arrival, pack, vec![retainer, borrowed]))
+    }
+
+    fn append(&self, front: &[u8], own: &[u8]) -> io::Result<(Arc<Written>, Placement, Retainer)> {
+        let (pack, at, retainer) = self.shared.packs.append([front, own])?;
+        let unreadable = || io::Error::other("a tree's header would not read back");
+        Ok((pack, Located::parse(front, at).ok_or_else(unreadable)?.placement, retainer))
     }
 
     fn list(
@@ -311,7 +314,8 @@ impl Store {
                     });
                 }
                 let Some(row) = slot else { return };
-                is_new = row.intact().is_none_or(|copy| copy.is_old && !placement.is_old);
+                is_new = row.prefers(&placement.erased)
+                    || row.intact().is_some_and(|copy| copy.is_old && !placement.is_old);
                 if is_new {
                     row.stored = Some(placement);
                 }
@@ -366,7 +370,8 @@ impl Store {
         into: &mut [u8],
         wait: bool,
     ) -> io::Result<Option<usize>> {
-        let Some(outline) = self.outline(root, wait)? else { return Ok(None) };
+        let outline = self.outline(root, wait)?.filter(|it| !it.erased.touch(leaves.clone()));
+        let Some(outline) = outline else { return Ok(None) };
         let range = outline.payloads(leaves).ok_or(io::ErrorKind::InvalidInput)?;
         let mut rest = into.get_mut(..range.len()).ok_or(io::ErrorKind::InvalidInput)?;
         for (part, extent) in outline.map.locate(range.clone()) {

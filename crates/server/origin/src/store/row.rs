@@ -1,7 +1,8 @@
 //! What the index knows of one tree, and the rules for keeping it.
 
 use ridgeline_proof::{Hash, KeyId, Label, UploadId, codec};
-use ridgeline_upload::Fingerprint;
+use ridgeline_upload::{Fingerprint, Ranges};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::coverage::Extent;
@@ -20,6 +21,9 @@ pub struct Placement {
     pub damaged: bool,
     /// The record has format 1, so later trees cannot find its content yet.
     pub is_old: bool,
+    /// The leaves whose payloads it lacks.
+    #[serde(skip)]
+    pub erased: Ranges,
 }
 
 impl Placement {
@@ -70,17 +74,60 @@ pub struct TreeRow {
     /// commit does not release the pin: two uploads can share a tree, and a catalogue entry does
     /// not say which of them made it.
     pub pins: Vec<Pin>,
+    /// The leaves whose binding has ended, if the tree has others.
+    #[serde(skip)]
+    pub ended: Ranges,
+    /// No upload has pinned it since the last of those ended, so nobody is expected to come back for them.
+    #[serde(skip)]
+    pub is_trim_due: bool,
 }
+
+/// The fields that a row's encoding skips, with the record that `erased` is true of. They have a table of
+/// their own, so that version 0.3.0 can still read the rows.
+type Trimming = (Option<Extent>, Ranges, Ranges, bool);
 
 impl TreeRow {
     /// A tree of which nothing else is known yet.
     pub fn new(publisher: Label) -> Self {
-        Self { publisher, stored: None, names: 0, holds: 0, dropped: false, pins: Vec::new() }
+        let (pins, ended, is_trim_due) = Default::default();
+        Self {
+            publisher,
+            stored: None,
+            names: 0,
+            holds: 0,
+            dropped: false,
+            pins,
+            ended,
+            is_trim_due,
+        }
     }
 
     /// The copy, if it is good.
     pub fn intact(&self) -> Option<&Placement> {
         self.stored.as_ref().filter(|stored| !stored.damaged)
+    }
+
+    /// Whether the copy is good, and has these leaves.
+    pub fn has(&self, leaves: &Ranges) -> bool {
+        self.intact().is_some_and(|copy| !leaves.iter().any(|it| copy.erased.touch(it)))
+    }
+
+    /// Whether the copy is good, and lacks only leaves that have ended.
+    pub fn has_all_in_use(&self) -> bool {
+        self.intact().is_some_and(|copy| self.ended.cover(&copy.erased))
+    }
+
+    /// Whether the copy is good, and still has leaves that have ended.
+    pub fn has_leftovers(&self) -> bool {
+        self.intact().is_some_and(|copy| !copy.erased.cover(&self.ended))
+    }
+
+    /// Whether a good copy without these leaves is better than the present one.
+    pub fn prefers(&self, erased: &Ranges) -> bool {
+        self.intact().is_none_or(|copy| {
+            copy.erased != *erased && copy.erased.cover(erased)
+                || !self.has_all_in_use() && self.ended.cover(erased)
+        })
     }
 
     /// Whether a live or a held name needs it.
@@ -100,12 +147,14 @@ impl TreeRow {
 
     /// Whether repair should fetch it.
     pub fn is_missing(&self) -> bool {
-        self.is_needed() && self.intact().is_none()
+        self.is_needed() && !self.has_all_in_use()
     }
 
     /// Whether the collector should look at it.
     pub fn needs_review(&self) -> bool {
-        !self.is_needed() || self.pins.len() > PINS_KEPT_MAX
+        !self.is_needed()
+            || self.pins.len() > PINS_KEPT_MAX
+            || self.intact().is_some_and(|copy| copy.erased != self.ended)
     }
 
     /// Whether this upload keeps it.
@@ -115,7 +164,7 @@ impl TreeRow {
 
     /// Keeps the tree for an upload, even if it was dropped.
     pub fn pin(&mut self, pin: Pin) {
-        self.dropped = false;
+        (self.dropped, self.is_trim_due) = (false, false);
         if !self.is_pinned_by(pin.upload) {
             self.pins.push(pin);
         }
@@ -124,14 +173,31 @@ impl TreeRow {
     /// The row, after a checksum of it and its key. redb checks pages only when it opens, and a bit
     /// that flipped since must not get a tree deleted.
     pub fn encode(&self, root: &Hash) -> Vec<u8> {
-        let row = codec::encode(self);
-        [&checksum(root, &row)[..], &row].concat()
+        with_checksum(root, self)
+    }
+
+    /// The same for the fields that this leaves out, if any is set.
+    pub fn encode_trimming(&self, root: &Hash) -> Option<Vec<u8>> {
+        let (record, erased) =
+            self.stored.as_ref().map(|it| (it.record, it.erased.clone())).unzip();
+        let trimming: Trimming =
+            (record, erased.unwrap_or_default(), self.ended.clone(), self.is_trim_due);
+        let is_set = !trimming.1.is_empty() || !self.ended.is_empty() || self.is_trim_due;
+        is_set.then(|| with_checksum(root, &trimming))
+    }
+
+    /// The inverse of [`TreeRow::encode_trimming`].
+    pub fn with_trimming(mut self, root: &Hash, bytes: &[u8]) -> Option<Self> {
+        let (record, erased, ended, is_trim_due): Trimming = checked(root, bytes)?;
+        if let Some(copy) = self.stored.as_mut().filter(|it| Some(it.record) == record) {
+            copy.erased = erased;
+        }
+        Some(Self { ended, is_trim_due, ..self })
     }
 
     /// The inverse of [`TreeRow::encode`].
     pub fn decode(root: &Hash, bytes: &[u8]) -> Option<Self> {
-        let (sum, row) = bytes.split_first_chunk()?;
-        codec::decode(row).ok().filter(|_| checksum(root, row) == *sum)
+        checked(root, bytes)
     }
 
     /// Reads a row of format 1.
@@ -144,10 +210,21 @@ impl TreeRow {
             uncharged: record.len.saturating_sub(bytes),
             damaged,
             is_old: true,
+            erased: Ranges::default(),
         });
         let pins = uploads.into_iter().map(|upload| Pin { upload, key: None }).collect();
-        Some(Self { publisher, stored, names, holds: 0, dropped, pins })
+        Some(Self { stored, names, dropped, pins, ..Self::new(publisher) })
     }
+}
+
+fn with_checksum(root: &Hash, value: &impl Serialize) -> Vec<u8> {
+    let bytes = codec::encode(value);
+    [&checksum(root, &bytes)[..], &bytes].concat()
+}
+
+fn checked<T: DeserializeOwned>(root: &Hash, bytes: &[u8]) -> Option<T> {
+    let (sum, value) = bytes.split_first_chunk()?;
+    codec::decode(value).ok().filter(|_| checksum(root, value) == *sum)
 }
 
 fn checksum(root: &Hash, row: &[u8]) -> [u8; 8] {
