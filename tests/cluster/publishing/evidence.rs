@@ -114,6 +114,31 @@ fn a_tree_whose_name_a_restore_lost_outlasts_its_upload_and_its_key() {
 }
 
 #[test]
+fn a_restore_does_not_make_an_old_purge_delete_what_was_published_again() {
+    let mut overlay = start_impatient();
+    overlay.publish("/studio/back", b"back");
+    overlay.line("retire /studio/back --now").succeeds();
+    overlay.settle(&ORIGINS, 0);
+    overlay.publish("/studio/signed", b"signed again");
+    overlay.line("registry backup backup").succeeds();
+    overlay.publish("/studio/back", b"back");
+    for step in ["key add studio", "key resign studio"] {
+        overlay.line(step).succeeds();
+    }
+    overlay.publish("/studio/marker", b"marker");
+    overlay.line("retire /studio/marker --now").succeeds();
+    overlay.await_bytes(&ORIGINS, 16);
+    overlay.settle(&ORIGINS, 2);
+    overlay.restore_registry();
+
+    // A purge that is new still counts, also where the old catalogue had a later binding.
+    overlay.line("retire /studio/signed --now").succeeds();
+    sleep(TIME_TO_COLLECT);
+    overlay.settle(&ORIGINS, 1);
+    overlay.await_bytes(&ORIGINS, 4);
+}
+
+#[test]
 fn a_purged_tree_whose_space_a_crash_left_unfreed_is_deleted_again() {
     let mut overlay = start(&[hold_for(3600)]);
     overlay.publish("/studio/kept", b"kept");

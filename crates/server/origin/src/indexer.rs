@@ -140,6 +140,9 @@ struct Tally {
     /// Leaves whose last entry here ends their binding, and those whose last keeps or makes one.
     ended: Ranges,
     bound: Ranges,
+    /// The places of the last entries that ended a binding of it, and that began one where none was.
+    ended_at: Option<u64>,
+    begun_at: Option<u64>,
 }
 
 /// The sum of consecutive entries.
@@ -168,14 +171,15 @@ impl Batch {
                     return Ok(Some(0));
                 }
                 let place = NamePlace { binding: position, hold: None };
-                let earlier_bytes = self.move_name(sources, binding.name.clone(), |_| Some(place));
-                self.count(&binding, place, 1);
+                let earlier_bytes =
+                    self.move_name(sources, position, binding.name.clone(), |_| Some(place));
+                self.count(position, &binding, place, 1);
                 earlier_bytes
             }
-            Entry::Hold { name, .. } => self.move_name(sources, name, |earlier| {
+            Entry::Hold { name, .. } => self.move_name(sources, position, name, |earlier| {
                 earlier.map(|place| NamePlace { hold: Some(position), ..place })
             }),
-            Entry::Retire(name) => self.move_name(sources, name, |_| None),
+            Entry::Retire(name) => self.move_name(sources, position, name, |_| None),
             Entry::Abort(upload) => {
                 self.aborted.push(upload);
                 Ok(Some(0))
@@ -188,6 +192,7 @@ impl Batch {
     fn move_name(
         &mut self,
         (replica, catalogue): (&Replica, &Catalogue),
+        position: u64,
         name: Name,
         to: impl FnOnce(Option<NamePlace>) -> Option<NamePlace>,
     ) -> io::Result<Option<usize>> {
@@ -203,20 +208,32 @@ impl Batch {
         }
         let encoded = catalogue.encoded(earlier.binding)?;
         let Ok(Entry::Bind(binding)) = codec::decode(&encoded) else { return Ok(None) };
-        self.count(&binding, earlier, -1);
+        self.count(position, &binding, earlier, -1);
         if let Some(now) = now.filter(|now| now.binding == earlier.binding) {
-            self.count(&binding, now, 1);
+            self.count(position, &binding, now, 1);
         }
         Ok((binding.name == name).then_some(encoded.len()))
     }
 
-    fn count(&mut self, binding: &Binding, place: NamePlace, change: i32) {
+    fn count(&mut self, position: u64, binding: &Binding, place: NamePlace, change: i32) {
         for (tree, leaves) in leaves_of(binding) {
-            let (ended, bound) = Default::default();
-            let new =
-                || Tally { publisher: binding.name.publisher(), names: 0, holds: 0, ended, bound };
+            let (ended, bound, ended_at, begun_at) = Default::default();
+            let new = || Tally {
+                publisher: binding.name.publisher(),
+                names: 0,
+                holds: 0,
+                ended,
+                bound,
+                ended_at,
+                begun_at,
+            };
             let tally = self.trees.entry(tree.root).or_insert_with(new);
             *if place.hold.is_some() { &mut tally.holds } else { &mut tally.names } += change;
+            if change < 0 {
+                tally.ended_at = Some(position);
+            } else if tally.ended_at != Some(position) {
+                tally.begun_at = Some(position);
+            }
             if leaves.len() < tree.leaves as usize && binding.length > 0 {
                 let (leaves, Tally { ended, bound, .. }) = (leaves.into(), tally);
                 let (to, from) = if change < 0 { (ended, bound) } else { (bound, ended) };
@@ -232,16 +249,26 @@ impl Batch {
         }
         self.names.iter().try_for_each(|(name, place)| edit.place_name(name, *place, now))?;
         self.aborted.iter().try_for_each(|upload| edit.abort(upload))?;
-        for (root, Tally { publisher, names, holds, ended, bound }) in self.trees {
+        for (root, Tally { publisher, names, holds, ended, bound, ended_at, begun_at }) in
+            self.trees
+        {
+            // After a restore, an old end is read again without the publish that came after it.
+            let (taken_up, mut place) = (edit.taken_up(&root)?, None);
+            let is_news = ended_at.is_none_or(|at| at >= taken_up);
             edit.update(root, |slot| {
                 let mut row = slot.take().unwrap_or_else(|| TreeRow::new(publisher));
                 row.names = row.names.saturating_add_signed(names);
                 row.holds = row.holds.saturating_add_signed(holds);
-                row.dropped = !row.is_needed();
+                row.dropped = !row.is_needed() && is_news;
                 row.ended = row.ended.with(&ended).without(&bound);
-                row.is_trim_due = !row.ended.is_empty() && (row.is_trim_due || !ended.is_empty());
+                row.is_trim_due =
+                    !row.ended.is_empty() && (row.is_trim_due || !ended.is_empty() && is_news);
+                // A rewind forgets pins, so one shows that the tree has been published since.
+                let begun_at = begun_at.filter(|&at| at > taken_up || !row.pins.is_empty());
                 *slot = (row.is_needed() || row.stored.is_some()).then_some(row);
+                place = begun_at.filter(|_| slot.is_some());
             })?;
+            place.into_iter().try_for_each(|place| edit.set_taken_up(&root, place))?;
         }
         edit.set_running_time(now)?;
         edit.set_cursor(Head::of(to))

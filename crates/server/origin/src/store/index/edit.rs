@@ -9,7 +9,7 @@ use ridgeline_upload::Fingerprint;
 
 use super::{
     ABORTED, Bytes32, CURSOR, HOLDS, HOOKS, HOOKS_OF, HookKey, Indexed, NAMES, NamePlace,
-    RUNNING_TIME, START, TREES, TRIMMING, get_cursor, get_row,
+    RUNNING_TIME, START, TAKEN_UP, TREES, TRIMMING, get_cursor, get_row,
 };
 use crate::store::coverage::Extent;
 use crate::store::row::TreeRow;
@@ -29,6 +29,7 @@ pub struct Changes {
 pub struct Edit<'a> {
     trees: Table<'a, Bytes32, &'static [u8]>,
     trimming: Table<'a, Bytes32, &'static [u8]>,
+    taken_up: Table<'a, Bytes32, u64>,
     hooks: Table<'a, HookKey, Bytes32>,
     hooks_of: Table<'a, u64, &'static [u8]>,
     names: Table<'a, &'static str, u64>,
@@ -44,6 +45,7 @@ impl<'a> Edit<'a> {
         Ok(Self {
             trees: transaction.open_table(TREES)?,
             trimming: transaction.open_table(TRIMMING)?,
+            taken_up: transaction.open_table(TAKEN_UP)?,
             hooks: transaction.open_table(HOOKS)?,
             hooks_of: transaction.open_table(HOOKS_OF)?,
             names: transaction.open_table(NAMES)?,
@@ -67,6 +69,9 @@ impl<'a> Edit<'a> {
             Some(row) => self.trees.insert(&root.0, &row.encode(&root)[..])?,
             None => self.trees.remove(&root.0)?,
         };
+        if after.is_none() {
+            self.taken_up.remove(&root.0)?;
+        }
         match after.as_ref().and_then(|row| row.encode_trimming(&root)) {
             Some(rest) => self.trimming.insert(&root.0, &rest[..])?,
             None => self.trimming.remove(&root.0)?,
@@ -78,6 +83,18 @@ impl<'a> Edit<'a> {
             self.unhook(&row.publisher, copy.record)?;
         }
         self.changes.rows.push((root, before, after));
+        Ok(())
+    }
+
+    /// The place of the last entry that gave a name this tree, perhaps in a catalogue from before a
+    /// restore. Zero if none is known.
+    pub fn taken_up(&self, root: &Hash) -> Indexed<u64> {
+        Ok(self.taken_up.get(&root.0)?.map_or(0, |place| place.value()))
+    }
+
+    /// Sets that, for a tree that has a row.
+    pub fn set_taken_up(&mut self, root: &Hash, place: u64) -> Indexed<()> {
+        self.taken_up.insert(&root.0, place)?;
         Ok(())
     }
 

@@ -30,6 +30,8 @@ type HookKey = (&'static str, u64, u64);
 const TREES: TableDefinition<Bytes32, &[u8]> = TableDefinition::new("trees/2");
 /// What some of those rows have besides: see [`TreeRow::encode_trimming`].
 const TRIMMING: TableDefinition<Bytes32, &[u8]> = TableDefinition::new("trimming/1");
+/// By root: the place of the last entry that gave a name that tree. It outlasts a rewind.
+const TAKEN_UP: TableDefinition<Bytes32, u64> = TableDefinition::new("taken-up/1");
 /// The root of each hooked record.
 const HOOKS: TableDefinition<HookKey, Bytes32> = TableDefinition::new("hooks/1");
 /// By a record's address, its hooks end to end.
