@@ -10,7 +10,7 @@ With it, 4,000 seeds from 7,700,000 pass.
 
 Asking the next parent after at most 2 s or 1.5 s, in place of 3 s, was tried alone and left seed 7700793 failing.
 
-**Test.** `no_seed_breaks_a_promise` in `lab/sim` now also runs seeds 7700793 and 7700933.
+**Test.** `no_seed_breaks_a_promise` in `lab/sim` now also runs those five seeds.
 
 **Cost.** None.
 

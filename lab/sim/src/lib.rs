@@ -48,8 +48,8 @@ mod tests {
     #[test]
     fn no_seed_breaks_a_promise() {
         // In 6117 a fetch may stay for ever with a liar, since the other core has refused it. In the
-        // last two, both cores lose the registry and may wait for each other.
-        for seed in (0..40).chain([6117, 7_700_793, 7_700_933]) {
+        // last five, both cores lose the registry and may wait for each other.
+        for seed in (0..40).chain([6117, 7_700_620, 7_700_793, 7_700_933, 7_701_245, 7_702_086]) {
             let run = simulate(seed, None);
             assert_eq!(
                 run.violation, None,
