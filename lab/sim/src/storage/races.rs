@@ -77,6 +77,10 @@ impl Race {
             _ => {}
         }
         if matches!((self, &upload), (Self::RetireNow | Self::Revoke, None)) {
+            if has_neighbour && self == Self::RetireNow {
+                // Its receipts predate the purge, and its commit comes after the trim was due.
+                upload = Some(studio.upload(&lender).await?);
+            }
             studio.retire_now(&lender).await?;
         }
 
