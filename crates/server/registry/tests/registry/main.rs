@@ -7,6 +7,7 @@ mod faults;
 mod group;
 mod holds;
 mod names;
+mod odd_requests;
 mod old_voters;
 mod overtaken;
 mod recovery;
