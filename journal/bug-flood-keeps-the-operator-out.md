@@ -12,7 +12,12 @@ replica's key before it connects.
 **Test:** `a_flood_of_strangers_leaves_a_new_address_its_turn`, and `one_ipv6_network_cannot_spend_the_reserve`: a first
 fix counted by /64, of which one site has 65,536.
 
-**Cost:** a flood can take 3% more of a core. One from over 30,000 real addresses still spends the reserve, and a
-revocation must then be delivered from a member's host.
+**Cost:** a flood can take 3% more of a core.
+
+**Open:** a flood from over 30,000 real addresses still spends the reserve
+(`a_flood_from_very_many_addresses_leaves_a_new_address_its_turn`). The operator then has the same chance as each bot's
+connection. Beside 60,000 addresses and about 20,000 connections a second to each replica, `key revoke` took 0.4 s and
+0.1 s in two runs, and the wait grows with the rate. Charging only connections that send a first packet costs a bot
+nothing to pass, and a signature in that packet takes about as long to check as a handshake.
 
 Found by: the audit of 0.3.0.
