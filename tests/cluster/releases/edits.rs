@@ -128,6 +128,22 @@ fn an_update_after_a_damaged_record_displaces_what_the_release_dropped() {
 }
 
 #[test]
+fn an_update_after_a_damaged_record_keeps_a_folder_that_was_moved_and_linked() {
+    let (overlay, pack) = (small(), ("data/pack", file("same")));
+    overlay.release("1", &[("game", file("1")), pack.clone()]);
+    overlay.update();
+    fs::rename(overlay.path("game/data"), overlay.path("moved")).unwrap();
+    std::os::unix::fs::symlink(overlay.path("moved"), overlay.path("game/data")).unwrap();
+    fs::write(overlay.path("game/.ridgeline/install"), "").unwrap();
+    overlay.release("2", &[("game", file("2")), pack, ("data/new", file("new"))]);
+    overlay.update();
+    assert!(overlay.path("game/data").is_symlink());
+    for (path, text) in [("game/game", "2"), ("moved/pack", "same"), ("moved/new", "new")] {
+        assert_eq!(fs::read_to_string(overlay.path(path)).unwrap(), text);
+    }
+}
+
+#[test]
 fn a_file_that_was_only_touched_or_linked_is_not_the_players() {
     let overlay = small();
     overlay.release("1", &[("a", file("1")), ("b", file("1"))]);

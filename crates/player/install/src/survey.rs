@@ -191,7 +191,7 @@ impl<'a> Survey<'a> {
 
     fn look(&mut self, root: &Path, path: String) -> Result<(), Error> {
         let parent = path.rsplit_once('/').map(|(parent, _)| self.found.get(parent));
-        if matches!(parent, None | Some(Some(Found::Folder))) {
+        if matches!(parent, None | Some(Some(Found::Folder))) && !self.found.contains_key(&path) {
             let full = root.join(&path);
             let found = if_present(inspect(&full)).map_err(at(&full))?;
             self.found.extend(found.map(|found| (path, found)));
