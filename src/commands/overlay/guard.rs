@@ -8,8 +8,10 @@ use futures_util::future::join_all;
 use ridgeline_control::{Identity, Purpose, dial};
 use ridgeline_overlay::{Condition, Departure, stand_ins};
 use ridgeline_proof::{Label, Member, Role};
+use ridgeline_registry_client::{Query, Reply, Request};
 use ridgeline_watch::probe::Health;
 use ridgeline_watch::{Reading, in_parallel};
+use tokio::time::timeout;
 
 use super::roster::{Roster, Turn};
 use crate::context::Context;
@@ -25,8 +27,8 @@ const LOOK_PAUSE: Duration = Duration::from_millis(250);
 /// that learns of the change from that very round.
 const LAST_ROUND_TIME: Duration = Duration::from_secs(1);
 
-/// How long a replica has to show its key.
-const DIAL_TIME_MAX: Duration = Duration::from_secs(3);
+/// How long a replica has to show its key, and then to answer.
+const STEP_TIME_MAX: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Leaving {
@@ -123,10 +125,10 @@ impl Seen {
             let open = Vec::from_iter(nodes.iter().filter(|it| seen.of(it) < Condition::Whole));
             let waited = began.elapsed();
             let readings = in_parallel(&open, |node| Reading::of(node));
-            let keys = open.iter().map(|node| replica_has_its_key(&identity, node));
-            let keys = context.block_on(async { Ok(join_all(keys).await) })?;
-            for (reading, has_its_key) in readings.iter().zip(keys) {
-                seen.note(reading, has_its_key, waited);
+            let votes = open.iter().map(|node| replica_is_in_touch(&identity, node));
+            let votes = context.block_on(async { Ok(join_all(votes).await) })?;
+            for (reading, is_in_touch) in readings.iter().zip(votes) {
+                seen.note(reading, is_in_touch, waited);
             }
             let are_whole = nodes.iter().all(|it| seen.of(it) == Condition::Whole);
             if are_whole || is_enough(&seen) || waited > LOOK_TIME_MAX {
@@ -140,14 +142,14 @@ impl Seen {
         self.conditions.get(&node.id).copied().unwrap_or_default()
     }
 
-    fn note(&mut self, reading: &Reading, has_its_key: bool, waited: Duration) {
+    fn note(&mut self, reading: &Reading, is_in_touch: bool, waited: Duration) {
         let lease_age = reading.figures.as_ref().and_then(|it| it.lease_age_seconds);
         let is_fresh =
             lease_age.is_none_or(|age| age + LAST_ROUND_TIME.as_secs_f64() <= waited.as_secs_f64());
         let was_informed = self.informed.contains(&reading.id);
         let condition = match reading.role {
             // Its admin port may be out of the operator's reach, but its publish port is not.
-            Role::Registry if has_its_key && !matches!(reading.health, Health::Unhealthy(_)) => {
+            Role::Registry if is_in_touch && !matches!(reading.health, Health::Unhealthy(_)) => {
                 Condition::Whole
             }
             Role::Registry => Condition::Absent,
@@ -165,12 +167,30 @@ impl Seen {
     }
 }
 
-/// Whether `node` is a replica that runs with the key in its record.
-async fn replica_has_its_key(identity: &Identity, node: &Member) -> bool {
+/// Whether `node` is a replica that runs with the key in its record, and hears from a leader.
+async fn replica_is_in_touch(identity: &Identity, node: &Member) -> bool {
     let Some(address) = node.addresses.publish.filter(|_| node.role == Role::Registry) else {
         return false;
     };
-    let link =
-        tokio::time::timeout(DIAL_TIME_MAX, dial(identity, address, Purpose::Registry)).await;
-    matches!(link, Ok(Ok(link)) if link.peer().member().is_some_and(|it| it.key == node.key))
+    let Ok(Ok(mut link)) = timeout(STEP_TIME_MAX, dial(identity, address, Purpose::Registry)).await
+    else {
+        return false;
+    };
+    if link.peer().member().is_none_or(|it| it.key != node.key) {
+        return false;
+    }
+    // Any replica answers the first, once a leader has confirmed its state. One of version 0.2 can
+    // only name the leader.
+    let is_old = link.level() == 0;
+    let served = Query::Served { publisher: None, since: u64::from(u32::MAX) };
+    let request = Request::Query(if is_old { Query::Challenge } else { served });
+    let ask = async {
+        link.send(&request).await?;
+        Reply::receive(&mut link).await
+    };
+    match timeout(STEP_TIME_MAX, ask).await {
+        Ok(Ok(Reply::Answered(_))) => true,
+        Ok(Ok(Reply::Elsewhere(Some(_)))) => is_old,
+        _ => false,
+    }
 }

@@ -150,3 +150,28 @@ fn status_says_when_no_origin_has_a_file() {
     overlay.line("retire /studio/a --now").succeeds();
     eventually("nothing is missed", || overlay.line("status --check").code == 0);
 }
+
+#[cfg(feature = "lab")]
+#[test]
+fn a_cut_off_replica_does_not_count_though_its_health_cannot_be_read() {
+    use ridgeline_check::{Cut, Network};
+    use ridgeline_overlay::local::Tweak;
+
+    let mut network = None;
+    let mut overlay = crate::common::Overlay::start_with(|plan| {
+        (plan.registries, plan.origins, plan.cores, plan.edges) = (3, 1, 1, 1);
+        network = Some(Network::lay(plan).unwrap());
+    });
+    let network = network.unwrap();
+    // Its admin port moves to an address of this cluster that no record has.
+    let admin = overlay.nodes()[0].admin.to_string();
+    let elsewhere = format!("node.admin_bind = '{}.200'", admin.rsplit_once('.').unwrap().0);
+    overlay.tweak(&Tweak::settings("registry-2", &elsewhere)).unwrap();
+    overlay.kill("registry-2").unwrap();
+    let parted = network.part("registry-2", &["registry-0", "registry-1"], Cut::All);
+    overlay.restart("registry-2").unwrap();
+    let refusal = overlay.line("overlay expel registry-0").fails_with(1);
+    assert!(refusal.contains("only 1 of 2 replicas"), "{refusal}");
+    drop(parted);
+    eventually("it is back in touch", || overlay.line("overlay expel registry-0").code == 0);
+}
