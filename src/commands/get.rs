@@ -82,7 +82,10 @@ pub fn failed(error: Error) -> anyhow::Error {
     Exit::from(error.status()).because(error)
 }
 
-pub fn run(args: Args, context: &Context) -> Result<Report> {
+pub fn run(mut args: Args, context: &Context) -> Result<Report> {
+    if ["/dev/stdout", "/dev/fd/1", "/proc/self/fd/1"].map(Path::new).contains(&&*args.output) {
+        args.output = "-".into();
+    }
     let to_stdout = args.output == Path::new("-");
     if to_stdout && context.output().is_json() {
         return Err(Exit::Usage.because(anyhow!("--json and `-o -` both need stdout")));

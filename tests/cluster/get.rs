@@ -146,3 +146,12 @@ fn an_edge_proves_a_retire_to_those_who_know_how_to_ask() {
     let refusal = put(Request::Ask(9, Ask::Binding { name, catalogue_size, page: 0 })).0;
     assert_eq!(refusal, Header::refused(9, Refusal::NotFound));
 }
+
+#[test]
+fn no_report_follows_the_bytes_when_stdout_is_named_by_its_path() {
+    let overlay = overlay_with(b"only this");
+    for path in ["/dev/stdout", "/dev/fd/1", "/proc/self/fd/1"] {
+        let output = overlay.command().args(["get", "/studio/patch", "-o", path]).output().unwrap();
+        assert_eq!((output.status.code(), &output.stdout[..]), (Some(0), &b"only this"[..]));
+    }
+}

@@ -1,14 +1,15 @@
 //! Getting single files with a secret: where they are stored, and which names are found.
 
 use std::fs;
-use std::io::{self, Write};
-use std::net::{SocketAddr, TcpListener};
+use std::io::{self, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::unix::fs::symlink;
 use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
 
-use ridgeline_client::{Client, Config, Edge};
+use ridgeline_client::{Client, Config, Edge, Status, Via};
 use ridgeline_install::{Secret, SecretFile};
-use ridgeline_proof::Hash;
+use ridgeline_proof::{Hash, Name};
 use ridgeline_wire::Refusal;
 use ridgeline_wire::frame::{CONNECTION, Header};
 
@@ -63,6 +64,54 @@ fn a_secret_release_hides_no_name_that_is_published_under_it() {
     assert_eq!(overlay.get("/studio/1/absent", &["--secret", "one"]), Err(3));
     assert_eq!(overlay.get("/studio/1/other/absent", &["--secret", "two"]), Err(3));
     assert_eq!(overlay.get("/studio/1/exe", &["--secret", "two"]), Err(1));
+}
+
+/// Passes connections on to `edge`, and tells what players send, before the edge hears it.
+fn tap(edge: SocketAddr, heard: mpsc::Sender<Vec<u8>>) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    std::thread::spawn(move || {
+        for player in listener.incoming().flatten() {
+            let (player, edge) = (Arc::new(player), Arc::new(TcpStream::connect(edge).unwrap()));
+            let (from, to, heard) = (edge.clone(), player.clone(), heard.clone());
+            std::thread::spawn(move || io::copy(&mut &*from, &mut &*to));
+            std::thread::spawn(move || {
+                let mut bytes = [0; 4096];
+                while let Ok(length @ 1..) = (&*player).read(&mut bytes) {
+                    let _ = heard.send(bytes[..length].to_vec());
+                    let _ = (&*edge).write_all(&bytes[..length]);
+                }
+            });
+        }
+    });
+    address
+}
+
+#[test]
+fn an_absent_path_tells_no_edge_about_the_secret_folders_above_it() {
+    let overlay = small();
+    make(&overlay.path(""), &[("game/levels/atlantis/map", file("map"))]);
+    overlay.line("secret new one").succeeds();
+    overlay.line("publish game /studio/1 --secret one").succeeds();
+
+    let (mut config, (heard, sent)) = (Config::of(overlay.config()).unwrap(), mpsc::channel());
+    config.edges.iter_mut().for_each(|edge| edge.udp = tap(edge.udp, heard.clone()));
+    (config.via, config.learn_edges) = (Some(Via::Direct), false);
+    let (client, secret) = (Client::new(config).unwrap(), Secret::load(&overlay.path("one")));
+    let (runtime, secret) = (tokio::runtime::Runtime::new().unwrap(), secret.unwrap());
+    let paths = ["/levels", "/levels/atlantis", "/levels/atlantis/map.fr"];
+    let name = |path| format!("/studio/1{path}").parse::<Name>().unwrap();
+    for path in paths {
+        let found = runtime.block_on(SecretFile::find(&client, &name(path), &secret));
+        assert_eq!(found.unwrap_err().status(), Status::NotFound);
+    }
+    let sent = Vec::from_iter(sent.try_iter().flatten());
+    let was_sent = |path| {
+        let id = name(path).id().0;
+        sent.windows(id.len()).any(|bytes| *bytes == id)
+    };
+    assert!(was_sent(""));
+    assert_eq!(paths.map(was_sent), [false; 3]);
 }
 
 /// The data port of an edge that says "busy" to everybody.

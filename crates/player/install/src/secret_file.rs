@@ -26,10 +26,18 @@ pub struct SecretFile {
     entry: usize,
 }
 
+/// What a published file has to do with a name at or under its own.
+enum Look {
+    Unrelated,
+    Holds(Box<SecretFile>),
+    /// It lacks the path, but has a folder that the path is in. Asking on would betray that folder.
+    Hides,
+}
+
 impl SecretFile {
     /// Finds `name` and downloads its release's manifest. `None` if the name is not secret, or is a
-    /// whole release. No edge is asked for a path of a release that `secret` opens, unless one edge
-    /// denies that release and no other answers in time.
+    /// whole release. No edge is asked for a path that begins with a file or folder of a release
+    /// that `secret` opens, unless one edge denies that release and no other answers in time.
     pub async fn find(
         client: &Client,
         name: &Name,
@@ -42,7 +50,9 @@ impl SecretFile {
         for candidate in &candidates {
             let Some(file) = fetcher.open_optional(candidate).await? else { continue };
             match optional(Self::find_in(&fetcher, file, name, secret).await)? {
-                Some(found) if found.is_some() || candidate == name => return Ok(found),
+                Some(Look::Holds(found)) => return Ok(Some(*found)),
+                Some(Look::Hides) => return Err(NotFound(name.clone()).into()),
+                Some(Look::Unrelated) if candidate == name => return Ok(None),
                 _ => {}
             }
         }
@@ -60,11 +70,14 @@ impl SecretFile {
                 Err(error) => return Err(error),
             };
             match Self::find_in(&fetcher, file, name, secret).await {
-                Ok(None) if candidate != *name => {}
+                Ok(Look::Holds(found)) => return Ok(Some(*found)),
+                Ok(Look::Hides) => return Err(NotFound(name.clone()).into()),
+                Ok(Look::Unrelated) if candidate == *name => return Ok(None),
+                Ok(Look::Unrelated) => {}
                 Err(error @ (Error::Manifest(_) | Error::Download(NotFound(_)))) => {
                     failure = Some(error);
                 }
-                outcome => return outcome,
+                Err(error) => return Err(error),
             }
         }
         failure.map_or(Ok(None), Err)
@@ -76,25 +89,29 @@ impl SecretFile {
         file: File,
         name: &Name,
         secret: &Secret,
-    ) -> Result<Option<Self>, Error> {
+    ) -> Result<Look, Error> {
         if file.binding().kind != Kind::Release {
-            return Ok(None);
+            return Ok(Look::Unrelated);
         }
         let start = fetcher.read_header(&file, file.len().min(MANIFEST_BYTES_MAX)).await?;
         if Header::decode(&start)?.admit(Some(secret))?.is_none() {
-            return Ok(None);
+            return Ok(Look::Unrelated);
         }
         let path = name.as_str()[file.binding().name.as_str().len()..].strip_prefix('/');
         let release = Release::fetch(fetcher.clone(), file, Some(secret), &Arc::default()).await?;
         let (layout, entries) = (release.manifest().layout(), release.manifest().entries());
         if !layout.secret || (path.is_none() && !layout.single_file) {
-            return Ok(None);
+            return Ok(Look::Unrelated);
         }
         let found = entries.iter().position(|entry| {
             matches!(entry.node, Node::File { .. }) && path.is_none_or(|path| path == entry.path)
         });
-        let entry = found.ok_or_else(|| NotFound(name.clone()))?;
-        Ok(Some(Self { release, name: name.clone(), entry }))
+        let top = path.and_then(|path| path.split('/').next());
+        match found {
+            Some(entry) => Ok(Look::Holds(Box::new(Self { release, name: name.clone(), entry }))),
+            None if top.is_some_and(|top| release.manifest().get(top).is_some()) => Ok(Look::Hides),
+            None => Err(NotFound(name.clone()).into()),
+        }
     }
 
     /// The name that it was found by.
