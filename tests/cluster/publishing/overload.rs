@@ -6,9 +6,10 @@ use futures_util::future::join_all;
 use ridgeline_proof::testing::name;
 use ridgeline_publisher::{Error, Item};
 use ridgeline_registry_client::Refusal;
+use ridgeline_upload::limits::TREE_BYTES_MAX;
 
 use super::{ORIGINS, block_on, start, studio};
-use crate::common::noise;
+use crate::common::{Overlay, noise};
 
 fn item(number: u64, length: usize) -> Vec<Item> {
     vec![Item::bytes(name(&format!("/studio/{number}")), noise(number, length))]
@@ -77,4 +78,29 @@ fn more_large_calls_than_an_origin_takes_links_all_succeed() {
         join_all((0..600).map(|number| publisher.publish(item(number)))).await
     });
     outcomes.into_iter().for_each(|outcome| _ = outcome.unwrap());
+}
+
+#[test]
+fn many_publishers_keep_an_origin_within_its_memory_for_uploads() {
+    let overlay = Overlay::start_with(|plan| {
+        (plan.registries, plan.origins, plan.cores, plan.edges) = (1, 1, 1, 1);
+    });
+    std::fs::write(overlay.path("file"), noise(1, 4 * TREE_BYTES_MAX)).unwrap();
+    let publishers = Vec::from_iter((0..10).map(|number| format!("studio-{number}")));
+    publishers.iter().for_each(|it| _ = overlay.line(&format!("publisher add {it}")).succeeds());
+    // The trees are sent, then borrowed, and then read back.
+    for name in ["a", "b", "a"] {
+        std::thread::scope(|scope| {
+            for publisher in &publishers {
+                let line = format!("publish file /{publisher}/{name} --timeout 120");
+                let overlay = &overlay;
+                scope.spawn(move || overlay.line(&line).succeeds());
+            }
+        });
+    }
+    let status = format!("/proc/{}/status", overlay.node("origin-0").unwrap().pid);
+    let status = std::fs::read_to_string(status).unwrap();
+    let peak = status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1).unwrap();
+    let peak_mib = peak.parse::<u64>().unwrap() >> 10;
+    assert!(peak_mib < 512 + 256, "{peak_mib} MiB");
 }

@@ -65,7 +65,8 @@ impl NodeFile {
     pub(crate) fn fitted_to(&self, host: &Host, member: &Member) -> Self {
         let (role, is_local) = (member.role, member.addresses.control.ip().is_loopback());
         let mut fitted = self.clone();
-        let Self { relay, serve, shared_bytes, chosen, .. } = &mut fitted;
+        let Self { relay, serve, origin, shared_bytes, chosen, .. } = &mut fitted;
+        origin.host_memory_bytes = Some(host.memory_bytes);
         if !chosen.relay.contains_key("memory_mib") {
             relay.memory_mib = host.memory_mib(role);
         }

@@ -93,7 +93,8 @@ impl Origin {
             io::Error::new(error.kind(), format!("cannot open {}: {error}", folder.display()))
         })?;
         follower.keep_entries_from(store.summary().cursor.size);
-        let (intake, unsynced, suspects, standing) = Default::default();
+        let intake = Intake::new(settings.host_memory_bytes);
+        let (unsynced, suspects, standing) = Default::default();
         let metrics = Metrics::register(metrics);
         let parts = Parts {
             follower,

@@ -34,6 +34,13 @@ pub const HOOKS_MAX: usize = 384;
 /// The longest reused buffer: a tree's payloads, read in whole blocks.
 pub const BUFFER_BYTES_MAX: usize = TREE_BYTES_MAX + (8 << 10);
 
+/// The address space of such a buffer, of which the rest is never touched. glibc keeps freed blocks of
+/// up to 32 MiB in the arena of each thread, and gives only longer ones back.
+pub const BUFFER_SPAN_BYTES: usize = 33 << 20;
+
+/// The most that one direct read takes, since it goes through a buffer of its own.
+pub const DIRECT_READ_BYTES: usize = 2 << 20;
+
 /// From this length on, bytes go through a reused buffer.
 pub const LARGE_BUFFER_BYTES: usize = 4 << 20;
 
@@ -52,15 +59,18 @@ pub const COMMIT_JOBS_MAX: usize = 16_384;
 /// How long a simulation holds back a change that no thread waits for, so that others overtake it.
 pub const SIMULATED_COMMIT_TIME: Duration = Duration::from_millis(150);
 
-/// Trees in memory between the network and the disk. Uploads then wait their turn.
+/// Trees in memory between the network and the disk, if the host has room. Uploads then wait their turn.
 pub const INTAKE_BYTES_MAX: usize = 8 * INTAKE_BYTES_PER_PUBLISHER_MAX;
 
+/// They take one part in this many of a smaller host's memory.
+pub const INTAKE_SHARE: u64 = 4;
+
 /// The same for one publisher, so that one that sends slowly holds up only itself. The keys for each
-/// of its folders have as much again.
+/// of its folders have as much again, and those of all its folders twice that.
 pub const INTAKE_BYTES_PER_PUBLISHER_MAX: usize = 4 * TREE_BYTES_MAX;
 
-/// The same for all the folders of one publisher, so that many of them hold up no other publisher.
-pub const INTAKE_BYTES_OF_FOLDERS_MAX: usize = 2 * INTAKE_BYTES_PER_PUBLISHER_MAX;
+/// On a smaller host that shrinks too, but one tree must fit: what was sent of it, and the whole.
+pub const INTAKE_BYTES_PER_PUBLISHER_MIN: usize = 2 * TREE_BYTES_MAX;
 
 /// The least that a tree counts against those, which bounds the threads that small ones take.
 pub const INTAKE_BYTES_MIN: usize = 4 << 20;

@@ -195,7 +195,9 @@ impl Session<'_> {
             }
         };
         let shared = put.layout.bytes();
-        let room = self.replica.intake.admit(&self.key, shared).await;
+        // A tree that borrows is put together beside the bytes that were sent.
+        let room = shared + if bytes < shared { bytes } else { 0 };
+        let room = self.replica.intake.admit(&self.key, room).await;
         let mut incoming = Incoming::new(put).ok_or(LinkError::Malformed)?;
         // A thief must not keep the owner's room after the revocation by sending slowly.
         let take = |piece: &[u8]| match self.replica.follower.may_use(Time::now(), self.key.id()) {

@@ -20,6 +20,9 @@ pub struct Settings {
     pub scrub_mib_per_second: NonZeroU64,
     /// The time from the start of one scrub to the next. The first starts with the origin.
     pub scrub_interval_seconds: NonZeroU64,
+    /// What the node has found its host to have. It is not in the file.
+    #[serde(skip)]
+    pub host_memory_bytes: Option<u64>,
 }
 
 impl Default for Settings {
@@ -31,6 +34,7 @@ impl Default for Settings {
             hold_seconds: 7 * DAY,
             scrub_mib_per_second: const { NonZeroU64::new(16).unwrap() },
             scrub_interval_seconds: const { NonZeroU64::new(7 * DAY).unwrap() },
+            host_memory_bytes: None,
         }
     }
 }

@@ -4,7 +4,7 @@ use std::ops::{Deref, DerefMut};
 
 use parking_lot::Mutex;
 
-use crate::limits::{BUFFER_BYTES_MAX, LARGE_BUFFER_BYTES, SPARE_BUFFERS_MAX};
+use crate::limits::{BUFFER_BYTES_MAX, BUFFER_SPAN_BYTES, LARGE_BUFFER_BYTES, SPARE_BUFFERS_MAX};
 
 /// Records start and end on multiples of this. So a torn write never damages a neighbour, and
 /// freeing a record frees all of its space.
@@ -25,7 +25,7 @@ impl Blocks {
     pub fn new(len: usize) -> Self {
         let memory = if (LARGE_BUFFER_BYTES..=BUFFER_BYTES_MAX).contains(&len) {
             let spare = SPARE.lock().pop();
-            spare.unwrap_or_else(|| vec![0; BUFFER_BYTES_MAX + BLOCK_BYTES])
+            spare.unwrap_or_else(|| vec![0; BUFFER_SPAN_BYTES])
         } else {
             vec![0; len + BLOCK_BYTES]
         };
@@ -36,7 +36,7 @@ impl Blocks {
 
 impl Drop for Blocks {
     fn drop(&mut self) {
-        if self.memory.len() == BUFFER_BYTES_MAX + BLOCK_BYTES {
+        if self.memory.len() == BUFFER_SPAN_BYTES {
             let mut spare = SPARE.lock();
             if spare.len() < SPARE_BUFFERS_MAX {
                 spare.push(std::mem::take(&mut self.memory));

@@ -19,7 +19,7 @@ use rustix::fs::{FallocateFlags, Mode, OFlags, SeekFrom};
 
 use super::blocks::{BLOCK_BYTES, Blocks};
 use super::coverage::{Coverage, Extent};
-use crate::limits::{OPEN_PACKS_MAX, PACK_BYTES};
+use crate::limits::{DIRECT_READ_BYTES, OPEN_PACKS_MAX, PACK_BYTES};
 
 const LISTED: usize = 0;
 const RETAINED: usize = 1;
@@ -260,6 +260,12 @@ impl Packs {
     /// Like [`Packs::read`], but from the disk itself, so that a check sees what a restart would find
     /// and evicts nothing.
     pub fn read_from_disk(&self, extent: Extent, into: &mut [u8]) -> io::Result<()> {
+        let offsets = (extent.offset..).step_by(DIRECT_READ_BYTES);
+        let mut steps = into.chunks_mut(DIRECT_READ_BYTES).zip(offsets);
+        steps.try_for_each(|(into, offset)| self.read_directly(Extent { offset, ..extent }, into))
+    }
+
+    fn read_directly(&self, extent: Extent, into: &mut [u8]) -> io::Result<()> {
         let around = Extent { len: into.len() as u32, ..extent }.rounded_out(BLOCK_BYTES as u32);
         let (path, mut blocks) = (self.path(extent.pack), Blocks::new(around.len as usize));
         let mut read = |flags| {
