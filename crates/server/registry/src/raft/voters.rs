@@ -5,11 +5,13 @@
 
 use std::collections::BTreeSet;
 
+use openraft::alias::InstantOf;
+use openraft::type_config::TypeConfigExt;
 use openraft::{ChangeMembers, Instant, LogIdOptionExt};
 use ridgeline_proof::{Label, Member, Standing};
 use tokio::sync::RwLock;
 
-use super::{Raft, Report};
+use super::{Raft, Report, Types};
 use crate::limits::{ENTRIES_KEPT, RAFT_LEASE, WRITE_TIMEOUT};
 use crate::state::Ledger;
 
@@ -20,6 +22,11 @@ pub(crate) async fn adjust(raft: &Raft, report: &Report, ledger: &Ledger, writes
         return;
     }
     let Some(step) = next_step(report, ledger) else { return };
+    if let ChangeMembers::ReplaceAllVoters(wanted) = &step
+        && !majority_answers(raft, report, wanted).await
+    {
+        return;
+    }
     // New voters count from the moment that the change is appended. An earlier entry could then be
     // committed by a replica that, with nobody holding the change, the start-up rule takes for a
     // learner. So every earlier entry is first committed by the old voters.
@@ -35,6 +42,18 @@ pub(crate) async fn adjust(raft: &Raft, report: &Report, ledger: &Ledger, writes
         let voters: Vec<_> = raft.voter_ids().map(|id| id.to_string()).collect();
         tracing::info!(voters = voters.join(" "), "the registry's membership changed");
     }
+}
+
+/// Whether most of `wanted` answer a heartbeat that is sent from now on, while the membership stays
+/// as in `report`. A change to voters of which most are down could be neither finished nor undone.
+async fn majority_answers(raft: &Raft, report: &Report, wanted: &BTreeSet<Label>) -> bool {
+    let asked = Types::now();
+    let have_answered = |later: &Report| {
+        let has_answered = |id: &&Label| **id == later.id || heard(later, id) > Some(asked);
+        2 * wanted.iter().filter(has_answered).count() > wanted.len()
+    };
+    let later = raft.wait(Some(RAFT_LEASE)).metrics(have_answered, "the new voters answer").await;
+    later.is_ok_and(|later| later.membership_config == report.membership_config)
 }
 
 /// Passes the lead to the voter that is best placed, which spares an election's wait. False if
@@ -95,15 +114,16 @@ fn next_step(report: &Report, ledger: &Ledger) -> Option<ChangeMembers<Label, Me
     // would be committed on fewer disks than the member table promises, or on one alone.
     wanted.extend(draining.into_iter().take(awaited));
     let unfinished = membership.get_joint_config().len() > 1;
-    // A change to voters of which no majority is up could be neither finished nor undone.
-    let can_commit = 2 * wanted.iter().filter(|id| is_up(report, id)).count() > wanted.len();
-    ((unfinished || wanted != voters) && can_commit)
-        .then_some(ChangeMembers::ReplaceAllVoters(wanted))
+    (unfinished || wanted != voters).then_some(ChangeMembers::ReplaceAllVoters(wanted))
+}
+
+/// When the last heartbeat that it answered was sent.
+fn heard(report: &Report, id: &Label) -> Option<InstantOf<Types>> {
+    report.heartbeat.as_ref()?.get(id)?.as_deref().copied()
 }
 
 pub(super) fn is_up(report: &Report, id: &Label) -> bool {
-    let heard = report.heartbeat.as_ref().and_then(|heard| heard.get(id)?.as_ref());
-    *id == report.id || heard.is_some_and(|heard| heard.elapsed() < RAFT_LEASE)
+    *id == report.id || heard(report, id).is_some_and(|heard| heard.elapsed() < RAFT_LEASE)
 }
 
 fn matched(report: &Report, id: &Label) -> Option<u64> {

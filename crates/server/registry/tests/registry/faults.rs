@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use ridgeline_proof::testing::{name, operator};
 use ridgeline_proof::{Binding, Member, Standing};
-use ridgeline_registry::limits::ENTRIES_KEPT;
+use ridgeline_registry::limits::{ENTRIES_KEPT, HEARTBEAT};
 use ridgeline_registry_client::{NameState, Refusal, commit_batches};
 use tokio::task::JoinSet;
 
@@ -224,6 +224,22 @@ async fn a_leader_that_is_drained_hands_over() {
     eventually(async || (group.leader().await != leader).then_some(())).await;
     group.wait_for_voters(2).await;
     group.publish("/studio/a").await;
+}
+
+#[tokio::test]
+async fn a_replica_that_is_drained_just_after_anothers_crash_keeps_its_vote() {
+    let mut group = Group::start(3).await;
+    let leader = group.leader().await;
+    let [crashed, drained] = [(leader + 1) % 3, (leader + 2) % 3];
+    group.crash([crashed]);
+    let record =
+        Member { standing: Standing::Draining, serial: 2, ..group.replica_record(drained) };
+    group.operator().set_member(operator().sign(&record)).await.unwrap();
+    tokio::time::sleep(10 * HEARTBEAT).await;
+    group.revoke(&group.key).await;
+
+    group.start_each([crashed]);
+    group.wait_for_voters(2).await;
 }
 
 #[tokio::test]
