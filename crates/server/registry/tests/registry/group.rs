@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use prometheus_client::encoding::text::encode;
 use ridgeline_control::{Credential, Identity, Link, Purpose, dial};
+use ridgeline_durable::if_present;
 use ridgeline_metrics::Registry;
 use ridgeline_proof::testing::{TestKey, label, member, operator, secret};
 use ridgeline_proof::{
@@ -124,7 +125,7 @@ impl Group {
     /// Leaves the replica nothing but its identity and seeds.
     pub fn wipe(&mut self, at: usize) {
         self.wipe_data(at);
-        ridgeline_durable::if_present(std::fs::remove_dir_all(self.learned(at))).unwrap();
+        if_present(std::fs::remove_dir_all(self.learned(at))).unwrap();
     }
 
     pub fn wipe_data(&mut self, at: usize) {
@@ -320,7 +321,8 @@ pub fn copy_folder(from: &Path, to: &Path) {
         if entry.path().is_dir() {
             copy_folder(&entry.path(), &to.join(entry.file_name()));
         } else {
-            std::fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
+            // A running replica may delete a file meanwhile, such as `served.partial`.
+            if_present(std::fs::copy(entry.path(), to.join(entry.file_name()))).unwrap();
         }
     }
 }
