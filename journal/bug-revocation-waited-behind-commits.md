@@ -14,5 +14,6 @@ Cutting changes into several entries was rejected: it needs new rules in the log
 
 **Cost:** one more round trip for a long change, and for each message of them to a replica that catches up. A replica
 holds up to 15 MiB. Two new calls at level 2 of links, so with replicas of 0.3.0 a revocation waits as before.
+It also waits if a replica that holds the change cannot log it, as with a hung disk, and a slower one must stand in.
 
 Found by: a review of the fix.

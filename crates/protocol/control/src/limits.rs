@@ -34,6 +34,9 @@ pub const METER_LOOKS: u32 = 8;
 /// because an honest handshake is over in a few round trips and a stalling one never is.
 pub const HANDSHAKES_MAX: usize = 512;
 
+/// And they take at most one in so many of the files that the process may have open.
+pub const OPEN_FILES_PER_HANDSHAKE: u64 = 8;
+
 /// Handshakes a second for strangers: about 3% of a core. Further ones need the reserve.
 pub const STRANGER_HANDSHAKES_PER_SECOND: u32 = 200;
 

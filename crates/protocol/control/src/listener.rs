@@ -167,6 +167,16 @@ fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG_MAX)
 }
 
+/// Leaves descriptors to links and disks, whatever floods the port.
+fn handshakes_max() -> usize {
+    #[cfg(unix)]
+    if let Ok(files) = rlimit::Resource::NOFILE.get_soft() {
+        return (files / crate::limits::OPEN_FILES_PER_HANDSHAKE).min(HANDSHAKES_MAX as u64)
+            as usize;
+    }
+    HANDSHAKES_MAX
+}
+
 /// The handshakes of one class of address.
 struct Queue {
     budget: Budget,
@@ -276,7 +286,7 @@ impl Door {
             return self.reset(&tcp, DropReason::OverBudget);
         };
         queue.under_way.retain(|task| !task.is_finished());
-        if queue.under_way.len() >= HANDSHAKES_MAX
+        if queue.under_way.len() >= handshakes_max()
             && let Some(oldest) = queue.under_way.pop_front()
         {
             oldest.abort();
