@@ -16,6 +16,7 @@ Asking other regions too was not built: every file of a region with one edge wou
 
 **Tests.** `freed::*`, and `one_edge_cannot_serve_a_retired_name_while_the_other_has_yet_to_greet`.
 
-**Cost.** One bulletin and one look-up after a false first segment. One more look-up and round trip for each `open`.
+**Cost.** One bulletin and one look-up after a false first segment. One more look-up and round trip for each `open`. For a
+name that is under a second old, the second edge may need its next round: a small update then took 0.7 s in place of 0.06.
 
 Found by: a review of the fixes near it.
