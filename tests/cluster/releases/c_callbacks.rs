@@ -3,14 +3,15 @@
 #![expect(unsafe_code, reason = "the C library takes raw pointers")]
 
 use std::cell::Cell;
-use std::ffi::{CString, c_void};
+use std::ffi::{CStr, CString, c_void};
 use std::ptr::{null, null_mut};
+use std::sync::atomic::{AtomicPtr, Ordering};
 
 use ridgeline_client::Status;
-use ridgeline_ffi::{ridgeline_close, ridgeline_open, ridgeline_read};
+use ridgeline_ffi::{ridgeline_close, ridgeline_open, ridgeline_read, ridgeline_set_secret};
 
-use super::small;
-use crate::common::text;
+use super::{file, make, small};
+use crate::common::{Overlay, text};
 
 extern "C" fn report(user: *mut c_void, _: i32, _: u64, _: u64) -> i32 {
     // SAFETY: `user` is the test's closure, which outlives the call.
@@ -18,23 +19,59 @@ extern "C" fn report(user: *mut c_void, _: i32, _: u64, _: u64) -> i32 {
     0
 }
 
+/// An open client, whose type the library keeps to itself.
+struct Opened(AtomicPtr<c_void>);
+
+impl Opened {
+    fn new(overlay: &Overlay) -> Self {
+        let (config, mut client) = (CString::new(text(overlay.config_path())).unwrap(), null_mut());
+        // SAFETY: each pointer is null, a string or room for a pointer.
+        let status = unsafe { ridgeline_open(config.as_ptr(), null(), 0, &raw mut client) };
+        assert_eq!(status, Status::Ok);
+        Self(AtomicPtr::new(client.cast()))
+    }
+
+    fn pointer<T>(&self) -> *mut T {
+        self.0.load(Ordering::Relaxed).cast()
+    }
+
+    fn read(&self, name: &CStr, mut hear: &dyn Fn()) -> (Status, [u8; 4]) {
+        let (name, mut bytes, user) = (name.as_ptr(), [0; 4], (&raw mut hear).cast());
+        // SAFETY: the client is open, and the buffer has that length.
+        let status = unsafe {
+            ridgeline_read(
+                Some(&*self.pointer()),
+                name,
+                0,
+                bytes.as_mut_ptr(),
+                4,
+                Some(report),
+                user,
+            )
+        };
+        (status, bytes)
+    }
+
+    fn set_secret(&self, secret: Option<&CStr>) {
+        let secret = secret.map_or(null(), CStr::as_ptr);
+        // SAFETY: the client is open, and the secret is null or a string.
+        assert_eq!(unsafe { ridgeline_set_secret(Some(&*self.pointer()), secret) }, Status::Ok);
+    }
+}
+
+impl Drop for Opened {
+    fn drop(&mut self) {
+        // SAFETY: no call is using it.
+        unsafe { ridgeline_close(self.pointer()) };
+    }
+}
+
 #[test]
 fn a_callback_that_waits_holds_up_no_other_threads_call() {
-    let (overlay, mut opened) = (small(), null_mut());
+    let overlay = small();
     overlay.publish("/studio/news", b"news");
-    let config = CString::new(text(overlay.config_path())).unwrap();
-    // SAFETY: each pointer is null, a string or room for a pointer, and the client is open.
-    let client = unsafe {
-        assert_eq!(ridgeline_open(config.as_ptr(), null(), 0, &raw mut opened), Status::Ok);
-        opened.as_ref()
-    };
-    let read = |mut hear: &dyn Fn()| {
-        let (name, mut bytes, user) = (c"/studio/news".as_ptr(), [0; 4], (&raw mut hear).cast());
-        // SAFETY: the client is open, and the buffer has that length.
-        let status =
-            unsafe { ridgeline_read(client, name, 0, bytes.as_mut_ptr(), 4, Some(report), user) };
-        (status, bytes)
-    };
+    let client = Opened::new(&overlay);
+    let read = |hear: &dyn Fn()| client.read(c"/studio/news", hear);
 
     // So the first call is still asking for a bulletin, which the second needs too.
     overlay.pause("edge-0").unwrap();
@@ -46,6 +83,26 @@ fn a_callback_that_waits_holds_up_no_other_threads_call() {
         }
     });
     assert_eq!([Some(first), second.get()], [Some((Status::Ok, *b"news")); 2]);
-    // SAFETY: no call is using it.
-    unsafe { ridgeline_close(opened) };
+}
+
+#[test]
+fn a_secret_that_is_forgotten_during_a_read_opens_nothing_afterwards() {
+    let overlay = small();
+    make(&overlay.path("build"), &[("news", file("news"))]);
+    overlay.line("secret new secret").succeeds();
+    overlay.line("publish build /studio/1 --secret secret").succeeds();
+    let secret = CString::new(std::fs::read(overlay.path("secret")).unwrap()).unwrap();
+    let client = Opened::new(&overlay);
+    client.set_secret(Some(&secret));
+
+    overlay.pause("edge-0").unwrap();
+    let reports = Cell::new(0);
+    let first = client.read(c"/studio/1/news", &|| {
+        if reports.replace(reports.get() + 1) == 3 {
+            client.set_secret(None);
+            overlay.resume("edge-0").unwrap();
+        }
+    });
+    assert_eq!(first, (Status::Ok, *b"news"));
+    assert_eq!(client.read(c"/studio/1/news", &|| {}).0, Status::NotFound);
 }

@@ -144,6 +144,35 @@ fn an_update_after_a_damaged_record_keeps_a_folder_that_was_moved_and_linked() {
 }
 
 #[test]
+fn a_mod_outlives_the_rollback_though_the_list_of_adopted_files_is_damaged() {
+    let (overlay, the_mod) = (small(), ("mod", Thing::Program("my mod".into())));
+    overlay.release("1", &[("game", file("1"))]);
+    overlay.update();
+    make(&overlay.path("game"), &[("mod", file("my mod"))]);
+    overlay.release("2", &[("game", file("1")), the_mod.clone()]);
+    std::thread::sleep(Duration::from_millis(50));
+    overlay.update();
+    fs::write(overlay.path("game/.ridgeline/install.details"), "").unwrap();
+    overlay.release("3", &[("game", file("1")), the_mod, ("new", file("3"))]);
+    overlay.update();
+
+    overlay.line("channel set /studio/stable /studio/1").succeeds();
+    assert_eq!(kept(&overlay, &overlay.update()), ["my mod"]);
+    overlay.assert_installed("1");
+}
+
+#[test]
+fn equal_files_that_were_linked_get_their_own_modes_back() {
+    let overlay = small();
+    overlay.release("1", &[("copy", file("111")), ("game", Thing::Program("111".into()))]);
+    overlay.update();
+    fs::remove_file(overlay.path("game/game")).unwrap();
+    fs::hard_link(overlay.path("game/copy"), overlay.path("game/game")).unwrap();
+    overlay.line("verify game").succeeds();
+    overlay.assert_installed("1");
+}
+
+#[test]
 fn a_file_that_was_only_touched_or_linked_is_not_the_players() {
     let overlay = small();
     overlay.release("1", &[("a", file("1")), ("b", file("1"))]);

@@ -122,14 +122,18 @@ impl Session {
                 done += bytes.len();
                 gauge.downloaded(done as u64, range.end - range.start);
             };
-            let mut file = self.settings.lock().last_read.clone().filter(|it| it.name() == name);
+            let Settings { secret, last_read, .. } = self.settings.lock().clone();
+            let mut file = last_read.filter(|it| it.name() == name);
             let is_current = match &file {
                 Some(file) => file.is_current().await?,
                 None => false,
             };
             if !is_current {
                 file = self.secret_file(name).await?;
-                self.settings.lock().last_read = file.clone();
+                let mut settings = self.settings.lock();
+                if settings.secret == secret {
+                    settings.last_read = file.clone();
+                }
             }
             if let Some(file) = file {
                 let mut reader = file.read(range.clone())?;

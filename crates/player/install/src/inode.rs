@@ -25,6 +25,11 @@ pub(crate) fn written(found: &Metadata) -> i128 {
     system::written(found)
 }
 
+/// Whether a file has several names. Only where files have modes does that matter.
+pub(crate) fn is_linked(found: &Metadata) -> bool {
+    system::is_linked(found)
+}
+
 #[cfg(unix)]
 mod system {
     use std::fs::Metadata;
@@ -37,6 +42,10 @@ mod system {
 
     pub fn changed(_: &Path, found: &Metadata) -> Option<i128> {
         Some(i128::from(found.ctime()) * 1_000_000_000 + i128::from(found.ctime_nsec()))
+    }
+
+    pub fn is_linked(found: &Metadata) -> bool {
+        found.nlink() > 1
     }
 
     pub fn written(found: &Metadata) -> i128 {
@@ -75,6 +84,10 @@ mod system {
             GetFileInformationByHandleEx(handle, FileBasicInfo, (&raw mut it).cast(), size)
         };
         (result != 0).then_some(i128::from(it.ChangeTime) * 100)
+    }
+
+    pub fn is_linked(_: &Metadata) -> bool {
+        false
     }
 
     pub fn written(found: &Metadata) -> i128 {

@@ -109,7 +109,17 @@ impl Record {
         {
             record.placed = manifest.entries().iter().map(Shipped::unstamped).collect();
         }
-        let details: Details = read_or_default(&own.join(DETAILS))?;
+        let details = match state_file::read(&own.join(DETAILS), FORMAT) {
+            // Any of the files may have been the player's.
+            Err(error) if error.kind() == ErrorKind::InvalidData => {
+                let files = record.placed.iter().filter(|(_, it)| **it != Shipped::Folder);
+                Details {
+                    adopted: files.map(|(path, _)| path.clone()).collect(),
+                    ..Details::default()
+                }
+            }
+            details => details.map_err(at(&own.join(DETAILS)))?.unwrap_or_default(),
+        };
         let lacks_details = details == Details::default();
         let Details { changed, adopted } = details.settled(&own.join(DETAILS));
         for (path, shipped) in &mut record.placed {

@@ -18,7 +18,7 @@ use ridgeline_release::{
 use crate::adoption;
 use crate::changes::{Changes, parent};
 use crate::error::{Error, at};
-use crate::inode::identity;
+use crate::inode::{self, identity};
 use crate::progress::{Step, Watcher};
 use crate::record::{Record, Shipped, Stamp};
 use crate::site::Site;
@@ -33,6 +33,8 @@ pub(crate) enum Found<'a> {
     File {
         stamp: Stamp,
         executable: Option<bool>,
+        /// It has other names, whose mode would change with its own.
+        is_linked: bool,
         content: Option<Cow<'a, Content>>,
     },
     Special,
@@ -46,11 +48,15 @@ impl Found<'_> {
         }
     }
 
-    /// Whether it is `node`, apart from the executable bit.
+    /// Whether it is `node`, apart from an executable bit that can be set.
     fn is(&self, node: &Node) -> bool {
         match (self, node) {
             (Self::Folder, Node::Folder) => true,
             (Self::Link(found), Node::Link(target)) => found.as_ref() == Some(target),
+            (
+                Self::File { executable: Some(is), is_linked: true, .. },
+                Node::File { executable, .. },
+            ) if is != executable => false,
             (_, Node::File { content, .. }) => self.digest() == Some(content.digest),
             _ => false,
         }
@@ -351,6 +357,7 @@ fn inspect<'a>(path: &Path) -> io::Result<Found<'a>> {
         Found::File {
             stamp: Stamp::of(path, &metadata),
             executable: is_executable(&metadata),
+            is_linked: inode::is_linked(&metadata),
             content: None,
         }
     } else {
