@@ -193,7 +193,7 @@ impl Connection {
         self.asker.settle(now, if has_paused { Progress::Paused } else { progress });
         let limit = if self.written() == 0 { FIRST_ANSWER_WITHIN } else { QUIET_MAX };
         let is_kept_waiting = self.activity.kept_waiting.get() || self.sender.is_held();
-        let alive = now - self.sender.last_write() <= limit || is_kept_waiting;
+        let alive = self.sender.still_for(now) <= limit || is_kept_waiting;
         alive.then_some(()).ok_or(Cut::TimedOut)
     }
 

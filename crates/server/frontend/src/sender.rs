@@ -6,6 +6,7 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
 
 use ridgeline_proof::limits::RUN_BYTES;
 use ridgeline_proof::{Role, Time};
@@ -19,7 +20,7 @@ use tokio::net::TcpStream;
 
 use crate::connection::Connection;
 use crate::frontend::Protocol;
-use crate::limits::{QUIET_MAX, SPLICE_BYTES_MIN, TURN_BYTES_MIN, UNSENT_BYTES};
+use crate::limits::{LAP_TIME, QUIET_MAX, SPLICE_BYTES_MIN, TURN_BYTES_MIN, UNSENT_BYTES};
 use crate::metrics::Cut;
 use crate::pace::Pace;
 use crate::socket::{fit_to_path, widen_window};
@@ -42,6 +43,8 @@ pub(crate) struct Sender {
     pace: RefCell<Pace>,
     last_write: Cell<Time>,
     written: Cell<u64>,
+    /// What the peer was last seen to have acknowledged while nothing was written, and when.
+    drained: Cell<(u64, Time)>,
     /// What had been written when it was last seen to have room. Only a write takes that away.
     had_room_at: Cell<Option<u64>>,
     undelivered: RefCell<Undelivered>,
@@ -69,6 +72,7 @@ impl Sender {
             pace: Pace::NEW.into(),
             last_write: now.into(),
             written: Cell::new(0),
+            drained: (0, now).into(),
             had_room_at: Cell::new(None),
             undelivered: RefCell::default(),
             held: RefCell::default(),
@@ -85,6 +89,19 @@ impl Sender {
 
     pub fn last_write(&self) -> Time {
         self.last_write.get()
+    }
+
+    /// How long nothing has been written or acknowledged. What the kernel holds can last a reader who
+    /// has slowed down for minutes. Call it about once a lap.
+    pub fn still_for(&self, now: Time) -> Duration {
+        let (before, _) = self.drained.get();
+        if now - self.last_write() >= LAP_TIME && before < self.written() {
+            let acknowledged = self.acknowledged();
+            if acknowledged > before {
+                self.drained.set((acknowledged, now));
+            }
+        }
+        now - self.last_write().max(self.drained.get().1)
     }
 
     /// Records that `bytes` of `payload` are about to be written.

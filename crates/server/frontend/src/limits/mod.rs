@@ -50,8 +50,8 @@ pub const ROUND_WAIT_MAX: Duration = Duration::from_secs(4);
 /// so trickling a request gains nothing. Past it, the connection is closed.
 pub const FIRST_ANSWER_WITHIN: Duration = Duration::from_secs(10);
 
-/// How long any other connection may go with nothing sent, be it the peer, the parents or the catalogue
-/// that hold it up. Past it, 503 or the connection is closed.
+/// How long any other connection may go with nothing sent or acknowledged, be it the peer, the parents or
+/// the catalogue that hold it up. Past it, 503 or the connection is closed.
 pub const QUIET_MAX: Duration = Duration::from_secs(60);
 
 /// How long a peer that cannot go elsewhere is taken to wait. A plain HTTP client is refused only if it

@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ridgeline_frontend::limits::HEAD_BYTES_MAX;
+use ridgeline_frontend::limits::{HEAD_BYTES_MAX, QUIET_MAX};
 use ridgeline_frontend::{HttpSettings, ServeSettings};
 use rustls::version::{TLS12, TLS13};
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
@@ -136,4 +136,24 @@ fn a_drain_waits_for_a_slow_download_and_serves_our_own_client_meanwhile() {
     client.0.read_to_end(&mut body).unwrap();
     assert!(body == bytes);
     draining.join().unwrap();
+}
+
+#[test]
+fn a_reader_who_slows_to_a_trickle_is_not_taken_to_have_stalled() {
+    let edge = Edge::start();
+    let bytes = edge.publish("/studio/patch", 12 << 20);
+    let mut client = Client::over(dial_with_buffer(edge.http(), 8 << 10));
+    client.send("GET", "/studio/patch", &[]);
+    assert_eq!(client.head().status, 200);
+    let mut body = vec![0; bytes.len()];
+    let (fast, rest) = body.split_at_mut(10 << 20);
+    let (slow, rest) = rest.split_at_mut(1000 * (QUIET_MAX.as_secs() as usize + 5));
+    client.0.read_exact(fast).unwrap();
+    // What the kernel was given at the fast pace lasts for minutes, so nothing more is written.
+    for piece in slow.chunks_mut(1000) {
+        std::thread::sleep(Duration::from_secs(1));
+        client.0.read_exact(piece).unwrap();
+    }
+    client.0.read_exact(rest).unwrap();
+    assert!(body == bytes);
 }
