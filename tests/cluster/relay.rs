@@ -1,6 +1,6 @@
 //! Relays as real processes: what they check, what they keep, and whom they turn to.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::path::PathBuf;
 
@@ -24,6 +24,21 @@ fn count(overlay: &Overlay, node: &str, metric: &str) -> usize {
 fn cache_files(overlay: &Overlay, node: &str) -> Vec<PathBuf> {
     let folder = overlay.node(node).unwrap().data_dir.join("cache");
     folder.read_dir().unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+fn dial(overlay: &Overlay) -> BufReader<TcpStream> {
+    BufReader::new(TcpStream::connect(overlay.node("edge-0").unwrap().http.unwrap()).unwrap())
+}
+
+/// The first `length` bytes of a file, over a connection that stays open.
+fn fetch_on(connection: &mut BufReader<TcpStream>, name: &str, length: usize) -> Vec<u8> {
+    let request =
+        format!("GET {name} HTTP/1.1\r\nHost: edge\r\nRange: bytes=0-{}\r\n\r\n", length - 1);
+    connection.get_mut().write_all(request.as_bytes()).unwrap();
+    connection.lines().find(|line| line.as_ref().unwrap().is_empty());
+    let mut body = vec![0; length];
+    connection.read_exact(&mut body).unwrap();
+    body
 }
 
 #[track_caller]
@@ -194,8 +209,9 @@ fn a_running_edge_leaves_a_draining_core_and_returns_to_it() {
     assert!(fetches_through_core_0());
 }
 
-#[test]
-fn small_files_of_one_tree_are_fetched_ahead_of_a_reader_who_walks_through_them() {
+/// An overlay with a release of 200 files of 1,000 bytes, and how many of them a walk has brought once
+/// it has read a given one: the rest of that one's group of 32 entries, and the next group.
+fn start_with_small_files() -> (Overlay, impl Fn(u64) -> u64) {
     let overlay = start(|_| {});
     let folder = overlay.path("many");
     std::fs::create_dir(&folder).unwrap();
@@ -203,20 +219,60 @@ fn small_files_of_one_tree_are_fetched_ahead_of_a_reader_who_walks_through_them(
         std::fs::write(folder.join(format!("{number:03}")), noise(number, 1000)).unwrap();
     }
     overlay.ridgeline(&["publish", "many", "/studio/many"]).succeeds();
-    // It stays open, since a guess ends with its reader's connection.
-    let mut walker = TcpStream::connect(overlay.node("edge-0").unwrap().http.unwrap()).unwrap();
-    for number in 0..3 {
-        write!(walker, "GET /studio/many/00{number} HTTP/1.1\r\nHost: edge\r\n\r\n").unwrap();
+    let listing = overlay.line("ls /studio/many/000").succeeds();
+    let first = listing["names"][0]["entry"].as_u64().unwrap();
+    (overlay, move |read| 200.min(((first + read) / 32 + 2) * 32 - first))
+}
+
+#[test]
+fn small_files_of_one_tree_are_fetched_ahead_of_a_reader_who_walks_through_them() {
+    let (overlay, brought) = start_with_small_files();
+    // The manifest and its block lie in the same tree, and would be guessed too.
+    let listing = overlay.line("ls /studio --all").succeeds();
+    let listed = listing["names"].as_array().unwrap().iter().map(|it| it["name"].as_str().unwrap());
+    for name in listed.filter(|name| name.len() != "/studio/many/000".len()) {
+        assert_eq!(overlay.curl("edge-0", name, &[]).0, 200);
     }
-    eventually("the next have come", || count(&overlay, "edge-0", "relay_fetched_bytes") >= 35_000);
-    // Curl puts the status after each file.
-    let bodies = Vec::from_iter((3..200).map(|number| noise(number, 1000))).join(&b"200"[..]);
-    assert!(overlay.curl("edge-0", "/studio/many/[003-199]", &[]) == (200, bodies));
+    let names = ["relay_fetched_bytes", "relay_read_ahead", "relay_hits", "relay_misses"];
+    let totals = || {
+        let metrics = overlay.metrics("edge-0").unwrap();
+        names.map(|name| metrics.sum(name) as u64)
+    };
+    let before = totals();
+    // It stays open, since a guess ends with its reader's connection.
+    let mut walker = dial(&overlay);
+    for number in 0..200 {
+        let body = fetch_on(&mut walker, &format!("/studio/many/{number:03}"), 1000);
+        assert!(body == noise(number, 1000), "{number}");
+        // A faster reader would overtake some.
+        let files = if number < 2 { number + 1 } else { brought(number) };
+        eventually("they have come unasked", || totals()[0] - before[0] == 1000 * files);
+    }
     // What is fetched ahead of its first reader is no hit.
-    assert_eq!(
-        ["relay_hits", "relay_misses"].map(|name| count(&overlay, "edge-0", name)),
-        [0, 200]
-    );
+    let after = totals();
+    assert_eq!([1, 2, 3].map(|at| after[at] - before[at]), [197, 0, 200]);
+}
+
+#[test]
+fn small_files_that_were_guessed_for_a_connection_that_ended_are_fetched_for_the_next() {
+    let (overlay, brought) = start_with_small_files();
+    let count = |metric| count(&overlay, "edge-0", metric) as u64;
+    let status = |number: u32| overlay.curl("edge-0", &format!("/studio/many/{number:03}"), &[]).0;
+    assert_eq!([0, 1].map(status), [200; 2]);
+    let cores = ["core-0", "core-1"];
+    cores.iter().for_each(|core| overlay.pause(core).unwrap());
+    let mut first = dial(&overlay);
+    write!(first.get_mut(), "GET /studio/many/002 HTTP/1.1\r\nHost: edge\r\n\r\n").unwrap();
+    eventually("the guesses have begun", || count("relay_read_ahead") == brought(2) - 3);
+    drop(first);
+    eventually("it has left", || count("http_connections") == 0);
+    std::thread::sleep(std::time::Duration::from_millis(300));
+    cores.iter().for_each(|core| overlay.resume(core).unwrap());
+    eventually("the cores are back", || status(199) == 200);
+
+    let mut next = dial(&overlay);
+    assert!(fetch_on(&mut next, "/studio/many/003", 1000) == noise(3, 1000));
+    eventually("the others have come", || count("relay_fetched_bytes") >= 1000 * brought(3));
 }
 
 #[test]
@@ -224,6 +280,8 @@ fn a_missed_first_run_brings_the_next_three_and_a_short_range_brings_nothing_mor
     let (overlay, bytes) = (start(|_| {}), noise(1, 8 * MIB));
     overlay.publish("/studio/patch", &bytes);
     overlay.publish("/studio/video", &noise(2, 8 * MIB));
+    let film = noise(3, 8 * MIB);
+    overlay.publish("/studio/film", &film);
     let fetched = || count(&overlay, "edge-0", "relay_upstream_segments");
     assert_eq!(overlay.curl("edge-0", "/studio/video", &["--range", "0-99"]).0, 206);
     assert_eq!(count(&overlay, "edge-0", "relay_read_ahead"), 0);
@@ -233,6 +291,11 @@ fn a_missed_first_run_brings_the_next_three_and_a_short_range_brings_nothing_mor
     assert_eq!(count(&overlay, "edge-0", "relay_read_ahead"), 3 * 64);
     assert_serves(&overlay, "/studio/patch", &bytes);
     assert_eq!(fetched(), 1 + 8 * 64);
+
+    // They come with no further ask, for as long as their reader stays.
+    let mut reader = dial(&overlay);
+    assert!(fetch_on(&mut reader, "/studio/film", MIB) == film[..MIB]);
+    eventually("they have come", || fetched() == 1 + 12 * 64);
 }
 
 #[test]

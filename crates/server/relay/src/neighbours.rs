@@ -13,7 +13,7 @@ use ridgeline_proof::{BoundFile, Role, Time, lab};
 use ridgeline_wire::Span;
 
 use crate::limits::{NEIGHBOURS, OPENING_RUNS, WALKS_TRACKED};
-use crate::{Listed, Need, Reader, Reading, Worker};
+use crate::{Listed, Need, Reader, Reading, Relay, Worker};
 
 /// Catalogue positions that were read lately, and groups of them that were fetched ahead. A new one
 /// overwrites whichever has its slot.
@@ -39,6 +39,29 @@ impl Walks {
         slot(&self.read, position).store(position, Relaxed);
         let was_read = |before| slot(&self.read, before).load(Relaxed) == before;
         position >= 2 && was_read(position - 1) && was_read(position - 2)
+    }
+}
+
+/// A group that is being fetched. If its reader leaves first, the walk's next reader may begin it again.
+struct Begun {
+    relay: Arc<Relay>,
+    group: u64,
+    is_finished: bool,
+}
+
+impl Begun {
+    async fn by(mut self, fetching: impl Future<Output = ()>) {
+        fetching.await;
+        self.is_finished = true;
+    }
+}
+
+impl Drop for Begun {
+    fn drop(&mut self) {
+        if !self.is_finished {
+            let fetched = slot(&self.relay.walks.fetched, self.group);
+            let _ = fetched.compare_exchange(self.group, u64::MAX, Relaxed, Relaxed);
+        }
     }
 }
 
@@ -111,7 +134,10 @@ impl Reader {
         // The next group too, so that it is here before the reader reaches it.
         for group in [0, 1].map(|ahead| listed.position / NEIGHBOURS + ahead) {
             if slot(&walks.fetched, group).swap(group, Relaxed) != group {
-                self.guess(worker.clone().fetch_group(Rc::downgrade(self), listed.clone(), group));
+                let begun = Begun { relay: worker.relay.clone(), group, is_finished: false };
+                let fetching =
+                    worker.clone().fetch_group(Rc::downgrade(self), listed.clone(), group);
+                self.guess(begun.by(fetching));
             }
         }
     }
