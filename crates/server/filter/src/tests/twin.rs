@@ -41,11 +41,11 @@ fn the_kernel_and_the_rules_agree_on_random_frames() {
     let other = UdpSocket::bind(("::", OTHER_PORT)).unwrap();
     let ends =
         [false, true].map(|is_v6| [DATA_PORT, OUTGOING_PORT].map(|port| (peer(is_v6, 0), port)));
-    let _connections: Vec<_> =
+    let mut connections: Vec<_> =
         ends.as_flattened().iter().map(|&(peer, port)| restore(peer, port)).collect();
 
     let mut seen = HashSet::new();
-    for seed in 0..4 {
+    for seed in 0..5 {
         let settings = Settings { whole_address: seed % 2 == 1, ..Settings::default() };
         let mut model = Model::new(&settings);
         let written = FIRST.wrapping_add(WRITTEN as u32);
@@ -81,7 +81,14 @@ fn the_kernel_and_the_rules_agree_on_random_frames() {
         }
 
         let (mut rng, mut proof) = (Rng::with_seed(seed), None);
-        for _ in 0..25_000 {
+        for number in 0..25_000 {
+            if (seed, number) == (4, 12_500) {
+                // Closing would not do: a command that another test starts has a copy of each.
+                connections
+                    .drain(..)
+                    .for_each(|socket| rustix::net::connect_unspec(socket).unwrap());
+                model.connections.clear();
+            }
             let segment = proof.take().unwrap_or_else(|| random_segment(&mut rng));
             let frame = random_frame(segment, &mut rng);
             let (action, after, _) = bpf::test_run(&programs.judge, &frame, 1).unwrap();
@@ -108,8 +115,6 @@ fn the_kernel_and_the_rules_agree_on_random_frames() {
             );
         }
     }
-    // No connection is closed here.
-    seen.insert(Verdict::Closed);
     assert_eq!(seen.len(), Verdict::Rationed as usize + 1, "only {seen:?} came up");
 }
 
@@ -120,7 +125,10 @@ fn the_programs_are_far_below_the_verifiers_limit() {
     let Programs { judge, admit, .. } = Programs::load(0).unwrap();
     let counts = [judge, admit].map(bpf::verified_instructions);
     println!("verified instructions: {counts:?}");
-    assert!(counts.iter().all(|&count| count < 200_000), "{counts:?}");
+    let is_linux_6 =
+        std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap().starts_with("6.");
+    let most = if is_linux_6 { 120_000 } else { 100_000 };
+    assert!(counts.iter().all(|&count| count < most), "{counts:?}");
 }
 
 fn random_segment(rng: &mut Rng) -> Segment {

@@ -8,7 +8,7 @@ use super::model::{
 };
 use crate::Settings;
 use crate::rules::Verdict::*;
-use crate::rules::limits::{CENSUS_LIFE, POSITION_PERIOD, SECOND};
+use crate::rules::limits::{CENSUS_LIFE, COOKIES_GO_ON_FOR, POSITION_PERIOD, SECOND};
 use crate::rules::packet::{ACK, RST};
 use crate::rules::{Socket, State};
 
@@ -116,6 +116,17 @@ fn a_remembered_position_holds_up_a_new_connection_on_the_same_ports_for_under_a
 
 #[test]
 fn a_flood_is_judged_without_sockets_and_an_idle_connection_outlasts_it() {
+    // Each SYN that passes leaves a mark, and forgeries that share a mark are looked up.
+    assert_few_lookups(800, |model, peer| _ = model.flood(peer.is_ipv6()));
+    assert_few_lookups(600, |model, first| {
+        let syn = |number| Segment::syn(peer(first.is_ipv6(), number), node(first, HTTP_PORT));
+        (1..=256).for_each(|number| _ = model.verdict(syn(number)));
+        let slot = &model.tables.slots[usize::from(first.is_ipv6())];
+        slot.flood_until.set(model.now + COOKIES_GO_ON_FOR);
+    });
+}
+
+fn assert_few_lookups(most: u32, begin_flood: impl Fn(&Model, SocketAddr)) {
     in_both_families(&Settings::default(), |model, idle| {
         model.prove_path(idle);
         model.connections.push((idle, DATA_PORT, OPEN));
@@ -127,7 +138,7 @@ fn a_flood_is_judged_without_sockets_and_an_idle_connection_outlasts_it() {
                 model.take_census(&model.tables);
             }
             model.now += CENSUS_LIFE - 1;
-            model.flood(idle.is_ipv6());
+            begin_flood(model, idle);
             model.lookups.set(0);
             for from in (1000..6000).map(|number| peer(idle.is_ipv6(), number)) {
                 assert_eq!(model.verdict(Segment::syn(from, to)), Cookie);
@@ -135,7 +146,7 @@ fn a_flood_is_judged_without_sockets_and_an_idle_connection_outlasts_it() {
                 assert_eq!(model.verdict(Segment { ack: 1 << 31, ..real }), OutOfWindow);
                 assert_eq!(model.verdict(real), Fits);
             }
-            assert_eq!(model.lookups.get() < 800, has_census);
+            assert_eq!(model.lookups.get() < most, has_census);
         }
     });
 }

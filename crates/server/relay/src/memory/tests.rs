@@ -75,10 +75,11 @@ fn a_cache_that_gives_way_keeps_what_is_popular_and_grows_back() {
 #[test]
 fn what_was_popular_makes_way_for_what_is() {
     let (cache, old, new) = (cache(32), samples(0..24, MIB), samples(24..48, MIB));
-    for (files, passes) in [(&old, 6), (&new, 10)] {
-        let pass = |_| files.iter().filter(|sample| read(&cache, sample)).count();
-        assert_eq!(Vec::from_iter((0..passes).map(pass)).last(), Some(&24));
-    }
+    let hits = |files: &[Sample]| files.iter().filter(|sample| read(&cache, sample)).count();
+    assert_eq!([&old; 6].map(|files| hits(files)), [0, 24, 24, 24, 24, 24]);
+    // The new stay once they have been read more often. A few may share a slot of the history.
+    let passes = [&new; 10].map(|files| hits(files));
+    assert!(passes[7] >= 20 && passes[9] == 24, "{passes:?}");
 }
 
 #[test]
@@ -137,6 +138,24 @@ fn slow_readers_of_popular_content_pin_an_eighth_of_a_cache_that_is_full() {
     assert!(!take(&files[39], Speed::Fast).is_copy());
     drop(payloads);
     assert!(!take(&files[39], Speed::Slow).is_copy());
+}
+
+#[test]
+fn slow_readers_who_pin_all_they_can_before_the_cache_is_full_keep_nothing_else_out() {
+    let (cache, files) = (cache(68), samples(0..56, MIB));
+    let take = |sample: &Sample| {
+        (0..3).for_each(|_| _ = read(&cache, sample));
+        sample.fill(&cache, 0..64).take(&mut (0..64), MIB, Speed::Slow).unwrap()
+    };
+    let payloads = Vec::from_iter(files.iter().map(take));
+    // Two runs fill a block, and 24 blocks of 32 may be lent.
+    assert_eq!(payloads.iter().filter(|payload| !payload.is_copy()).count(), 48);
+
+    // Reading fails if there is no room at once.
+    samples(100..300, MIB).iter().for_each(|sample| _ = read(&cache, sample));
+    let launch = samples(300..308, MIB);
+    let pass = |_| launch.iter().filter(|sample| read(&cache, sample)).count();
+    assert_eq!([0; 6].map(pass)[5], 8);
 }
 
 #[test]
