@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::io;
 use std::net::IpAddr;
 use std::rc::Rc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
 use ridgeline_proof::Time;
@@ -35,6 +36,8 @@ pub(crate) struct Connection {
     pub activity: Activity,
     /// It speaks plain HTTP, whose clients cannot resume elsewhere.
     pub is_http: Cell<bool>,
+    /// It has made a request.
+    has_asked: Cell<bool>,
     /// When it opened, until it has made a valid request or been counted as silent.
     silent_since: Cell<Option<Time>>,
     metrics: PortMetrics,
@@ -62,6 +65,7 @@ impl Connection {
             meter: Meter::default(),
             activity: Activity::default(),
             is_http: (!matches!(protocol, Protocol::Asks)).into(),
+            has_asked: false.into(),
             silent_since: Some(now).into(),
             metrics,
             may_start: matches!(protocol, Protocol::Asks).into(),
@@ -125,6 +129,7 @@ impl Connection {
     /// Notes an ask or an HTTP request.
     pub fn note_request(&self) {
         self.note_heard();
+        self.has_asked.set(true);
         self.asker.note_request();
     }
 
@@ -195,6 +200,15 @@ impl Connection {
         let is_kept_waiting = self.activity.kept_waiting.get() || self.sender.is_held();
         let alive = self.sender.still_for(now) <= limit || is_kept_waiting;
         alive.then_some(()).ok_or(Cut::TimedOut)
+    }
+
+    /// Whether a worker that drains may close it. An HTTP client does not send its first request
+    /// again, so that one has its usual time, unless no other process serves meanwhile.
+    pub fn is_idle(&self, now: Time) -> bool {
+        let is_new = self.is_http.get() && !self.has_asked.get();
+        let may_wait = is_new && self.shared().has_successor.load(Relaxed);
+        let time = if may_wait { FIRST_ANSWER_WITHIN } else { LAP_TIME };
+        self.activity.is_idle_for(now, time, &self.sender)
     }
 
     /// Adds the content that its peer has acknowledged to the worker's counts.

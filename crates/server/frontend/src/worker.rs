@@ -19,9 +19,7 @@ use crate::connection::Connection;
 use crate::door::Door;
 use crate::eviction::{self, Claim, Holder};
 use crate::frontend::{Protocol, Shared};
-use crate::limits::{
-    CONNECTION_BYTES, CONNECTIONS_MAX, EVICTION_SAMPLE, LAP_TIME, PATIENCE, SWEEP_EVERY,
-};
+use crate::limits::{CONNECTION_BYTES, CONNECTIONS_MAX, EVICTION_SAMPLE, PATIENCE, SWEEP_EVERY};
 use crate::metrics::Cut;
 use crate::placement;
 use crate::scheduler::{Payer, Standing, Terms};
@@ -153,11 +151,9 @@ impl Worker {
         while Some(Time::now()) < deadline && any_left() {
             sleep(SWEEP_EVERY).await;
             let now = Time::now();
-            self.retain(|it| {
-                match is_awaited(it) && it.activity.is_idle_for(now, LAP_TIME, &it.sender) {
-                    true => Err(Cut::TimedOut),
-                    false => Ok(()),
-                }
+            self.retain(|it| match is_awaited(it) && it.is_idle(now) {
+                true => Err(Cut::TimedOut),
+                false => Ok(()),
             });
         }
     }

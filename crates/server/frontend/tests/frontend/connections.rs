@@ -121,6 +121,22 @@ fn draining_finishes_the_responses_under_way() {
 }
 
 #[test]
+fn a_hand_over_waits_for_the_first_request_of_a_connection_that_it_has_accepted() {
+    let edge = Edge::start();
+    edge.publish("/studio/file", 1000);
+    let (mut late, mut idle) = (edge.connect(), edge.connect());
+    assert_eq!(idle.fetch("GET", "/studio/file", &[]).status, 200);
+    eventually(|| edge.metric("http_connections") == 2);
+    let _listeners = edge.frontend.share_listeners().unwrap();
+    let draining = std::thread::spawn(move || edge.frontend.drain(PATIENCE));
+    // A client sends its request again if a connection that it has used before is closed.
+    assert_eq!(idle.0.read(&mut [0]).unwrap(), 0);
+    std::thread::sleep(Duration::from_millis(500));
+    assert_eq!(late.fetch("GET", "/studio/file", &[]).status, 200);
+    draining.join().unwrap();
+}
+
+#[test]
 fn a_drain_waits_for_a_slow_download_and_serves_our_own_client_meanwhile() {
     let edge = Edge::start();
     let bytes = edge.publish("/studio/patch", 4 << 20);
