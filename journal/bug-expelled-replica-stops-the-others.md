@@ -34,3 +34,5 @@ while a replica of an earlier era answers whose membership lacks all that speak 
 A replica with old seeds that missed the expulsion, and reaches only the thief, cannot know better. With state it exits and
 names the latest seeds as the cure. With none it follows the thief. Both now
 need it to lack [its own notes](bug-old-seeds-mislead-a-replica.md) of the expulsion too.
+
+Found by: the audit of 0.3.0.

@@ -28,3 +28,5 @@ parent returns up to 3 s later, and from then on each node makes one more handsh
 `a_node_that_missed_an_expulsion_and_can_ask_only_that_replica_waits` is expected to fail. It sees just what it would after the
 operator's own recovery. The root key's signature on each era would tell the two apart, but recovery would then need that key, and a
 thief with a changed program could still sign in the old era.
+
+Found by: the audit of 0.3.0.

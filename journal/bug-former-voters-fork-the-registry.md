@@ -41,3 +41,5 @@ different entries can have the same ids. A start that no majority vouches for no
 Two old disks of five with old seeds still started alone, and the model shows that no wait can prevent it. So replicas now
 [keep notes outside their data folders](bug-old-seeds-mislead-a-replica.md). The second line knows only what was applied and saved, which after
 a crash reaches at least to the last change of replicas.
+
+Found by: the audit of 0.3.0.
