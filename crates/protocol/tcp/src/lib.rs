@@ -125,7 +125,8 @@ mod tests {
 
     #[test]
     fn an_accepted_connection_has_its_listeners_floor_if_the_kernel_takes_one() {
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        // An address of its own: the kernel starts from the round trip that it remembers for a pair.
+        let listener = TcpListener::bind("127.84.67.80:0").unwrap();
         let is_taken = set(&listener, TCP_RTO_MIN_US, RetransmitFloor::Short as c_int).is_ok();
         let _player = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let info = info(&listener.accept().unwrap().0).unwrap();
