@@ -13,6 +13,11 @@ proofs stay as they are, and the erased bytes are freed with their last user.
 A receipt needs the binding's own leaves, and an upload of the same tree sends the erased ones again. If a name comes to need them,
 as after a restore, the tree counts as missing, but its other files are still served, signed again and copied to new origins.
 
+Testers found three faults in the first version of this. Repair took a peer's trimmed copy for a damaged one that had the last bytes of
+a live file. Now no copy replaces one that has other leaves: the two are pieced together, and a leaf is left out only if it is good
+nowhere and has ended. That also mends a tree whose only rot is in a purged file, which was the second. And commands asked about whole
+trees, so one erased file kept its neighbours from an undo or a new key. Origins now say which leaves they lack.
+
 **Tries.** The first fix only made the command say "withdrew" and list the names that kept the bytes. Binding the neighbours to new
 trees would need their publisher's key, which neither the operator nor the end of a hold has. Holes in the old record would look
 like rot to an origin that has lost its index.

@@ -122,7 +122,7 @@ fn a_restore_does_not_make_an_old_purge_delete_what_was_published_again() {
     overlay.publish("/studio/signed", b"signed again");
     overlay.line("registry backup backup").succeeds();
     overlay.publish("/studio/back", b"back");
-    for step in ["key add studio", "key resign studio"] {
+    for step in ["key add studio", "key resign studio --all"] {
         overlay.line(step).succeeds();
     }
     overlay.publish("/studio/marker", b"marker");

@@ -99,7 +99,8 @@ pub type Reply = Result<Success, Refused>;
 /// What a granted request gives.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Success {
-    /// For each offered tree, what is needed, or `None` if the origin has it.
+    /// For each offered tree, what is needed, or `None` if the origin has it. If no bytes were offered, a
+    /// [`Need`] whose source is the tree itself gives the leaves that a good copy lacks.
     Lacking(Vec<Option<Need>>),
     /// Nothing more.
     Done,

@@ -25,16 +25,23 @@ pub async fn run(replica: &Replica) -> Infallible {
     if lab::planted("origin-healthy-early") {
         take_as_long_as_a_large_catalogue(replica).await;
     }
+    // The era, and the size of its catalogue when this process first heard of it.
+    let mut first_heard = None;
     loop {
         if replica.store.awaits_salvage() {
             salvage(replica).await;
         }
         let view = replica.follower.view();
+        let now = view.as_ref().map(|it| (it.bulletin.era, it.bulletin.catalogue.size));
+        if first_heard.map(|(era, _)| era) != now.map(|(era, _)| era) {
+            first_heard = now;
+        }
+        let history = first_heard.map_or(0, |(_, size)| size);
         let is_level = view.as_ref().is_none_or(|it| it.bulletin.catalogue == replica.indexed());
         let stepped = match view.filter(|_| !is_level) {
             Some(view) => {
                 let catalogue = replica.follower.catalogue().current();
-                replica.blocking(move |replica| step(replica, &view, &catalogue)).await
+                replica.blocking(move |replica| step(replica, &view, &catalogue, history)).await
             }
             None => Ok(false),
         };
@@ -97,8 +104,9 @@ impl Replica {
     }
 }
 
-/// Indexes one batch of entries. Returns whether it did anything.
-fn step(replica: &Replica, view: &View, catalogue: &Catalogue) -> io::Result<bool> {
+/// Indexes one batch of entries. Returns whether it did anything. Only the first `history` can be from
+/// before a restore.
+fn step(replica: &Replica, view: &View, catalogue: &Catalogue, history: u64) -> io::Result<bool> {
     let (from, size) = (replica.indexed(), view.bulletin.catalogue.size);
     // Never past the view, whose tables say which group stores each name.
     let end = replica.follower.applied().min(size).min(catalogue.size());
@@ -113,7 +121,9 @@ fn step(replica: &Replica, view: &View, catalogue: &Catalogue) -> io::Result<boo
         tracing::warn!("the registry was restored from a backup; indexing the catalogue again");
         return replica.store.change(|edit| edit.rewind()).map(|()| true);
     }
-    let (mut batch, mut bytes) = (Batch::default(), 0);
+    let is_history = from.size < history;
+    let end = if is_history { end.min(history) } else { end };
+    let (mut batch, mut bytes) = (Batch { is_history, ..Batch::default() }, 0);
     while frontier.size() < end && bytes < INDEX_BATCH_BYTES {
         let position = frontier.size();
         let encoded = catalogue.encoded(position)?;
@@ -152,6 +162,7 @@ struct Batch {
     names: HashMap<Name, Option<NamePlace>>,
     trees: HashMap<Hash, Tally>,
     aborted: Vec<UploadId>,
+    is_history: bool,
 }
 
 impl Batch {
@@ -254,19 +265,17 @@ impl Batch {
         {
             // After a restore, an old end is read again without the publish that came after it.
             let (taken_up, mut place) = (edit.taken_up(&root)?, None);
-            let is_news = ended_at.is_none_or(|at| at >= taken_up);
+            let is_news = !self.is_history || ended_at.is_none_or(|at| at >= taken_up);
+            let ended = if is_news { ended } else { Ranges::default() };
             edit.update(root, |slot| {
                 let mut row = slot.take().unwrap_or_else(|| TreeRow::new(publisher));
                 row.names = row.names.saturating_add_signed(names);
                 row.holds = row.holds.saturating_add_signed(holds);
                 row.dropped = !row.is_needed() && is_news;
                 row.ended = row.ended.with(&ended).without(&bound);
-                row.is_trim_due =
-                    !row.ended.is_empty() && (row.is_trim_due || !ended.is_empty() && is_news);
-                // A rewind forgets pins, so one shows that the tree has been published since.
-                let begun_at = begun_at.filter(|&at| at > taken_up || !row.pins.is_empty());
+                row.is_trim_due = !row.ended.is_empty() && (row.is_trim_due || !ended.is_empty());
                 *slot = (row.is_needed() || row.stored.is_some()).then_some(row);
-                place = begun_at.filter(|_| slot.is_some());
+                place = begun_at.filter(|&at| at > taken_up && slot.is_some());
             })?;
             place.into_iter().try_for_each(|place| edit.set_taken_up(&root, place))?;
         }

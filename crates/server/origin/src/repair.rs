@@ -23,6 +23,7 @@ use tokio::time::sleep;
 use crate::limits::{
     PEER_TIME_MAX, REPAIR_LINKS, REPAIR_PAUSE, REPAIR_PAUSE_MAX, TWIN_BYTES_MIN, TWIN_PAUSE,
 };
+use crate::piecing::Gathered;
 use crate::store::{Arrival, Commit, Flaw, Incoming, hooks, payloads_of, span};
 use crate::{Replica, piecing, transfer};
 
@@ -46,7 +47,7 @@ type Arriving = Arc<Mutex<HashSet<Fingerprint>>>;
 /// The copies that peers lately could not send, and when. Each try makes the peer read its copy.
 type Damaged = Mutex<HashMap<(Label, Hash), Time>>;
 
-/// The trees that a peer described, and then could not send.
+/// The trees that a peer described, and then could not send or had only part of.
 type Partial = HashMap<Hash, Wanted>;
 
 /// One sweep over the missing trees.
@@ -156,13 +157,16 @@ impl Pass<'_> {
         let peers = self.peers.iter().filter(|peer| !self.has_failed(peer));
         let links = join_all(peers.map(|peer| self.dial(peer))).await.into_iter().flatten();
         let gathered =
-            piecing::gather(self.replica, links.collect(), put.root, &put.layout, &erased.leaves);
-        let Some(payloads) = gathered.await? else {
+            piecing::gather(self.replica, links.collect(), put.root, &put.layout, erased);
+        let Some(Gathered { payloads, erased, arrival }) = gathered.await? else {
             tracing::error!(root = %put.root, "part of a tree is good on no origin in reach");
             return Ok(());
         };
+        wanted.erased = erased;
         let store = move |replica: &Replica| {
-            for sent in [wanted.put.sent.clone(), Need::whole(wanted.put.sketch.bytes())] {
+            let Put { layout, sketch, .. } = &wanted.put;
+            let need = replica.store.need(&layout.publisher(), sketch, &[])?;
+            for sent in [need, Need::whole(sketch.bytes())] {
                 wanted.ask_for(sent);
                 let Some(mut incoming) = wanted.incoming() else { break };
                 wanted
@@ -172,7 +176,7 @@ impl Pass<'_> {
                     .iter()
                     .for_each(|range| incoming.push(&payloads[span(range)]));
                 if let Ok(record) = replica.assemble(incoming)? {
-                    return replica.store.put(record, Arrival::Repair).map(Some);
+                    return replica.store.put(record, arrival).map(Some);
                 }
             }
             Ok(None)
@@ -214,8 +218,9 @@ impl Pass<'_> {
                 may_borrow: true,
             });
         }
-        let mut wanted =
-            self.replica.blocking(|it| keep_better(it, wanted)).await.map_err(Failure::Disk)?;
+        let (mut wanted, to_piece) =
+            self.replica.blocking(|it| sort_out(it, wanted)).await.map_err(Failure::Disk)?;
+        partial.extend(to_piece);
         let (mut reader, mut writer) = link.split();
         while !wanted.is_empty() {
             let mut wave = self.next_wave(&mut wanted).await.map_err(Failure::Disk)?;
@@ -290,12 +295,18 @@ impl Wanted {
     }
 }
 
-/// Leaves out the copies that lack what ours lacks. Blocks.
-fn keep_better(replica: &Replica, mut trees: Vec<Wanted>) -> io::Result<Vec<Wanted>> {
-    let roots = Vec::from_iter(trees.iter().map(|it| it.put.root));
-    let mut rows = replica.store.rows(&roots)?.into_iter();
-    trees.retain(|it| rows.next().flatten().is_none_or(|row| row.prefers(&it.erased.leaves)));
-    Ok(trees)
+/// Gives the copies that can replace ours, and those that can only add to it. Blocks.
+fn sort_out(replica: &Replica, trees: Vec<Wanted>) -> io::Result<(Vec<Wanted>, Partial)> {
+    let rows = replica.store.rows(&Vec::from_iter(trees.iter().map(|it| it.put.root)))?;
+    let (mut better, mut partial) = (Vec::new(), Partial::new());
+    for (tree, row) in trees.into_iter().zip(rows) {
+        match row.filter(|row| !row.prefers(&tree.erased.leaves)) {
+            None => better.push(tree),
+            Some(row) if row.intact().is_some_and(|it| tree.erased.leaves.cover(&it.erased)) => {}
+            Some(_) => _ = partial.insert(tree.put.root, tree),
+        }
+    }
+    Ok((better, partial))
 }
 
 /// Trees that are fetched together. None has content that another tree on its way has too: such a

@@ -156,14 +156,10 @@ impl Session<'_> {
         let roots: Vec<_> = trees.iter().map(|tree| tree.root).collect();
         let rows = pin_those_here(self.replica, &self.key, &roots, pin).await?;
         let offer = move |replica: &Replica| {
-            // One who offers no bytes asks about names that are bound already.
-            let is_here = |tree: &Offered, row: TreeRow| match tree.sketch.bytes() {
-                0 => row.has_all_in_use(),
-                _ => row.has(&Ranges::whole(TREE_LEAVES_MAX)),
-            };
-            let needs = trees.iter().zip(rows).map(|(tree, row)| {
-                let need = || replica.store.need(&account.name, &tree.sketch, &tree.sources);
-                (!row.is_some_and(|row| is_here(tree, row))).then(need)
+            let needs = trees.iter().zip(rows).map(|(tree, row)| match row {
+                _ if tree.sketch.bytes() == 0 => questions::lack_of(tree.root, row).map(Ok),
+                Some(row) if row.has(&Ranges::whole(TREE_LEAVES_MAX)) => None,
+                _ => Some(replica.store.need(&account.name, &tree.sketch, &tree.sources)),
             });
             needs.map(Option::transpose).collect::<io::Result<_>>().map_err(disk)
         };

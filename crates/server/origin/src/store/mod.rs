@@ -50,8 +50,7 @@ pub use self::coverage::{Coverage, Extent};
 use self::index::Index;
 pub use self::index::{Edit, Indexed, NamePlace, Snapshot};
 use self::packs::{Packs, Retainer, Written};
-use self::record::Header;
-pub use self::record::{Located, Outline, bounds, payloads_of, span};
+pub use self::record::{Header, Located, Outline, bounds, payloads_of, span};
 pub use self::row::{Pin, Placement, Purpose, TreeRow};
 pub use self::sharing::hooks;
 pub use self::summary::Summary;
@@ -137,6 +136,8 @@ pub enum Arrival {
     Salvage,
     /// A name needs it. If that name has gone meanwhile, the tree is not stored.
     Repair,
+    /// The same, and it has every good leaf of the record here, which it replaces.
+    Pieced(Extent),
     /// It replaces a record of the first format, at no cost to the quota.
     Upgrade,
 }
@@ -315,6 +316,7 @@ impl Store {
                 }
                 let Some(row) = slot else { return };
                 is_new = row.prefers(&placement.erased)
+                    || row.stored.as_ref().is_some_and(|it| arrival == Arrival::Pieced(it.record))
                     || row.intact().is_some_and(|copy| copy.is_old && !placement.is_old);
                 if is_new {
                     row.stored = Some(placement);

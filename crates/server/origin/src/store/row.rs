@@ -122,12 +122,12 @@ impl TreeRow {
         self.intact().is_some_and(|copy| !copy.erased.cover(&self.ended))
     }
 
-    /// Whether a good copy without these leaves is better than the present one.
+    /// Whether a good copy without these leaves should replace the present one. It must have all that
+    /// this has, since even a damaged copy may hold the last good bytes of a file.
     pub fn prefers(&self, erased: &Ranges) -> bool {
-        self.intact().is_none_or(|copy| {
-            copy.erased != *erased && copy.erased.cover(erased)
-                || !self.has_all_in_use() && self.ended.cover(erased)
-        })
+        self.stored
+            .as_ref()
+            .is_none_or(|it| it.erased.cover(erased) && (it.damaged || it.erased != *erased))
     }
 
     /// Whether a live or a held name needs it.
