@@ -33,7 +33,7 @@ pub async fn spare_needed(
         let channel = targets[&known.binding.name].channel.clone();
         spared.push(Refusal::InUse { name: known.binding.name, channel });
     }
-    for release in releases_over(client, chosen).await? {
+    for release in releases_over(client, chosen).await?.iter().filter(|it| it.life == Life::Live) {
         let name = &release.binding.name;
         let is_live_file = |it: &Known| {
             (it.life, it.binding.kind) == (Life::Live, Kind::File) && it.binding.name.is_under(name)
@@ -63,7 +63,7 @@ pub async fn spare_needed(
     Ok(spared)
 }
 
-/// The live releases that some of `chosen` are under, and that are not chosen themselves.
+/// The releases, in any state, that some of `chosen` are under, and that are not chosen themselves.
 async fn releases_over(client: &RegistryClient, chosen: &[Known]) -> Result<Vec<Known>> {
     let mut folders: BTreeSet<_> = chosen.iter().flat_map(|it| it.binding.name.folders()).collect();
     for known in chosen {
@@ -71,11 +71,42 @@ async fn releases_over(client: &RegistryClient, chosen: &[Known]) -> Result<Vec<
     }
     let mut releases = Vec::new();
     for state in client.look_up(&Vec::from_iter(folders)).await.map_err(failed)? {
-        if let NameState::Bound(Binding { name, kind: Kind::Release, .. }) = state {
+        if let NameState::Bound(it) | NameState::Retired(it) = state
+            && let Binding { name, kind: Kind::Release, .. } = it
+        {
             releases.extend(client.known(&name).await.map_err(failed)?);
         }
     }
     Ok(releases)
+}
+
+/// The blocks and deltas of the retired releases that list one of the `doomed` files. They have
+/// copies of its bytes, and without it their release cannot be brought back.
+pub async fn copies(
+    client: &RegistryClient,
+    tables: &Tables,
+    doomed: &[Known],
+) -> Result<Vec<Known>> {
+    let (mut copies, own) = (Vec::new(), HashSet::<_>::from_iter(withdrawal_order(doomed)));
+    for release in releases_over(client, doomed).await?.iter().filter(|it| it.life != Life::Live) {
+        let (name, mut parts) = (&release.binding.name, Vec::new());
+        let is_left = |it: &Known| it.life != Life::Gone && !own.contains(&it.binding.name);
+        let note = |it: Known| parts.extend(is_left(&it).then_some(it));
+        let span = Span::Prefix(format!("{name}/{STATE_FOLDER}/"));
+        client.survey(span, note).await.map_err(failed)?;
+        if parts.is_empty() {
+            continue;
+        }
+        match stored_files(client, tables, &release.binding).await {
+            Ok(listed) if listed.is_disjoint(&own) => {}
+            Ok(_) => copies.extend(parts),
+            Err(error) => tracing::warn!(
+                "copies may stay under {name}/{STATE_FOLDER}, since the manifest of {name} cannot \
+                 be read: {error:#}"
+            ),
+        }
+    }
+    Ok(copies)
 }
 
 /// Whether a name under a release is one of its files.

@@ -200,7 +200,20 @@ async fn withdraw(
     if let Some(why) = spared.iter().find(is_fatal).filter(|_| args.older_than.is_none()) {
         return Err(failed(why.clone()));
     }
+    let mut copies = Vec::new();
+    if args.free {
+        retiring::check_revoked(tables, chosen)?;
+    }
+    if args.now {
+        copies = retiring::copies(client, tables, chosen).await?;
+        retiring::spare_needed(config, client, tables, &mut copies).await?;
+    }
+    // They go first, since a rerun would not look for them once the file is gone.
+    if !args.dry_run && !copies.is_empty() {
+        retiring::purge(client, &copies).await?;
+    }
     take(client, tables, args, chosen).await?;
+    chosen.extend(copies);
     if !args.dry_run && !args.free {
         let mut late = retiring::late_parts(client, chosen).await?;
         retiring::spare_needed(config, client, tables, &mut late).await?;
@@ -217,7 +230,6 @@ async fn take(
     names: &[Known],
 ) -> Result<()> {
     match args {
-        Args { dry_run: true, free: true, .. } => retiring::check_revoked(tables, names),
         Args { dry_run: true, .. } => Ok(()),
         Args { free: true, .. } => retiring::free(client, tables, names).await,
         Args { now: true, .. } => retiring::purge(client, names).await,

@@ -57,3 +57,20 @@ fn a_release_is_not_signed_again_without_a_file_but_is_without_a_neighbour() {
     assert_eq!(overlay.get("/studio/1", &[]), Err(4));
     assert_whole(&overlay, "/studio/2");
 }
+
+#[test]
+fn deleting_a_file_of_a_held_release_deletes_the_parts_that_copy_it() {
+    let overlay = start();
+    overlay.build("one");
+    overlay.publish("/studio/1/notes", b"notes");
+    overlay.line("publish one /studio/1").succeeds();
+    overlay.line("retire /studio/1").succeeds();
+    let held = overlay.names("--all --held");
+    assert!(held.iter().any(|name| name.contains("/.ridgeline/block-")), "{held:?}");
+    overlay.line("retire /studio/1/notes --now").succeeds();
+    overlay.line("retire /studio/1/game --now --dry-run").succeeds();
+    overlay.line("retire /studio/1/game --now --free").fails_with(1);
+    assert_eq!(overlay.names("--all --held"), held);
+    overlay.line("retire /studio/1/game --now").succeeds();
+    assert_eq!(overlay.names("--all --held"), ["/studio/1", "/studio/1/data/level"]);
+}
