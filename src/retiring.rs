@@ -13,7 +13,7 @@ use ridgeline_proof::{Binding, Kind, Name, Tables};
 use ridgeline_publisher::{Error, Origins, files_in, published_with};
 use ridgeline_registry_client::limits::name_batches;
 use ridgeline_registry_client::{Known, Life, NameState, Refusal, RegistryClient, Span};
-use ridgeline_release::{Manifest, STATE_FOLDER};
+use ridgeline_release::{Manifest, STATE_FOLDER, is_short_cut};
 
 use crate::exit::Exit;
 use crate::listing::is_internal;
@@ -236,8 +236,10 @@ pub async fn make_whole(
 ) -> Result<Vec<Broken>> {
     let (mut broken, mut needed) = (Vec::new(), HashMap::new());
     for release in chosen.iter().filter(|it| it.binding.kind == Kind::Release) {
-        let absent = absent_files(client, release).await?;
-        match absent.iter().find(|it| it.life == Life::Gone || !can_return(&it.binding)) {
+        let is_lost = |it: &Known| it.life == Life::Gone || !can_return(&it.binding);
+        let mut absent = absent_files(client, release).await?;
+        absent.retain(|it| !(is_lost(it) && is_short_cut(&it.binding.name)));
+        match absent.iter().find(|it| is_lost(it)) {
             Some(Known { binding, .. }) => broken
                 .push(Broken { release: release.binding.name.clone(), file: binding.name.clone() }),
             None => needed.extend(absent.into_iter().map(|it| (it.binding.name.clone(), it))),
@@ -281,9 +283,11 @@ async fn absent_files(client: &RegistryClient, release: &Known) -> Result<Vec<Kn
     };
     client.survey(span, note).await.map_err(failed)?;
     let mut absent: Vec<_> = files.into_values().filter(|it| it.life != Life::Live).collect();
-    // A release that was deleted may have been published again without its first deltas.
+    // A release may have been published again without some of its first parts.
     absent.retain(|Known { binding: Binding { name, .. }, life, .. }| {
-        *life != Life::Gone || were_kept.contains(name) || !is_internal(&release.binding.name, name)
+        let is_spare =
+            is_short_cut(name) || (*life == Life::Gone && is_internal(&release.binding.name, name));
+        were_kept.contains(name) || !is_spare
     });
     keep_needed(client, release, &mut absent).await?;
     absent.sort_by_key(|it| it.first);
@@ -325,7 +329,8 @@ pub async fn restore(client: &RegistryClient, chosen: &[Known]) -> Result<()> {
     client.restore(&names).await.map_err(failed)?;
     // A retire that ran meanwhile may have taken a file. From now on the registry refuses that.
     for release in chosen.iter().filter(|it| it.binding.kind == Kind::Release) {
-        if let Some(file) = absent_files(client, release).await?.pop() {
+        let absent = absent_files(client, release).await?;
+        if let Some(file) = absent.into_iter().rfind(|it| !is_short_cut(&it.binding.name)) {
             let (release, file) = (release.binding.name.clone(), file.binding.name);
             client.retire(std::slice::from_ref(&release)).await.map_err(failed)?;
             anyhow::bail!("{release} stays retired, since {file} was retired meanwhile; try again");

@@ -13,7 +13,7 @@ use ridgeline_registry_client::limits::PATIENCE;
 use ridgeline_registry_client::{
     Error, Known, Life, Log, Refusal, RegistryClient, Span, dates_log,
 };
-use ridgeline_release::STATE_FOLDER;
+use ridgeline_release::{STATE_FOLDER, is_short_cut};
 use serde_json::json;
 
 use super::publish;
@@ -256,7 +256,8 @@ async fn undo(
         !tables.is_revoked(it.key) || signer.as_ref().is_some_and(|(record, _)| record.contains(it))
     };
     let unknown = chosen.extract_if(.., |it| !can_return(&it.binding));
-    let unknown: Vec<_> = unknown.map(|it| it.binding.name).collect();
+    let mut unknown: Vec<_> = unknown.map(|it| it.binding.name).collect();
+    unknown.retain(|name| *name == args.name || !is_short_cut(name));
     let broken = retiring::make_whole(client, chosen, can_return).await?;
     // The registry lets a name back under a channel that a revoked key has moved, for `key undo`.
     let names = Vec::from_iter(chosen.iter().map(|it| it.binding.name.clone()));

@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use super::start;
-use crate::common::Overlay;
+use crate::common::{Overlay, eventually};
 
 fn assert_whole(overlay: &Overlay, release: &str) {
     overlay.line(&format!("channel set /studio/stable {release} --no-estimate")).succeeds();
@@ -73,4 +73,51 @@ fn deleting_a_file_of_a_held_release_deletes_the_parts_that_copy_it() {
     assert_eq!(overlay.names("--all --held"), held);
     overlay.line("retire /studio/1/game --now").succeeds();
     assert_eq!(overlay.names("--all --held"), ["/studio/1", "/studio/1/data/level"]);
+}
+
+#[test]
+fn a_release_does_without_a_delta_that_is_left_under_a_revoked_key() {
+    for was_retired in [false, true] {
+        let overlay = start();
+        overlay.build("one");
+        overlay.export("builder");
+        for number in [1, 2] {
+            let publish = format!("publish one /studio/{number} --channel /studio/beta");
+            overlay.on("builder", &publish).succeeds();
+        }
+        overlay.line("channel delete /studio/beta").succeeds();
+        if was_retired {
+            overlay.line("retire /studio/2").succeeds();
+        }
+        overlay.revoke_key();
+        overlay.add_key("");
+        for step in ["publish one /studio/2", "retire /studio/2", "retire /studio/2 --undo"] {
+            overlay.line(step).succeeds();
+        }
+        assert_whole(&overlay, "/studio/2");
+    }
+}
+
+#[test]
+fn a_release_is_signed_again_without_a_delta_that_is_left_under_a_revoked_key() {
+    let overlay = start();
+    overlay.build("one");
+    overlay.export("builder");
+    for number in [1, 2] {
+        overlay
+            .on("builder", &format!("publish one /studio/{number} --channel /studio/beta"))
+            .succeeds();
+    }
+    overlay.revoke_key();
+    let second = overlay.add_key("");
+    overlay.line("publish one /studio/2").succeeds();
+    let third = overlay.add_key("");
+    overlay.line(&format!("key resign --all --trust {second}")).succeeds();
+    overlay.line(&format!("key revoke {second}")).succeeds();
+    assert_eq!(overlay.line("ls /studio/2").succeeds()["names"][0]["key_id"], third);
+    overlay.line(&format!("key revoke {third}")).succeeds();
+    overlay.add_key("");
+    overlay.line("key resign").succeeds();
+    eventually("it is served", || overlay.get("/studio/2/game", &[]).is_ok());
+    assert_whole(&overlay, "/studio/2");
 }

@@ -93,6 +93,13 @@ pub fn is_delta_name(name: &Name) -> bool {
     name.as_str().contains(&format!("/{STATE_FOLDER}/delta-"))
 }
 
+/// Whether `name` is a part that players can do without, and that only a publish with a base makes: a
+/// delta from another release, or the list of ancestors.
+pub fn is_short_cut(name: &Name) -> bool {
+    let part = name.as_str().rsplit_once(&format!("/{STATE_FOLDER}/")).map(|(_, part)| part);
+    part.is_some_and(|it| it == "ancestors" || (it.starts_with("delta-") && it != "delta-none"))
+}
+
 /// The name of the empty file by which the registry alone can tell that `release` is secret.
 pub fn secret_mark_name(release: &Name) -> Result<Name, NameError> {
     release.join(&format!("{STATE_FOLDER}/secret"))

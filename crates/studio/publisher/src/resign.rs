@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Binding, KeyId, KeyRow, Kind, Name, SignedRoot, Tables};
 use ridgeline_registry_client::{Known, Refusal, Span};
-use ridgeline_release::STATE_FOLDER;
+use ridgeline_release::{STATE_FOLDER, is_short_cut};
 
 use crate::item::unreadable;
 use crate::ledger::Vouched;
@@ -118,7 +118,8 @@ impl Publisher {
         left: &[Name],
     ) -> Result<Vec<Name>, Error> {
         let folders: HashSet<_> = left.iter().flat_map(Name::folders).collect();
-        let (left, mut broken) = (HashSet::from_iter(left), Vec::new());
+        let (left, mut broken) =
+            (HashSet::from_iter(left.iter().filter(|it| !is_short_cut(it))), Vec::new());
         for release in releases_among(bindings).filter(|it| folders.contains(it)) {
             if self.needs_offline(release, &left).await? {
                 broken.push(release.clone());
@@ -133,6 +134,10 @@ impl Publisher {
     async fn needs_offline(&self, release: &Name, left: &HashSet<&Name>) -> Result<bool, Error> {
         let Some(known) = self.registry().known(release).await? else { return Ok(false) };
         let (tables, mut offline) = (self.tables().await?, Vec::new());
+        // One that is served anyway must not be left to a key that is about to be revoked.
+        if !tables.is_revoked(known.binding.key) {
+            return Ok(false);
+        }
         let note = |Known { binding: Binding { name, key, .. }, first, .. }| {
             if first < known.first && tables.is_revoked(key) && left.contains(&name) {
                 offline.push(name);
