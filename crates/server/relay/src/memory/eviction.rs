@@ -76,6 +76,7 @@ pub(super) struct Search<'a> {
 pub(super) struct Blocks {
     pool: Arc<Pool>,
     bytes_max: usize,
+    bytes_at_first: usize,
     /// What the runs' proofs and table entries take.
     overhead: usize,
     queued: HashMap<usize, Queued, RandomState>,
@@ -101,6 +102,7 @@ impl Blocks {
         Self {
             pool,
             bytes_max,
+            bytes_at_first: bytes_max,
             overhead: 0,
             queued: HashMap::default(),
             queues: Default::default(),
@@ -205,7 +207,10 @@ impl Blocks {
     /// The most blocks that new runs may use. One more is for copying out of a block that goes.
     fn limit(&self) -> usize {
         let tables = self.overhead + self.history.footprint();
-        (self.bytes_max.saturating_sub(tables) / BLOCK_BYTES).max(2) - 1
+        let blocks = |bytes: usize| (bytes.saturating_sub(tables) / BLOCK_BYTES).max(2) - 1;
+        // What was lent before it shrank cannot be taken back, and must leave other readers some room.
+        let own = blocks(self.bytes_max);
+        own.max(self.pool.on_loan() + own.div_ceil(4)).min(blocks(self.bytes_at_first))
     }
 
     fn bar(&self) -> u8 {

@@ -102,6 +102,11 @@ impl Pool {
         self.state.lock().in_use
     }
 
+    /// How many of them sends are using.
+    pub fn on_loan(&self) -> usize {
+        self.on_loan.load(Relaxed)
+    }
+
     /// Whether the next block would be one that something has to leave.
     pub fn is_full(&self) -> bool {
         self.is_full.load(Relaxed)

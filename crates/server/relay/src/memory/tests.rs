@@ -73,6 +73,24 @@ fn a_cache_that_gives_way_keeps_what_is_popular_and_grows_back() {
 }
 
 #[test]
+fn a_cache_that_gives_way_under_readers_who_stall_still_has_room_for_others() {
+    let fit: fn(&Cache) = |cache| cache.fit(Time::ZERO, 0);
+    for give_way in [fit, Cache::shrink] {
+        let (cache, files) = (cache(96), samples(0..60, MIB));
+        let take =
+            |it: &Sample| it.fill(&cache, 0..64).take(&mut (0..64), MIB, Speed::Fast).unwrap();
+        let _stalled = Vec::from_iter(files.iter().map(take));
+        give_way(&cache);
+        let later = Time::ZERO + Duration::from_secs(1);
+        for sample in samples(100..140, MIB) {
+            sample.complete(&cache.get_or_add(later, &sample.file, 0..64).unwrap(), 0..64);
+        }
+        // They pin 30 blocks, and the others get a quarter of the 10 that it should have.
+        assert!(cache.pool.in_use() <= 34, "{}", cache.pool.in_use());
+    }
+}
+
+#[test]
 fn what_was_popular_makes_way_for_what_is() {
     let (cache, old, new) = (cache(32), samples(0..24, MIB), samples(24..48, MIB));
     let hits = |files: &[Sample]| files.iter().filter(|sample| read(&cache, sample)).count();
