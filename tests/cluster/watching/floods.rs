@@ -4,13 +4,14 @@
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
+use nix::sched::{CloneFlags, unshare};
 use ridgeline_traffic::attack::{Flood, Kind, Plan, Stream};
 
 use super::alerts::Prometheus;
 use super::browser::Tab;
 use super::page::watch;
 use super::{Running, small_overlay};
-use crate::common::{BINARY, Overlay, eventually};
+use crate::common::{BINARY, Overlay, eventually, run};
 
 /// What an attack counts as: its name on the page, and the counters that Prometheus adds up for it.
 type Junk = (&'static str, &'static [&'static str]);
@@ -143,6 +144,9 @@ fn honest_players(overlay: &Overlay, edge: &str) -> Running {
 
 #[test]
 fn each_attack_shows_at_its_node_and_rate_and_honest_players_show_none() {
+    // The page also shows what the kernel counts, and other tests' traffic is not this one's flood.
+    unshare(CloneFlags::CLONE_NEWNET).unwrap();
+    run("ip", &["link", "set", "lo", "up"]);
     let mut overlay = small_overlay();
     let (prometheus, (_watch, tab)) = (Prometheus::start(&mut overlay), watch(&overlay));
     let (mut watchers, players) =
