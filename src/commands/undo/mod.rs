@@ -14,7 +14,9 @@ use anyhow::{Result, bail, ensure};
 use ridgeline_config::Config;
 use ridgeline_proof::{GrantedKey, KeyId, Name, Tables};
 use ridgeline_publisher::{Error, Publisher};
-use ridgeline_registry_client::{Known, Life, Refusal, RegistryClient, Sighting};
+use ridgeline_registry_client::{
+    Error as RegistryError, Known, Life, Refusal, RegistryClient, Sighting,
+};
 
 use self::damage::{Damage, Stage, Theft};
 use self::report::Tasks;
@@ -129,7 +131,7 @@ impl Repair<'_> {
         let made: Vec<_> = made.map(|(channel, _)| channel.clone()).collect();
         let deleted = self.client.delete_channels(&made).await.map_err(failed);
         self.note(deleted, "deleting channels")?;
-        let restored = self.restore(damage.retired.clone()).await;
+        let restored = self.restore(damage).await;
         self.note(restored, "bringing names back")?;
         let signed = self.owner.take_over(retiring::signing_order(damage.unsigned.iter())).await;
         let failed_to_sign = |error| match error {
@@ -151,7 +153,27 @@ impl Repair<'_> {
         self.note(discarded, "discarding")
     }
 
-    async fn restore(&mut self, mut names: Vec<Known>) -> Result<()> {
+    /// The registry lets a name back under any channel that a revoked key has moved. That is right
+    /// only for the channels that are about to go back, so this drops names that would hide a file of
+    /// another.
+    async fn drop_hiding(&mut self, damage: &Damage, names: &mut Vec<Known>) -> Result<()> {
+        let stays = |it: Name| damage.target(&it).is_some() && !damage.channels.contains_key(&it);
+        loop {
+            let all = names.iter().map(|it| &it.binding.name);
+            let under = Vec::from_iter(all.filter(|it| it.folders().any(stays)).cloned());
+            match self.client.check_names(&under).await {
+                Err(RegistryError::Refused(Refusal::ShadowsChannel { name, channel })) => {
+                    names.retain(|it| !it.binding.name.is_under(&channel));
+                    self.obstacles.push(Refusal::ShadowsChannel { name, channel }.to_string());
+                }
+                checked => return checked.map_err(failed),
+            }
+        }
+    }
+
+    async fn restore(&mut self, damage: &Damage) -> Result<()> {
+        let mut names = damage.retired.clone();
+        self.drop_hiding(damage, &mut names).await?;
         let origins = self.owner.origins().await.map_err(publish::failed)?;
         let unstored = retiring::drop_unstored(&origins, &mut names).await;
         let why = |name| format!("too few origins have the bytes of {name}");

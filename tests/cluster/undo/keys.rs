@@ -135,3 +135,26 @@ fn a_replaced_key_lets_no_name_back_in_front_of_a_channels_file() {
     assert!(refused.code != 0 && refused.stderr.contains("would hide a file"), "{refused:?}");
     overlay.line("ls /studio/stable/").fails_with(3);
 }
+
+#[test]
+fn undoing_a_theft_lets_no_name_back_in_front_of_a_channel_that_stays() {
+    let overlay = start();
+    overlay.build("one");
+    for name in ["/studio/stable/game", "/studio/other"] {
+        overlay.publish(name, b"ours");
+    }
+    overlay.export("thief");
+    let since = super::theft::next_second();
+    overlay.on("thief", "retire /studio/stable/game").succeeds();
+    overlay.on("thief", "retire /studio/other").succeeds();
+    let second = overlay.add_key("");
+    overlay.export("builder");
+    overlay.on("builder", "publish one /studio/1 --channel /studio/stable").succeeds();
+    overlay.add_key("");
+    overlay.line(&format!("key resign --all --trust {second}")).succeeds();
+    overlay.line(&format!("key revoke {second}")).succeeds();
+    overlay.revoke_key();
+    let left = overlay.line(&format!("key undo {} --since {since}", overlay.key)).fails_with(1);
+    assert!(left.contains("would hide a file"), "{left}");
+    assert_eq!(overlay.names("--held"), ["/studio/stable/game"]);
+}
