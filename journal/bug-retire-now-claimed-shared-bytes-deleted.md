@@ -13,10 +13,13 @@ proofs stay as they are, and the erased bytes are freed with their last user.
 A receipt needs the binding's own leaves, and an upload of the same tree sends the erased ones again. If a name comes to need them,
 as after a restore, the tree counts as missing, but its other files are still served, signed again and copied to new origins.
 
-Testers found three faults in the first version of this. Repair took a peer's trimmed copy for a damaged one that had the last bytes of
+Testers found four faults in the first version of this. Repair took a peer's trimmed copy for a damaged one that had the last bytes of
 a live file. Now no copy replaces one that has other leaves: the two are pieced together, and a leaf is left out only if it is good
 nowhere and has ended. That also mends a tree whose only rot is in a purged file, which was the second. And commands asked about whole
 trees, so one erased file kept its neighbours from an undo or a new key. Origins now say which leaves they lack.
+
+A fourth was that each trim aborted a running `key resign`, which gave up while small files kept ending. A trim now waits for an upload
+whose link is in use (`a_trim_waits_for_an_upload_that_is_running`).
 
 **Tries.** The first fix only made the command say "withdrew" and list the names that kept the bytes. Binding the neighbours to new
 trees would need their publisher's key, which neither the operator nor the end of a hold has. Holes in the old record would look

@@ -156,6 +156,9 @@ pub const WITHDRAWALS_LAG: Duration = Duration::from_secs(1);
 /// The pause between its questions.
 pub const WITHDRAWALS_PAUSE: Duration = Duration::from_millis(250);
 
+/// The pause after a parent of an earlier version, since each try of one costs a handshake.
+pub const WITHDRAWALS_REDIAL_PAUSE: Duration = Duration::from_secs(1);
+
 /// The names that it keeps from the answers, at about 32 bytes each. Past it, it asks no more.
 pub const WITHDRAWALS_KEPT_MAX: usize = 1 << 19;
 

@@ -14,7 +14,9 @@ use tokio::time::sleep;
 
 use crate::View;
 use crate::follower::{Shared, lease_now};
-use crate::limits::{PAGE_TIME_MIN, WITHDRAWALS_LINKS_MAX, WITHDRAWALS_PAUSE};
+use crate::limits::{
+    PAGE_TIME_MIN, WITHDRAWALS_LINKS_MAX, WITHDRAWALS_PAUSE, WITHDRAWALS_REDIAL_PAUSE,
+};
 use crate::pages::{KeptLink, link_to};
 
 /// Never returns.
@@ -102,12 +104,15 @@ async fn ask(
     request: PageRequest,
 ) -> WithdrawalsReply {
     let asking = async {
-        let (mut link, mut reply) = (link_to(shared, kept, parent).await?, None);
-        if link.level() >= 2 {
-            let (meter, stall) = (link.meter(), patience(PAGE_TIME_MIN, link.round_trip()));
-            let request = CatalogueRequest::Withdrawals(request);
-            reply = meter.while_moving(stall, link.call(&request)).await?;
+        let mut link = link_to(shared, kept, parent).await?;
+        if link.level() < 2 {
+            // It is not kept, since nothing on it would show that the parent has been upgraded.
+            sleep(WITHDRAWALS_REDIAL_PAUSE).await;
+            return Ok(None);
         }
+        let (meter, stall) = (link.meter(), patience(PAGE_TIME_MIN, link.round_trip()));
+        let request = CatalogueRequest::Withdrawals(request);
+        let reply = meter.while_moving(stall, link.call(&request)).await?;
         *kept = Some((parent, link));
         Ok::<_, LinkError>(reply)
     };

@@ -154,7 +154,10 @@ fn review(replica: &Replica, view: &View, batch: Vec<(Hash, Time)>) -> io::Resul
         for (root, changed) in batch {
             let Some(row) = index.tree(&root)? else { continue };
             let live = index.not_aborted(&row.pins)?;
-            match judge(&row, &live, is_revoked, now - changed, &replica.settings) {
+            // Neighbours may end all day, and an upload that is aborted for each would never commit.
+            let may_trim = !live.iter().any(|pin| replica.running.contains(pin.upload));
+            let judged = TreeRow { is_trim_due: row.is_trim_due && may_trim, ..row.clone() };
+            match judge(&judged, &live, is_revoked, now - changed, &replica.settings) {
                 Verdict::Keep => {}
                 Verdict::Abort(pins) => {
                     uploads

@@ -21,6 +21,7 @@ mod questions;
 mod quota;
 mod reads;
 mod repair;
+mod running;
 mod scrubber;
 mod seal;
 mod session;
@@ -49,6 +50,7 @@ use crate::health::Standing;
 use crate::intake::Intake;
 use crate::metrics::Metrics;
 use crate::quota::Unsynced;
+use crate::running::Running;
 use crate::scrubber::Suspects;
 pub use crate::settings::Settings;
 pub use crate::store::Outline;
@@ -73,6 +75,7 @@ struct Parts {
     intake: Intake,
     unsynced: Unsynced,
     suspects: Suspects,
+    running: Running,
     metrics: Metrics,
     standing: Mutex<Standing>,
 }
@@ -94,7 +97,7 @@ impl Origin {
         })?;
         follower.keep_entries_from(store.summary().cursor.size);
         let intake = Intake::new(settings.host_memory_bytes);
-        let (unsynced, suspects, standing) = Default::default();
+        let (unsynced, suspects, running, standing) = Default::default();
         let metrics = Metrics::register(metrics);
         let parts = Parts {
             follower,
@@ -105,6 +108,7 @@ impl Origin {
             intake,
             unsynced,
             suspects,
+            running,
             metrics,
             standing,
         };

@@ -15,8 +15,9 @@ use ridgeline_wire::Refusal;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use crate::limits::{REPLIES_PENDING_MAX, REVOKED_LINK_TIME, WORKING_INTERVAL};
+use crate::limits::{REPLIES_PENDING_MAX, REVOKED_LINK_TIME, UPLOAD_QUIET_MAX, WORKING_INTERVAL};
 use crate::pins::{may_use, pin_those_here};
+use crate::running::Token;
 use crate::store::{Arrival, Flaw, Incoming, Pin, TreeRow};
 use crate::{Replica, questions, seal, transfer};
 
@@ -31,11 +32,16 @@ pub async fn serve(replica: &Replica, mut link: Link, key: GrantedKey) -> Result
     }
     let ((reader, writer), unanswered) = (link.split(), AtomicUsize::new(0));
     let (replies, pending) = mpsc::channel(REPLIES_PENDING_MAX);
-    let mut session = Session { replica, reader, key, upload: None, sealed: None, signed: None };
+    let mut session =
+        Session { replica, reader, key, upload: None, sealed: None, signed: None, running: None };
     let reading = async {
         let replies = replies;
         loop {
-            let request = session.reader.recv().await?;
+            let Ok(request) = timeout(UPLOAD_QUIET_MAX, session.reader.recv()).await else {
+                session.running = None;
+                continue;
+            };
+            let request = request?;
             unanswered.fetch_add(1, Ordering::Relaxed);
             if !matches!(request, Request::Put(_)) {
                 // Only puts overlap, so a publisher that reads no replies piles up no long ones.
@@ -123,10 +129,13 @@ struct Session<'a> {
     sealed: Option<(Hash, Vec<Hash>, Vec<Ranges>)>,
     /// The bindings of the last receipt.
     signed: Option<Hash>,
+    running: Option<Token>,
 }
 
 impl Session<'_> {
     async fn handle(&mut self, request: Request) -> Result<Pending, LinkError> {
+        let upload = if let Request::Offer { upload, .. } = request { upload } else { self.upload };
+        self.running = upload.map(|upload| self.replica.running.note(upload));
         let reply = match request {
             Request::Put(put) => return self.put(put).await,
             Request::Offer { upload, serial, trees } => self.offer(upload, serial, trees).await,
