@@ -5,8 +5,8 @@ commits that were in the log had crossed: half a minute each. A thief could keep
 
 **Cause:** entries commit in order, and carried their changes with them.
 
-**Fix:** the leader sends a change of over 16 KiB to the other voters first, on links of their own, and logs it once a
-majority holds it. The entry then travels as a hash. A replica that lacks the change gets it whole, so nothing rests on
+**Fix:** the leader sends a change of over 16 KiB to the other voters first, on links of their own, and logs it once
+[they hold it](bug-far-voter-fell-behind.md). The entry then travels as a hash. A replica that lacks the change gets it whole, so nothing rests on
 what it holds, and the log's format and rules are as before. Shorter changes are in the log 64 KiB at a time.
 Cutting changes into several entries was rejected: it needs new rules in the log, and half-made changes in snapshots.
 

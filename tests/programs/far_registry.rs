@@ -1,6 +1,6 @@
 //! A registry whose replicas are so far apart that one entry takes half a minute to cross.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use ridgeline_bench::link::world::{Place, World};
@@ -9,10 +9,10 @@ use crate::common::{Outcome, Overlay, text};
 
 const FAR: Duration = Duration::from_millis(400);
 
-fn start(round_trip: fn(Place, Place) -> Duration) -> (World, Overlay) {
+fn start(regions: usize, round_trip: fn(Place, Place) -> Duration) -> (World, Overlay) {
     let world = World::enter(2.0, round_trip).unwrap();
     let overlay = Overlay::start_with(|plan| {
-        (plan.origins, plan.cores, plan.edges) = (1, 1, 1);
+        (plan.origins, plan.cores, plan.edges, plan.regions) = (1, regions, 1, regions);
         world.lay(plan).unwrap();
     });
     (world, overlay)
@@ -30,7 +30,7 @@ fn publish_a_full_commit(overlay: &Overlay) -> Outcome {
 
 #[test]
 fn a_full_commit_crosses_400_ms_with_2_percent_loss_and_a_revocation_follows() {
-    let (_world, overlay) = start(|_, _| FAR);
+    let (_world, overlay) = start(1, |_, _| FAR);
     publish_a_full_commit(&overlay).succeeds();
     overlay.revoke_key();
 }
@@ -38,7 +38,7 @@ fn a_full_commit_crosses_400_ms_with_2_percent_loss_and_a_revocation_follows() {
 #[test]
 fn a_revocation_does_not_wait_for_a_full_commit_to_cross() {
     let (_world, overlay) =
-        start(|from, to| if from.is_user || to.is_user { Duration::ZERO } else { FAR });
+        start(1, |from, to| if from.is_user || to.is_user { Duration::ZERO } else { FAR });
     let has_commit = |id: &str| {
         overlay.metrics(id).unwrap().sum_where("registry_requests_total", "kind", "commit") > 0.0
     };
@@ -55,4 +55,21 @@ fn a_revocation_does_not_wait_for_a_full_commit_to_cross() {
     });
     let listed = overlay.line("ls /studio").succeeds();
     assert_eq!(listed["names"].as_array().unwrap().len(), 0, "the commit took effect first");
+}
+
+#[test]
+fn the_one_far_voter_is_not_left_behind_by_a_full_commit() {
+    let (_world, overlay) = start(3, |from, to| {
+        let is_far = [from, to].iter().any(|it| it.region == 2) && !from.is_user && !to.is_user;
+        if is_far { FAR } else { Duration::ZERO }
+    });
+    overlay.leader(&["registry-0", "registry-1"]);
+    let began = Instant::now();
+    publish_a_full_commit(&overlay).succeeds();
+    let took = began.elapsed();
+    while overlay.metrics("registry-2").unwrap().sum("registry_catalogue_entries") < 1000.0 {
+        let limit = 2 * took + Duration::from_secs(5);
+        assert!(began.elapsed() < limit, "a new leader would wait for it, after {took:?}");
+        thread::sleep(Duration::from_millis(100));
+    }
 }

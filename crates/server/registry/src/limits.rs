@@ -218,8 +218,11 @@ pub const SHORT_BACKLOG_BYTES: usize = 64 << 10;
 /// A longer change is sent to the other replicas ahead of its entry.
 pub const SHORT_CHANGE_BYTES_MAX: usize = SHORT_BACKLOG_BYTES / 4;
 
-/// Such changes that are on their way to one replica. Further ones wait, until a majority has them.
+/// Such changes that are on their way to one replica. Further ones wait.
 pub const AHEAD_LINKS_MAX: usize = 4;
+
+/// They stop waiting for a replica that has answered no heartbeat for this long.
+pub const AHEAD_SILENCE: Duration = RAFT_LEASE.saturating_mul(2);
 
 /// What a replica holds of them: the longest backlog, and an expiry. The oldest is dropped.
 pub const AHEAD_BYTES_HELD: usize = 3 * REQUEST_FRAME_BYTES_MAX;

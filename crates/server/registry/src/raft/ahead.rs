@@ -3,6 +3,8 @@
 //! An entry waits for all before it to cross. So a long change is sent to the replicas before it is
 //! logged, and its entry then travels as a hash. That is only a saving: a replica that lacks the
 //! change says so, and gets the entry whole. Short changes are in the log a few at a time.
+//!
+//! It goes to the furthest voter too, or a new leader could sign nothing until that one had caught up.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -14,12 +16,13 @@ use openraft::raft::AppendEntriesRequest;
 use parking_lot::Mutex;
 use ridgeline_proof::{Hash, Label, Member};
 use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::sleep;
 
 use super::network::{Call, Request};
 use super::{Peers, Types, voters};
 use crate::limits::{
-    AHEAD_BYTES_HELD, AHEAD_LINKS_MAX, SHORT_BACKLOG_BYTES, SHORT_CHANGE_BYTES_MAX,
-    TRANSFER_TIMEOUT,
+    AHEAD_BYTES_HELD, AHEAD_LINKS_MAX, AHEAD_SILENCE, HEARTBEAT, SHORT_BACKLOG_BYTES,
+    SHORT_CHANGE_BYTES_MAX, TRANSFER_TIMEOUT,
 };
 use crate::node::Node;
 use crate::serve::Lines;
@@ -50,22 +53,48 @@ impl Default for Ahead {
     }
 }
 
+/// Which of the voters that are up must hold a long change before it is logged.
+#[derive(Clone, Copy)]
+pub(crate) enum Holders {
+    All,
+    /// For a client that cannot be told to go on waiting.
+    Majority,
+}
+
 /// Waits until logging `change` would hold up no later entry for long. Keep the result until the
 /// change is applied.
-pub(crate) async fn make_way<'a>(node: &'a Node, change: &Encoded) -> Option<SemaphorePermit<'a>> {
+pub(crate) async fn make_way<'a>(
+    node: &'a Node,
+    change: &Encoded,
+    holders: Holders,
+) -> Option<SemaphorePermit<'a>> {
     if change.len() <= SHORT_CHANGE_BYTES_MAX {
         return node.peers.ahead.short_backlog.acquire_many(change.len() as u32).await.ok();
     }
     let (joined, hash) = (node.joined()?, change.hash());
     let report = joined.report();
     let voters = Vec::from_iter(report.membership_config.voter_ids());
-    let others = report
-        .membership_config
-        .nodes()
-        .filter(|(id, _)| **id != node.me.id && voters.contains(id) && voters::is_up(&report, id));
-    let send = |(_, peer)| send(&node.peers, peer, joined.era, hash, change);
+    let others = report.membership_config.nodes();
+    let others = others.filter(|(id, _)| **id != node.me.id && voters.contains(id));
+    let joined = &joined;
+    let send = |(id, peer)| async move {
+        let gone = async {
+            while voters::is_heard_within(&joined.report(), id, AHEAD_SILENCE) {
+                sleep(HEARTBEAT).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = gone => false,
+            is_ready = send(&node.peers, peer, joined.era, hash, change) => is_ready,
+        }
+    };
     let ready = FuturesUnordered::from_iter(others.map(send)).filter(|it| std::future::ready(*it));
-    node.peers.headway.carry_ahead(ready.take(voters.len() / 2).count()).await;
+    let wanted = match holders {
+        Holders::All => voters.len(),
+        Holders::Majority => voters.len() / 2,
+    };
+    node.peers.headway.carry_ahead(ready.take(wanted).count()).await;
     None
 }
 

@@ -4,6 +4,7 @@
 //! becomes a learner, and an expelled one is removed.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use openraft::alias::InstantOf;
 use openraft::type_config::TypeConfigExt;
@@ -122,8 +123,12 @@ fn heard(report: &Report, id: &Label) -> Option<InstantOf<Types>> {
     report.heartbeat.as_ref()?.get(id)?.as_deref().copied()
 }
 
-pub(super) fn is_up(report: &Report, id: &Label) -> bool {
-    *id == report.id || heard(report, id).is_some_and(|heard| heard.elapsed() < RAFT_LEASE)
+fn is_up(report: &Report, id: &Label) -> bool {
+    is_heard_within(report, id, RAFT_LEASE)
+}
+
+pub(super) fn is_heard_within(report: &Report, id: &Label, silence: Duration) -> bool {
+    *id == report.id || heard(report, id).is_some_and(|heard| heard.elapsed() < silence)
 }
 
 fn matched(report: &Report, id: &Label) -> Option<u64> {

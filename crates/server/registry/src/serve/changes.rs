@@ -11,7 +11,7 @@ use ridgeline_registry_client::{Change, ChangeId};
 use super::lines::Place;
 use super::requests::{Asker, Desk, Unanswered};
 use crate::limits::{CHANGE_COST_NAMES, MOVE_COST_NAMES, OVERTAKING_ENTRIES_MAX};
-use crate::raft::ahead::make_way;
+use crate::raft::ahead::{Holders, make_way};
 use crate::state::rules::overtaken::{Stake, vet_files};
 use crate::state::rules::unmarked::Suspect;
 use crate::state::rules::vetting::{self, Search};
@@ -51,7 +51,8 @@ impl Desk {
         let names = names.max(change.len() * NAMES_MAX / BINDINGS_BYTES_MAX);
         let cost = (CHANGE_COST_NAMES + names).min(NAMES_MAX);
         let _in_log = asker.wait(self.backlog.acquire_many(cost as u32)).await?;
-        let _room = asker.wait(make_way(&self.node, &change)).await?;
+        let holders = if asker.is_patient { Holders::All } else { Holders::Majority };
+        let _room = asker.wait(make_way(&self.node, &change, holders)).await?;
         Ok(self.node.propose(&ledger, change).await??)
     }
 

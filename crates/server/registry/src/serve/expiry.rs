@@ -18,7 +18,7 @@ use tokio::time::sleep;
 
 use crate::limits::{AGES_SAVE_PAUSE, EXPIRY_CHECKS, EXPIRY_PAUSE, EXPIRY_REST_FACTOR};
 use crate::node::Node;
-use crate::raft::ahead::make_way;
+use crate::raft::ahead::{Holders, make_way};
 use crate::state::{Action, Encoded, Proposal, Step};
 
 /// It is in the catalogue's folder, so it is set aside with that.
@@ -152,7 +152,7 @@ async fn expire(node: &Node, of: &(Name, Expiry), before: u64) -> io::Result<()>
             let _alone = node.publishers.alone(of.0.publisher()).await;
             let seen = node.state.ledger();
             let change = change(due(names).await?);
-            let _room = make_way(node, &change).await;
+            let _room = make_way(node, &change, Holders::All).await;
             if node.propose(&seen, change).await.is_err() {
                 return Ok(());
             }

@@ -44,6 +44,8 @@ impl From<NotLeading> for Unanswered {
 #[derive(Clone)]
 pub(super) struct Asker {
     pub(super) peer: Peer,
+    /// Whether it waits for as long as it is told that its change is under way.
+    pub(super) is_patient: bool,
     allowance: Allowance,
     began: Time,
 }
@@ -87,15 +89,16 @@ impl Desk {
             };
             self.node.metrics.count_request(request.kind());
             let is_backup = matches!(request, Request::Query(Query::Backup));
-            let may_reassure = matches!(request, Request::Change(..)) && link.level() >= 2;
-            let asker = Asker { peer: peer.clone(), allowance: allowance.clone(), began };
+            let is_patient = matches!(request, Request::Change(..)) && link.level() >= 2;
+            let asker =
+                Asker { peer: peer.clone(), is_patient, allowance: allowance.clone(), began };
             let (answering, answered) = oneshot::channel::<()>();
             let answer = async {
                 let _answering = answering;
                 self.answer(&asker, request, &mut turns).await
             };
             let reassure = async {
-                if may_reassure { self.reassure(&mut link, answered).await } else { Ok(()) }
+                if is_patient { self.reassure(&mut link, answered).await } else { Ok(()) }
             };
             let (answer, reassured) = tokio::join!(biased; answer, reassure);
             reassured?;
