@@ -4,10 +4,14 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use ridgeline_bench::link::world::{Place, World};
+use ridgeline_proof::testing::may_fail;
 
 use crate::common::{Outcome, Overlay, text};
 
 const FAR: Duration = Duration::from_millis(400);
+
+/// How long a new leader could wait for a voter, within the relays' leases.
+const LAG_MAX: Duration = Duration::from_secs(5);
 
 fn start(regions: usize, round_trip: fn(Place, Place) -> Duration) -> (World, Overlay) {
     let world = World::enter(2.0, round_trip).unwrap();
@@ -57,19 +61,46 @@ fn a_revocation_does_not_wait_for_a_full_commit_to_cross() {
     assert_eq!(listed["names"].as_array().unwrap().len(), 0, "the commit took effect first");
 }
 
-#[test]
-fn the_one_far_voter_is_not_left_behind_by_a_full_commit() {
+/// How long `publish` takes, and how much longer the one far voter then lacks its 1,000 names.
+fn time_and_lag(publish: impl FnOnce(&Overlay)) -> (Duration, Duration) {
     let (_world, overlay) = start(3, |from, to| {
         let is_far = [from, to].iter().any(|it| it.region == 2) && !from.is_user && !to.is_user;
         if is_far { FAR } else { Duration::ZERO }
     });
     overlay.leader(&["registry-0", "registry-1"]);
     let began = Instant::now();
-    publish_a_full_commit(&overlay).succeeds();
+    publish(&overlay);
     let took = began.elapsed();
-    while overlay.metrics("registry-2").unwrap().sum("registry_catalogue_entries") < 1000.0 {
-        let limit = 2 * took + Duration::from_secs(5);
-        assert!(began.elapsed() < limit, "a new leader would wait for it, after {took:?}");
+    while overlay.metrics("registry-2").unwrap().sum("registry_catalogue_entries") < 1000.0
+        && began.elapsed() < took + Duration::from_secs(60)
+    {
         thread::sleep(Duration::from_millis(100));
     }
+    (took, began.elapsed() - took)
+}
+
+#[test]
+fn the_one_far_voter_is_not_left_behind_by_a_full_commit() {
+    let (took, lag) = time_and_lag(|overlay| _ = publish_a_full_commit(overlay).succeeds());
+    assert!(lag < LAG_MAX + took.min(6 * LAG_MAX), "{lag:?} behind a publish of {took:?}");
+}
+
+#[test]
+fn the_one_far_voter_is_not_left_behind_by_many_small_commits() {
+    let (took, lag) = time_and_lag(|overlay| {
+        let (build, folder) = (overlay.path("build"), vec!["x".repeat(200); 4].join("/"));
+        fs::create_dir(&build).unwrap();
+        (0..10).for_each(|number| fs::write(build.join(number.to_string()), "x").unwrap());
+        let publish = |release: u32| {
+            let release = format!("/studio/{release}/{folder}");
+            overlay.ridgeline(&["publish", text(&build), &release]).succeeds();
+        };
+        thread::scope(|scope| {
+            for first in 0..10 {
+                scope.spawn(move || (first..90).step_by(10).for_each(publish));
+            }
+        });
+    });
+    let issue = "known issue: small changes outrun a far voter";
+    may_fail(issue, || assert!(lag < LAG_MAX, "{issue}: by {lag:?} after {took:?}"));
 }
