@@ -80,7 +80,7 @@ impl Announcement {
     ) -> Result<Self> {
         let at_start = async { client.see_channel(channel).await.map_err(failed) };
         let (at_start, earlier_run) =
-            tokio::try_join!(at_start, first_trace(client, release, has_file))?;
+            tokio::try_join!(at_start, first_trace(client, channel, release, has_file))?;
         if at_start.release.as_ref() != Some(release) {
             check_at(&at_start, if_at)?;
         }
@@ -153,6 +153,7 @@ fn starts_log(release: &Name) -> Option<Name> {
 /// The first entry of an earlier run. It may have died before it bound the manifest, or any name.
 async fn first_trace(
     client: &RegistryClient,
+    channel: &Name,
     release: &Name,
     has_file: impl Fn(&str) -> bool,
 ) -> Result<Option<u64>> {
@@ -177,11 +178,37 @@ async fn first_trace(
         client.log(Log::Channels, Span::One(log), 0, note).await.map_err(failed)?;
     }
     if !starts.is_empty() {
-        // A thief's start outlives the freeing of the name.
         let tables = client.tables().await.map_err(failed)?;
-        starts.retain(|(_, key)| !tables.is_revoked(*key));
+        for (start, key) in starts {
+            if !tables.is_revoked(key) || was_overtaken(client, channel, release, start).await? {
+                return Ok(Some(first.map_or(start, |first| first.min(start))));
+            }
+        }
     }
-    Ok(starts.into_iter().map(|(position, _)| position).chain(first).min())
+    Ok(first)
+}
+
+/// Whether the channel moved before the run that began at `start` had bound `release`. If not, its
+/// names date it, unless they were a thief's and have been freed.
+async fn was_overtaken(
+    client: &RegistryClient,
+    channel: &Name,
+    release: &Name,
+    start: u64,
+) -> Result<bool> {
+    let (mut next_move, mut is_bound) = (u64::MAX, false);
+    let note = |position, entry| {
+        if position > start && matches!(entry, Entry::Channel(it) if it.from != it.to) {
+            next_move = next_move.min(position);
+        }
+    };
+    client.log(Log::Channels, Span::One(channel.clone()), start, note).await.map_err(failed)?;
+    if next_move == u64::MAX {
+        return Ok(false);
+    }
+    let then = client.survey_between(0..next_move, Span::One(release.clone()), |_| is_bound = true);
+    then.await.map_err(failed)?;
+    Ok(!is_bound)
 }
 
 #[derive(Debug)]

@@ -95,9 +95,12 @@ fn exporting_again_keeps_the_settings_that_were_added() {
 #[test]
 fn a_launcher_is_not_exported_for_a_region_with_no_edge() {
     let desk = Desk::new();
+    desk.run("overlay export launcher old --region eu").succeeds();
     desk.run("overlay drain edge-0 --force").succeeds();
-    let refusal = desk.run("overlay export launcher out --region eu").fails_with(1);
-    assert!(refusal.contains("has no edge"), "{refusal}");
+    for export in ["out --region eu", "old"] {
+        let refusal = desk.run(&format!("overlay export launcher {export}")).fails_with(1);
+        assert!(refusal.contains("has no edge"), "{refusal}");
+    }
 }
 
 #[test]

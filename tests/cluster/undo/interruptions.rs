@@ -209,6 +209,20 @@ fn the_rerun_of_a_publish_that_ended_in_its_checks_leaves_a_rollback_alone() {
 }
 
 #[test]
+fn a_rerun_under_a_new_key_leaves_a_rollback_alone() {
+    let overlay = start();
+    overlay.build("one");
+    let publish = |number| format!("publish one /studio/{number} --channel /studio/stable");
+    (1..=2).for_each(|number| _ = overlay.line(&publish(number)).succeeds());
+    overlay.line(&format!("{} --exclude *", publish(3))).fails_with(1);
+    overlay.line("channel set /studio/stable /studio/1 --no-estimate").succeeds();
+    overlay.add_key("");
+    overlay.line("key resign --all").succeeds();
+    overlay.revoke_key();
+    assert!(overlay.line(&publish(3)).fails_with(1).contains("moved it to /studio/1"));
+}
+
+#[test]
 fn an_undo_that_a_retire_overtook_brings_every_file_back_when_it_is_tried_again() {
     let overlay = start();
     overlay.build("one");

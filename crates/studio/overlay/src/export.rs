@@ -23,16 +23,17 @@ impl Operator {
     /// The anchor and the edge list. Nothing in it is secret.
     pub fn export_launcher(&self, folder: &Path, region: Option<Label>) -> Result<PathBuf> {
         let mut config = self.begin_export(folder, |_| false)?;
-        if let Some(region) = &region {
+        config.region = region.or(config.region);
+        if let Some(region) = &config.region {
+            const ADVICE: &str = "give another --region, or none in the folder's settings";
             let mut members = self.members()?;
             members.retain(|member| member.region == *region);
-            ensure!(!members.is_empty(), "the overlay has no region {region}");
+            ensure!(!members.is_empty(), "the overlay has no region {region}; {ADVICE}");
             ensure!(
                 members.iter().any(|it| (it.role, it.standing) == (Role::Edge, Standing::Active)),
-                "the region {region} has no edge in use"
+                "the region {region} has no edge in use; {ADVICE}"
             );
         }
-        config.region = region.or(config.region);
         self.finish_export(config, "A launcher's settings.")
     }
 
