@@ -12,10 +12,9 @@ origin first heard of the era always count. Without that, as a tester found, a n
 was as long as the lost one.
 
 **Test.** `a_restore_does_not_make_an_old_purge_delete_what_was_published_again`, in `tests/cluster/publishing/evidence.rs`, and
-`after_a_restore_only_a_new_purge_erases_a_file_that_was_published_again` in `trimming.rs` beside it.
+`a_purge_after_a_restore_deletes_what_the_lost_catalogue_had_published_again` beside it.
 
 **Cost.** 40 bytes of the index for each tree. The place is unknown for a tree that 0.3.0 indexed, and is lost with the index. An origin
-that is down during a purge soon after a restore may take it for an old one, and keep the bytes for the hold. A small file that is spared
-stays as long as its tree.
+that is down during a purge soon after a restore may take it for an old one, and keep the bytes for the hold.
 
 Found by: a tester of the registry and the origins.

@@ -1,35 +1,38 @@
 # `retire --now` said "deleted" of bytes that stayed
 
-**How it showed.** A small file's bytes stayed on the origins while another name of its tree was live or held. That was so for 98
-of 112 replays from the Rust `Publisher`'s batches.
+**How it showed.** A small file's bytes stayed on the origins while another name of its tree was live or held.
 
-**Cause.** Origins deleted only whole trees.
+**Cause.** Origins delete whole trees, and the command did not look at who shares them.
 
-**Fix.** They *trim* a tree that stays. A leaf commits to its file's name, so it belongs to one name, and the index notes the leaves
-whose binding has ended. The collector treats those as it does a tree: it first has every upload aborted that could bind them again.
-It then looks their names up once more, and writes a record that borrows the other bytes and keeps every hash. So the root and all
-proofs stay as they are, and the erased bytes are freed with their last user.
+**Fix.** If the names do not fill their trees, it finds the names that share them, says "withdrew", and lists those. The
+bytes still stay until they are deleted too.
 
-A receipt needs the binding's own leaves, and an upload of the same tree sends the erased ones again. If a name comes to need them,
-as after a restore, the tree counts as missing, but its other files are still served, signed again and copied to new origins.
+**Test.** `deleting_a_file_says_which_names_keep_its_bytes`.
 
-Testers found four faults in the first version of this. Repair took a peer's trimmed copy for a damaged one that had the last bytes of
-a live file. Now no copy replaces one that has other leaves: the two are pieced together, and a leaf is left out only if it is good
-nowhere and has ended. That also mends a tree whose only rot is in a purged file, which was the second. And commands asked about whole
-trees, so one erased file kept its neighbours from an undo or a new key. Origins now say which leaves they lack.
+**Cost.** In that case it reads all of the publisher's live and held names.
 
-A fourth was that each trim aborted a running `key resign`, which gave up while small files kept ending. A trim now waits for an upload
-whose link is in use (`a_trim_waits_for_an_upload_that_is_running`).
+**Still open.** `a_purged_file_is_erased_from_a_tree_that_it_shares_with_a_live_one` is expected to fail.
 
-**Tries.** The first fix only made the command say "withdrew" and list the names that kept the bytes. Binding the neighbours to new
-trees would need their publisher's key, which neither the operator nor the end of a hold has. Holes in the old record would look
-like rot to an origin that has lost its index.
+## An attempt that was taken out
 
-**Tests.** `tests/cluster/publishing/trimming.rs`, and `no_seed_loses_a_file_to_the_trimming_of_its_tree` in `lab/sim`, which races
-trimming against uploads of the same tree and against borrowers.
+[experiments/trimmed-trees](../experiments/trimmed-trees) erases the bytes. A leaf commits to its file's name, so the index can note the
+leaves whose binding has ended. The collector has every upload aborted that could bind them again, and writes a record that borrows
+the other bytes and keeps every hash. The root and all proofs stay as they are. It passed its own tests and 600 simulated runs, and a
+tester then found these faults:
 
-**Cost.** Trimmed records have format 3, which 0.3.0 takes for damage, and repair links of level 2 say what a copy lacks. So an origin
-that still runs 0.3.0 cannot copy a trimmed tree. Each trim writes the tree's header again. What was purged before an origin's
-upgrade stays until its tree goes, or until it rebuilds its index.
+| Fault | In the patch |
+|---|---|
+| Repair took a peer's trimmed copy for a damaged one that had the last bytes of a live file | Such copies are pieced together. The patch's test of this passes without the fix too, and needs a harsher order |
+| Each trim aborted a running `key resign`, which gave up while small files kept ending | A trim waits for a running upload |
+| After a restore, ending one file erased a neighbour that had been published again | An old end marks no leaves |
+| One erased file that a restore revived kept its neighbours from an undo or a new key | Origins say which leaves they lack |
+| A tree whose only rot was in the purged file was never trimmed or mended | Piecing leaves out ended leaves |
+| A release's block kept a copy of the file | Fixed in the command, apart from the patch |
+| An origin of 0.3.0 can neither copy nor read a trimmed tree, so going back to it takes live files offline | Open. Trimming could wait until the whole group is upgraded |
+| What was purged while an origin ran 0.3.0 stays there | Open. It needs one reading of the catalogue after the upgrade |
+
+Losing acknowledged data is worse than keeping purged bytes and saying so, and there was no time to test the fixes as hard as the first
+version. Binding the neighbours to new trees would need their publisher's key, which neither the operator nor the end of a hold has.
+Holes in the old record would look like rot to an origin that has lost its index.
 
 Found by: the audit of 0.3.0.

@@ -387,6 +387,30 @@ pub async fn late_parts(client: &RegistryClient, withdrawn: &[Known]) -> Result<
     Ok(late)
 }
 
+/// The live and held names that keep bytes of the `deleted` ones on origins, by sharing their trees.
+pub async fn keepers(client: &RegistryClient, deleted: &[Known]) -> Result<Vec<Name>> {
+    let mut leaves_left = HashMap::new();
+    // Only files that fit one tree share it.
+    for Known { binding, .. } in deleted.iter().filter(|it| it.binding.trees.len() == 1) {
+        let left = leaves_left.entry(binding.trees[0].root).or_insert(binding.trees[0].leaves);
+        *left = left.saturating_sub(binding.segments());
+    }
+    leaves_left.retain(|_, left| *left > 0);
+    let Some(one) = deleted.first().filter(|_| !leaves_left.is_empty()) else {
+        return Ok(Vec::new());
+    };
+    let (mut keepers, own) = (Vec::new(), HashSet::<_>::from_iter(withdrawal_order(deleted)));
+    let note = |Known { binding, life, .. }| {
+        let shares = binding.trees.iter().any(|tree| leaves_left.contains_key(&tree.root));
+        if shares && life != Life::Gone && !own.contains(&binding.name) {
+            keepers.push(binding.name);
+        }
+    };
+    let all = Span::Prefix(format!("/{}/", one.binding.name.publisher()));
+    client.survey_between(u64::MAX..u64::MAX, all, note).await.map_err(failed)?;
+    Ok(keepers)
+}
+
 /// Fails unless every name is under a revoked key.
 pub fn check_revoked(tables: &Tables, chosen: &[Known]) -> Result<()> {
     match chosen.iter().map(|it| &it.binding).find(|binding| !tables.is_revoked(binding.key)) {

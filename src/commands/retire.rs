@@ -74,7 +74,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         if let Some(age) = args.older_than {
             keep_older(&client, &args, age, &mut choice.names).await?;
         }
-        let mut spared = Vec::new();
+        let (mut spared, mut keepers) = (Vec::new(), Vec::new());
         match args.undo {
             true => {
                 let all = choice.names.len() + choice.others;
@@ -83,7 +83,10 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
             }
             false => spared = withdraw(config, &client, &tables, &args, &mut choice).await?,
         }
-        report(&args, &choice, &spared)
+        if args.now {
+            keepers = retiring::keepers(&client, &choice.names).await?;
+        }
+        report(&args, &choice, &spared, &keepers)
     })
 }
 
@@ -410,13 +413,14 @@ async fn keep_parts(
 }
 
 /// Fails if `--now` may have left some of the content.
-fn report(args: &Args, choice: &Choice, spared: &[Refusal]) -> Result<Report> {
+fn report(args: &Args, choice: &Choice, spared: &[Refusal], keepers: &[Name]) -> Result<Report> {
     let Choice { names: chosen, others, unsure, .. } = choice;
     let (name, count) = (&args.name, chosen.len());
     let bytes = chosen.iter().fold(0_u64, |sum, it| sum.saturating_add(it.binding.length));
     let ([done, would], note) = match args {
         Args { undo: true, .. } => (["brought back", "would bring back"], ""),
         Args { free: true, .. } => (["freed", "would free"], ""),
+        _ if !keepers.is_empty() => (["withdrew", "would withdraw"], ""),
         Args { now: true, .. } => (["deleted", "would delete"], ""),
         _ => (["retired", "would retire"], ". While origins hold it, --undo brings it back"),
     };
@@ -434,6 +438,11 @@ fn report(args: &Args, choice: &Choice, spared: &[Refusal]) -> Result<Report> {
     if let Some(why) = spared.first() {
         text += &format!("\n{} names stay, since they are in use. For one: {why}", spared.len());
     }
+    text += &excerpt(
+        "\nNo edge serves it, but its bytes stay on the origins until these names, which share its \
+         trees, are deleted too:",
+        keepers,
+    );
     let doubt = excerpt(
         "\nThese are left. They are older than the release, whose manifest is unreadable or \
          under a revoked key. Retire each that is one of its files, or give --recursive:",
@@ -443,7 +452,7 @@ fn report(args: &Args, choice: &Choice, spared: &[Refusal]) -> Result<Report> {
     text += &doubt;
     let json = json!({
         "name": name, "names": count, "bytes": bytes, "other_names": others,
-        "shared_names": spared.len(), "dry_run": args.dry_run,
+        "shared_names": spared.len(), "bytes_kept_by": keepers, "dry_run": args.dry_run,
     });
     Ok(Report::new(text, json))
 }

@@ -7,8 +7,10 @@ use std::time::Duration;
 use ridgeline_durable::state_file;
 use ridgeline_overlay::local::Tweak;
 use ridgeline_proof::catalogue::compaction::Gap;
+use ridgeline_proof::testing::name;
+use ridgeline_publisher::Item;
 
-use super::{ORIGINS, hold_for, start};
+use super::{ORIGINS, block_on, hold_for, start, studio};
 use crate::common::{Overlay, eventually, noise};
 
 /// Long enough for the collector to abort an upload and delete its trees, twice over.
@@ -32,7 +34,7 @@ impl Overlay {
     }
 
     /// From the file `backup`.
-    pub(super) fn restore_registry(&mut self) {
+    fn restore_registry(&mut self) {
         self.wipe("registry-0");
         let file = self.node("registry-0").unwrap().command[2].clone();
         self.ridgeline(&["registry", "restore", "backup", &file]).succeeds();
@@ -139,6 +141,29 @@ fn a_restore_does_not_make_an_old_purge_delete_what_was_published_again() {
 }
 
 #[test]
+fn a_purge_after_a_restore_deletes_what_the_lost_catalogue_had_published_again() {
+    let mut overlay = start(&[hold_for(3600)]);
+    overlay.publish("/studio/leak", b"leaked");
+    overlay.line("registry backup backup").succeeds();
+    overlay.line("retire /studio/leak --now").succeeds();
+    overlay.publish("/studio/leak", b"leaked");
+    overlay.publish("/studio/marker", b"indexed after it");
+    overlay.settle(&ORIGINS, 2);
+    overlay.line("retire /studio/marker --now").succeeds();
+    overlay.settle(&ORIGINS, 1);
+    overlay.restore_registry();
+    let entries = |id, metric| overlay.metrics(id).unwrap().sum(metric);
+    let restored = || entries("registry-0", "registry_catalogue_entries");
+    for id in ORIGINS {
+        eventually("it follows", || entries(id, "follower_catalogue_entries") == restored());
+    }
+    overlay.settle(&ORIGINS, 1);
+
+    overlay.line("retire /studio/leak --now").succeeds();
+    overlay.settle(&ORIGINS, 0);
+}
+
+#[test]
 fn a_purged_tree_whose_space_a_crash_left_unfreed_is_deleted_again() {
     let mut overlay = start(&[hold_for(3600)]);
     overlay.publish("/studio/kept", b"kept");
@@ -176,4 +201,23 @@ fn an_origin_that_has_compacted_gets_over_a_lost_index_and_a_restore() {
     overlay.line("retire /studio/kept --now").succeeds();
     overlay.await_bytes(&ORIGINS, 7);
     overlay.assert_serves_alone("/studio/new", b"new");
+}
+
+#[test]
+#[should_panic(expected = "known issue: purged bytes stay")]
+fn a_purged_file_is_erased_from_a_tree_that_it_shares_with_a_live_one() {
+    let (overlay, leak) = (start(&[]), noise(1, 100_000));
+    let items = vec![
+        Item::bytes(name("/studio/leak"), leak.clone()),
+        Item::bytes(name("/studio/other"), noise(2, 100_000)),
+    ];
+    block_on(async { studio(&overlay).await.publish(items).await.unwrap() });
+    overlay.publish("/studio/marker", b"purged after the leak, so erased no earlier");
+    overlay.settle(&ORIGINS, 2);
+    overlay.line("retire /studio/leak --now").succeeds();
+    overlay.line("retire /studio/marker --now").succeeds();
+    overlay.settle(&ORIGINS, 1);
+    let has_it = |pack| fs::read(pack).unwrap().windows(64).any(|it| *it == leak[50_000..50_064]);
+    let mut packs = ORIGINS.iter().flat_map(|id| overlay.packs(id));
+    assert!(!packs.any(has_it), "known issue: purged bytes stay");
 }

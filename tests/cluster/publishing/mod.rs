@@ -15,7 +15,6 @@ mod releases;
 mod repair;
 mod resign;
 mod sharing;
-mod trimming;
 
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};

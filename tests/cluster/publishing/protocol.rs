@@ -17,7 +17,7 @@ use ridgeline_registry_client::{Error, Refusal};
 use ridgeline_upload::{Layout, Need, Put, Refused, Reply, Request, Run, Sketch, Success};
 
 use super::{ORIGINS, block_on, start, studio};
-use crate::common::{Overlay, eventually};
+use crate::common::Overlay;
 
 const BYTES: &[u8] = b"payload";
 
@@ -266,29 +266,4 @@ fn an_upload_that_is_queued_at_a_working_origin_outwaits_its_time_out() {
         let wait = async { queued.publish(item("/studio/a")).await.map(|_| began.elapsed()) };
         assert!(tokio::join!(work, wait).1.unwrap() >= 2 * patience);
     });
-}
-
-#[test]
-fn a_trim_waits_for_an_upload_that_is_running() {
-    let overlay = start(&[]);
-    let kept = block_on(async {
-        let publisher = studio(&overlay).await;
-        let items =
-            ["/studio/kept", "/studio/purged"].map(|it| Item::bytes(name(it), BYTES.to_vec()));
-        publisher.publish(items.into()).await.unwrap();
-        publisher.registry().list("/studio/kept", None).await.unwrap().bindings.remove(0)
-    });
-    overlay.settle(&ORIGINS, 1);
-    let files = || overlay.metric("origin-0", "origin_bytes") / BYTES.len() as u64;
-    block_on(async {
-        let mut raw = Raw::open(&overlay, "origin-0", UploadId(random_bytes())).await;
-        raw.seal(&kept).await.unwrap();
-        overlay.line("retire /studio/purged --now").succeeds();
-        for _ in 0..8 {
-            raw.seal(&kept).await.unwrap();
-            tokio::time::sleep(Duration::from_secs(1)).await;
-        }
-        assert_eq!(files(), 2);
-    });
-    eventually("it trims", || files() == 1);
 }

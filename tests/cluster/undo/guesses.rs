@@ -169,6 +169,18 @@ fn deleting_a_held_release_leaves_the_holds_of_its_neighbours() {
 }
 
 #[test]
+fn deleting_a_file_says_which_names_keep_its_bytes() {
+    let overlay = start();
+    overlay.build("one");
+    for step in ["publish one /studio/1", "retire /studio/1", "retire /studio/1/game --undo"] {
+        overlay.line(step).succeeds();
+    }
+    let kept_by = |words| overlay.line(words).succeeds()["bytes_kept_by"].take().to_string();
+    assert!(kept_by("retire /studio/1/data/level --now").contains("\"/studio/1/game\""));
+    assert_eq!(kept_by("retire /studio/1 --recursive --now"), "[]");
+}
+
+#[test]
 fn a_name_that_is_published_again_or_brought_back_is_young_again() {
     let overlay = start();
     ["a", "b", "c"].iter().for_each(|it| overlay.publish(&format!("/studio/replays/{it}"), b"x"));

@@ -24,7 +24,7 @@ mod sketch;
 
 pub use layout::{Layout, Run, Slot};
 pub use messages::{
-    Described, Erased, Fetch, Need, Offered, Put, Refused, Reply, Request, Stored, Success,
+    Described, Fetch, Need, Offered, Put, Refused, Reply, Request, Stored, Success,
 };
 pub use ranges::Ranges;
 pub use sketch::{Chunk, Fingerprint, Piece, RunSketch, Sketch};

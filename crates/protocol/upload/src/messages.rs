@@ -99,8 +99,7 @@ pub type Reply = Result<Success, Refused>;
 /// What a granted request gives.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Success {
-    /// For each offered tree, what is needed, or `None` if the origin has it. If no bytes were offered, a
-    /// [`Need`] whose source is the tree itself gives the leaves that a good copy lacks.
+    /// For each offered tree, what is needed, or `None` if the origin has it.
     Lacking(Vec<Option<Need>>),
     /// Nothing more.
     Done,
@@ -187,7 +186,7 @@ pub enum Refused {
 /// What an origin asks of a peer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Fetch {
-    /// Gets one [`Described`] for each root. From level 2 on, an [`Erased`] follows each but `None`.
+    /// Gets one [`Described`] for each root.
     Describe(Vec<Hash>),
     /// Gets, for each tree, `true` and then those bytes, or `false` if any of them is not good.
     Read(Vec<(Hash, Ranges)>),
@@ -195,20 +194,3 @@ pub enum Fetch {
 
 /// A tree without its payloads, or `None` if the peer has no copy with a good header.
 pub type Described = Option<(Layout, Sketch)>;
-
-/// The leaves that a copy lacks since their names are gone.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Erased {
-    /// Which they are.
-    pub leaves: Ranges,
-    /// The hash of each one's payload, which the root still needs.
-    pub hashes: Vec<PayloadHash>,
-}
-
-impl Erased {
-    /// Whether a tree of this layout has the leaves, and each has a hash.
-    pub fn fits(&self, layout: &Layout) -> bool {
-        self.leaves.end() as usize <= layout.leaves()
-            && self.leaves.bytes() as usize == self.hashes.len()
-    }
-}

@@ -5,8 +5,6 @@
 //! catalogue, so the index has seen it; one from after it is refused. Clocks decide only when to
 //! ask for the abort.
 //!
-//! Small files share a tree. The leaves of those that have ended go by the same rule, and the rest stay.
-//!
 //! A tree with no name and no pin was here before the index was lost or rewound. It may have had a
 //! name that a restore of the registry took, so it is kept for as long as a retired one.
 
@@ -24,7 +22,7 @@ use crate::limits::{
     COLLECT_GRACE, COLLECT_PAUSE, COLLECT_REST_FACTOR, PINS_KEPT_MAX, REVIEW_BATCH,
 };
 use crate::store::{Commit, Edit, Indexed, Pin, TreeRow};
-use crate::{Replica, Settings, trimmer};
+use crate::{Replica, Settings};
 
 type Uploads = HashMap<Label, BTreeSet<UploadId>>;
 
@@ -36,8 +34,6 @@ enum Verdict {
     Abort(Vec<Pin>),
     /// Forget the pins of aborted uploads.
     Unpin,
-    /// Bring the leaves that it lacks in line with those that have ended.
-    Trim,
     Delete,
 }
 
@@ -51,16 +47,10 @@ fn judge(
 ) -> Verdict {
     let held = if row.pins.is_empty() { settings.hold_seconds } else { 0 };
     let abandon_after = Duration::from_secs(settings.abandon_after_seconds.max(held));
-    let (has_spare, has_ended) = match row.is_needed() {
-        true => (row.has_leftovers(), row.is_trim_due),
-        false => (true, row.dropped),
-    };
-    let is_given_up = has_ended || !row.pins.is_empty() && live.iter().all(is_revoked);
-    let is_over = has_spare && idle >= COLLECT_GRACE && (is_given_up || idle >= abandon_after);
-    // No entry need ever end leaves that were erased before a restore, or on a peer.
-    let may_lack_in_vain = row.is_missing() && row.intact().is_some() && !row.has_leftovers();
+    let is_given_up = row.dropped || !row.pins.is_empty() && live.iter().all(is_revoked);
+    let is_over =
+        !row.is_needed() && idle >= COLLECT_GRACE && (is_given_up || idle >= abandon_after);
     match (is_over, live.len()) {
-        (true, 0) if row.is_needed() => Verdict::Trim,
         (true, 0) => Verdict::Delete,
         (true, _) => Verdict::Abort(live.to_vec()),
         (false, count) if count > PINS_KEPT_MAX => {
@@ -69,7 +59,6 @@ fn judge(
         (false, _) if row.pins.len() > PINS_KEPT_MAX && (row.is_needed() || !live.is_empty()) => {
             Verdict::Unpin
         }
-        (false, _) if may_lack_in_vain && idle >= COLLECT_GRACE => Verdict::Trim,
         (false, _) => Verdict::Keep,
     }
 }
@@ -95,15 +84,11 @@ async fn pass(replica: &Replica, view: &Arc<View>) -> io::Result<()> {
         let Some(&(last, _)) = batch.last() else { break };
         after = Some(last);
         let view = view.clone();
-        let Review { uploads, edits, deleted, to_trim } =
+        let Review { uploads, edits, deleted } =
             replica.blocking(move |replica| review(replica, &view, batch)).await?;
         if let Some(edits) = edits {
             edits.done().await?;
             replica.metrics.origin_trees_collected.inc_by(deleted);
-        }
-        let trims = replica.blocking(|replica| trimmer::trim_all(replica, to_trim)).await;
-        for trim in trims {
-            trim.done().await?;
         }
         sleep(COLLECT_REST_FACTOR * (Time::now() - began)).await;
         if !uploads.is_empty() {
@@ -143,21 +128,16 @@ struct Review {
     uploads: Uploads,
     edits: Option<Commit>,
     deleted: u64,
-    to_trim: Vec<(Hash, TreeRow)>,
 }
 
 fn review(replica: &Replica, view: &View, batch: Vec<(Hash, Time)>) -> io::Result<Review> {
     let (mut uploads, mut edits, now) = (Uploads::new(), Vec::new(), Time::now());
-    let mut to_trim = Vec::new();
     let is_revoked = |pin: &Pin| pin.key.is_some_and(|key| view.tables.is_revoked(key));
     replica.store.read(|index| {
         for (root, changed) in batch {
             let Some(row) = index.tree(&root)? else { continue };
             let live = index.not_aborted(&row.pins)?;
-            // Neighbours may end all day, and an upload that is aborted for each would never commit.
-            let may_trim = !live.iter().any(|pin| replica.running.contains(pin.upload));
-            let judged = TreeRow { is_trim_due: row.is_trim_due && may_trim, ..row.clone() };
-            match judge(&judged, &live, is_revoked, now - changed, &replica.settings) {
+            match judge(&row, &live, is_revoked, now - changed, &replica.settings) {
                 Verdict::Keep => {}
                 Verdict::Abort(pins) => {
                     uploads
@@ -168,7 +148,6 @@ fn review(replica: &Replica, view: &View, batch: Vec<(Hash, Time)>) -> io::Resul
                 Verdict::Unpin => {
                     edits.push((root, row.clone(), Some(TreeRow { pins: live, ..row })))
                 }
-                Verdict::Trim => to_trim.push((root, row)),
                 Verdict::Delete => edits.push((root, row, None)),
             }
         }
@@ -178,11 +157,11 @@ fn review(replica: &Replica, view: &View, batch: Vec<(Hash, Time)>) -> io::Resul
     let edits = (!edits.is_empty()).then(|| {
         replica.store.begin_change(|edit| edits.into_iter().try_for_each(|it| replace(edit, it)))
     });
-    Ok(Review { uploads, edits, deleted, to_trim })
+    Ok(Review { uploads, edits, deleted })
 }
 
 /// Replaces a row only if it is as it was judged: a new pin or name since then saves it.
-pub fn replace(
+fn replace(
     edit: &mut Edit,
     (root, judged, after): (Hash, TreeRow, Option<TreeRow>),
 ) -> Indexed<()> {
@@ -196,10 +175,8 @@ pub fn replace(
 #[cfg(test)]
 mod tests {
     use ridgeline_proof::testing::label;
-    use ridgeline_upload::Ranges;
 
     use super::*;
-    use crate::store::{Extent, Placement};
 
     const HOUR: Duration = Duration::from_secs(3600);
 
@@ -265,25 +242,6 @@ mod tests {
         assert_eq!(judge(&row(0, false, 0), &[], hold - HOUR, HOUR), Verdict::Keep);
         assert_eq!(judge(&row(0, false, 0), &[], hold, HOUR), Verdict::Delete);
         assert_eq!(judge(&row(0, false, 0), &[], hold, 2 * hold), Verdict::Keep);
-    }
-
-    #[test]
-    fn leaves_are_erased_only_once_no_upload_could_bind_them_again() {
-        let (record, borrowed, erased) =
-            (Extent { pack: 0, offset: 0, len: 1 }, vec![], Ranges::default());
-        let copy =
-            Placement { record, borrowed, uncharged: 0, damaged: false, is_old: false, erased };
-        let mut row = TreeRow {
-            stored: Some(copy),
-            ended: (0..1).into(),
-            is_trim_due: true,
-            ..row(1, false, 1)
-        };
-        assert_eq!(judge(&row, &pins(1), COLLECT_GRACE, HOUR), Verdict::Abort(pins(1)));
-        assert_eq!(judge(&row, &[], COLLECT_GRACE, HOUR), Verdict::Trim);
-        row.pin(pins(2)[1]);
-        assert_eq!(judge(&row, &pins(2)[1..], HOUR / 2, HOUR), Verdict::Keep);
-        assert_eq!(judge(&row, &pins(1), HOUR, HOUR), Verdict::Abort(pins(1)));
     }
 
     #[test]

@@ -13,12 +13,11 @@ use ridgeline_follower::{Catalogue, View};
 use ridgeline_proof::catalogue::{self, Entry, Head};
 use ridgeline_proof::merkle::Frontier;
 use ridgeline_proof::{Binding, Hash, Label, Name, UploadId, codec, lab};
-use ridgeline_upload::{Ranges, Refused};
+use ridgeline_upload::Refused;
 use tokio::time::{sleep, timeout};
 
 use crate::Replica;
 use crate::limits::{CATCH_UP_TIME_MAX, INDEX_BATCH_BYTES, INDEX_PAUSE, RETRY_PAUSE};
-use crate::seal::leaves_of;
 use crate::store::{Edit, Indexed, NamePlace, TreeRow};
 
 pub async fn run(replica: &Replica) -> Infallible {
@@ -147,9 +146,6 @@ struct Tally {
     publisher: Label,
     names: i32,
     holds: i32,
-    /// Leaves whose last entry here ends their binding, and those whose last keeps or makes one.
-    ended: Ranges,
-    bound: Ranges,
     /// The places of the last entries that ended a binding of it, and that began one where none was.
     ended_at: Option<u64>,
     begun_at: Option<u64>,
@@ -227,14 +223,12 @@ impl Batch {
     }
 
     fn count(&mut self, position: u64, binding: &Binding, place: NamePlace, change: i32) {
-        for (tree, leaves) in leaves_of(binding) {
-            let (ended, bound, ended_at, begun_at) = Default::default();
+        for tree in &binding.trees {
+            let (ended_at, begun_at) = Default::default();
             let new = || Tally {
                 publisher: binding.name.publisher(),
                 names: 0,
                 holds: 0,
-                ended,
-                bound,
                 ended_at,
                 begun_at,
             };
@@ -244,11 +238,6 @@ impl Batch {
                 tally.ended_at = Some(position);
             } else if tally.ended_at != Some(position) {
                 tally.begun_at = Some(position);
-            }
-            if leaves.len() < tree.leaves as usize && binding.length > 0 {
-                let (leaves, Tally { ended, bound, .. }) = (leaves.into(), tally);
-                let (to, from) = if change < 0 { (ended, bound) } else { (bound, ended) };
-                (*to, *from) = (to.with(&leaves), from.without(&leaves));
             }
         }
     }
@@ -260,20 +249,15 @@ impl Batch {
         }
         self.names.iter().try_for_each(|(name, place)| edit.place_name(name, *place, now))?;
         self.aborted.iter().try_for_each(|upload| edit.abort(upload))?;
-        for (root, Tally { publisher, names, holds, ended, bound, ended_at, begun_at }) in
-            self.trees
-        {
+        for (root, Tally { publisher, names, holds, ended_at, begun_at }) in self.trees {
             // After a restore, an old end is read again without the publish that came after it.
             let (taken_up, mut place) = (edit.taken_up(&root)?, None);
             let is_news = !self.is_history || ended_at.is_none_or(|at| at >= taken_up);
-            let ended = if is_news { ended } else { Ranges::default() };
             edit.update(root, |slot| {
                 let mut row = slot.take().unwrap_or_else(|| TreeRow::new(publisher));
                 row.names = row.names.saturating_add_signed(names);
                 row.holds = row.holds.saturating_add_signed(holds);
                 row.dropped = !row.is_needed() && is_news;
-                row.ended = row.ended.with(&ended).without(&bound);
-                row.is_trim_due = !row.ended.is_empty() && (row.is_trim_due || !ended.is_empty());
                 *slot = (row.is_needed() || row.stored.is_some()).then_some(row);
                 place = begun_at.filter(|&at| at > taken_up && slot.is_some());
             })?;

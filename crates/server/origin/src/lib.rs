@@ -21,14 +21,12 @@ mod questions;
 mod quota;
 mod reads;
 mod repair;
-mod running;
 mod scrubber;
 mod seal;
 mod session;
 mod settings;
 mod store;
 mod transfer;
-mod trimmer;
 mod upgrade;
 
 use std::convert::Infallible;
@@ -50,7 +48,6 @@ use crate::health::Standing;
 use crate::intake::Intake;
 use crate::metrics::Metrics;
 use crate::quota::Unsynced;
-use crate::running::Running;
 use crate::scrubber::Suspects;
 pub use crate::settings::Settings;
 pub use crate::store::Outline;
@@ -75,7 +72,6 @@ struct Parts {
     intake: Intake,
     unsynced: Unsynced,
     suspects: Suspects,
-    running: Running,
     metrics: Metrics,
     standing: Mutex<Standing>,
 }
@@ -97,7 +93,7 @@ impl Origin {
         })?;
         follower.keep_entries_from(store.summary().cursor.size);
         let intake = Intake::new(settings.host_memory_bytes);
-        let (unsynced, suspects, running, standing) = Default::default();
+        let (unsynced, suspects, standing) = Default::default();
         let metrics = Metrics::register(metrics);
         let parts = Parts {
             follower,
@@ -108,7 +104,6 @@ impl Origin {
             intake,
             unsynced,
             suspects,
-            running,
             metrics,
             standing,
         };

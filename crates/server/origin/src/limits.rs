@@ -82,9 +82,6 @@ pub const REPLIES_PENDING_MAX: usize = 4096;
 /// memory. Until then, an honest publisher is told why it is refused.
 pub const REVOKED_LINK_TIME: Duration = Duration::from_secs(4);
 
-/// An upload whose link is open counts as running for this long after a request: as long as a receipt lasts.
-pub const UPLOAD_QUIET_MAX: Duration = Duration::from_secs(30);
-
 /// How long the bytes of a tree's payloads may stop. The link is then closed.
 pub const FRAME_TIME_MAX: Duration = Duration::from_secs(60);
 

@@ -13,14 +13,14 @@ use crate::limits::{INTAKE_BYTES_PER_PUBLISHER_MAX, PINS_MAX};
 use crate::session::disk;
 use crate::store::{Pin, TreeRow};
 
-/// Gives the row of each root of which the key's publisher has a good copy here, which `pin` then keeps. With no
+/// Says for each root whether the key's publisher has a good copy here, which `pin` then keeps. With no
 /// pin nothing is promised, so the index's word is taken.
 pub async fn pin_those_here(
     replica: &Replica,
     key: &GrantedKey,
     roots: &[Hash],
     pin: Option<Pin>,
-) -> Result<Vec<Option<TreeRow>>, Refused> {
+) -> Result<Vec<bool>, Refused> {
     let is_ours = |row: &TreeRow| row.intact().is_some() && row.publisher == *key.publisher();
     let is_kept = |row: &TreeRow| pin.is_none_or(|pin| row.is_pinned_by(pin.upload));
     let mut rows = read_rows(replica, roots).await?;
@@ -40,7 +40,7 @@ pub async fn pin_those_here(
         replica.blocking(move |replica| replica.store.pin(unpinned, pin)).await.map_err(disk)?;
         rows = read_rows(replica, roots).await?;
     }
-    Ok(rows.into_iter().map(|row| row.filter(|it| is_ours(it) && is_kept(it))).collect())
+    Ok(rows.iter().map(|row| row.as_ref().is_some_and(|it| is_ours(it) && is_kept(it))).collect())
 }
 
 /// A key for a folder may keep, or learn the hashes of, only trees that have a file of that folder.

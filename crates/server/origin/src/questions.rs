@@ -6,23 +6,15 @@ use ridgeline_upload::{Layout, Need, Offered, Ranges, Refused, Reply, Success};
 
 use crate::Replica;
 use crate::session::{check_count, disk};
-use crate::store::TreeRow;
-
-/// The answer to an offer of no bytes, which asks about names that are bound already.
-pub fn lack_of(root: Hash, row: Option<TreeRow>) -> Option<Need> {
-    match row.as_ref().and_then(|row| Some((row, row.intact()?))) {
-        Some((row, _)) if row.has_all_in_use() => None,
-        Some((_, copy)) => Some(Need { ranges: copy.erased.clone(), sources: vec![root] }),
-        None => Some(Need::whole(0)),
-    }
-}
 
 /// Which of any publisher's trees the index has no good copy of.
 pub async fn lacking(replica: &Replica, trees: Vec<Offered>) -> Reply {
     check_count(trees.len())?;
     let roots = Vec::from_iter(trees.iter().map(|tree| tree.root));
     let rows = replica.blocking(move |replica| replica.store.rows(&roots)).await.map_err(disk)?;
-    let needs = trees.iter().zip(rows).map(|(tree, row)| lack_of(tree.root, row));
+    let needs = trees.iter().zip(rows).map(|(tree, row)| {
+        row.is_none_or(|it| it.intact().is_none()).then(|| Need::whole(tree.sketch.bytes()))
+    });
     Ok(Success::Lacking(needs.collect()))
 }
 

@@ -95,9 +95,7 @@ impl Replica {
             let publisher = publisher.clone();
             let give_up = move |row: &mut Option<TreeRow>| {
                 let theirs = row.as_mut().filter(|row| row.publisher == publisher);
-                if let Some(row) = theirs {
-                    (row.dropped, row.is_trim_due) = (!row.is_needed(), row.has_leftovers());
-                }
+                theirs.into_iter().for_each(|row| row.dropped = !row.is_needed());
             };
             let mut roots = batch.into_iter().map(|(root, _)| root);
             self.store

@@ -17,14 +17,13 @@ use parking_lot::Mutex;
 use ridgeline_control::{Link, LinkError, LinkReader, Purpose, dial, within};
 use ridgeline_proof::{Hash, Label, Member, Role, Time};
 use ridgeline_upload::limits::REQUEST_TREES_MAX;
-use ridgeline_upload::{Described, Erased, Fetch, Fingerprint, Need, Put, Ranges};
+use ridgeline_upload::{Described, Fetch, Fingerprint, Need, Put, Ranges};
 use tokio::time::sleep;
 
 use crate::limits::{
     PEER_TIME_MAX, REPAIR_LINKS, REPAIR_PAUSE, REPAIR_PAUSE_MAX, TWIN_BYTES_MIN, TWIN_PAUSE,
 };
-use crate::piecing::Gathered;
-use crate::store::{Arrival, Commit, Flaw, Incoming, hooks, payloads_of, span};
+use crate::store::{Arrival, Commit, Flaw, Incoming, hooks, span};
 use crate::{Replica, piecing, transfer};
 
 pub async fn run(replica: &Replica) -> Infallible {
@@ -47,8 +46,8 @@ type Arriving = Arc<Mutex<HashSet<Fingerprint>>>;
 /// The copies that peers lately could not send, and when. Each try makes the peer read its copy.
 type Damaged = Mutex<HashMap<(Label, Hash), Time>>;
 
-/// The trees that a peer described, and then could not send or had only part of.
-type Partial = HashMap<Hash, Wanted>;
+/// The trees that a peer described, and then could not send.
+type Partial = HashMap<Hash, Put>;
 
 /// One sweep over the missing trees.
 struct Pass<'a> {
@@ -119,9 +118,9 @@ impl Pass<'_> {
             self.damaged.lock().extend(tried);
             partial.extend(unsent);
         }
-        for wanted in roots.iter().filter_map(|root| partial.remove(root)) {
-            if is_missing(&wanted.put.root) && !self.has_failed(me) {
-                self.piece_together(wanted).await.unwrap_or_else(|error| self.give_up(&error));
+        for put in roots.iter().filter_map(|root| partial.remove(root)) {
+            if is_missing(&put.root) && !self.has_failed(me) {
+                self.piece_together(put).await.unwrap_or_else(|error| self.give_up(&error));
             }
         }
         roots.into_iter().filter(is_missing).count()
@@ -142,41 +141,31 @@ impl Pass<'_> {
             let (arriving, all) = (self.arriving.clone(), std::mem::take(wanted));
             let (wave, later) = self.replica.blocking(|it| Wave::plan(it, arriving, all)).await?;
             *wanted = later;
-            if !wave.trees.is_empty() {
+            if !wave.puts.is_empty() {
                 return Ok(wave);
             }
             sleep(TWIN_PAUSE).await;
         }
     }
 
-    async fn piece_together(&self, wanted: Wanted) -> io::Result<()> {
+    async fn piece_together(&self, put: Put) -> io::Result<()> {
         // Trees that shared the rot are pieced one after another, so that they share again.
-        let mut wave = self.next_wave(&mut vec![Wanted { may_borrow: true, ..wanted }]).await?;
-        let mut wanted = wave.trees.remove(0);
-        let Wanted { put, erased, .. } = &wanted;
+        let mut wave = self.next_wave(&mut vec![Wanted { put, may_borrow: true }]).await?;
+        let mut put = wave.puts.remove(0);
         let peers = self.peers.iter().filter(|peer| !self.has_failed(peer));
         let links = join_all(peers.map(|peer| self.dial(peer))).await.into_iter().flatten();
-        let gathered =
-            piecing::gather(self.replica, links.collect(), put.root, &put.layout, erased);
-        let Some(Gathered { payloads, erased, arrival }) = gathered.await? else {
+        let gathered = piecing::gather(self.replica, links.collect(), put.root, &put.layout);
+        let Some(payloads) = gathered.await? else {
             tracing::error!(root = %put.root, "part of a tree is good on no origin in reach");
             return Ok(());
         };
-        wanted.erased = erased;
         let store = move |replica: &Replica| {
-            let Put { layout, sketch, .. } = &wanted.put;
-            let need = replica.store.need(&layout.publisher(), sketch, &[])?;
-            for sent in [need, Need::whole(sketch.bytes())] {
-                wanted.ask_for(sent);
-                let Some(mut incoming) = wanted.incoming() else { break };
-                wanted
-                    .put
-                    .sent
-                    .ranges
-                    .iter()
-                    .for_each(|range| incoming.push(&payloads[span(range)]));
+            for sent in [put.sent.clone(), Need::whole(put.sketch.bytes())] {
+                put.sent = sent;
+                let Some(mut incoming) = Incoming::new(put.clone()) else { break };
+                put.sent.ranges.iter().for_each(|range| incoming.push(&payloads[span(range)]));
                 if let Ok(record) = replica.assemble(incoming)? {
-                    return replica.store.put(record, arrival).map(Some);
+                    return replica.store.put(record, Arrival::Repair).map(Some);
                 }
             }
             Ok(None)
@@ -203,30 +192,17 @@ impl Pass<'_> {
         let mut wanted = Vec::new();
         for &root in roots {
             let described = within(PEER_TIME_MAX, link.recv::<Described>()).await?;
-            let Some((layout, sketch)) = described else { continue };
-            let erased = match link.level() {
-                2.. => within(PEER_TIME_MAX, link.recv::<Erased>()).await?,
-                _ => Erased::default(),
-            };
-            if !erased.fits(&layout) {
-                return Err(LinkError::Malformed.into());
-            }
-            let sent = Need::whole(sketch.bytes());
-            wanted.push(Wanted {
-                put: Put { root, layout, sketch, sent },
-                erased,
-                may_borrow: true,
-            });
+            wanted.extend(described.map(|(layout, sketch)| {
+                let sent = Need::whole(sketch.bytes());
+                Wanted { put: Put { root, layout, sketch, sent }, may_borrow: true }
+            }));
         }
-        let (mut wanted, to_piece) =
-            self.replica.blocking(|it| sort_out(it, wanted)).await.map_err(Failure::Disk)?;
-        partial.extend(to_piece);
         let (mut reader, mut writer) = link.split();
         while !wanted.is_empty() {
             let mut wave = self.next_wave(&mut wanted).await.map_err(Failure::Disk)?;
-            let reads = wave.trees.iter().map(|it| (it.put.root, it.put.sent.ranges.clone()));
+            let reads = wave.puts.iter().map(|put| (put.root, put.sent.ranges.clone()));
             writer.send(&Fetch::Read(reads.collect())).await?;
-            wanted.extend(self.take(&mut reader, std::mem::take(&mut wave.trees), partial).await?);
+            wanted.extend(self.take(&mut reader, std::mem::take(&mut wave.puts), partial).await?);
         }
         Ok(())
     }
@@ -235,17 +211,17 @@ impl Pass<'_> {
     async fn take(
         &self,
         reader: &mut LinkReader,
-        trees: Vec<Wanted>,
+        puts: Vec<Put>,
         partial: &mut Partial,
     ) -> Result<Vec<Wanted>, Failure> {
         let (mut writing, mut outcomes) = (None, Vec::new());
-        for tree in trees {
+        for put in puts {
             if !within(PEER_TIME_MAX, reader.recv::<bool>()).await? {
-                partial.insert(tree.put.root, tree);
+                partial.insert(put.root, put);
                 continue;
             }
-            let bytes = tree.put.sent.ranges.bytes() as usize;
-            let mut incoming = tree.incoming().ok_or(LinkError::Malformed)?;
+            let bytes = put.sent.ranges.bytes() as usize;
+            let mut incoming = Incoming::new(put.clone()).ok_or(LinkError::Malformed)?;
             let push = |piece: &[u8]| {
                 incoming.push(piece);
                 Ok(())
@@ -255,7 +231,7 @@ impl Pass<'_> {
             if let Some(earlier) = writing.take() {
                 outcomes.push(earlier.await?);
             }
-            writing = Some(self.replica.blocking(|replica| store(replica, incoming, tree)));
+            writing = Some(self.replica.blocking(|replica| store(replica, incoming, put)));
         }
         if let Some(last) = writing {
             outcomes.push(last.await?);
@@ -279,40 +255,13 @@ impl Pass<'_> {
 /// A tree that a peer has described.
 struct Wanted {
     put: Put,
-    erased: Erased,
     may_borrow: bool,
-}
-
-impl Wanted {
-    /// Asks for those of these bytes that the peer's copy has.
-    fn ask_for(&mut self, need: Need) {
-        let ranges = need.ranges.without(&payloads_of(&self.put.layout, &self.erased.leaves));
-        self.put.sent = Need { ranges, ..need };
-    }
-
-    fn incoming(&self) -> Option<Incoming> {
-        Incoming::trimmed(self.put.clone(), self.erased.clone())
-    }
-}
-
-/// Gives the copies that can replace ours, and those that can only add to it. Blocks.
-fn sort_out(replica: &Replica, trees: Vec<Wanted>) -> io::Result<(Vec<Wanted>, Partial)> {
-    let rows = replica.store.rows(&Vec::from_iter(trees.iter().map(|it| it.put.root)))?;
-    let (mut better, mut partial) = (Vec::new(), Partial::new());
-    for (tree, row) in trees.into_iter().zip(rows) {
-        match row.filter(|row| !row.prefers(&tree.erased.leaves)) {
-            None => better.push(tree),
-            Some(row) if row.intact().is_some_and(|it| tree.erased.leaves.cover(&it.erased)) => {}
-            Some(_) => _ = partial.insert(tree.put.root, tree),
-        }
-    }
-    Ok((better, partial))
 }
 
 /// Trees that are fetched together. None has content that another tree on its way has too: such a
 /// twin waits until it can borrow that content.
 struct Wave {
-    trees: Vec<Wanted>,
+    puts: Vec<Put>,
     hooks: Vec<Fingerprint>,
     arriving: Arriving,
 }
@@ -324,25 +273,23 @@ impl Wave {
         arriving: Arriving,
         wanted: Vec<Wanted>,
     ) -> io::Result<(Self, Vec<Wanted>)> {
-        let (mut wave, mut later) = (Self { trees: vec![], hooks: vec![], arriving }, Vec::new());
-        for mut tree in wanted {
-            let put = &tree.put;
+        let (mut wave, mut later) = (Self { puts: vec![], hooks: vec![], arriving }, Vec::new());
+        for Wanted { mut put, may_borrow } in wanted {
             // Held across the search, so that a twin is either found by it or still on its way.
             let (mut arriving, hooks) = (wave.arriving.lock(), hooks(&put.sketch));
             if hooks.iter().any(|hook| arriving.contains(hook)) {
-                later.push(tree);
+                later.push(Wanted { put, may_borrow });
                 continue;
             }
-            let need = match tree.may_borrow {
+            put.sent = match may_borrow {
                 true => replica.store.need(&put.layout.publisher(), &put.sketch, &[])?,
                 false => Need::whole(put.sketch.bytes()),
             };
-            tree.ask_for(need);
-            if tree.put.sent.ranges.bytes() >= TWIN_BYTES_MIN {
+            if put.sent.ranges.bytes() >= TWIN_BYTES_MIN {
                 arriving.extend(&hooks);
                 wave.hooks.extend(hooks);
             }
-            wave.trees.push(tree);
+            wave.puts.push(put);
         }
         Ok((wave, later))
     }
@@ -358,20 +305,18 @@ impl Drop for Wave {
 fn store(
     replica: &Replica,
     incoming: Incoming,
-    tree: Wanted,
+    put: Put,
 ) -> Result<Result<Commit, Box<Wanted>>, Failure> {
     match replica.assemble(incoming).map_err(Failure::Disk)? {
         Ok(record) => replica.store.put(record, Arrival::Repair).map(Ok).map_err(Failure::Disk),
         Err(Flaw::Mismatch) => Err(LinkError::Malformed.into()),
-        Err(Flaw::Gone | Flaw::Suspect(_)) => {
-            Ok(Err(Box::new(Wanted { may_borrow: false, ..tree })))
-        }
+        Err(Flaw::Gone | Flaw::Suspect(_)) => Ok(Err(Box::new(Wanted { put, may_borrow: false }))),
     }
 }
 
 /// Answers a peer's fetches. Each byte is checked before it is sent.
 pub async fn serve(replica: &Replica, link: Link, peer: &Member) -> Result<(), LinkError> {
-    let (level, (mut reader, mut writer)) = (link.level(), link.split());
+    let (mut reader, mut writer) = link.split();
     loop {
         reader.next_length().await?;
         let is_admitted = replica.follower.view().is_none_or(|view| view.tables.admits(peer));
@@ -383,11 +328,7 @@ pub async fn serve(replica: &Replica, link: Link, peer: &Member) -> Result<(), L
                 for root in roots {
                     let header = move |it: &Replica| it.good_bytes(&root, &Ranges::default());
                     let header = replica.blocking(header).await?.map(|it| it.located.header);
-                    let erased = header.as_ref().map(|it| it.describe_erased());
                     writer.send::<Described>(&header.map(|it| (it.layout, it.sketch))).await?;
-                    if let Some(erased) = erased.filter(|_| level >= 2) {
-                        writer.send(&erased).await?;
-                    }
                 }
             }
             Fetch::Read(reads) if reads.len() <= REQUEST_TREES_MAX => {

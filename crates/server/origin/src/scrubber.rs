@@ -131,11 +131,10 @@ impl Replica {
 
     /// Like [`Replica::check`], but also gives the good bytes of a copy that is damaged elsewhere.
     pub fn good_bytes(&self, root: &Hash, wanted: &Ranges) -> io::Result<Option<Checked>> {
-        let checked = match self.check(root, |_| wanted.clone())? {
-            Some(checked) => Some(*checked),
-            None => self.store.check_part(root, wanted)?,
-        };
-        Ok(checked.filter(|it| wanted.without(&it.located.header.erased_bytes()) == *wanted))
+        match self.check(root, |_| wanted.clone())? {
+            Some(checked) => Ok(Some(*checked)),
+            None => self.store.check_part(root, wanted),
+        }
     }
 
     /// Marks a tree for repair if its copy is bad.

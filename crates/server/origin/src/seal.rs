@@ -1,12 +1,11 @@
 //! What an origin checks before it vouches for bindings.
 
 use std::collections::HashMap;
-use std::ops::Range;
 use std::sync::Arc;
 
-use ridgeline_proof::{Binding, Digester, FileId, GrantedKey, Hash, SignedRoot, VerifiedRoot};
+use ridgeline_proof::{Binding, Digester, FileId, GrantedKey, Hash, VerifiedRoot};
 use ridgeline_registry_client::commit_batches;
-use ridgeline_upload::{Ranges, Refused};
+use ridgeline_upload::Refused;
 
 use crate::session::invalid;
 use crate::store::Outline;
@@ -59,24 +58,4 @@ pub fn check_content(
         first_leaf = 0;
     }
     if digester.finish() == binding.digest { Ok(()) } else { refuse("has a false digest") }
-}
-
-/// Each tree of a binding, with the leaves that the file has there.
-pub fn leaves_of(binding: &Binding) -> impl Iterator<Item = (&SignedRoot, Range<u32>)> {
-    let (mut first, mut left) = (binding.first_leaf, binding.segments());
-    binding.trees.iter().map(move |tree| {
-        let (start, count) = (first, left.min(tree.leaves.saturating_sub(first)));
-        (first, left) = (0, left - count);
-        (tree, start..start + count)
-    })
-}
-
-/// The leaves that these bindings have in each of `roots`.
-pub fn leaves_by_tree(bindings: &[Binding], roots: &[Hash]) -> Vec<Ranges> {
-    let mut used = HashMap::<Hash, Ranges>::new();
-    for (tree, leaves) in bindings.iter().flat_map(leaves_of) {
-        let known = used.entry(tree.root).or_default();
-        *known = known.with(&leaves.into());
-    }
-    roots.iter().map(|root| used.remove(root).unwrap_or_default()).collect()
 }

@@ -7,17 +7,15 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use ridgeline_control::{Link, LinkError, LinkReader, LinkWriter};
-use ridgeline_proof::limits::TREE_LEAVES_MAX;
 use ridgeline_proof::{Binding, Challenge, GrantedKey, Hash, Publisher, Receipt, Time, UploadId};
 use ridgeline_upload::limits::REQUEST_TREES_MAX;
-use ridgeline_upload::{Offered, Put, Ranges, Refused, Reply, Request, Success};
+use ridgeline_upload::{Offered, Put, Refused, Reply, Request, Success};
 use ridgeline_wire::Refusal;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use crate::limits::{REPLIES_PENDING_MAX, REVOKED_LINK_TIME, UPLOAD_QUIET_MAX, WORKING_INTERVAL};
+use crate::limits::{REPLIES_PENDING_MAX, REVOKED_LINK_TIME, WORKING_INTERVAL};
 use crate::pins::{may_use, pin_those_here};
-use crate::running::Token;
 use crate::store::{Arrival, Flaw, Incoming, Pin, TreeRow};
 use crate::{Replica, questions, seal, transfer};
 
@@ -32,16 +30,11 @@ pub async fn serve(replica: &Replica, mut link: Link, key: GrantedKey) -> Result
     }
     let ((reader, writer), unanswered) = (link.split(), AtomicUsize::new(0));
     let (replies, pending) = mpsc::channel(REPLIES_PENDING_MAX);
-    let mut session =
-        Session { replica, reader, key, upload: None, sealed: None, signed: None, running: None };
+    let mut session = Session { replica, reader, key, upload: None, sealed: None, signed: None };
     let reading = async {
         let replies = replies;
         loop {
-            let Ok(request) = timeout(UPLOAD_QUIET_MAX, session.reader.recv()).await else {
-                session.running = None;
-                continue;
-            };
-            let request = request?;
+            let request = session.reader.recv().await?;
             unanswered.fetch_add(1, Ordering::Relaxed);
             if !matches!(request, Request::Put(_)) {
                 // Only puts overlap, so a publisher that reads no replies piles up no long ones.
@@ -125,17 +118,14 @@ struct Session<'a> {
     reader: LinkReader,
     key: GrantedKey,
     upload: Option<UploadId>,
-    /// The hash of the bindings last sealed, their trees, and their leaves in each.
-    sealed: Option<(Hash, Vec<Hash>, Vec<Ranges>)>,
+    /// The hash of the bindings last sealed, and their trees.
+    sealed: Option<(Hash, Vec<Hash>)>,
     /// The bindings of the last receipt.
     signed: Option<Hash>,
-    running: Option<Token>,
 }
 
 impl Session<'_> {
     async fn handle(&mut self, request: Request) -> Result<Pending, LinkError> {
-        let upload = if let Request::Offer { upload, .. } = request { upload } else { self.upload };
-        self.running = upload.map(|upload| self.replica.running.note(upload));
         let reply = match request {
             Request::Put(put) => return self.put(put).await,
             Request::Offer { upload, serial, trees } => self.offer(upload, serial, trees).await,
@@ -163,13 +153,11 @@ impl Session<'_> {
             self.replica.follower.fresh().await.or(Err(Refused::Unavailable))?;
         }
         let roots: Vec<_> = trees.iter().map(|tree| tree.root).collect();
-        let rows = pin_those_here(self.replica, &self.key, &roots, pin).await?;
+        let here = pin_those_here(self.replica, &self.key, &roots, pin).await?;
         let offer = move |replica: &Replica| {
-            let needs = trees.iter().zip(rows).map(|(tree, row)| match row {
-                _ if tree.sketch.bytes() == 0 => questions::lack_of(tree.root, row).map(Ok),
-                Some(row) if row.has(&Ranges::whole(TREE_LEAVES_MAX)) => None,
-                _ => Some(replica.store.need(&account.name, &tree.sketch, &tree.sources)),
-            });
+            let need =
+                |tree: &Offered| replica.store.need(&account.name, &tree.sketch, &tree.sources);
+            let needs = trees.iter().zip(here).map(|(tree, here)| (!here).then(|| need(tree)));
             needs.map(Option::transpose).collect::<io::Result<_>>().map_err(disk)
         };
         self.replica.blocking(offer).await.map(Success::Lacking)
@@ -248,23 +236,20 @@ impl Session<'_> {
         };
         let (bindings, roots) = self.replica.blocking(check_signatures).await?;
         // Pinned first, so that no tree can be collected once it has been looked at.
-        let rows = pin_those_here(self.replica, &self.key, &roots, Some(pin)).await?;
-        all_here(&roots, rows.iter().map(Option::is_some))?;
+        all_here(&roots, pin_those_here(self.replica, &self.key, &roots, Some(pin)).await?)?;
         let check_content = move |replica: &Replica| {
             for binding in &bindings {
                 seal::check_content(binding, |root| outline(replica, root))?;
             }
-            let leaves = seal::leaves_by_tree(&bindings, &roots);
-            Ok::<_, Refused>((Receipt::hash_bindings(&bindings), roots, leaves))
+            Ok::<_, Refused>(Receipt::hash_bindings(&bindings))
         };
-        self.sealed = Some(self.replica.blocking(check_content).await?);
+        self.sealed = Some((self.replica.blocking(check_content).await?, roots));
         Ok(Success::Done)
     }
 
     async fn sign(&mut self, challenge: Challenge) -> Reply {
         let (_, Pin { upload, .. }) = (self.authorize().await?, self.pin()?);
-        let (bindings, roots, leaves) =
-            self.sealed.clone().ok_or_else(|| invalid("nothing is sealed"))?;
+        let (bindings, roots) = self.sealed.clone().ok_or_else(|| invalid("nothing is sealed"))?;
         // The last receipt was refused, perhaps by a restored registry that has yet to be heard of.
         if self.signed.replace(bindings) == Some(bindings) {
             self.replica.follower.fresh().await.or(Err(Refused::Unavailable))?;
@@ -273,10 +258,8 @@ impl Session<'_> {
         let incarnation = self.replica.incarnation().ok_or(Refused::Unavailable)?;
         let sign = move |replica: &Replica| {
             let rows = replica.store.rows(&roots).map_err(disk)?;
-            let is_kept = |(row, leaves): (Option<TreeRow>, &Ranges)| {
-                row.is_some_and(|row| row.has(leaves) && row.is_pinned_by(upload))
-            };
-            all_here(&roots, rows.into_iter().zip(&leaves).map(is_kept))?;
+            let is_kept = |row: &TreeRow| row.intact().is_some() && row.is_pinned_by(upload);
+            all_here(&roots, rows.iter().map(|row| row.as_ref().is_some_and(is_kept)))?;
             replica.metrics.origin_receipts.inc();
             let origin = replica.me.id.clone();
             let receipt = Receipt { origin, incarnation, upload, challenge, bindings };
@@ -288,8 +271,7 @@ impl Session<'_> {
     async fn hashes(&self, roots: Vec<Hash>) -> Reply {
         check_count(roots.len())?;
         self.authorize().await?;
-        let rows = pin_those_here(self.replica, &self.key, &roots, None).await?;
-        all_here(&roots, rows.iter().map(Option::is_some))?;
+        all_here(&roots, pin_those_here(self.replica, &self.key, &roots, None).await?)?;
         for &root in &roots {
             all_here(&[root], [may_use(self.replica, &self.key, root).await?])?;
         }

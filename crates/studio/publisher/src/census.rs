@@ -11,9 +11,7 @@ use futures_util::stream::FuturesUnordered;
 use ridgeline_control::LinkError;
 use ridgeline_proof::{Binding, Hash, Member, Name, UploadId, random_bytes};
 use ridgeline_upload::limits::REQUEST_TREES_MAX;
-use ridgeline_upload::{
-    Fingerprint, Need, Offered, Ranges, Refused, Request, RunSketch, Sketch, Success,
-};
+use ridgeline_upload::{Fingerprint, Offered, Refused, Request, RunSketch, Sketch, Success};
 use tokio::time::sleep;
 
 use crate::limits::{CENSUS_PAUSE, RETRY_PAUSE};
@@ -27,23 +25,12 @@ pub(crate) struct Scarce {
     pub(crate) roots: HashSet<Hash>,
     /// Whether one of them is on no origin at all, so that repair has nothing to copy.
     is_lost: bool,
-    /// For each of them: how many more origins should have it, and the leaves that each trimmed copy lacks.
-    trimmed: HashMap<Hash, (usize, Vec<Ranges>)>,
 }
 
 impl Scarce {
-    /// Whether `binding` needs leaves of the trees that too few origins have.
+    /// Whether `binding` needs one of the trees.
     pub(crate) fn hits(&self, binding: &Binding) -> bool {
-        // Exact for a file in one tree, and only such files share one.
-        let leaves = binding.first_leaf..binding.first_leaf + binding.segments();
-        let has_enough = |(wanted, copies): &(usize, Vec<Ranges>)| {
-            binding.trees.len() == 1
-                && copies.iter().filter(|lack| !lack.touch(leaves.clone())).count() >= *wanted
-        };
-        let mut roots = binding.trees.iter().map(|tree| &tree.root);
-        roots.any(|root| {
-            self.roots.contains(root) && !self.trimmed.get(root).is_some_and(has_enough)
-        })
+        binding.trees.iter().any(|tree| self.roots.contains(&tree.root))
     }
 
     /// Fails with the names of those `bindings` that do.
@@ -61,18 +48,14 @@ impl Origins {
     /// Has the origins read back the trees of these live or held names. Fails with
     /// [`Error::Unstored`] if a majority does not have each of them within the patience.
     pub async fn check_stored(&self, bindings: &[Binding]) -> Result<(), Error> {
-        self.await_repair(roots_of(bindings), bindings).await?.check(bindings)
+        self.await_repair(roots_of(bindings)).await?.check(bindings)
     }
 
-    /// Gives the origins the patience in which to copy these trees of `bindings` from each other.
-    pub(crate) async fn await_repair(
-        &self,
-        roots: HashSet<Hash>,
-        bindings: &[Binding],
-    ) -> Result<Scarce, Error> {
+    /// Gives the origins the patience in which to copy these trees from each other.
+    pub(crate) async fn await_repair(&self, roots: HashSet<Hash>) -> Result<Scarce, Error> {
         let mut scarce = self.census(roots, Mode::Real).await?;
         let began = Instant::now();
-        while bindings.iter().any(|it| scarce.hits(it)) && began.elapsed() < self.patience {
+        while !scarce.roots.is_empty() && began.elapsed() < self.patience {
             sleep(CENSUS_PAUSE).await;
             // Each reading back pins the trees once more, so it waits until the indexes have news.
             let listed = self.census(scarce.roots.clone(), Mode::Dry).await?;
@@ -97,18 +80,13 @@ impl Origins {
         let ask = async |at: usize| (at, self.trees_of(&origins[at], upload, &roots).await);
         let mut answers: FuturesUnordered<_> = (0..origins.len()).map(ask).collect();
         let mut copies: HashMap<_, _> = roots.iter().map(|root| (*root, 0)).collect();
-        let (mut faults, mut trimmed) = (Vec::new(), HashMap::<_, Vec<_>>::new());
+        let mut faults = Vec::new();
         while !copies.is_empty()
             && let Some((at, answer)) = answers.next().await
         {
             match answer {
                 Ok(here) => {
-                    for (root, lack) in here {
-                        match lack.is_empty() {
-                            true => _ = copies.entry(root).and_modify(|n| *n += 1),
-                            false => trimmed.entry(root).or_default().push(lack),
-                        }
-                    }
+                    here.into_iter().for_each(|it| _ = copies.entry(it).and_modify(|n| *n += 1))
                 }
                 Err(fault) => match (&fault, self.key) {
                     (Fault::Refused(Refused::Revoked), Some(key)) => {
@@ -123,18 +101,16 @@ impl Origins {
             return Err(Error::NoMajority { needed, origins: origins.len(), faults });
         }
         let is_lost = faults.is_empty() && copies.values().any(|count| *count == 0);
-        let with_wanted = |(root, lacks)| Some((root, (needed - copies.get(&root)?, lacks)));
-        let trimmed = trimmed.into_iter().filter_map(with_wanted).collect();
-        Ok(Scarce { roots: copies.into_keys().collect(), is_lost, trimmed })
+        Ok(Scarce { roots: copies.into_keys().collect(), is_lost })
     }
 
-    /// Those of `roots` that one origin has, with the leaves in use that each lacks. It is tried until it has been failing for the patience.
+    /// Those of `roots` that one origin has. It is tried until it has been failing for the patience.
     async fn trees_of(
         &self,
         origin: &Member,
         upload: Option<UploadId>,
         roots: &[Hash],
-    ) -> Result<Vec<(Hash, Ranges)>, Fault> {
+    ) -> Result<Vec<Hash>, Fault> {
         let mut here = Vec::new();
         for roots in roots.chunks(REQUEST_TREES_MAX) {
             let began = Instant::now();
@@ -156,7 +132,7 @@ impl Origins {
         origin: &Member,
         upload: Option<UploadId>,
         roots: &[Hash],
-    ) -> Result<Vec<(Hash, Ranges)>, Fault> {
+    ) -> Result<Vec<Hash>, Fault> {
         // An origin looks at a sketch only to say what to send, and nothing will be sent.
         let empty = RunSketch { id: Fingerprint::of(&[]), bytes: 0, chunks: Vec::new() };
         let sketch = Sketch::try_from(vec![empty]).expect("an empty file has such a sketch");
@@ -169,13 +145,7 @@ impl Origins {
         }
         match line.call(&offer, self.patience).await {
             Ok(Success::Lacking(needs)) if needs.len() == roots.len() => {
-                let here = |(&root, need): (&Hash, Option<Need>)| match need {
-                    None => Some((root, Ranges::default())),
-                    Some(Need { ranges, sources }) => {
-                        (sources == [root] && !ranges.is_empty()).then_some((root, ranges))
-                    }
-                };
-                Ok(roots.iter().zip(needs).filter_map(here).collect())
+                Ok(roots.iter().zip(needs).filter(|it| it.1.is_none()).map(|it| *it.0).collect())
             }
             other => {
                 line.close();

@@ -71,7 +71,7 @@ impl Publisher {
         }
         let origins = self.origins().await?;
         let scarce = match mode {
-            Mode::Real => origins.await_repair(scarce.roots, &kept).await?,
+            Mode::Real => origins.await_repair(scarce.roots).await?,
             Mode::Dry => origins.census(scarce.roots, mode).await?,
         };
         scarce.check(&kept).map(|()| sent)

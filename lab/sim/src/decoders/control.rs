@@ -14,8 +14,8 @@ use ridgeline_registry_client::{
 };
 use ridgeline_upload::limits::TREE_BYTES_MAX;
 use ridgeline_upload::{
-    self as upload, Chunk, Described, Erased, Fetch, Fingerprint, Layout, Need, Offered, Put,
-    Refused, Run, Sketch, Success,
+    self as upload, Chunk, Described, Fetch, Fingerprint, Layout, Need, Offered, Put, Refused, Run,
+    Sketch, Success,
 };
 use ridgeline_wire::follow::{
     CatalogueRequest, PageRequest, RoundRequest, SparseRequest, WithdrawalsReply,
@@ -295,18 +295,12 @@ fn upload_replies() -> Vec<Vec<u8>> {
         Ok(Success::Bytes(vec![1])),
         Err(Refused::Disk("full".into())),
     ];
-    [
-        encode_each(replies),
-        encode_each([Some((layout(), sketch()))]),
-        encode_each([Erased { leaves: (2..3).into(), hashes: vec![PayloadHash([0; 32])] }]),
-    ]
-    .concat()
+    [encode_each(replies), encode_each([Some((layout(), sketch()))])].concat()
 }
 
 fn upload_reply(bytes: &[u8]) -> bool {
     let described = message::<Described>(bytes).inspect(|it| it.iter().for_each(|it| walk(&it.0)));
-    let erased = message::<Erased>(bytes).is_some_and(|it| it.fits(&layout()));
-    described.is_some() | erased | message::<upload::Reply>(bytes).is_some()
+    described.is_some() | message::<upload::Reply>(bytes).is_some()
 }
 
 /// What an origin does with a layout before it has any reason to trust it.

@@ -4,7 +4,7 @@ use std::path::{Component, Path};
 
 use ridgeline_config::Config;
 use ridgeline_node::NodeFile;
-use ridgeline_origin::fuzzing::{read_record, sample_records};
+use ridgeline_origin::fuzzing::{read_record, sample_record};
 use ridgeline_proof::{Hash, Name};
 use ridgeline_relay::DiskRecord;
 use ridgeline_release::{Chunk, ChunkHash, Content, Entry, Header, Manifest, Node};
@@ -18,7 +18,7 @@ pub const ALL: &[Decoder] = &[
     Decoder { name: "node-file", samples: node_files, feed: node_file },
     Decoder { name: "manifest", samples: manifests, feed: manifest },
     Decoder { name: "cache-record", samples: cache_records, feed: cache_record },
-    Decoder { name: "origin-record", samples: sample_records, feed: read_record },
+    Decoder { name: "origin-record", samples: || vec![sample_record()], feed: read_record },
 ];
 
 fn name(bytes: &[u8]) -> bool {

@@ -38,12 +38,11 @@ const INSPECTION: Duration = Duration::from_millis(400);
 const RECOVERY: Duration = Duration::from_secs(30);
 
 /// Simulates one origin for an even seed, so that no repair can hide a loss, and three for an odd.
-/// In every second run of 16 seeds, files share trees too.
 pub fn simulate_origins(seed: u64, trace: Option<&mut dyn FnMut(String)>) -> Run {
     let isolation = Isolation::begin(seed);
     let mut world =
         World::new(if seed.is_multiple_of(2) { 1 } else { 3 }, isolation.disks(), trace);
-    let violation = world.run(seed % 32 >= 16).err();
+    let violation = world.run().err();
     let at = world.now.as_secs_f64();
     let (events, operations) =
         (world.wires.borrow().frames, world.studio.record.lock().operations.clone());
@@ -99,7 +98,7 @@ impl<'a> World<'a> {
         }
     }
 
-    fn run(&mut self, shares_trees: bool) -> Verdict {
+    fn run(&mut self) -> Verdict {
         Time::simulate(Some(Time::ZERO + TICK));
         self.start_all().map_err(|error| format!("a node does not start: {error}"))?;
         let studio = self.studio.clone();
@@ -111,7 +110,7 @@ impl<'a> World<'a> {
         for number in 0.. {
             let (race, next_race) = (Race::draw(), self.now + millis(0..600));
             self.note(|| format!("race {number}: {race:?}"));
-            self.tasks.push(self.users.spawn(race.run(self.studio.clone(), number, shares_trees)));
+            self.tasks.push(self.users.spawn(race.run(self.studio.clone(), number)));
             if self.now >= next_fault {
                 self.begin_fault().map_err(|error| format!("a fault failed: {error}"))?;
                 next_fault = self.now + millis(0..calm_max);
@@ -285,12 +284,6 @@ mod tests {
         for kind in outcomes.into_iter().chain(["undo", "undo too late", "revoke", "abort"]) {
             assert!(summary.operations.of(kind) > 0, "no {kind} in {summary}");
         }
-    }
-
-    #[test]
-    fn no_seed_loses_a_file_to_the_trimming_of_its_tree() {
-        let summary: Summary = (16..24).map(|seed| simulate_origins(seed, None)).collect();
-        assert!(summary.failed.is_empty(), "replay with `lab sim --origins --seed`: {summary}");
     }
 
     #[test]

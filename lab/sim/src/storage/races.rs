@@ -29,34 +29,20 @@ impl Race {
         fastrand::choice([HoldEnds, Undo, RetireNow, Abort, Abandon, Revoke]).expect("not empty")
     }
 
-    /// With `has_neighbour`, the lender shares its tree with a file that stays.
-    pub async fn run(self, studio: Studio, number: u32, has_neighbour: bool) -> Result<(), Error> {
+    pub async fn run(self, studio: Studio, number: u32) -> Result<(), Error> {
         let key = match self {
             Self::Revoke => TestKey::new("studio", number + 1),
             _ => studio.key.clone(),
         };
         studio.grant(&key).await?;
         let bytes = content(number.into(), fastrand::usize(70_000..110_000));
-        let (neighbour, its_bytes) =
-            (format!("/studio/neighbour-{number}"), content(!u64::from(number), 20_000));
-        let pair = |key, name: &str, bytes: &[u8]| {
-            Title::in_one_tree([(key, name, bytes), (&studio.key, &neighbour, &its_bytes)])
-        };
-        let [mut lender, neighbour] = pair(&key, &format!("/studio/lender-{number}"), &bytes);
-        if has_neighbour {
-            studio.commit(studio.upload(&neighbour).await?).await?;
-        } else {
-            lender = Title::new(&key, lender.signed.file.name.as_str(), &bytes);
-        }
+        let lender = Title::new(&key, &format!("/studio/lender-{number}"), &bytes);
         // The very same tree, an unchanged file under another name, or one with an insertion.
         let (form, at) = (fastrand::u8(..3), fastrand::usize(..bytes.len()));
         let name = format!("/studio/{}-{number}", if form == 0 { "lender" } else { "borrower" });
         let inserted: &[u8] = if form == 2 { b"inserted" } else { b"" };
         let bytes = [&bytes[..at], inserted, &bytes[at..]].concat();
-        let borrower = match pair(&studio.key, &name, &bytes) {
-            [same, _] if form == 0 && has_neighbour => same,
-            _ => Title::new(&studio.key, &name, &bytes),
-        };
+        let borrower = Title::new(&studio.key, &name, &bytes);
 
         let mut upload = Some(studio.upload(&lender).await?);
         let stays_unfinished = match self {
@@ -77,10 +63,6 @@ impl Race {
             _ => {}
         }
         if matches!((self, &upload), (Self::RetireNow | Self::Revoke, None)) {
-            if has_neighbour && self == Self::RetireNow {
-                // Its receipts predate the purge, and its commit comes after the trim was due.
-                upload = Some(studio.upload(&lender).await?);
-            }
             studio.retire_now(&lender).await?;
         }
 

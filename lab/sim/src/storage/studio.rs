@@ -198,7 +198,7 @@ impl Studio {
 }
 
 async fn put(link: &mut Link, title: &Title, sent: Need) -> Option<Reply> {
-    let part = |range: std::ops::Range<u32>| &title.payloads[range.start as _..range.end as _];
+    let part = |range: std::ops::Range<u32>| &title.signed.bytes[range.start as _..range.end as _];
     let payloads = sent.ranges.iter().map(part).collect::<Vec<_>>().concat();
     ask(link, &Request::Put(Put { sent, ..title.put.clone() }), &payloads).await
 }

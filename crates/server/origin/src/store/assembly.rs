@@ -4,19 +4,18 @@
 use std::io;
 
 use ridgeline_proof::Hash;
-use ridgeline_upload::{Chunk, Erased, Put, Ranges, Sketch};
+use ridgeline_upload::{Chunk, Put, Ranges, Sketch};
 
 use super::Store;
 use super::blocks::Blocks;
 use super::coverage::Extent;
 use super::packs::{Retainer, unless_lost};
-use super::record::{Header, Map, Part, payloads_of, span};
+use super::record::{Header, Map, Part, span};
 use crate::limits::EXTENTS_MAX;
 
 /// A tree that is still arriving.
 pub struct Incoming {
     put: Put,
-    erased: Erased,
     /// The bytes that are sent, end to end.
     own: Blocks,
     filled: usize,
@@ -25,19 +24,10 @@ pub struct Incoming {
 impl Incoming {
     /// Makes room for the bytes that follow `put`. `None` if its parts contradict each other.
     pub fn new(put: Put) -> Option<Self> {
-        Self::trimmed(put, Erased::default())
-    }
-
-    /// The same for a peer's copy, which may lack some leaves.
-    pub fn trimmed(put: Put, erased: Erased) -> Option<Self> {
         let sent = &put.sent.ranges;
-        let is_possible = put.sketch.fits(&put.layout)
-            && sent.end() <= put.sketch.bytes()
-            && erased.fits(&put.layout)
-            && !payloads_of(&put.layout, &erased.leaves).iter().any(|it| sent.touch(it));
+        let is_possible = put.sketch.fits(&put.layout) && sent.end() <= put.sketch.bytes();
         is_possible.then(|| Blocks::new(sent.bytes() as usize)).map(|own| Self {
             put,
-            erased,
             own,
             filled: 0,
         })
@@ -71,10 +61,9 @@ pub enum Flaw {
 impl Store {
     /// Completes a tree that has arrived, and checks it.
     pub fn assemble(&self, incoming: Incoming) -> io::Result<Result<Record, Flaw>> {
-        let Incoming { put: Put { root, layout, sketch, sent }, erased, own, .. } = incoming;
+        let Incoming { put: Put { root, layout, sketch, sent }, own, .. } = incoming;
         let found = self.find_in(&layout.publisher(), &sketch, &sent.sources)?;
-        let gone = payloads_of(&layout, &erased.leaves);
-        let left_out = sent.ranges.complement(sketch.bytes()).without(&gone);
+        let left_out = sent.ranges.complement(sketch.bytes());
         let Some((parts, borrowed)) = arrange(&sent.ranges, &left_out, &found.map()) else {
             return Ok(Err(Flaw::Gone));
         };
@@ -86,7 +75,7 @@ impl Store {
         };
 
         let completed;
-        let payloads = if borrowed.0.is_empty() && gone.is_empty() {
+        let payloads = if borrowed.0.is_empty() {
             &own
         } else {
             completed = self.complete(&own, &sent.ranges, &borrowed, sketch.bytes())?;
@@ -98,23 +87,20 @@ impl Store {
         for (number, ((run, given), range)) in runs.enumerate() {
             let bytes = &payloads[span(range.clone())];
             hashes.extend(run.hash_payloads(bytes));
-            let stored = found.sketch_of(number).filter(|_| !sent.ranges.touch(range.clone()));
+            let stored = found.sketch_of(number).filter(|_| !sent.ranges.touch(range));
             let known = stored.filter(|it| !it.lacks_chunks()).unwrap_or(given);
             let mut cut = known.chunks.clone();
-            if known.lacks_chunks() && !gone.touch(range) {
+            if known.lacks_chunks() {
                 Chunk::cut(bytes, true, &mut cut);
             }
             chunks.push(cut);
-        }
-        for (leaf, hash) in erased.leaves.iter().flatten().zip(erased.hashes) {
-            hashes[leaf as usize] = hash;
         }
         if layout.tree(&hashes).root() != root {
             return Ok(Err(flaw()));
         }
         let mut sketch = Sketch::new(&layout, &hashes);
         chunks.into_iter().enumerate().for_each(|(run, chunks)| sketch.set_chunks(run, chunks));
-        let header = Header { root, layout, hashes, sketch, parts, erased: erased.leaves };
+        let header = Header { root, layout, hashes, sketch, parts };
         Ok(Ok(Record { header, own, borrowed: retainer }))
     }
 

@@ -16,7 +16,7 @@ use super::record::{Located, bounds, span};
 pub struct Checked {
     /// The header.
     pub located: Located,
-    /// All of the payloads' length. Only the leaves that were asked for, and are not erased, are filled in.
+    /// All of the payloads' length. Only the leaves that were asked for are filled in.
     pub payloads: Blocks,
 }
 
@@ -77,8 +77,8 @@ impl Store {
             bad.include(at);
             return Ok(Err(bad));
         };
-        let (bounds, header) = (bounds(&located.header.layout), &located.header);
-        let wanted = wanted(&located).without(&header.erased_bytes());
+        let (wanted, bounds, header) =
+            (wanted(&located), bounds(&located.header.layout), &located.header);
         let leaves = bounds.windows(2).map(|ends| ends[0]..ends[1]);
         let to_read: Ranges = leaves.clone().filter(|leaf| wanted.touch(leaf.clone())).collect();
         let mut payloads = Blocks::new(header.sketch.bytes() as usize);

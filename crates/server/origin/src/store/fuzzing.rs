@@ -9,27 +9,21 @@ use super::{Outline, TreeRow};
 
 const AT: Extent = Extent { pack: 1, offset: 0, len: 0 };
 
-/// The headers of small valid records: a whole one, and a trimmed one.
-pub fn sample_records() -> Vec<Vec<u8>> {
-    vec![sample_record(1), sample_record(2)]
-}
-
-/// One of so many leaves, of which all but the first are erased.
-fn sample_record(leaves: u32) -> Vec<u8> {
+/// The header of a small valid record.
+pub fn sample_record() -> Vec<u8> {
     let (name, payload) = ("/studio/a".parse().expect("a valid name"), b"payload");
     let (length, digest) = (payload.len() as u64, Hash::of(payload));
     let run = Run { name, kind: Kind::File, length, digest, first: 0, count: 1 };
-    let layout = Layout::try_from(vec![run; leaves as usize]).expect("whole files");
-    let hashes = layout.hash_payloads(&payload.repeat(leaves as usize));
+    let layout = Layout::try_from(vec![run]).expect("a whole file");
+    let hashes = layout.hash_payloads(payload);
     let (root, sketch) = (layout.tree(&hashes).root(), Sketch::new(&layout, &hashes));
     let parts = vec![Part::Own(3), Part::Borrowed(Extent { pack: 0, offset: 9, len: 4 })];
-    Header { root, layout, hashes, sketch, parts, erased: (1..leaves).into() }.encode()
+    Header { root, layout, hashes, sketch, parts }.encode()
 }
 
 /// Reads `bytes` as a row of the index and as a record. Returns whether they are a valid record.
 pub fn read_record(bytes: &[u8]) -> bool {
     let _ = (TreeRow::decode(&Hash::ZERO, bytes), TreeRow::decode_first_format(bytes));
-    let _ = TreeRow::new("studio".parse().expect("a label")).with_trimming(&Hash::ZERO, bytes);
     let Some(located) = Located::parse(bytes, AT) else { return false };
     let root = located.header.root;
     let outline = Outline::check(located, &root);

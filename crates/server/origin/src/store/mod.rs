@@ -25,7 +25,6 @@ mod sharing;
 mod summary;
 #[cfg(test)]
 mod tests;
-mod trimming;
 
 use std::ops::Range;
 use std::path::Path;
@@ -46,12 +45,15 @@ use tokio::time::{Instant, sleep};
 pub use self::assembly::{Flaw, Incoming, Record};
 pub use self::check::{Checked, Loaded};
 use self::committer::{Change, Job};
-pub use self::coverage::{Coverage, Extent};
+pub use self::coverage::Coverage;
+use self::coverage::Extent;
 use self::index::Index;
 pub use self::index::{Edit, Indexed, NamePlace, Snapshot};
 use self::packs::{Packs, Retainer, Written};
-pub use self::record::{Header, Located, Outline, bounds, payloads_of, span};
-pub use self::row::{Pin, Placement, Purpose, TreeRow};
+use self::record::Header;
+pub use self::record::{Located, Outline, bounds, span};
+use self::row::Placement;
+pub use self::row::{Pin, Purpose, TreeRow};
 pub use self::sharing::hooks;
 pub use self::summary::Summary;
 use crate::limits::{COMMIT_JOBS_MAX, OUTLINE_CACHE_BYTES, SIMULATED_COMMIT_TIME};
@@ -136,8 +138,6 @@ pub enum Arrival {
     Salvage,
     /// A name needs it. If that name has gone meanwhile, the tree is not stored.
     Repair,
-    /// The same, and it has every good leaf of the record here, which it replaces.
-    Pieced(Extent),
     /// It replaces a record of the first format, at no cost to the quota.
     Upgrade,
 }
@@ -275,22 +275,18 @@ impl Store {
         Err(io::Error::new(io::ErrorKind::StorageFull, why))
     }
 
-    /// Stores a tree. A good copy in today's format is replaced only if it lacks leaves.
+    /// Stores a tree. A good copy in today's format is not replaced.
     pub fn put(&self, record: Record, arrival: Arrival) -> io::Result<Commit> {
         let Record { header, own, borrowed } = record;
         let front = header.encode();
         self.check_room((front.len() + own.len()) as u64)?;
-        let (pack, mut placement, retainer) = self.append(&front, &own)?;
+        let (pack, at, retainer) = self.shared.packs.append([&front, &own])?;
+        let unreadable = || io::Error::other("a tree's header would not read back");
+        let mut placement = Located::parse(&front, at).ok_or_else(unreadable)?.placement;
         if arrival == Arrival::Upgrade {
             placement.uncharged = placement.record.len;
         }
         Ok(self.list(&header, placement, arrival, pack, vec![retainer, borrowed]))
-    }
-
-    fn append(&self, front: &[u8], own: &[u8]) -> io::Result<(Arc<Written>, Placement, Retainer)> {
-        let (pack, at, retainer) = self.shared.packs.append([front, own])?;
-        let unreadable = || io::Error::other("a tree's header would not read back");
-        Ok((pack, Located::parse(front, at).ok_or_else(unreadable)?.placement, retainer))
     }
 
     fn list(
@@ -315,9 +311,7 @@ impl Store {
                     });
                 }
                 let Some(row) = slot else { return };
-                is_new = row.prefers(&placement.erased)
-                    || row.stored.as_ref().is_some_and(|it| arrival == Arrival::Pieced(it.record))
-                    || row.intact().is_some_and(|copy| copy.is_old && !placement.is_old);
+                is_new = row.intact().is_none_or(|copy| copy.is_old && !placement.is_old);
                 if is_new {
                     row.stored = Some(placement);
                 }
@@ -372,8 +366,7 @@ impl Store {
         into: &mut [u8],
         wait: bool,
     ) -> io::Result<Option<usize>> {
-        let outline = self.outline(root, wait)?.filter(|it| !it.erased.touch(leaves.clone()));
-        let Some(outline) = outline else { return Ok(None) };
+        let Some(outline) = self.outline(root, wait)? else { return Ok(None) };
         let range = outline.payloads(leaves).ok_or(io::ErrorKind::InvalidInput)?;
         let mut rest = into.get_mut(..range.len()).ok_or(io::ErrorKind::InvalidInput)?;
         for (part, extent) in outline.map.locate(range.clone()) {

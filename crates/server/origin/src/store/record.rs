@@ -8,7 +8,6 @@
 //! payloads are: among the record's own bytes, or borrowed from earlier records. A record thus
 //! describes and checks itself, so the index can be rebuilt from the packs alone.
 //!
-//! In format 3, which only trimmed trees have, the header ends with the leaves whose payloads are left out.
 //! In format 1 the header ends after the hashes and has no checksum, and nothing is borrowed.
 
 use std::io;
@@ -17,7 +16,7 @@ use std::ops::Range;
 use ridgeline_proof::merkle::Tree;
 use ridgeline_proof::{Hash, PayloadHash, codec};
 use ridgeline_upload::limits::TREE_BYTES_MAX;
-use ridgeline_upload::{Erased, Fingerprint, Layout, Ranges, Sketch};
+use ridgeline_upload::{Fingerprint, Layout, Sketch};
 use serde::{Deserialize, Serialize};
 
 use super::blocks::BLOCK_BYTES;
@@ -28,7 +27,6 @@ use crate::limits::{PACK_BYTES, RECORD_HEADER_BYTES_MAX};
 
 const MAGIC: &[u8; 7] = b"RLtree\x00";
 const FORMAT: u8 = 2;
-const TRIMMED_FORMAT: u8 = 3;
 const PREFIX_BYTES: usize = 16;
 
 /// The next stretch of a tree's payloads.
@@ -53,33 +51,16 @@ pub struct Header {
     pub sketch: Sketch,
     /// Where the payloads are.
     pub parts: Vec<Part>,
-    /// The leaves whose payloads are in none of the parts.
-    #[serde(skip)]
-    pub erased: Ranges,
 }
 
 impl Header {
     /// The record up to its own bytes.
     pub fn encode(&self) -> Vec<u8> {
-        let (format, header) = match self.erased.is_empty() {
-            true => (FORMAT, codec::encode(self)),
-            false => (TRIMMED_FORMAT, codec::encode(&(self, &self.erased))),
-        };
+        let header = codec::encode(self);
         let checksum = Fingerprint::of(&header).0;
         let own = self.parts.iter().map(|part| if let Part::Own(len) = part { *len } else { 0 });
         let lengths = [(checksum.len() + header.len()) as u32, own.sum()].map(u32::to_le_bytes);
-        [&MAGIC[..], &[format], lengths.as_flattened(), &checksum, &header].concat()
-    }
-
-    /// Where the erased leaves would be among the payloads.
-    pub fn erased_bytes(&self) -> Ranges {
-        payloads_of(&self.layout, &self.erased)
-    }
-
-    /// What a peer needs in their place.
-    pub fn describe_erased(&self) -> Erased {
-        let hashes = self.erased.iter().flatten().map(|leaf| self.hashes[leaf as usize]);
-        Erased { leaves: self.erased.clone(), hashes: hashes.collect() }
+        [&MAGIC[..], &[FORMAT], lengths.as_flattened(), &checksum, &header].concat()
     }
 
     fn decode(format: u8, bytes: &[u8]) -> Option<Self> {
@@ -88,19 +69,13 @@ impl Header {
             let sketch =
                 (hashes.len() == layout.leaves()).then(|| Sketch::new(&layout, &hashes))?;
             let parts = vec![Part::Own(sketch.bytes())];
-            return Some(Self { root, layout, hashes, sketch, parts, erased: Ranges::default() });
+            return Some(Self { root, layout, hashes, sketch, parts });
         }
         let (checksum, bytes) = bytes.split_first_chunk()?;
-        let header = match format {
-            _ if Fingerprint::of(bytes).0 != *checksum => return None,
-            FORMAT => codec::decode::<Self>(bytes).ok()?,
-            _ => codec::decode(bytes).map(|(header, erased)| Self { erased, ..header }).ok()?,
-        };
-        let leaves = header.layout.leaves();
-        (header.hashes.len() == leaves
-            && header.erased.end() as usize <= leaves
-            && header.sketch.fits(&header.layout))
-        .then_some(header)
+        let header: Self =
+            (Fingerprint::of(bytes).0 == *checksum).then(|| codec::decode(bytes))?.ok()?;
+        (header.hashes.len() == header.layout.leaves() && header.sketch.fits(&header.layout))
+            .then_some(header)
     }
 }
 
@@ -152,38 +127,32 @@ impl Located {
         let (format, header_bytes, own) = prefix(front)?;
         let front = front.get(..PREFIX_BYTES + header_bytes)?;
         let header = Header::decode(format, &front[PREFIX_BYTES..])?;
-        let (front, kept) =
-            (front.len() as u32, header.erased_bytes().complement(header.sketch.bytes()));
-        let (mut map, mut borrowed, mut own_used) = (Vec::new(), Vec::new(), 0);
-        // The stretches that the parts fill in turn, and what is left of the present one.
-        let (mut stretches, mut open) = (kept.iter(), 0..0);
+        let (front, bytes) = (front.len() as u32, header.sketch.bytes());
+        let (mut map, mut borrowed, mut placed, mut own_used) = (Vec::new(), Vec::new(), 0, 0);
         for part in &header.parts {
             let extent = match *part {
                 Part::Own(len) => Extent { offset: at.offset + front + own_used, len, ..at },
                 Part::Borrowed(extent) => extent,
             };
-            if open.is_empty() {
-                open = stretches.next().unwrap_or(open);
-            }
-            if extent.len > open.end - open.start || extent.offset > 2 * PACK_BYTES {
+            if extent.len > bytes - placed || extent.offset > 2 * PACK_BYTES {
                 return None;
             }
             match part {
                 Part::Own(len) => own_used += len,
                 Part::Borrowed(_) => borrowed.push(extent),
             }
-            map.extend((extent.len > 0).then_some((open.start, extent)));
-            open.start += extent.len;
+            map.extend((extent.len > 0).then_some((placed, extent)));
+            placed += extent.len;
         }
-        if !open.is_empty() || stretches.next().is_some() || own_used != own {
+        if (placed, own_used) != (bytes, own) {
             return None;
         }
         let record = Extent { len: (front + own).next_multiple_of(BLOCK_BYTES as u32), ..at };
         // Borrowing is not quite free, or a quota would not bound the headers. It never costs more
         // than storing the bytes again.
-        let uncharged = record.len - own - front.min(kept.bytes() - own);
-        let (is_old, erased) = (format < FORMAT, header.erased.clone());
-        let placement = Placement { record, borrowed, uncharged, damaged: false, is_old, erased };
+        let uncharged = record.len - own - front.min(bytes - own);
+        let placement =
+            Placement { record, borrowed, uncharged, damaged: false, is_old: format < FORMAT };
         Some(Self { header, map: Map(map), placement })
     }
 
@@ -202,21 +171,12 @@ pub fn bounds(layout: &Layout) -> Vec<u32> {
     std::iter::once(0).chain(ends).collect()
 }
 
-/// Where the payloads of these leaves are. The tree must have them.
-pub fn payloads_of(layout: &Layout, leaves: &Ranges) -> Ranges {
-    if leaves.is_empty() {
-        return Ranges::default();
-    }
-    let bounds = bounds(layout);
-    leaves.iter().map(|it| bounds[it.start as usize]..bounds[it.end as usize]).collect()
-}
-
 /// The format, the header's length and the length of the own bytes.
 fn prefix(bytes: &[u8]) -> Option<(u8, usize, u32)> {
     let (&format, rest) = bytes.strip_prefix(MAGIC)?.split_first()?;
     let (header, rest) = rest.split_first_chunk()?;
     let [header, own] = [header, rest.first_chunk()?].map(|n| u32::from_le_bytes(*n));
-    let is_possible = (1..=TRIMMED_FORMAT).contains(&format)
+    let is_possible = (1..=FORMAT).contains(&format)
         && header as usize <= RECORD_HEADER_BYTES_MAX
         && own as usize <= TREE_BYTES_MAX;
     is_possible.then_some((format, header as usize, own))
@@ -229,7 +189,6 @@ pub struct Outline {
     /// The hash of each leaf's payload.
     pub hashes: Vec<PayloadHash>,
     bounds: Vec<u32>,
-    pub(super) erased: Ranges,
     pub(super) map: Map,
 }
 
@@ -237,8 +196,7 @@ impl Outline {
     /// `None` if the record's hashes do not lead to `root`.
     pub(super) fn check(located: Located, root: &Hash) -> Option<Self> {
         let (tree, bounds) = (located.tree(root)?, bounds(&located.header.layout));
-        let Header { hashes, erased, .. } = located.header;
-        Some(Self { tree, bounds, hashes, erased, map: located.map })
+        Some(Self { tree, bounds, hashes: located.header.hashes, map: located.map })
     }
 
     /// Where among the tree's payloads those of these leaves are.

@@ -1,8 +1,7 @@
 //! What the index knows of one tree, and the rules for keeping it.
 
 use ridgeline_proof::{Hash, KeyId, Label, UploadId, codec};
-use ridgeline_upload::{Fingerprint, Ranges};
-use serde::de::DeserializeOwned;
+use ridgeline_upload::Fingerprint;
 use serde::{Deserialize, Serialize};
 
 use super::coverage::Extent;
@@ -21,9 +20,6 @@ pub struct Placement {
     pub damaged: bool,
     /// The record has format 1, so later trees cannot find its content yet.
     pub is_old: bool,
-    /// The leaves whose payloads it lacks.
-    #[serde(skip)]
-    pub erased: Ranges,
 }
 
 impl Placement {
@@ -74,60 +70,17 @@ pub struct TreeRow {
     /// commit does not release the pin: two uploads can share a tree, and a catalogue entry does
     /// not say which of them made it.
     pub pins: Vec<Pin>,
-    /// The leaves whose binding has ended, if the tree has others.
-    #[serde(skip)]
-    pub ended: Ranges,
-    /// No upload has pinned it since the last of those ended, so nobody is expected to come back for them.
-    #[serde(skip)]
-    pub is_trim_due: bool,
 }
-
-/// The fields that a row's encoding skips, with the record that `erased` is true of. They have a table of
-/// their own, so that version 0.3.0 can still read the rows.
-type Trimming = (Option<Extent>, Ranges, Ranges, bool);
 
 impl TreeRow {
     /// A tree of which nothing else is known yet.
     pub fn new(publisher: Label) -> Self {
-        let (pins, ended, is_trim_due) = Default::default();
-        Self {
-            publisher,
-            stored: None,
-            names: 0,
-            holds: 0,
-            dropped: false,
-            pins,
-            ended,
-            is_trim_due,
-        }
+        Self { publisher, stored: None, names: 0, holds: 0, dropped: false, pins: Vec::new() }
     }
 
     /// The copy, if it is good.
     pub fn intact(&self) -> Option<&Placement> {
         self.stored.as_ref().filter(|stored| !stored.damaged)
-    }
-
-    /// Whether the copy is good, and has these leaves.
-    pub fn has(&self, leaves: &Ranges) -> bool {
-        self.intact().is_some_and(|copy| !leaves.iter().any(|it| copy.erased.touch(it)))
-    }
-
-    /// Whether the copy is good, and lacks only leaves that have ended.
-    pub fn has_all_in_use(&self) -> bool {
-        self.intact().is_some_and(|copy| self.ended.cover(&copy.erased))
-    }
-
-    /// Whether the copy is good, and still has leaves that have ended.
-    pub fn has_leftovers(&self) -> bool {
-        self.intact().is_some_and(|copy| !copy.erased.cover(&self.ended))
-    }
-
-    /// Whether a good copy without these leaves should replace the present one. It must have all that
-    /// this has, since even a damaged copy may hold the last good bytes of a file.
-    pub fn prefers(&self, erased: &Ranges) -> bool {
-        self.stored
-            .as_ref()
-            .is_none_or(|it| it.erased.cover(erased) && (it.damaged || it.erased != *erased))
     }
 
     /// Whether a live or a held name needs it.
@@ -147,14 +100,12 @@ impl TreeRow {
 
     /// Whether repair should fetch it.
     pub fn is_missing(&self) -> bool {
-        self.is_needed() && !self.has_all_in_use()
+        self.is_needed() && self.intact().is_none()
     }
 
     /// Whether the collector should look at it.
     pub fn needs_review(&self) -> bool {
-        !self.is_needed()
-            || self.pins.len() > PINS_KEPT_MAX
-            || self.intact().is_some_and(|copy| copy.erased != self.ended)
+        !self.is_needed() || self.pins.len() > PINS_KEPT_MAX
     }
 
     /// Whether this upload keeps it.
@@ -164,7 +115,7 @@ impl TreeRow {
 
     /// Keeps the tree for an upload, even if it was dropped.
     pub fn pin(&mut self, pin: Pin) {
-        (self.dropped, self.is_trim_due) = (false, false);
+        self.dropped = false;
         if !self.is_pinned_by(pin.upload) {
             self.pins.push(pin);
         }
@@ -173,31 +124,14 @@ impl TreeRow {
     /// The row, after a checksum of it and its key. redb checks pages only when it opens, and a bit
     /// that flipped since must not get a tree deleted.
     pub fn encode(&self, root: &Hash) -> Vec<u8> {
-        with_checksum(root, self)
-    }
-
-    /// The same for the fields that this leaves out, if any is set.
-    pub fn encode_trimming(&self, root: &Hash) -> Option<Vec<u8>> {
-        let (record, erased) =
-            self.stored.as_ref().map(|it| (it.record, it.erased.clone())).unzip();
-        let trimming: Trimming =
-            (record, erased.unwrap_or_default(), self.ended.clone(), self.is_trim_due);
-        let is_set = !trimming.1.is_empty() || !self.ended.is_empty() || self.is_trim_due;
-        is_set.then(|| with_checksum(root, &trimming))
-    }
-
-    /// The inverse of [`TreeRow::encode_trimming`].
-    pub fn with_trimming(mut self, root: &Hash, bytes: &[u8]) -> Option<Self> {
-        let (record, erased, ended, is_trim_due): Trimming = checked(root, bytes)?;
-        if let Some(copy) = self.stored.as_mut().filter(|it| Some(it.record) == record) {
-            copy.erased = erased;
-        }
-        Some(Self { ended, is_trim_due, ..self })
+        let row = codec::encode(self);
+        [&checksum(root, &row)[..], &row].concat()
     }
 
     /// The inverse of [`TreeRow::encode`].
     pub fn decode(root: &Hash, bytes: &[u8]) -> Option<Self> {
-        checked(root, bytes)
+        let (sum, row) = bytes.split_first_chunk()?;
+        codec::decode(row).ok().filter(|_| checksum(root, row) == *sum)
     }
 
     /// Reads a row of format 1.
@@ -210,21 +144,10 @@ impl TreeRow {
             uncharged: record.len.saturating_sub(bytes),
             damaged,
             is_old: true,
-            erased: Ranges::default(),
         });
         let pins = uploads.into_iter().map(|upload| Pin { upload, key: None }).collect();
-        Some(Self { stored, names, dropped, pins, ..Self::new(publisher) })
+        Some(Self { publisher, stored, names, holds: 0, dropped, pins })
     }
-}
-
-fn with_checksum(root: &Hash, value: &impl Serialize) -> Vec<u8> {
-    let bytes = codec::encode(value);
-    [&checksum(root, &bytes)[..], &bytes].concat()
-}
-
-fn checked<T: DeserializeOwned>(root: &Hash, bytes: &[u8]) -> Option<T> {
-    let (sum, value) = bytes.split_first_chunk()?;
-    codec::decode(value).ok().filter(|_| checksum(root, value) == *sum)
 }
 
 fn checksum(root: &Hash, row: &[u8]) -> [u8; 8] {

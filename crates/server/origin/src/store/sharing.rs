@@ -70,8 +70,7 @@ impl Found {
 
     fn take_from(&mut self, source: Located) {
         let before = self.extent_count;
-        let erased = source.header.erased_bytes();
-        for theirs in source.header.sketch.pieces().filter(|it| !erased.touch(it.range.clone())) {
+        for theirs in source.header.sketch.pieces() {
             for at in self.open.remove(&likeness(&theirs)).unwrap_or_default() {
                 let located = source.map.locate(theirs.range.clone());
                 let extents: Vec<_> = located.map(|(_, extent)| extent).collect();

@@ -9,7 +9,7 @@ use ridgeline_upload::Fingerprint;
 
 use super::{
     ABORTED, Bytes32, CURSOR, HOLDS, HOOKS, HOOKS_OF, HookKey, Indexed, NAMES, NamePlace,
-    RUNNING_TIME, START, TAKEN_UP, TREES, TRIMMING, get_cursor, get_row,
+    RUNNING_TIME, START, TAKEN_UP, TREES, get_cursor, get_row,
 };
 use crate::store::coverage::Extent;
 use crate::store::row::TreeRow;
@@ -28,7 +28,6 @@ pub struct Changes {
 /// A commit in the making.
 pub struct Edit<'a> {
     trees: Table<'a, Bytes32, &'static [u8]>,
-    trimming: Table<'a, Bytes32, &'static [u8]>,
     taken_up: Table<'a, Bytes32, u64>,
     hooks: Table<'a, HookKey, Bytes32>,
     hooks_of: Table<'a, u64, &'static [u8]>,
@@ -44,7 +43,6 @@ impl<'a> Edit<'a> {
     pub(super) fn new(transaction: &'a WriteTransaction) -> Indexed<Self> {
         Ok(Self {
             trees: transaction.open_table(TREES)?,
-            trimming: transaction.open_table(TRIMMING)?,
             taken_up: transaction.open_table(TAKEN_UP)?,
             hooks: transaction.open_table(HOOKS)?,
             hooks_of: transaction.open_table(HOOKS_OF)?,
@@ -59,7 +57,7 @@ impl<'a> Edit<'a> {
 
     /// Changes, creates or deletes one tree's row. A copy that goes or is damaged loses its hooks.
     pub fn update(&mut self, root: Hash, change: impl FnOnce(&mut Option<TreeRow>)) -> Indexed<()> {
-        let before = get_row([&self.trees, &self.trimming], &root)?;
+        let before = get_row(&self.trees, &root)?;
         let mut after = before.clone();
         change(&mut after);
         if after == before {
@@ -72,10 +70,6 @@ impl<'a> Edit<'a> {
         if after.is_none() {
             self.taken_up.remove(&root.0)?;
         }
-        match after.as_ref().and_then(|row| row.encode_trimming(&root)) {
-            Some(rest) => self.trimming.insert(&root.0, &rest[..])?,
-            None => self.trimming.remove(&root.0)?,
-        };
         if let Some(row) = &before
             && let Some(copy) = row.intact()
             && after.as_ref().and_then(TreeRow::intact) != Some(copy)

@@ -28,8 +28,6 @@ type Bytes32 = &'static [u8; 32];
 type HookKey = (&'static str, u64, u64);
 
 const TREES: TableDefinition<Bytes32, &[u8]> = TableDefinition::new("trees/2");
-/// What some of those rows have besides: see [`TreeRow::encode_trimming`].
-const TRIMMING: TableDefinition<Bytes32, &[u8]> = TableDefinition::new("trimming/1");
 /// By root: the place of the last entry that gave a name that tree. It outlasts a rewind.
 const TAKEN_UP: TableDefinition<Bytes32, u64> = TableDefinition::new("taken-up/1");
 /// The root of each hooked record.
@@ -188,20 +186,13 @@ fn is_corruption(error: &io::Error) -> bool {
 }
 
 fn get_row(
-    [trees, trimming]: [&impl ReadableTable<Bytes32, &'static [u8]>; 2],
+    trees: &impl ReadableTable<Bytes32, &'static [u8]>,
     root: &Hash,
 ) -> Indexed<Option<TreeRow>> {
-    trees.get(&root.0)?.map(|row| decode_row(trimming, root, row.value())).transpose()
-}
-
-fn decode_row(
-    trimming: &impl ReadableTable<Bytes32, &'static [u8]>,
-    root: &Hash,
-    bytes: &[u8],
-) -> Indexed<TreeRow> {
-    let row = TreeRow::decode(root, bytes).ok_or_else(corrupt)?;
-    let Some(rest) = trimming.get(&root.0)? else { return Ok(row) };
-    row.with_trimming(root, rest.value()).ok_or_else(corrupt)
+    trees
+        .get(&root.0)?
+        .map(|row| TreeRow::decode(root, row.value()).ok_or_else(corrupt))
+        .transpose()
 }
 
 fn get_cursor(table: &impl ReadableTable<(), (u64, Bytes32)>) -> Indexed<Head> {

@@ -9,8 +9,8 @@ use ridgeline_proof::{Hash, Label, Name};
 use ridgeline_upload::Fingerprint;
 
 use super::{
-    ABORTED, CURSOR, HOLDS, HOOKS, Indexed, NAMES, NamePlace, RUNNING_TIME, TREES, TRIMMING,
-    corrupt, decode_row, get_cursor, get_row,
+    ABORTED, CURSOR, HOLDS, HOOKS, Indexed, NAMES, NamePlace, RUNNING_TIME, TREES, corrupt,
+    get_cursor, get_row,
 };
 use crate::store::coverage::{Coverage, Extent};
 use crate::store::row::{Pin, TreeRow};
@@ -21,7 +21,7 @@ pub struct Snapshot(pub(super) ReadTransaction);
 impl Snapshot {
     /// One tree's row.
     pub fn tree(&self, root: &Hash) -> Indexed<Option<TreeRow>> {
-        get_row([&self.0.open_table(TREES)?, &self.0.open_table(TRIMMING)?], root)
+        get_row(&self.0.open_table(TREES)?, root)
     }
 
     /// Visits at most `count` rows in order, starting after `after`.
@@ -32,11 +32,11 @@ impl Snapshot {
         mut visit: impl FnMut(Hash, TreeRow),
     ) -> Indexed<()> {
         let start = after.as_ref().map_or(Bound::Unbounded, |root| Bound::Excluded(&root.0));
-        let (trees, trimming) = (self.0.open_table(TREES)?, self.0.open_table(TRIMMING)?);
+        let trees = self.0.open_table(TREES)?;
         for entry in trees.range((start, Bound::Unbounded))?.take(count) {
             let (root, row) = entry?;
             let root = Hash(*root.value());
-            visit(root, decode_row(&trimming, &root, row.value())?);
+            visit(root, TreeRow::decode(&root, row.value()).ok_or_else(corrupt)?);
         }
         Ok(())
     }
