@@ -9,10 +9,10 @@ the copy from the second publish for the one that had ended.
 **Fix.** The index keeps, for each tree, the place of the last entry that gave a name that tree, and a rewind does not forget it. An end
 from before that place drops nothing, so the tree is kept for the hold like any whose name a restore took. Entries that came after the
 origin first heard of the era always count. Without that, as a tester found, a new purge passed for an old one until the catalogue
-was as long as the lost one.
+was as long as the lost one. A tree that is unfinished at the rewind is spared too, since its commit may not have been read yet.
 
 **Test.** `a_restore_does_not_make_an_old_purge_delete_what_was_published_again`, in `tests/cluster/publishing/evidence.rs`, and
-`a_purge_after_a_restore_deletes_what_the_lost_catalogue_had_published_again` beside it.
+the two that follow it.
 
 **Cost.** 40 bytes of the index for each tree. The place is unknown for a tree that 0.3.0 indexed, and is lost with the index. An origin
 that is down during a purge soon after a restore may take it for an old one, and keep the bytes for the hold.

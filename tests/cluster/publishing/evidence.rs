@@ -141,6 +141,22 @@ fn a_restore_does_not_make_an_old_purge_delete_what_was_published_again() {
 }
 
 #[test]
+fn an_old_purge_spares_a_tree_whose_commit_an_origin_had_yet_to_read_at_the_restore() {
+    let mut overlay = start(&[hold_for(3600)]);
+    overlay.publish("/studio/back", b"back");
+    overlay.line("retire /studio/back --now").succeeds();
+    overlay.settle(&ORIGINS, 0);
+    overlay.line("registry backup backup").succeeds();
+    overlay.publish("/studio/lost", b"lost");
+    overlay.settle(&ORIGINS, 1);
+    // To this origin, that looks the same.
+    overlay.upload_to_a_minority("/studio/back", b"back", 2);
+    overlay.restore_registry();
+    sleep(TIME_TO_COLLECT);
+    overlay.settle(&["origin-0"], 2);
+}
+
+#[test]
 fn a_purge_after_a_restore_deletes_what_the_lost_catalogue_had_published_again() {
     let mut overlay = start(&[hold_for(3600)]);
     overlay.publish("/studio/leak", b"leaked");

@@ -12,7 +12,7 @@ use super::{
     RUNNING_TIME, START, TAKEN_UP, TREES, get_cursor, get_row,
 };
 use crate::store::coverage::Extent;
-use crate::store::row::TreeRow;
+use crate::store::row::{Purpose, TreeRow};
 
 /// What one commit did.
 #[derive(Default)]
@@ -164,12 +164,21 @@ impl<'a> Edit<'a> {
         self.holds.retain(|_, _| false)?;
         self.aborted.retain(|_, ()| false)?;
         let roots = self.trees.iter()?.map(|entry| Ok(Hash(*entry?.0.value())));
-        for root in roots.collect::<Indexed<Vec<_>>>()? {
+        let (roots, read) = (roots.collect::<Indexed<Vec<_>>>()?, self.cursor()?.size);
+        for root in roots {
+            let mut is_unfinished = false;
             self.update(root, |row| {
+                is_unfinished = row
+                    .as_ref()
+                    .is_some_and(|it| it.purpose() == Purpose::Unfinished && !it.pins.is_empty());
                 let unnamed =
                     |row: TreeRow| TreeRow { stored: row.stored, ..TreeRow::new(row.publisher) };
                 *row = row.take().filter(|row| row.stored.is_some()).map(unnamed);
             })?;
+            // Its commit may be among the entries that were never read.
+            if is_unfinished && self.taken_up(&root)? < read {
+                self.set_taken_up(&root, read)?;
+            }
         }
         self.changes.is_rewound = true;
         self.set_cursor(START)
