@@ -14,7 +14,8 @@ At first `Client::open` still returned on one edge's word. So a first ranged rea
 retired file's length and digest. Now every `open` asks a second edge of the region, as those of releases and empty files did.
 Asking other regions too was not built: every file of a region with one edge would wait for a far one.
 
-**Tests.** `freed::*`, and `one_edge_cannot_serve_a_retired_name_while_the_other_has_yet_to_greet`.
+**Tests.** `freed::*`, of which `a_regions_only_edge_cannot_fail_a_read_of_the_new_bytes` is expected to fail, and
+`one_edge_cannot_serve_a_retired_name_while_the_other_has_yet_to_greet`.
 
 **Cost.** One bulletin and one look-up after a false first segment. One more look-up and round trip for each `open`. For a
 name that is under a second old, the second edge may need its next round: a small update then took 0.7 s in place of 0.06.

@@ -92,6 +92,9 @@ impl<T> Hearing<T> {
                 links.retain(|other| other.edge != link.edge);
                 edges.blame(&link, fault);
                 self.note(&link, fault);
+                if fault == Fault::Broken(ErrorKind::ConnectionRefused) {
+                    edges.note_tardy(Time::now(), link.edge);
+                }
                 next_witness = Time::now() + self.pause.take();
             }
             let now = Time::now();

@@ -74,14 +74,26 @@ async fn one_edge_cannot_fail_a_read_of_the_new_bytes() {
     }
 }
 
-#[tokio::test]
-async fn a_file_that_a_regions_only_edge_opened_by_the_old_binding_is_worth_opening_again() {
+/// Opens and reads the name twice, as a player whose region has only the liar.
+async fn open_and_read() -> (Result<Vec<u8>, Error>, Result<Vec<u8>, Error>) {
     let overlay = Overlay::default();
     let (liar, honest) = (TestEdge::start(&overlay, "a"), TestEdge::start(&overlay, "b"));
     let name = free(&overlay, &liar, 100, 1, false);
     let client = client(&[&liar, &honest]);
     let read = async || client.open(&name).await?.read(..)?.to_vec().await;
-    let first = read().await;
+    (read().await, read().await)
+}
+
+#[tokio::test]
+async fn a_file_that_was_opened_by_the_old_binding_is_worth_opening_again() {
+    let (first, second) = open_and_read().await;
     assert!(matches!(first, Ok(_) | Err(Error::Unavailable { .. })), "{first:?}");
-    assert_eq!(read().await.unwrap(), NEW);
+    assert_eq!(second.unwrap(), NEW);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a region's only edge is believed")]
+async fn a_regions_only_edge_cannot_fail_a_read_of_the_new_bytes() {
+    let (first, _) = open_and_read().await;
+    assert!(first.is_ok(), "known issue: a region's only edge is believed");
 }

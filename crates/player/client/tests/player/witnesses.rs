@@ -231,3 +231,17 @@ async fn time_in_which_the_player_was_paused_is_not_held_against_the_second_edge
     };
     assert_eq!(tokio::join!(client.open(&name), pause).0.unwrap().len(), 100);
 }
+
+#[tokio::test]
+async fn a_dead_edge_is_not_dialled_again_for_each_name_that_is_opened() {
+    let overlay = Overlay::default();
+    let ((mut edges, config), (name, bytes)) =
+        (region(&overlay, 2), overlay.publish("/studio/f", 100));
+    drop(edges.pop());
+    let client = new_player(&config);
+    for _ in 0..20 {
+        let file = client.open(&name).await.unwrap();
+        assert_eq!(file.read(..).unwrap().to_vec().await.unwrap(), bytes);
+    }
+    assert!(client.usage().connections < 10, "{:?}", client.usage());
+}
