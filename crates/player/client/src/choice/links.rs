@@ -83,6 +83,12 @@ impl Watched {
         self.traffic.queued + self.promised
     }
 
+    /// Whether its first ask has stopped coming. Then it may wait for an origin, as any other edge
+    /// would, and its rate says nothing.
+    pub fn has_paused(&self) -> bool {
+        self.traffic.stalled >= RATE_PERIOD / 4
+    }
+
     /// Bytes a second, and never zero.
     pub fn rate(&self) -> Option<f64> {
         (self.sample.time >= RATE_PERIOD / 2).then(|| self.sample.rate().max(1.0))

@@ -293,6 +293,9 @@ impl Choice {
             return None;
         }
         let link = self.link(piece.edge)?;
+        if piece.behind == 0 && link.has_paused() {
+            return None;
+        }
         // An untried edge starts with what is queued, which can be moved at no cost.
         let (rate, needs_proof) =
             (link.rate()?, piece.behind == 0 && link.queued() > piece.left + SEGMENT_BYTES as u64);
