@@ -211,11 +211,16 @@ async fn withdraw(
         copies = retiring::copies(client, tables, chosen).await?;
         retiring::spare_needed(config, client, tables, &mut copies).await?;
     }
-    // They go first, since a rerun would not look for them once the file is gone.
-    if !args.dry_run && !copies.is_empty() {
-        retiring::purge(client, &copies).await?;
-    }
+    // They go first, since a rerun would not look for them once the file is gone. But only the
+    // registry knows whether it will refuse a free.
+    let (before, after) = if args.free { (&[][..], &copies[..]) } else { (&copies[..], &[][..]) };
+    let purge = async |names: &[Known]| match args.dry_run || names.is_empty() {
+        true => Ok(()),
+        false => retiring::purge(client, names).await,
+    };
+    purge(before).await?;
     take(client, tables, args, chosen).await?;
+    purge(after).await?;
     chosen.extend(copies);
     if !args.dry_run && !args.free {
         let mut late = retiring::late_parts(client, chosen).await?;

@@ -121,3 +121,30 @@ fn a_release_is_signed_again_without_a_delta_that_is_left_under_a_revoked_key() 
     eventually("it is served", || overlay.get("/studio/2/game", &[]).is_ok());
     assert_whole(&overlay, "/studio/2");
 }
+
+#[test]
+fn a_free_that_is_refused_deletes_no_part_of_the_release() {
+    let overlay = start();
+    overlay.build("one");
+    overlay.line("publish one /studio/1").succeeds();
+    let second = overlay.add_key("");
+    for step in ["key resign --all", "retire /studio/1", &format!("key revoke {second}")] {
+        overlay.line(step).succeeds();
+    }
+    let held = overlay.names("--all --held");
+    overlay.line("retire /studio/1/game --now --free").fails_with(1);
+    assert_eq!(overlay.names("--all --held"), held);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a file under an inner release is left in silence")]
+fn deleting_a_release_leaves_no_file_of_it_served_in_silence() {
+    let overlay = start();
+    overlay.build("one");
+    overlay.line("publish one /studio/1").succeeds();
+    std::fs::remove_file(overlay.path("one/data/level")).unwrap();
+    overlay.line("publish one /studio/1/data").succeeds();
+    let is_done = overlay.line("retire /studio/1 --now").code == 0;
+    let is_left = overlay.names("--all").contains(&"/studio/1/data/level".to_owned());
+    assert!(!(is_done && is_left), "known issue: a file under an inner release is left in silence");
+}
