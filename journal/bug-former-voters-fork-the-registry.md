@@ -14,8 +14,8 @@ of those. They elected a leader, whose higher term let it overwrite the others.
 ## Fix
 
 Where no majority remembers, a replica hears from every unexpelled replica that its seeds, its member table or the
-longest log names (`restarts.rs::Answers::cover`). One learner may be silent, if it is the only one beside an odd number
-of voters that all have state: to hide its promotion, half of all replicas would have had to lose data.
+longest log names (`restarts.rs::Answers::cover`). At first one learner could be silent,
+[which lost data too](bug-silent-fourth-replica-loses-a-revocation.md).
 
 Old seeds can defeat any wait, so `raft/forks.rs` is a second line. A replica exits when a current leader's log
 contradicts an entry that it has applied. Both histories then stay on disk.
@@ -27,8 +27,8 @@ rule in all six in which the voters grow, and none under the new. `tests/registr
 
 ## Cost
 
-After a power cut, two replicas that are drained and off, or added and never installed, block the start until one
-answers or the operator recovers. Once one has answered, the other still does.
+After a power cut, a replica that is drained and off, or added and never installed, blocks the start until it
+answers or the operator expels it.
 
 ## What failed, and what is left
 

@@ -7,21 +7,24 @@ three then waited for it without end, and nobody could submit or expel it.
 
 ## Cause
 
-The start-up rule lets one replica be silent beside an odd number of voters that all have state. It allowed that only if their
-state named it.
+The start-up rule waits for every replica that anything names, and did not say how to end the wait.
 
 ## Fix
 
-It may now be silent whoever names it (`restarts.rs::Answers::cover`). The reason holds either way: to hide its vote, half
-of all replicas would have had to lose data.
+The wait stays, since it is needed. Once all voters have answered, `/healthz` and the log name the silent replica and the two ways
+out (`startup.rs::what_it_waits_for`): start it, or expel it. `overlay expel` writes the new seeds even while the registry is
+down, and a replica does not wait for one that its seeds call expelled.
 
 ## Test
 
-`a_replica_that_was_never_installed_blocks_no_start_after_a_power_cut`, in `tests/registry/old_voters.rs`, now also leaves the
-record out. `a_fourth_replica_hides_no_entry_by_its_silence` checks the rule in the model.
+`a_replica_that_was_never_installed_is_named_and_can_be_started_or_expelled`, in `tests/registry/old_voters.rs`.
 
 ## Cost
 
-Two hosts of five that go back whole are now also misled by seeds that name only one of the two replicas added since.
+Delivery stops until the operator acts.
+
+## What failed
+
+Letting that one replica be silent [lost a revocation](bug-silent-fourth-replica-loses-a-revocation.md).
 
 Found by: a tester of the core promises.

@@ -126,6 +126,9 @@ impl<Id: Ord + Clone, T> Answers<Id, T> {
     /// They do if a majority has answered and remembers. Otherwise the voters may be former ones,
     /// of which most have forgotten that. Only a minority of the replicas may have lost data, so it
     /// takes an answer from the whole `roll`. That lets a whole group start.
+    ///
+    /// Not even one may be silent. If it took the place of a voter that was drained, old disks on
+    /// that voter and one other look just as if it had never been installed.
     pub(crate) fn cover<P: Ord>(
         &self,
         voters: &BTreeSet<Id>,
@@ -140,21 +143,15 @@ impl<Id: Ord + Clone, T> Answers<Id, T> {
         let others: Vec<_> =
             roll.admitted.union(&roll.rumoured).filter(|id| !voters.contains(id)).collect();
         let all_have_answered = voters.iter().chain(others.iter().copied()).all(has_answered);
-        match (voters.first(), others.as_slice()) {
+        match voters.first() {
             // Its disk may predate every other replica, so it needs the word of one that its disk
             // knows or that has state. And what a learner has beyond its log may be committed.
-            (Some(only), _) if voters.len() == 1 => {
+            Some(only) if voters.len() == 1 => {
                 all_have_answered
                     && others.iter().any(|id| roll.admitted.contains(id) || reach(id).is_some())
                     && others.iter().all(|id| reach(id) <= reach(only))
             }
-            _ if all_have_answered => true,
-            // One that was never installed must not block the start. Giving it a vote took a
-            // majority of an odd number of voters, so half of all replicas would have forgotten it.
-            (_, [_]) => {
-                !voters.len().is_multiple_of(2) && voters.iter().all(|id| reach(id).is_some())
-            }
-            _ => false,
+            _ => all_have_answered,
         }
     }
 }

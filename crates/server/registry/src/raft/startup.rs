@@ -225,6 +225,9 @@ impl<'a> Survey<'a> {
                  that does not help, stop them all and run `ridgeline registry recover --force` on \
                  the furthest, as the user that it runs as"
             ),
+            Some(voters @ [_, _, ..]) if voters.iter().all(|id| self.heard.get(id).is_some()) => {
+                format!("waiting to hear from: {}. {SILENT_LEARNER_CURES}", silent.join(", "))
+            }
             _ => format!("waiting to hear from: {}", silent.join(", ")),
         }
     }
@@ -400,6 +403,11 @@ async fn take_survey<'a>(node: &'a Node, beginning: &Beginning) -> io::Result<Su
         sleep(POLL_PAUSE).await;
     }
 }
+
+const SILENT_LEARNER_CURES: &str = "A drained or new replica may have got a vote that the disks here \
+    have forgotten, so start it, with an empty disk if it has none. Only if it never ran or is gone \
+    for good, run `ridgeline overlay expel ID --force`, which cannot reach the registry yet. Then \
+    restart the replicas with their new seeds.toml, and run `ridgeline overlay sync`";
 
 const NO_STATE_CURES: &str = "If others run, give this one the latest seeds.toml. If every disk is \
     lost, use `ridgeline registry restore`. A new overlay is founded by the replica that has \

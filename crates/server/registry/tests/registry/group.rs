@@ -122,6 +122,13 @@ impl Group {
         replicas.into_iter().for_each(|at| self.founders.push(self.replica_record(at)));
     }
 
+    /// The seeds of every later start say that this replica is expelled.
+    pub fn seed_expulsion(&mut self, at: usize) {
+        let id = self.replica_record(at).id;
+        let seed = self.founders.iter_mut().find(|seed| seed.id == id).unwrap();
+        (seed.standing, seed.serial) = (ridgeline_proof::Standing::Expelled, seed.serial + 1);
+    }
+
     /// Leaves the replica nothing but its identity and seeds.
     pub fn wipe(&mut self, at: usize) {
         self.wipe_data(at);

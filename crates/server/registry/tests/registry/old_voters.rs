@@ -217,9 +217,34 @@ async fn a_recovered_replica_that_has_lost_its_seal_starts_with_the_others() {
     assert!(is_revoked(&group.next_round().await.2, &group.key));
 }
 
+/// With the second case, the disks are just what a replica that was never installed leaves.
 #[tokio::test]
-async fn a_replica_that_was_never_installed_blocks_no_start_after_a_power_cut() {
-    for is_submitted in [true, false] {
+async fn old_disks_on_an_active_and_a_drained_replica_wait_for_the_one_that_took_its_place() {
+    for (disks_name_it, wipe) in [(false, Group::wipe_data as Wipe), (true, Group::wipe)] {
+        let mut group = Group::start(3).await;
+        if disks_name_it {
+            group.set_standing(3, Standing::Active, 1).await;
+            group.publish("/studio/a").await;
+        }
+        for at in [1, 2] {
+            group.save_disk(at);
+            group.wait_until_healthy().await;
+        }
+        group.crash([0]);
+        group.grow(3, 4).await;
+        group.set_standing(2, Standing::Draining, 2).await;
+        group.wait_for_voters(3).await;
+        group.revoke_and_crash().await;
+        (1..3).for_each(|at| group.roll_back(at, wipe));
+        group.seed([3]);
+        group.start_each(0..3);
+        group.assert_waits_for(&[3]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_replica_that_was_never_installed_is_named_and_can_be_started_or_expelled() {
+    for (is_submitted, is_expelled) in [(true, true), (false, true), (false, false)] {
         let mut group = Group::start(3).await;
         if is_submitted {
             group.set_standing(3, Standing::Active, 1).await;
@@ -228,6 +253,17 @@ async fn a_replica_that_was_never_installed_blocks_no_start_after_a_power_cut() 
         group.revoke(&group.key).await;
         group.reboot(0..3);
         group.start_each(0..3);
+        let says_how = |why: &String| {
+            why.contains("waiting to hear from: registry-3.") && why.contains("overlay expel")
+        };
+        eventually(async || group.replica(0).health().err().filter(says_how)).await;
+        if is_expelled {
+            group.crash(0..3);
+            group.seed_expulsion(3);
+            group.start_each(0..3);
+        } else {
+            group.start_each([3]);
+        }
         assert!(is_revoked(&group.next_round().await.2, &group.key));
     }
 }

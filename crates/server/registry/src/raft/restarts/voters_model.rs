@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use super::{Answer, Answers, Incarnation, Incarnations, Roll};
 
-/// One entry for each word. Each replica is a voter, a learner, or not admitted yet.
+/// One entry for each word. Each replica is a voter, a learner, drained, or not admitted yet.
 type History = &'static str;
 
 const HISTORIES: [History; 7] = [
@@ -16,15 +16,18 @@ const HISTORIES: [History; 7] = [
     "V-- Vll VVl VVV VVV",
     "V-- Vl- VV- VVl VVV VVV",
     // Two of three are drained, and resumed
-    "VVV VVl Vll VVl VVV VVV",
+    "VVV VVd Vdd VVd VVV VVV",
     // From three to five, one by one and together
     "VVV-- VVVl- VVVV- VVVVl VVVVV VVVVV",
     "VVV-- VVVll VVVVV VVVVV",
     // From two to five
     "VV--- VVl-- VVV-- VVVll VVVVl VVVVV",
     // From five to three
-    "VVVVV VVVlV VVVll VVVll",
+    "VVVVV VVVdV VVVdd VVVdd",
 ];
+
+/// A fourth replica takes the place of one that is drained, at once or when it is resumed.
+const REPLACEMENTS: [History; 2] = ["VVV- VVVl VVVV VVdV VVdV", "VVVV VVVd VVVV VVdV VVdV"];
 
 /// How many entries each replica's disk has.
 type Disks = Vec<usize>;
@@ -92,10 +95,9 @@ fn loss(
 ) -> Option<(Disks, BTreeSet<usize>)> {
     let entries: Vec<_> = history.split(' ').collect();
     let (size, voters) = (entries[0].len(), those(entries[entries.len() - 1], "V"));
+    // Drained replicas are not counted, and none of these histories ends with a learner.
     let is_minority = |lost: &BTreeSet<usize>| {
-        lost.len() <= lost_max
-            && 2 * lost.len() < size
-            && 2 * lost.intersection(&voters).count() < voters.len()
+        lost.len() <= lost_max && 2 * lost.intersection(&voters).count() < voters.len()
     };
     for lost in subsets(size).filter(is_minority) {
         for disks in possible_disks(&entries, &lost) {
@@ -115,7 +117,7 @@ fn loss(
                     Seeds::Latest => (0..size).collect(),
                     Seeds::AsOldAsTheDisk => up.clone(),
                 };
-                let roll = Roll { admitted: those(entry, "Vl"), rumoured };
+                let roll = Roll { admitted: those(entry, "Vld"), rumoured };
                 if rule(&answers, &those(entry, "V"), &roll) {
                     return Some((disks, up));
                 }
@@ -127,14 +129,14 @@ fn loss(
 
 #[test]
 fn with_the_latest_seeds_no_minority_of_old_disks_loses_an_entry() {
-    for history in HISTORIES {
-        assert_eq!(loss(current, history, Seeds::Latest, 2), None, "{history}");
+    for history in HISTORIES.into_iter().chain(REPLACEMENTS) {
+        assert_eq!(loss(current, history, Seeds::Latest, usize::MAX), None, "{history}");
     }
 }
 
 #[test]
 fn one_old_disk_loses_no_entry_even_with_old_seeds() {
-    for history in HISTORIES {
+    for history in HISTORIES.into_iter().chain(REPLACEMENTS) {
         assert_eq!(loss(current, history, Seeds::AsOldAsTheDisk, 1), None, "{history}");
     }
 }
@@ -147,10 +149,17 @@ fn hearing_from_all_former_voters_is_not_enough() {
     }
 }
 
-/// Only here is there a single other replica, which may be silent whether or not a disk names it.
+/// So not even one replica may be silent, though every disk says that it has no vote.
+#[test]
+fn a_silent_fourth_replica_can_be_the_only_one_with_an_entry() {
+    for history in REPLACEMENTS {
+        assert!(loss(all_voters, history, Seeds::Latest, 2).is_some(), "{history}");
+    }
+}
+
 #[test]
 fn a_fourth_replica_hides_no_entry_by_its_silence() {
-    for history in ["VVV- VVVl VVVV VVVV", "VVV- VVVl VVVV VVlV VVlV"] {
+    for history in ["VVV- VVVl VVVV VVVV", "VVV- VVVl VVVV VVdV VVdV"] {
         assert_eq!(loss(current, history, Seeds::Latest, 2), None, "{history}");
     }
 }
@@ -159,4 +168,5 @@ fn a_fourth_replica_hides_no_entry_by_its_silence() {
 #[test]
 fn two_old_disks_with_old_seeds_can_fork_five() {
     assert!(loss(current, HISTORIES[3], Seeds::AsOldAsTheDisk, 2).is_some());
+    assert!(loss(current, REPLACEMENTS[0], Seeds::AsOldAsTheDisk, 2).is_some());
 }
