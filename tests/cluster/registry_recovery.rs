@@ -128,6 +128,37 @@ fn a_replica_with_an_empty_disk_and_old_seeds_knows_the_replicas_that_were_added
 }
 
 #[test]
+fn what_a_core_kept_for_a_replica_with_a_new_disk_is_counted_once() {
+    let mut overlay = Overlay::start_with(|it| (it.origins, it.cores, it.edges) = (1, 1, 1));
+    overlay.publish("/studio/a", &[7; 1000]);
+    // Each byte shows twice: under its name, and under its publisher.
+    let shown = |it: &Overlay, id| it.metrics(id).unwrap().sum("registry_served_bytes");
+    let download = |it: &Overlay, counted_by: &[&'static str], sum| {
+        eventually("the edge serves", || it.curl("edge-0", "/studio/a", &[]).0 == 200);
+        eventually("it is counted", || counted_by.iter().all(|id| shown(it, id) >= sum));
+    };
+    overlay.wipe("registry-2");
+    download(&overlay, &["registry-0", "registry-1"], 2000.0);
+    overlay.pause("core-0").unwrap();
+    overlay.revive("registry-2");
+    let partial = overlay.node("registry-2").unwrap().data_dir.join("served.partial");
+    eventually("it has its copy", || shown(&overlay, "registry-2") > 0.0 && !partial.exists());
+    overlay.stop("registry-2").unwrap();
+    overlay.revive("registry-2");
+    overlay.resume("core-0").unwrap();
+
+    // One that is served just now may go in the same report as what was kept, and be left out.
+    let mut downloads = 1.0;
+    eventually("the core reports to it again", || {
+        downloads += 1.0;
+        download(&overlay, &["registry-0"], 2000.0 * downloads);
+        shown(&overlay, "registry-2") > 2000.0
+    });
+    let sum = overlay.line("usage").succeeds()["publishers"][0]["bytes"].as_f64().unwrap();
+    assert_eq!(sum, 1000.0 * downloads);
+}
+
+#[test]
 fn a_new_disk_gets_usage_from_the_replica_that_missed_none() {
     let mut overlay = Overlay::start_with(|it| (it.origins, it.cores, it.edges) = (1, 1, 1));
     overlay.publish("/studio/a", &[7; 1000]);

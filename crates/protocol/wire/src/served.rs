@@ -1,6 +1,7 @@
 //! What edges have served, on its way through a core to every replica of the registry.
 //!
-//! A link of `Purpose::Served` carries [`Report`]s, each answered with `()`.
+//! A link of `Purpose::Served` carries [`Report`]s, each answered with `()`. From level 2, a core
+//! sends [`AgedReport`]s.
 
 use std::collections::BTreeMap;
 
@@ -54,6 +55,13 @@ pub struct Report(
     pub  Vec<Served>,
 );
 
+/// A report, and for how many milliseconds the core has kept the oldest of what it counts.
+#[derive(Debug, Deserialize)]
+pub struct AgedReport(pub Report, pub u64);
+
+/// The first level of a link that takes an [`AgedReport`].
+pub const AGED_LEVEL: u8 = 2;
+
 /// Rows that are being added up. It has at most [`ROWS_MAX`], and one more for each publisher.
 #[derive(Debug, Default)]
 pub struct Tally(BTreeMap<(Label, Item), Amount>);
@@ -82,6 +90,17 @@ impl Extend<Served> for Tally {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_aged_report_keeps_its_encoding_and_is_no_plain_one() {
+        let (frame, amount) = ([1, 1, b's', 2, 10, 0, 0xe8, 7], Amount { bytes: 5, downloads: 0 });
+        let rows: Vec<Served> = vec![("s".parse().unwrap(), Item::Other, amount)];
+        assert_eq!(codec::encode(&(&rows, 1000_u64)), frame);
+        let AgedReport(Report(read), age) = codec::decode(&frame).unwrap();
+        assert_eq!((read, age), (rows, 1000));
+        assert!(codec::decode::<Report>(&frame).is_err());
+        assert!(codec::decode::<AgedReport>(&frame[..6]).is_err());
+    }
 
     #[test]
     fn many_files_lose_no_byte_and_leave_room_for_a_release() {

@@ -13,9 +13,9 @@ use ridgeline_control::{Link, LinkError, Purpose, dial, patience, within};
 use ridgeline_durable::blocking;
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{BoundFile, Kind, Name, Role, codec};
-use ridgeline_wire::served::{Amount, DOWNLOAD_PARTS, Item, Report, Served, Tally};
+use ridgeline_wire::served::{AGED_LEVEL, Amount, DOWNLOAD_PARTS, Item, Report, Served, Tally};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::CatalogueCopy;
 use crate::follower::Shared;
@@ -27,7 +27,14 @@ pub(crate) struct Unreported {
     /// From an edge's workers. Finding their releases may need the disk.
     files: Mutex<Vec<(Arc<BoundFile>, i64)>>,
     /// By where it goes. An edge has one tally, for whichever core is its parent.
-    tallies: Mutex<HashMap<Option<SocketAddr>, Tally>>,
+    tallies: Mutex<HashMap<Option<SocketAddr>, Kept>>,
+}
+
+#[derive(Default)]
+struct Kept {
+    tally: Tally,
+    /// When its oldest row came.
+    since: Option<Instant>,
 }
 
 impl Unreported {
@@ -45,7 +52,20 @@ impl Unreported {
     }
 
     fn add(&self, to: Option<SocketAddr>, rows: impl IntoIterator<Item = Served>) {
-        self.tallies.lock().entry(to).or_default().extend(rows);
+        self.keep(to, rows, Instant::now());
+    }
+
+    fn keep(&self, to: Option<SocketAddr>, rows: impl IntoIterator<Item = Served>, came: Instant) {
+        let mut tallies = self.tallies.lock();
+        let kept = tallies.entry(to).or_default();
+        kept.tally.extend(rows);
+        kept.since = Some(kept.since.map_or(came, |since| since.min(came)));
+    }
+
+    /// The rows for `to`, if there are any, and when the oldest came.
+    fn take(&self, to: Option<SocketAddr>) -> Option<(Vec<Served>, Instant)> {
+        let Kept { mut tally, since } = std::mem::take(self.tallies.lock().get_mut(&to)?);
+        Some(tally.take()).filter(|rows| !rows.is_empty()).zip(since)
     }
 }
 
@@ -118,10 +138,7 @@ async fn send(
     kept: &mut Option<(SocketAddr, Link)>,
 ) -> bool {
     let Some(address) = to.or_else(|| shared.rounds.lock().route().current()) else { return false };
-    let rows = shared.unreported.tallies.lock().get_mut(&to).map(Tally::take).unwrap_or_default();
-    if rows.is_empty() {
-        return true;
-    }
+    let Some((rows, since)) = shared.unreported.take(to) else { return true };
     let call = async {
         let mut link = match kept.take() {
             Some((old, link)) if old == address => link,
@@ -131,12 +148,17 @@ async fn send(
             return Err(LinkError::Closed);
         }
         let stall = patience(2 * REPORT_STALL_MAX, link.round_trip());
-        link.meter().while_moving(stall, link.call::<_, ()>(&rows)).await?;
+        if to.is_some() && link.level() >= AGED_LEVEL {
+            let aged = (&rows, since.elapsed().as_millis() as u64);
+            link.meter().while_moving(stall, link.call::<_, ()>(&aged)).await?;
+        } else {
+            link.meter().while_moving(stall, link.call::<_, ()>(&rows)).await?;
+        }
         Ok::<_, LinkError>(link)
     };
     *kept = call.await.ok().map(|link| (address, link));
     if kept.is_none() {
-        shared.unreported.add(to, rows);
+        shared.unreported.keep(to, rows, since);
     }
     kept.is_some()
 }

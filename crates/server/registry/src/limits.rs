@@ -197,9 +197,19 @@ pub const SERVED_TIDY_PAUSE: Duration = Duration::from_secs(2);
 /// Rows in one page of a new replica's copy of those sums.
 pub const SERVED_PAGE_ROWS: usize = 1024;
 
-/// The pause before that copy is tried again, and before its last minutes are fetched once more.
-/// Every core retries its reports within this.
+/// The pause before that copy is tried again.
 pub const SERVED_COPY_PAUSE: Duration = Duration::from_secs(10);
+
+/// The pause before the last minutes of that copy are fetched once more. Every core that can reach
+/// the replica retries its reports within this.
+pub const SERVED_TOP_UP_PAUSE: Duration = Duration::from_secs(3);
+
+/// The most times that they are. While reports keep coming, each copy misses the last of them.
+pub const SERVED_TOP_UPS: usize = 3;
+
+/// The age that is assumed of a link's first report, from a core of version 0.3.0, which gives none.
+/// Such a core retries within this, so what it kept for a new replica is not added to the copy.
+pub const SERVED_AGE_UNSAID: Duration = Duration::from_secs(30);
 
 /// The names that have gauges of their own.
 pub const SERVED_NAMES_SHOWN: usize = 20;

@@ -10,7 +10,9 @@ use ridgeline_proof::Member;
 use tokio::time::sleep;
 
 use super::network::{Call, Request};
-use crate::limits::{POLL_PAUSE, SERVED_COPY_PAUSE, TRANSFER_TIMEOUT};
+use crate::limits::{
+    POLL_PAUSE, SERVED_COPY_PAUSE, SERVED_TOP_UP_PAUSE, SERVED_TOP_UPS, TRANSFER_TIMEOUT,
+};
 use crate::node::{Joined, Node};
 use crate::state::{Place, Rows};
 
@@ -78,10 +80,16 @@ async fn copy_from_fullest(
         return Ok(false);
     }
     blocking(move || book.served.mark_whole()).await?;
-    if let Some(source) = source {
-        // Cores now deliver what they kept while this replica was away, which the copy has too.
-        sleep(SERVED_COPY_PAUSE).await;
-        copy(node, joined, source, Place::minute_of(began)).await?;
+    let Some(source) = source else { return Ok(true) };
+    // The reports that were on their way are missing here, and have since reached the source.
+    for _ in 0..SERVED_TOP_UPS {
+        sleep(SERVED_TOP_UP_PAUSE).await;
+        if copy(node, joined, source, Place::minute_of(began)).await? {
+            sleep(SERVED_TOP_UP_PAUSE).await;
+            if !node.served.has_left_out() {
+                break;
+            }
+        }
     }
     Ok(true)
 }

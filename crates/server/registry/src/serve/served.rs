@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use ridgeline_control::limits::REPORT_TURNS;
 use ridgeline_control::{Link, within};
@@ -10,11 +10,13 @@ use ridgeline_durable::blocking;
 use ridgeline_proof::{Label, Member, Role, codec};
 use ridgeline_registry_client::Total;
 use ridgeline_registry_client::limits::TOTALS_MAX;
-use ridgeline_wire::served::{Item, Report};
+use ridgeline_wire::served::{AgedReport, Item, Report};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
-use crate::limits::{SERVED_NAMES_SHOWN, SERVED_PAUSE, SERVED_TIDY_PAUSE, TRANSFER_TIMEOUT};
+use crate::limits::{
+    SERVED_AGE_UNSAID, SERVED_NAMES_SHOWN, SERVED_PAUSE, SERVED_TIDY_PAUSE, TRANSFER_TIMEOUT,
+};
 use crate::metrics::DropReason;
 use crate::node::Node;
 
@@ -29,15 +31,18 @@ pub(super) async fn take(
     peer: &Member,
     mut link: Link,
 ) -> Result<(), DropReason> {
+    let mut unsaid_age = SERVED_AGE_UNSAID;
     loop {
         link.next_length().await?;
+        // Only a link's first report can have waited for this replica.
+        let (came, unsaid_age) = (SystemTime::now(), std::mem::take(&mut unsaid_age));
         let _alone = link.allowance().take_turns(REPORT_TURNS).await?;
         if peer.role != Role::Core || !node.state.ledger().tables.admits(peer) {
             return Err(DropReason::NotAdmitted);
         }
         let frame = link.meter().while_moving(TRANSFER_TIMEOUT, link.recv_bytes()).await?;
         let (node, thread) = (node.clone(), threads.acquire().await);
-        let added = blocking(move || add(&node, &frame)).await;
+        let added = blocking(move || add(&node, &frame, came, unsaid_age)).await;
         drop(thread);
         let answered = match added {
             Ok(()) => within(TRANSFER_TIMEOUT, link.send(&())).await.map_err(Into::into),
@@ -48,8 +53,16 @@ pub(super) async fn take(
     }
 }
 
-fn add(node: &Node, frame: &[u8]) -> Result<(), DropReason> {
-    let Report(mut rows) = codec::decode(frame).or(Err(DropReason::Malformed))?;
+fn add(
+    node: &Node,
+    frame: &[u8],
+    came: SystemTime,
+    unsaid_age: Duration,
+) -> Result<(), DropReason> {
+    let (Report(mut rows), age) = match codec::decode(frame) {
+        Ok(AgedReport(report, age)) => (report, Duration::from_millis(age)),
+        Err(_) => (codec::decode(frame).or(Err(DropReason::Malformed))?, unsaid_age),
+    };
     let failed = |error| {
         tracing::warn!("cannot record what was served: {error}");
         DropReason::Stopping
@@ -64,7 +77,8 @@ fn add(node: &Node, frame: &[u8]) -> Result<(), DropReason> {
             *item = Item::Other;
         }
     }
-    node.served.add(unix_seconds(), &rows).map_err(failed)?;
+    let kept_since = came.checked_sub(age).unwrap_or(SystemTime::UNIX_EPOCH);
+    node.served.add(unix_seconds(), kept_since, &rows).map_err(failed)?;
     node.served_changed.notify_one();
     Ok(())
 }

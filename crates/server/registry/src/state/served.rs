@@ -8,6 +8,8 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use redb::{Database, Durability, ReadableDatabase, ReadableTable, Table, TableDefinition};
@@ -43,17 +45,29 @@ const CACHE_BYTES: usize = 8 << 20;
 pub(crate) struct ServedBook {
     path: PathBuf,
     database: Mutex<Option<Arc<Database>>>,
+    has_left_out: AtomicBool,
 }
 
 impl ServedBook {
     pub(crate) fn in_folder(folder: &Path) -> Self {
-        Self { path: folder.join("served.redb"), database: Mutex::default() }
+        Self {
+            path: folder.join("served.redb"),
+            database: Mutex::default(),
+            has_left_out: false.into(),
+        }
     }
 
     /// The rows are durable after the next [`ServedBook::tidy`].
-    pub(crate) fn add(&self, now: u64, rows: &[Served]) -> io::Result<()> {
+    ///
+    /// They are left out if the core has kept some since before these sums were copied, as the copy
+    /// has those. Too little is the safe side, since `usage` shows the most that any replica has.
+    pub(crate) fn add(&self, now: u64, kept_since: SystemTime, rows: &[Served]) -> io::Result<()> {
         self.using(|database| {
             let mut write = database.begin_write()?;
+            if copying::was_copied_since(&write, kept_since)? {
+                self.has_left_out.store(true, Ordering::Relaxed);
+                return Ok(());
+            }
             write.set_durability(Durability::None)?;
             let ((definition, span, _), mut full) = (TIERS[0], Full::new());
             let mut table = write.open_table(definition)?;
@@ -212,7 +226,7 @@ mod tests {
         let rows: Vec<_> = files.chain([Item::Release(name("/studio/1"))]).map(row).collect();
         let book = ServedBook::in_folder(folder.path());
         for hour in 0..100 {
-            book.add(start + hour * 3600, &rows).unwrap();
+            book.add(start + hour * 3600, SystemTime::now(), &rows).unwrap();
             book.tidy(start + hour * 3600).unwrap();
         }
         drop(book);

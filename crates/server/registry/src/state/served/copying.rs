@@ -6,13 +6,21 @@ use std::fs::{self, File};
 use std::io;
 use std::ops::Bound;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::SystemTime;
 
-use redb::{Durability, ReadableDatabase, ReadableTable, ReadableTableMetadata};
+use redb::{
+    Durability, ReadableDatabase, ReadableTable, ReadableTableMetadata, TableDefinition,
+    WriteTransaction,
+};
 use ridgeline_durable::{folder_of, if_present, sync_folder};
 use serde::{Deserialize, Serialize};
 
 use super::{ServedBook, TIERS, Value};
 use crate::limits::SERVED_PAGE_ROWS;
+
+/// When the last page was taken, in Unix milliseconds.
+const COPIED: TableDefinition<(), u64> = TableDefinition::new("copied/1");
 
 type OwnedKey = (u64, String, String);
 
@@ -59,9 +67,27 @@ fn borrowed((start, publisher, name): &OwnedKey) -> (u64, &str, &str) {
     (*start, publisher, name)
 }
 
+fn unix_millis(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
+/// A copy in the future says only that the clock was set back, and must not bar every report.
+pub(super) fn was_copied_since(
+    write: &WriteTransaction,
+    time: SystemTime,
+) -> Result<bool, redb::Error> {
+    let copied = write.open_table(COPIED)?.get(())?.map(|it| it.value());
+    Ok(copied.is_some_and(|at| (unix_millis(time)..=unix_millis(SystemTime::now())).contains(&at)))
+}
+
 impl ServedBook {
     pub(crate) fn is_partial(&self) -> bool {
         !self.path.exists() || self.marker().exists()
+    }
+
+    /// Whether it has left out a report since it last took a page.
+    pub(crate) fn has_left_out(&self) -> bool {
+        self.has_left_out.load(Relaxed)
     }
 
     fn marker(&self) -> PathBuf {
@@ -113,6 +139,8 @@ impl ServedBook {
                 table.insert(borrowed(key), value)?;
             }
             drop(table);
+            self.has_left_out.store(false, Relaxed);
+            write.open_table(COPIED)?.insert((), unix_millis(SystemTime::now()))?;
             Ok(write.commit()?)
         })
     }
@@ -136,9 +164,10 @@ mod tests {
         };
         let (rows, now) = (Vec::from_iter((0..50).map(row)), start + 99 * 3600);
         for time in (start..=now).step_by(3600) {
-            old.add(time, &rows).and_then(|()| old.tidy(time)).unwrap();
+            old.add(time, SystemTime::now(), &rows).and_then(|()| old.tidy(time)).unwrap();
         }
-        new.add(now + 60, &rows).unwrap();
+        let before = SystemTime::now();
+        new.add(now + 60, before, &rows).unwrap();
         assert!(old.page(&Place::first()).unwrap().is_none() && new.is_partial());
         old.mark_whole().unwrap();
 
@@ -149,6 +178,13 @@ mod tests {
             (next, pages) = (place.next(&page), pages + 1);
         }
         assert!(pages > TIERS.len());
+        new.mark_whole().unwrap();
+        drop(new);
+        let new = ServedBook::in_folder(folders[1].path());
+        new.add(now, before, &rows).unwrap();
+        assert!(new.has_left_out());
+        let after = SystemTime::now() + std::time::Duration::from_millis(1);
+        [&old, &new].iter().for_each(|book| book.add(now, after, &rows).unwrap());
         for since in [0, start + 50 * 3600, now] {
             assert_eq!(new.totals(None, since).unwrap(), old.totals(None, since).unwrap());
         }
