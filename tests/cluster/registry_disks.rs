@@ -63,6 +63,18 @@ fn a_leader_whose_disk_hangs_gives_way_and_says_so() {
 }
 
 #[test]
+fn a_replica_that_is_drained_while_anothers_disk_hangs_keeps_its_vote() {
+    let mut overlay = Overlay::start_with(|it| (it.origins, it.cores, it.edges) = (1, 1, 1));
+    let disks = REPLICAS.map(|id| own_disk(&mut overlay, id));
+    let leader = overlay.leader(&REPLICAS);
+    let leader = REPLICAS.iter().position(|id| *id == leader).unwrap();
+    let _frozen = Frozen::new(&disks[(leader + 1) % 3]);
+    overlay.line(&format!("overlay drain {} --force", REPLICAS[(leader + 2) % 3])).succeeds();
+    thread::sleep(Duration::from_secs(2));
+    overlay.revoke_key();
+}
+
+#[test]
 fn an_undo_is_not_checked_ahead_of_a_move_that_is_stuck_in_the_log() {
     let mut overlay = Overlay::start_with(|it| {
         (it.registries, it.origins, it.cores, it.edges) = (1, 1, 1, 1);

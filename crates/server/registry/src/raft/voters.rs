@@ -45,12 +45,18 @@ pub(crate) async fn adjust(raft: &Raft, report: &Report, ledger: &Ledger, writes
     }
 }
 
-/// Whether most of `wanted` answer a heartbeat that is sent from now on, while the membership stays
-/// as in `report`. A change to voters of which most are down could be neither finished nor undone.
+/// Whether most of `wanted` have written the membership in `report`, and answer a heartbeat that is
+/// sent from now on, while it stays so. A change to voters of which most are down could be neither
+/// finished nor undone.
 async fn majority_answers(raft: &Raft, report: &Report, wanted: &BTreeSet<Label>) -> bool {
     let asked = Types::now();
+    // Heartbeats need no disk. A later entry would be a better sign, but one that a far replica
+    // might never give in time while the log is busy.
+    let last_change = report.membership_config.log_id().index();
     let have_answered = |later: &Report| {
-        let has_answered = |id: &&Label| **id == later.id || heard(later, id) > Some(asked);
+        let is_fit =
+            |id: &Label| heard(later, id) > Some(asked) && matched(later, id) >= last_change;
+        let has_answered = |id: &&Label| **id == later.id || is_fit(id);
         2 * wanted.iter().filter(has_answered).count() > wanted.len()
     };
     let later = raft.wait(Some(RAFT_LEASE)).metrics(have_answered, "the new voters answer").await;
