@@ -243,8 +243,8 @@ pub const CHANGE_COST_NAMES: usize = 32;
 /// What a move of a channel costs, since it hashes the whole table of channels again.
 pub const MOVE_COST_NAMES: usize = NAMES_MAX / 8;
 
-/// The most entries that are searched for a retire that has overtaken a release's commit: more than
-/// the log takes in a round trip. Every other change waits for the search.
+/// The most entries that one read searches for a retire that has overtaken a release's commit: more
+/// than the log takes in a round trip. Every other change waits for that search.
 pub const OVERTAKING_ENTRIES_MAX: u64 = 4 * NAMES_MAX as u64;
 
 /// The folders that are no releases which one change remembers. It looks further ones up each time.
