@@ -197,29 +197,30 @@ fn the_rerun_of_a_small_files_publish_that_bound_nothing_leaves_a_rollback_alone
     assert!(rerun_after_rollback("one/game").fails_with(1).contains("moved it to /studio/1"));
 }
 
-#[test]
-fn the_rerun_of_a_publish_that_ended_in_its_checks_leaves_a_rollback_alone() {
+/// A publish ends in its checks, and the channel is rolled back. Its rerun must leave that alone.
+fn refuses_the_rerun_of_a_refused_publish(meanwhile: impl FnOnce(&Overlay)) {
     let overlay = start();
     overlay.build("one");
     let publish = |number| format!("publish one /studio/{number} --channel /studio/stable");
     (1..=2).for_each(|number| _ = overlay.line(&publish(number)).succeeds());
     overlay.line(&format!("{} --exclude *", publish(3))).fails_with(1);
     overlay.line("channel set /studio/stable /studio/1 --no-estimate").succeeds();
+    meanwhile(&overlay);
     assert!(overlay.line(&publish(3)).fails_with(1).contains("moved it to /studio/1"));
 }
 
 #[test]
+fn the_rerun_of_a_publish_that_ended_in_its_checks_leaves_a_rollback_alone() {
+    refuses_the_rerun_of_a_refused_publish(|_| {});
+}
+
+#[test]
 fn a_rerun_under_a_new_key_leaves_a_rollback_alone() {
-    let overlay = start();
-    overlay.build("one");
-    let publish = |number| format!("publish one /studio/{number} --channel /studio/stable");
-    (1..=2).for_each(|number| _ = overlay.line(&publish(number)).succeeds());
-    overlay.line(&format!("{} --exclude *", publish(3))).fails_with(1);
-    overlay.line("channel set /studio/stable /studio/1 --no-estimate").succeeds();
-    overlay.add_key("");
-    overlay.line("key resign --all").succeeds();
-    overlay.revoke_key();
-    assert!(overlay.line(&publish(3)).fails_with(1).contains("moved it to /studio/1"));
+    refuses_the_rerun_of_a_refused_publish(|overlay| {
+        overlay.add_key("");
+        overlay.line("key resign --all").succeeds();
+        overlay.revoke_key();
+    });
 }
 
 #[test]
