@@ -2,12 +2,12 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use ridgeline_proof::limits::REVOCATION_WINDOW;
 
-use crate::common::{Overlay, eventually};
+use crate::common::{BINARY, Overlay, eventually};
 use crate::loss::enter_own_network;
 use crate::{output_of, overlay};
 
@@ -37,6 +37,14 @@ fn slow_down(port: u16, rate: &str) {
     }
 }
 
+fn begin_download(overlay: &Overlay, name: &str) -> TcpStream {
+    let mut link = TcpStream::connect(overlay.node("edge-0").unwrap().http.unwrap()).unwrap();
+    write!(link, "GET {name} HTTP/1.1\r\nHost: edge\r\nConnection: close\r\n\r\n").unwrap();
+    link.set_read_timeout(Some(REVOCATION_WINDOW)).unwrap();
+    link.read_exact(&mut [0]).unwrap();
+    link
+}
+
 /// An overlay whose edge has cached two names, and has yet to copy the retire of one, 10 s ago. Also a
 /// download of each that began before the retire.
 fn behind_a_large_publish(rate: &str) -> (Overlay, [TcpStream; 2]) {
@@ -47,13 +55,7 @@ fn behind_a_large_publish(rate: &str) -> (Overlay, [TcpStream; 2]) {
         assert_eq!(overlay.curl("edge-0", name, &[]).0, 200);
     }
     make_build(&overlay, 18_000);
-    let downloads = names.map(|name| {
-        let mut link = TcpStream::connect(overlay.node("edge-0").unwrap().http.unwrap()).unwrap();
-        write!(link, "GET {name} HTTP/1.1\r\nHost: edge\r\nConnection: close\r\n\r\n").unwrap();
-        link.set_read_timeout(Some(REVOCATION_WINDOW)).unwrap();
-        link.read_exact(&mut [0]).unwrap();
-        link
-    });
+    let downloads = names.map(|name| begin_download(&overlay, name));
     slow_down(overlay.node("core-0").unwrap().control.port(), rate);
     overlay.line("publish build /studio/game").succeeds();
     overlay.line("retire /studio/leak").succeeds();
@@ -81,6 +83,52 @@ fn an_edge_that_is_behind_a_large_publish_still_serves_its_live_names() {
 fn our_client_opens_a_live_name_at_an_edge_that_is_behind_a_large_publish() {
     let got = behind_a_large_publish("300kbit").0.get("/studio/live", &["--timeout", "3"]);
     assert!(got.is_ok(), "known issue: a slow edge proves no name until it has copied a publish");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a new process serves nothing until it has caught up")]
+fn a_take_over_leaves_an_edge_that_is_behind_serving() {
+    let (overlay, _) = behind_a_large_publish("300kbit");
+    let mut command = Command::new(BINARY);
+    command.arg("node").arg(overlay.operator().node_file(&"edge-0".parse().unwrap()));
+    command.args(["--take-over", "--until-stdin-closes"]).stdin(Stdio::piped());
+    let mut next = command.stderr(Stdio::null()).spawn().unwrap();
+    std::thread::sleep(Duration::from_secs(25));
+    let status = overlay.curl("edge-0", "/studio/live", &[]).0;
+    next.kill().and_then(|()| next.wait()).unwrap();
+    assert_eq!(status, 200, "known issue: a new process serves nothing until it has caught up");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a new process serves nothing until it has caught up")]
+fn an_edge_that_starts_behind_a_large_publish_serves_its_live_names() {
+    let (mut overlay, _) = behind_a_large_publish("300kbit");
+    overlay.restart("edge-0").unwrap();
+    eventually("it has started", || overlay.metrics("edge-0").is_ok());
+    std::thread::sleep(Duration::from_secs(5));
+    let status = overlay.curl("edge-0", "/studio/live", &[]).0;
+    assert_eq!(status, 200, "known issue: a new process serves nothing until it has caught up");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a revocation overtakes the new signatures")]
+fn replacing_a_key_fails_no_download_at_an_edge_with_a_slow_line() {
+    enter_own_network();
+    let overlay = overlay();
+    make_build(&overlay, 3000);
+    overlay.line("publish build /studio/game").succeeds();
+    overlay.publish("/studio/live", &vec![7; FILE_BYTES]);
+    eventually("it serves", || overlay.curl("edge-0", "/studio/live", &[]).0 == 200);
+    let mut download = begin_download(&overlay, "/studio/live");
+    slow_down(overlay.node("core-0").unwrap().control.port(), "100kbit");
+    overlay.line("key add studio").succeeds();
+    overlay.line("key resign --all").succeeds();
+    overlay.revoke_key();
+    std::thread::sleep(REVOCATION_WINDOW);
+    output_of(Command::new("tc").args("qdisc del dev lo root".split(' ')));
+    let mut rest = Vec::new();
+    let is_finished = download.read_to_end(&mut rest).is_ok() && rest.len() > FILE_BYTES;
+    assert!(is_finished, "known issue: a revocation overtakes the new signatures");
 }
 
 #[test]

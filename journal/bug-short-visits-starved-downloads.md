@@ -1,0 +1,13 @@
+# Short visits starved the downloads of a full edge
+
+**How it showed.** With 64 places, 80 players in four networks each took 30 s for a file, and began again after a failure. Beside
+8 visitors a second who fetched one byte, 41 to 48 downloads finished in 68 s. On 0.3.0, which refused 94% of the visitors, 128 did.
+
+**Cause.** The [fix for three addresses](bug-three-addresses-filled-an-edge.md) lets a visitor close a download. The visitor leaves at
+once, a waiting player takes the place, and the next visitor closes another. The choice ignored how far a download had come.
+
+**Fix.** None yet.
+
+**Test.** `short_visits_close_no_download_that_has_come_far`, which is expected to fail.
+
+Found by: a tester of the relays.
