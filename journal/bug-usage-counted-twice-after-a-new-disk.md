@@ -31,7 +31,7 @@ about half a second of it. If a core reaches it late, it misses all that the cor
 
 The new replica misses the 2 s until a core's retry if its source goes down before the next copy. That shows only once every replica has
 such a gap. In one run each of six new disks in a row, under steady traffic, 58 MB read 54 MB with 1 s between them, and 220 MB
-read 220 MB with 15 s.
+read 220 MB with 15 s. `new_disks_in_quick_turn_lose_no_usage` is expected to fail.
 
 A core of 0.3.0 gives no age, so the first report on each of its links is taken to be 30 s old. If it reaches the new replica later
 than that after the copy, what it kept still counts twice.

@@ -1,6 +1,9 @@
 //! What must outlast a restore of the registry, or the replacement of its replicas.
 
-use std::fs;
+use std::time::Duration;
+use std::{fs, thread};
+
+use ridgeline_proof::testing::may_fail;
 
 use crate::common::{Overlay, eventually, text};
 
@@ -127,22 +130,35 @@ fn a_replica_with_an_empty_disk_and_old_seeds_knows_the_replicas_that_were_added
     eventually("it waits for the other", waits);
 }
 
+/// One replica's gauges. Each byte shows twice: under its name, and under its publisher.
+fn shown(overlay: &Overlay, replica: &str) -> f64 {
+    overlay.metrics(replica).unwrap().sum("registry_served_bytes")
+}
+
+fn usage(overlay: &Overlay) -> f64 {
+    overlay.line("usage").succeeds()["publishers"][0]["bytes"].as_f64().unwrap()
+}
+
+/// Gets `/studio/a` once, and waits until these replicas show at least `sum`.
+fn download(overlay: &Overlay, counted_by: &[&str], sum: f64) {
+    eventually("the edge serves", || overlay.curl("edge-0", "/studio/a", &[]).0 == 200);
+    eventually("it is counted", || counted_by.iter().all(|id| shown(overlay, id) >= sum));
+}
+
+fn await_copy(overlay: &Overlay, replica: &str) {
+    let partial = overlay.node(replica).unwrap().data_dir.join("served.partial");
+    eventually("it has its copy", || shown(overlay, replica) > 0.0 && !partial.exists());
+}
+
 #[test]
 fn what_a_core_kept_for_a_replica_with_a_new_disk_is_counted_once() {
     let mut overlay = Overlay::start_with(|it| (it.origins, it.cores, it.edges) = (1, 1, 1));
     overlay.publish("/studio/a", &[7; 1000]);
-    // Each byte shows twice: under its name, and under its publisher.
-    let shown = |it: &Overlay, id| it.metrics(id).unwrap().sum("registry_served_bytes");
-    let download = |it: &Overlay, counted_by: &[&'static str], sum| {
-        eventually("the edge serves", || it.curl("edge-0", "/studio/a", &[]).0 == 200);
-        eventually("it is counted", || counted_by.iter().all(|id| shown(it, id) >= sum));
-    };
     overlay.wipe("registry-2");
     download(&overlay, &["registry-0", "registry-1"], 2000.0);
     overlay.pause("core-0").unwrap();
     overlay.revive("registry-2");
-    let partial = overlay.node("registry-2").unwrap().data_dir.join("served.partial");
-    eventually("it has its copy", || shown(&overlay, "registry-2") > 0.0 && !partial.exists());
+    await_copy(&overlay, "registry-2");
     overlay.stop("registry-2").unwrap();
     overlay.revive("registry-2");
     overlay.resume("core-0").unwrap();
@@ -154,20 +170,13 @@ fn what_a_core_kept_for_a_replica_with_a_new_disk_is_counted_once() {
         download(&overlay, &["registry-0"], 2000.0 * downloads);
         shown(&overlay, "registry-2") > 2000.0
     });
-    let sum = overlay.line("usage").succeeds()["publishers"][0]["bytes"].as_f64().unwrap();
-    assert_eq!(sum, 1000.0 * downloads);
+    assert_eq!(usage(&overlay), 1000.0 * downloads);
 }
 
 #[test]
 fn a_new_disk_gets_usage_from_the_replica_that_missed_none() {
     let mut overlay = Overlay::start_with(|it| (it.origins, it.cores, it.edges) = (1, 1, 1));
     overlay.publish("/studio/a", &[7; 1000]);
-    let shown = |it: &Overlay, id| it.metrics(id).unwrap().sum("registry_served_bytes");
-    // Each byte shows twice: under its name, and under its publisher.
-    let download = |it: &Overlay, counted_by: &[&'static str], sum| {
-        eventually("the edge serves", || it.curl("edge-0", "/studio/a", &[]).0 == 200);
-        eventually("it is counted", || counted_by.iter().all(|id| shown(it, id) >= sum));
-    };
     download(&overlay, &["registry-0", "registry-1", "registry-2"], 2000.0);
     overlay.stop("registry-0").unwrap();
     download(&overlay, &["registry-1", "registry-2"], 4000.0);
@@ -177,4 +186,30 @@ fn a_new_disk_gets_usage_from_the_replica_that_missed_none() {
     overlay.wipe("registry-1");
     overlay.revive("registry-1");
     eventually("it has both downloads", || shown(&overlay, "registry-1") >= 4000.0);
+}
+
+#[test]
+fn new_disks_in_quick_turn_lose_no_usage() {
+    const REPLICAS: [&str; 3] = ["registry-0", "registry-1", "registry-2"];
+    let mut overlay = Overlay::start_with(|it| (it.origins, it.cores, it.edges) = (1, 1, 1));
+    overlay.publish("/studio/a", &[7; 1000]);
+    download(&overlay, &REPLICAS, 2000.0);
+    let mut served = 1000.0;
+    let mut serve_for_a_second = |overlay: &Overlay| {
+        for _ in 0..10 {
+            download(overlay, &[], 0.0);
+            served += 1000.0;
+            thread::sleep(Duration::from_millis(100));
+        }
+    };
+    for id in [REPLICAS; 2].concat() {
+        overlay.wipe(id);
+        serve_for_a_second(&overlay);
+        overlay.revive(id);
+        serve_for_a_second(&overlay);
+        await_copy(&overlay, id);
+    }
+    thread::sleep(Duration::from_secs(5));
+    let (counted, issue) = (usage(&overlay), "known issue: usage is short");
+    may_fail(issue, || assert!(counted >= served, "{issue}: {counted} of {served} bytes"));
 }
