@@ -6,8 +6,12 @@
 **Cause.** The [fix for three addresses](bug-three-addresses-filled-an-edge.md) lets a visitor close a download. The visitor leaves at
 once, a waiting player takes the place, and the next visitor closes another. The choice ignored how far a download had come.
 
-**Fix.** None yet.
+**Fix.** Of the downloads whose holder no other outweighs twice over, the one that has had the least content goes. Going by the largest
+holder alone would leave one or two of the sample of 16 to choose from.
 
-**Test.** `short_visits_close_no_download_that_has_come_far`, which is expected to fail.
+**Test.** `short_visits_close_no_download_that_has_come_far`, and two in `eviction.rs`.
+
+**Cost.** Each visitor still closes a download, but one that has just begun. Bots that have taken much can hold up to twice as many
+places as the largest honest network, where they were held level with it.
 
 Found by: a tester of the relays.

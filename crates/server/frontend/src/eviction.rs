@@ -32,7 +32,8 @@ pub(crate) struct Claim {
     pub holder: Holder,
     pub is_debtor: bool,
     pub is_downloading: bool,
-    pub has_had_content: bool,
+    /// The bytes of content that it has been handed.
+    pub content: u64,
     /// Since it was last sent anything, or opened.
     pub quiet_for: Duration,
 }
@@ -48,7 +49,7 @@ impl Claim {
     fn strength(&self) -> impl Ord + use<> {
         let Self { holder: Holder { places, .. }, is_debtor, is_downloading, .. } = *self;
         let share = Reverse((places.network, places.address));
-        (!is_debtor, is_downloading, share, self.has_had_content, Reverse(self.quiet_for))
+        (!is_debtor, is_downloading, share, self.content > 0, Reverse(self.quiet_for))
     }
 }
 
@@ -57,8 +58,16 @@ pub(crate) fn choose(
     newcomer: Holder,
     claims: impl Iterator<Item = (usize, Claim)>,
 ) -> Option<usize> {
-    let yielding = claims.filter(|(_, claim)| claim.yields_to(newcomer));
-    yielding.min_by_key(|(_, claim)| claim.strength()).map(|(key, _)| key)
+    let yielding = Vec::from_iter(claims.filter(|(_, claim)| claim.yields_to(newcomer)));
+    let (key, weakest) = yielding.iter().min_by_key(|(_, claim)| claim.strength())?;
+    if weakest.is_debtor || !weakest.is_downloading {
+        return Some(*key);
+    }
+    // All are downloads. Each short visit closes one, so were it any of the largest holder's, none
+    // would last long enough to finish. Of holders that are about as large, the least advanced goes.
+    let is_large = |holder| !yielding.iter().any(|(_, it)| it.holder.far_outweighs(holder));
+    let large = yielding.iter().filter(|(_, claim)| is_large(claim.holder));
+    large.min_by_key(|(_, claim)| claim.content).map(|(key, _)| *key)
 }
 
 #[cfg(test)]
@@ -73,11 +82,11 @@ mod tests {
 
     fn download(holder: Holder) -> Claim {
         let quiet_for = Duration::ZERO;
-        Claim { holder, is_debtor: false, is_downloading: true, has_had_content: true, quiet_for }
+        Claim { holder, is_debtor: false, is_downloading: true, content: 1 << 20, quiet_for }
     }
 
     fn silent(holder: Holder, quiet_for: Duration) -> Claim {
-        Claim { is_downloading: false, has_had_content: false, quiet_for, ..download(holder) }
+        Claim { is_downloading: false, content: 0, quiet_for, ..download(holder) }
     }
 
     fn chosen<const N: usize>(newcomer: Holder, claims: [Claim; N]) -> Option<usize> {
@@ -91,6 +100,22 @@ mod tests {
         assert_eq!(chosen(holder(9, 500), claims), None);
         assert_eq!(chosen(holder(2, 900), claims), None);
         assert_eq!(chosen(holder(9, 0), [claims[0]]), None);
+    }
+
+    #[test]
+    fn of_holders_about_as_large_the_download_that_has_had_least_goes() {
+        let claims = [(1, 900, 9000), (2, 800, 500), (3, 100, 1)]
+            .map(|(at, held, content)| Claim { content, ..download(holder(at, held)) });
+        assert_eq!(chosen(holder(9, 0), claims), Some(1));
+    }
+
+    #[test]
+    fn a_bots_download_goes_before_its_neighbours_however_much_it_has_had() {
+        let bot = holder(1, 900);
+        let places = Places { address: 1, ..bot.places };
+        let neighbour = Holder { payer: Payer::at([10, 0, 1, 2].into()), places };
+        let claims = [Claim { content: 1, ..download(neighbour) }, download(bot)];
+        assert_eq!(chosen(holder(9, 0), claims), Some(1));
     }
 
     #[test]

@@ -220,7 +220,7 @@ impl Worker {
                 holder: holder(asker.payer()),
                 is_debtor: asker.is_debtor(),
                 is_downloading: activity.has_downloaded_within(now, PATIENCE, connection.handed()),
-                has_had_content: asker.content() > 0,
+                content: asker.content(),
                 quiet_for: now - sender.last_write(),
             }
         };

@@ -56,7 +56,6 @@ fn a_byte_now_and_then_holds_no_place() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: short visits close downloads that have come far")]
 fn short_visits_close_no_download_that_has_come_far() {
     let source = |number: u8| [127, 1 + number % 4, 0, 1 + number];
     let (edge, mut players) = filled(source, "Range: bytes=0-");
@@ -87,5 +86,5 @@ fn short_visits_close_no_download_that_has_come_far() {
         link.peek(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
     };
     let open = far.iter().filter(is_open).count();
-    assert_eq!(open, far.len(), "known issue: short visits close downloads that have come far");
+    assert_eq!(open, far.len());
 }
