@@ -86,17 +86,34 @@ fn our_client_opens_a_live_name_at_an_edge_that_is_behind_a_large_publish() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a new process serves nothing until it has caught up")]
 fn a_take_over_leaves_an_edge_that_is_behind_serving() {
     let (overlay, _) = behind_a_large_publish("300kbit");
-    let mut command = Command::new(BINARY);
-    command.arg("node").arg(overlay.operator().node_file(&"edge-0".parse().unwrap()));
-    command.args(["--take-over", "--until-stdin-closes"]).stdin(Stdio::piped());
-    let mut next = command.stderr(Stdio::null()).spawn().unwrap();
-    std::thread::sleep(Duration::from_secs(25));
-    let status = overlay.curl("edge-0", "/studio/live", &[]).0;
+    let take_over = || {
+        let mut command = Command::new(BINARY);
+        command.arg("node").arg(overlay.operator().node_file(&"edge-0".parse().unwrap()));
+        command.args(["--take-over", "--until-stdin-closes"]).stdin(Stdio::piped());
+        command.stderr(Stdio::null()).spawn().unwrap()
+    };
+    let logged = |words| {
+        std::fs::read_to_string(overlay.path("cluster/logs/edge-0.log")).unwrap().contains(words)
+    };
+    let status = |name| overlay.curl("edge-0", name, &[]).0;
+    let mut declined = take_over();
+    eventually("the new process has ended", || {
+        assert_eq!(status("/studio/live"), 200);
+        declined.try_wait().unwrap().is_some()
+    });
+    assert!(!declined.wait().unwrap().success());
+    assert!(logged("not handing over: the catalogue is behind"));
+
+    output_of(Command::new("tc").args("qdisc del dev lo root".split(' ')));
+    let health = format!("http://{}/healthz", overlay.node("edge-0").unwrap().admin);
+    let health = || Command::new("curl").args(["-fs", "--noproxy", "*", &health]).output().unwrap();
+    eventually("it has caught up", || status("/studio/leak") == 404 && health().status.success());
+    let mut next = take_over();
+    eventually("it has handed over", || logged("a new process has taken over"));
+    eventually("it serves", || status("/studio/live") == 200);
     next.kill().and_then(|()| next.wait()).unwrap();
-    assert_eq!(status, 200, "known issue: a new process serves nothing until it has caught up");
 }
 
 #[test]

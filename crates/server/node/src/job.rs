@@ -20,6 +20,11 @@ pub trait Job: Send + Sync {
     /// Reads again the files that may change while it runs.
     fn reload(&self) {}
 
+    /// Why a successor would serve less than it does, if that is so at the moment.
+    fn objection_to_successor(&self) -> Option<&'static str> {
+        None
+    }
+
     /// Stops writing to the data folder, and gives copies of the sockets that it listens on. `None`
     /// if it must stop before another process can start.
     fn make_way(&self) -> io::Result<Option<Vec<TcpListener>>> {

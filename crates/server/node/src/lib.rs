@@ -109,7 +109,12 @@ fn start_first(setup: &Setup, start: Start, runtime: &Handle) -> Result<Running>
     let may_take_over = start == Start::TakingOver && refusal.is::<data_dir::InUse>();
     let predecessor = if may_take_over { turn.take_over()? } else { None };
     let mut predecessor = predecessor.ok_or(refusal)?;
-    let folder = claim(setup, FOLDER_RELEASE_TIME_MAX)?;
+    let folder = claim(setup, FOLDER_RELEASE_TIME_MAX).map_err(|error| {
+        match predecessor.listeners.is_empty() {
+            true => error.context("the running process declines to hand over, and logs why"),
+            false => error,
+        }
+    })?;
     let listeners = std::mem::take(&mut predecessor.listeners);
     let running = Running::start(setup, (&turn, folder), listeners, runtime)?;
     predecessor.dismiss();

@@ -98,12 +98,13 @@ impl Running {
         reload: impl AsyncFnMut(),
     ) -> Result<End> {
         let (job, door) = (self.job.as_ref().expect("it serves once"), self.door.take());
+        let objection = || job.objection_to_successor();
         let successor = tokio::select! {
             biased;
             cause = failure(&**job) => bail!("the node cannot go on: {cause}"),
             never = keep_reloading(job, reload) => match never {},
             how = &mut stop => return Ok(End::Stopped(how)),
-            Some(successor) = async { door?.wait().await.ok() } => successor,
+            Some(successor) = async { door?.wait(objection).await.ok() } => successor,
         };
         let listeners = self.make_way(&successor).await?;
         let outcome = tokio::select! {

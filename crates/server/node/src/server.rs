@@ -144,6 +144,16 @@ impl Job for Server {
         listening.iter().for_each(|(frontend, _)| frontend.reload());
     }
 
+    fn objection_to_successor(&self) -> Option<&'static str> {
+        let (now, follower) = (Time::now(), &self.follower);
+        let serves_while_behind =
+            follower.leased(now) && follower.knows_withdrawals(now) && !follower.is_current(now);
+        serves_while_behind.then_some(
+            "the catalogue is behind, and a new process would serve nothing until it has caught \
+             up. Try again then, or stop this process first",
+        )
+    }
+
     fn make_way(&self) -> io::Result<Option<Vec<TcpListener>>> {
         let listening = self.listening.lock().expect("nothing panics while it is held");
         let Some((frontend, None)) = &*listening else { return Ok(None) };

@@ -76,13 +76,16 @@ impl Turn {
 pub struct Door(net::UnixListener);
 
 impl Door {
-    /// Waits for a successor.
-    pub async fn wait(self) -> io::Result<Successor> {
+    /// Waits for a successor, and hangs up on any that calls while there is an `objection`.
+    pub async fn wait(self, objection: impl Fn() -> Option<&'static str>) -> io::Result<Successor> {
         let listener = UnixListener::from_std(self.0)?;
         loop {
             match listener.accept().await {
                 Ok((link, _)) => match Successor::greet(link).await {
-                    Ok(successor) => return Ok(successor),
+                    Ok(successor) => match objection() {
+                        Some(why) => tracing::error!("not handing over: {why}"),
+                        None => return Ok(successor),
+                    },
                     Err(error) => tracing::debug!("a caller is no successor: {error}"),
                 },
                 Err(_) => sleep(SUCCESSOR_GREETING_TIME_MAX).await,
