@@ -11,7 +11,9 @@ holder alone would leave one or two of the sample of 16 to choose from.
 
 **Test.** `short_visits_close_no_download_that_has_come_far`, and two in `eviction.rs`.
 
-**Cost.** Each visitor still closes a download, but one that has just begun. Bots that have taken much can hold up to twice as many
+**Cost.** Each visitor still closes a download, mostly one that has just begun: of 30 s, half were under 2 s old, and the oldest 27 s.
+In the same run 107 and 108 downloads now finish, not 128, and 96-98% of the visitors are served.
+Bots that have taken much can hold up to twice as many
 places as the largest honest network, where they were held level with it.
 
 Found by: a tester of the relays.
