@@ -14,7 +14,8 @@ that released launchers decode. The edge cuts downloads of those names, answers 
 Compressed pages, or several links, would only have moved the size of publish at which it stops. A core's own word would let one
 stolen core keep a retired name in service.
 
-A tester found that the first version kept its idle link to a core of 0.3.0, and so never saw that core's upgrade. It now dials again.
+A tester found that the first version kept its idle link to a core of 0.3.0, and so never saw that core's upgrade. It now dials again
+(`an_edge_that_is_behind_serves_again_once_its_core_is_upgraded` in `tests/cluster/relay_disks.rs`).
 
 **Tests.** `an_edge_that_is_behind_a_large_publish_still_serves_its_live_names` in `tests/programs/lag.rs`, and
 `follower/tests/following/withdrawals.rs`, which also has cores lie. On the path above, the file is now refused for 0 s of 80, and a

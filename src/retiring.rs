@@ -81,13 +81,15 @@ async fn releases_over(client: &RegistryClient, chosen: &[Known]) -> Result<Vec<
 }
 
 /// The blocks and deltas of the retired releases that list one of the `doomed` files. They have
-/// copies of its bytes, and without it their release cannot be brought back.
+/// copies of its bytes, and without it their release cannot be brought back. Second come those of
+/// the releases whose manifest cannot be read, which may have copies.
 pub async fn copies(
     client: &RegistryClient,
     tables: &Tables,
     doomed: &[Known],
-) -> Result<Vec<Known>> {
-    let (mut copies, own) = (Vec::new(), HashSet::<_>::from_iter(withdrawal_order(doomed)));
+) -> Result<(Vec<Known>, Vec<Name>)> {
+    let (mut copies, mut possible) = (Vec::new(), Vec::new());
+    let own = HashSet::<_>::from_iter(withdrawal_order(doomed));
     for release in releases_over(client, doomed).await?.iter().filter(|it| it.life != Life::Live) {
         let (name, mut parts) = (&release.binding.name, Vec::new());
         let is_left = |it: &Known| it.life != Life::Gone && !own.contains(&it.binding.name);
@@ -100,13 +102,13 @@ pub async fn copies(
         match stored_files(client, tables, &release.binding).await {
             Ok(listed) if listed.is_disjoint(&own) => {}
             Ok(_) => copies.extend(parts),
-            Err(error) => tracing::warn!(
-                "copies may stay under {name}/{STATE_FOLDER}, since the manifest of {name} cannot \
-                 be read: {error:#}"
-            ),
+            Err(error) => {
+                tracing::warn!("cannot read the manifest of {name}: {error:#}");
+                possible.extend(parts.into_iter().map(|it| it.binding.name));
+            }
         }
     }
-    Ok(copies)
+    Ok((copies, possible))
 }
 
 /// Whether a name under a release is one of its files.

@@ -81,10 +81,14 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
                 undo(config, &client, &tables, &args, &mut choice.names).await?;
                 choice.others = all.saturating_sub(choice.names.len());
             }
-            false => spared = withdraw(config, &client, &tables, &args, &mut choice).await?,
+            false => {
+                (spared, keepers) = withdraw(config, &client, &tables, &args, &mut choice).await?
+            }
         }
         if args.now {
-            keepers = retiring::keepers(&client, &choice.names).await?;
+            keepers.extend(retiring::keepers(&client, &choice.names).await?);
+            keepers.sort();
+            keepers.dedup();
         }
         report(&args, &choice, &spared, &keepers)
     })
@@ -186,14 +190,14 @@ async fn registrys_time(client: &RegistryClient, folder: &Name) -> Result<Option
     }
 }
 
-/// Returns why some of the names stay.
+/// Returns why some of the names stay, and the names that may keep copies of what `--now` took.
 async fn withdraw(
     config: &Config,
     client: &RegistryClient,
     tables: &Tables,
     args: &Args,
     choice: &mut Choice,
-) -> Result<Vec<Refusal>> {
+) -> Result<(Vec<Refusal>, Vec<Name>)> {
     let chosen = &mut choice.names;
     let spared = retiring::spare_needed(config, client, tables, chosen).await?;
     // A release can go without the files that it shares, unless the point is to delete them.
@@ -203,13 +207,16 @@ async fn withdraw(
     if let Some(why) = spared.iter().find(is_fatal).filter(|_| args.older_than.is_none()) {
         return Err(failed(why.clone()));
     }
-    let mut copies = Vec::new();
+    let (mut copies, mut keepers) = (Vec::new(), Vec::new());
     if args.free {
         retiring::check_revoked(tables, chosen)?;
     }
     if args.now {
-        copies = retiring::copies(client, tables, chosen).await?;
+        (copies, keepers) = retiring::copies(client, tables, chosen).await?;
+        let found = retiring::withdrawal_order(&copies);
         retiring::spare_needed(config, client, tables, &mut copies).await?;
+        let taken: HashSet<_> = copies.iter().map(|it| &it.binding.name).collect();
+        keepers.extend(found.into_iter().filter(|name| !taken.contains(name)));
     }
     // They go first, since a rerun would not look for them once the file is gone. But only the
     // registry knows whether it will refuse a free.
@@ -228,7 +235,7 @@ async fn withdraw(
         take(client, tables, args, &late).await?;
         chosen.extend(late);
     }
-    Ok(spared)
+    Ok((spared, keepers))
 }
 
 async fn take(
@@ -445,7 +452,7 @@ fn report(args: &Args, choice: &Choice, spared: &[Refusal], keepers: &[Name]) ->
     }
     text += &excerpt(
         "\nNo edge serves it, but its bytes stay on the origins until these names, which share its \
-         trees, are deleted too:",
+         trees or may have copies, are deleted too:",
         keepers,
     );
     let doubt = excerpt(

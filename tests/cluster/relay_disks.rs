@@ -3,7 +3,10 @@
 use std::fs;
 use std::path::Path;
 
-use crate::common::{Overlay, eventually, noise};
+use ridgeline_overlay::local::Tweak;
+use ridgeline_watch::probe::{self, Health};
+
+use crate::common::{Overlay, eventually, noise, run, text};
 
 const MIB: usize = 1 << 20;
 
@@ -40,14 +43,44 @@ fn retiring_at_once_purges_every_cache_even_of_a_relay_that_was_down() {
     }
 }
 
+#[test]
+fn a_relay_on_which_only_syncs_fail_or_hang_says_so_and_serves_on() {
+    let mut overlay = start(1);
+    let (library, broken) = (overlay.path("syncs.so"), overlay.path("broken"));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/syncs.c");
+    run("cc", &["-shared", "-fPIC", "-o", text(&library), source]);
+    let faults =
+        [("core-0", "FAIL_SYNCS_WHILE", "os error 5"), ("edge-0", "HANG_SYNCS_WHILE", "hangs")];
+    for (id, fault, _) in faults {
+        let mut tweak = Tweak::env(id, "LD_PRELOAD", text(&library));
+        tweak.env.push((fault.into(), text(&broken).into()));
+        overlay.tweak(&tweak).unwrap();
+        overlay.revive(id);
+    }
+    let health = |id| probe::health(overlay.node(id).unwrap().admin);
+
+    fs::write(&broken, "").unwrap();
+    overlay.publish("/studio/a", b"a");
+    // A disk that is only busy is given this long.
+    std::thread::sleep(std::time::Duration::from_secs(30));
+    for (id, _, words) in faults {
+        let says_so = || matches!(health(id), Health::Degraded(why) if why.contains(words));
+        eventually(&format!("{id} says so"), says_so);
+    }
+    eventually("it serves", || overlay.curl("edge-0", "/studio/a", &[]) == (200, b"a".to_vec()));
+
+    fs::remove_file(&broken).unwrap();
+    for (id, ..) in faults {
+        eventually("it is well again", || matches!(health(id), Health::Healthy));
+    }
+}
+
 /// These need root.
 #[cfg(feature = "program-tests")]
 mod mounted {
     use std::io::Write;
     use std::process::Command;
     use std::time::Instant;
-
-    use ridgeline_watch::probe::{self, Health};
 
     use super::*;
     use crate::common::Mount;
@@ -128,6 +161,35 @@ mod mounted {
         fs::remove_file(disk.0.join("other")).unwrap();
         await_health(&overlay, "ok", "200");
         assert_eq!(overlay.curl("edge-0", "/studio/1", &[]).0, 404);
+    }
+
+    #[cfg(feature = "planted-bugs")]
+    #[test]
+    fn an_edge_that_is_behind_serves_again_once_its_core_is_upgraded() {
+        let mut overlay = start(1);
+        let run_core = |overlay: &mut Overlay, switch| {
+            overlay.tweak(&Tweak::env("core", "RIDGELINE_LAB", switch)).unwrap();
+            overlay.revive("core-0");
+        };
+        run_core(&mut overlay, "level-0");
+        let disk = small_disk(&mut overlay, 8);
+        let [_, live] = [1, 2].map(|seed| fetch_new(&overlay, seed, 100));
+        eventually("the disk is full", || {
+            fill_up(&disk.0.join("other"));
+            let cached = overlay.metrics("edge-0").unwrap().sum("relay_disk_cache_bytes");
+            cached == 0.0 && health(&overlay).starts_with("degraded: its disk is full")
+        });
+        fill_up(&disk.0.join("other"));
+        // More than fits the pages that the catalogue has already.
+        for number in 0..6 {
+            overlay.publish(&format!("/studio/{number}{}", "/long".repeat(150)), b"new");
+        }
+        overlay.line("retire /studio/1").succeeds();
+        eventually("it serves nothing", || overlay.curl("edge-0", "/studio/2", &[]).0 == 503);
+
+        run_core(&mut overlay, "");
+        eventually("it serves", || overlay.curl("edge-0", "/studio/2", &[]) == (200, live.clone()));
+        assert_ne!(overlay.curl("edge-0", "/studio/1", &[]).0, 200);
     }
 
     #[test]

@@ -112,6 +112,38 @@ fn unfinished_uploads_show_in_the_quota_and_are_freed_by_command_or_with_their_k
 }
 
 #[test]
+#[should_panic(expected = "known issue: an unfinished upload keeps deleted bytes")]
+fn a_file_is_not_called_deleted_while_an_unfinished_upload_has_its_bytes() {
+    let (mut overlay, leak) = (start(&[]), noise(1, 100_000));
+    // The first try packs it with a neighbour, so the second makes another tree.
+    let items = vec![
+        Item::bytes(name("/studio/leak"), leak.clone()),
+        Item::bytes(name("/studio/other"), noise(2, 100_000)),
+    ];
+    ORIGINS[1..].iter().for_each(|id| overlay.kill(id).unwrap());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let publisher = runtime.block_on(studio(&overlay));
+    runtime.spawn(async move { publisher.publish(items).await });
+    overlay.settle(&["origin-0"], 1);
+    drop(runtime);
+    ORIGINS[1..].iter().for_each(|id| overlay.revive(id));
+    overlay.publish("/studio/leak", &leak);
+    overlay.settle(&["origin-0"], 2);
+
+    let done = overlay.command().args(["retire", "/studio/leak", "--now"]).output().unwrap();
+    eventually("its tree is gone", || overlay.metric("origin-0", "origin_trees") < 2);
+    let has_it = |pack| {
+        fs::read(pack).is_ok_and(|all| all.windows(64).any(|it| *it == leak[50_000..50_064]))
+    };
+    let is_stored = || overlay.packs("origin-0").into_iter().any(has_it);
+    let stays = overlay.metric("origin-0", "origin_trees") == 1 && is_stored();
+    overlay.line("publisher abort-uploads studio").succeeds();
+    eventually("the bytes are gone", || !is_stored());
+    let is_false = stays && done.stdout.starts_with(b"deleted");
+    assert!(!is_false, "known issue: an unfinished upload keeps deleted bytes");
+}
+
+#[test]
 fn a_key_that_is_revoked_in_mid_upload_is_told_so() {
     let mut overlay = start(&[]);
     ORIGINS[1..].iter().for_each(|id| overlay.kill(id).unwrap());

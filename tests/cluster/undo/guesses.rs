@@ -181,6 +181,35 @@ fn deleting_a_file_says_which_names_keep_its_bytes() {
 }
 
 #[test]
+fn a_file_is_not_called_deleted_while_the_blocks_of_an_unread_release_may_have_it() {
+    let mut overlay = start();
+    overlay.build("one");
+    // So it shares no tree with the release.
+    overlay.line("publish one/game /studio/1/game").succeeds();
+    overlay.line("publish one /studio/1").succeeds();
+    overlay.line("retire /studio/1").succeeds();
+    ["origin-0", "origin-1", "origin-2"].iter().for_each(|id| overlay.kill(id).unwrap());
+    let done = overlay.command().args(["retire", "/studio/1/game", "--now"]).output().unwrap();
+    let (said, block) = (String::from_utf8_lossy(&done.stdout), "/studio/1/.ridgeline/block-0");
+    assert!(overlay.names("--all --held").iter().any(|it| it == block));
+    assert!(said.starts_with("withdrew") && said.contains(block), "{done:?}");
+}
+
+#[test]
+fn a_file_is_not_called_deleted_while_a_block_that_must_stay_has_it() {
+    let (overlay, block) = (start(), "/studio/a/1/.ridgeline/block-0");
+    ["one", "outer"].into_iter().for_each(|build| overlay.build(build));
+    overlay.line("publish one/game /studio/a/1/game").succeeds();
+    overlay.line("publish one /studio/a/1").succeeds();
+    overlay.line("retire /studio/a/1").succeeds();
+    overlay.line(&format!("retire {block} --undo")).succeeds();
+    overlay.line("publish outer /studio/a").succeeds();
+    let done = overlay.line("retire /studio/a/1/game --now").succeeds();
+    assert!(overlay.names("--all").iter().any(|it| it == block));
+    assert_eq!(done["bytes_kept_by"][0], block);
+}
+
+#[test]
 fn a_name_that_is_published_again_or_brought_back_is_young_again() {
     let overlay = start();
     ["a", "b", "c"].iter().for_each(|it| overlay.publish(&format!("/studio/replays/{it}"), b"x"));

@@ -27,7 +27,7 @@ use tokio_util::sync::CancellationToken;
 use crate::completeness::Completeness;
 use crate::limits::{FLIGHT_TIME_MAX, LATE_REPLIES_MAX, nonces_max};
 use crate::metrics::{self, Metrics};
-use crate::saved::{self, Saved};
+use crate::saved::{self, Saved, Unsaved};
 use crate::served::Unreported;
 use crate::withdrawals::Errands;
 use crate::{
@@ -68,6 +68,8 @@ pub(crate) struct Shared {
     pub data_dir: PathBuf,
     pub seeds: Vec<SocketAddr>,
     pub saved: Mutex<Saved>,
+    /// Its lock is never held across a sync.
+    pub unsaved: Mutex<Option<Unsaved>>,
     pub catalogue: CatalogueCopy,
     /// The latest that is known, which is at least as late as the catalogue's own.
     pub compaction: ArcSwapOption<Compaction>,
@@ -222,6 +224,7 @@ impl Follower {
             needed_from: AtomicU64::new(if me.role == Role::Origin { 0 } else { u64::MAX }),
             unreported: Unreported::default(),
             saved: Mutex::new(saved),
+            unsaved: Mutex::default(),
             catalogue: CatalogueCopy::new(catalogue),
             compaction: ArcSwapOption::from_pointee(compaction),
             permits: ArcSwap::from_pointee(rounds.lease.permits().clone()),
@@ -279,6 +282,11 @@ impl Follower {
             // A panic there has been printed already.
             let _ = thread.join();
         }
+    }
+
+    /// What is wrong with the data folder, if its syncs have long failed or hung.
+    pub fn disk_fault(&self, now: Time) -> Option<String> {
+        self.0.unsaved.lock().as_ref()?.fault(now)
     }
 
     /// The node's key and credential.

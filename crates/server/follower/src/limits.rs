@@ -227,6 +227,9 @@ pub const TAIL_BYTES_MAX: usize = 32 << 20;
 /// How often new entries are synced. A crash costs fetching the unsynced ones again.
 pub const SYNC_INTERVAL: Duration = Duration::from_secs(5);
 
+/// How long syncs may fail or hang before the node says so. A busy disk can take seconds over one.
+pub const UNSAVED_TIME_MAX: Duration = Duration::from_secs(30);
+
 /// How long the lease's extension waits for a revocation to be synced.
 pub const SAVE_WAIT_MAX: Duration = Duration::from_secs(1);
 

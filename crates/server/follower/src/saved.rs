@@ -8,13 +8,13 @@ use std::sync::Arc;
 
 use ridgeline_catalogue::Catalogue;
 use ridgeline_durable::{blocking, state_file};
-use ridgeline_proof::{KeyId, PublicKey};
+use ridgeline_proof::{KeyId, PublicKey, Time};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use crate::Mark;
 use crate::follower::Shared;
-use crate::limits::{SAVE_WAIT_MAX, SYNC_INTERVAL};
+use crate::limits::{SAVE_WAIT_MAX, SYNC_INTERVAL, UNSAVED_TIME_MAX};
 use crate::replicas::Replicas;
 
 const FORMAT: u8 = 2;
@@ -91,8 +91,26 @@ impl Saved {
     }
 }
 
+/// The saves that have been tried since the last that worked.
+pub(crate) struct Unsaved {
+    since: Time,
+    error: Option<io::Error>,
+}
+
+impl Unsaved {
+    /// What is wrong with the disk, once it has been so for too long.
+    pub fn fault(&self, now: Time) -> Option<String> {
+        (now >= self.since + UNSAVED_TIME_MAX).then(|| match &self.error {
+            Some(error) if error.kind() != ErrorKind::TimedOut => {
+                format!("it cannot save its state: {error}")
+            }
+            _ => "a sync of its disk hangs".to_owned(),
+        })
+    }
+}
+
 /// Syncs what the rounds have established. It gives up if an earlier call is stuck on the disk.
-pub(crate) fn save_learned(shared: &Shared) {
+pub(crate) fn save_learned(shared: &Shared) -> Option<io::Error> {
     let learned = |saved| {
         let rounds = shared.rounds.lock();
         let (lease, parents) = (&rounds.lease, rounds.route().parents().to_vec());
@@ -102,13 +120,16 @@ pub(crate) fn save_learned(shared: &Shared) {
     try_to_save(shared, || {
         let mut saved = shared.saved.try_lock_for(SAVE_WAIT_MAX).ok_or(ErrorKind::TimedOut)?;
         saved.update(&shared.data_dir, learned)
-    });
+    })
 }
 
 /// Syncs that and the catalogue.
 pub(crate) fn save(shared: &Shared) {
-    save_learned(shared);
-    try_to_save(shared, || shared.catalogue.current().sync());
+    let since =
+        shared.unsaved.lock().get_or_insert(Unsaved { since: Time::now(), error: None }).since;
+    let errors = [save_learned(shared), try_to_save(shared, || shared.catalogue.current().sync())];
+    let error = errors.into_iter().flatten().next();
+    *shared.unsaved.lock() = error.is_some().then_some(Unsaved { since, error });
 }
 
 pub(crate) async fn keep_saved(shared: &Arc<Shared>) {
@@ -119,10 +140,10 @@ pub(crate) async fn keep_saved(shared: &Arc<Shared>) {
     }
 }
 
-fn try_to_save(shared: &Shared, work: impl FnOnce() -> io::Result<()>) {
-    if let Some(Err(error)) = shared.write(work) {
-        tracing::error!("cannot save the state in {}: {error}", shared.data_dir.display());
-    }
+fn try_to_save(shared: &Shared, work: impl FnOnce() -> io::Result<()>) -> Option<io::Error> {
+    let error = shared.write(work)?.err()?;
+    tracing::error!("cannot save the state in {}: {error}", shared.data_dir.display());
+    Some(error)
 }
 
 fn read(path: &Path) -> io::Result<Option<Saved>> {

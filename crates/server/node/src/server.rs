@@ -136,7 +136,7 @@ impl Job for Server {
             Health::Healthy | Health::Degraded(_) if self.is_drained_edge() => Health::Drained,
             health => health,
         };
-        with_fault(health, self.relay.disk_fault(now))
+        with_fault(health, self.relay.disk_fault(now).or_else(|| self.follower.disk_fault(now)))
     }
 
     fn reload(&self) {

@@ -164,3 +164,19 @@ async fn a_node_that_missed_an_expulsion_and_can_ask_only_that_replica_waits() {
     let is_misled = within(20, || child.caught_up()).await;
     assert!(!is_misled, "known issue: a node that can ask only an expelled replica follows it");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a false record locks an honest replica out")]
+async fn a_thiefs_false_record_of_an_honest_replica_does_not_lock_it_out() {
+    let theft = Theft::new(true).await;
+    theft.answer(expel);
+    let honest = theft.registry.change().signer.clone();
+    theft.stolen.list(&Member { serial: honest.serial + 1, ..expel(honest) });
+    theft.misled().await.leave_folder();
+
+    theft.thief.conduct().refuses_rounds = true;
+    theft.honest.conduct().refuses_rounds = false;
+    let child = theft.start(theft.folder.path());
+    let is_back = within(10, || follows(&child, &theft.registry)).await;
+    assert!(is_back, "known issue: a false record locks an honest replica out");
+}
