@@ -14,7 +14,7 @@ for 5 s. That waits for a voter's path, never for its disk or its log.
 **Cost:** a large publish goes at the pace of the furthest voter: on that path, 26 to 35 s for 4,000 files in place of 2 s.
 A voter that falls silent holds long changes up once, for 5 s.
 
-**Left:** commands of 0.3.0 would time out meanwhile, so theirs wait only for a majority. And small changes can still
+**Left:** commands of 0.3.0 would time out meanwhile, so theirs wait only for a majority, as do expiries. And small changes can still
 outrun a far voter, if they keep coming faster than its path carries them
 (`the_one_far_voter_is_not_left_behind_by_many_small_commits`). Holding those back until every voter has logged
 them would let one hung disk stop all changes.

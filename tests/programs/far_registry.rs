@@ -39,35 +39,58 @@ fn a_full_commit_crosses_400_ms_with_2_percent_loss_and_a_revocation_follows() {
     overlay.revoke_key();
 }
 
-#[test]
-fn a_revocation_does_not_wait_for_a_full_commit_to_cross() {
-    let (_world, overlay) =
-        start(1, |from, to| if from.is_user || to.is_user { Duration::ZERO } else { FAR });
-    let has_commit = |id: &str| {
-        overlay.metrics(id).unwrap().sum_where("registry_requests_total", "kind", "commit") > 0.0
-    };
+/// Gives the outcome of that commit's publish.
+fn while_a_full_commit_crosses(overlay: &Overlay, act: impl FnOnce()) -> Outcome {
+    let commits_at =
+        |id| overlay.metrics(id).unwrap().sum_where("registry_requests_total", "kind", "commit");
+    let commits = || ["registry-0", "registry-1", "registry-2"].map(commits_at);
+    let before = commits();
     thread::scope(|scope| {
-        let publish = scope.spawn(|| publish_a_full_commit(&overlay));
-        while !["registry-0", "registry-1", "registry-2"].into_iter().any(has_commit) {
+        let publish = scope.spawn(|| publish_a_full_commit(overlay));
+        while commits() == before {
             assert!(!publish.is_finished(), "{:?}", publish.join());
             thread::sleep(Duration::from_millis(100));
         }
         // Time for the leader's checks, so that the commit is first.
         thread::sleep(Duration::from_secs(2));
-        overlay.revoke_key();
-        publish.join().unwrap().fails_with(4);
-    });
+        act();
+        publish.join().unwrap()
+    })
+}
+
+#[test]
+fn a_revocation_does_not_wait_for_a_full_commit_to_cross() {
+    let (_world, overlay) =
+        start(1, |from, to| if from.is_user || to.is_user { Duration::ZERO } else { FAR });
+    while_a_full_commit_crosses(&overlay, || overlay.revoke_key()).fails_with(4);
     let listed = overlay.line("ls /studio").succeeds();
     assert_eq!(listed["names"].as_array().unwrap().len(), 0, "the commit took effect first");
 }
 
-/// How long `publish` takes, and how much longer the one far voter then lacks its 1,000 names.
-fn time_and_lag(publish: impl FnOnce(&Overlay)) -> (Duration, Duration) {
-    let (_world, overlay) = start(3, |from, to| {
+fn start_with_one_far_voter() -> (World, Overlay) {
+    let (world, overlay) = start(3, |from, to| {
         let is_far = [from, to].iter().any(|it| it.region == 2) && !from.is_user && !to.is_user;
         if is_far { FAR } else { Duration::ZERO }
     });
     overlay.leader(&["registry-0", "registry-1"]);
+    (world, overlay)
+}
+
+#[test]
+fn a_retire_does_not_wait_for_a_full_commit_to_reach_the_one_far_voter() {
+    let (_world, overlay) = start_with_one_far_voter();
+    overlay.publish("/studio/leak", b"leak");
+    let retire = || {
+        overlay.line("retire /studio/leak").succeeds();
+        let listed = overlay.line("ls /studio").succeeds();
+        assert_eq!(listed["names"].as_array().unwrap().len(), 0, "the commit took effect first");
+    };
+    while_a_full_commit_crosses(&overlay, retire).succeeds();
+}
+
+/// How long `publish` takes, and how much longer the one far voter then lacks its 1,000 names.
+fn time_and_lag(publish: impl FnOnce(&Overlay)) -> (Duration, Duration) {
+    let (_world, overlay) = start_with_one_far_voter();
     let began = Instant::now();
     publish(&overlay);
     let took = began.elapsed();

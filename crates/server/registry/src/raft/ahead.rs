@@ -57,8 +57,12 @@ impl Default for Ahead {
 #[derive(Clone, Copy)]
 pub(crate) enum Holders {
     All,
-    /// For a client that cannot be told to go on waiting.
+    /// For a change that others wait behind.
     Majority,
+}
+
+pub(crate) fn is_long(change: &Encoded) -> bool {
+    change.len() > SHORT_CHANGE_BYTES_MAX
 }
 
 /// Waits until logging `change` would hold up no later entry for long. Keep the result until the
@@ -68,7 +72,7 @@ pub(crate) async fn make_way<'a>(
     change: &Encoded,
     holders: Holders,
 ) -> Option<SemaphorePermit<'a>> {
-    if change.len() <= SHORT_CHANGE_BYTES_MAX {
+    if !is_long(change) {
         return node.peers.ahead.short_backlog.acquire_many(change.len() as u32).await.ok();
     }
     let (joined, hash) = (node.joined()?, change.hash());
@@ -121,7 +125,7 @@ async fn send(peers: &Peers, peer: &Member, era: u64, hash: Hash, change: &Encod
 pub(super) async fn shorten(peers: &Peers, peer: &Label, request: &Append) -> Option<Call> {
     (peers.level(peer) >= LINK_LEVEL).then_some(())?;
     let (mut request, mut hashes) = (request.clone(), Vec::new());
-    for change in changes(&mut request).filter(|it| it.len() > SHORT_CHANGE_BYTES_MAX) {
+    for change in changes(&mut request).filter(|it| is_long(it)) {
         hashes.push(std::mem::take(change).hash());
     }
     for hash in &hashes {

@@ -11,7 +11,7 @@ use ridgeline_registry_client::{Change, ChangeId};
 use super::lines::Place;
 use super::requests::{Asker, Desk, Unanswered};
 use crate::limits::{CHANGE_COST_NAMES, MOVE_COST_NAMES, OVERTAKING_ENTRIES_MAX};
-use crate::raft::ahead::{Holders, make_way};
+use crate::raft::ahead::{Holders, is_long, make_way};
 use crate::state::rules::overtaken::{Stake, vet_files};
 use crate::state::rules::unmarked::Suspect;
 use crate::state::rules::vetting::{self, Search};
@@ -44,15 +44,25 @@ impl Desk {
         };
         let (desk, asking, seen) = (self.clone(), asker.clone(), ledger.clone());
         let check = move || desk.checker(&asking, &seen).change(id, change);
-        let mut proposal = blocking(check).await?;
+        let proposal = blocking(check).await?;
+        let (early, mut proposal) = blocking(move || (Encoded::new(&proposal), proposal)).await;
+        // While it waits for the furthest voter, it holds no place that another change needs. A
+        // client that cannot be told to go on waiting would time out meanwhile.
+        let is_sent = asker.is_patient && is_long(&early);
+        if is_sent {
+            asker.wait(make_way(&self.node, &early, Holders::All)).await?;
+        }
+        drop(early);
         let _in_line = self.vet(asker, &mut proposal, since).await?;
         let change = blocking(move || Encoded::new(&proposal)).await;
         // A binding of many trees weighs as much as the names that would fill its bytes.
         let names = names.max(change.len() * NAMES_MAX / BINDINGS_BYTES_MAX);
         let cost = (CHANGE_COST_NAMES + names).min(NAMES_MAX);
         let _in_log = asker.wait(self.backlog.acquire_many(cost as u32)).await?;
-        let holders = if asker.is_patient { Holders::All } else { Holders::Majority };
-        let _room = asker.wait(make_way(&self.node, &change, holders)).await?;
+        let _room = match is_sent && is_long(&change) {
+            true => None,
+            false => asker.wait(make_way(&self.node, &change, Holders::Majority)).await?,
+        };
         Ok(self.node.propose(&ledger, change).await??)
     }
 

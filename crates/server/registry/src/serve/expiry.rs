@@ -152,7 +152,7 @@ async fn expire(node: &Node, of: &(Name, Expiry), before: u64) -> io::Result<()>
             let _alone = node.publishers.alone(of.0.publisher()).await;
             let seen = node.state.ledger();
             let change = change(due(names).await?);
-            let _room = make_way(node, &change, Holders::All).await;
+            let _room = make_way(node, &change, Holders::Majority).await;
             if node.propose(&seen, change).await.is_err() {
                 return Ok(());
             }
