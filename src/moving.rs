@@ -196,14 +196,22 @@ async fn was_overtaken(
     release: &Name,
     start: u64,
 ) -> Result<bool> {
-    let (mut next_move, mut is_bound) = (u64::MAX, false);
-    let note = |position, entry| {
-        if position > start && matches!(entry, Entry::Channel(it) if it.from != it.to) {
-            next_move = next_move.min(position);
+    let (mut next_move, mut announced, mut is_bound) = (u64::MAX, u64::MAX, false);
+    let note = |position, entry| match entry {
+        Entry::Channel(it) if position > start && it.from != it.to => {
+            if it.channel == *channel {
+                next_move = next_move.min(position);
+            }
+            if it.to.as_ref() == Some(release) {
+                announced = announced.min(position);
+            }
         }
+        _ => {}
     };
-    client.log(Log::Channels, Span::One(channel.clone()), start, note).await.map_err(failed)?;
-    if next_move == u64::MAX {
+    let all = Span::Prefix(format!("/{}/", release.publisher()));
+    client.log(Log::Channels, all, start, note).await.map_err(failed)?;
+    // A freed name looks as if it had never been bound, but a move to it shows that it was.
+    if next_move == u64::MAX || announced < next_move {
         return Ok(false);
     }
     let then = client.survey_between(0..next_move, Span::One(release.clone()), |_| is_bound = true);

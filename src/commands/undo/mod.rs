@@ -12,7 +12,7 @@ mod since;
 
 use anyhow::{Result, bail, ensure};
 use ridgeline_config::Config;
-use ridgeline_proof::{GrantedKey, KeyId, Name, Tables};
+use ridgeline_proof::{Binding, GrantedKey, KeyId, Name, Tables};
 use ridgeline_publisher::{Error, Publisher};
 use ridgeline_registry_client::{
     Error as RegistryError, Known, Life, Refusal, RegistryClient, Sighting,
@@ -155,15 +155,19 @@ impl Repair<'_> {
 
     /// The registry lets a name back under any channel that a revoked key has moved. That is right
     /// only for the channels that are about to go back, so this drops names that would hide a file of
-    /// another.
+    /// another, and the releases that need them.
     async fn drop_hiding(&mut self, damage: &Damage, names: &mut Vec<Known>) -> Result<()> {
         let stays = |it: Name| damage.target(&it).is_some() && !damage.channels.contains_key(&it);
+        let mut closed = Vec::new();
         loop {
             let all = names.iter().map(|it| &it.binding.name);
             let under = Vec::from_iter(all.filter(|it| it.folders().any(stays)).cloned());
             match self.client.check_names(&under).await {
                 Err(RegistryError::Refused(Refusal::ShadowsChannel { name, channel })) => {
                     names.retain(|it| !it.binding.name.is_under(&channel));
+                    closed.push(channel.clone());
+                    let can_return = |it: &Binding| !closed.iter().any(|by| it.name.is_under(by));
+                    retiring::make_whole(&self.client, names, can_return).await?;
                     self.obstacles.push(Refusal::ShadowsChannel { name, channel }.to_string());
                 }
                 checked => return checked.map_err(failed),

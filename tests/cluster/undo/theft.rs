@@ -210,3 +210,48 @@ fn a_name_under_the_channel_does_not_keep_it_from_going_back() {
     assert_eq!(overlay.names("/studio"), ["/studio/1", "/studio/kept"]);
     assert_eq!(overlay.installed("/studio/stable"), "good");
 }
+
+#[test]
+fn a_name_that_a_thief_put_on_another_channel_is_published_afresh_after_a_hotfix() {
+    let overlay = start();
+    ["good", "evil"].into_iter().for_each(|build| overlay.build(build));
+    overlay.line("publish good /studio/1 --channel /studio/stable").succeeds();
+    overlay.line("publish evil /studio/2 --channel /studio/beta").succeeds();
+    overlay.revoke_key();
+    overlay.add_key("");
+    overlay.line("channel delete /studio/beta").succeeds();
+    overlay.line("retire /studio/2 --now --free").succeeds();
+    for release in ["/studio/1.1", "/studio/2"] {
+        overlay
+            .line(&format!("publish good {release} --channel /studio/stable --no-delta"))
+            .succeeds();
+    }
+    let moves = overlay.line("channel log /studio/stable").succeeds();
+    assert_eq!(moves["moves"][2]["release"], "/studio/2", "{moves}");
+}
+
+#[test]
+fn a_release_whose_file_a_channel_keeps_out_comes_back_once_that_is_deleted() {
+    let overlay = start();
+    overlay.build("good");
+    overlay.line("publish good /studio/1").succeeds();
+    overlay.line("publish good/game /studio/replay").succeeds();
+    let names = overlay.names("--all");
+    overlay.export("thief");
+    overlay.on("thief", "retire /studio/1").succeeds();
+    overlay.on("thief", "retire /studio/replay").succeeds();
+    overlay.revoke_key();
+    overlay.add_key("");
+    overlay.line("publish good/data /studio/other").succeeds();
+    overlay.line("channel set /studio/1/data /studio/other --no-estimate").succeeds();
+
+    let undo = format!("key undo {} --since 1h", overlay.key);
+    let report = overlay.line(&undo).fails_with(1);
+    let (done, not_done) = report.split_once("are not put right").unwrap();
+    assert!(done.contains("/studio/replay") && not_done.contains("/studio/1/data"), "{report}");
+    assert_eq!(overlay.names("/studio"), ["/studio/other", "/studio/replay"]);
+    overlay.line("channel delete /studio/1/data").succeeds();
+    overlay.line("retire /studio/other").succeeds();
+    assert_eq!(overlay.line(&undo).succeeds()["left_alone"], 0);
+    assert_eq!(overlay.names("--all"), names);
+}
