@@ -1,5 +1,9 @@
 //! Publishers after a restore of the registry, which lists deleted content and lacks later keys.
 
+use std::time::Duration;
+
+use ridgeline_proof::testing::may_fail;
+
 use super::start;
 use crate::common::{Overlay, eventually};
 
@@ -25,10 +29,16 @@ fn restored(before_backup: &[&str], after_backup: &[&str]) -> Overlay {
         overlay.line(step).succeeds();
     }
     await_trees(&overlay, 1.0);
-    overlay.wipe("registry-0");
-    overlay.line("registry restore backup cluster/nodes/registry-0/node.toml").succeeds();
-    overlay.revive("registry-0");
+    restore(&mut overlay, "backup");
     overlay
+}
+
+fn restore(overlay: &mut Overlay, backup: &str) {
+    overlay.wipe("registry-0");
+    overlay
+        .line(&format!("registry restore {backup} cluster/nodes/registry-0/node.toml"))
+        .succeeds();
+    overlay.revive("registry-0");
 }
 
 #[test]
@@ -76,4 +86,37 @@ fn one_lost_name_does_not_keep_the_others_from_being_signed_again() {
 fn a_key_that_the_registry_no_longer_knows_is_passed_over() {
     let overlay = restored(&[], &["key add studio"]);
     overlay.publish("/studio/new", b"new");
+}
+
+#[test]
+fn a_purge_in_one_backup_spares_what_was_published_after_restoring_another() {
+    let mut overlay = start();
+    overlay.publish("/studio/kept", b"kept");
+    overlay.line("registry backup monday").succeeds();
+    // The purge must have a higher position than the later publish.
+    for step in ["retire /studio/kept", "retire /studio/kept --undo"].repeat(3) {
+        overlay.line(step).succeeds();
+    }
+    overlay.publish("/studio/again", b"again");
+    await_trees(&overlay, 2.0);
+    overlay.line("retire /studio/again --now").succeeds();
+    await_trees(&overlay, 1.0);
+    overlay.line("registry backup tuesday").succeeds();
+    restore(&mut overlay, "monday");
+    // The bug needs origins to have followed each step. Too short a pause only hides it.
+    let pause = || std::thread::sleep(Duration::from_secs(2));
+    pause();
+    overlay.publish("/studio/again", b"again");
+    await_trees(&overlay, 2.0);
+    pause();
+
+    // A backup made now would list the name, so its tree must stay for the hold.
+    restore(&mut overlay, "tuesday");
+    let reason = "known issue: a purge of another history deleted the tree";
+    may_fail(reason, move || {
+        for _ in 0..100 {
+            assert_eq!(overlay.metrics("origin-0").unwrap().sum("origin_trees"), 2.0, "{reason}");
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    });
 }
