@@ -56,11 +56,15 @@ impl Wine {
     }
 
     fn command(&self, program: &str) -> Command {
-        let mut command = Command::new(if self.network.is_some() { "nsenter" } else { program });
+        // Wine cannot start a program whose heap the kernel has put, by chance, at an address that
+        // Windows has fixed.
+        let mut command = Command::new("setarch");
+        command.arg("--addr-no-randomize");
         if let Some(network) = &self.network {
             let (us, number) = (std::process::id(), network.as_raw_fd());
-            command.arg(format!("--net=/proc/{us}/fd/{number}")).arg(program);
+            command.arg("nsenter").arg(format!("--net=/proc/{us}/fd/{number}"));
         }
+        command.arg(program);
         command.env("WINEPREFIX", &self.prefix).env("WINEDEBUG", "-all").stdin(Stdio::null());
         // No desktop entries, and no offer to download .NET or a browser engine.
         command.env("WINEDLLOVERRIDES", "mscoree,mshtml,winemenubuilder.exe=");
