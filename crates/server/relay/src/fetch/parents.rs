@@ -106,7 +106,7 @@ impl Parent {
     /// Returns whether this is a new incident.
     pub fn avoid(&mut self, now: Time) -> bool {
         let is_new = self.stalling.strike(now, AVOID_FIRST);
-        self.suspect |= is_new;
+        self.suspect |= self.stalling.holds(now);
         is_new
     }
 
@@ -119,7 +119,9 @@ impl Parent {
     fn disfavour(&self, now: Time) -> impl Ord + use<> {
         let (stalls, draining) =
             (self.suspect || self.stalling.holds(now), self.member.standing == Standing::Draining);
-        (!self.reachable, self.forging.holds(now), stalls, self.foreign, draining, self.far)
+        // Of two that have just stalled, one that has answered since is better.
+        let faults = (!self.reachable, self.forging.holds(now), stalls, self.suspect);
+        (faults, self.foreign, draining, self.far)
     }
 }
 

@@ -350,6 +350,21 @@ fn a_silent_parent_is_left_quickly_unless_it_speaks_before_the_probe_is_back() {
 }
 
 #[test]
+fn an_ask_moves_to_the_parent_that_won_the_race_though_both_have_just_stalled() {
+    let mut edge = Edge::new();
+    edge.fetcher.handle_closed(edge.now, FAR);
+    let (_run, mut parent, ..) = edge.want(0);
+    for _ in 0..4 {
+        edge.wait(silent_after(Role::Edge), &[]);
+        let [probe] = edge.asks()[..] else { panic!("one probe") };
+        assert_ne!(probe.0, parent);
+        edge.answer(probe);
+        parent = edge.asks().pop().unwrap().0;
+        assert_eq!(parent, probe.0);
+    }
+}
+
+#[test]
 fn a_distant_parent_may_lose_a_packet_and_grow_its_window_and_still_is_left_if_it_stops() {
     let (mut edge, round_trip) = (Edge::new(), Duration::from_millis(400));
     (0..3).for_each(|parent| edge.fetcher.handle_opened(ParentId(parent), round_trip));
