@@ -100,7 +100,9 @@ impl Metrics {
     pub(crate) fn observe(&self, report: &Report, is_in_touch: bool, ledger: &Ledger) {
         self.leader.set((report.state.is_leader() && is_in_touch).into());
         self.term.set(report.current_term as i64);
-        self.voters.set(report.membership_config.voter_ids().count() as i64);
+        // Until a change of voters is committed whole, the registry cannot do without the old ones.
+        let voters = ledger.membership.get_joint_config().first();
+        self.voters.set(voters.map_or(0, |voters| voters.len()) as i64);
         self.era.set(ledger.era as i64);
         self.level.set(ledger.level().into());
         self.sequence.set(ledger.sequence() as i64);

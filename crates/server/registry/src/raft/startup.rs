@@ -135,11 +135,12 @@ impl<'a> Survey<'a> {
 
     /// Whether two registries have answered that a replica with no state cannot choose between: two
     /// foundings, or an earlier era that may have expelled every replica that speaks for the later.
+    /// An expelled one is still listed for a moment after it has lost its vote.
     fn has_rivals(&self) -> bool {
         let latest = || self.heard.senders().filter(|(_, it)| self.has_current_state(it));
         let is_disowned_by = |earlier: &Progress| {
             earlier.era < self.era()
-                && latest().all(|(id, _)| earlier.membership.get_node(id).is_none())
+                && latest().all(|(id, _)| !earlier.membership.voter_ids().any(|it| it == *id))
         };
         let mut with_state = self.heard.progress().filter(|progress| progress.last.is_some());
         with_state.any(|it| {
