@@ -19,7 +19,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::ahead::{self, Ahead};
+use super::ahead::{self, Ahead, Appended};
 use super::distances::Distances;
 use super::headway::Headway;
 use super::machine::{Snapshot, SnapshotData, SnapshotMeta};
@@ -71,7 +71,7 @@ pub(super) enum Call {
     /// A change that is about to be logged, for the receiver to hold. Since level 2.
     Ahead(Encoded),
     /// Like `Append`, but each empty change stands for the one with the next of these hashes. Gets
-    /// `None` unless the receiver holds them all. Since level 2.
+    /// an [`Appended`], or `None` unless the receiver has them all. Since level 2.
     AppendShort(AppendEntriesRequest<Types>, Vec<Hash>),
 }
 
@@ -293,13 +293,24 @@ impl Caller {
     async fn send_entries(
         &self,
         request: AppendEntriesRequest<Types>,
-    ) -> Result<(Incarnation, StreamAppendResult<Types>), RPCError<Types>> {
+    ) -> Result<(Incarnation, AppendResult<Types>), RPCError<Types>> {
         if let Some(short) = ahead::shorten(&self.peers, &self.peer.id, &request).await
-            && let (from, Some(reply)) = self.call(TRANSFER_TIMEOUT, short).await?
+            && let (from, Some(reply)) =
+                self.call::<Option<Appended>>(TRANSFER_TIMEOUT, short).await?
         {
-            return Ok((from, reply));
+            return Ok((from, reply.into()));
         }
-        self.call(TRANSFER_TIMEOUT, Call::Append(request)).await
+        self.send_whole(TRANSFER_TIMEOUT, request).await
+    }
+
+    async fn send_whole(
+        &self,
+        limit: Duration,
+        request: AppendEntriesRequest<Types>,
+    ) -> Result<(Incarnation, AppendResult<Types>), RPCError<Types>> {
+        let (from, reply): (_, StreamAppendResult<Types>) =
+            self.call(limit, Call::Append(request)).await?;
+        Ok((from, reply.map_err(Into::into)))
     }
 
     async fn send_snapshot(
@@ -329,14 +340,14 @@ impl RaftNetworkV2<Types> for Caller {
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let vote = request.vote.clone();
-        let (from, reply): (_, StreamAppendResult<Types>) = if request.entries.is_empty() {
-            self.call(CALL_TIMEOUT, Call::Append(request)).await?
+        let (from, reply) = if request.entries.is_empty() {
+            self.send_whole(CALL_TIMEOUT, request).await?
         } else {
             self.peers.headway.carry(&self.peer.id, self.send_entries(request)).await?
         };
-        let Ok(reached) = &reply else { return Ok(reply.map_err(Into::into)) };
+        let Ok(reached) = &reply else { return Ok(reply) };
         match self.peers.memory.count(&vote, (&self.peer.id, from), reached.clone()) {
-            Verdict::Counts => Ok(reply.map_err(Into::into)),
+            Verdict::Counts => Ok(reply),
             Verdict::Stale => Err(forgotten()),
             // Only a later vote makes openraft give up a term. This one binds nobody but us.
             Verdict::Spoiled => {

@@ -10,6 +10,7 @@ use ridgeline_control::{Link, LinkError, within};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Member, codec, era};
 
+use super::ahead::Appended;
 use super::machine::{Snapshot, SnapshotData};
 use super::network::{Call, Envelope, FORMAT, Request};
 use super::startup::{self, Progress};
@@ -82,16 +83,21 @@ async fn answer(
     }
     let (raft, floor) = (&joined.raft, &node.memory.floor());
     let is_leaderless = || campaigns::is_leaderless(node, &joined.report());
-    let append = async |request| {
-        let reply = raft.append_entries(request).await;
-        reply.map(|reply| -> StreamAppendResult<Types> { reply.map_err(Into::into) })
-    };
     match call {
-        Call::Append(request) => encode(append(request).await),
-        Call::AppendShort(request, hashes) => match node.peers.ahead.complete(request, &hashes) {
-            Some(request) => encode(append(request).await.map(Some)),
-            None => Ok(codec::encode(&None::<StreamAppendResult<Types>>)),
-        },
+        Call::Append(request) => {
+            let reply = raft.append_entries(request).await;
+            encode(reply.map(|reply| -> StreamAppendResult<Types> { reply.map_err(Into::into) }))
+        }
+        Call::AppendShort(request, hashes) => {
+            let Some(request) = node.peers.ahead.complete(&node.log, request, &hashes) else {
+                return Ok(codec::encode(&None::<Appended>));
+            };
+            let reply = raft.append_entries(request).await;
+            if let Ok(Ok(_)) = reply {
+                node.peers.ahead.release(&hashes);
+            }
+            encode(reply.map(|reply| Some(Appended::from(reply))))
+        }
         Call::Ahead(change) => {
             node.peers.ahead.hold(change);
             Ok(Vec::new())
