@@ -79,6 +79,21 @@ fn a_new_leader_sends_a_voter_that_is_a_little_behind_only_what_it_lacks() {
 }
 
 #[test]
+fn a_voter_that_logs_nothing_stops_no_changes() {
+    let (overlay, network) = start(|_| {});
+    let leader = overlay.leader(&REPLICAS);
+    let follower = REPLICAS.into_iter().find(|id| *id != leader).unwrap();
+    // It answers heartbeats, but gets none of these commits, which would fill its window twice.
+    network.cut(leader, follower, Cut::Large);
+    let (build, folder) = (overlay.path("build"), vec!["x".repeat(200); 4].join("/"));
+    fs::create_dir(&build).unwrap();
+    (0..10).for_each(|number| fs::write(build.join(number.to_string()), "x").unwrap());
+    for release in 0..14 {
+        overlay.line(&format!("publish build /studio/{release}/{folder}")).succeeds();
+    }
+}
+
+#[test]
 fn no_cut_of_one_link_stops_publishing_or_delivery() {
     let (overlay, network) = start(|plan| (plan.origins, plan.cores) = (3, 2));
     let leader = || overlay.leader(&REPLICAS);

@@ -3,8 +3,6 @@
 //! An entry waits for all before it to cross. So a long change is sent to the replicas before it is
 //! logged, and its entry then travels as a hash. That is only a saving: a replica that lacks the
 //! change says so, and gets the entry whole. Short changes are in the log a few at a time.
-//!
-//! It goes to the furthest voter too, or a new leader could sign nothing until that one had caught up.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
