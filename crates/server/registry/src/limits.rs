@@ -200,16 +200,8 @@ pub const SERVED_PAGE_ROWS: usize = 1024;
 /// The pause before that copy is tried again.
 pub const SERVED_COPY_PAUSE: Duration = Duration::from_secs(10);
 
-/// The pause before the last minutes of that copy are fetched once more. Every core that can reach
-/// the replica retries its reports within this.
-pub const SERVED_TOP_UP_PAUSE: Duration = Duration::from_secs(3);
-
-/// The most times that they are. While reports keep coming, each copy misses the last of them.
-pub const SERVED_TOP_UPS: usize = 3;
-
-/// The age that is assumed of a link's first report, from a core of version 0.3.0, which gives none.
-/// Such a core retries within this, so what it kept for a new replica is not added to the copy.
-pub const SERVED_AGE_UNSAID: Duration = Duration::from_secs(30);
+/// The runs of one core for which a replica knows how far it has counted. The longest silent is dropped.
+pub const SERVED_RUNS_KEPT: usize = 8;
 
 /// The names that have gauges of their own.
 pub const SERVED_NAMES_SHOWN: usize = 20;

@@ -30,7 +30,7 @@ use super::{LogId, Types, Vote};
 use crate::directory::Directory;
 use crate::limits::{CALL_TIMEOUT, IDLE_LINKS_MAX, TRANSFER_TIMEOUT, install_timeout};
 use crate::serve::send_image;
-use crate::state::{Encoded, ImageWriter, Place, State};
+use crate::state::{Encoded, ImageWriter, State};
 
 /// A request on a Raft link. Each reply is a [`Sender`] and then the answer. A replica that cannot
 /// answer closes the link.
@@ -66,13 +66,15 @@ pub(super) enum Call {
     Digest(u64),
     /// Gets the round trip from the receiver to a majority, if it could lead. Since level 1.
     ToMajority,
-    /// Gets a page of the sums of what was served, if the receiver has any to offer. Since level 2.
-    Served(Place),
+    /// Gets the sum of all the bytes served, if the receiver has any sums to offer. Since level 2.
+    Served,
     /// A change that is about to be logged, for the receiver to hold. Since level 2.
     Ahead(Encoded),
     /// Like `Append`, but each empty change stands for the one with the next of these hashes. Gets
     /// an [`Appended`], or `None` unless the receiver has them all. Since level 2.
     AppendShort(AppendEntriesRequest<Types>, Vec<Hash>),
+    /// Gets the pages of those sums, ahead of the reply. Since level 2.
+    CopyServed,
 }
 
 /// The links to the other replicas. Clones share them.
@@ -128,6 +130,13 @@ impl Peers {
         request: &Request,
     ) -> Result<(Incarnation, R), LinkError> {
         Ok(self.time(peer, self.distances.patience(limit), request).await?.0)
+    }
+
+    /// Sends a request on a link of its own, for an answer of many frames.
+    pub(super) async fn begin(&self, peer: &Member, request: &Request) -> Result<Link, LinkError> {
+        let mut link = within(TRANSFER_TIMEOUT, self.dial(peer)).await?;
+        within(TRANSFER_TIMEOUT, link.send(&self.enclose(request))).await?;
+        Ok(link)
     }
 
     /// Measures the round trip. It has time for the longest, so it can show that others need more.

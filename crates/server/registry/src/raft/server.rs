@@ -14,7 +14,7 @@ use super::ahead::Appended;
 use super::machine::{Snapshot, SnapshotData};
 use super::network::{Call, Envelope, FORMAT, Request};
 use super::startup::{self, Progress};
-use super::{Types, Vote, campaigns, forks, placement};
+use super::{Types, Vote, campaigns, forks, placement, usage};
 use crate::limits::{CALL_TIMEOUT, TRANSFER_TIMEOUT};
 use crate::metrics::DropReason;
 use crate::node::{Joined, Node};
@@ -125,10 +125,11 @@ async fn answer(
         }
         Call::Digest(sequence) => Ok(codec::encode(&node.state.digest_at(sequence))),
         Call::ToMajority => Ok(codec::encode(&placement::to_majority(node, &joined.report()))),
-        Call::Served(place) => {
+        Call::Served => {
             let node = node.clone();
-            encode(blocking(move || node.served.page(&place)).await)
+            encode(blocking(move || node.served.offer()).await)
         }
+        Call::CopyServed => Ok(usage::send_copy(node, link).await.map(|()| Vec::new())?),
         Call::Snapshot(vote, meta) => {
             let snapshot = SnapshotData::Received(receive_image(node, link).await?);
             node.metrics.snapshots_received.inc();
