@@ -54,10 +54,12 @@ fn what_the_player_had_before_a_release_bundled_it_outlives_the_rollback() {
     }
 }
 
-/// Rolls back a release that bundled the mod that `add` put at its path, in an install that has no
-/// details, as version 0.3.0 left it. Gives what was kept.
-fn roll_back_without_details(the_mod: &str, add: impl FnOnce(&Overlay, &Path)) -> Vec<String> {
-    let (overlay, game) = (small(), ("game", file("much longer than any mod")));
+const GAME: &str = "much longer than any mod";
+
+/// Installs a release that bundles the mod that `add` put at its path, with no details, as version
+/// 0.3.0 does. Then installs one more.
+fn bundle_without_details(the_mod: &str, add: impl FnOnce(&Overlay, &Path)) -> Overlay {
+    let (overlay, game) = (small(), ("game", file(GAME)));
     overlay.release("1", &[game.clone(), ("rules", file("1"))]);
     overlay.update();
     // On a fast disk the game can have been written and renamed in one tick of the clock.
@@ -77,6 +79,12 @@ fn roll_back_without_details(the_mod: &str, add: impl FnOnce(&Overlay, &Path)) -
             fs::remove_file(overlay.path("game/.ridgeline/install.details")).unwrap();
         }
     }
+    overlay
+}
+
+/// Gives what is kept when that install goes back to its first release.
+fn roll_back_without_details(the_mod: &str, add: impl FnOnce(&Overlay, &Path)) -> Vec<String> {
+    let overlay = bundle_without_details(the_mod, add);
     overlay.line("channel set /studio/stable /studio/1").succeeds();
     let kept = kept(&overlay, &overlay.update());
     overlay.assert_installed("1");
@@ -102,15 +110,25 @@ fn an_adopted_mod_that_is_larger_than_the_game_outlives_the_rollback() {
     assert_eq!(kept, [large]);
 }
 
+/// Gives the mod the times of a file that an update has staged.
+fn move_in(overlay: &Overlay, path: &Path) {
+    fs::write(overlay.path("download"), "my mod").unwrap();
+    std::thread::sleep(Duration::from_millis(50));
+    fs::rename(overlay.path("download"), path).unwrap();
+}
+
 #[test]
-#[should_panic(expected = "known issue: a moved mod is deleted")]
 fn a_mod_that_was_moved_in_before_an_earlier_version_adopted_it_outlives_the_rollback() {
-    let kept = roll_back_without_details("my mod", |overlay, path| {
-        fs::write(overlay.path("download"), "my mod").unwrap();
-        std::thread::sleep(Duration::from_millis(50));
-        fs::rename(overlay.path("download"), path).unwrap();
-    });
-    assert_eq!(kept, ["my mod"], "known issue: a moved mod is deleted");
+    assert_eq!(roll_back_without_details("my mod", move_in), ["my mod"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a moved mod is overwritten")]
+fn a_mod_that_was_moved_in_before_an_earlier_version_adopted_it_outlives_its_patch() {
+    let overlay = bundle_without_details("my mod", move_in);
+    overlay.release("4", &[("game", file(GAME)), ("mod", file("patched")), ("rules", file("3"))]);
+    let kept = kept(&overlay, &overlay.update());
+    assert_eq!(kept, ["my mod"], "known issue: a moved mod is overwritten");
 }
 
 #[test]

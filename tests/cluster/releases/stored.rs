@@ -32,9 +32,10 @@ fn every_stored_install_knows_its_release_and_whose_its_files_are() {
     for (archive, overlay) in unpacked("installs") {
         let has_details = !archive.ends_with("0.3.0.tar.gz");
         if has_details {
-            let (changed, adopted) = details(&overlay);
+            let (changed, adopted, written) = details(&overlay);
             assert!(changed.keys().eq(["data/dropped", "data/numbers", "game", "mod"]));
             assert!(adopted.iter().eq(["mod"]));
+            assert!(written.iter().eq(["data/dropped", "data/numbers", "game"]));
         }
         overlay.line("publish 1 /studio/1").succeeds();
         overlay.line("publish 2 /studio/2 --channel /studio/stable").succeeds();
@@ -42,7 +43,7 @@ fn every_stored_install_knows_its_release_and_whose_its_files_are() {
         assert_eq!(overlay.update()["changed"], json!([]));
 
         // What this build writes has the stored form too.
-        let (changed, _) = details(&overlay);
+        let (changed, ..) = details(&overlay);
         let found = overlay.path("game/game").metadata().unwrap();
         let nanos = i128::from(found.ctime()) * 1_000_000_000 + i128::from(found.ctime_nsec());
         assert!(changed.get("game").is_none_or(|changed| *changed == nanos), "{changed:?}");
@@ -52,13 +53,12 @@ fn every_stored_install_knows_its_release_and_whose_its_files_are() {
         overlay.assert_installed("1");
         assert_eq!(report["removed"], json!(["mod", "data/dropped"]));
         let kept = kept(&overlay, &report);
-        // Unpacking has renewed the times that could tell of a mod where there are no details.
-        assert!(kept == ["my mod"] || (kept.is_empty() && !has_details), "{kept:?}");
+        assert_eq!(kept, ["my mod", "shipped\n"][..if has_details { 1 } else { 2 }]);
     }
 }
 
-/// Each file's time of change in nanoseconds, and the adopted paths.
-fn details(overlay: &Overlay) -> (BTreeMap<String, i128>, BTreeSet<String>) {
+/// Each file's time of change in nanoseconds, the adopted paths, and the written ones.
+fn details(overlay: &Overlay) -> (BTreeMap<String, i128>, BTreeSet<String>, BTreeSet<String>) {
     state_file::read(&overlay.path("game/.ridgeline/install.details"), 1).unwrap().unwrap()
 }
 

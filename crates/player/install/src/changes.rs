@@ -21,6 +21,8 @@ pub(crate) struct Changes {
     pub ours: BTreeMap<String, Shipped>,
     /// Those of `ours` that the player had first, including those of `adopt`.
     pub adopted: BTreeSet<String>,
+    /// The files of `ours` that an update is known to have written.
+    pub written: BTreeSet<String>,
     /// Those of `ours` that may be the player's work. They are moved away and kept, not deleted.
     pub precious: BTreeSet<String>,
 }

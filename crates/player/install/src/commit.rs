@@ -57,6 +57,7 @@ pub(crate) fn apply(
         placed: changes.ours.clone(),
         incoming: incoming(&changes, manifest),
         adopted: changes.adopted.clone(),
+        written: changes.written.clone(),
         lacks_details: false,
     };
     let begun = record.write(&site.root);
@@ -158,6 +159,7 @@ impl Commit<'_> {
         let (full, volume) = (site.root.join(path), site.volume(path));
         let shipped = self.record.placed.remove(path);
         self.record.adopted.remove(path);
+        self.record.written.remove(path);
         let Some(found) = if_present(full.symlink_metadata())? else { return Ok(()) };
         if next.is_some() {
             self.short_names.check(&full)?;
@@ -206,6 +208,7 @@ impl Commit<'_> {
                 let before = Stamp::of(&staged, &staged.symlink_metadata()?);
                 self.undo.rename(&staged, &full)?;
                 stamp = Some(before.renewed(&full));
+                self.record.written.insert(path.clone());
             }
         }
         self.record.placed.insert(path.clone(), Shipped::of(node, stamp));

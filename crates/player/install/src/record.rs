@@ -85,6 +85,9 @@ pub(crate) struct Record {
     /// Those of `placed` that the player had before a release did. They are never deleted.
     #[serde(skip)]
     pub adopted: BTreeSet<String>,
+    /// Those of `placed` that an update is known to have written. Version 0.3.0 noted neither.
+    #[serde(skip)]
+    pub written: BTreeSet<String>,
     /// No details were found, so `adopted` says nothing.
     #[serde(skip)]
     pub lacks_details: bool,
@@ -95,6 +98,7 @@ pub(crate) struct Record {
 struct Details {
     changed: BTreeMap<String, i128>,
     adopted: BTreeSet<String>,
+    written: BTreeSet<String>,
 }
 
 impl Record {
@@ -121,13 +125,13 @@ impl Record {
             details => details.map_err(at(&own.join(DETAILS)))?.unwrap_or_default(),
         };
         let lacks_details = details == Details::default();
-        let Details { changed, adopted } = details.settled(&own.join(DETAILS));
+        let Details { changed, adopted, written } = details.settled(&own.join(DETAILS));
         for (path, shipped) in &mut record.placed {
             if let Shipped::File(_, Some(stamp)) = shipped {
                 stamp.changed = changed.get(path).copied();
             }
         }
-        Ok(Self { adopted, lacks_details, ..record })
+        Ok(Self { adopted, written, lacks_details, ..record })
     }
 
     /// The details go first, so that a file is known to be adopted before it is known to be ours.
@@ -136,7 +140,8 @@ impl Record {
             Shipped::File(_, stamp) => Some((path.clone(), stamp.as_ref()?.changed?)),
             _ => None,
         });
-        let details = Details { changed: changed.collect(), adopted: self.adopted.clone() };
+        let (adopted, written) = (self.adopted.clone(), self.written.clone());
+        let details = Details { changed: changed.collect(), adopted, written };
         let [first, second] = [RECORD, DETAILS].map(|name| root.join(STATE_FOLDER).join(name));
         if read_or_default::<Details>(&second)?.settled(&second) != details {
             state_file::write(&second, FORMAT, &details).map_err(at(&second))?;

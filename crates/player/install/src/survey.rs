@@ -92,6 +92,8 @@ pub(crate) struct Survey<'a> {
     edited: BTreeSet<String>,
     /// Those of `ours` that the player had first.
     adopted: BTreeSet<String>,
+    /// The files of `ours` that an update is known to have written.
+    written: BTreeSet<String>,
     /// The record was damaged, so any of `ours` may have been the player's.
     is_unsure: bool,
 }
@@ -107,8 +109,9 @@ impl<'a> Survey<'a> {
     ) -> Result<Self, Error> {
         let recorded = record.placed.keys().chain(record.incoming.keys());
         let paths: BTreeSet<_> = recorded.chain(new.entries().iter().map(|it| &it.path)).collect();
-        let (found, ours, edited, adopted) = Default::default();
-        let mut survey = Self { found, ours, edited, adopted, is_unsure: record.release.is_none() };
+        let (found, ours, edited, adopted, written) = Default::default();
+        let is_unsure = record.release.is_none();
+        let mut survey = Self { found, ours, edited, adopted, written, is_unsure };
         let mut moved = BTreeSet::new();
         for path in paths {
             survey.look(&site.root, path.clone())?;
@@ -177,8 +180,7 @@ impl<'a> Survey<'a> {
         });
         let is_no_folder = |path: &&String| !matches!(self.found.get(*path), Some(Found::Folder));
         let adopted = adopt.iter().map(|(_, entry)| &entry.path).filter(is_no_folder);
-        let unsure = self.ours.iter().filter(|(_, it)| self.is_unsure && **it != Shipped::Folder);
-        let unsure = unsure.map(|(path, _)| path);
+        let unsure = self.ours.keys().filter(|path| self.may_be_players(path, manifest));
         Changes {
             place: place.map(|(index, _)| index).collect(),
             adopt: adopt.iter().map(|&(index, _)| index).collect(),
@@ -186,7 +188,19 @@ impl<'a> Survey<'a> {
             remove: self.dropped(manifest).cloned().collect(),
             ours: self.ours.clone().into_iter().chain(right).collect(),
             adopted: self.adopted.iter().chain(adopted).cloned().collect(),
+            written: self.written.clone(),
             precious: self.edited.union(&self.adopted).chain(unsure).cloned().collect(),
+        }
+    }
+
+    /// A file that 0.3.0 recorded may be one that it adopted. It is kept if `manifest` has no file in
+    /// its place. Keeping those that are patched too would leave every player a second game.
+    fn may_be_players(&self, path: &str, manifest: &Manifest) -> bool {
+        let is_patched = || matches!(manifest.get(path), Some(Node::File { .. }));
+        match self.ours[path] {
+            Shipped::Folder => false,
+            Shipped::Link => self.is_unsure,
+            Shipped::File(..) => self.is_unsure || !(self.written.contains(path) || is_patched()),
         }
     }
 
@@ -314,6 +328,11 @@ impl<'a> Survey<'a> {
                 [&record.incoming, &record.placed].map(|it| it.get(path).filter(same_kind));
             if incoming.is_some_and(|incoming| is(incoming, new)) {
                 self.ours.insert(path.clone(), shipped);
+                // An unfinished commit also lists what it meant to remove.
+                let is_new = found.content().is_some() && !placed.is_some_and(|it| is(it, old));
+                if is_new || record.written.contains(path) {
+                    self.written.insert(path.clone());
+                }
             } else if let Some(placed) = placed.or(incoming.filter(|it| **it == Shipped::Link)) {
                 let intact = is(placed, old);
                 // An edited file keeps its old record, so that it is still edited after a crash.
@@ -324,6 +343,7 @@ impl<'a> Survey<'a> {
                 self.ours.insert(path.clone(), shipped);
                 self.edited.extend((!intact).then(|| path.clone()));
                 self.adopted.extend(record.adopted.get(path).cloned());
+                self.written.extend(record.written.get(path).cloned());
             }
         }
     }
