@@ -11,6 +11,7 @@ against today's code, or is at odds with a figure that today's test asserts exac
 | A flood is judged without sockets | Under 600 look-ups | 640-652, since 4,096 SYNs now pass and leave marks before a flood is declared, where 256 did | Restored for 256 SYNs, beside the 800 for 4,096 |
 | XDP counts each blind flood | Drops alone are 90-110% of it | Holds | It had been restored already |
 | The verifier's steps | Under 100,000 | 7,754 on Linux 7.3, and 108,462 on 6.12 | Restored, but for Linux 6, where it is 120,000 and was 200,000 |
+| A slow edge is not left for one that is no faster | One trial, and the second edge is not asked for the last segment | Fails: slow edges now add up, as `slow_edges_add_up_unless_the_line_is_full` requires | Back, with one connection to each, most bytes from the first, and under a tenth fetched twice. `a_further_edge_that_makes_nothing_faster_gets_one_trial` pins the single trial |
 | New favourites displace old ones | In six passes | In eight | See below |
 | Lent pages | Half of the cache, and an eighth for slow readers | Three quarters, and an eighth once it is full | See below |
 

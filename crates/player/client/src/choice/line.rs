@@ -239,4 +239,30 @@ mod tests {
         assert_eq!(download(&mut line, WARY_FOR / 2), 6_000_000);
         assert_eq!(download(&mut line, WARY_FOR / 2), 1_000_000);
     }
+
+    /// The width after each period of a download that gets `rate` bytes a second at a given width.
+    fn widths(rate: impl Fn(usize) -> f64) -> Vec<usize> {
+        let mut line = Line::new(Capacity::Unknown);
+        let flow = |period: u32| {
+            let bytes = rate(line.width) * RATE_PERIOD.as_secs_f64();
+            let arrived = Some(Sample { time: RATE_PERIOD, bytes });
+            line.flow(Time::ZERO + RATE_PERIOD * period, arrived, Duration::ZERO);
+            line.width
+        };
+        (1..=20).map(flow).collect()
+    }
+
+    #[test]
+    fn a_further_edge_that_makes_nothing_faster_gets_one_trial() {
+        let mut widths = widths(|_| 800_000.0);
+        assert_eq!(widths.iter().filter(|&&width| width > 1).count(), 2, "{widths:?}");
+        widths.dedup();
+        assert_eq!(widths, [1, 2, 1]);
+    }
+
+    #[test]
+    fn a_further_edge_that_adds_to_the_rate_is_kept() {
+        let widths = widths(|width| 800_000.0 * width.min(2) as f64);
+        assert!(widths[4..].iter().all(|&width| width >= 2), "{widths:?}");
+    }
 }

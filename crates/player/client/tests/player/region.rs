@@ -7,7 +7,7 @@ use ridgeline_proof::Name;
 use ridgeline_proof::testing::label;
 use ridgeline_wire::{Ask, Refusal};
 
-use crate::edge::{TestEdge, block, config, fetch, honestly};
+use crate::edge::{TestEdge, block, client, config, fetch, honestly};
 use crate::overlay::{Overlay, SEGMENT};
 
 /// Edges of one region, and settings that name no region.
@@ -103,4 +103,19 @@ fn a_misspelt_region_is_an_error() {
     let error = Client::new(config).unwrap_err();
     assert!(matches!(error, Error::NoSuchRegion { .. }));
     assert!(error.to_string().ends_with("the regions are home"), "{error}");
+}
+
+#[tokio::test]
+async fn a_slow_edge_is_not_left_for_one_that_is_no_faster() {
+    let overlay = Overlay::default();
+    let (first, second) = (TestEdge::start(&overlay, "a"), TestEdge::start(&overlay, "b"));
+    let (name, bytes) = overlay.publish("/studio/f", 300 * SEGMENT);
+    (first.state().pause, second.state().pause) = [Duration::from_millis(20); 2].into();
+    let client = client(&[&first, &second]);
+    assert!(fetch(&client, &name).await.unwrap() == bytes);
+    assert_eq!([&first, &second].map(|edge| edge.state().hellos.len()), [1, 1]);
+    let usage = client.usage();
+    let (_, from_first) = usage.by_edge.iter().find(|(edge, _)| edge == "a").unwrap();
+    assert!(*from_first as usize > bytes.len() / 2, "{usage:?}");
+    assert!(usage.fetched_twice < bytes.len() as u64 / 10, "{usage:?}");
 }
