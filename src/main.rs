@@ -10,7 +10,6 @@ mod listing;
 mod moving;
 mod output;
 mod registry;
-mod remains;
 mod retiring;
 mod submit;
 

@@ -37,7 +37,7 @@ pub struct Args {
     /// Add a story that aims at one mechanism. Consecutive seeds take those named, or all, in turn
     #[arg(long, value_delimiter = ',', num_args = 0..)]
     aim: Option<Vec<Aim>>,
-    /// The round trip between regions. It needs root
+    /// The round trip between regions, and with odd seeds to players and publishers too. It needs root
     #[arg(long, value_name = "MS", value_parser = 1..=400)]
     apart: Option<i64>,
     /// Another `ridgeline` for launchers to run, such as the last release
@@ -171,18 +171,23 @@ fn local_runs(args: &Args) -> Result<Vec<Run>> {
         plant: args.plant.clone(),
     };
     let check = |seed, dir: &Path| {
-        let _world = args.apart.map(|ms| enter_world(ms as u64, args.loss)).transpose()?;
+        let _world = args.apart.map(|ms| enter_world(ms as u64, args.loss, seed)).transpose()?;
         ridgeline_check::check(&options, seed, dir)
     };
     each_run(&args.seeds, CORES_PER_RUN, args.dir.as_deref(), check)
 }
 
-/// Users are near every node, so that they see a stale answer as early as anyone could.
-fn enter_world(apart_ms: u64, loss_percent: f64) -> Result<World> {
-    let world = World::enter(loss_percent, move |from: Place, to: Place| {
-        let is_near = from.region == to.region || from.is_user || to.is_user;
-        Duration::from_millis(if is_near { 2 } else { apart_ms })
-    })?;
+/// With an even seed users are near every node, so that they see a stale answer as early as anyone
+/// could. With an odd one they are far from all, and lose no packets: TCP would otherwise need
+/// minutes for a run's files.
+fn enter_world(apart_ms: u64, loss_percent: f64, seed: u64) -> Result<World> {
+    let [near, far] = [2, apart_ms].map(Duration::from_millis);
+    let world =
+        World::enter_with(move |from: Place, to: Place| match from.is_user || to.is_user {
+            true if seed.is_multiple_of(2) => (near, loss_percent),
+            true => (far, 0.0),
+            false => (if from.region == to.region { near } else { far }, loss_percent),
+        })?;
     let ports = format!("{}-{}", NEAR_PORTS.start(), NEAR_PORTS.end());
     for end in ["sport", "dport"] {
         let rule = ["rule", "add", "pref", "1", end, &ports, "lookup", "local"];

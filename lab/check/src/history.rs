@@ -51,7 +51,7 @@ pub enum What {
     Move { channel: Name, release: Name, acked: bool },
     /// A publish of a folder, with the folder's fingerprint.
     Ship { release: Name, fingerprint: Hash, acked: bool },
-    /// A retire of a release that the registry did not refuse.
+    /// A retire of a release or a file that the registry did not refuse.
     Retire { release: Name, acked: bool },
     /// An `update`, or a `get` of a release.
     Install(Install),

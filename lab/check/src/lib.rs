@@ -16,6 +16,8 @@ mod judge;
 mod limits;
 mod local;
 mod nic;
+mod replacing;
+mod retiring;
 mod rig;
 mod scene;
 mod sharing;

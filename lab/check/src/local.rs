@@ -22,12 +22,12 @@ use crate::clients::witness::Witness;
 use crate::faults::{Episode, Fault, Scenario, Step, TARGET, Track, during};
 use crate::history::{Player, What};
 use crate::judge::Promise;
-use crate::limits::{AFTER_BLACKOUT, HOLD, READ_BACK_WIDTH, READ_PATIENCE, RECOVERY_PATIENCE};
-use crate::rig::{DISHONEST_EDGE, Rig, Shape};
+use crate::limits::{AFTER_BLACKOUT, READ_BACK_WIDTH, READ_PATIENCE, RECOVERY_PATIENCE};
+use crate::rig::{DISHONEST_EDGE, HASTY, Rig, Shape};
 use crate::scene::{Title, persist};
 use crate::shipping::Shipping;
 use crate::theft::Theft;
-use crate::{Options, sharing};
+use crate::{Options, replacing, retiring, sharing};
 
 /// How long the load goes on after the owner has signed again.
 const AFTERMATH: Duration = Duration::from_secs(2);
@@ -64,11 +64,12 @@ async fn play(
     episodes.retain(|&episode| aim.is_none_or(|aim| aim.allows(episode)));
     let tracks = Track::all(&episodes, (scenario, shape), aim.map_or(&[], Aim::nodes), random);
     let mut script = scenario.script(rig.nodes.iter().map(|node| node.id.clone()), random);
-    let (shipping, secret, sharer, rotator) = tokio::try_join!(
+    let (shipping, secret, sharer, rotator, replacer) = tokio::try_join!(
         Shipping::prepare(&load, false, random.fork()),
         Shipping::prepare(&load, true, random.fork()),
         Publisher::add(&rig.scene, "sharer"),
-        Publisher::add(&rig.scene, "rotator")
+        Publisher::add(&rig.scene, "rotator"),
+        Publisher::add(&rig.scene, "replacer")
     )?;
     if let Some(aim) = aim {
         script = aim.script(rig).await?.unwrap_or(script);
@@ -104,22 +105,24 @@ async fn play(
         }
         anyhow::Ok(remains)
     };
-    let (outcome, shipped, shipped_secretly, rotator) = tokio::join!(
+    let (outcome, shipped, shipped_secretly, rotator, replacer, ()) = tokio::join!(
         faults,
         shipping.play(random.fork()),
         secret.play(random.fork()),
-        sharing::change_keys(&load, rotator, random.fork())
+        sharing::change_keys(&load, rotator, random.fork()),
+        replacing::play(&load, replacer, random.fork()),
+        retiring::play(load.clone(), sharer.clone(), random.fork())
     );
     load.finish().await;
     for mut attacker in flood.into_iter().flatten() {
         ensure!(attacker.try_wait()?.is_none(), "the flood ended before the faults did");
     }
     let Remains { publisher, purged } = outcome?;
-    let rotator = shipped.and(shipped_secretly).and(rotator)?;
+    let (rotator, replacer) = (shipped.and(shipped_secretly).and(rotator)?, replacer?);
 
     scan_relays(rig, &load).await;
     require_secrecy(rig, &secret.seeds());
-    require_deletion(rig, relays(rig), &purged).await;
+    require_deletion(rig, relays(rig).chain(origins(rig)), &purged).await;
     empty_caches(rig).await?;
     tokio::join!(
         load.read_back(RECOVERY_PATIENCE),
@@ -128,10 +131,10 @@ async fn play(
         secret.read_back()
     );
     theft.read_back().await;
-    if aim.is_none_or(|aim| aim.hold() == HOLD) {
+    if aim.is_none_or(|aim| aim.origins() == HASTY) {
         require_deletion(rig, origins(rig), &shipping.retired_seeds()).await;
     }
-    let publishers = [&load.studio, &theft.owner, &sharer, &rotator];
+    let publishers = [&load.studio, &theft.owner, &sharer, &rotator, &replacer];
     require_purge(rig, publishers.into_iter().chain(&publisher)).await;
     Ok(())
 }

@@ -111,7 +111,7 @@ impl Theft {
         let (scene, old) = (&self.load.scene, self.owner.key);
         self.owner = self.owner.successor().await?;
         let goal = (Promise::Progress, "the owner can sign its content again".to_owned());
-        scene.demand(goal, WRITE_PATIENCE, || self.owner.resign(old)).await;
+        scene.demand(goal, WRITE_PATIENCE, || self.owner.resign(old, &[])).await;
         join_all(self.titles.iter().map(|title| scene.learn_binding(&title.name))).await;
         Ok(())
     }

@@ -10,8 +10,6 @@ mod manifests;
 mod moves;
 mod neighbours;
 mod quotas;
-mod remains;
-mod reruns;
 mod restores;
 mod retire;
 mod theft;

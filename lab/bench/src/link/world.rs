@@ -53,20 +53,30 @@ impl World {
         loss_percent: f64,
         round_trip: impl Fn(Place, Place) -> Duration + Send + 'static,
     ) -> Result<Self> {
+        Self::enter_with(move |from, to| (round_trip(from, to), loss_percent))
+    }
+
+    /// The same, with each path's own round trip and percentage of loss.
+    pub fn enter_with(
+        path: impl Fn(Place, Place) -> (Duration, f64) + Send + 'static,
+    ) -> Result<Self> {
         unshare(CloneFlags::CLONE_NEWNET)?;
         let device = Arc::new(DeviceBuilder::new().name("world").mtu(1500).build_sync()?);
         device.set_nonblocking(true)?;
         shell(ROUTES)?;
         let place =
             |[.., region, host]: [u8; 4]| Place { region: region.into(), is_user: host == USERS };
-        let shape = move |from, to| Shape {
-            megabits: 1000.0,
-            round_trip: round_trip(place(from), place(to)),
-            jitter: Duration::ZERO,
-            loss_percent,
-            reorder_percent: 0.0,
-            queue: Duration::from_millis(50),
-            mtu: 1500,
+        let shape = move |from, to| {
+            let (round_trip, loss_percent) = path(place(from), place(to));
+            Shape {
+                megabits: 1000.0,
+                round_trip,
+                jitter: Duration::ZERO,
+                loss_percent,
+                reorder_percent: 0.0,
+                queue: Duration::from_millis(50),
+                mtu: 1500,
+            }
         };
         let weak = Arc::downgrade(&device);
         thread::Builder::new().name("world".into()).spawn(move || carry(&weak, shape))?;

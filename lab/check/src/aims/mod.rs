@@ -24,8 +24,8 @@ use crate::clients::player::Pace;
 use crate::clients::publisher::Publisher;
 use crate::faults::{Episode, Scenario, Script};
 use crate::history::Player;
-use crate::limits::{HOLD, STORY};
-use crate::rig::{DISHONEST_EDGE, Rig};
+use crate::limits::STORY;
+use crate::rig::{DISHONEST_EDGE, HASTY, Keeping, Rig};
 
 /// More than a relay's memory cache holds.
 const LARGE_BYTES: u64 = 20 << 20;
@@ -47,6 +47,8 @@ pub enum Aim {
     StaleSeeds,
     /// Cached names are retired with --now
     Purges,
+    /// The same while an origin is down, until the catalogue has been compacted
+    MissedPurges,
     /// An edge replays the bindings of retired names, beside an honest one
     ReplayedRetires,
     /// Files larger than a memory cache come from several edges, of which one lies
@@ -68,7 +70,7 @@ pub enum Aim {
 pub struct Remains {
     /// A publisher whose content is still live.
     pub publisher: Option<Publisher>,
-    /// The seeds of content that no relay may keep.
+    /// The seeds of content that no relay or origin may keep.
     pub purged: Vec<u64>,
 }
 
@@ -83,6 +85,7 @@ impl Aim {
         match self {
             Self::FullDisks => &disks::NODES,
             Self::StaleSeeds => &["registry"],
+            Self::MissedPurges => &["origin"],
             Self::ReplayedRetires => &["registry", "core", "edge"],
             Self::LoneReplica | Self::LoneLeader | Self::PausedLeader => &["registry", "core-0"],
             Self::LocalForFull => &["core-0", DISHONEST_EDGE],
@@ -101,9 +104,14 @@ impl Aim {
         if self == Self::FullDisks { &disks::NODES } else { &[] }
     }
 
-    /// How long origins hold what is retired. A theft can be undone only within the hold.
-    pub(crate) fn hold(self) -> Duration {
-        if matches!(self, Self::OneKey | Self::TwoKeys) { Duration::from_secs(3600) } else { HOLD }
+    /// A theft can be undone only within the hold. A missed purge would pass unseen if origins soon
+    /// deleted all that has no name.
+    pub(crate) fn origins(self) -> Keeping {
+        match self {
+            Self::OneKey | Self::TwoKeys => Keeping { hold: Duration::from_hours(1), ..HASTY },
+            Self::MissedPurges => Keeping { abandon: Duration::from_hours(24), ..HASTY },
+            _ => HASTY,
+        }
     }
 
     /// What it does around the run's revocation, in place of the scenario.
@@ -124,6 +132,7 @@ impl Aim {
             Self::TwoKeys => Some(recovery::play(load, 2, random).await?),
             Self::RacingMoves => Some(moves::play(load, random).await?),
             Self::Purges => return retiring::purge(load, random).await,
+            Self::MissedPurges => return retiring::miss_purge(rig, load, random).await,
             Self::ReplayedRetires => retiring::replay(rig, load, random).await.map(|()| None)?,
             Self::FullDisks => disks::play(rig, random).await.map(|()| None)?,
             Self::StaleSeeds => founding::play(rig, load).await.map(|()| None)?,

@@ -7,7 +7,7 @@ use ridgeline_config::Edge;
 use ridgeline_proof::limits::REVOCATION_WINDOW;
 use tokio::time::{Instant, sleep};
 
-use super::Remains;
+use super::{Remains, compaction};
 use crate::clients::load::Load;
 use crate::clients::player::Reader;
 use crate::faults::{Fault, TARGET, around, node};
@@ -36,6 +36,20 @@ pub async fn purge(load: &Load, mut random: Rng) -> Result<Remains> {
         join_all(honest.map(|reader| require_gone(load, reader, title))).await;
     }
     Ok(Remains { publisher: None, purged: purged.iter().map(|it| it.content.seed).collect() })
+}
+
+/// An origin that comes back finds no entry of the purge, since it has been compacted away.
+pub async fn miss_purge(rig: &Rig, load: &Load, mut random: Rng) -> Result<Remains> {
+    let (title, origin) = (cache(load, 0, &mut random).await?, node("origin-0"));
+    let (seed, goal) = (title.content.seed, (Promise::P2, format!("{origin} has {}", title.name)));
+    let has_it = || std::future::ready(rig.search_disk(&origin).0.contains(&seed));
+    load.scene.demand(goal, WRITE_PATIENCE, has_it).await;
+    let down = around(vec![(Fault::Kill, origin)]);
+    rig.perform(&down.before).await?;
+    load.studio.insist(&["retire", title.name.as_str(), "--now"]).await?;
+    compaction::play(rig, load).await?;
+    rig.perform(&down.after).await?;
+    Ok(Remains { publisher: None, purged: vec![seed] })
 }
 
 /// A new player that can reach an honest edge must not believe the one that replays.

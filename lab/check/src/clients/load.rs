@@ -83,7 +83,8 @@ impl Load {
             turn += 1;
             let reads = unread.into_iter().zip(turn..).map(|(title, turn)| async move {
                 let reader = &self.readers[turn % self.readers.len()];
-                (!reader.read(&title.name, None, Pace::Full).await).then_some(title)
+                let is_in_time = Instant::now() < deadline;
+                (!(is_in_time && reader.read(&title.name, None, Pace::Full).await)).then_some(title)
             });
             let outcomes = stream::iter(reads).buffer_unordered(READ_BACK_WIDTH);
             unread = outcomes.filter_map(std::future::ready).collect().await;

@@ -111,11 +111,22 @@ impl Publisher {
     }
 
     pub fn record_publish(&self, start: Micros, title: &Title, acked: bool) {
-        let (Title { name, content }, key, by_thief) = (title.clone(), self.key, self.is_thief);
-        self.scene.recorder.record(start, What::Publish { name, content, key, by_thief, acked });
-        if acked && !by_thief {
+        self.record_attempt(start, title, acked);
+        if acked && !self.is_thief {
             self.scene.acknowledge(title);
         }
+    }
+
+    /// Publishes on the record, but no node is later searched for the title.
+    pub async fn publish_to_retire(&self, title: &Title) -> bool {
+        let (start, acked) = (self.scene.recorder.now(), self.publish_off_the_record(title).await);
+        self.record_attempt(start, title, acked);
+        acked
+    }
+
+    fn record_attempt(&self, start: Micros, title: &Title, acked: bool) {
+        let (Title { name, content }, key, by_thief) = (title.clone(), self.key, self.is_thief);
+        self.scene.recorder.record(start, What::Publish { name, content, key, by_thief, acked });
     }
 
     /// Publishes and retires a title off the record, so that origins are about to delete its tree.
@@ -226,10 +237,11 @@ impl Publisher {
         acked
     }
 
-    /// Signs again what was published under `old`.
-    pub async fn resign(&self, old: KeyId) -> bool {
+    /// Signs again what was published under `old`, which needs `--all` if that is still valid.
+    pub async fn resign(&self, old: KeyId, options: &[&str]) -> bool {
         let start = self.scene.recorder.now();
-        let acked = self.run(&["key", "resign", self.name.as_str()]).await.is_some();
+        let arguments = [&["key", "resign", self.name.as_str()], options].concat();
+        let acked = self.run(&arguments).await.is_some();
         self.scene.recorder.record(start, What::Resign { old, new: self.key, acked });
         acked
     }

@@ -10,7 +10,7 @@ use ridgeline_proof::limits::{CHANNEL_WINDOW, REVOCATION_WINDOW};
 use ridgeline_proof::{Hash, KeyId, Label, Name};
 
 use crate::content::Content;
-use crate::history::{Event, Micros, What, micros};
+use crate::history::{Ending, Event, Install, Micros, Player, Read, What, micros};
 
 /// Later than every event.
 pub const NEVER: Micros = Micros::MAX;
@@ -54,6 +54,8 @@ pub struct Facts {
     successors: BTreeMap<KeyId, (KeyId, Write)>,
     moves: BTreeMap<Name, Vec<(Name, Write)>>,
     retires: BTreeMap<Name, Write>,
+    /// The start of the last download or install of each name that honest edges completed.
+    served: BTreeMap<Name, Micros>,
     absences: Vec<(Label, Range<Micros>)>,
 }
 
@@ -91,10 +93,21 @@ impl Facts {
             What::Retire { release, acked } => {
                 self.retires.entry(release).or_insert(Write::NONE).merge(write(acked));
             }
+            What::Read(Read { name, player, ending: Ok(()), .. }) if player != Player::Exposed => {
+                self.serve(name, event.start);
+            }
+            What::Install(Install { is_exposed: false, ending: Ending::Ok(release), .. }) => {
+                self.serve(release, event.start);
+            }
             What::Absent { node } => self.absences.push((node, event.start..event.end)),
             What::Healed => self.healed = Some(event.end),
             _ => {}
         }
+    }
+
+    fn serve(&mut self, name: Name, start: Micros) {
+        let last = self.served.entry(name).or_default();
+        *last = start.max(*last);
     }
 
     pub fn attempts(&self, name: &Name) -> &[Attempt] {
@@ -122,8 +135,9 @@ impl Facts {
     /// Each key that `name` may have been signed with, and the write that did so.
     pub fn signers(&self, name: &Name) -> impl Iterator<Item = (KeyId, Write)> {
         self.attempts(name).iter().flat_map(|attempt| {
-            let successor = self.successors.get(&attempt.key).filter(|_| !attempt.by_thief);
-            [(attempt.key, attempt.write)].into_iter().chain(successor.copied())
+            std::iter::successors(Some((attempt.key, attempt.write)), |(key, _)| {
+                self.successors.get(key).filter(|_| !attempt.by_thief).copied()
+            })
         })
     }
 
@@ -135,19 +149,38 @@ impl Facts {
 
     /// Whether "revoked" can have been true of `name` at some time in `span`.
     pub fn may_be_revoked(&self, name: &Name, span: Range<Micros>) -> bool {
-        let revoked = |key: &KeyId| self.revocation(key).tried < span.end;
         // A publish that was never acknowledged may be missing from the owner's records.
         let on_record = self.acked(name) != NEVER;
-        self.attempts(name).iter().any(|attempt| match self.successors.get(&attempt.key) {
-            Some((new, resign)) if on_record && !attempt.by_thief && resign.acked <= span.start => {
-                revoked(new)
+        self.attempts(name).iter().any(|attempt| {
+            let mut key = attempt.key;
+            // Past each key that was replaced before the span, or before its own revocation.
+            while let Some((new, resign)) = self.successors.get(&key)
+                && on_record
+                && !attempt.by_thief
+                && resign.acked != NEVER
+                && resign.acked <= span.start.max(self.revocation(&key).tried)
+            {
+                key = *new;
             }
-            _ => revoked(&attempt.key),
+            self.revocation(&key).tried < span.end
         })
     }
 
-    pub fn retire(&self, release: &Name) -> Write {
-        self.retires.get(release).copied().unwrap_or(Write::NONE)
+    pub fn retire(&self, name: &Name) -> Write {
+        self.retires.get(name).copied().unwrap_or(Write::NONE)
+    }
+
+    /// Whether no honest edge may serve `name` from `time` on.
+    pub fn is_retired(&self, name: &Name, time: Micros) -> bool {
+        self.retire(name).acked.saturating_add(micros(REVOCATION_WINDOW)) <= time
+    }
+
+    /// Whether a retire can have taken effect by `time`. No run undoes one that is on its record, so
+    /// none has if an honest edge served the name long after.
+    pub fn may_be_retired(&self, name: &Name, time: Micros) -> bool {
+        let long_after = time.saturating_add(micros(REVOCATION_WINDOW));
+        self.retire(name).tried < time
+            && self.served.get(name).is_none_or(|&last| last < long_after)
     }
 
     /// Whether a look-up during `span` may find `channel` at `release`, or unset for `None`.

@@ -132,12 +132,23 @@ impl<'a> Court<'a> {
             Err(failure) if *player != Player::Exposed => self.refusal(name, player, failure),
             _ => {}
         }
-        self.late_bytes(read);
+        let facts = self.facts;
+        self.late_bytes(read, (Promise::P4, "revoked"), |span| facts.is_dead(name, span));
+        // The library may hand over what it had fetched ahead, and a liar may serve a retired name.
+        if matches!(player, Player::Http(_))
+            || (*player != Player::Exposed && facts.is_retired(name, self.span.start))
+        {
+            let is_retired = |span: Range<Micros>| facts.is_retired(name, span.start);
+            self.late_bytes(read, (Promise::Retire, "retired"), is_retired);
+        }
     }
 
     fn refusal(&mut self, name: &Name, player: &Player, failure: &Failure) {
         let stale = match failure {
-            Failure::NotFound => self.facts.acked(name) <= self.span.start,
+            Failure::NotFound => {
+                self.facts.acked(name) <= self.span.start
+                    && !self.facts.may_be_retired(name, self.span.end)
+            }
             Failure::Revoked => !self.facts.may_be_revoked(name, self.span.clone()),
             Failure::Unavailable => false,
         };
@@ -146,21 +157,24 @@ impl<'a> Court<'a> {
         }
     }
 
-    /// Bytes that arrived while the name had no valid key, beyond those already on the player's side.
-    fn late_bytes(&mut self, read: &Read) {
+    /// Bytes that arrived while the name was dead, beyond those already on the player's side.
+    fn late_bytes(
+        &mut self,
+        read: &Read,
+        (promise, dead): (Promise, &str),
+        is_dead: impl Fn(Range<Micros>) -> bool,
+    ) {
         let Read { name, player, flow, .. } = read;
-        if self.is_dead(name) && (read.bytes() > 0 || read.ending.is_ok()) {
-            return self.broke(Promise::P4, format!("{player:?} got the revoked {name}"));
+        if is_dead(self.span.clone()) && (read.bytes() > 0 || read.ending.is_ok()) {
+            return self.broke(promise, format!("{player:?} got the {dead} {name}"));
         }
-        let dead_from = flow.iter().find(|mark| self.facts.is_dead(name, mark.at..mark.at));
-        let Some(first) = dead_from else { return };
-        let last = flow.iter().rfind(|mark| self.facts.is_dead(name, first.at..mark.at));
+        let Some(first) = flow.iter().find(|mark| is_dead(mark.at..mark.at)) else { return };
+        let last = flow.iter().rfind(|mark| is_dead(first.at..mark.at));
         let late = last.map_or(0, |last| last.taken.saturating_sub(first.given));
         let was_frozen =
             matches!(player, Player::Http(edge) if self.facts.was_absent(edge, self.span.clone()));
         if late > if was_frozen { FROZEN_EDGE_BYTES } else { 0 } {
-            let detail = format!("{player:?} got {late} more bytes of the revoked {name}");
-            self.broke(Promise::P4, detail);
+            self.broke(promise, format!("{player:?} got {late} more bytes of the {dead} {name}"));
         }
     }
 
@@ -215,7 +229,9 @@ impl<'a> Court<'a> {
         };
         self.span = healed..NEVER;
         for name in facts.names.keys() {
-            let due = facts.acked(name) < healed && !facts.may_be_revoked(name, healed..healed);
+            let due = facts.acked(name) < healed
+                && !facts.may_be_revoked(name, healed..healed)
+                && !facts.may_be_retired(name, healed);
             if due && !self.recovered.contains(name) {
                 self.broke(Promise::P2, format!("{name} was acknowledged and cannot be read"));
             }

@@ -49,7 +49,7 @@ impl Court<'_> {
         let release = facts.releases.keys().find(|release| holds(release)).unwrap_or(name);
         let acked = facts.releases.get(release).is_some_and(|(_, it)| it.acked <= span.start);
         // An install can lose a race with a retire.
-        if facts.retire(release).tried < span.end {
+        if facts.may_be_retired(release, span.end) {
             return;
         }
         if release != name {

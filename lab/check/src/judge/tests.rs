@@ -114,15 +114,17 @@ fn a_revoked_key_dies_after_ten_seconds() {
     }
 }
 
+/// A download from second 5 to 25, of which so much had reached the player by second 21.
+fn slow(by_deadline: u64) -> Event {
+    let flow = [(5, 0, 10), (21, 30, by_deadline), (25, 100, 100)];
+    let flow =
+        flow.map(|(second, taken, given)| Mark { at: second * 1_000_000, taken, given }).into();
+    let what = What::Read(Read { flow, ..download(&OURS.bytes(), Ok(())) });
+    Event { start: 5_000_000, end: 25_000_000, what }
+}
+
 #[test]
 fn a_slow_reader_gets_only_what_it_had_buffered() {
-    let slow = |by_deadline| {
-        let flow = [(5, 0, 10), (21, 30, by_deadline), (25, 100, 100)];
-        let flow =
-            flow.map(|(second, taken, given)| Mark { at: second * 1_000_000, taken, given }).into();
-        let what = What::Read(Read { flow, ..download(&OURS.bytes(), Ok(())) });
-        Event { start: 5_000_000, end: 25_000_000, what }
-    };
     assert_eq!(after_publish([revoke(true), slow(100)]), []);
     assert_eq!(after_publish([revoke(true), slow(99)]), [Promise::P4]);
 }
@@ -235,4 +237,61 @@ fn a_retired_release_is_not_installed() {
     let retire = |acked| Some(What::Retire { release: release.clone(), acked });
     assert_eq!(update("/studio/2", Ending::Ok(release.clone()), retire(false)), []);
     assert_eq!(update("/studio/2", Ending::Ok(release.clone()), retire(true)), [Promise::Retire]);
+}
+
+#[test]
+fn a_retire_that_never_took_effect_excuses_no_missing_release() {
+    let (release, fingerprint) = (name("/studio/1"), Hash::of(b"1"));
+    let get = |second, ending| {
+        let (asked, [before, after]) = (release.clone(), [fingerprint; 2]);
+        let (is_update, is_exposed, lost_save, bytes_downloaded) = (false, false, false, None);
+        let install = Install {
+            asked,
+            is_update,
+            is_exposed,
+            before,
+            after,
+            lost_save,
+            bytes_downloaded,
+            ending,
+        };
+        at(second, What::Install(install))
+    };
+    let installed_at = |second| {
+        broken([
+            at(1, What::Ship { release: release.clone(), fingerprint, acked: true }),
+            at(2, What::Retire { release: release.clone(), acked: false }),
+            get(3, Ending::NotFound(release.clone())),
+            get(second, Ending::Ok(release.clone())),
+        ])
+    };
+    assert_eq!(installed_at(13), []);
+    assert_eq!(installed_at(14), [Promise::P6]);
+}
+
+#[test]
+fn a_retired_file_is_gone_after_ten_seconds() {
+    let retire = |acked| at(10, What::Retire { release: name(FILE), acked });
+    assert_eq!(
+        after_publish([retire(true), at(11, told(Failure::NotFound)), at(20, got(OURS))]),
+        []
+    );
+    assert_eq!(after_publish([retire(true), at(21, got(OURS))]), [Promise::Retire]);
+    assert_eq!(after_publish([retire(false), at(21, got(OURS))]), []);
+    let denied = [retire(false), at(11, told(Failure::NotFound)), at(22, got(OURS))];
+    assert_eq!(after_publish(denied), [Promise::P6]);
+    assert_eq!(after_publish([retire(true), slow(100)]), []);
+    assert_eq!(after_publish([retire(true), slow(99)]), [Promise::Retire]);
+}
+
+#[test]
+fn a_name_whose_key_is_replaced_before_its_revocation_is_never_revoked() {
+    let replace = |second, old, new| at(second, What::Resign { old, new, acked: true });
+    let gone = Event { start: 3_000_000, ..at(40, told(Failure::Revoked)) };
+    assert_eq!(after_publish([revoke(true), replace(11, OLD, NEW), gone.clone()]), []);
+    assert_eq!(after_publish([replace(9, OLD, NEW), revoke(true), gone.clone()]), [Promise::P6]);
+    let again = [replace(12, NEW, KeyId([3; 16])), at(13, What::Revoke { key: NEW, acked: true })];
+    let twice = |read| [replace(9, OLD, NEW), revoke(true), read].into_iter().chain(again.clone());
+    assert_eq!(after_publish(twice(gone)), [Promise::P6]);
+    assert_eq!(after_publish(twice(at(40, got(OURS)))), []);
 }

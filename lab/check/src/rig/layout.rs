@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use ridgeline_proof::Role;
 
+use crate::limits::HOLD;
+
 /// The edge whose data port is an impostor's.
 pub const DISHONEST_EDGE: &str = "edge-2";
 
@@ -13,10 +15,25 @@ pub const DISHONEST: [&str; 3] = ["origin-2", "core-1", DISHONEST_EDGE];
 /// Less memory than a run publishes, so that the disk cache is used too.
 pub const SMALL_CACHES: &str = "relay = { memory_mib = 16, disk_mib = 256 }";
 
-/// Origins collect and scrub within a run, and not days later.
-pub fn hasty_origins(hold: Duration) -> String {
-    let hold = format!("hold_seconds = {}", hold.as_secs());
-    format!("origin = {{ abandon_after_seconds = 2, {hold}, scrub_interval_seconds = 5 }}")
+/// How long a run's origins keep what has no live name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Keeping {
+    /// What is retired.
+    pub hold: Duration,
+    /// What was never named.
+    pub abandon: Duration,
+}
+
+/// Origins collect within a run, and not days later.
+pub const HASTY: Keeping = Keeping { hold: HOLD, abandon: Duration::from_secs(2) };
+
+impl Keeping {
+    /// Origins also scrub within a run.
+    pub fn settings(self) -> String {
+        let [hold, abandon] = [self.hold, self.abandon].map(|it| it.as_secs());
+        let times = format!("abandon_after_seconds = {abandon}, hold_seconds = {hold}");
+        format!("origin = {{ {times}, scrub_interval_seconds = 5 }}")
+    }
 }
 
 /// How many nodes a run has. There are always three origins and three edges.

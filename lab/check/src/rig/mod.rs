@@ -31,14 +31,14 @@ pub use self::disk::wipe;
 pub use self::forgetting::{forget_an_acknowledgement, is_healthy, leads};
 pub use self::gate::Cut;
 use self::impostor::Impostor;
-pub use self::layout::{DISHONEST, DISHONEST_EDGE, Shape};
+pub use self::layout::{DISHONEST, DISHONEST_EDGE, HASTY, Keeping, Shape};
 pub use self::network::{NEAR_PORTS, Network, Parted, USERS};
 use self::small_disk::SmallDisk;
 use crate::clients::witness::Witness;
 use crate::faults::{Fault, Step, Ways};
 use crate::history::{Micros, What};
 use crate::judge::Promise;
-use crate::limits::{FAR_ASK_PATIENCE, FAR_COMMAND_PATIENCE, HOLD};
+use crate::limits::{FAR_ASK_PATIENCE, FAR_COMMAND_PATIENCE};
 use crate::scene::Scene;
 use crate::{Aim, Options};
 
@@ -92,8 +92,7 @@ impl Rig {
         plan.tweaks.push(Tweak::env("", "RIDGELINE_LAB", &scene.planted));
         plan.tweaks
             .extend(["core", "edge"].map(|role| Tweak::settings(role, layout::SMALL_CACHES)));
-        plan.tweaks
-            .push(Tweak::settings("origin", &layout::hasty_origins(aim.map_or(HOLD, Aim::hold))));
+        plan.tweaks.push(Tweak::settings("origin", &aim.map_or(HASTY, Aim::origins).settings()));
 
         let mut serving = JoinSet::new();
         let (mut witnesses, mut impostors) = (Vec::new(), HashMap::new());
