@@ -5,12 +5,15 @@
 pub mod outbox;
 
 use std::fmt;
+use std::fs::File;
+use std::io::{self, Seek, Write};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use ridgeline_config::Config;
 use ridgeline_config::file::{self, Access, Version};
-use ridgeline_proof::{Grant, Member, Publisher, Revocation, Signed};
+use ridgeline_proof::{Grant, Label, Member, Publisher, Revocation, Signed};
 use ridgeline_registry_client::{Error, Refusal, RegistryClient};
 use serde::{Deserialize, Serialize};
 
@@ -47,7 +50,7 @@ pub fn send(context: &Context, changes: Vec<Change>) -> Result<Delivery> {
     let config = context.config()?;
     let parcel = Parcel { version: Version, registries: config.registries()?.to_vec(), changes };
     if let Some(outbox) = &config.outbox {
-        return Ok(Delivery { parcel: Some(parcel.save_in(outbox)?) });
+        return Ok(Delivery { parcel: Some(parcel.save_in(outbox, config)?) });
     }
     let client = crate::registry::as_operator(config)?;
     context.block_on(parcel.deliver(&client, |_, _| false))?;
@@ -84,14 +87,40 @@ impl Parcel {
         refused.map_or(Ok(committed), |refusal| Err(crate::registry::failed(refusal)))
     }
 
-    /// Files are numbered, so that a shell lists them in the order that they were signed.
-    fn save_in(&self, outbox: &Path) -> Result<PathBuf> {
-        let last = file::list(outbox)?.iter().filter_map(|path| number(path)).max().unwrap_or(0);
-        let path = outbox.join(format!("{:06}.toml", last + 1));
+    /// Files are numbered, so that a shell lists them in the order that they were signed. No number
+    /// is used twice, since a file that has been carried away may still be waiting.
+    fn save_in(&self, outbox: &Path, config: &Config) -> Result<PathBuf> {
+        // A folder that cannot be written must not stop a revocation.
+        let mut counter = lock(&config.path().with_file_name("outbox.last")).ok();
+        let counted =
+            counter.as_ref().and_then(|it| io::read_to_string(it).ok()?.trim().parse().ok());
+        let files = file::list(outbox)?;
+        let last = files.iter().filter_map(|path| number(path)).chain(counted).max();
+        let next = format!("{:06}", u64::from(last.unwrap_or(0)) + 1);
+        let path = outbox.join(format!("{next}.toml"));
         let comment = "Signed changes for `ridgeline overlay submit`. They are not secret.";
         file::write_toml(&path, comment, self, Access::Shared)?;
+        if let Some(counter) = &mut counter {
+            let _ = counter.rewind().and_then(|()| writeln!(counter, "{next}"));
+        }
         Ok(path)
     }
+}
+
+/// The highest serial that the files of the outbox have for a publisher's account.
+pub fn last_serial(config: &Config, publisher: &Label) -> Result<u64> {
+    let files = config.outbox.as_deref().map(file::list).transpose()?.unwrap_or_default();
+    let parcels = files.iter().filter_map(|path| file::read_toml::<Parcel>(path).ok());
+    let accounts = parcels.flat_map(|it| it.changes).filter_map(|change| match change {
+        Change::SetPublisher(it) => it.open(&config.anchor).ok(),
+        _ => None,
+    });
+    Ok(accounts.filter(|it| it.name == *publisher).map(|it| it.serial).max().unwrap_or(0))
+}
+
+fn lock(path: &Path) -> io::Result<File> {
+    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+    file.lock().map(|()| file)
 }
 
 fn number(path: &Path) -> Option<u32> {

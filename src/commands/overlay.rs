@@ -183,6 +183,7 @@ fn add(node: NewNode, context: &Context) -> Result<Report> {
     let host = Hosts::resolve(&host).map_err(|cause| Exit::Usage.because(anyhow!(cause)))?;
     let ports = ports.unwrap_or_default();
     let operator = open(context)?;
+    let _turn = operator.take_turn()?;
     let spec = NodeSpec { id, role, region, host, outgoing, port, ports, group, https, admin_host };
     let data = data.or(operator.data_root()?).unwrap_or_else(|| DATA_ROOT.into());
     report_issued(&operator, &operator.add(&spec, &data)?, context)
@@ -254,10 +255,14 @@ fn expel(node: &Leaving, context: &Context) -> Result<Report> {
 
 fn set_standing(operator: &Operator, member: Member, context: &Context) -> Result<Report> {
     let (id, standing) = (&member.id, member.standing);
+    let before = operator.note(&member)?;
     let outcome = announce(operator, [&member], context);
     // After a time-out the record may be in force, so its serial must not be used again.
-    if outcome.as_ref().err().is_none_or(|error| Exit::of(error) == Exit::Unavailable) {
-        operator.keep(&member)?;
+    match &outcome {
+        Err(error) if Exit::of(error) != Exit::Unavailable => {
+            operator.take_back(&member, before)?
+        }
+        _ => operator.follow(&member)?,
     }
     let delivery = outcome.map_err(|error| match Exit::of(&error) {
         Exit::Unavailable => error
@@ -271,6 +276,7 @@ fn set_standing(operator: &Operator, member: Member, context: &Context) -> Resul
 
 fn sync(context: &Context) -> Result<Report> {
     let operator = open(context)?;
+    let _turn = operator.take_turn()?;
     let members = operator.members()?;
     operator.refresh()?;
     let delivery = announce(&operator, &members, context)?;

@@ -101,13 +101,15 @@ fn set(args: Account, context: &Context) -> Result<Report> {
         .as_ref()
         .map(|tables| tables.publishers.get(&name).ok_or_else(unknown))
         .transpose()?;
+    let date = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let offline = "with no registry to read, give both --quota-bytes and --quota-names";
     let account = Publisher {
         group: choose_group(context, tables.as_ref(), group.or(old.map(|old| old.group.clone())))?,
         quota_bytes: quota_bytes.or(old.map(|old| old.quota_bytes)).context(offline)?,
         quota_names: quota_names.or(old.map(|old| old.quota_names)).context(offline)?,
-        // Offline the last serial is unknown, and the date is sure to be higher.
-        serial: old.map_or(SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64, next_serial),
+        // Offline the last serial is unknown. The date is higher, unless it has gone back.
+        serial: old
+            .map_or(date.max(submit::last_serial(context.config()?, &name)? + 1), next_serial),
         name,
     };
     let signed = context.config()?.root_key()?.sign(&account);

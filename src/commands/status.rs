@@ -63,7 +63,8 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     });
     let roles = [Role::Registry, Role::Origin, Role::Core, Role::Edge];
     let unfilled = roles.into_iter().find(|role| nodes.iter().all(|node| node.role != *role));
-    context.output().report(&Report::new(text, json))?;
+    // A reader that has gone away must not turn a failed check into a success.
+    let printed = context.output().report(&Report::new(text, json));
     if nodes.iter().all(|node| matches!(node.health, Health::Down(_))) {
         Err(Exit::Unavailable.because(anyhow!("no node answers")))
     } else if args.check && healthy < nodes.len() {
@@ -77,7 +78,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     } else if let Some(id) = unexpelled.first().filter(|_| args.check) {
         Err(Exit::Unavailable.because(anyhow!("{id} is still admitted: expel it again")))
     } else {
-        Ok(Report::silent())
+        printed.map(|()| Report::silent())
     }
 }
 

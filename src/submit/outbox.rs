@@ -23,7 +23,8 @@ pub async fn deliver(files: &[PathBuf], identity: &Identity) -> Result<usize> {
             Err(error) => failures.push(anyhow::Error::new(error)),
         }
     }
-    let serials = Serials::of(parcels.iter().flat_map(|(_, it)| &it.changes), identity.anchor());
+    let oldest_first = by_age(&parcels).into_iter().flat_map(|at| &parcels[at].1.changes);
+    let serials = Serials::of(oldest_first, identity.anchor());
     let (mut changes, mut unreachable) = (0, None);
     let mut client = None::<(Vec<SocketAddr>, RegistryClient)>;
     for ((path, parcel), replicas) in parcels.iter().zip(replicas_for_each(&parcels)) {
@@ -50,15 +51,20 @@ pub async fn deliver(files: &[PathBuf], identity: &Identity) -> Result<usize> {
     Err(exit.because(anyhow!("{causes}Committed {changes} changes from the other files{rest}.")))
 }
 
+/// The places of the files, oldest first.
+fn by_age(parcels: &[(&PathBuf, Parcel)]) -> Vec<usize> {
+    let mut places = Vec::from_iter(0..parcels.len());
+    if parcels.iter().all(|(path, _)| number(path).is_some()) {
+        places.sort_by_key(|&at| number(parcels[at].0));
+    }
+    places
+}
+
 /// Each file goes to the replicas that it or a later one names, the latest first. Those that only
 /// earlier files name have been expelled, and a thief's would take a revocation and drop it.
 fn replicas_for_each(parcels: &[(&PathBuf, Parcel)]) -> Vec<Vec<SocketAddr>> {
-    let mut by_age = Vec::from_iter(0..parcels.len());
-    if parcels.iter().all(|(path, _)| number(path).is_some()) {
-        by_age.sort_by_key(|&at| number(parcels[at].0));
-    }
     let (mut named, mut each) = (Vec::new(), vec![Vec::new(); parcels.len()]);
-    for at in by_age.into_iter().rev() {
+    for at in by_age(parcels).into_iter().rev() {
         for address in &parcels[at].1.registries {
             if !named.contains(address) {
                 named.push(*address);
@@ -75,29 +81,24 @@ enum Subject {
     Publisher(Label),
 }
 
-/// The highest serial that the files have for each node and publisher.
+/// The serial of the last change that the files have for each node and publisher.
 struct Serials<'a> {
     anchor: &'a PublicKey,
-    highest: HashMap<Subject, u64>,
+    last: HashMap<Subject, u64>,
 }
 
 impl<'a> Serials<'a> {
     fn of<'b>(changes: impl Iterator<Item = &'b Change>, anchor: &'a PublicKey) -> Self {
-        let mut highest = HashMap::new();
-        for (subject, serial) in changes.filter_map(|change| serial_of(change, anchor)) {
-            let known = highest.entry(subject).or_default();
-            *known = serial.max(*known);
-        }
-        Self { anchor, highest }
+        Self { anchor, last: changes.filter_map(|change| serial_of(change, anchor)).collect() }
     }
 
     /// Whether a refusal means only that a later change has replaced this one. A record must be
-    /// replaced by another of the files: one from an outdated folder was never in force.
+    /// replaced by a later file: one from an outdated folder was never in force.
     fn supersede(&self, change: &Change, refusal: &Refusal) -> bool {
         match refusal {
             Refusal::KeyRevoked(_) => matches!(change, Change::Grant(_)),
             Refusal::OldSerial { .. } => serial_of(change, self.anchor)
-                .is_some_and(|(subject, serial)| self.highest[&subject] > serial),
+                .is_some_and(|(subject, serial)| self.last[&subject] > serial),
             _ => false,
         }
     }

@@ -4,7 +4,7 @@
 use std::fs::File;
 use std::time::Duration;
 
-use anyhow::{Context as _, Result, anyhow, ensure};
+use anyhow::{Result, anyhow, ensure};
 use ridgeline_overlay::Operator;
 use ridgeline_proof::{Label, Member, Tables};
 
@@ -36,10 +36,7 @@ pub enum Turn {
 impl Roster {
     pub fn read(operator: &Operator, turn: Turn, context: &Context) -> Result<Self> {
         let (config, mut tables) = (operator.config(), None);
-        let path = config.path().with_file_name("members.lock");
-        let take = || File::create(&path).and_then(|file| file.lock().map(|()| file));
-        let lock = (turn == Turn::Wait).then(take).transpose();
-        let _lock = lock.with_context(|| format!("cannot lock {}", path.display()))?;
+        let _lock = (turn == Turn::Wait).then(|| operator.take_turn()).transpose()?;
         if config.outbox.is_none() {
             let client = crate::registry::as_operator(config)?.with_patience(TABLE_TIME_MAX);
             match context.block_on(async { Ok(client.tables().await) })? {

@@ -175,3 +175,31 @@ fn a_cut_off_replica_does_not_count_though_its_health_cannot_be_read() {
     drop(parted);
     eventually("it is back in touch", || overlay.line("overlay expel registry-0").code == 0);
 }
+
+#[test]
+fn a_drain_that_is_killed_while_it_waits_can_be_repeated_and_undone() {
+    let overlay = start([1, 1, 1, 2]);
+    let record = || fs::read(overlay.path("cluster/members/edge-0.toml")).unwrap();
+    let before = record();
+    overlay.pause("registry-0").unwrap();
+    let mut drain =
+        overlay.command().args(["overlay", "drain", "edge-0", "--force"]).spawn().unwrap();
+    // The registry may commit it at any moment from now on.
+    eventually("the folder has the record", || record() != before);
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    drain.kill().unwrap();
+    assert_eq!(drain.wait().unwrap().code(), None, "it was recorded only after its time-out");
+    overlay.resume("registry-0").unwrap();
+    for words in ["drain edge-0 --force", "resume edge-0", "sync"] {
+        overlay.line(&format!("overlay {words}")).succeeds();
+    }
+}
+
+#[test]
+fn a_check_fails_although_nobody_reads_its_report() {
+    let (mut overlay, (reader, writer)) = (start([1, 1, 1, 1]), std::io::pipe().unwrap());
+    drop(reader);
+    overlay.kill("origin-0").unwrap();
+    let checked = overlay.command().args(["status", "--check"]).stdout(writer).output().unwrap();
+    assert_eq!(checked.status.code(), Some(5));
+}

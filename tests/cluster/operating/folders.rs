@@ -1,11 +1,13 @@
 //! What commands leave in the operator's folder, and in those that it exports. No node runs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
 
 use ridgeline_config::Config;
+use ridgeline_config::file::{self, Access};
+use ridgeline_proof::Publisher;
 use tempfile::TempDir;
 
 use crate::common::{BINARY, Outcome};
@@ -155,4 +157,88 @@ fn with_the_root_key_offline_no_origin_is_expelled_on_trust() {
     let refusal = desk.run("overlay expel origin-0").fails_with(1);
     assert!(refusal.contains("the last copy") && refusal.contains("--force"), "{refusal}");
     desk.run("overlay expel origin-0 --force").succeeds();
+}
+
+/// Runs the commands at the same moment.
+fn at_once(desk: &Desk, commands: impl Iterator<Item = String>) -> Vec<Outcome> {
+    std::thread::scope(|scope| {
+        let runs = Vec::from_iter(commands.map(|words| scope.spawn(move || desk.run(&words))));
+        runs.into_iter().map(|run| run.join().unwrap()).collect()
+    })
+}
+
+#[test]
+fn no_parcel_takes_the_name_of_another_even_of_one_that_was_carried_away() {
+    let desk = Desk::new();
+    let key = desk.run("publisher add studio").succeeds()["key_id"].take();
+    let revoke = format!("key revoke {}", key.as_str().unwrap());
+    let parcel = |done: Outcome| done.succeeds()["parcel"].to_string();
+    let all = at_once(&desk, std::iter::repeat_n(revoke.clone(), 16));
+    let mut parcels = BTreeSet::from_iter(all.into_iter().map(parcel));
+    assert_eq!(parcels.len(), 16);
+    fs::rename(desk.path("net/outbox"), desk.path("stick")).unwrap();
+    assert!((0..2).all(|_| parcels.insert(parcel(desk.run(&revoke)))));
+}
+
+#[test]
+fn nodes_that_are_added_at_once_are_all_listed_and_none_is_issued_twice() {
+    let desk = Desk::new();
+    let add =
+        |at| format!("overlay add edge-{0} --role edge --region eu --host 127.0.1.{0}", at / 2);
+    let added = at_once(&desk, (2..18).map(add));
+    assert_eq!(added.iter().filter(|it| it.code == 0).count(), 8);
+    let edges = Config::load(&desk.path("net/ridgeline.toml")).unwrap().known_edges().unwrap();
+    assert_eq!(edges.current.len(), 9);
+}
+
+#[test]
+fn a_later_quota_has_a_higher_serial_whatever_the_date_was() {
+    let desk = Desk::new();
+    desk.run("publisher add studio").succeeds();
+    let set = || desk.run("publisher set studio --quota-bytes 1GB --quota-names 9").succeeds();
+    let mut ahead: Publisher = serde_json::from_value(set()["publisher"].take()).unwrap();
+    let root = Config::load(&desk.path("net/ridgeline.toml")).unwrap().root_key().unwrap();
+    ahead.serial += 3_600_000;
+    let change = serde_json::json!({"set_publisher": root.sign(&ahead)});
+    let parcel = serde_json::json!({"version": 1, "registries": [], "changes": [change]});
+    file::write_toml(&desk.path("net/outbox/000002.toml"), "", &parcel, Access::Shared).unwrap();
+    assert!(set()["publisher"]["serial"].as_u64().unwrap() > ahead.serial);
+}
+
+#[test]
+fn exporting_an_older_key_leaves_the_newest_in_use() {
+    let desk = Desk::new();
+    desk.run("publisher add studio").succeeds();
+    let newest = desk.run("key add studio").succeeds()["key_id"].take();
+    let newest = newest.as_str().unwrap();
+    desk.run(&format!("overlay export publisher studio out --key {newest}")).succeeds();
+    desk.run("overlay export publisher studio out").succeeds();
+    let keys = Config::load(&desk.path("out/ridgeline.toml")).unwrap().key_folder().unwrap();
+    let keys = keys.keys(&"studio".parse().unwrap()).unwrap();
+    assert_eq!((keys.len(), keys[0].id().to_string().as_str()), (2, newest));
+}
+
+#[test]
+fn an_export_finds_a_key_however_it_was_saved() {
+    let desk = Desk::new();
+    let id = desk.run("publisher add studio").succeeds()["key_id"].take();
+    let line = desk.run(&format!("key export {}", id.as_str().unwrap())).succeeds()["key"].take();
+    let saved = format!("\u{feff}{}\r\n", line.as_str().unwrap());
+    let utf16 = saved.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    fs::create_dir_all(desk.path("out/keys")).unwrap();
+    for bytes in [saved.clone().into_bytes(), utf16] {
+        fs::write(desk.path("out/keys/ci.txt"), bytes).unwrap();
+        assert!(desk.run("overlay export launcher out").fails_with(1).contains("ci.txt"));
+    }
+}
+
+#[test]
+fn settings_that_a_windows_editor_has_saved_still_follow_a_change() {
+    let desk = Desk::new();
+    for name in ["net/ridgeline.toml", "layout.toml", "net/root.key"] {
+        desk.edit(name, |text| format!("\u{feff}{}", text.replace('\n', "\r\n")));
+    }
+    desk.run("overlay apply layout.toml --yes").succeeds();
+    desk.run("overlay add registry-1 --role registry --region eu --host 127.0.0.9").succeeds();
+    assert_eq!(Config::load(&desk.path("net/ridgeline.toml")).unwrap().registries.len(), 2);
 }

@@ -47,3 +47,17 @@ fn changes_that_later_ones_replaced_can_be_submitted_again() {
     fs::remove_file(overlay.path("cluster/outbox/000003.toml")).unwrap();
     assert!(submit_all(&overlay).fails_with(1).contains("higher serial"));
 }
+
+#[test]
+fn a_change_is_not_passed_over_for_an_earlier_file_with_a_higher_serial() {
+    let overlay = start([1, 1, 1, 1]);
+    overlay.take_the_root_key_offline();
+    for names in [1, 2] {
+        overlay
+            .line(&format!("publisher set studio --quota-bytes 1GB --quota-names {names}"))
+            .succeeds();
+    }
+    let file = |number| overlay.path(&format!("cluster/outbox/00000{number}.toml"));
+    fs::rename(file(1), file(3)).unwrap();
+    assert!(submit_all(&overlay).fails_with(1).contains("000003.toml"));
+}

@@ -75,6 +75,7 @@ impl PublisherKey {
 
     /// Reads what [`PublisherKey::to_line`] wrote, or the text of a key file.
     pub fn parse(text: &str) -> Option<Self> {
+        let text = text.trim_start_matches('\u{feff}');
         let (seed, grant) = match text.trim().strip_prefix(KEY_LINE_PREFIX) {
             Some(digits) => codec::decode(&hex::decode(digits).ok()?).ok()?,
             None => toml::from_str(text).map(|it: KeyFile<_>| (it.secret, it.grant)).ok()?,
@@ -163,12 +164,18 @@ impl KeyFolder {
         self.0.join(publisher.as_str())
     }
 
-    /// Stores a key as its publisher's newest, and returns its file.
+    /// Stores a key as its publisher's newest, and returns its file. If it was stored before, it moves.
     pub fn save(&self, publisher: &Label, key: &PublisherKey) -> Result<PathBuf, ConfigError> {
-        let number = self.numbered(publisher)?.first().map_or(0, |(number, _)| *number) + 1;
-        let path = self.folder_of(publisher).join(format!("{number:04}-{}.key", key.id()));
+        let (files, ending) = (self.numbered(publisher)?, format!("-{}.key", key.id()));
+        let number = files.first().map_or(0, |(number, _)| *number) + 1;
+        let path = self.folder_of(publisher).join(format!("{number:04}{ending}"));
         let file = KeyFile { version: Version, secret: key.secret.seed(), grant: &key.grant };
         file::write_toml(&path, WARNING, &file, Access::Secret)?;
+        for (number, old) in files {
+            if old.ends_with(format!("{number:04}{ending}")) {
+                std::fs::remove_file(&old).map_err(file::failed("delete", &old))?;
+            }
+        }
         Ok(path)
     }
 
@@ -266,7 +273,8 @@ mod tests {
         folder.save(&replays.publisher(), &wide).unwrap();
         let file = folder.save(&replays.publisher(), &limited).unwrap();
         assert_eq!(folder.newest(&replays.publisher()).unwrap().id(), wide.id());
-        for text in [limited.to_line() + "\n", std::fs::read_to_string(file).unwrap()] {
+        let with_mark = format!("\u{feff}{}\r\n", limited.to_line());
+        for text in [limited.to_line() + "\n", with_mark, std::fs::read_to_string(file).unwrap()] {
             let read = PublisherKey::parse(&text).unwrap();
             assert_eq!((read.id(), &read.grant), (limited.id(), &limited.grant));
         }

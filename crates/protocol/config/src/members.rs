@@ -23,8 +23,18 @@ impl Config {
 
     /// Keeps a node's latest record.
     pub fn save_member(&self, id: &Label, record: &Signed<Member>) -> Result<(), ConfigError> {
-        let path = self.members_folder().join(format!("{id}.toml"));
-        file::write_toml(&path, &format!("The latest record of {id}."), record, Access::Shared)
+        let comment = format!("The latest record of {id}.");
+        file::write_toml(&self.member_file(id), &comment, record, Access::Shared)
+    }
+
+    /// Forgets a node.
+    pub fn remove_member(&self, id: &Label) -> Result<(), ConfigError> {
+        let path = self.member_file(id);
+        std::fs::remove_file(&path).map_err(file::failed("delete", &path))
+    }
+
+    fn member_file(&self, id: &Label) -> PathBuf {
+        self.members_folder().join(format!("{id}.toml"))
     }
 
     fn members_folder(&self) -> PathBuf {

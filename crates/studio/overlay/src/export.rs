@@ -65,9 +65,14 @@ impl Operator {
         keys: &[PublisherKey],
     ) -> Result<PathBuf> {
         let theirs = KeyFolder::new(file::beside(config.path(), Path::new(KEYS)));
+        let is_wide =
+            |key: &PublisherKey| key.grant.peek_unverified().is_ok_and(|it| it.folder.is_none());
+        let mut in_place = theirs.keys(publisher)?;
         for key in keys.iter().rev() {
-            if theirs.find(key.id())?.is_none() {
+            if in_place.iter().all(|it| it.id() != key.id()) {
                 theirs.save(publisher, key)?;
+                // It is now their newest, so each newer one of its kind must be saved after it.
+                in_place.retain(|it| is_wide(it) != is_wide(key));
             }
         }
         config.registries = self.config().registries()?.to_vec();
@@ -132,9 +137,9 @@ fn find_key(folder: &Path, is_sought: &dyn Fn(&PublisherKey) -> bool) -> Result<
         } else if path.metadata().is_ok_and(|it| it.is_file() && it.len() <= KEY_FILE_BYTES_MAX) {
             let bytes =
                 std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-            if PublisherKey::parse(&String::from_utf8_lossy(&bytes))
-                .is_some_and(|it| is_sought(&it))
-            {
+            // This drops a byte order mark, and what UTF-16 adds.
+            let text = bytes.into_iter().filter(|byte| (1..128).contains(byte)).map(char::from);
+            if PublisherKey::parse(&String::from_iter(text)).is_some_and(|it| is_sought(&it)) {
                 return Ok(Some(path));
             }
         }

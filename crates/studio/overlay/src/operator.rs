@@ -6,9 +6,11 @@
 //! edges.toml           the signed list of edges, for launchers
 //! members/ID.toml      the latest signed record of each node
 //! members.lock         held by the command that is changing a node
+//! outbox.last          the number of the outbox's latest file
 //! nodes/ID/            what is copied to that node's host
 //! ```
 
+use std::fs::File;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
@@ -37,14 +39,6 @@ pub struct Operator {
     root: SecretKey,
 }
 
-/// The version of a node's file.
-#[derive(Clone, Copy)]
-pub(crate) enum Format {
-    Current,
-    /// Version 1, which every release reads.
-    First,
-}
-
 impl Operator {
     /// The name of the operator's settings within the folder.
     pub const CONFIG: &str = "ridgeline.toml";
@@ -52,6 +46,9 @@ impl Operator {
     /// Draws a root key and issues every founding node. Each keeps its state in `data_root/ID`.
     pub fn create(folder: &Path, specs: &[NodeSpec], data_root: &Path) -> Result<Self> {
         let path = folder.join(Self::CONFIG);
+        std::fs::create_dir_all(folder)
+            .with_context(|| format!("cannot create {}", folder.display()))?;
+        let _turn = take_turn(&path)?;
         ensure!(!path.exists(), "{} already holds an overlay", folder.display());
         let root = SecretKey::generate();
         let mut config = Config::new(root.public()).at(&path);
@@ -90,6 +87,11 @@ impl Operator {
     /// Opens the folder that `config` lies in.
     pub fn open(config: Config) -> Result<Self> {
         Ok(Self { root: config.root_key()?, config })
+    }
+
+    /// Waits for the other commands that change this folder, and keeps them out until it is dropped.
+    pub fn take_turn(&self) -> Result<File> {
+        take_turn(self.config.path())
     }
 
     /// The operator's settings.
@@ -149,6 +151,7 @@ impl Operator {
     pub fn rotate(&self, member: &Member) -> Result<Member> {
         let key = SecretKey::generate();
         let member = Member { key: key.public(), ..successor(member)? };
+        self.check_latest(&member)?;
         self.issue(&member, &key)?;
         self.follow_change(member.role)?;
         Ok(member)
@@ -196,18 +199,50 @@ impl Operator {
 
     /// Writes a node's latest record into its own folder, and into the seeds of its children.
     pub fn reissue(&self, member: &Member) -> Result<()> {
+        self.check_latest(member)?;
         self.write_credential(member)?;
         self.follow_change(member.role)
     }
 
     /// Makes this a node's latest record in the folder.
     pub fn keep(&self, member: &Member) -> Result<()> {
-        self.config.save_member(&member.id, &self.sign(member))?;
+        self.note(member)?;
+        self.follow(member)
+    }
+
+    /// Writes what follows from a node's new standing.
+    pub fn follow(&self, member: &Member) -> Result<()> {
         match member.standing {
             Standing::Expelled => self.follow_change(member.role),
             // A draining node is still a seed.
             Standing::Active | Standing::Draining => self.update_lists(),
         }
+    }
+
+    /// Like [`Operator::keep`], but writes only the record, and returns the one before. It comes before
+    /// a record is sent, since that may take effect however the command ends.
+    pub fn note(&self, member: &Member) -> Result<Option<Member>> {
+        let before = self.check_latest(member)?;
+        self.config.save_member(&member.id, &self.sign(member))?;
+        Ok(before)
+    }
+
+    /// Undoes [`Operator::note`] of a record that the registry has refused.
+    pub fn take_back(&self, refused: &Member, before: Option<Member>) -> Result<()> {
+        match before {
+            _ if !self.members()?.contains(refused) => Ok(()),
+            Some(before) => Ok(self.config.save_member(&before.id, &self.sign(&before))?),
+            None => Ok(self.config.remove_member(&refused.id)?),
+        }
+    }
+
+    /// Returns the record that `member` would replace. Nothing but an expulsion may replace one that
+    /// another command has written since `member` was made.
+    fn check_latest(&self, member: &Member) -> Result<Option<Member>> {
+        let before = self.members()?.into_iter().find(|it| it.id == member.id);
+        let is_next = before.as_ref().is_none_or(|it| it == member || it.serial < member.serial);
+        ensure!(is_next || member.is_expelled(), "another command has just changed {}", member.id);
+        Ok(before)
     }
 
     /// Writes again all that follows from the records, which a change that was cut short leaves
@@ -217,30 +252,6 @@ impl Operator {
         let mut present = members.iter().filter(|member| !member.is_expelled());
         present.try_for_each(|member| self.write_seeds(member, &members))?;
         self.update_lists()
-    }
-
-    /// Lays a node's file over the TOML of `defaults`, and that of `settings` over both: tables are
-    /// merged, and other values replaced. It is left in `format`.
-    pub(crate) fn configure(
-        &self,
-        id: &Label,
-        defaults: &str,
-        settings: &str,
-        format: Format,
-    ) -> Result<()> {
-        let parse = |text: &str| text.parse().with_context(|| format!("bad settings for {id}"));
-        let path = self.node_file(id);
-        let (before, mut after): (Table, Table) = (file::read_toml(&path)?, parse(defaults)?);
-        merge(&mut after, ridgeline_config::read_node_file(&path)?);
-        merge(&mut after, parse(settings)?);
-        match format {
-            Format::Current => merge(&mut after, parse("node.version = 2")?),
-            Format::First => ridgeline_config::downgrade_node_file(&mut after),
-        }
-        if after != before {
-            file::write_toml(&path, &format!("The settings of {id}."), &after, Access::Shared)?;
-        }
-        Ok(())
     }
 
     /// Writes a node's key and credential into its folder, and the record into ours.
@@ -312,6 +323,12 @@ impl Operator {
     }
 }
 
+fn take_turn(config: &Path) -> Result<File> {
+    let path = config.with_file_name("members.lock");
+    let locked = File::create(&path).and_then(|file| file.lock().map(|()| file));
+    locked.with_context(|| format!("cannot lock {}", path.display()))
+}
+
 /// The next record of a node, before the change.
 fn successor(member: &Member) -> Result<Member> {
     let id = &member.id;
@@ -341,15 +358,6 @@ fn seeds<'a>(member: &Member, all: &'a [Member]) -> Vec<&'a Member> {
     seeds
 }
 
-fn merge(base: &mut Table, over: Table) {
-    for (key, value) in over {
-        match (base.get_mut(&key), value) {
-            (Some(Value::Table(base)), Value::Table(over)) => merge(base, over),
-            (_, value) => drop(base.insert(key, value)),
-        }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -372,6 +380,14 @@ mod tests {
             assert!(seeds.members.contains(&operator.sign(&second)), "{id}");
         }
         assert_eq!(Config::load(operator.config().path()).unwrap().registries.len(), 2);
-        operator.with_standing(&first, Standing::Expelled).unwrap();
+        let expelled = operator.with_standing(&first, Standing::Expelled).unwrap();
+
+        // A forced expulsion waits for no command that has already read the folder.
+        operator.keep(&expelled).unwrap();
+        assert!(operator.rotate(&first).is_err());
+        assert!(
+            operator.keep(&operator.with_standing(&first, Standing::Draining).unwrap()).is_err()
+        );
+        assert!(operator.members().unwrap().contains(&expelled));
     }
 }

@@ -10,6 +10,7 @@ mod folder;
 mod plan;
 mod ports;
 mod process;
+mod settings;
 
 pub use cluster::Cluster;
 pub use folder::refuse_foreign;

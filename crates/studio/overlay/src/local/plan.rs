@@ -8,8 +8,8 @@ use anyhow::{Result, ensure};
 use ridgeline_proof::{Label, Member, Role};
 
 use super::ports::Ports;
+use super::settings::Format;
 use crate::NodeSpec;
-use crate::operator::Format;
 
 /// What to start. The counts apply to a new folder: one that holds a cluster keeps its nodes.
 #[derive(Clone, Debug)]
