@@ -1,11 +1,18 @@
-# A leader's crash just after long commits stops delivery (open)
+# A leader's crash just after long commits stopped delivery
 
-**How it shows.** One replica of three is 400 ms away, with 2% loss. The leader is killed just after two long commits. Cached names get
-503 for 2 to 16 s while both survivors say `ok`, in three aimed runs of four. With the far replica level, it never happened.
+**How it showed.** One replica of three was 400 ms away, with 2% loss. The leader was killed while that one lacked an entry or two. Cached
+names got 503 for up to 17 s, while both survivors said `ok`.
 
-**Likely cause, by reading.** `Ahead::complete` drops the changes that it holds even if the append then fails, and completes all or none.
-So the new leader sends the entries whole.
+**Cause.** A replica that refuses entries gives openraft a sample of its log, but our reply left that out. So the new leader began in the
+middle of its log, and sent up to a megabyte that the far replica already had. Long changes went whole, since a replica dropped what it
+held as soon as it had looked it up.
 
-**Fix and test.** None yet.
+**Fix.** The reply has the sample (`Appended`), so the leader sends only what is missing. A replica holds a change until its log has taken
+it, and after that finds it in the log.
+
+**Test.** `a_new_leader_sends_a_voter_that_is_a_little_behind_only_what_it_lacks`, where no large frame can reach that voter, and
+`entries_are_completed_with_the_very_bytes_or_not_at_all`.
+
+**Cost.** None. Between replicas of which one is 0.3.0, the leader searches as before.
 
 Found by: a tester of the fixes.

@@ -1,22 +1,25 @@
 # A far voter fell behind, and one crash stopped delivery
 
 **Showed:** With two replicas near and one 400 ms away, with 2% loss and CUBIC, the leader was killed after a few large
-publishes. Every edge answered 503 for 43 to 120 s.
+publishes. Every edge answered 503 for 43 to 120 s. Ninety small publishes, ten at a time, left that voter half a minute behind too.
 
 **Cause:** the near pair acknowledged each commit in 2 s, and the far voter took half a minute over it. A new leader signs
 nothing until a majority has its first entry, and so all before that.
 
-**Fix:** a long change is logged only once every voter holds it, but for one whose transfer fails or that has been silent
-for 5 s. That waits for a voter's path, never for its disk or its log.
+**Fix:** changes keep the pace of the furthest voter (`raft/pace.rs`). A long one, or an expiry's, is logged only once every voter
+holds it, but for one whose transfer fails or that has been silent for 5 s. Short ones are acknowledged at once, but share a window of
+64 KiB until every such voter has logged them. Each keeps its room for at most 2 s and 16 round trips, so a voter that is
+catching up, or whose disk has just hung, slows changes and cannot stop them. Keys and kinds of change take turns at the window. The
+operator's records and revocations need none of it.
 
-**Test:** `the_one_far_voter_is_not_left_behind_by_a_full_commit`.
+**Test:** `the_one_far_voter_is_not_left_behind_by_a_full_commit`, `the_one_far_voter_is_not_left_behind_by_many_small_commits`, and
+`a_voter_that_logs_nothing_stops_no_changes`.
 
-**Cost:** a large publish goes at the pace of the furthest voter: on that path, 26 to 35 s for 4,000 files in place of 2 s.
-A voter that falls silent holds long changes up once, for 5 s.
+**Cost:** publishing goes at the pace of the furthest voter: on that path, 26 to 35 s for 4,000 files in place of 2 s.
+A voter that falls silent holds long changes up once, for 5 s, and meanwhile lets short ones through at 32 KiB/s.
 
-**Left:** commands of 0.3.0 would time out meanwhile, so theirs wait only for a majority, as do expiries. And small changes can still
-outrun a far voter, if they keep coming faster than its path carries them
-(`the_one_far_voter_is_not_left_behind_by_many_small_commits`). Holding those back until every voter has logged
-them would let one hung disk stop all changes.
+**Left:** a command of 0.3.0 gives up after 15 s, and cannot be told to wait. So its long changes wait only for a majority
+(`the_one_far_voter_is_not_left_behind_by_an_older_commands_full_commit`), and its short ones for at most 5 s. Holding them longer would fail publishes that
+work today.
 
 Found by: a tester of the registry.

@@ -1,39 +1,38 @@
-# After a new disk, `usage` counted the downtime twice
+# After a new disk, `usage` counted too much, and then too little
 
 ## How it showed
 
-A replica lost its disk, 20 MB more were served, and it started empty. `usage` then said 41 MB in place of 21 MB. It stayed so if a
-replica restarted in the next 10 s, or a core reached the new one late.
+A replica lost its disk, 20 MB more were served, and it started empty. `usage` then said 41 MB in place of 21 MB. After a first fix,
+six new disks in a row under steady traffic made 58 MB read 54 MB.
 
 ## Cause
 
-The replica copied another's sums, and the core then delivered what it had kept for it, which the copy had too. A second copy was
-to mend that, but it was tried once, after a fixed 10 s. `usage` shows the highest figures and a new replica copies the fullest, so
-the error won and spread.
+The replica copied another's sums, and nothing said which of a core's reports those had. At first it added all that the core had kept
+for it. `usage` shows the highest figures and a new replica copies the fullest, so the error won and spread.
 
 ## Fix
 
-A core says how long it has kept the oldest part of each report (`AgedReport`). A replica stores the time of its copy with the
-sums, and leaves out a report that was begun before it (`ServedBook::add`). Only the replica's own clock is compared. So no report is
-counted on top of a copy that has it. The last minutes are still copied again, up to three times, but only to fill in what was left out.
+A core numbers what it is told (`follower/src/served/history.rs`). A replica stores the number that it has counted up to in the same
+commit as the sums, takes only a report that goes on from there, and answers with that number. A copy is of one moment, numbers included,
+and takes the place of the file whole. So after a copy, a crash or a lost reply, the core sends just what is missing.
+
+A core of 0.3.0 numbers nothing. Its first report after a copy is left out, however late it comes.
 
 ## Test
 
-`what_a_core_kept_for_a_replica_with_a_new_disk_is_counted_once`, in `tests/cluster/registry_recovery.rs`, and
-`a_copy_has_every_span_and_counts_nothing_twice`. A test in `wire/src/served.rs` pins the report's encoding.
+`new_disks_in_quick_turn_lose_no_usage` and `what_a_core_kept_for_a_replica_with_a_new_disk_is_counted_once`, in
+`tests/cluster/registry_recovery.rs`, and the tests in `history.rs` and `state/served/copying.rs`.
 
 ## Cost
 
-A number more in each report at level 2, and a table in `served.redb` that 0.3.0 ignores. Under steady traffic the new replica misses
-about half a second of it. If a core reaches it late, it misses all that the core had kept. The other replicas have both.
+A core keeps ten minutes of batches, or 32,768 rows, and merges older ones. With no news it asks each replica for its number every 2 s.
+`served.redb` has two more tables, which 0.3.0 ignores.
 
 ## What failed, and what is left
 
-The new replica misses the 2 s until a core's retry if its source goes down before the next copy. That shows only once every replica has
-such a gap. In one run each of six new disks in a row, under steady traffic, 58 MB read 54 MB with 1 s between them, and 220 MB
-read 220 MB with 15 s. `new_disks_in_quick_turn_lose_no_usage` is expected to fail.
+The first fix had each report say its age, left out those that were begun before the copy, and copied the last minutes again. That
+lost about 2 s with each disk. It took the first report of a core of 0.3.0 to be 30 s old, so a later one still counted twice.
 
-A core of 0.3.0 gives no age, so the first report on each of its links is taken to be 30 s old. If it reaches the new replica later
-than that after the copy, what it kept still counts twice.
+A replica that is set back into a merged batch misses the rest of that batch. The others have it.
 
 Found by: a tester of the registry.

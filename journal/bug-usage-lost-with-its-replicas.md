@@ -10,12 +10,11 @@ The sums are in no log or snapshot, and a new replica began with none.
 
 ## Fix
 
-A new `served.redb` is marked partial until the replica has copied another's, a page at a time (`raft/usage.rs`). A page replaces
-the same stretch of its own rows, so a copy can be repeated. Cores keep reports for a replica that is away and deliver them
-late, which would count twice, so [a report says its age](bug-usage-counted-twice-after-a-new-disk.md).
+A new `served.redb` is marked partial until the replica has copied another's (`raft/usage.rs`). Cores keep reports for a replica
+that is away and deliver them late, which would count twice, so [reports are numbered](bug-usage-counted-twice-after-a-new-disk.md).
 
 At first it copied from the first replica that answered. A tester of the operator's tools found that this could be one that had been
-away, so two new disks turned 21 MB into 1 MB. It now adds up each replica's pages, and copies the fullest.
+away, so two new disks turned 21 MB into 1 MB. It now asks each replica for its total, and copies the fullest.
 
 ## Test
 
@@ -24,13 +23,11 @@ away, so two new disks turned 21 MB into 1 MB. It now adds up each replica's pag
 
 ## Cost
 
-A new call between replicas, which those of 0.3.0 are not sent. A new replica reads every other's sums once, and waits 10 s for
-one that is silent.
+Two new calls between replicas, which those of 0.3.0 are not sent. A new replica waits 10 s for one that is silent.
 
-## What failed, and what is left
+## What was rejected
 
-A report that is on its way during the copy can be missed on that replica. Putting the sums in the log would
-make them exact, but would let any core fill it. Taking each row's highest value would fill every gap, but replicas file a report
-under the minute in which it came, so a late one would count twice.
+Putting the sums in the log would let any core fill it. Taking each row's highest value would fill every gap, but two replicas may file
+a report under different minutes, so it would count twice.
 
 Found by: the audit of 0.3.0.

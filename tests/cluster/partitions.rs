@@ -56,6 +56,44 @@ fn those_steps_do_lose_a_revocation_when_such_an_acknowledgement_counts() {
 }
 
 #[test]
+fn a_new_leader_sends_a_voter_that_is_a_little_behind_only_what_it_lacks() {
+    let (mut overlay, network) = start(|_| {});
+    // A long commit, and a short one.
+    for files in [500, 30] {
+        let build = overlay.path(&format!("build-{files}"));
+        fs::create_dir(&build).unwrap();
+        (0..files).for_each(|number| fs::write(build.join(number.to_string()), "x").unwrap());
+        overlay.line(&format!("publish build-{files} /studio/{files}")).succeeds();
+    }
+    let entries = |id| metric(&overlay, id, "registry_catalogue_entries");
+    eventually("all have them", || REPLICAS.iter().all(|id| entries(id) >= 532.0));
+    let leader = overlay.leader(&REPLICAS);
+    let others = Vec::from_iter(REPLICAS.into_iter().filter(|id| *id != leader));
+    let (near, far) = (others[0], others[1]);
+    let _cut_off = network.part(far, &[leader], Cut::All);
+    overlay.publish("/studio/last", b"last");
+
+    let _slow = network.part(far, &[near], Cut::Large);
+    overlay.kill(leader).unwrap();
+    publish_and_fetch(&overlay);
+}
+
+#[test]
+fn a_voter_that_logs_nothing_stops_no_changes() {
+    let (overlay, network) = start(|_| {});
+    let leader = overlay.leader(&REPLICAS);
+    let follower = REPLICAS.into_iter().find(|id| *id != leader).unwrap();
+    // It answers heartbeats, but gets none of these commits, which would fill its window twice.
+    network.cut(leader, follower, Cut::Large);
+    let (build, folder) = (overlay.path("build"), vec!["x".repeat(200); 4].join("/"));
+    fs::create_dir(&build).unwrap();
+    (0..10).for_each(|number| fs::write(build.join(number.to_string()), "x").unwrap());
+    for release in 0..14 {
+        overlay.line(&format!("publish build /studio/{release}/{folder}")).succeeds();
+    }
+}
+
+#[test]
 fn no_cut_of_one_link_stops_publishing_or_delivery() {
     let (overlay, network) = start(|plan| (plan.origins, plan.cores) = (3, 2));
     let leader = || overlay.leader(&REPLICAS);

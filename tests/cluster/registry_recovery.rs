@@ -3,8 +3,6 @@
 use std::time::Duration;
 use std::{fs, thread};
 
-use ridgeline_proof::testing::may_fail;
-
 use crate::common::{Overlay, eventually, text};
 
 fn one_replica() -> Overlay {
@@ -163,7 +161,6 @@ fn what_a_core_kept_for_a_replica_with_a_new_disk_is_counted_once() {
     overlay.revive("registry-2");
     overlay.resume("core-0").unwrap();
 
-    // One that is served just now may go in the same report as what was kept, and be left out.
     let mut downloads = 1.0;
     eventually("the core reports to it again", || {
         downloads += 1.0;
@@ -209,7 +206,7 @@ fn new_disks_in_quick_turn_lose_no_usage() {
         serve_for_a_second(&overlay);
         await_copy(&overlay, id);
     }
-    thread::sleep(Duration::from_secs(5));
-    let (counted, issue) = (usage(&overlay), "known issue: usage is short");
-    may_fail(issue, || assert!(counted >= served, "{issue}: {counted} of {served} bytes"));
+    let all_show = || REPLICAS.iter().all(|id| shown(&overlay, id) >= 2.0 * served);
+    eventually("every replica has every byte", all_show);
+    assert_eq!(usage(&overlay), served);
 }

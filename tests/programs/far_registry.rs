@@ -1,5 +1,6 @@
 //! A registry whose replicas are so far apart that one entry takes half a minute to cross.
 
+use std::process::Command;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -22,14 +23,20 @@ fn start(regions: usize, round_trip: fn(Place, Place) -> Duration) -> (World, Ov
     (world, overlay)
 }
 
-fn publish_a_full_commit(overlay: &Overlay) -> Outcome {
+fn full_commit(overlay: &Overlay) -> Command {
     let build = overlay.path("build");
     fs::create_dir(&build).unwrap();
     for number in 0..1000 {
         fs::write(build.join(number.to_string()), "x").unwrap();
     }
     let release = format!("/studio/{}", vec!["x".repeat(200); 4].join("/"));
-    overlay.ridgeline(&["publish", text(&build), &release])
+    let mut command = overlay.command();
+    command.args(["publish", text(&build), &release]);
+    command
+}
+
+fn publish_a_full_commit(overlay: &Overlay) -> Outcome {
+    Outcome::of(&mut full_commit(overlay))
 }
 
 #[test]
@@ -88,15 +95,15 @@ fn a_retire_does_not_wait_for_a_full_commit_to_reach_the_one_far_voter() {
     while_a_full_commit_crosses(&overlay, retire).succeeds();
 }
 
-/// How long `publish` takes, and how much longer the one far voter then lacks its 1,000 names.
+/// How long `publish` takes, and how much longer the one far voter then lacks any of its entries.
 fn time_and_lag(publish: impl FnOnce(&Overlay)) -> (Duration, Duration) {
     let (_world, overlay) = start_with_one_far_voter();
     let began = Instant::now();
     publish(&overlay);
     let took = began.elapsed();
-    while overlay.metrics("registry-2").unwrap().sum("registry_catalogue_entries") < 1000.0
-        && began.elapsed() < took + Duration::from_secs(60)
-    {
+    let entries = |id| overlay.metrics(id).unwrap().sum("registry_catalogue_entries");
+    let all = entries("registry-0").max(entries("registry-1"));
+    while entries("registry-2") < all && began.elapsed() < took + Duration::from_secs(60) {
         thread::sleep(Duration::from_millis(100));
     }
     (took, began.elapsed() - took)
@@ -124,6 +131,15 @@ fn the_one_far_voter_is_not_left_behind_by_many_small_commits() {
             }
         });
     });
-    let issue = "known issue: small changes outrun a far voter";
+    assert!(lag < LAG_MAX, "{lag:?} behind publishes of {took:?}");
+}
+
+#[test]
+fn the_one_far_voter_is_not_left_behind_by_an_older_commands_full_commit() {
+    let (took, lag) = time_and_lag(|overlay| {
+        let mut command = full_commit(overlay);
+        Outcome::of(command.env("RIDGELINE_LAB", "level-0")).succeeds();
+    });
+    let issue = "known issue: an older command outruns a far voter";
     may_fail(issue, || assert!(lag < LAG_MAX, "{issue}: by {lag:?} after {took:?}"));
 }

@@ -1,7 +1,7 @@
 //! What edges have served, on its way through a core to every replica of the registry.
 //!
 //! A link of `Purpose::Served` carries [`Report`]s, each answered with `()`. From level 2, a core
-//! sends [`AgedReport`]s.
+//! sends [`NumberedReport`]s, each answered with the number that the replica has then counted up to.
 
 use std::collections::BTreeMap;
 
@@ -55,18 +55,36 @@ pub struct Report(
     pub  Vec<Served>,
 );
 
-/// A report, and for how many milliseconds the core has kept the oldest of what it counts.
+/// A report, and where it lies among all that its core has to tell.
 #[derive(Debug, Deserialize)]
-pub struct AgedReport(pub Report, pub u64);
+pub struct NumberedReport(pub Report, pub Stretch);
 
-/// The first level of a link that takes an [`AgedReport`].
-pub const AGED_LEVEL: u8 = 2;
+/// A stretch of the numbers that a core gives to what it is told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stretch {
+    /// Drawn anew whenever the core starts, and its numbers with it.
+    pub run: u64,
+    /// A replica takes the report only if it has counted up to exactly here.
+    pub counted: u64,
+    /// It has then counted up to here.
+    pub until: u64,
+    /// For how long the core has kept the oldest of it.
+    pub age_ms: u64,
+}
+
+/// The first level of a link that takes a [`NumberedReport`].
+pub const NUMBERED_LEVEL: u8 = 2;
 
 /// Rows that are being added up. It has at most [`ROWS_MAX`], and one more for each publisher.
 #[derive(Debug, Default)]
 pub struct Tally(BTreeMap<(Label, Item), Amount>);
 
 impl Tally {
+    /// A copy of the rows.
+    pub fn rows(&self) -> impl ExactSizeIterator<Item = Served> {
+        self.0.iter().map(|((publisher, item), amount)| (publisher.clone(), item.clone(), *amount))
+    }
+
     /// Takes the rows out.
     pub fn take(&mut self) -> Vec<Served> {
         let rows = std::mem::take(&mut self.0).into_iter();
@@ -92,14 +110,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_aged_report_keeps_its_encoding_and_is_no_plain_one() {
-        let (frame, amount) = ([1, 1, b's', 2, 10, 0, 0xe8, 7], Amount { bytes: 5, downloads: 0 });
+    fn a_numbered_report_keeps_its_encoding_and_is_no_plain_one() {
+        let frame = [1, 1, b's', 2, 10, 0, 9, 3, 4, 0xe8, 7];
+        let amount = Amount { bytes: 5, downloads: 0 };
         let rows: Vec<Served> = vec![("s".parse().unwrap(), Item::Other, amount)];
-        assert_eq!(codec::encode(&(&rows, 1000_u64)), frame);
-        let AgedReport(Report(read), age) = codec::decode(&frame).unwrap();
-        assert_eq!((read, age), (rows, 1000));
+        let stretch = Stretch { run: 9, counted: 3, until: 4, age_ms: 1000 };
+        assert_eq!(codec::encode(&(&rows, stretch)), frame);
+        let NumberedReport(Report(read), at) = codec::decode(&frame).unwrap();
+        assert_eq!((read, at), (rows, stretch));
         assert!(codec::decode::<Report>(&frame).is_err());
-        assert!(codec::decode::<AgedReport>(&frame[..6]).is_err());
+        assert!(codec::decode::<NumberedReport>(&frame[..6]).is_err());
     }
 
     #[test]

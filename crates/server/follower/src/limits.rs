@@ -205,8 +205,18 @@ pub const COMPACTION_SYNC_PAGES: u64 = 8;
 /// How often an edge or a core passes on what has been served.
 pub const REPORT_EVERY: Duration = Duration::from_millis(500);
 
-/// The pause after a report that got no answer.
+/// The pause after a report that got no answer. A core with no news asks a replica this often what it
+/// has counted, since a crash or a copy may have set it back.
 pub const REPORT_RETRY_PAUSE: Duration = Duration::from_secs(2);
+
+/// The time that one report to a replica may cover. The replica files all of it under its start.
+pub const REPORT_SPAN_MAX: Duration = Duration::from_secs(30);
+
+/// How far a replica can be set back and miss nothing. A core merges older batches of what was served.
+pub const BATCHES_AGE_MAX: Duration = Duration::from_mins(10);
+
+/// It merges younger ones too while they have more rows than this.
+pub const BATCHES_ROWS_MAX: usize = 8 * ridgeline_wire::served::ROWS_MAX;
 
 /// How long the bytes of many rows may stop on their way to a child. Then its link is closed.
 pub const TABLES_STALL_MAX: Duration = Duration::from_secs(10);

@@ -1,7 +1,9 @@
 //! Passing on what edges have served: an edge to its core, and a core to every replica.
 //!
 //! Figures thus leave an edge within a second, and outlive it. A report that gets no answer is sent
-//! again, so a link that breaks at the wrong moment can count one twice.
+//! again, so an edge's link that breaks at the wrong moment can count one twice.
+
+mod history;
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -13,10 +15,11 @@ use ridgeline_control::{Link, LinkError, Purpose, dial, patience, within};
 use ridgeline_durable::blocking;
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{BoundFile, Kind, Name, Role, codec};
-use ridgeline_wire::served::{AGED_LEVEL, Amount, DOWNLOAD_PARTS, Item, Report, Served, Tally};
+use ridgeline_wire::served::{Amount, DOWNLOAD_PARTS, Item, NUMBERED_LEVEL, Report, Served, Tally};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::history::History;
 use crate::CatalogueCopy;
 use crate::follower::Shared;
 use crate::limits::{COUNTED_FILES_MAX, REPORT_EVERY, REPORT_RETRY_PAUSE, REPORT_STALL_MAX};
@@ -26,15 +29,16 @@ use crate::limits::{COUNTED_FILES_MAX, REPORT_EVERY, REPORT_RETRY_PAUSE, REPORT_
 pub(crate) struct Unreported {
     /// From an edge's workers. Finding their releases may need the disk.
     files: Mutex<Vec<(Arc<BoundFile>, i64)>>,
-    /// By where it goes. An edge has one tally, for whichever core is its parent.
-    tallies: Mutex<HashMap<Option<SocketAddr>, Kept>>,
+    /// An edge's, for whichever core is its parent.
+    tally: Mutex<Tally>,
+    /// A core's, for every replica.
+    history: Mutex<History>,
 }
 
-#[derive(Default)]
-struct Kept {
-    tally: Tally,
-    /// When its oldest row came.
-    since: Option<Instant>,
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Receiver {
+    Parent,
+    Replica(SocketAddr),
 }
 
 impl Unreported {
@@ -48,24 +52,19 @@ impl Unreported {
         let other = |(file, bytes): (Arc<BoundFile>, _)| {
             (file.name.publisher(), Item::Other, Amount { bytes, downloads: 0 })
         };
-        self.add(None, served.into_iter().map(other));
+        self.tally.lock().extend(served.into_iter().map(other));
     }
 
-    fn add(&self, to: Option<SocketAddr>, rows: impl IntoIterator<Item = Served>) {
-        self.keep(to, rows, Instant::now());
+    fn receivers(&self) -> Vec<Receiver> {
+        let parent = self.has_news_for(Receiver::Parent).then_some(Receiver::Parent);
+        self.history.lock().replicas().map(Receiver::Replica).chain(parent).collect()
     }
 
-    fn keep(&self, to: Option<SocketAddr>, rows: impl IntoIterator<Item = Served>, came: Instant) {
-        let mut tallies = self.tallies.lock();
-        let kept = tallies.entry(to).or_default();
-        kept.tally.extend(rows);
-        kept.since = Some(kept.since.map_or(came, |since| since.min(came)));
-    }
-
-    /// The rows for `to`, if there are any, and when the oldest came.
-    fn take(&self, to: Option<SocketAddr>) -> Option<(Vec<Served>, Instant)> {
-        let Kept { mut tally, since } = std::mem::take(self.tallies.lock().get_mut(&to)?);
-        Some(tally.take()).filter(|rows| !rows.is_empty()).zip(since)
+    fn has_news_for(&self, to: Receiver) -> bool {
+        match to {
+            Receiver::Parent => self.tally.lock().rows().len() > 0,
+            Receiver::Replica(address) => self.history.lock().has_news_for(address),
+        }
     }
 }
 
@@ -77,7 +76,7 @@ pub(crate) async fn report(shared: &Arc<Shared>) {
         sort_files(shared).await;
         while tasks.try_join_next().is_some() {}
         running.retain(|_, task: &mut tokio::task::AbortHandle| !task.is_finished());
-        for &to in shared.unreported.tallies.lock().keys() {
+        for to in shared.unreported.receivers() {
             running.entry(to).or_insert_with(|| tasks.spawn(keep_sending(shared.clone(), to)));
         }
     }
@@ -87,9 +86,11 @@ pub(crate) async fn report(shared: &Arc<Shared>) {
 pub(crate) async fn finish(shared: &Arc<Shared>) {
     sort_files(shared).await;
     let mut tasks = JoinSet::new();
-    for &to in shared.unreported.tallies.lock().keys() {
-        let shared = shared.clone();
-        tasks.spawn(async move { send(&shared, to, &mut None).await });
+    for to in shared.unreported.receivers() {
+        let (shared, mut link) = (shared.clone(), None);
+        tasks.spawn(async move {
+            while shared.unreported.has_news_for(to) && send(&shared, to, &mut link).await {}
+        });
     }
     let _ = timeout(2 * REPORT_EVERY, tasks.join_all()).await;
 }
@@ -117,50 +118,72 @@ fn pass_on(shared: &Shared, Report(mut rows): Report) -> Result<(), LinkError> {
     let view = shared.views.borrow().clone().ok_or(LinkError::Closed)?;
     rows.retain(|(publisher, ..)| view.tables.publishers.get(publisher).is_some());
     let replicas = view.tables.serving_as(Role::Registry);
-    let replicas: Vec<_> =
-        replicas.map(|it| Some(it.addresses.control_for(&shared.me.addresses))).collect();
-    shared.unreported.tallies.lock().retain(|to, _| replicas.contains(to));
-    replicas.into_iter().for_each(|to| shared.unreported.add(to, rows.iter().cloned()));
+    let replicas =
+        Vec::from_iter(replicas.map(|it| it.addresses.control_for(&shared.me.addresses)));
+    if !rows.is_empty() {
+        shared.unreported.history.lock().add(Instant::now(), rows, &replicas);
+    }
     Ok(())
 }
 
-async fn keep_sending(shared: Arc<Shared>, to: Option<SocketAddr>) {
-    let mut link = None;
-    while shared.unreported.tallies.lock().contains_key(&to) {
-        let is_sent = send(&shared, to, &mut link).await;
-        sleep(if is_sent { REPORT_EVERY } else { REPORT_RETRY_PAUSE }).await;
+async fn keep_sending(shared: Arc<Shared>, to: Receiver) {
+    let (unreported, mut link, mut asked) = (&shared.unreported, None, Instant::now());
+    while to == Receiver::Parent || unreported.receivers().contains(&to) {
+        let is_check_due = to != Receiver::Parent && asked.elapsed() >= REPORT_RETRY_PAUSE;
+        let mut pause = REPORT_EVERY;
+        if unreported.has_news_for(to) || is_check_due {
+            asked = Instant::now();
+            if !send(&shared, to, &mut link).await {
+                pause = REPORT_RETRY_PAUSE;
+            }
+        }
+        sleep(pause).await;
     }
 }
 
-async fn send(
-    shared: &Shared,
-    to: Option<SocketAddr>,
-    kept: &mut Option<(SocketAddr, Link)>,
-) -> bool {
-    let Some(address) = to.or_else(|| shared.rounds.lock().route().current()) else { return false };
-    let Some((rows, since)) = shared.unreported.take(to) else { return true };
+async fn send(shared: &Shared, to: Receiver, kept: &mut Option<(SocketAddr, Link)>) -> bool {
+    let address = match to {
+        Receiver::Parent => shared.rounds.lock().route().current(),
+        Receiver::Replica(address) => Some(address),
+    };
+    let Some(address) = address else { return false };
     let call = async {
         let mut link = match kept.take() {
             Some((old, link)) if old == address => link,
             _ => dial(&shared.identity, address, Purpose::Served).await?,
         };
-        if link.level() == 0 {
-            return Err(LinkError::Closed);
-        }
-        let stall = patience(2 * REPORT_STALL_MAX, link.round_trip());
-        if to.is_some() && link.level() >= AGED_LEVEL {
-            let aged = (&rows, since.elapsed().as_millis() as u64);
-            link.meter().while_moving(stall, link.call::<_, ()>(&aged)).await?;
-        } else {
-            link.meter().while_moving(stall, link.call::<_, ()>(&rows)).await?;
-        }
-        Ok::<_, LinkError>(link)
+        send_on(&mut link, &shared.unreported, to).await.map(|()| link)
     };
     *kept = call.await.ok().map(|link| (address, link));
-    if kept.is_none() {
-        shared.unreported.keep(to, rows, since);
-    }
     kept.is_some()
+}
+
+async fn send_on(link: &mut Link, from: &Unreported, to: Receiver) -> Result<(), LinkError> {
+    let (meter, now) = (link.meter(), Instant::now());
+    let stall = patience(2 * REPORT_STALL_MAX, link.round_trip());
+    match to {
+        _ if link.level() == 0 => Err(LinkError::Closed),
+        Receiver::Parent => {
+            let rows = from.tally.lock().take();
+            let sent = meter.while_moving(stall, link.call(&rows)).await;
+            sent.inspect_err(|_| from.tally.lock().extend(rows))
+        }
+        Receiver::Replica(replica) if link.level() < NUMBERED_LEVEL => {
+            let rows = from.history.lock().unnumbered(now, replica).unwrap_or_default();
+            let sent = match rows.is_empty() {
+                true => Ok(()),
+                false => meter.while_moving(stall, link.call(&rows)).await,
+            };
+            from.history.lock().settle_unnumbered(replica, sent.is_ok());
+            sent
+        }
+        Receiver::Replica(replica) => {
+            let report = from.history.lock().report(now, replica).ok_or(LinkError::Closed)?;
+            let counted = meter.while_moving(stall, link.call(&report)).await?;
+            from.history.lock().answered(replica, counted);
+            Ok(())
+        }
+    }
 }
 
 async fn sort_files(shared: &Arc<Shared>) {
@@ -174,7 +197,7 @@ async fn sort_files(shared: &Arc<Shared>) {
         tally.extend(
             files.iter().map(|(it, bytes)| row(&shared.catalogue, &mut releases, it, *bytes)),
         );
-        shared.unreported.add(None, tally.take());
+        shared.unreported.tally.lock().extend(tally.take());
     })
     .await;
 }

@@ -200,16 +200,8 @@ pub const SERVED_PAGE_ROWS: usize = 1024;
 /// The pause before that copy is tried again.
 pub const SERVED_COPY_PAUSE: Duration = Duration::from_secs(10);
 
-/// The pause before the last minutes of that copy are fetched once more. Every core that can reach
-/// the replica retries its reports within this.
-pub const SERVED_TOP_UP_PAUSE: Duration = Duration::from_secs(3);
-
-/// The most times that they are. While reports keep coming, each copy misses the last of them.
-pub const SERVED_TOP_UPS: usize = 3;
-
-/// The age that is assumed of a link's first report, from a core of version 0.3.0, which gives none.
-/// Such a core retries within this, so what it kept for a new replica is not added to the copy.
-pub const SERVED_AGE_UNSAID: Duration = Duration::from_secs(30);
+/// The runs of one core for which a replica knows how far it has counted. The longest silent is dropped.
+pub const SERVED_RUNS_KEPT: usize = 8;
 
 /// The names that have gauges of their own.
 pub const SERVED_NAMES_SHOWN: usize = 20;
@@ -236,6 +228,18 @@ pub const AHEAD_SILENCE: Duration = RAFT_LEASE.saturating_mul(2);
 
 /// What a replica holds of them: the longest backlog, and an expiry. The oldest is dropped.
 pub const AHEAD_BYTES_HELD: usize = 3 * REQUEST_FRAME_BYTES_MAX;
+
+/// The bytes of short changes that the furthest voter may lack.
+pub const LAG_BYTES: usize = SHORT_BACKLOG_BYTES;
+
+/// How long one of them counts against that, beside [`LAG_ROUND_TRIPS`].
+pub const LAG_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Enough for them all to cross a path that carries 4 KiB in each round trip.
+pub const LAG_ROUND_TRIPS: u32 = (LAG_BYTES >> 12) as u32;
+
+/// How long a client of version 0.3.0 waits for the furthest voter: a third of its time-out.
+pub const IMPATIENT_TURN_WAIT: Duration = Duration::from_secs(5);
 
 /// What a change costs beside its names, in the same unit.
 pub const CHANGE_COST_NAMES: usize = 32;

@@ -20,6 +20,7 @@ use crate::freshness::Freshness;
 use crate::limits::{HEARTBEAT, RAFT_LEASE, UNSAVED_BYTES_MAX, WRITE_TIMEOUT};
 use crate::metrics::Metrics;
 use crate::raft::founding::Beginning;
+use crate::raft::pace::Pace;
 use crate::raft::{
     Log, LogId, Memory, Peers, Raft, Report, campaigns, distances, hung_disk, placement, startup,
     usage, voters,
@@ -43,6 +44,7 @@ pub(crate) struct Node {
     pub(crate) served_changed: Notify,
     /// Orders the changes of each publisher that the leader vets.
     pub(crate) publishers: Lines<Label>,
+    pub(crate) pace: Pace,
     pub(crate) verdict: watch::Sender<Verdict>,
     pub(crate) freshness: Mutex<Freshness>,
     started: tokio::time::Instant,
@@ -103,6 +105,7 @@ impl Node {
             served: ServedBook::in_folder(state.folder()),
             served_changed: Notify::new(),
             publishers: Lines::default(),
+            pace: Pace::default(),
             state,
             directory,
             peers,

@@ -3,8 +3,6 @@
 //! An entry waits for all before it to cross. So a long change is sent to the replicas before it is
 //! logged, and its entry then travels as a hash. That is only a saving: a replica that lacks the
 //! change says so, and gets the entry whole. Short changes are in the log a few at a time.
-//!
-//! It goes to the furthest voter too, or a new leader could sign nothing until that one had caught up.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -12,14 +10,18 @@ use std::sync::Arc;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use openraft::EntryPayload;
-use openraft::raft::AppendEntriesRequest;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, StreamAppendError,
+    StreamAppendResult,
+};
 use parking_lot::Mutex;
 use ridgeline_proof::{Hash, Label, Member};
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::sleep;
 
 use super::network::{Call, Request};
-use super::{Peers, Types, voters};
+use super::{Log, LogId, Peers, Types, voters};
 use crate::limits::{
     AHEAD_BYTES_HELD, AHEAD_LINKS_MAX, AHEAD_SILENCE, HEARTBEAT, SHORT_BACKLOG_BYTES,
     SHORT_CHANGE_BYTES_MAX, TRANSFER_TIMEOUT,
@@ -32,6 +34,32 @@ use crate::state::Encoded;
 const LINK_LEVEL: u8 = 2;
 
 type Append = AppendEntriesRequest<Types>;
+
+/// How an append ended, and after a conflict some ids from the replica's log. Without those, a new
+/// leader would begin in the middle of its own, and send the rest again.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Appended(StreamAppendResult<Types>, Option<Vec<LogId>>);
+
+impl From<AppendResult<Types>> for Appended {
+    fn from(result: AppendResult<Types>) -> Self {
+        let ids = match &result {
+            Err(AppendError::Conflict { hint: Some(hint), .. }) => Some(hint.log_ids.clone()),
+            _ => None,
+        };
+        Self(result.map_err(Into::into), ids)
+    }
+}
+
+impl From<Appended> for AppendResult<Types> {
+    fn from(Appended(result, ids): Appended) -> Self {
+        result.map_err(|error| match error {
+            StreamAppendError::Conflict(log_id) => {
+                AppendError::Conflict { log_id, hint: ids.map(ConflictHint::new) }
+            }
+            other => other.into(),
+        })
+    }
+}
 
 pub(crate) struct Ahead {
     short_backlog: Semaphore,
@@ -121,17 +149,17 @@ async fn send(peers: &Peers, peer: &Member, era: u64, hash: Hash, change: &Encod
     transfer.await.unwrap_or(false)
 }
 
-/// The request without its long changes, if it has any, once those on their way have arrived.
+/// The request without its long changes, once those on their way have arrived.
 pub(super) async fn shorten(peers: &Peers, peer: &Label, request: &Append) -> Option<Call> {
     (peers.level(peer) >= LINK_LEVEL).then_some(())?;
     let (mut request, mut hashes) = (request.clone(), Vec::new());
-    for change in changes(&mut request).filter(|it| is_long(it)) {
+    for (_, change) in changes(&mut request).filter(|(_, it)| is_long(it)) {
         hashes.push(std::mem::take(change).hash());
     }
     for hash in &hashes {
         peers.ahead.crossing.beside_others((peer.clone(), *hash)).await;
     }
-    (!hashes.is_empty()).then_some(Call::AppendShort(request, hashes))
+    Some(Call::AppendShort(request, hashes))
 }
 
 impl Ahead {
@@ -143,33 +171,46 @@ impl Ahead {
         }
     }
 
-    /// Undoes [`shorten`], if every change is held. None of them is held afterwards.
-    pub(super) fn complete(&self, mut request: Append, hashes: &[Hash]) -> Option<Append> {
-        let mut held = self.held.lock();
-        let find = |hash| held.iter().find(|(it, _)| it == hash).map(|(_, change)| change.clone());
-        let mut found = Vec::from_iter(hashes.iter().map(find)).into_iter();
-        held.retain(|(hash, _)| !hashes.contains(hash));
-        for gap in changes(&mut request).filter(|it| it.len() == 0) {
-            *gap = found.next()??;
+    /// Undoes [`shorten`], if every change is held or its entry is in the `log` already.
+    pub(super) fn complete(
+        &self,
+        log: &Log,
+        mut request: Append,
+        hashes: &[Hash],
+    ) -> Option<Append> {
+        let mut hashes = hashes.iter();
+        for (id, gap) in changes(&mut request).filter(|(_, it)| it.len() == 0) {
+            let hash = hashes.next()?;
+            *gap = self.find(hash).or_else(|| log.change_of(id))?;
         }
         Some(request)
     }
+
+    fn find(&self, hash: &Hash) -> Option<Encoded> {
+        self.held.lock().iter().find(|(it, _)| it == hash).map(|(_, change)| change.clone())
+    }
+
+    /// For changes that the log has taken.
+    pub(super) fn release(&self, hashes: &[Hash]) {
+        self.held.lock().retain(|(hash, _)| !hashes.contains(hash));
+    }
 }
 
-fn changes(request: &mut Append) -> impl Iterator<Item = &mut Encoded> {
+fn changes(request: &mut Append) -> impl Iterator<Item = (&LogId, &mut Encoded)> {
     request.entries.iter_mut().filter_map(|entry| match &mut entry.payload {
-        EntryPayload::Normal(change) => Some(change),
+        EntryPayload::Normal(change) => Some((&entry.log_id, change)),
         _ => None,
     })
 }
 
 #[cfg(test)]
 mod tests {
+    use openraft::storage::RaftLogStorageExt;
     use ridgeline_proof::codec;
     use ridgeline_proof::testing::label;
 
     use super::*;
-    use crate::raft::{LogEntry, LogId, Vote};
+    use crate::raft::{LogEntry, Vote};
 
     fn change(bytes: &[u8]) -> Encoded {
         codec::decode(&codec::encode(bytes)).unwrap()
@@ -185,16 +226,29 @@ mod tests {
         Append { vote, prev_log_id: None, entries, leader_commit: None }
     }
 
-    #[test]
-    fn entries_are_completed_with_the_very_bytes_or_not_at_all() {
+    #[tokio::test]
+    async fn entries_are_completed_with_the_very_bytes_or_not_at_all() {
+        let folder = tempfile::tempdir().unwrap();
         let (ahead, hashes) = (Ahead::default(), [Hash::of(b"one"), Hash::of(b"two")]);
-        let complete =
-            || ahead.complete(append(&[b"", b"short", b""]), &hashes).map(|it| codec::encode(&it));
+        let log = Log::open(folder.path()).unwrap();
+        let complete = || {
+            ahead
+                .complete(&log, append(&[b"", b"short", b""]), &hashes)
+                .map(|it| codec::encode(&it))
+        };
+        let whole = Some(codec::encode(&append(&[b"one", b"short", b"two"])));
         [b"two", b"six", b"one"].into_iter().for_each(|it| ahead.hold(change(it)));
-        assert_eq!(complete(), Some(codec::encode(&append(&[b"one", b"short", b"two"]))));
-        ahead.hold(change(b"one"));
+        assert_eq!(complete(), whole);
+        assert_eq!(complete(), whole, "the log may have refused them");
+        ahead.release(&hashes[..1]);
         assert_eq!(complete(), None);
-        [b"one", b"two"].into_iter().for_each(|it| ahead.hold(change(it)));
+
+        let mut other = append(&[b"ten"]).entries;
+        other[0].log_id.leader_id.term = 0;
+        log.clone().blocking_append(other).await.unwrap();
+        assert_eq!(complete(), None, "that entry is another leader's");
+        log.clone().blocking_append(append(&[b"one"]).entries).await.unwrap();
+        assert_eq!(complete(), whole, "its reply may have been lost");
         ahead.hold(change(&vec![0; AHEAD_BYTES_HELD - 3]));
         assert_eq!(complete(), None, "the oldest makes room");
     }
@@ -205,5 +259,9 @@ mod tests {
         let (short, hash) = (append(&[b""]), Hash([7; 32]));
         let expected = [&b"\x0a"[..], &codec::encode(&short), b"\x01\x20", &hash.0].concat();
         assert_eq!(codec::encode(&Call::AppendShort(short, vec![hash])), expected);
+        let log_id = append(&[b""]).entries[0].log_id.clone();
+        let hint = Some(ConflictHint::new(vec![log_id.clone()]));
+        let conflict = Appended::from(Err(AppendError::Conflict { log_id, hint }));
+        assert_eq!(codec::encode(&conflict), b"\x01\x00\x01\x01a\x00\x01\x01\x01\x01a\x00");
     }
 }

@@ -24,7 +24,7 @@ struct Seen {
     moved: Option<Instant>,
     /// Of the last entries that were sent to each replica.
     transfers: HashMap<Label, Transfer>,
-    /// It has a clone for each change that is being sent ahead of its entry.
+    /// It has a clone for each transfer that changes outside the log wait for.
     ahead: Arc<()>,
 }
 
@@ -68,7 +68,12 @@ impl Headway {
         self.0.lock().moved.is_some_and(|moved| moved.elapsed() >= WRITE_TIMEOUT)
     }
 
-    /// Follows the sending of a change that is not in the log yet. Its links end it if it stalls.
+    /// Whether the last entries for `peer` did not arrive, and are not moving now.
+    pub(super) fn is_failing(&self, peer: &Label) -> bool {
+        self.0.lock().transfers.get(peer).is_some_and(|it| !it.is_progress())
+    }
+
+    /// Follows a transfer that changes outside the log wait for. It must end if it stalls.
     pub(super) async fn carry_ahead(&self, transfers: impl Future) {
         let _under_way = self.0.lock().ahead.clone();
         transfers.await;

@@ -23,7 +23,7 @@ use super::restarts::{Incarnation, Incarnations};
 use super::seal::{Seal, Stamp};
 use super::{LogEntry, LogId, StoredMembership, Types, Vote};
 use crate::limits::{APPEND_BYTES, LEADER_SILENCE, LOG_CACHE_BYTES};
-use crate::state::try_redb;
+use crate::state::{Encoded, try_redb};
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries/1");
 const MARKS: TableDefinition<&str, &[u8]> = TableDefinition::new("marks/1");
@@ -193,6 +193,15 @@ impl Log {
 
     pub(super) fn id_at(&self, index: u64) -> Option<LogId> {
         self.contents.lock().entries.get(&index).map(|entry| entry.log_id.clone())
+    }
+
+    pub(super) fn change_of(&self, id: &LogId) -> Option<Encoded> {
+        match self.contents.lock().entries.get(&id.index)? {
+            LogEntry { log_id, payload: EntryPayload::Normal(it) } if log_id == id => {
+                Some(it.clone())
+            }
+            _ => None,
+        }
     }
 
     pub(crate) fn entries(&self, range: impl RangeBounds<u64>) -> Vec<LogEntry> {

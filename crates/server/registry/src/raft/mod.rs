@@ -13,6 +13,7 @@ mod log;
 mod machine;
 mod memory;
 mod network;
+pub(crate) mod pace;
 pub(crate) mod placement;
 mod restarts;
 mod runtime;

@@ -19,7 +19,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::ahead::{self, Ahead};
+use super::ahead::{self, Ahead, Appended};
 use super::distances::Distances;
 use super::headway::Headway;
 use super::machine::{Snapshot, SnapshotData, SnapshotMeta};
@@ -30,7 +30,7 @@ use super::{LogId, Types, Vote};
 use crate::directory::Directory;
 use crate::limits::{CALL_TIMEOUT, IDLE_LINKS_MAX, TRANSFER_TIMEOUT, install_timeout};
 use crate::serve::send_image;
-use crate::state::{Encoded, ImageWriter, Place, State};
+use crate::state::{Encoded, ImageWriter, State};
 
 /// A request on a Raft link. Each reply is a [`Sender`] and then the answer. A replica that cannot
 /// answer closes the link.
@@ -66,13 +66,15 @@ pub(super) enum Call {
     Digest(u64),
     /// Gets the round trip from the receiver to a majority, if it could lead. Since level 1.
     ToMajority,
-    /// Gets a page of the sums of what was served, if the receiver has any to offer. Since level 2.
-    Served(Place),
+    /// Gets the sum of all the bytes served, if the receiver has any sums to offer. Since level 2.
+    Served,
     /// A change that is about to be logged, for the receiver to hold. Since level 2.
     Ahead(Encoded),
     /// Like `Append`, but each empty change stands for the one with the next of these hashes. Gets
-    /// `None` unless the receiver holds them all. Since level 2.
+    /// an [`Appended`], or `None` unless the receiver has them all. Since level 2.
     AppendShort(AppendEntriesRequest<Types>, Vec<Hash>),
+    /// Gets the pages of those sums, ahead of the reply. Since level 2.
+    CopyServed,
 }
 
 /// The links to the other replicas. Clones share them.
@@ -128,6 +130,13 @@ impl Peers {
         request: &Request,
     ) -> Result<(Incarnation, R), LinkError> {
         Ok(self.time(peer, self.distances.patience(limit), request).await?.0)
+    }
+
+    /// Sends a request on a link of its own, for an answer of many frames.
+    pub(super) async fn begin(&self, peer: &Member, request: &Request) -> Result<Link, LinkError> {
+        let mut link = within(TRANSFER_TIMEOUT, self.dial(peer)).await?;
+        within(TRANSFER_TIMEOUT, link.send(&self.enclose(request))).await?;
+        Ok(link)
     }
 
     /// Measures the round trip. It has time for the longest, so it can show that others need more.
@@ -293,13 +302,24 @@ impl Caller {
     async fn send_entries(
         &self,
         request: AppendEntriesRequest<Types>,
-    ) -> Result<(Incarnation, StreamAppendResult<Types>), RPCError<Types>> {
+    ) -> Result<(Incarnation, AppendResult<Types>), RPCError<Types>> {
         if let Some(short) = ahead::shorten(&self.peers, &self.peer.id, &request).await
-            && let (from, Some(reply)) = self.call(TRANSFER_TIMEOUT, short).await?
+            && let (from, Some(reply)) =
+                self.call::<Option<Appended>>(TRANSFER_TIMEOUT, short).await?
         {
-            return Ok((from, reply));
+            return Ok((from, reply.into()));
         }
-        self.call(TRANSFER_TIMEOUT, Call::Append(request)).await
+        self.send_whole(TRANSFER_TIMEOUT, request).await
+    }
+
+    async fn send_whole(
+        &self,
+        limit: Duration,
+        request: AppendEntriesRequest<Types>,
+    ) -> Result<(Incarnation, AppendResult<Types>), RPCError<Types>> {
+        let (from, reply): (_, StreamAppendResult<Types>) =
+            self.call(limit, Call::Append(request)).await?;
+        Ok((from, reply.map_err(Into::into)))
     }
 
     async fn send_snapshot(
@@ -329,14 +349,14 @@ impl RaftNetworkV2<Types> for Caller {
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let vote = request.vote.clone();
-        let (from, reply): (_, StreamAppendResult<Types>) = if request.entries.is_empty() {
-            self.call(CALL_TIMEOUT, Call::Append(request)).await?
+        let (from, reply) = if request.entries.is_empty() {
+            self.send_whole(CALL_TIMEOUT, request).await?
         } else {
             self.peers.headway.carry(&self.peer.id, self.send_entries(request)).await?
         };
-        let Ok(reached) = &reply else { return Ok(reply.map_err(Into::into)) };
+        let Ok(reached) = &reply else { return Ok(reply) };
         match self.peers.memory.count(&vote, (&self.peer.id, from), reached.clone()) {
-            Verdict::Counts => Ok(reply.map_err(Into::into)),
+            Verdict::Counts => Ok(reply),
             Verdict::Stale => Err(forgotten()),
             // Only a later vote makes openraft give up a term. This one binds nobody but us.
             Verdict::Spoiled => {

@@ -10,10 +10,11 @@ use ridgeline_control::{Link, LinkError, within};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Member, codec, era};
 
+use super::ahead::Appended;
 use super::machine::{Snapshot, SnapshotData};
 use super::network::{Call, Envelope, FORMAT, Request};
 use super::startup::{self, Progress};
-use super::{Types, Vote, campaigns, forks, placement};
+use super::{Types, Vote, campaigns, forks, placement, usage};
 use crate::limits::{CALL_TIMEOUT, TRANSFER_TIMEOUT};
 use crate::metrics::DropReason;
 use crate::node::{Joined, Node};
@@ -82,16 +83,21 @@ async fn answer(
     }
     let (raft, floor) = (&joined.raft, &node.memory.floor());
     let is_leaderless = || campaigns::is_leaderless(node, &joined.report());
-    let append = async |request| {
-        let reply = raft.append_entries(request).await;
-        reply.map(|reply| -> StreamAppendResult<Types> { reply.map_err(Into::into) })
-    };
     match call {
-        Call::Append(request) => encode(append(request).await),
-        Call::AppendShort(request, hashes) => match node.peers.ahead.complete(request, &hashes) {
-            Some(request) => encode(append(request).await.map(Some)),
-            None => Ok(codec::encode(&None::<StreamAppendResult<Types>>)),
-        },
+        Call::Append(request) => {
+            let reply = raft.append_entries(request).await;
+            encode(reply.map(|reply| -> StreamAppendResult<Types> { reply.map_err(Into::into) }))
+        }
+        Call::AppendShort(request, hashes) => {
+            let Some(request) = node.peers.ahead.complete(&node.log, request, &hashes) else {
+                return Ok(codec::encode(&None::<Appended>));
+            };
+            let reply = raft.append_entries(request).await;
+            if let Ok(Ok(_)) = reply {
+                node.peers.ahead.release(&hashes);
+            }
+            encode(reply.map(|reply| Some(Appended::from(reply))))
+        }
         Call::Ahead(change) => {
             node.peers.ahead.hold(change);
             Ok(Vec::new())
@@ -119,10 +125,11 @@ async fn answer(
         }
         Call::Digest(sequence) => Ok(codec::encode(&node.state.digest_at(sequence))),
         Call::ToMajority => Ok(codec::encode(&placement::to_majority(node, &joined.report()))),
-        Call::Served(place) => {
+        Call::Served => {
             let node = node.clone();
-            encode(blocking(move || node.served.page(&place)).await)
+            encode(blocking(move || node.served.offer()).await)
         }
+        Call::CopyServed => Ok(usage::send_copy(node, link).await.map(|()| Vec::new())?),
         Call::Snapshot(vote, meta) => {
             let snapshot = SnapshotData::Received(receive_image(node, link).await?);
             node.metrics.snapshots_received.inc();

@@ -1,30 +1,20 @@
 //! A new replica copies the sums of what was served from another. They are in no log or snapshot.
 
 use std::convert::Infallible;
-use std::io;
 use std::sync::Arc;
-use std::time::SystemTime;
 
+use ridgeline_control::{Link, LinkError};
 use ridgeline_durable::blocking;
-use ridgeline_proof::Member;
+use ridgeline_proof::{Member, Role};
 use tokio::time::sleep;
 
 use super::network::{Call, Request};
-use crate::limits::{
-    POLL_PAUSE, SERVED_COPY_PAUSE, SERVED_TOP_UP_PAUSE, SERVED_TOP_UPS, TRANSFER_TIMEOUT,
-};
+use crate::limits::{POLL_PAUSE, SERVED_COPY_PAUSE, TRANSFER_TIMEOUT};
 use crate::node::{Joined, Node};
-use crate::state::{Place, Rows};
+use crate::state::Page;
 
 /// The first level of a link that knows [`Call::Served`].
 const LINK_LEVEL: u8 = 2;
-
-/// How the reading of one replica's sums ended.
-enum Read {
-    Done,
-    NothingOffered,
-    NoAnswer,
-}
 
 pub(crate) async fn copy_if_new(node: &Arc<Node>, joined: &Joined) -> Infallible {
     let book = node.clone();
@@ -48,83 +38,65 @@ pub(crate) async fn copy_if_new(node: &Arc<Node>, joined: &Joined) -> Infallible
 /// Whether the sums are now whole: copied, or no other replica has any.
 ///
 /// A replica that was away may have missed reports, so it copies the one that has counted most.
-/// Mixing their rows would count some twice, since each files a report under the time when it came.
 async fn copy_from_fullest(
     node: &Arc<Node>,
     joined: &Joined,
     has_waited: bool,
-) -> io::Result<bool> {
-    let (ledger, book) = (node.state.ledger(), node.clone());
+) -> Result<bool, LinkError> {
+    let (ledger, ask) = (node.state.ledger(), Request::Raft(joined.era, Call::Served));
     let (mut offers, mut all_have_answered) = (Vec::new(), true);
     for (_, other) in ledger.membership.nodes().filter(|(id, _)| **id != node.me.id) {
-        let mut sum = 0;
-        let add = |_, rows: Rows| {
-            sum += rows.iter().map(|(_, (bytes, _))| i128::from(*bytes)).sum::<i128>();
-            std::future::ready(Ok(()))
-        };
-        match read(node, joined, other, Place::first(), add).await? {
-            Read::Done => offers.push((sum, other)),
-            Read::NothingOffered => {}
-            Read::NoAnswer => all_have_answered = false,
+        if node.peers.level(&other.id) >= LINK_LEVEL
+            && let Ok((_, offer)) =
+                node.peers.call::<Option<i64>>(other, TRANSFER_TIMEOUT, &ask).await
+        {
+            offers.extend(offer.map(|bytes| (bytes, other)));
+        } else {
+            all_have_answered = false;
         }
     }
-    let source = offers.into_iter().max_by_key(|(sum, _)| *sum).map(|(_, source)| source);
+    let source = offers.into_iter().max_by_key(|(bytes, _)| *bytes).map(|(_, source)| source);
     // One that stays silent may be the replica that this one replaces.
     if !(all_have_answered || has_waited && source.is_some()) {
         return Ok(false);
     }
-    let began = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    if let Some(source) = source
-        && !copy(node, joined, source, Place::first()).await?
-    {
-        return Ok(false);
-    }
-    blocking(move || book.served.mark_whole()).await?;
-    let Some(source) = source else { return Ok(true) };
-    // The reports that were on their way are missing here, and have since reached the source.
-    for _ in 0..SERVED_TOP_UPS {
-        sleep(SERVED_TOP_UP_PAUSE).await;
-        if copy(node, joined, source, Place::minute_of(began)).await? {
-            sleep(SERVED_TOP_UP_PAUSE).await;
-            if !node.served.has_left_out() {
-                break;
-            }
-        }
+    let book = node.clone();
+    match source {
+        Some(source) => copy(node, joined, source).await?,
+        None => blocking(move || book.served.mark_whole()).await?,
     }
     Ok(true)
 }
 
-/// Whether it got to the end.
-async fn copy(node: &Arc<Node>, joined: &Joined, from: &Member, start: Place) -> io::Result<bool> {
-    let take = |place, rows| {
-        let node = node.clone();
-        blocking(move || node.served.take_page(&place, &rows))
-    };
-    let read = read(node, joined, from, start, take).await?;
+async fn copy(node: &Arc<Node>, joined: &Joined, from: &Member) -> Result<(), LinkError> {
+    let mut link = node.peers.begin(from, &Request::Raft(joined.era, Call::CopyServed)).await?;
+    let book = node.clone();
+    let copy = Arc::new(blocking(move || book.served.begin_copy()).await?);
+    let mut is_whole = false;
+    while !is_whole {
+        let page: Page = link.meter().while_moving(TRANSFER_TIMEOUT, link.recv()).await?;
+        is_whole = page.is_last();
+        let copy = copy.clone();
+        blocking(move || copy.take_page(&page)).await?;
+    }
+    let (ledger, book) = (node.state.ledger(), node.clone());
+    let cores = Vec::from_iter(ledger.tables.serving_as(Role::Core).map(|it| it.id.clone()));
+    blocking(move || book.served.adopt(&copy, &cores)).await?;
     node.served_changed.notify_one();
-    Ok(matches!(read, Read::Done))
+    Ok(())
 }
 
-async fn read<Visit: Future<Output = io::Result<()>>>(
-    node: &Node,
-    joined: &Joined,
-    from: &Member,
-    start: Place,
-    mut visit: impl FnMut(Place, Rows) -> Visit,
-) -> io::Result<Read> {
-    if node.peers.level(&from.id) < LINK_LEVEL {
-        return Ok(Read::NoAnswer);
+/// The other side of [`copy`].
+pub(super) async fn send_copy(node: &Arc<Node>, link: &mut Link) -> Result<(), LinkError> {
+    let node = node.clone();
+    let mut original = blocking(move || node.served.original()).await?;
+    loop {
+        let page;
+        (page, original) = blocking(move || (original.next_page(), original)).await;
+        let page = page?;
+        link.meter().while_moving(TRANSFER_TIMEOUT, link.send(&page)).await?;
+        if page.is_last() {
+            return Ok(());
+        }
     }
-    let mut next = Some(start);
-    while let Some(place) = next {
-        let request = Request::Raft(joined.era, Call::Served(place.clone()));
-        let rows: Rows = match node.peers.call(from, TRANSFER_TIMEOUT, &request).await {
-            Ok((_, Some(rows))) => rows,
-            Ok((_, None)) => return Ok(Read::NothingOffered),
-            Err(_) => return Ok(Read::NoAnswer),
-        };
-        next = place.next(&rows);
-        visit(place, rows).await?;
-    }
-    Ok(Read::Done)
 }

@@ -137,7 +137,7 @@ pub(super) fn is_heard_within(report: &Report, id: &Label, silence: Duration) ->
     *id == report.id || heard(report, id).is_some_and(|heard| heard.elapsed() < silence)
 }
 
-fn matched(report: &Report, id: &Label) -> Option<u64> {
+pub(super) fn matched(report: &Report, id: &Label) -> Option<u64> {
     report.replication.as_ref()?.get(id)?.index()
 }
 

@@ -7,11 +7,15 @@ use ridgeline_durable::blocking;
 use ridgeline_proof::{ChannelRow, KeyId, Kind, Label, Name, random_bytes};
 use ridgeline_registry_client::limits::{BINDINGS_BYTES_MAX, FOLDERS_PER_NAME, NAMES_MAX, folders};
 use ridgeline_registry_client::{Change, ChangeId};
+use tokio::time::timeout;
 
 use super::lines::Place;
 use super::requests::{Asker, Desk, Unanswered};
-use crate::limits::{CHANGE_COST_NAMES, MOVE_COST_NAMES, OVERTAKING_ENTRIES_MAX};
+use crate::limits::{
+    CHANGE_COST_NAMES, IMPATIENT_TURN_WAIT, MOVE_COST_NAMES, OVERTAKING_ENTRIES_MAX,
+};
 use crate::raft::ahead::{Holders, is_long, make_way};
+use crate::raft::pace::{Turn, take_turn};
 use crate::state::rules::overtaken::{Stake, vet_files};
 use crate::state::rules::unmarked::Suspect;
 use crate::state::rules::vetting::{self, Search};
@@ -42,16 +46,18 @@ impl Desk {
             Change::Commit(commit) => self.stopwatch.size_before(&commit.receipts),
             _ => None,
         };
+        let kind = std::mem::discriminant(&change);
         let (desk, asking, seen) = (self.clone(), asker.clone(), ledger.clone());
         let check = move || desk.checker(&asking, &seen).change(id, change);
         let proposal = blocking(check).await?;
         let (early, mut proposal) = blocking(move || (Encoded::new(&proposal), proposal)).await;
-        // While it waits for the furthest voter, it holds no place that another change needs. A
-        // client that cannot be told to go on waiting would time out meanwhile.
-        let is_sent = asker.is_patient && is_long(&early);
-        if is_sent {
-            asker.wait(make_way(&self.node, &early, Holders::All)).await?;
-        }
+        let wait = || asker.wait(take_turn(&self.node, (proposal.key, Some(kind)), &early));
+        // A client that cannot be told to go on waiting would time out meanwhile.
+        let turn = match asker.is_patient {
+            true => Some(wait().await?),
+            false if is_long(&early) => None,
+            false => timeout(IMPATIENT_TURN_WAIT, wait()).await.ok().transpose()?,
+        };
         drop(early);
         let _in_line = self.vet(asker, &mut proposal, since).await?;
         let change = blocking(move || Encoded::new(&proposal)).await;
@@ -59,7 +65,7 @@ impl Desk {
         let names = names.max(change.len() * NAMES_MAX / BINDINGS_BYTES_MAX);
         let cost = (CHANGE_COST_NAMES + names).min(NAMES_MAX);
         let _in_log = asker.wait(self.backlog.acquire_many(cost as u32)).await?;
-        let _room = match is_sent && is_long(&change) {
+        let _room = match matches!(turn, Some(Turn::SentAhead)) && is_long(&change) {
             true => None,
             false => asker.wait(make_way(&self.node, &change, Holders::Majority)).await?,
         };

@@ -19,6 +19,7 @@ use tokio::time::sleep;
 use crate::limits::{AGES_SAVE_PAUSE, EXPIRY_CHECKS, EXPIRY_PAUSE, EXPIRY_REST_FACTOR};
 use crate::node::Node;
 use crate::raft::ahead::{Holders, make_way};
+use crate::raft::pace::{Turn, take_turn};
 use crate::state::{Action, Encoded, Proposal, Step};
 
 /// It is in the catalogue's folder, so it is set aside with that.
@@ -93,7 +94,7 @@ async fn keep_ages(node: &Node, ages: &Mutex<Ages>) {
     }
 }
 
-async fn expire_all(node: &Node, ages: &Mutex<Ages>) -> io::Result<()> {
+async fn expire_all(node: &Arc<Node>, ages: &Mutex<Ages>) -> io::Result<()> {
     let mut due = HashMap::<(Name, Expiry), Time>::new();
     loop {
         sleep(*EXPIRY_PAUSE.start()).await;
@@ -118,7 +119,7 @@ async fn expire_all(node: &Node, ages: &Mutex<Ages>) -> io::Result<()> {
 }
 
 /// Goes through a folder once. Only what is due goes into the log.
-async fn expire(node: &Node, of: &(Name, Expiry), before: u64) -> io::Result<()> {
+async fn expire(node: &Arc<Node>, of: &(Name, Expiry), before: u64) -> io::Result<()> {
     let change = |names| {
         let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let action = Action::Dated(unix_seconds, Step::Expire { of: of.clone(), before, names });
@@ -148,11 +149,18 @@ async fn expire(node: &Node, of: &(Name, Expiry), before: u64) -> io::Result<()>
             if names.is_empty() {
                 continue;
             }
+            let early = change(names.clone());
+            let turn = take_turn(node, (of.1.key, None), &early).await;
             // No release or channel may come between the last look and the log.
             let _alone = node.publishers.alone(of.0.publisher()).await;
             let seen = node.state.ledger();
-            let change = change(due(names).await?);
-            let _room = make_way(node, &change, Holders::Majority).await;
+            let still_due = due(names.clone()).await?;
+            let is_same = still_due == names;
+            let change = if is_same { early } else { change(still_due) };
+            let _room = match is_same && matches!(turn, Turn::SentAhead) {
+                true => None,
+                false => make_way(node, &change, Holders::Majority).await,
+            };
             if node.propose(&seen, change).await.is_err() {
                 return Ok(());
             }

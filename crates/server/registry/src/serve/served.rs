@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use ridgeline_control::limits::REPORT_TURNS;
 use ridgeline_control::{Link, within};
@@ -10,13 +10,11 @@ use ridgeline_durable::blocking;
 use ridgeline_proof::{Label, Member, Role, codec};
 use ridgeline_registry_client::Total;
 use ridgeline_registry_client::limits::TOTALS_MAX;
-use ridgeline_wire::served::{AgedReport, Item, Report};
+use ridgeline_wire::served::{Item, NumberedReport, Report};
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
-use crate::limits::{
-    SERVED_AGE_UNSAID, SERVED_NAMES_SHOWN, SERVED_PAUSE, SERVED_TIDY_PAUSE, TRANSFER_TIMEOUT,
-};
+use crate::limits::{SERVED_NAMES_SHOWN, SERVED_PAUSE, SERVED_TIDY_PAUSE, TRANSFER_TIMEOUT};
 use crate::metrics::DropReason;
 use crate::node::Node;
 
@@ -31,37 +29,32 @@ pub(super) async fn take(
     peer: &Member,
     mut link: Link,
 ) -> Result<(), DropReason> {
-    let mut unsaid_age = SERVED_AGE_UNSAID;
     loop {
         link.next_length().await?;
-        // Only a link's first report can have waited for this replica.
-        let (came, unsaid_age) = (SystemTime::now(), std::mem::take(&mut unsaid_age));
         let _alone = link.allowance().take_turns(REPORT_TURNS).await?;
         if peer.role != Role::Core || !node.state.ledger().tables.admits(peer) {
             return Err(DropReason::NotAdmitted);
         }
         let frame = link.meter().while_moving(TRANSFER_TIMEOUT, link.recv_bytes()).await?;
-        let (node, thread) = (node.clone(), threads.acquire().await);
-        let added = blocking(move || add(&node, &frame, came, unsaid_age)).await;
+        let (node, core, thread) = (node.clone(), peer.id.clone(), threads.acquire().await);
+        let added = blocking(move || add(&node, &core, &frame)).await;
         drop(thread);
         let answered = match added {
-            Ok(()) => within(TRANSFER_TIMEOUT, link.send(&())).await.map_err(Into::into),
-            failed => failed,
+            Ok(reply) => {
+                within(TRANSFER_TIMEOUT, link.send_bytes(&reply)).await.map_err(Into::into)
+            }
+            Err(failure) => Err(failure),
         };
         sleep(SERVED_PAUSE).await;
         answered?;
     }
 }
 
-fn add(
-    node: &Node,
-    frame: &[u8],
-    came: SystemTime,
-    unsaid_age: Duration,
-) -> Result<(), DropReason> {
-    let (Report(mut rows), age) = match codec::decode(frame) {
-        Ok(AgedReport(report, age)) => (report, Duration::from_millis(age)),
-        Err(_) => (codec::decode(frame).or(Err(DropReason::Malformed))?, unsaid_age),
+/// Gives the encoded reply.
+fn add(node: &Node, core: &Label, frame: &[u8]) -> Result<Vec<u8>, DropReason> {
+    let (Report(mut rows), stretch) = match codec::decode(frame) {
+        Ok(NumberedReport(report, stretch)) => (report, Some(stretch)),
+        Err(_) => (codec::decode(frame).or(Err(DropReason::Malformed))?, None),
     };
     let failed = |error| {
         tracing::warn!("cannot record what was served: {error}");
@@ -77,10 +70,15 @@ fn add(
             *item = Item::Other;
         }
     }
-    let kept_since = came.checked_sub(age).unwrap_or(SystemTime::UNIX_EPOCH);
-    node.served.add(unix_seconds(), kept_since, &rows).map_err(failed)?;
-    node.served_changed.notify_one();
-    Ok(())
+    let (book, now) = (&node.served, unix_seconds());
+    let reply = match stretch {
+        Some(stretch) => codec::encode(&book.add(now, core, stretch, &rows).map_err(failed)?),
+        None => codec::encode(&book.add_unnumbered(now, core, &rows).map_err(failed)?),
+    };
+    if !rows.is_empty() {
+        node.served_changed.notify_one();
+    }
+    Ok(reply)
 }
 
 /// Saves the sums as they change, and keeps the gauges of the last day current.

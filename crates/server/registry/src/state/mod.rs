@@ -46,7 +46,7 @@ pub(crate) use self::names::Names;
 pub(crate) use self::proposal::{Action, Encoded, Proposal, Step, Stored};
 pub(crate) use self::quotas::watch_quotas;
 use self::rules::{Draft, Failure};
-pub(crate) use self::served::{Place, Rows, ServedBook};
+pub(crate) use self::served::{Page, ServedBook};
 use crate::limits::DIGESTS_KEPT;
 use crate::raft::{LogEntry, StoredMembership};
 

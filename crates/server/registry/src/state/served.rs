@@ -8,17 +8,19 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::SystemTime;
 
 use parking_lot::Mutex;
-use redb::{Database, Durability, ReadableDatabase, ReadableTable, Table, TableDefinition};
+use redb::{
+    Database, Durability, ReadableDatabase, ReadableTable, Table, TableDefinition, WriteTransaction,
+};
+use ridgeline_proof::Label;
 use ridgeline_registry_client::Total;
-use ridgeline_wire::served::{Amount, Item, Served};
+use ridgeline_wire::served::{Amount, Item, Served, Stretch};
 
-pub(crate) use self::copying::{Place, Rows};
+pub(crate) use self::copying::Page;
 use super::pages::CheckedPages;
 use super::try_redb;
+use crate::limits::SERVED_RUNS_KEPT;
 
 /// When a span began, a publisher, and a name or nothing.
 type Key = (u64, &'static str, &'static str);
@@ -34,6 +36,12 @@ const TIERS: [(TableDefinition<Key, Value>, u64, u64); 3] = [
     (TableDefinition::new("days/1"), DAY, 800 * DAY),
 ];
 
+/// For each core and run, the number that the sums have counted up to, and since what Unix time.
+const COUNTED: TableDefinition<(&str, u64), (u64, u64)> = TableDefinition::new("counted/1");
+
+/// The cores that have sent no report without numbers since the sums were copied.
+const UNHEARD: TableDefinition<&str, ()> = TableDefinition::new("unheard/1");
+
 /// One publisher's rows in one span. Further names count only for the publisher.
 const ROWS_MAX: usize = 256;
 /// The same for files that are in no release.
@@ -45,42 +53,51 @@ const CACHE_BYTES: usize = 8 << 20;
 pub(crate) struct ServedBook {
     path: PathBuf,
     database: Mutex<Option<Arc<Database>>>,
-    has_left_out: AtomicBool,
 }
 
 impl ServedBook {
     pub(crate) fn in_folder(folder: &Path) -> Self {
-        Self {
-            path: folder.join("served.redb"),
-            database: Mutex::default(),
-            has_left_out: false.into(),
-        }
+        Self { path: folder.join("served.redb"), database: Mutex::default() }
     }
 
-    /// The rows are durable after the next [`ServedBook::tidy`].
-    ///
-    /// They are left out if the core has kept some since before these sums were copied, as the copy
-    /// has those. Too little is the safe side, since `usage` shows the most that any replica has.
-    pub(crate) fn add(&self, now: u64, kept_since: SystemTime, rows: &[Served]) -> io::Result<()> {
+    /// Takes a report if it goes on from what has been counted, and says how far that now is. The rows
+    /// are durable after the next [`ServedBook::tidy`].
+    pub(crate) fn add(
+        &self,
+        now: u64,
+        core: &Label,
+        stretch: Stretch,
+        rows: &[Served],
+    ) -> io::Result<u64> {
+        self.using(|database| {
+            let (mut write, key) = (database.begin_write()?, (core.as_str(), stretch.run));
+            write.set_durability(Durability::None)?;
+            let mut runs = write.open_table(COUNTED)?;
+            let counted = runs.get(key)?.map_or(0, |it| it.value().0);
+            if counted != stretch.counted || counted >= stretch.until {
+                return Ok(counted);
+            }
+            if counted == 0 {
+                make_room_for_a_run(&mut runs, core.as_str())?;
+            }
+            runs.insert(key, (stretch.until, now))?;
+            drop(runs);
+            add_rows(&write, now.saturating_sub(stretch.age_ms / 1000), rows)?;
+            write.commit()?;
+            Ok(stretch.until)
+        })
+    }
+
+    /// The same for a core of version 0.3.0. Its first report after a copy has all that it kept for
+    /// this replica, which the copy has too, so it is left out. Too little is the safe side, since
+    /// `usage` shows the most that any replica has.
+    pub(crate) fn add_unnumbered(&self, now: u64, core: &Label, rows: &[Served]) -> io::Result<()> {
         self.using(|database| {
             let mut write = database.begin_write()?;
-            if copying::was_copied_since(&write, kept_since)? {
-                self.has_left_out.store(true, Ordering::Relaxed);
-                return Ok(());
-            }
             write.set_durability(Durability::None)?;
-            let ((definition, span, _), mut full) = (TIERS[0], Full::new());
-            let mut table = write.open_table(definition)?;
-            for (publisher, item, amount) in rows {
-                let (name, most) = match item {
-                    Item::Release(name) => (name.as_str(), ROWS_MAX),
-                    Item::File(name) => (name.as_str(), FILE_ROWS_MAX),
-                    Item::Other => ("", 0),
-                };
-                let key = (now - now % span, publisher.as_str(), name);
-                add(&mut table, &mut full, key, *amount, most)?;
+            if write.open_table(UNHEARD)?.remove(core.as_str())?.is_none() {
+                add_rows(&write, now, rows)?;
             }
-            drop(table);
             Ok(write.commit()?)
         })
     }
@@ -174,11 +191,42 @@ impl ServedBook {
                 builder.set_cache_size(CACHE_BYTES).create_with_backend(CheckedPages(file))?;
             let write = database.begin_write()?;
             TIERS.iter().try_for_each(|tier| write.open_table(tier.0).map(drop))?;
+            write.open_table(COUNTED)?;
             write.commit()?;
             Ok(database)
         })?;
         Ok(opened.insert(Arc::new(database)).clone())
     }
+}
+
+fn add_rows(write: &WriteTransaction, time: u64, rows: &[Served]) -> Result<(), redb::Error> {
+    let ((definition, span, _), mut full) = (TIERS[0], Full::new());
+    let mut table = write.open_table(definition)?;
+    for (publisher, item, amount) in rows {
+        let (name, most) = match item {
+            Item::Release(name) => (name.as_str(), ROWS_MAX),
+            Item::File(name) => (name.as_str(), FILE_ROWS_MAX),
+            Item::Other => ("", 0),
+        };
+        add(&mut table, &mut full, (time - time % span, publisher.as_str(), name), *amount, most)?;
+    }
+    Ok(())
+}
+
+/// Drops the run of `core` that has been silent for longest, if it has too many to take another.
+fn make_room_for_a_run(
+    runs: &mut Table<(&str, u64), (u64, u64)>,
+    core: &str,
+) -> Result<(), redb::Error> {
+    let mut known = Vec::new();
+    for row in runs.range((core, 0)..=(core, u64::MAX))? {
+        let (key, value) = row?;
+        known.push((value.value().1, key.value().1));
+    }
+    if let Some((_, run)) = known.iter().min().filter(|_| known.len() >= SERVED_RUNS_KEPT) {
+        runs.remove((core, *run))?;
+    }
+    Ok(())
 }
 
 /// How many rows each span and publisher has, once they have been counted.
@@ -226,7 +274,7 @@ mod tests {
         let rows: Vec<_> = files.chain([Item::Release(name("/studio/1"))]).map(row).collect();
         let book = ServedBook::in_folder(folder.path());
         for hour in 0..100 {
-            book.add(start + hour * 3600, SystemTime::now(), &rows).unwrap();
+            book.add_unnumbered(start + hour * 3600, &label("core-0"), &rows).unwrap();
             book.tidy(start + hour * 3600).unwrap();
         }
         drop(book);

@@ -1,4 +1,4 @@
-//! Copying one replica's sums to another, a page at a time.
+//! Copying one replica's sums to another, as they were at one moment.
 //!
 //! A new file is *partial*, which the empty file `served.partial` says, until it has had that copy.
 
@@ -6,88 +6,77 @@ use std::fs::{self, File};
 use std::io;
 use std::ops::Bound;
 use std::path::PathBuf;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::SystemTime;
+use std::sync::Arc;
 
-use redb::{
-    Durability, ReadableDatabase, ReadableTable, ReadableTableMetadata, TableDefinition,
-    WriteTransaction,
-};
+use parking_lot::Mutex;
+use redb::{Database, Durability, ReadTransaction, ReadableDatabase, ReadableTable};
 use ridgeline_durable::{folder_of, if_present, sync_folder};
+use ridgeline_proof::Label;
 use serde::{Deserialize, Serialize};
 
-use super::{ServedBook, TIERS, Value};
+use super::{COUNTED, ServedBook, TIERS, UNHEARD, Value, amount};
 use crate::limits::SERVED_PAGE_ROWS;
-
-/// When the last page was taken, in Unix milliseconds.
-const COPIED: TableDefinition<(), u64> = TableDefinition::new("copied/1");
+use crate::state::try_redb;
 
 type OwnedKey = (u64, String, String);
 
-/// The rows of one page, in order.
-pub(crate) type Rows = Vec<(OwnedKey, Value)>;
+/// A piece of a copy.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Page {
+    /// Rows of the table with this place in [`TIERS`].
+    Sums(usize, Vec<(OwnedKey, Value)>),
+    /// The table [`COUNTED`]. It comes last.
+    Counted(Vec<((String, u64), (u64, u64))>),
+}
 
-/// Where a page begins. Days come first and minutes last, so a row that moves to a longer span
-/// meanwhile is never copied twice.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Place {
+impl Page {
+    pub(crate) fn is_last(&self) -> bool {
+        matches!(self, Self::Counted(_))
+    }
+}
+
+/// The sums that are being copied, and how far that has got.
+pub(crate) struct Original {
+    read: ReadTransaction,
+    _database: Arc<Database>,
     tier: usize,
     after: OwnedKey,
 }
 
-impl Place {
-    pub(crate) fn first() -> Self {
-        Self::start_of(TIERS.len() - 1, 0)
+impl Original {
+    pub(crate) fn next_page(&mut self) -> io::Result<Page> {
+        try_redb(|| {
+            let Some((definition, ..)) = TIERS.get(self.tier) else {
+                let mut runs = Vec::new();
+                for row in self.read.open_table(COUNTED)?.iter()? {
+                    let (key, value) = row?;
+                    runs.push(((key.value().0.to_owned(), key.value().1), value.value()));
+                }
+                return Ok(Page::Counted(runs));
+            };
+            let (tier, after, mut rows) = (self.tier, std::mem::take(&mut self.after), Vec::new());
+            let range = (Bound::Excluded(borrowed(&after)), Bound::Unbounded);
+            for row in self.read.open_table(*definition)?.range(range)?.take(SERVED_PAGE_ROWS) {
+                let (key, value) = row?;
+                let (start, publisher, name) = key.value();
+                rows.push(((start, publisher.to_owned(), name.to_owned()), value.value()));
+            }
+            match rows.get(SERVED_PAGE_ROWS - 1) {
+                Some((last, _)) => self.after = last.clone(),
+                None => self.tier += 1,
+            }
+            Ok(Page::Sums(tier, rows))
+        })
     }
-
-    /// Where the minute of this Unix time begins.
-    pub(crate) fn minute_of(time: u64) -> Self {
-        Self::start_of(0, time - time % TIERS[0].1)
-    }
-
-    fn start_of(tier: usize, time: u64) -> Self {
-        Self { tier, after: (time, String::new(), String::new()) }
-    }
-
-    /// Where the page after these rows begins, if there is one.
-    pub(crate) fn next(&self, rows: &Rows) -> Option<Self> {
-        match end_of(rows) {
-            Some(last) => Some(Self { tier: self.tier, after: last.clone() }),
-            None => Some(Self::start_of(self.tier.checked_sub(1)?, 0)),
-        }
-    }
-}
-
-/// `None` if the page reaches to the end of its table.
-fn end_of(rows: &Rows) -> Option<&OwnedKey> {
-    rows.last().filter(|_| rows.len() >= SERVED_PAGE_ROWS).map(|(key, _)| key)
 }
 
 fn borrowed((start, publisher, name): &OwnedKey) -> (u64, &str, &str) {
     (*start, publisher, name)
 }
 
-fn unix_millis(time: SystemTime) -> u64 {
-    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
-}
-
-/// A copy in the future says only that the clock was set back, and must not bar every report.
-pub(super) fn was_copied_since(
-    write: &WriteTransaction,
-    time: SystemTime,
-) -> Result<bool, redb::Error> {
-    let copied = write.open_table(COPIED)?.get(())?.map(|it| it.value());
-    Ok(copied.is_some_and(|at| (unix_millis(time)..=unix_millis(SystemTime::now())).contains(&at)))
-}
-
 impl ServedBook {
     pub(crate) fn is_partial(&self) -> bool {
         !self.path.exists() || self.marker().exists()
-    }
-
-    /// Whether it has left out a report since it last took a page.
-    pub(crate) fn has_left_out(&self) -> bool {
-        self.has_left_out.load(Relaxed)
     }
 
     fn marker(&self) -> PathBuf {
@@ -99,94 +88,187 @@ impl ServedBook {
         sync_folder(folder_of(&self.path))
     }
 
-    /// Syncs the pages that it has taken, and ends its being partial.
+    /// Syncs the sums, and ends their being partial.
     pub(crate) fn mark_whole(&self) -> io::Result<()> {
         self.using(|database| Ok(database.begin_write()?.commit()?))?;
         if_present(fs::remove_file(self.marker()))?;
         sync_folder(folder_of(&self.path))
     }
 
-    /// `None` if it has nothing to offer, being partial or empty.
-    pub(crate) fn page(&self, place: &Place) -> io::Result<Option<Rows>> {
-        let Some(tier) = TIERS.get(place.tier).filter(|_| !self.is_partial()) else {
+    /// All the bytes that it has counted. `None` if it has nothing to offer, being partial or empty.
+    pub(crate) fn offer(&self) -> io::Result<Option<i64>> {
+        if self.is_partial() {
             return Ok(None);
-        };
+        }
         self.using(|database| {
-            let (read, mut rows, mut all) = (database.begin_read()?, Rows::new(), 0);
+            let (read, mut sum) = (database.begin_read()?, None);
             for (definition, ..) in TIERS {
-                all += read.open_table(definition)?.len()?;
+                for row in read.open_table(definition)?.iter()? {
+                    *sum.get_or_insert(amount((0, 0))) += amount(row?.1.value());
+                }
             }
-            let range = (Bound::Excluded(borrowed(&place.after)), Bound::Unbounded);
-            for row in read.open_table(tier.0)?.range(range)?.take(SERVED_PAGE_ROWS) {
-                let (key, value) = row?;
-                let (start, publisher, name) = key.value();
-                rows.push(((start, publisher.to_owned(), name.to_owned()), value.value()));
-            }
-            Ok((all > 0).then_some(rows))
+            Ok(sum.map(|sum| sum.bytes))
         })
     }
 
-    /// Puts another replica's page in the place of the same stretch of its own rows. Cores tell
-    /// every replica, so the page includes what those count.
-    pub(crate) fn take_page(&self, place: &Place, rows: &Rows) -> io::Result<()> {
+    pub(crate) fn original(&self) -> io::Result<Original> {
+        let _database = self.open()?;
+        if self.is_partial() {
+            return Err(io::Error::other("these sums are partial"));
+        }
+        let read = try_redb(|| Ok(_database.begin_read()?))?;
+        Ok(Original { read, _database, tier: 0, after: OwnedKey::default() })
+    }
+
+    /// An empty book beside this partial one, to take the pages of a copy.
+    pub(crate) fn begin_copy(&self) -> io::Result<Self> {
+        let path = self.path.with_extension("copy");
+        if_present(fs::remove_file(&path))?;
+        Ok(Self { path, database: Mutex::default() })
+    }
+
+    pub(crate) fn take_page(&self, page: &Page) -> io::Result<()> {
         self.using(|database| {
             let mut write = database.begin_write()?;
             write.set_durability(Durability::None)?;
-            let mut table = write.open_table(TIERS[place.tier].0)?;
-            let end = end_of(rows).map_or(Bound::Unbounded, |last| Bound::Included(borrowed(last)));
-            table.retain_in((Bound::Excluded(borrowed(&place.after)), end), |_, _| false)?;
-            for (key, value) in rows {
-                table.insert(borrowed(key), value)?;
+            match page {
+                Page::Sums(tier, rows) => {
+                    let tier = TIERS.get(*tier).ok_or_else(|| io::Error::other("an odd page"))?;
+                    let mut table = write.open_table(tier.0)?;
+                    for (key, value) in rows {
+                        table.insert(borrowed(key), value)?;
+                    }
+                }
+                Page::Counted(runs) => {
+                    let mut table = write.open_table(COUNTED)?;
+                    for ((core, run), value) in runs {
+                        table.insert((core.as_str(), *run), value)?;
+                    }
+                }
             }
-            drop(table);
-            self.has_left_out.store(false, Relaxed);
-            write.open_table(COPIED)?.insert((), unix_millis(SystemTime::now()))?;
             Ok(write.commit()?)
         })
+    }
+
+    /// Puts a finished copy in the place of its own sums. The `cores` tell again what it lacks.
+    pub(crate) fn adopt(&self, copy: &Self, cores: &[Label]) -> io::Result<()> {
+        copy.using(|database| {
+            let write = database.begin_write()?;
+            let mut unheard = write.open_table(UNHEARD)?;
+            cores.iter().try_for_each(|core| unheard.insert(core.as_str(), ()).map(drop))?;
+            drop(unheard);
+            Ok(write.commit()?)
+        })?;
+        let mut database = self.database.lock();
+        fs::rename(&copy.path, &self.path)?;
+        *database = copy.database.lock().take();
+        drop(database);
+        sync_folder(folder_of(&self.path))?;
+        self.mark_whole()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use ridgeline_proof::codec;
     use ridgeline_proof::testing::{label, name};
-    use ridgeline_wire::served::{Amount, Item};
+    use ridgeline_wire::served::{Amount, Item, Served, Stretch};
 
     use super::super::DAY;
     use super::*;
+    use crate::limits::SERVED_RUNS_KEPT;
+
+    const START: u64 = 20_000 * DAY;
+
+    fn rows(count: usize) -> Vec<Served> {
+        let item = |number| Item::Release(name(&format!("/studio/{number}")));
+        let row = |number| (label("studio"), item(number), Amount { bytes: 10, downloads: 0 });
+        (0..count).map(row).collect()
+    }
+
+    fn stretch(counted: u64) -> Stretch {
+        Stretch { run: 7, counted, until: counted + 1, age_ms: 0 }
+    }
+
+    fn copy(mut original: Original, to: &ServedBook, mut between_pages: impl FnMut()) {
+        let copy = to.begin_copy().unwrap();
+        loop {
+            let page = original.next_page().unwrap();
+            copy.take_page(&page).unwrap();
+            if page.is_last() {
+                return to.adopt(&copy, &[label("core-0")]).unwrap();
+            }
+            between_pages();
+        }
+    }
 
     #[test]
     fn a_copy_has_every_span_and_counts_nothing_twice() {
-        let (folders, start) = ([(); 2].map(|()| tempfile::tempdir().unwrap()), 20_000 * DAY);
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
         let [old, new] = folders.each_ref().map(|folder| ServedBook::in_folder(folder.path()));
-        let row = |number| {
-            let item = Item::Release(name(&format!("/studio/{number}")));
-            (label("studio"), item, Amount { bytes: 10, downloads: 0 })
-        };
-        let (rows, now) = (Vec::from_iter((0..50).map(row)), start + 99 * 3600);
-        for time in (start..=now).step_by(3600) {
-            old.add(time, SystemTime::now(), &rows).and_then(|()| old.tidy(time)).unwrap();
+        let (rows, core, now) = (rows(50), label("core-0"), START + 99 * 3600);
+        for (hour, time) in (0..).zip((START..=now).step_by(3600)) {
+            old.add(time, &core, stretch(hour), &rows).and_then(|_| old.tidy(time)).unwrap();
         }
-        let before = SystemTime::now();
-        new.add(now + 60, before, &rows).unwrap();
-        assert!(old.page(&Place::first()).unwrap().is_none() && new.is_partial());
+        new.add(now + 60, &core, stretch(0), &rows).unwrap();
+        assert!(old.offer().unwrap().is_none() && old.original().is_err() && new.is_partial());
         old.mark_whole().unwrap();
+        assert_eq!(old.offer().unwrap(), Some(50_000));
 
-        let (mut next, mut pages) = (Some(Place::first()), 0);
-        while let Some(place) = next {
-            let page = old.page(&place).unwrap().unwrap();
-            new.take_page(&place, &page).unwrap();
-            (next, pages) = (place.next(&page), pages + 1);
-        }
-        assert!(pages > TIERS.len());
-        new.mark_whole().unwrap();
+        let mut counted = 100;
+        copy(old.original().unwrap(), &new, || {
+            counted = old.add(now, &core, stretch(counted), &rows).unwrap();
+        });
+        assert!(counted > 100 + TIERS.len() as u64 && !new.is_partial());
         drop(new);
         let new = ServedBook::in_folder(folders[1].path());
-        new.add(now, before, &rows).unwrap();
-        assert!(new.has_left_out());
-        let after = SystemTime::now() + std::time::Duration::from_millis(1);
-        [&old, &new].iter().for_each(|book| book.add(now, after, &rows).unwrap());
-        for since in [0, start + 50 * 3600, now] {
+        for number in [1, 99, 101] {
+            assert_eq!(new.add(now, &core, stretch(number), &rows).unwrap(), 100);
+        }
+        (100..counted).for_each(|number| _ = new.add(now, &core, stretch(number), &rows).unwrap());
+        for since in [0, START + 50 * 3600, now] {
             assert_eq!(new.totals(None, since).unwrap(), old.totals(None, since).unwrap());
         }
+    }
+
+    #[test]
+    fn what_an_older_core_kept_is_left_out_however_late_it_comes() {
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [old, new] = folders.each_ref().map(|folder| ServedBook::in_folder(folder.path()));
+        let core = label("core-0");
+        old.add_unnumbered(START, &core, &rows(3)).and_then(|()| old.mark_whole()).unwrap();
+        copy(old.original().unwrap(), &new, || {});
+        drop(new);
+        let new = ServedBook::in_folder(folders[1].path());
+        for count in [3, 1] {
+            new.add_unnumbered(START + DAY, &core, &rows(count)).unwrap();
+        }
+        assert_eq!(new.offer().unwrap(), Some(40));
+    }
+
+    #[test]
+    fn a_late_report_is_filed_under_its_time_and_a_core_has_few_runs() {
+        let folder = tempfile::tempdir().unwrap();
+        let (book, core) = (ServedBook::in_folder(folder.path()), label("core-0"));
+        for run in 0..20 {
+            let late = Stretch { run, age_ms: 600_000, ..stretch(0) };
+            book.add(START + run, &core, late, &rows(1)).unwrap();
+        }
+        assert_eq!(book.totals(None, START - 600).unwrap()[0].bytes, 200);
+        assert!(book.totals(None, START - 500).unwrap().is_empty());
+
+        book.mark_whole().unwrap();
+        let mut original = book.original().unwrap();
+        let last = std::iter::repeat_with(|| original.next_page().unwrap()).find(Page::is_last);
+        let Some(Page::Counted(runs)) = last else { unreachable!() };
+        assert!(runs.iter().map(|((_, run), _)| *run).eq(20 - SERVED_RUNS_KEPT as u64..20));
+    }
+
+    #[test]
+    fn pages_keep_their_bytes() {
+        let sums = Page::Sums(2, vec![((60, "s".to_owned(), "/s/a".to_owned()), (5, 1))]);
+        assert_eq!(codec::encode(&sums), b"\x00\x02\x01\x3c\x01s\x04/s/a\x0a\x02");
+        let counted = Page::Counted(vec![(("c".to_owned(), 7), (3, 60))]);
+        assert_eq!(codec::encode(&counted), b"\x01\x01\x01c\x07\x03\x3c");
     }
 }
