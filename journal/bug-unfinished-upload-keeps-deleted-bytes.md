@@ -1,17 +1,18 @@
-# `retire --now` says "deleted" while an unfinished upload keeps the same bytes
+# `retire --now` said "deleted" while an unfinished upload kept the same bytes
 
-**How it shows.** A publish of two small files is stopped after one origin has their tree. One file is then published alone, and
-retired with `--now`. The command says "deleted", and that origin's pack still has the file, until `abandon_after_seconds` have passed.
-No name leads to it.
+**How it showed.** A publish of two small files was stopped after one origin had their tree. One file was then published alone, and
+retired with `--now`. The command said "deleted", and that origin's pack still had the file, until `abandon_after_seconds` had passed.
 
 **Cause.** A purge frees the trees of a name. The first upload made another tree, which the catalogue never heard of.
 
-**Still open.** No fix was built. Origins report only the total of a publisher's unfinished bytes, so the command cannot tell whether
-they include this file. Saying "withdrew" whenever that total is not zero would do so during every publish, and make each `--now` wait
-for origins. Aborting all uploads would break running publishes, and delete the trees that a restore has spared.
-`publisher abort-uploads` erases the bytes, which the test checks.
+**Fix.** Origins list the files of a publisher's unfinished trees for the operator. After its work the command looks there for the same
+digests, and for blocks and deltas of a release over the names. It says "withdrew", and names the origins that have any, or do not
+answer. It aborts nothing: that would break running publishes, and delete the trees that a restore has spared.
 
-**Test.** `a_file_is_not_called_deleted_while_an_unfinished_upload_has_its_bytes` in `tests/cluster/publishing/collection.rs` is
-expected to fail.
+An origin of 0.3.0 knows only the total of unfinished bytes, and is named unless that is 0.
+
+**Test.** `a_file_is_not_called_deleted_while_an_unfinished_upload_has_its_bytes`.
+
+**Cost.** A new request on upload links of level 2. `--now` waits up to 5 s for an origin that hangs, after the names are gone.
 
 Found by: a review of the fix.

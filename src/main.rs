@@ -10,6 +10,7 @@ mod listing;
 mod moving;
 mod output;
 mod registry;
+mod remains;
 mod retiring;
 mod submit;
 

@@ -10,7 +10,7 @@ use ridgeline_client::Client;
 use ridgeline_config::Config;
 use ridgeline_proof::limits::REVOCATION_WINDOW;
 use ridgeline_proof::{Binding, Kind, Name, Tables};
-use ridgeline_publisher::{Error, Origins, files_in, published_with};
+use ridgeline_publisher::{Error, Evidence, Origins, files_in, published_with};
 use ridgeline_registry_client::limits::name_batches;
 use ridgeline_registry_client::{Known, Life, NameState, Refusal, RegistryClient, Span};
 use ridgeline_release::{Manifest, STATE_FOLDER, is_short_cut};
@@ -80,9 +80,34 @@ async fn releases_over(client: &RegistryClient, chosen: &[Known]) -> Result<Vec<
     Ok(releases)
 }
 
-/// The blocks and deltas of the retired releases that list one of the `doomed` files. They have
-/// copies of its bytes, and without it their release cannot be brought back. Second come those of
-/// the releases whose manifest cannot be read, which may have copies.
+/// Fails if a held release inside `outer` needs one of the `doomed` files in order to come back.
+pub async fn check_held_inside(
+    client: &RegistryClient,
+    outer: &Name,
+    doomed: &[Known],
+) -> Result<()> {
+    for release in releases_over(client, doomed).await? {
+        let name = &release.binding.name;
+        if name.is_under(outer) && matches!(release.life, Life::Held { .. }) {
+            let may_need = |it: &&Known| {
+                it.life != Life::Gone && it.binding.name.is_under(name) && it.first < release.first
+            };
+            let mut shared = Vec::from_iter(doomed.iter().filter(may_need).cloned());
+            keep_needed(client, &release, &mut shared).await?;
+            if let Some(Known { binding: Binding { name: file, .. }, .. }) = shared.first() {
+                anyhow::bail!(
+                    "{file} may also be a file of the retired release {name}, which could then not \
+                     be brought back; --recursive deletes both releases"
+                );
+            }
+        }
+    }
+    Ok(())
+}
+
+/// The blocks and deltas, in any state, of the retired releases that list one of the `doomed` files.
+/// They have copies of its bytes, and without it their release cannot be brought back. Second come
+/// those of the releases whose manifest cannot be read, which may have copies.
 pub async fn copies(
     client: &RegistryClient,
     tables: &Tables,
@@ -92,8 +117,7 @@ pub async fn copies(
     let own = HashSet::<_>::from_iter(withdrawal_order(doomed));
     for release in releases_over(client, doomed).await?.iter().filter(|it| it.life != Life::Live) {
         let (name, mut parts) = (&release.binding.name, Vec::new());
-        let is_left = |it: &Known| it.life != Life::Gone && !own.contains(&it.binding.name);
-        let note = |it: Known| parts.extend(is_left(&it).then_some(it));
+        let note = |it: Known| parts.extend((!own.contains(&it.binding.name)).then_some(it));
         let span = Span::Prefix(format!("{name}/{STATE_FOLDER}/"));
         client.survey(span, note).await.map_err(failed)?;
         if parts.is_empty() {
@@ -103,7 +127,10 @@ pub async fn copies(
             Ok(listed) if listed.is_disjoint(&own) => {}
             Ok(_) => copies.extend(parts),
             Err(error) => {
-                tracing::warn!("cannot read the manifest of {name}: {error:#}");
+                parts.retain(|it| it.life != Life::Gone);
+                if !parts.is_empty() {
+                    tracing::warn!("cannot read the manifest of {name}: {error:#}");
+                }
                 possible.extend(parts.into_iter().map(|it| it.binding.name));
             }
         }
@@ -123,6 +150,8 @@ pub enum Part {
 /// What can be known of which names are a release's files.
 pub struct Parts {
     release: Known,
+    /// What the manifest lists, if it could be read.
+    listed: Option<HashSet<Name>>,
     certain: HashSet<Name>,
     /// The entry of the newest name that the catalogue leaves in doubt.
     pub last_unsure: Option<u64>,
@@ -135,8 +164,12 @@ impl Parts {
     }
 
     /// By the manifest as origins have it. Under a revoked key it may list the owner's older names,
-    /// so it only confirms those that the catalogue shows were bound with it.
-    pub async fn by_origins(client: &RegistryClient, release: &Known) -> Result<Self> {
+    /// so it only confirms those of which the catalogue has the `evidence` that they were bound with it.
+    pub async fn by_origins(
+        client: &RegistryClient,
+        release: &Known,
+        evidence: Evidence,
+    ) -> Result<Self> {
         let (mut parts, mut under) = (Self::of(release, HashSet::new()), Vec::new());
         let Binding { name, kind: Kind::Release, key, .. } = &release.binding else {
             return Ok(parts);
@@ -144,20 +177,29 @@ impl Parts {
         let tables = client.tables().await.map_err(failed)?;
         match stored_files(client, &tables, &release.binding).await {
             Ok(listed) if !tables.is_revoked(*key) => return Ok(Self::of(release, listed)),
-            Ok(listed) => parts.certain = listed,
-            Err(error) => tracing::warn!("cannot read the manifest of {name}: {error:#}"),
+            Ok(listed) => parts = Self::of(release, listed),
+            Err(error) => {
+                tracing::warn!("cannot read the manifest of {name}: {error:#}");
+                parts.listed = None;
+            }
         }
         let span = Span::Prefix(format!("{name}/"));
         client.survey(span, |known| under.push(known)).await.map_err(failed)?;
-        parts.certain = &parts.certain & &published_with(release, &under);
+        parts.certain = &parts.certain & &published_with(release, &under, evidence);
         parts.last_unsure = Some(release.first);
         let unsure = under.iter().filter(|it| parts.judge(it) == Part::Unsure);
         parts.last_unsure = unsure.map(|it| it.first).max();
         Ok(parts)
     }
 
-    fn of(release: &Known, certain: HashSet<Name>) -> Self {
-        Self { release: release.clone(), certain, last_unsure: None }
+    fn of(release: &Known, listed: HashSet<Name>) -> Self {
+        let (release, certain) = (release.clone(), listed.clone());
+        Self { release, listed: Some(listed), certain, last_unsure: None }
+    }
+
+    /// Whether the manifest lists a name, or could not be read.
+    pub fn may_list(&self, name: &Name) -> bool {
+        self.listed.as_ref().is_none_or(|all| all.contains(name))
     }
 
     /// Judges any name. The release is a part of itself.
@@ -387,30 +429,6 @@ pub async fn late_parts(client: &RegistryClient, withdrawn: &[Known]) -> Result<
         client.survey_between(u64::MAX..u64::MAX, span, note).await.map_err(failed)?;
     }
     Ok(late)
-}
-
-/// The live and held names that keep bytes of the `deleted` ones on origins, by sharing their trees.
-pub async fn keepers(client: &RegistryClient, deleted: &[Known]) -> Result<Vec<Name>> {
-    let mut leaves_left = HashMap::new();
-    // Only files that fit one tree share it.
-    for Known { binding, .. } in deleted.iter().filter(|it| it.binding.trees.len() == 1) {
-        let left = leaves_left.entry(binding.trees[0].root).or_insert(binding.trees[0].leaves);
-        *left = left.saturating_sub(binding.segments());
-    }
-    leaves_left.retain(|_, left| *left > 0);
-    let Some(one) = deleted.first().filter(|_| !leaves_left.is_empty()) else {
-        return Ok(Vec::new());
-    };
-    let (mut keepers, own) = (Vec::new(), HashSet::<_>::from_iter(withdrawal_order(deleted)));
-    let note = |Known { binding, life, .. }| {
-        let shares = binding.trees.iter().any(|tree| leaves_left.contains_key(&tree.root));
-        if shares && life != Life::Gone && !own.contains(&binding.name) {
-            keepers.push(binding.name);
-        }
-    };
-    let all = Span::Prefix(format!("/{}/", one.binding.name.publisher()));
-    client.survey_between(u64::MAX..u64::MAX, all, note).await.map_err(failed)?;
-    Ok(keepers)
 }
 
 /// Fails unless every name is under a revoked key.

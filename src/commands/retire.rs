@@ -8,7 +8,7 @@ use indicatif::DecimalBytes;
 use ridgeline_config::Config;
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{Binding, Kind, Name, Tables};
-use ridgeline_publisher::{Origins, Publisher};
+use ridgeline_publisher::{Evidence, Origins, Publisher};
 use ridgeline_registry_client::limits::PATIENCE;
 use ridgeline_registry_client::{
     Error, Known, Life, Log, Refusal, RegistryClient, Span, dates_log,
@@ -22,6 +22,7 @@ use crate::exit::Exit;
 use crate::listing;
 use crate::output::{Report, excerpt};
 use crate::registry::{self, failed};
+use crate::remains::Remains;
 use crate::retiring::{self, Part, Parts, Unstored};
 
 #[derive(clap::Args)]
@@ -61,6 +62,15 @@ impl Args {
             Life::Gone => self.free,
         }
     }
+
+    /// Whether to look for what is left of a name in this state, although it has nothing left to do.
+    fn looks_back_on(&self, life: Life) -> bool {
+        life == Life::Gone && self.now && !self.free && self.older_than.is_none()
+    }
+
+    fn evidence(&self) -> Evidence {
+        if self.now { Evidence::Proof } else { Evidence::Pattern }
+    }
 }
 
 pub fn run(args: Args, context: &Context) -> Result<Report> {
@@ -85,12 +95,12 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
                 (spared, keepers) = withdraw(config, &client, &tables, &args, &mut choice).await?
             }
         }
+        let mut remains = Remains::default();
         if args.now {
-            keepers.extend(retiring::keepers(&client, &choice.names).await?);
-            keepers.sort();
-            keepers.dedup();
+            remains = Remains::of(&client, &tables, &choice.deleted()).await?;
+            remains.names.extend(keepers);
         }
-        report(&args, &choice, &spared, &keepers)
+        report(&args, &choice, &spared, &remains)
     })
 }
 
@@ -103,6 +113,14 @@ struct Choice {
     others: usize,
     /// Those of them that may be files of the release.
     unsure: Vec<Name>,
+    /// What it would be about too, had that not been deleted earlier. The bytes may still be there.
+    gone: Vec<Known>,
+}
+
+impl Choice {
+    fn deleted(&self) -> Vec<Known> {
+        [&self.names[..], &self.gone].concat()
+    }
 }
 
 /// Drops the names that are younger than `age`, but for the later deltas of an older release.
@@ -212,13 +230,18 @@ async fn withdraw(
         retiring::check_revoked(tables, chosen)?;
     }
     if args.now {
-        (copies, keepers) = retiring::copies(client, tables, chosen).await?;
+        if !args.recursive {
+            retiring::check_held_inside(client, &args.name, chosen).await?;
+        }
+        let doomed = [&chosen[..], &choice.gone].concat();
+        (copies, keepers) = retiring::copies(client, tables, &doomed).await?;
+        choice.gone.extend(copies.extract_if(.., |it| it.life == Life::Gone));
         let found = retiring::withdrawal_order(&copies);
         retiring::spare_needed(config, client, tables, &mut copies).await?;
         let taken: HashSet<_> = copies.iter().map(|it| &it.binding.name).collect();
         keepers.extend(found.into_iter().filter(|name| !taken.contains(name)));
     }
-    // They go first, since a rerun would not look for them once the file is gone. But only the
+    // They go first, since a rerun may find no manifest once the names are gone. But only the
     // registry knows whether it will refuse a free.
     let (before, after) = if args.free { (&[][..], &copies[..]) } else { (&copies[..], &[][..]) };
     let purge = async |names: &[Known]| match args.dry_run || names.is_empty() {
@@ -344,18 +367,15 @@ async fn choose(
     tables: &Tables,
     args: &Args,
 ) -> Result<Choice> {
-    let (mut top, mut under, mut releases) = (None, Vec::new(), HashSet::new());
+    let (mut top, mut under, mut gone, mut inner) = (None, Vec::new(), Vec::new(), HashSet::new());
     let mut latest_other = None;
     listing::visit(client, args.name.as_str(), 0, |known| {
         if known.binding.name == args.name {
             top = Some(known);
             return;
         }
-        // A live release takes along the files that a retired one under it had to leave.
-        let is_top_live = top.as_ref().is_some_and(|top: &Known| top.life == Life::Live);
-        if known.binding.kind == Kind::Release && (known.life == Life::Live || !is_top_live) {
-            releases.insert(known.binding.name.clone());
-        }
+        inner.extend((known.binding.kind == Kind::Release).then(|| known.binding.name.clone()));
+        gone.extend(args.looks_back_on(known.life).then(|| known.clone()));
         match args.concerns(known.life) {
             true => under.push(known),
             false => latest_other = Some(known),
@@ -365,15 +385,24 @@ async fn choose(
     let (all, mut unsure) = (under.len(), Vec::new());
     let release = top.as_ref().filter(|top| top.binding.kind == Kind::Release);
     let is_release = release.is_some();
-    if !args.recursive {
-        under.retain(|it| {
-            let name = &it.binding.name;
-            it.binding.kind == Kind::File && !name.folders().any(|it| releases.contains(&it))
-        });
-        match release {
-            Some(it) => unsure = keep_parts(config, client, tables, args, it, &mut under).await?,
-            None => under.clear(),
+    match release {
+        _ if args.recursive => {}
+        Some(release) => {
+            let is_inside = |it: &Known| it.binding.name.folders().any(|it| inner.contains(&it));
+            // An undo adds those that it needs of them later.
+            under.retain(|it| !(args.undo && is_inside(it)));
+            let parts = narrow(config, client, tables, args, release, &mut under).await?;
+            let judge = |it: &Known| match &parts {
+                // The files of a release inside are in no doubt, unless this one may list them too.
+                Some(parts) if is_inside(it) && !parts.may_list(&it.binding.name) => Part::No,
+                Some(parts) => parts.judge(it),
+                None => Part::Yes,
+            };
+            let others = under.extract_if(.., |it| judge(it) != Part::Yes);
+            unsure.extend(others.filter(|it| judge(it) == Part::Unsure).map(|it| it.binding.name));
+            gone.retain(|it| may_be_file_of(release, it) && judge(it) != Part::No);
         }
+        None => (under, gone) = (Vec::new(), Vec::new()),
     }
     let others = all - under.len();
     let nothing_to_do = under.is_empty() && top.as_ref().is_none_or(|it| !args.concerns(it.life));
@@ -384,55 +413,63 @@ async fn choose(
         }
         _ => {}
     }
+    gone.extend(top.clone().filter(|top| args.looks_back_on(top.life)));
     let chosen = top.filter(|top| args.concerns(top.life)).into_iter().chain(under);
-    Ok(Choice { names: chosen.collect(), is_release, others, unsure })
+    Ok(Choice { names: chosen.collect(), is_release, others, unsure, gone })
 }
 
-/// Drops from `files` those that are not known to be the release's, and returns those that may be.
-async fn keep_parts(
+/// A release is bound after its files, but may gain parts of its own later.
+fn may_be_file_of(release: &Known, file: &Known) -> bool {
+    let is_own = listing::is_internal(&release.binding.name, &file.binding.name);
+    file.binding.kind == Kind::File && (is_own || file.first < release.first)
+}
+
+/// Drops from `files` those that cannot be the release's. Returns what judges the rest, unless all
+/// of them count.
+async fn narrow(
     config: &Config,
     client: &RegistryClient,
     tables: &Tables,
     args: &Args,
     release: &Known,
     files: &mut Vec<Known>,
-) -> Result<Vec<Name>> {
+) -> Result<Option<Parts>> {
     let is_own = |it: &Known| listing::is_internal(&release.binding.name, &it.binding.name);
-    // A release is bound after its files, and retired before them.
+    files.retain(|file| may_be_file_of(release, file));
+    // A release is retired before its files.
     files.retain(|file| match (release.life, file.life) {
         (Life::Held { position: retired, .. }, Life::Held { position, .. })
             if position < retired =>
         {
             !args.undo && is_own(file)
         }
-        _ => is_own(file) || file.first < release.first,
+        _ => true,
     });
     if args.undo && release.life != Life::Live {
         retiring::keep_needed(client, release, files).await?;
-        return Ok(Vec::new());
+        return Ok(None);
     } else if files.iter().all(is_own) {
-        return Ok(Vec::new());
+        return Ok(None);
     }
     let parts = match release.life == Life::Live && !tables.is_revoked(release.binding.key) {
         true => Parts::by_manifest(config, release).await.context(
             "cannot read from an edge which files the release has; --recursive takes all under its \
              name",
         )?,
-        false => Parts::by_origins(client, release).await?,
+        false => Parts::by_origins(client, release, args.evidence()).await?,
     };
-    let others = files.extract_if(.., |file| parts.judge(file) != Part::Yes);
-    Ok(others.filter(|it| parts.judge(it) == Part::Unsure).map(|it| it.binding.name).collect())
+    Ok(Some(parts))
 }
 
 /// Fails if `--now` may have left some of the content.
-fn report(args: &Args, choice: &Choice, spared: &[Refusal], keepers: &[Name]) -> Result<Report> {
+fn report(args: &Args, choice: &Choice, spared: &[Refusal], remains: &Remains) -> Result<Report> {
     let Choice { names: chosen, others, unsure, .. } = choice;
     let (name, count) = (&args.name, chosen.len());
     let bytes = chosen.iter().fold(0_u64, |sum, it| sum.saturating_add(it.binding.length));
     let ([done, would], note) = match args {
         Args { undo: true, .. } => (["brought back", "would bring back"], ""),
         Args { free: true, .. } => (["freed", "would free"], ""),
-        _ if !keepers.is_empty() => (["withdrew", "would withdraw"], ""),
+        _ if !remains.is_empty() => (["withdrew", "would withdraw"], ""),
         Args { now: true, .. } => (["deleted", "would delete"], ""),
         _ => (["retired", "would retire"], ". While origins hold it, --undo brings it back"),
     };
@@ -450,21 +487,18 @@ fn report(args: &Args, choice: &Choice, spared: &[Refusal], keepers: &[Name]) ->
     if let Some(why) = spared.first() {
         text += &format!("\n{} names stay, since they are in use. For one: {why}", spared.len());
     }
-    text += &excerpt(
-        "\nNo edge serves it, but its bytes stay on the origins until these names, which share its \
-         trees or may have copies, are deleted too:",
-        keepers,
-    );
+    text += &format!("\n{}", remains.describe());
     let doubt = excerpt(
-        "\nThese are left. They are older than the release, whose manifest is unreadable or \
-         under a revoked key. Retire each that is one of its files, or give --recursive:",
+        "These are left. They are older than the release, whose manifest is unreadable or under a \
+         revoked key. Retire each that is one of its files, or give --recursive if all are:",
         unsure,
     );
-    ensure!(!args.now || doubt.is_empty(), "{}{}", text.trim_end(), doubt.trim_end());
+    ensure!(!args.now || doubt.is_empty(), "{text}{}", doubt.trim_end());
     text += &doubt;
     let json = json!({
         "name": name, "names": count, "bytes": bytes, "other_names": others,
-        "shared_names": spared.len(), "bytes_kept_by": keepers, "dry_run": args.dry_run,
+        "shared_names": spared.len(), "bytes_kept_by": remains.names,
+        "bytes_may_be_on": remains.origins(), "dry_run": args.dry_run,
     });
     Ok(Report::new(text, json))
 }

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use anyhow::Result;
 use ridgeline_proof::catalogue::{Act, Entry};
-use ridgeline_proof::{Binding, KeyId, Kind, Label, Name, Tables};
-use ridgeline_publisher::Vouched;
+use ridgeline_proof::{Binding, GrantedKey, KeyId, Kind, Label, Name, Tables};
+use ridgeline_publisher::{Evidence, Vouched};
 use ridgeline_registry_client::{Known, Life, Log, RegistryClient, Span};
 
+use super::runs::Runs;
 use super::since::{OpeningPublish, Since};
 use crate::listing;
 use crate::registry::failed;
@@ -16,11 +17,15 @@ use crate::retiring::{self, Part};
 /// What is known of the theft.
 pub struct Theft {
     pub keys: Vec<KeyId>,
+    /// The same keys.
+    pub grants: Vec<GrantedKey>,
     pub since: Since,
     pub publisher: Label,
     /// What every name that the keys could change starts with.
     pub prefix: String,
     pub record: Vouched,
+    /// What it takes to count a name as part of the thief's first release.
+    pub evidence: Evidence,
 }
 
 /// What there is to do. A name is in one list, but for those both retired and unsigned.
@@ -45,6 +50,11 @@ pub struct Damage {
     pub overruled: Vec<String>,
     /// Other revoked keys that had just changed what the thief changed.
     pub suspects: BTreeSet<KeyId>,
+    /// Names like the unknown ones, but served, since a run with a later start has signed them.
+    pub misjudged: Vec<Known>,
+    /// Names below this entry count as the owner's.
+    pub older: u64,
+    pub runs: Runs,
 }
 
 /// How far this run has come.
@@ -90,10 +100,15 @@ impl Theft {
         let note = |at, entry| logs.push((at, entry));
         client.log(Log::Retires, all.clone(), since, note).await.map_err(failed)?;
         let boundary = self.since.place(&logs)?;
+        let runs = Runs::among(&logs, &self.grants, &tables);
         if stage == Stage::BeforeRepair {
+            if let Since::Ago(_) = self.since {
+                runs.check_span(boundary.older)?;
+            }
             self.since.check_not_late(client, (all, &self.keys), &logs, boundary).await?;
         }
-        let opening = OpeningPublish::find(client, self.since, &self.keys, &logs).await?;
+        let opening =
+            OpeningPublish::find(client, self.since, &self.keys, &logs, self.evidence).await?;
         let (mut names, mut channels) = (BTreeMap::new(), BTreeMap::new());
         for (_, entry) in logs.into_iter().filter(|(at, _)| *at >= boundary.start) {
             match entry {
@@ -106,7 +121,7 @@ impl Theft {
             }
         }
 
-        let mut damage = Damage { tables, ..Damage::default() };
+        let mut damage = Damage { tables, older: boundary.older, runs, ..Damage::default() };
         for (channel, trail) in channels {
             let now = damage.target(&channel).cloned();
             if let Some(was) = damage.judge(&channel, trail, &now).filter(|was| *was != now) {
@@ -117,6 +132,7 @@ impl Theft {
         let (span, mut older) = (Span::Prefix(self.prefix.clone()), HashMap::new());
         let note = |it: Known| _ = older.insert(it.binding.name.clone(), it.binding);
         client.survey_between(since..boundary.older, span.clone(), note).await.map_err(failed)?;
+        let misjudged = damage.runs.misjudged(client, &span, boundary.older).await?;
         let note = |known: Known| {
             let (name, is_live) = (&known.binding.name, known.life == Life::Live);
             let was_live = names.remove(name).and_then(|it| damage.judge(name, it, &is_live));
@@ -128,6 +144,11 @@ impl Theft {
                 first if first >= boundary.older || in_opening == Part::Unsure => Age::Unsure,
                 _ => Age::Older,
             };
+            let is_served = is_live && !damage.tables.is_revoked(known.binding.key);
+            let is_in_doubt = age != Age::Older && !self.record.contains(&known.binding);
+            if is_served && is_in_doubt && misjudged.contains(name) {
+                damage.misjudged.push(known.clone());
+            }
             let older = older.remove(name).filter(|_| age == Age::Older);
             self.sort(&mut damage, age, known, older, was_live);
         };

@@ -8,12 +8,15 @@
 
 mod damage;
 mod report;
+mod runs;
 mod since;
+
+use std::collections::HashSet;
 
 use anyhow::{Result, bail, ensure};
 use ridgeline_config::Config;
 use ridgeline_proof::{Binding, GrantedKey, KeyId, Name, Tables};
-use ridgeline_publisher::{Error, Publisher};
+use ridgeline_publisher::{Error, Evidence, Publisher};
 use ridgeline_registry_client::{
     Error as RegistryError, Known, Life, Refusal, RegistryClient, Sighting,
 };
@@ -26,6 +29,7 @@ use crate::context::Context;
 use crate::exit::Exit;
 use crate::output::Report;
 use crate::registry::{self, failed};
+use crate::remains::Remains;
 use crate::{moving, retiring};
 
 /// One step can clear the way for an earlier one, as when a freed name lets a channel go back.
@@ -70,13 +74,18 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         };
         let record = owner.vouched().await.map_err(publish::failed)?;
         let keys = args.key_id.clone();
-        let theft = Theft { keys, since: args.since, publisher, prefix, record };
+        let evidence = if args.now { Evidence::Proof } else { Evidence::Pattern };
+        let theft =
+            Theft { keys, grants: stolen, since: args.since, publisher, prefix, record, evidence };
 
         let mut damage = theft.assess(&client, Stage::BeforeRepair).await?;
         let mut planned = Tasks::of(&args, &damage);
+        let on_trust = report::on_trust(&damage, &theft.record);
         if args.dry_run {
-            return Ok(report::dry_run(&args, &planned, &damage));
+            return Ok(report::dry_run(&args, &planned, &damage, &on_trust));
         }
+        damage.runs.log(&client, &theft.grants, damage.older).await?;
+        let doomed = if args.now { to_discard(&args, &damage) } else { Vec::new() };
         let mut repair = Repair { args: &args, config, client, owner, obstacles: Vec::new() };
         let mut left = planned.clone();
         for _ in 0..PASSES_MAX {
@@ -91,7 +100,12 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
             }
             planned.extend(&left);
         }
-        report::outcome(&args, planned, &left, &damage, &repair.obstacles)
+        let is_left = HashSet::<_>::from_iter(damage.unknown.iter().map(|it| &it.binding.name));
+        let freed =
+            Vec::from_iter(doomed.into_iter().filter(|it| !is_left.contains(&it.binding.name)));
+        let notes =
+            on_trust + &Remains::of(&repair.client, &damage.tables, &freed).await?.describe();
+        report::outcome(&args, planned, &left, &damage, &repair.obstacles, &notes)
     })
 }
 

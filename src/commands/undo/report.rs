@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use ridgeline_proof::Name;
+use ridgeline_publisher::Vouched;
 use ridgeline_registry_client::{Known, Life};
 use serde_json::json;
 
@@ -56,18 +57,21 @@ impl Tasks {
     }
 }
 
-pub fn dry_run(args: &Args, planned: &Tasks, damage: &Damage) -> Report {
-    let (text, json) = describe(args, planned, damage);
-    let mut newest: Vec<_> = damage.unsigned.iter().collect();
+/// The names that only `--since` says are the owner's.
+pub fn on_trust(damage: &Damage, record: &Vouched) -> String {
+    let mut newest =
+        Vec::from_iter(damage.unsigned.iter().filter(|it| !record.contains(&it.binding)));
     newest.sort_by_key(|it| std::cmp::Reverse(it.first));
-    let newest = excerpt(
-        "The newest names to be signed again. If any is the thief's, give an earlier --since:",
+    excerpt(
+        "These count as yours only since they are older, the newest first. If any is the thief's, \
+         give an earlier --since:",
         &with_entries(newest),
-    );
-    Report::new(
-        format!("A dry run: none of this was done.\n{text}{newest}{}", doubts(damage)),
-        json,
     )
+}
+
+pub fn dry_run(args: &Args, planned: &Tasks, damage: &Damage, notes: &str) -> Report {
+    let (text, json) = describe(args, planned, damage);
+    Report::new(format!("A dry run: none of this was done.\n{text}{notes}{}", doubts(damage)), json)
 }
 
 /// `damage` and `left` are as they are after the repair. Fails unless nothing is left.
@@ -77,6 +81,7 @@ pub fn outcome(
     left: &Tasks,
     damage: &Damage,
     obstacles: &[String],
+    notes: &str,
 ) -> Result<Report> {
     let (mut done, lost) = (planned, names::<BTreeSet<_>>(&damage.lost));
     for (list, left) in done.lists_mut().into_iter().zip(left.lists()) {
@@ -94,9 +99,9 @@ pub fn outcome(
         );
     }
     if !trouble.is_empty() {
-        bail!("\n{text}{}", trouble.trim_end());
+        bail!("\n{text}{notes}{}", trouble.trim_end());
     }
-    Ok(Report::new(text, json))
+    Ok(Report::new(text + notes, json))
 }
 
 fn with_entries(names: Vec<&Known>) -> Vec<String> {
@@ -117,7 +122,12 @@ fn doubts(damage: &Damage) -> String {
          were stolen, or else give a later --since:",
         &Vec::from_iter(&damage.suspects),
     );
-    undated + &suspects
+    let misjudged = excerpt(
+        "Still served, since a run with a later --since signed them as yours. Retire those that are \
+         the thief's, and publish the others again from this machine:",
+        &with_entries(damage.misjudged.iter().collect()),
+    );
+    undated + &suspects + &misjudged
 }
 
 fn describe(args: &Args, tasks: &Tasks, damage: &Damage) -> (String, serde_json::Value) {

@@ -5,6 +5,7 @@ use std::time::SystemTime;
 use anyhow::{Result, ensure};
 use ridgeline_proof::catalogue::{Act, ChannelMove, Entry};
 use ridgeline_proof::{KeyId, Name};
+use ridgeline_publisher::Evidence;
 use ridgeline_registry_client::{Known, RegistryClient, Span};
 
 use crate::listing::{self, Zone};
@@ -19,6 +20,8 @@ const COMMITS_SECONDS_MAX: u64 = 300;
 #[derive(Clone, Copy)]
 pub enum Since {
     UnixSeconds(u64),
+    /// The same, but it was given as a span before now.
+    Ago(u64),
     Entry(u64),
 }
 
@@ -40,16 +43,16 @@ impl Since {
             "expected a time in UTC that ends in Z, such as 2027-01-05T03:00:00Z, a span such as \
              36h, or an entry number",
         )?;
-        Ok(Self::UnixSeconds(
-            time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs(),
-        ))
+        let moment = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+        let is_span = humantime::parse_duration(text).is_ok();
+        Ok(if is_span { Self::Ago(moment) } else { Self::UnixSeconds(moment) })
     }
 
     /// A position below which everything is older, by the publisher's channel logs.
     pub fn earliest(self, moves: &[(u64, Entry)]) -> u64 {
         let moment = match self {
             Self::Entry(start) => return start,
-            Self::UnixSeconds(moment) => moment,
+            Self::UnixSeconds(moment) | Self::Ago(moment) => moment,
         };
         let is_older =
             |entry: &Entry| matches!(entry, Entry::Channel(it) if it.by.unix_seconds < moment);
@@ -84,7 +87,9 @@ impl Since {
         }
         let is_in_time = match self {
             Self::Entry(start) => start <= end,
-            Self::UnixSeconds(_) => boundary.older < end && boundary.start != u64::MAX,
+            Self::UnixSeconds(_) | Self::Ago(_) => {
+                boundary.older < end && boundary.start != u64::MAX
+            }
         };
         let dated = last.map(|(_, act)| format!(", and the last date is {}", listing::date(act)));
         ensure!(
@@ -101,7 +106,7 @@ impl Since {
     pub fn place(self, logs: &[(u64, Entry)]) -> Result<Boundary> {
         let moment = match self {
             Self::Entry(start) => return Ok(Boundary { older: start, start }),
-            Self::UnixSeconds(moment) => moment,
+            Self::UnixSeconds(moment) | Self::Ago(moment) => moment,
         };
         let (mut older, mut start, mut has_dates) = (0, u64::MAX, false);
         for (position, entry) in logs {
@@ -149,6 +154,7 @@ impl OpeningPublish {
         since: Since,
         keys: &[KeyId],
         logs: &[(u64, Entry)],
+        evidence: Evidence,
     ) -> Result<Option<Self>> {
         let moves = logs.iter().filter_map(|(at, entry)| match entry {
             Entry::Channel(moved) => Some((*at, moved)),
@@ -159,7 +165,7 @@ impl OpeningPublish {
             moved.by.key.is_some_and(|key| keys.contains(&key))
                 && match since {
                     Since::Entry(entry) => *at == entry,
-                    Since::UnixSeconds(time) => moved.by.unix_seconds == time,
+                    Since::UnixSeconds(time) | Since::Ago(time) => moved.by.unix_seconds == time,
                 }
         };
         let first = moves.iter().filter(is_named).min_by_key(|(at, _)| *at);
@@ -179,7 +185,7 @@ impl OpeningPublish {
         let start = recent.map(|(at, _)| *at).min().filter(|_| date.is_some()).unwrap_or(0);
         let last_move = earlier().map(|(at, _)| *at).filter(|at| *at < known.first).max();
         let start = start.max(last_move.unwrap_or(0));
-        let parts = Parts::by_origins(client, &known).await?;
+        let parts = Parts::by_origins(client, &known, evidence).await?;
         // Once the release is freed nothing marks the names beside it as unsure, so it waits too.
         let is_alone = parts.last_unsure.is_none_or(|entry| entry < start);
         let is_certain = is_alone && date.is_some() && matches!(since, Since::Entry(_));

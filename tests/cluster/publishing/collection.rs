@@ -112,7 +112,6 @@ fn unfinished_uploads_show_in_the_quota_and_are_freed_by_command_or_with_their_k
 }
 
 #[test]
-#[should_panic(expected = "known issue: an unfinished upload keeps deleted bytes")]
 fn a_file_is_not_called_deleted_while_an_unfinished_upload_has_its_bytes() {
     let (mut overlay, leak) = (start(&[]), noise(1, 100_000));
     // The first try packs it with a neighbour, so the second makes another tree.
@@ -136,11 +135,24 @@ fn a_file_is_not_called_deleted_while_an_unfinished_upload_has_its_bytes() {
         fs::read(pack).is_ok_and(|all| all.windows(64).any(|it| *it == leak[50_000..50_064]))
     };
     let is_stored = || overlay.packs("origin-0").into_iter().any(has_it);
-    let stays = overlay.metric("origin-0", "origin_trees") == 1 && is_stored();
+    let said = String::from_utf8_lossy(&done.stdout);
+    assert!(
+        is_stored() && said.starts_with("withdrew") && said.contains("abort-uploads"),
+        "{said}"
+    );
+    let left = |overlay: &super::Overlay, name: &str| {
+        overlay.line(&format!("retire {name} --now")).succeeds()["bytes_may_be_on"].to_string()
+    };
+    assert!(left(&overlay, "/studio/leak").contains("origin-0"));
+    for (name, bytes, is_left) in
+        [("/studio/copy", &leak[..], true), ("/studio/new", b"new", false)]
+    {
+        overlay.publish(name, bytes);
+        eventually("every origin answers", || (left(&overlay, name) != "[]") == is_left);
+    }
     overlay.line("publisher abort-uploads studio").succeeds();
     eventually("the bytes are gone", || !is_stored());
-    let is_false = stays && done.stdout.starts_with(b"deleted");
-    assert!(!is_false, "known issue: an unfinished upload keeps deleted bytes");
+    eventually("it says so", || left(&overlay, "/studio/leak") == "[]");
 }
 
 #[test]

@@ -88,6 +88,34 @@ fn names_that_look_like_a_releases_first_commit_are_not_deleted_with_it() {
 }
 
 #[test]
+fn a_large_file_of_a_revoked_release_is_retired_with_it_but_not_deleted_on_its_word() {
+    let overlay = start();
+    overlay.build("evil");
+    overlay.export("thief");
+    // The catalogue would look the same if the owner had published it a moment earlier.
+    fs::write(overlay.path("evil/a"), vec![7; 5 << 20]).unwrap();
+    for publish in ["/studio/1", "/studio/2", "/studio/3 --channel /studio/stable"] {
+        overlay.on("thief", &format!("publish evil {publish}")).succeeds();
+    }
+    overlay.revoke_key();
+    overlay.add_key("");
+    overlay.line("retire /studio/1").succeeds();
+    assert!(overlay.line("retire /studio/2 --now").fails_with(1).contains("/studio/2/a"));
+    let live = overlay.names("--all");
+    assert!(live[0] == "/studio/2/a" && live[1] == "/studio/3", "{live:?}");
+    overlay.line("retire /studio/2 --now --recursive").succeeds();
+
+    let since = overlay.line("channel log /studio/stable").succeeds()["moves"][0]["entry"].take();
+    let undo = |rest: String| overlay.line(&format!("key undo {} --since {rest}", overlay.key));
+    let planned = undo(format!("{since} --discard --dry-run")).succeeds();
+    assert!(planned["unknown"].to_string().contains("/studio/3/a"), "{planned}");
+    let unsure = undo(format!("{since} --discard --now")).fails_with(1);
+    let (_, entry) = unsure.split_once("/studio/3/a (entry ").unwrap();
+    undo(format!("{} --discard --now", entry.split(')').next().unwrap())).succeeds();
+    assert_eq!(overlay.names("--all"), [""; 0]);
+}
+
+#[test]
 fn a_held_release_whose_manifest_no_origin_gives_loses_no_file_on_a_guess() {
     let mut overlay = start();
     overlay.build("one");
@@ -169,61 +197,25 @@ fn deleting_a_held_release_leaves_the_holds_of_its_neighbours() {
 }
 
 #[test]
-fn deleting_a_file_says_which_names_keep_its_bytes() {
-    let overlay = start();
-    overlay.build("one");
-    for step in ["publish one /studio/1", "retire /studio/1", "retire /studio/1/game --undo"] {
-        overlay.line(step).succeeds();
-    }
-    let kept_by = |words| overlay.line(words).succeeds()["bytes_kept_by"].take().to_string();
-    assert!(kept_by("retire /studio/1/data/level --now").contains("\"/studio/1/game\""));
-    assert_eq!(kept_by("retire /studio/1 --recursive --now"), "[]");
-}
-
-#[test]
-fn a_file_is_not_called_deleted_while_the_blocks_of_an_unread_release_may_have_it() {
-    let mut overlay = start();
-    overlay.build("one");
-    // So it shares no tree with the release.
-    overlay.line("publish one/game /studio/1/game").succeeds();
-    overlay.line("publish one /studio/1").succeeds();
-    overlay.line("retire /studio/1").succeeds();
-    ["origin-0", "origin-1", "origin-2"].iter().for_each(|id| overlay.kill(id).unwrap());
-    let done = overlay.command().args(["retire", "/studio/1/game", "--now"]).output().unwrap();
-    let (said, block) = (String::from_utf8_lossy(&done.stdout), "/studio/1/.ridgeline/block-0");
-    assert!(overlay.names("--all --held").iter().any(|it| it == block));
-    assert!(said.starts_with("withdrew") && said.contains(block), "{done:?}");
-}
-
-#[test]
-fn a_file_is_not_called_deleted_while_a_block_that_must_stay_has_it() {
-    let (overlay, block) = (start(), "/studio/a/1/.ridgeline/block-0");
-    ["one", "outer"].into_iter().for_each(|build| overlay.build(build));
-    overlay.line("publish one/game /studio/a/1/game").succeeds();
-    overlay.line("publish one /studio/a/1").succeeds();
-    overlay.line("retire /studio/a/1").succeeds();
-    overlay.line(&format!("retire {block} --undo")).succeeds();
-    overlay.line("publish outer /studio/a").succeeds();
-    let done = overlay.line("retire /studio/a/1/game --now").succeeds();
-    assert!(overlay.names("--all").iter().any(|it| it == block));
-    assert_eq!(done["bytes_kept_by"][0], block);
-}
-
-#[test]
 fn a_name_that_is_published_again_or_brought_back_is_young_again() {
     let overlay = start();
-    ["a", "b", "c"].iter().for_each(|it| overlay.publish(&format!("/studio/replays/{it}"), b"x"));
-    overlay.line("retire /studio/replays/a --now").succeeds();
-    overlay.line("retire /studio/replays/b").succeeds();
-    std::thread::sleep(Duration::from_secs(4));
-    let began = Instant::now();
-    overlay.publish("/studio/replays/a", b"x");
-    overlay.line("retire /studio/replays/b --undo").succeeds();
-    overlay.line("retire /studio/replays --recursive --older-than 3s --now").succeeds();
-    // On a busy machine they may have aged by now.
-    if began.elapsed() < Duration::from_secs(3) {
-        assert_eq!(overlay.names("--all"), ["/studio/replays/a", "/studio/replays/b"]);
-    }
+    // On a busy machine they may age before the command looks, which calls for a longer span.
+    let left_by = |seconds: u64| {
+        let (folder, age) = (format!("/studio/{seconds}"), Duration::from_secs(seconds));
+        ["a", "b", "c"].iter().for_each(|it| overlay.publish(&format!("{folder}/{it}"), b"x"));
+        overlay.line(&format!("retire {folder}/a --now")).succeeds();
+        overlay.line(&format!("retire {folder}/b")).succeeds();
+        std::thread::sleep(age + Duration::from_secs(1));
+        let began = Instant::now();
+        overlay.publish(&format!("{folder}/a"), b"x");
+        overlay.line(&format!("retire {folder}/b --undo")).succeeds();
+        overlay
+            .line(&format!("retire {folder} --recursive --older-than {seconds}s --now"))
+            .succeeds();
+        (began.elapsed() < age).then(|| (overlay.names(&folder), folder))
+    };
+    let (left, folder) = [3, 15, 75].into_iter().find_map(left_by).expect("they take under 75 s");
+    assert_eq!(left, [format!("{folder}/a"), format!("{folder}/b")]);
 }
 
 #[cfg(feature = "program-tests")]

@@ -89,14 +89,14 @@ fn a_release_is_signed_again_only_after_its_last_file() {
 #[test]
 fn a_large_release_is_freed_only_after_its_last_file() {
     let overlay = with_large_revoked_release();
-    overlay.line("retire /studio/1 --now --free").succeeds();
+    overlay.line("retire /studio/1 --now --free --recursive").succeeds();
     block_on(assert_release_changed_last(&overlay));
 }
 
 #[test]
 fn a_large_release_is_deleted_only_after_its_last_file() {
     let overlay = with_large_revoked_release();
-    overlay.line("retire /studio/1 --now").succeeds();
+    overlay.line("retire /studio/1 --now --recursive").succeeds();
     block_on(async {
         let publisher = overlay.studio().await;
         let is_gone_before = async |size, text: &str| {

@@ -10,6 +10,8 @@ mod manifests;
 mod moves;
 mod neighbours;
 mod quotas;
+mod remains;
+mod reruns;
 mod restores;
 mod retire;
 mod theft;

@@ -135,16 +135,3 @@ fn a_free_that_is_refused_deletes_no_part_of_the_release() {
     overlay.line("retire /studio/1/game --now --free").fails_with(1);
     assert_eq!(overlay.names("--all --held"), held);
 }
-
-#[test]
-#[should_panic(expected = "known issue: a file under an inner release is left in silence")]
-fn deleting_a_release_leaves_no_file_of_it_served_in_silence() {
-    let overlay = start();
-    overlay.build("one");
-    overlay.line("publish one /studio/1").succeeds();
-    std::fs::remove_file(overlay.path("one/data/level")).unwrap();
-    overlay.line("publish one /studio/1/data").succeeds();
-    let is_done = overlay.line("retire /studio/1 --now").code == 0;
-    let is_left = overlay.names("--all").contains(&"/studio/1/data/level".to_owned());
-    assert!(!(is_done && is_left), "known issue: a file under an inner release is left in silence");
-}

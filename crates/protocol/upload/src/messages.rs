@@ -91,6 +91,14 @@ pub enum Request {
         /// Where that byte is in the manifest.
         offset: u64,
     },
+    /// Gets [`Success::Files`] for a publisher's trees that no name is bound to. Only the operator
+    /// may ask. Since level 2.
+    Unfinished {
+        /// The publisher.
+        publisher: Label,
+        /// Where the page before ended.
+        after: Option<Hash>,
+    },
 }
 
 /// An origin's answer to one [`Request`].
@@ -113,6 +121,13 @@ pub enum Success {
     Working,
     /// The next bytes, at most [`crate::limits::PIECE_BYTES`].
     Bytes(Vec<u8>),
+    /// One page of the files that some trees have bytes of.
+    Files {
+        /// Each one's name and digest. A page may be empty and still not the last.
+        files: Vec<(Name, Hash)>,
+        /// What to pass as `after` for the next page. `None` on the last.
+        next: Option<Hash>,
+    },
 }
 
 /// What one publisher's trees take on an origin. A byte that several trees share counts once, in

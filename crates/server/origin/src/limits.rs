@@ -130,6 +130,12 @@ pub const COLLECT_GRACE: Duration = Duration::from_secs(2);
 /// Trees that the collector or the scrubber takes from the index at once.
 pub const REVIEW_BATCH: usize = 4096;
 
+/// Trees that are looked at for one page of unfinished files. Each may cost a seek.
+pub const LISTED_TREES_MAX: usize = 256;
+
+/// Such a page ends with the tree that brings it to so many files, so that it fits a frame.
+pub const LISTED_FILES_MAX: usize = 512;
+
 /// The least that a tree counts against the scrub rate, since each one costs a seek.
 pub const SCRUB_BYTES_MIN: u64 = 64 << 10;
 

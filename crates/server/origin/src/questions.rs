@@ -1,11 +1,13 @@
 //! What a command must know of retired content before it deletes that or brings it back.
 
-use ridgeline_proof::{Hash, Kind, Name};
+use ridgeline_proof::{Hash, Kind, Label, Name};
 use ridgeline_upload::limits::PIECE_BYTES;
 use ridgeline_upload::{Layout, Need, Offered, Ranges, Refused, Reply, Success};
 
 use crate::Replica;
+use crate::limits::{LISTED_FILES_MAX, LISTED_TREES_MAX};
 use crate::session::{check_count, disk};
+use crate::store::Purpose;
 
 /// Which of any publisher's trees the index has no good copy of.
 pub async fn lacking(replica: &Replica, trees: Vec<Offered>) -> Reply {
@@ -16,6 +18,34 @@ pub async fn lacking(replica: &Replica, trees: Vec<Offered>) -> Reply {
         row.is_none_or(|it| it.intact().is_none()).then(|| Need::whole(tree.sketch.bytes()))
     });
     Ok(Success::Lacking(needs.collect()))
+}
+
+/// A page of the files in a publisher's unfinished uploads. No purge reaches their trees.
+pub async fn unfinished(replica: &Replica, publisher: Label, after: Option<Hash>) -> Reply {
+    if after.is_none() {
+        replica.catch_up().await?;
+    }
+    let read = move |replica: &Replica| {
+        let batch = replica.store.summary().review_after(after, LISTED_TREES_MAX);
+        let roots = Vec::from_iter(batch.into_iter().map(|(root, _)| root));
+        let (mut files, mut next) = (Vec::new(), None);
+        for (root, row) in roots.iter().zip(replica.store.rows(&roots)?) {
+            if row
+                .is_some_and(|it| it.publisher == publisher && it.purpose() == Purpose::Unfinished)
+                && let Some(tree) = replica.store.describe(root)?
+            {
+                files.extend(
+                    tree.header.layout.runs().iter().map(|it| (it.name.clone(), it.digest)),
+                );
+            }
+            next = Some(*root);
+            if files.len() >= LISTED_FILES_MAX {
+                break;
+            }
+        }
+        Ok(Success::Files { files, next })
+    };
+    replica.blocking(read).await.map_err(disk)
 }
 
 /// A piece of the manifest `name`, from `offset` on.

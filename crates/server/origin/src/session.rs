@@ -67,6 +67,9 @@ pub async fn serve_operator(replica: &Replica, mut link: Link) -> Result<(), Lin
             Request::Manifest { name, root, offset } => {
                 questions::manifest(replica, name, root, offset).await
             }
+            Request::Unfinished { publisher, after } => {
+                questions::unfinished(replica, publisher, after).await
+            }
             request => account_for(replica, request).await,
         };
         link.send(&reply).await?;
@@ -140,6 +143,7 @@ impl Session<'_> {
                 }
                 other => Err(other.err().unwrap_or(Refused::NotAllowed)),
             },
+            Request::Unfinished { .. } => Err(Refused::NotAllowed),
         };
         Ok(ready(reply).boxed())
     }

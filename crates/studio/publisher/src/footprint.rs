@@ -2,7 +2,8 @@
 //!
 //! A publish binds its files in byte order, then the release's own parts, and the manifest last, all
 //! under one key. It fills each tree of small files before it begins the next. An earlier name can fit
-//! this pattern by chance, so the manifest must list it too.
+//! this pattern by chance, so the manifest must list it too. Even that is no proof, since the catalogue
+//! does not show where a commit begins. Only a tree that a name shares with the manifest is.
 
 use std::collections::HashSet;
 
@@ -13,8 +14,17 @@ use ridgeline_release::STATE_FOLDER;
 
 use crate::limits::SHARED_SEGMENTS_MAX;
 
-/// Those of `under`, which are all the names under `release` in any state, that fit the pattern.
-pub fn published_with(release: &Known, under: &[Known]) -> HashSet<Name> {
+/// How sure it must be that a name was bound with a release.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Evidence {
+    /// It fits the pattern. That is enough for a change that can be undone.
+    Pattern,
+    /// It also shares the manifest's tree.
+    Proof,
+}
+
+/// Those of `under`, which are all the names under `release` in any state, that have the evidence.
+pub fn published_with(release: &Known, under: &[Known], evidence: Evidence) -> HashSet<Name> {
     let mut earlier: Vec<_> = under.iter().filter(|it| it.first < release.first).collect();
     earlier.push(release);
     earlier.sort_by_key(|it| it.first);
@@ -35,7 +45,7 @@ pub fn published_with(release: &Known, under: &[Known]) -> HashSet<Name> {
 
     let own_folder = format!("{}/{STATE_FOLDER}", release.binding.name);
     let (mut names, mut next_file, mut next_tree) = (HashSet::new(), None, None);
-    for Known { binding, .. } in run {
+    for known @ Known { binding, .. } in run {
         let is_manifest = binding.name == release.binding.name;
         let is_file = !is_manifest && !binding.name.is_within(&own_folder);
         if is_file && next_file.replace(&binding.name).is_some_and(|next| *next <= binding.name) {
@@ -49,7 +59,8 @@ pub fn published_with(release: &Known, under: &[Known]) -> HashSet<Name> {
                 break;
             }
         }
-        if binding.key == release.binding.key {
+        let is_shown = evidence == Evidence::Pattern || root(known) == root(release);
+        if is_shown && binding.key == release.binding.key {
             names.insert(binding.name.clone());
         }
     }
@@ -100,24 +111,28 @@ mod tests {
             let expected: HashSet<_> = items.iter().map(|it| it.name.clone()).collect();
             publish(&mut catalogue, gap, items);
             let (release, under) = catalogue.split_last().unwrap();
-            assert!(published_with(release, under) == expected, "{neighbour} {length} {files}");
+            let found = published_with(release, under, Evidence::Pattern);
+            assert!(found == expected, "{neighbour} {length} {files}");
         }
     }
 
     /// Whether the first of these files passes for one of a release that is published after them.
-    fn is_taken(earlier: Vec<Item>, gap: u64) -> bool {
+    fn is_taken(earlier: Vec<Item>, gap: u64, evidence: Evidence) -> bool {
         let (mut catalogue, first) = (Vec::new(), earlier[0].name.clone());
         publish(&mut catalogue, 1, earlier);
         let manifest = Item::bytes(name("/studio/1"), "manifest").of_kind(Kind::Release);
         publish(&mut catalogue, gap, vec![Item::bytes(name("/studio/1/b"), "b"), manifest]);
         let (release, under) = catalogue.split_last().unwrap();
-        published_with(release, under).contains(&first)
+        let found = published_with(release, under, evidence);
+        assert!(found.contains(&name("/studio/1/b")));
+        found.contains(&first)
     }
 
     #[test]
     fn an_earlier_publish_that_fills_its_commit_and_its_trees_is_not_taken() {
         let file = |at| Item::bytes(name(&format!("/studio/1/a{at:04}")), "a");
-        assert!(!is_taken((0..NAMES_MAX).map(file).collect(), 1));
+        assert!(!is_taken((0..NAMES_MAX).map(file).collect(), 1, Evidence::Pattern));
+        assert!(!is_taken((0..NAMES_MAX).map(file).collect(), 0, Evidence::Proof));
     }
 
     #[test]
@@ -128,13 +143,12 @@ mod tests {
         let manifest = Item::bytes(name("/studio/1"), "manifest").of_kind(Kind::Release);
         publish(&mut catalogue, 0, vec![manifest]);
         let (release, under) = catalogue.split_last().unwrap();
-        assert!(!published_with(release, under).contains(&neighbour));
+        assert!(!published_with(release, under, Evidence::Pattern).contains(&neighbour));
     }
 
     #[test]
-    #[should_panic(expected = "known issue: a large neighbour passes for the first file")]
     fn a_large_neighbour_that_sorts_first_and_is_the_entry_before_is_not_taken() {
-        let is_taken = is_taken(vec![Item::bytes(name("/studio/1/a"), vec![7; LARGE])], 0);
-        assert!(!is_taken, "known issue: a large neighbour passes for the first file");
+        let neighbour = Item::bytes(name("/studio/1/a"), vec![7; LARGE]);
+        assert!(!is_taken(vec![neighbour], 0, Evidence::Proof));
     }
 }

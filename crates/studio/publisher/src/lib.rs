@@ -37,7 +37,7 @@ mod upload;
 
 pub use build::{Build, BuildError, Rules, guard_file};
 pub use error::{Error, Fault};
-pub use footprint::published_with;
+pub use footprint::{Evidence, published_with};
 pub use foresee::Intent;
 pub use item::Item;
 pub use ledger::Vouched;

@@ -273,6 +273,7 @@ fn upload_requests() -> Vec<Vec<u8>> {
         upload::Request::Seal(vec![binding()]),
         upload::Request::Sign(CHALLENGE),
         upload::Request::Manifest { name: binding().name, root, offset: 1 },
+        upload::Request::Unfinished { publisher: binding().name.publisher(), after: Some(root) },
     ];
     let fetches = [Fetch::Describe(vec![root]), Fetch::Read(vec![(root, need().ranges)])];
     [encode_each(requests), encode_each(fetches)].concat()
@@ -293,6 +294,7 @@ fn upload_replies() -> Vec<Vec<u8>> {
         Ok(Success::Lacking(vec![None, Some(need())])),
         Ok(Success::Receipt(receipt())),
         Ok(Success::Bytes(vec![1])),
+        Ok(Success::Files { files: vec![(binding().name, binding().digest)], next: None }),
         Err(Refused::Disk("full".into())),
     ];
     [encode_each(replies), encode_each([Some((layout(), sketch()))])].concat()

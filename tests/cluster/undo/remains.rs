@@ -1,0 +1,157 @@
+//! `retire --now` says what it has left, also when it is run again.
+
+use std::fs;
+
+use ridgeline_proof::testing::name;
+use ridgeline_publisher::Item;
+use serde_json::json;
+
+use super::interruptions::block_on;
+use super::start;
+
+const ORIGINS: [&str; 3] = ["origin-0", "origin-1", "origin-2"];
+
+#[test]
+fn deleting_a_file_says_which_names_keep_its_bytes() {
+    let overlay = start();
+    overlay.build("one");
+    for step in ["publish one /studio/1", "retire /studio/1", "retire /studio/1/game --undo"] {
+        overlay.line(step).succeeds();
+    }
+    let kept_by = |words| overlay.line(words).succeeds()["bytes_kept_by"].take().to_string();
+    assert!(kept_by("retire /studio/1/data/level --now").contains("\"/studio/1/game\""));
+    assert_eq!(kept_by("retire /studio/1 --recursive --now"), "[]");
+}
+
+#[test]
+fn a_file_is_not_called_deleted_while_the_blocks_of_an_unread_release_may_have_it() {
+    let mut overlay = start();
+    overlay.build("one");
+    // So it shares no tree with the release.
+    overlay.line("publish one/game /studio/1/game").succeeds();
+    overlay.line("publish one /studio/1").succeeds();
+    overlay.line("retire /studio/1").succeeds();
+    ORIGINS.iter().for_each(|id| overlay.kill(id).unwrap());
+    let done = overlay.command().args(["retire", "/studio/1/game", "--now"]).output().unwrap();
+    let (said, block) = (String::from_utf8_lossy(&done.stdout), "/studio/1/.ridgeline/block-0");
+    assert!(overlay.names("--all --held").iter().any(|it| it == block));
+    assert!(said.starts_with("withdrew") && said.contains(block), "{done:?}");
+}
+
+#[test]
+fn a_file_is_not_called_deleted_while_a_block_that_must_stay_has_it() {
+    let (overlay, block) = (start(), "/studio/a/1/.ridgeline/block-0");
+    ["one", "outer"].into_iter().for_each(|build| overlay.build(build));
+    overlay.line("publish one/game /studio/a/1/game").succeeds();
+    overlay.line("publish one /studio/a/1").succeeds();
+    overlay.line("retire /studio/a/1").succeeds();
+    overlay.line(&format!("retire {block} --undo")).succeeds();
+    overlay.line("publish outer /studio/a").succeeds();
+    let done = overlay.line("retire /studio/a/1/game --now").succeeds();
+    assert!(overlay.names("--all").iter().any(|it| it == block));
+    assert_eq!(done["bytes_kept_by"][0], block);
+}
+
+#[test]
+fn a_rerun_lists_the_names_that_still_keep_the_bytes() {
+    let overlay = start();
+    overlay.build("one");
+    let names = ["/studio/1/game", "/studio/a/x", "/studio/b", "/studio/kept"];
+    let items = Vec::from(names.map(|it| Item::bytes(name(it), "one")));
+    block_on(async { overlay.studio().await.publish(items).await.unwrap() });
+    overlay.line("publish one /studio/1").succeeds();
+    let deletions = ["/studio/1", "/studio/a --recursive", "/studio/b"];
+    let delete = |what| overlay.line(&format!("retire {what} --now")).succeeds();
+    deletions.iter().for_each(|what| _ = delete(what));
+    for what in &deletions {
+        assert_eq!(delete(what)["bytes_kept_by"], json!(["/studio/kept"]), "{what}");
+    }
+    delete(&"/studio/kept");
+    deletions.iter().for_each(|what| assert_eq!(delete(what)["bytes_kept_by"], json!([])));
+}
+
+#[test]
+fn a_rerun_deletes_the_copies_that_the_first_run_could_not_find() {
+    let mut overlay = start();
+    overlay.build("one");
+    overlay.line("publish one/game /studio/1/game").succeeds();
+    overlay.line("publish one /studio/1").succeeds();
+    overlay.line("retire /studio/1").succeeds();
+    ORIGINS.iter().for_each(|id| overlay.kill(id).unwrap());
+    let first = overlay.line("retire /studio/1/game --now").succeeds();
+    assert_eq!(first["bytes_may_be_on"], json!(ORIGINS));
+    ORIGINS.iter().for_each(|id| overlay.revive(id));
+    let second = overlay.line("retire /studio/1/game --now").succeeds();
+    assert_eq!(overlay.names("--all --held"), ["/studio/1", "/studio/1/data/level"]);
+    // They shared a tree with the block.
+    assert_eq!(second["bytes_kept_by"], json!(["/studio/1", "/studio/1/data/level"]));
+    let third = overlay.line("retire /studio/1/game --now").succeeds();
+    assert_eq!(third["bytes_kept_by"], second["bytes_kept_by"]);
+}
+
+#[test]
+fn a_file_is_not_called_deleted_while_the_tree_that_it_had_first_is_kept() {
+    let overlay = start();
+    let item = |it| Item::bytes(name(it), "same");
+    let items = vec![item("/studio/kept"), item("/studio/leak")];
+    block_on(async { overlay.studio().await.publish(items).await.unwrap() });
+    overlay.revoke_key();
+    overlay.add_key("");
+    overlay.publish("/studio/leak", b"same");
+    let done = overlay.line("retire /studio/leak --now").succeeds();
+    assert_eq!(done["bytes_kept_by"], json!(["/studio/kept"]));
+}
+
+#[test]
+fn deleting_a_release_leaves_no_file_of_it_served_in_silence() {
+    let overlay = start();
+    overlay.build("one");
+    overlay.build("inner");
+    fs::remove_file(overlay.path("inner/data/level")).unwrap();
+    for (outer, is_held) in [("/studio/1", false), ("/studio/2", true)] {
+        let level = format!("{outer}/data/level");
+        overlay.line(&format!("publish one {outer}")).succeeds();
+        overlay.line(&format!("publish inner {outer}/data")).succeeds();
+        if is_held {
+            assert_eq!(overlay.line(&format!("retire {outer}")).succeeds()["shared_names"], 1);
+        }
+        let before = overlay.names("--all");
+        let refused = overlay.line(&format!("retire {outer} --now")).fails_with(1);
+        assert!(refused.contains(&level) && overlay.names("--all") == before, "{refused}");
+
+        overlay.line(&format!("retire {outer}/data")).succeeds();
+        overlay.line(&format!("retire {outer} --now")).succeeds();
+        assert_eq!(overlay.get(&level, &[]), Err(3));
+        overlay.line(&format!("retire {outer}/data --undo")).succeeds();
+    }
+}
+
+#[test]
+fn deleting_a_release_takes_no_file_from_a_held_one_inside_it() {
+    let overlay = start();
+    overlay.build("one");
+    for (outer, is_held) in [("/studio/1", false), ("/studio/2", true)] {
+        overlay.line(&format!("publish one {outer}")).succeeds();
+        overlay.line(&format!("publish one/data {outer}/data")).succeeds();
+        overlay.line(&format!("retire {outer}/data")).succeeds();
+        if is_held {
+            overlay.line(&format!("retire {outer}")).succeeds();
+        }
+        let refused = overlay.line(&format!("retire {outer} --now")).fails_with(1);
+        assert!(refused.contains(&format!("{outer}/data/level")), "{refused}");
+        overlay.line(&format!("retire {outer}/data --undo")).succeeds();
+        overlay.line(&format!("retire {outer} --now --recursive")).succeeds();
+    }
+}
+
+#[test]
+fn a_thiefs_release_over_the_owners_is_deleted_with_no_doubt_about_their_files() {
+    let overlay = start();
+    ["good", "evil"].into_iter().for_each(|build| overlay.build(build));
+    overlay.line("publish good /studio/game/1").succeeds();
+    let ours = overlay.names("--all");
+    overlay.line("publish evil /studio/game").succeeds();
+    overlay.revoke_key();
+    overlay.line("retire /studio/game --now").succeeds();
+    assert_eq!(overlay.names("--all"), ours);
+}

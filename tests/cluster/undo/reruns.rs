@@ -1,0 +1,53 @@
+//! `key undo` beside its own earlier runs.
+
+use super::start;
+use super::theft::next_second;
+use crate::common::Overlay;
+
+/// Has a thief publish a release and then a replay. Returns the times before each.
+fn steal(overlay: &Overlay) -> (String, String) {
+    ["good", "evil"].into_iter().for_each(|build| overlay.build(build));
+    ["builder", "thief"].into_iter().for_each(|machine| overlay.export(machine));
+    overlay.on("builder", "publish good /studio/1 --channel /studio/stable").succeeds();
+    let first = next_second();
+    overlay.on("thief", "publish evil /studio/2 --channel /studio/stable").succeeds();
+    let second = next_second();
+    overlay.on("thief", "publish evil/game /studio/replay").succeeds();
+    overlay.revoke_key();
+    overlay.add_key("");
+    (first, second)
+}
+
+#[test]
+fn a_span_that_has_moved_on_does_not_sign_what_an_earlier_run_left_offline() {
+    let overlay = start();
+    let (first, second) = steal(&overlay);
+    let undo = |since: &str| overlay.line(&format!("key undo {} --since {since}", overlay.key));
+    undo(&first).succeeds();
+    // Later on, the span that meant `first` means this.
+    let ago = humantime::parse_rfc3339(&second).unwrap().elapsed().unwrap();
+    let refused = undo(&format!("{}ms --discard", ago.as_millis())).fails_with(1);
+    assert_eq!(overlay.get("/studio/2/game", &[]), Err(4));
+    let (_, entry) = refused.split_once("give --since ").unwrap();
+    undo(&format!("{} --discard", entry.split(' ').next().unwrap())).succeeds();
+    assert_eq!(overlay.names("/studio"), ["/studio/1"]);
+}
+
+#[test]
+fn what_a_late_start_has_signed_is_shown_and_a_run_with_the_right_one_names_it() {
+    let overlay = start();
+    let (right, late) = steal(&overlay);
+    let key = overlay.key.to_string();
+    let done = overlay.command().args(["key", "undo", &key, "--since", &late]).output().unwrap();
+    assert!(String::from_utf8_lossy(&done.stdout).contains("/studio/2 (entry"), "{done:?}");
+    // This one is ours after all.
+    overlay.export("builder");
+    overlay.on("builder", "publish evil/game /studio/replay").succeeds();
+
+    let undo = format!("key undo {key} --since {right}");
+    let left = overlay.line(&undo).fails_with(1);
+    assert!(left.contains("/studio/2/game") && !left.contains("/studio/replay"), "{left}");
+    assert_eq!(overlay.installed("/studio/stable"), "good");
+    overlay.line("retire /studio/2").succeeds();
+    overlay.line(&undo).succeeds();
+}
