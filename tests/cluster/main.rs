@@ -9,6 +9,7 @@
 mod common;
 mod deployment;
 mod end_to_end;
+mod failing_syncs;
 mod get;
 mod launcher;
 mod networks;

@@ -3,10 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use ridgeline_overlay::local::Tweak;
-use ridgeline_watch::probe::{self, Health};
-
-use crate::common::{Overlay, eventually, noise, run, text};
+use crate::common::{Overlay, eventually, noise};
 
 const MIB: usize = 1 << 20;
 
@@ -43,44 +40,14 @@ fn retiring_at_once_purges_every_cache_even_of_a_relay_that_was_down() {
     }
 }
 
-#[test]
-fn a_relay_on_which_only_syncs_fail_or_hang_says_so_and_serves_on() {
-    let mut overlay = start(1);
-    let (library, broken) = (overlay.path("syncs.so"), overlay.path("broken"));
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/syncs.c");
-    run("cc", &["-shared", "-fPIC", "-o", text(&library), source]);
-    let faults =
-        [("core-0", "FAIL_SYNCS_WHILE", "os error 5"), ("edge-0", "HANG_SYNCS_WHILE", "hangs")];
-    for (id, fault, _) in faults {
-        let mut tweak = Tweak::env(id, "LD_PRELOAD", text(&library));
-        tweak.env.push((fault.into(), text(&broken).into()));
-        overlay.tweak(&tweak).unwrap();
-        overlay.revive(id);
-    }
-    let health = |id| probe::health(overlay.node(id).unwrap().admin);
-
-    fs::write(&broken, "").unwrap();
-    overlay.publish("/studio/a", b"a");
-    // A disk that is only busy is given this long.
-    std::thread::sleep(std::time::Duration::from_secs(30));
-    for (id, _, words) in faults {
-        let says_so = || matches!(health(id), Health::Degraded(why) if why.contains(words));
-        eventually(&format!("{id} says so"), says_so);
-    }
-    eventually("it serves", || overlay.curl("edge-0", "/studio/a", &[]) == (200, b"a".to_vec()));
-
-    fs::remove_file(&broken).unwrap();
-    for (id, ..) in faults {
-        eventually("it is well again", || matches!(health(id), Health::Healthy));
-    }
-}
-
 /// These need root.
 #[cfg(feature = "program-tests")]
 mod mounted {
     use std::io::Write;
     use std::process::Command;
     use std::time::Instant;
+
+    use ridgeline_watch::probe::{self, Health};
 
     use super::*;
     use crate::common::Mount;
@@ -168,7 +135,9 @@ mod mounted {
     fn an_edge_that_is_behind_serves_again_once_its_core_is_upgraded() {
         let mut overlay = start(1);
         let run_core = |overlay: &mut Overlay, switch| {
-            overlay.tweak(&Tweak::env("core", "RIDGELINE_LAB", switch)).unwrap();
+            overlay
+                .tweak(&ridgeline_overlay::local::Tweak::env("core", "RIDGELINE_LAB", switch))
+                .unwrap();
             overlay.revive("core-0");
         };
         run_core(&mut overlay, "level-0");

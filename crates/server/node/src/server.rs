@@ -136,7 +136,9 @@ impl Job for Server {
             Health::Healthy | Health::Degraded(_) if self.is_drained_edge() => Health::Drained,
             health => health,
         };
-        with_fault(health, self.relay.disk_fault(now).or_else(|| self.follower.disk_fault(now)))
+        let store = self.origin.as_ref().and_then(|origin| origin.disk_fault(now));
+        let fault = store.or_else(|| self.relay.disk_fault(now));
+        with_fault(health, fault.or_else(|| self.follower.disk_fault(now)))
     }
 
     fn reload(&self) {

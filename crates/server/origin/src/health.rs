@@ -92,8 +92,9 @@ impl Replica {
     }
 
     pub fn health(&self) -> Result<(), String> {
-        let indexed = self.store.read(|index| index.cursor());
-        indexed.map_err(|error| format!("the tree index has failed: {error}"))?;
+        if let Some(error) = &self.disk.lock().index_failure {
+            return Err(format!("the tree index has failed: {error}"));
+        }
         if !self.is_unsure() {
             return Ok(());
         }
@@ -121,7 +122,5 @@ impl Replica {
         };
         metrics.origin_bytes.set(total(|it| it.live_bytes + it.unfinished_bytes + it.held_bytes));
         metrics.origin_held_bytes.set(total(|it| it.held_bytes));
-        drop(summary);
-        metrics.origin_free_bytes.set(self.store.free_bytes().unwrap_or(0) as i64);
     }
 }

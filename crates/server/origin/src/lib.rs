@@ -9,6 +9,7 @@
 //! and not its own disk: bytes are hashed whenever they are taken in or handed on.
 
 mod collector;
+mod disk;
 mod health;
 mod holds;
 mod indexer;
@@ -40,10 +41,10 @@ use ridgeline_control::{Link, LinkError, Peer, Purpose};
 use ridgeline_durable::blocking;
 use ridgeline_follower::Follower;
 use ridgeline_metrics::Registry;
-use ridgeline_proof::{Label, Member, Role};
+use ridgeline_proof::{Label, Member, Role, Time};
 use ridgeline_registry_client::RegistryClient;
-use ridgeline_upload::limits::TREE_BYTES_MAX;
 
+use crate::disk::Disk;
 use crate::health::Standing;
 use crate::intake::Intake;
 use crate::metrics::Metrics;
@@ -74,6 +75,7 @@ struct Parts {
     suspects: Suspects,
     metrics: Metrics,
     standing: Mutex<Standing>,
+    disk: Mutex<Disk>,
 }
 
 impl Origin {
@@ -93,7 +95,7 @@ impl Origin {
         })?;
         follower.keep_entries_from(store.summary().cursor.size);
         let intake = Intake::new(settings.host_memory_bytes);
-        let (unsynced, suspects, standing) = Default::default();
+        let (unsynced, suspects, standing, disk) = Default::default();
         let metrics = Metrics::register(metrics);
         let parts = Parts {
             follower,
@@ -106,8 +108,10 @@ impl Origin {
             suspects,
             metrics,
             standing,
+            disk,
         };
         let replica = Replica(Arc::new(parts));
+        replica.look_at_disk();
         replica.update_gauges();
         Ok(Self(replica))
     }
@@ -118,6 +122,7 @@ impl Origin {
         tokio::select! {
             biased;
             never = health::run(replica) => never,
+            never = disk::run(replica) => never,
             never = indexer::run(replica) => never,
             never = repair::run(replica) => never,
             never = collector::run(replica) => never,
@@ -148,15 +153,23 @@ impl Origin {
     }
 
     /// Whether the store works, and has been compared with a current catalogue. Trees that await
-    /// repair are a metric, since the rest are served.
+    /// repair are a metric, since the rest are served. Neither this nor the checks below wait for the disk.
     pub fn health(&self) -> Result<(), String> {
         self.0.health()
     }
 
     /// Whether it can take another tree. One that cannot still serves what it has.
     pub fn has_room(&self) -> Result<(), String> {
-        let room = self.0.store.check_room(TREE_BYTES_MAX as u64);
-        room.map_err(|_| "its disk is full, so it takes no uploads or repairs".to_owned())
+        match self.0.disk.lock().is_full {
+            true => Err("its disk is full, so it takes no uploads or repairs".to_owned()),
+            false => Ok(()),
+        }
+    }
+
+    /// What is wrong with the store, if its disk has long been silent.
+    pub fn disk_fault(&self, now: Time) -> Option<String> {
+        let why = "the disk of its store hangs, so it takes no uploads or repairs";
+        self.0.disk_hangs(now).then(|| why.to_owned())
     }
 
     /// Whether its peers can give it every tree that it lacks.

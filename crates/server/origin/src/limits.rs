@@ -100,6 +100,10 @@ pub const INDEX_BATCH_BYTES: usize = 2 << 20;
 /// How often an idle origin looks for new catalogue entries and updates its gauges.
 pub const INDEX_PAUSE: Duration = Duration::from_millis(100);
 
+/// How long a commit, or a look at the disk, may take before the origin says that its disk hangs. A busy
+/// disk can take seconds over one sync.
+pub const DISK_HUNG_AFTER: Duration = Duration::from_secs(30);
+
 /// How long an upload that seems over the quota waits for the index, in case a retire has made room.
 /// The publisher is then told to try again.
 pub const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(5);

@@ -39,7 +39,9 @@ pub fn run(shared: &Shared, mut queue: mpsc::Receiver<Job>) {
 
 /// Commits these jobs together, on the calling thread.
 pub fn sync_and_commit(shared: &Shared, jobs: Vec<Job>) {
+    *shared.committing_since.lock() = Some(Time::now());
     commit(shared, sync_packs(jobs));
+    *shared.committing_since.lock() = None;
 }
 
 /// Syncs each pack once, and fails the jobs whose pack would not sync.
@@ -84,7 +86,8 @@ fn commit(shared: &Shared, mut jobs: Vec<Job>) {
 
 /// Brings what is in memory up to a commit, and returns the extents of the copies that it removed.
 fn publish(shared: &Shared, changes: Changes) -> Vec<Extent> {
-    let (mut summary, now, mut unlisted) = (shared.summary.lock(), Time::now(), Vec::new());
+    let (mut listed, mut unlisted) = (Vec::new(), Vec::new());
+    let (mut summary, now) = (shared.summary.lock(), Time::now());
     summary.cursor = changes.cursor.unwrap_or(summary.cursor);
     summary.generation += u64::from(changes.is_rewound);
     for (root, before, after) in changes.rows {
@@ -96,10 +99,13 @@ fn publish(shared: &Shared, changes: Changes) -> Vec<Extent> {
         let (before, after) = (extents(before), extents(after));
         if before != after {
             shared.outlines.remove(&root);
-            shared.packs.list(&after);
+            listed.extend(after);
             unlisted.extend(before);
         }
     }
+    // The packs are locked while the name of a new one is synced.
+    drop(summary);
+    shared.packs.list(&listed);
     unlisted
 }
 

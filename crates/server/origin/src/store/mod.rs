@@ -71,12 +71,15 @@ impl Weighter<Hash, Arc<Outline>> for ByMemory {
 struct Shared {
     packs: Arc<Packs>,
     index: Index,
+    /// Never held while the disk works, nor while waiting for a lock that is.
     summary: Mutex<Summary>,
     outlines: Cache<Hash, Arc<Outline>, ByMemory>,
     /// Retained ranges that await salvage.
     unlisted: Mutex<Vec<Extent>>,
     /// See [`Store::progress`].
     progress: AtomicU64,
+    /// When the commit began that is under way.
+    committing_since: Mutex<Option<Time>>,
 }
 
 impl Shared {
@@ -169,6 +172,7 @@ impl Store {
             outlines: Cache::with_weighter(4096, OUTLINE_CACHE_BYTES, ByMemory),
             unlisted: Mutex::new(survey.unlisted),
             progress: AtomicU64::new(0),
+            committing_since: Mutex::default(),
         });
         let start = || {
             let ((jobs, queue), shared) = (mpsc::channel(COMMIT_JOBS_MAX), shared.clone());
@@ -206,6 +210,11 @@ impl Store {
     /// A number that rises whenever trees are stored, or read back for an upload.
     pub fn progress(&self) -> u64 {
         self.shared.progress.load(Ordering::Relaxed)
+    }
+
+    /// When the commit began that is under way. Does not block.
+    pub fn committing_since(&self) -> Option<Time> {
+        *self.shared.committing_since.lock()
     }
 
     /// How long origins have run on this index. No change of the date moves it, and a crash or an

@@ -1,0 +1,84 @@
+//! A node on which only syncs fail or hang still answers, and says what is wrong.
+
+use std::fs;
+use std::time::Duration;
+
+use ridgeline_overlay::local::Tweak;
+use ridgeline_watch::probe::{self, Health};
+
+use crate::common::{Overlay, eventually, run, text};
+
+impl Overlay {
+    /// From each node's next start on, its fault is in force while the file `broken` exists.
+    fn prepare_faults<'a>(&mut self, faults: impl IntoIterator<Item = (&'a str, &'a str)>) {
+        let (library, broken) = (self.path("syncs.so"), self.path("broken"));
+        let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/syncs.c");
+        run("cc", &["-shared", "-fPIC", "-o", text(&library), source]);
+        for (id, fault) in faults {
+            let mut tweak = Tweak::env(id, "LD_PRELOAD", text(&library));
+            tweak.env.push((fault.into(), text(&broken).into()));
+            self.tweak(&tweak).unwrap();
+        }
+    }
+
+    fn health_of(&self, id: &str) -> Health {
+        probe::health(self.node(id).unwrap().admin)
+    }
+}
+
+#[test]
+fn a_relay_on_which_only_syncs_fail_or_hang_says_so_and_serves_on() {
+    let mut overlay =
+        Overlay::start_with(|plan| (plan.registries, plan.cores, plan.edges) = (1, 1, 1));
+    let faults =
+        [("core-0", "FAIL_SYNCS_WHILE", "os error 5"), ("edge-0", "HANG_SYNCS_WHILE", "hangs")];
+    overlay.prepare_faults(faults.map(|(id, fault, _)| (id, fault)));
+    faults.iter().for_each(|(id, ..)| overlay.revive(id));
+
+    fs::write(overlay.path("broken"), "").unwrap();
+    overlay.publish("/studio/a", b"a");
+    // A disk that is only busy is given this long.
+    std::thread::sleep(Duration::from_secs(30));
+    for (id, _, words) in faults {
+        let says_so =
+            || matches!(overlay.health_of(id), Health::Degraded(why) if why.contains(words));
+        eventually(&format!("{id} says so"), says_so);
+    }
+    eventually("it serves", || overlay.curl("edge-0", "/studio/a", &[]) == (200, b"a".to_vec()));
+
+    fs::remove_file(overlay.path("broken")).unwrap();
+    for (id, ..) in faults {
+        eventually("it is well again", || overlay.health_of(id) == Health::Healthy);
+    }
+}
+
+#[test]
+fn every_role_answers_and_says_so_when_its_syncs_hang_from_its_first_second() {
+    let mut overlay = Overlay::start_with(|plan| (plan.cores, plan.edges) = (1, 1));
+    let nodes = ["registry-2", "core-0", "edge-0", "origin-0"];
+    overlay.prepare_faults(nodes.map(|id| (id, "HANG_SYNCS_WHILE")));
+    for id in nodes {
+        // A new index grows with its first rows, and redb syncs under its lock when it does.
+        overlay.wipe(id);
+        overlay.revive(id);
+    }
+
+    fs::write(overlay.path("broken"), "").unwrap();
+    fs::create_dir(overlay.path("many")).unwrap();
+    (0..700).for_each(|at| fs::write(overlay.path(&format!("many/{at}")), "x").unwrap());
+    overlay.line("publish many /studio/many").succeeds();
+    std::thread::sleep(Duration::from_secs(30));
+    for id in nodes {
+        eventually(&format!("{id} answers"), || overlay.metrics(id).is_ok());
+        let words = if id == "origin-0" { "its store hangs" } else { "its disk hangs" };
+        eventually(&format!("{id} says so"), || {
+            matches!(overlay.health_of(id),
+                Health::Degraded(why) | Health::Unhealthy(why) if why.contains(words))
+        });
+    }
+
+    fs::remove_file(overlay.path("broken")).unwrap();
+    for id in nodes {
+        eventually("it is well again", || overlay.health_of(id) == Health::Healthy);
+    }
+}
