@@ -1,16 +1,27 @@
-# A purge in one restored catalogue deletes what another had published (open)
+# A purge in one restored catalogue deleted what another had published
 
 **How it showed.** A file was published and purged between Monday's backup and Tuesday's. Monday's was restored, the file was
 published again, and Wednesday's was made. On restoring Tuesday's, origins deleted the bytes within seconds, despite the hold.
 On restoring Wednesday's, the name was live and could not be read. 0.3.0 does the same.
 
-**Cause.** An origin keeps the position at which a tree was last taken up, and heeds an old purge only if that is no earlier.
-The position has no era, so those of different catalogues are compared, and Tuesday's purge counts as the later.
+**Cause.** An origin kept the place at which a tree was last taken up, and heeded an old purge if that was no earlier. Places of
+different catalogues were compared, and a tree with no place, as after the loss of the index, counted as the oldest.
 
-**Fix.** None has been tried. The index would have to keep the era with the position, and tell which histories share it.
-Publishing the same file again supplies the bytes.
+Keeping a hash of the catalogue with the place would not do. The second publish can make the very entry that the first did, so that
+Tuesday's catalogue simply continues the one that the origin has read.
 
-**Test.** `a_purge_in_one_backup_spares_what_was_published_after_restoring_another`, which may fail: origins delete in their
-own time.
+**Fix.** The index keeps its era, and how long the catalogue was when it first heard of that. An end from there on always counts. An
+earlier one counts only against a place from the founding's era, from which every backup descends. Otherwise the tree is kept for the
+hold. Its pins then lose their keys, so that it is not taken for an unfinished upload, which goes after a day or with its key. So do
+those of uploads that are unfinished when an era begins. See `origin/src/store/index/eras.rs`.
+
+**Tests.** The three `a_purge_in_one_backup_spares_*` in `tests/cluster/undo/restores.rs`.
+
+**Cost.** An origin may keep purged bytes for the hold, or until `publisher abort-uploads`, if it had not heard of a restore or recovery
+when the purge was made: it was down, or the purge came within seconds. That needs a second restore or recovery, a lost index, or a
+tree that 0.3.0 indexed. An upload that is unfinished at a recovery is kept for the hold too, as one at a restore already was.
+
+**Not taken.** An entry that marks the start of each era would date every end. Older nodes could not read a new kind of entry, and
+eras that they began would lack it.
 
 Found by: a tester of the fixes.

@@ -14,7 +14,7 @@ was as long as the lost one. A tree that is unfinished at the rewind is spared t
 **Test.** `a_restore_does_not_make_an_old_purge_delete_what_was_published_again`, in `tests/cluster/publishing/evidence.rs`, and
 the two that follow it.
 
-**Cost.** 40 bytes of the index for each tree. The place is unknown for a tree that 0.3.0 indexed, and is lost with the index. An origin
-that is down during a purge soon after a restore may take it for an old one, and keep the bytes for the hold.
+**Cost.** 40 bytes of the index for each tree. [A later fix](bug-purge-of-another-history-deleted-a-later-publish.md) says when the place
+can be trusted, and what is kept when it cannot.
 
 Found by: a tester of the registry and the origins.

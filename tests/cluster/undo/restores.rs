@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use ridgeline_proof::testing::may_fail;
+use ridgeline_overlay::local::Tweak;
 
 use super::start;
 use crate::common::{Overlay, eventually};
 
+const ORIGINS: [&str; 3] = ["origin-0", "origin-1", "origin-2"];
+
 fn await_trees(overlay: &Overlay, count: f64) {
-    for id in ["origin-0", "origin-1", "origin-2"] {
+    for id in ORIGINS {
         let metric = |name| overlay.metrics(id).unwrap().sum(name);
         eventually("the origin has that many trees", || {
             metric("origin_trees") == count && metric("origin_entries_behind") == 0.0
@@ -88,13 +90,16 @@ fn a_key_that_the_registry_no_longer_knows_is_passed_over() {
     overlay.publish("/studio/new", b"new");
 }
 
-#[test]
-fn a_purge_in_one_backup_spares_what_was_published_after_restoring_another() {
-    let mut overlay = start();
+/// Tuesday's backup has a purge of the file that is published after Monday's is restored. Before the
+/// purge it has so many `detours`. With none, the two catalogues begin alike.
+fn a_purge_spares_a_later_publish(detours: usize, meanwhile: fn(&mut Overlay)) {
+    let mut overlay = Overlay::start_with(|plan| {
+        (plan.registries, plan.cores, plan.edges) = (1, 1, 1);
+        plan.tweaks = vec![Tweak::settings("origin", "origin.abandon_after_seconds = 5")];
+    });
     overlay.publish("/studio/kept", b"kept");
     overlay.line("registry backup monday").succeeds();
-    // The purge must have a higher position than the later publish.
-    for step in ["retire /studio/kept", "retire /studio/kept --undo"].repeat(3) {
+    for step in ["retire /studio/kept", "retire /studio/kept --undo"].repeat(detours) {
         overlay.line(step).succeeds();
     }
     overlay.publish("/studio/again", b"again");
@@ -109,14 +114,47 @@ fn a_purge_in_one_backup_spares_what_was_published_after_restoring_another() {
     overlay.publish("/studio/again", b"again");
     await_trees(&overlay, 2.0);
     pause();
+    overlay.line("registry backup wednesday").succeeds();
 
-    // A backup made now would list the name, so its tree must stay for the hold.
+    meanwhile(&mut overlay);
     restore(&mut overlay, "tuesday");
-    let reason = "known issue: a purge of another history deleted the tree";
-    may_fail(reason, move || {
-        for _ in 0..100 {
-            assert_eq!(overlay.metrics("origin-0").unwrap().sum("origin_trees"), 2.0, "{reason}");
-            std::thread::sleep(Duration::from_millis(100));
+    ORIGINS.iter().for_each(|id| overlay.wait_until_healthy(id).unwrap());
+    // Time to give up an upload and delete its trees.
+    std::thread::sleep(Duration::from_secs(12));
+    for id in ORIGINS {
+        assert_eq!(overlay.metrics(id).unwrap().sum("origin_trees"), 2.0, "{id}");
+    }
+    restore(&mut overlay, "wednesday");
+    eventually("it is served", || overlay.get("/studio/again", &[]).is_ok_and(|it| it == b"again"));
+
+    // A new purge still counts, also at an origin that is down meanwhile.
+    overlay.publish("/studio/marker", b"marker");
+    await_trees(&overlay, 3.0);
+    overlay.kill("origin-0").unwrap();
+    overlay.line("retire /studio/again --now").succeeds();
+    overlay.revive("origin-0");
+    await_trees(&overlay, 2.0);
+}
+
+#[test]
+fn a_purge_in_one_backup_spares_what_was_published_after_restoring_another() {
+    a_purge_spares_a_later_publish(3, |_| {});
+}
+
+#[test]
+fn a_purge_in_one_backup_spares_it_also_if_the_two_catalogues_begin_alike() {
+    a_purge_spares_a_later_publish(0, |_| {});
+}
+
+#[test]
+fn a_purge_in_one_backup_spares_it_also_on_origins_that_have_lost_their_index() {
+    a_purge_spares_a_later_publish(3, |overlay| {
+        overlay.kill("registry-0").unwrap();
+        for id in ORIGINS {
+            overlay.kill(id).unwrap();
+            let index = overlay.node(id).unwrap().data_dir.join("store/index.redb");
+            std::fs::remove_file(index).unwrap();
+            overlay.restart(id).unwrap();
         }
     });
 }

@@ -6,7 +6,8 @@
 //! ask for the abort.
 //!
 //! A tree with no name and no pin was here before the index was lost or rewound. It may have had a
-//! name that a restore of the registry took, so it is kept for as long as a retired one.
+//! name that a restore of the registry took, so it is kept for as long as a retired one. So is one that
+//! was [spared](TreeRow::spare).
 
 use std::collections::{BTreeSet, HashMap};
 use std::convert::Infallible;
@@ -45,9 +46,9 @@ fn judge(
     idle: Duration,
     settings: &Settings,
 ) -> Verdict {
-    let held = if row.pins.is_empty() { settings.hold_seconds } else { 0 };
+    let held = if row.is_only_an_upload() { 0 } else { settings.hold_seconds };
     let abandon_after = Duration::from_secs(settings.abandon_after_seconds.max(held));
-    let is_given_up = row.dropped || !row.pins.is_empty() && live.iter().all(is_revoked);
+    let is_given_up = row.dropped || row.is_only_an_upload() && live.iter().all(is_revoked);
     let is_over =
         !row.is_needed() && idle >= COLLECT_GRACE && (is_given_up || idle >= abandon_after);
     match (is_over, live.len()) {
@@ -174,14 +175,15 @@ fn replace(
 
 #[cfg(test)]
 mod tests {
-    use ridgeline_proof::testing::label;
+    use ridgeline_proof::testing::{label, secret};
 
     use super::*;
 
     const HOUR: Duration = Duration::from_secs(3600);
 
     fn pins(count: usize) -> Vec<Pin> {
-        (0..count).map(|n| Pin { upload: UploadId([n as u8; 16]), key: None }).collect()
+        let key = Some(secret("key").public().id());
+        (0..count).map(|n| Pin { upload: UploadId([n as u8; 16]), key }).collect()
     }
 
     fn row(names: u32, dropped: bool, pin_count: usize) -> TreeRow {
@@ -242,6 +244,18 @@ mod tests {
         assert_eq!(judge(&row(0, false, 0), &[], hold - HOUR, HOUR), Verdict::Keep);
         assert_eq!(judge(&row(0, false, 0), &[], hold, HOUR), Verdict::Delete);
         assert_eq!(judge(&row(0, false, 0), &[], hold, 2 * hold), Verdict::Keep);
+    }
+
+    #[test]
+    fn a_spared_tree_outlasts_its_uploads_and_still_races_no_commit() {
+        let (hold, mut row) =
+            (Duration::from_secs(Settings::default().hold_seconds), row(0, false, 1));
+        row.spare();
+        for live in [&row.pins[..], &[]] {
+            assert_eq!(judge(&row, live, hold - HOUR, HOUR), Verdict::Keep);
+        }
+        assert_eq!(judge(&row, &row.pins, hold, HOUR), Verdict::Abort(row.pins.clone()));
+        assert_eq!(judge(&row, &[], hold, HOUR), Verdict::Delete);
     }
 
     #[test]

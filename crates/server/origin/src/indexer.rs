@@ -12,7 +12,7 @@ use std::time::Duration;
 use ridgeline_follower::{Catalogue, View};
 use ridgeline_proof::catalogue::{self, Entry, Head};
 use ridgeline_proof::merkle::Frontier;
-use ridgeline_proof::{Binding, Hash, Label, Name, UploadId, codec, lab};
+use ridgeline_proof::{Binding, Bulletin, Hash, Label, Name, UploadId, codec, lab};
 use ridgeline_upload::Refused;
 use tokio::time::{sleep, timeout};
 
@@ -24,25 +24,24 @@ pub async fn run(replica: &Replica) -> Infallible {
     if lab::planted("origin-healthy-early") {
         take_as_long_as_a_large_catalogue(replica).await;
     }
-    // The era, and the size of its catalogue when this process first heard of it.
-    let mut first_heard = None;
+    let mut era = None;
     loop {
         if replica.store.awaits_salvage() {
             salvage(replica).await;
         }
         let view = replica.follower.view();
-        let now = view.as_ref().map(|it| (it.bulletin.era, it.bulletin.catalogue.size));
-        if first_heard.map(|(era, _)| era) != now.map(|(era, _)| era) {
-            first_heard = now;
-        }
-        let history = first_heard.map_or(0, |(_, size)| size);
-        let is_level = view.as_ref().is_none_or(|it| it.bulletin.catalogue == replica.indexed());
-        let stepped = match view.filter(|_| !is_level) {
-            Some(view) => {
-                let catalogue = replica.follower.catalogue().current();
-                replica.blocking(move |replica| step(replica, &view, &catalogue, history)).await
+        let stepped = match view {
+            Some(view) if era != Some(view.bulletin.era) => {
+                let Bulletin { era: new, catalogue, .. } = view.bulletin;
+                let enter = move |edit: &mut Edit| edit.enter_era(new, catalogue.size).map(drop);
+                let entered = replica.blocking(move |replica| replica.store.change(enter)).await;
+                entered.inspect(|()| era = Some(new)).map(|()| true)
             }
-            None => Ok(false),
+            Some(view) if view.bulletin.catalogue != replica.indexed() => {
+                let catalogue = replica.follower.catalogue().current();
+                replica.blocking(move |replica| step(replica, &view, &catalogue)).await
+            }
+            _ => Ok(false),
         };
         replica.follower.keep_entries_from(replica.indexed().size);
         replica.update_gauges();
@@ -103,9 +102,8 @@ impl Replica {
     }
 }
 
-/// Indexes one batch of entries. Returns whether it did anything. Only the first `history` can be from
-/// before a restore.
-fn step(replica: &Replica, view: &View, catalogue: &Catalogue, history: u64) -> io::Result<bool> {
+/// Indexes one batch of entries. Returns whether it did anything.
+fn step(replica: &Replica, view: &View, catalogue: &Catalogue) -> io::Result<bool> {
     let (from, size) = (replica.indexed(), view.bulletin.catalogue.size);
     // Never past the view, whose tables say which group stores each name.
     let end = replica.follower.applied().min(size).min(catalogue.size());
@@ -120,9 +118,7 @@ fn step(replica: &Replica, view: &View, catalogue: &Catalogue, history: u64) -> 
         tracing::warn!("the registry was restored from a backup; indexing the catalogue again");
         return replica.store.change(|edit| edit.rewind()).map(|()| true);
     }
-    let is_history = from.size < history;
-    let end = if is_history { end.min(history) } else { end };
-    let (mut batch, mut bytes) = (Batch { is_history, ..Batch::default() }, 0);
+    let (mut batch, mut bytes) = (Batch::default(), 0);
     while frontier.size() < end && bytes < INDEX_BATCH_BYTES {
         let position = frontier.size();
         let encoded = catalogue.encoded(position)?;
@@ -134,9 +130,10 @@ fn step(replica: &Replica, view: &View, catalogue: &Catalogue, history: u64) -> 
         bytes += encoded.len() + earlier_bytes;
         frontier.push(catalogue::leaf(&encoded), |_, _| {});
     }
-    if bytes > 0 {
-        let now = replica.store.running_time();
-        replica.store.change(move |edit| batch.apply(edit, from, &frontier, now))?;
+    // After a restore meanwhile, the entries may be another era's.
+    if bytes > 0 && replica.follower.view().is_some_and(|it| it.bulletin.era == view.bulletin.era) {
+        let (bulletin, now) = (view.bulletin, replica.store.running_time());
+        replica.store.change(move |edit| batch.apply(edit, &bulletin, from, &frontier, now))?;
     }
     Ok(bytes > 0)
 }
@@ -158,7 +155,6 @@ struct Batch {
     names: HashMap<Name, Option<NamePlace>>,
     trees: HashMap<Hash, Tally>,
     aborted: Vec<UploadId>,
-    is_history: bool,
 }
 
 impl Batch {
@@ -242,26 +238,37 @@ impl Batch {
         }
     }
 
-    fn apply(self, edit: &mut Edit, from: Head, to: &Frontier, now: Duration) -> Indexed<()> {
+    fn apply(
+        self,
+        edit: &mut Edit,
+        bulletin: &Bulletin,
+        from: Head,
+        to: &Frontier,
+        now: Duration,
+    ) -> Indexed<()> {
         // The index may have been rebuilt since the batch was begun.
         if edit.cursor()? != from {
             return Ok(());
         }
+        let era = edit.enter_era(bulletin.era, bulletin.catalogue.size)?;
         self.names.iter().try_for_each(|(name, place)| edit.place_name(name, *place, now))?;
         self.aborted.iter().try_for_each(|upload| edit.abort(upload))?;
         for (root, Tally { publisher, names, holds, ended_at, begun_at }) in self.trees {
             // After a restore, an old end is read again without the publish that came after it.
-            let (taken_up, mut place) = (edit.taken_up(&root)?, None);
-            let is_news = !self.is_history || ended_at.is_none_or(|at| at >= taken_up);
+            let is_news = ended_at.map_or(Ok(true), |at| edit.is_news(era, &root, at))?;
+            let mut place = None;
             edit.update(root, |slot| {
                 let mut row = slot.take().unwrap_or_else(|| TreeRow::new(publisher));
                 row.names = row.names.saturating_add_signed(names);
                 row.holds = row.holds.saturating_add_signed(holds);
                 row.dropped = !row.is_needed() && is_news;
+                if !row.is_needed() && !is_news {
+                    row.spare();
+                }
                 *slot = (row.is_needed() || row.stored.is_some()).then_some(row);
-                place = begun_at.filter(|&at| at > taken_up && slot.is_some());
+                place = begun_at.filter(|_| slot.is_some());
             })?;
-            place.into_iter().try_for_each(|place| edit.set_taken_up(&root, place))?;
+            place.into_iter().try_for_each(|place| edit.take_up(era, &root, place))?;
         }
         edit.set_running_time(now)?;
         edit.set_cursor(Head::of(to))

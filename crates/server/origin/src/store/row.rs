@@ -34,7 +34,7 @@ impl Placement {
 pub struct Pin {
     /// The upload.
     pub upload: UploadId,
-    /// The key that made it. Format 1 did not record this.
+    /// The key that made it. Format 1 did not record this, and [`TreeRow::spare`] forgets it.
     pub key: Option<KeyId>,
 }
 
@@ -119,6 +119,17 @@ impl TreeRow {
         if !self.is_pinned_by(pin.upload) {
             self.pins.push(pin);
         }
+    }
+
+    /// Notes that it may have had a name that a restore took, so that the end of its uploads, or of
+    /// their keys, says nothing of it. The pins stay, since those uploads may still commit.
+    pub fn spare(&mut self) {
+        self.pins.iter_mut().for_each(|pin| pin.key = None);
+    }
+
+    /// Whether it is known to be here only for uploads, if no name needs it.
+    pub fn is_only_an_upload(&self) -> bool {
+        !self.pins.is_empty() && self.pins.iter().all(|pin| pin.key.is_some())
     }
 
     /// The row, after a checksum of it and its key. redb checks pages only when it opens, and a bit

@@ -8,11 +8,11 @@ use ridgeline_proof::{Hash, Label, Name, UploadId};
 use ridgeline_upload::Fingerprint;
 
 use super::{
-    ABORTED, Bytes32, CURSOR, HOLDS, HOOKS, HOOKS_OF, HookKey, Indexed, NAMES, NamePlace,
+    ABORTED, Bytes32, CURSOR, ERA, HOLDS, HOOKS, HOOKS_OF, HookKey, Indexed, NAMES, NamePlace,
     RUNNING_TIME, START, TAKEN_UP, TREES, get_cursor, get_row,
 };
 use crate::store::coverage::Extent;
-use crate::store::row::{Purpose, TreeRow};
+use crate::store::row::TreeRow;
 
 /// What one commit did.
 #[derive(Default)]
@@ -27,8 +27,9 @@ pub struct Changes {
 
 /// A commit in the making.
 pub struct Edit<'a> {
-    trees: Table<'a, Bytes32, &'static [u8]>,
-    taken_up: Table<'a, Bytes32, u64>,
+    pub(super) trees: Table<'a, Bytes32, &'static [u8]>,
+    pub(super) era: Table<'a, (), (u64, u64)>,
+    pub(super) taken_up: Table<'a, Bytes32, u64>,
     hooks: Table<'a, HookKey, Bytes32>,
     hooks_of: Table<'a, u64, &'static [u8]>,
     names: Table<'a, &'static str, u64>,
@@ -43,6 +44,7 @@ impl<'a> Edit<'a> {
     pub(super) fn new(transaction: &'a WriteTransaction) -> Indexed<Self> {
         Ok(Self {
             trees: transaction.open_table(TREES)?,
+            era: transaction.open_table(ERA)?,
             taken_up: transaction.open_table(TAKEN_UP)?,
             hooks: transaction.open_table(HOOKS)?,
             hooks_of: transaction.open_table(HOOKS_OF)?,
@@ -77,18 +79,6 @@ impl<'a> Edit<'a> {
             self.unhook(&row.publisher, copy.record)?;
         }
         self.changes.rows.push((root, before, after));
-        Ok(())
-    }
-
-    /// The place of the last entry that gave a name this tree, perhaps in a catalogue from before a
-    /// restore. Zero if none is known.
-    pub fn taken_up(&self, root: &Hash) -> Indexed<u64> {
-        Ok(self.taken_up.get(&root.0)?.map_or(0, |place| place.value()))
-    }
-
-    /// Sets that, for a tree that has a row.
-    pub fn set_taken_up(&mut self, root: &Hash, place: u64) -> Indexed<()> {
-        self.taken_up.insert(&root.0, place)?;
         Ok(())
     }
 
@@ -164,21 +154,12 @@ impl<'a> Edit<'a> {
         self.holds.retain(|_, _| false)?;
         self.aborted.retain(|_, ()| false)?;
         let roots = self.trees.iter()?.map(|entry| Ok(Hash(*entry?.0.value())));
-        let (roots, read) = (roots.collect::<Indexed<Vec<_>>>()?, self.cursor()?.size);
-        for root in roots {
-            let mut is_unfinished = false;
+        for root in roots.collect::<Indexed<Vec<_>>>()? {
             self.update(root, |row| {
-                is_unfinished = row
-                    .as_ref()
-                    .is_some_and(|it| it.purpose() == Purpose::Unfinished && !it.pins.is_empty());
                 let unnamed =
                     |row: TreeRow| TreeRow { stored: row.stored, ..TreeRow::new(row.publisher) };
                 *row = row.take().filter(|row| row.stored.is_some()).map(unnamed);
             })?;
-            // Its commit may be among the entries that were never read.
-            if is_unfinished && self.taken_up(&root)? < read {
-                self.set_taken_up(&root, read)?;
-            }
         }
         self.changes.is_rewound = true;
         self.set_cursor(START)

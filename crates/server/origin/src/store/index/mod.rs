@@ -3,6 +3,7 @@
 //! All of it can be rebuilt from the packs and the catalogue, so a corrupt one is thrown away.
 
 mod edit;
+mod eras;
 mod snapshot;
 
 use std::path::{Path, PathBuf};
@@ -28,7 +29,11 @@ type Bytes32 = &'static [u8; 32];
 type HookKey = (&'static str, u64, u64);
 
 const TREES: TableDefinition<Bytes32, &[u8]> = TableDefinition::new("trees/2");
-/// By root: the place of the last entry that gave a name that tree. It outlasts a rewind.
+/// The registry's era, and the size of its catalogue when the origin first heard of it. That size is
+/// zero if no other era came before.
+const ERA: TableDefinition<(), (u64, u64)> = TableDefinition::new("era/1");
+/// By root: the place of the last entry that gave a name that tree, if that was in the founding's era
+/// and no upload is known to have wanted it since. It outlasts a rewind.
 const TAKEN_UP: TableDefinition<Bytes32, u64> = TableDefinition::new("taken-up/1");
 /// The root of each hooked record.
 const HOOKS: TableDefinition<HookKey, Bytes32> = TableDefinition::new("hooks/1");

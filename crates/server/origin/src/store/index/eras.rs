@@ -1,0 +1,88 @@
+//! Whether the end of a name is later than its tree's last publish, which a restore may have lost.
+//!
+//! An entry does not say when it was made, and places in two catalogues cannot be compared. So an end
+//! counts in only two cases, and otherwise the tree is kept like any whose name a restore took.
+//!
+//! 1. It came after the origin first heard of this era.
+//! 2. The tree was last taken up in the founding's era, at no later place. Every backup descends from
+//!    that era, so what it has beyond a place was made after that era's entry there.
+
+use redb::ReadableTable;
+use ridgeline_proof::Hash;
+use ridgeline_proof::era::FOUNDINGS;
+
+use super::{Edit, Indexed, corrupt};
+use crate::store::row::{Purpose, TreeRow};
+
+/// The era that the index follows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Era {
+    number: u64,
+    /// The entries from this place on were made in it.
+    heard_at: u64,
+}
+
+fn is_founding(era: u64) -> bool {
+    era < FOUNDINGS.end
+}
+
+impl Edit<'_> {
+    /// Follows this era, whose catalogue has reached `size`, unless it does so already.
+    pub fn enter_era(&mut self, number: u64, size: u64) -> Indexed<Era> {
+        let known = self.era.get(())?.map(|it| it.value());
+        if let Some((_, heard_at)) = known.filter(|it| it.0 == number) {
+            return Ok(Era { number, heard_at });
+        }
+        if known.is_none_or(|(before, _)| !is_founding(before)) {
+            self.taken_up.retain(|_, _| false)?;
+        }
+        let is_first = known.is_none() && is_founding(number);
+        if is_first {
+            // An earlier version kept no places, but none is beyond what it had read.
+            let read = self.cursor()?.size;
+            for root in self.roots_where(TreeRow::is_needed)? {
+                self.taken_up.insert(&root.0, read)?;
+            }
+        } else {
+            // Their commits may be among the entries that were never read.
+            let is_upload =
+                |it: &TreeRow| it.purpose() == Purpose::Unfinished && !it.pins.is_empty();
+            for root in self.roots_where(is_upload)? {
+                self.taken_up.remove(&root.0)?;
+                self.update(root, |row| row.iter_mut().for_each(TreeRow::spare))?;
+            }
+        }
+        let heard_at = if is_first { 0 } else { size };
+        self.era.insert((), (number, heard_at))?;
+        Ok(Era { number, heard_at })
+    }
+
+    /// Notes that the entry at `place` gave a name this tree, which has a row.
+    pub fn take_up(&mut self, era: Era, root: &Hash, place: u64) -> Indexed<()> {
+        if is_founding(era.number) && self.place_of(root)?.is_none_or(|known| known < place) {
+            self.taken_up.insert(&root.0, place)?;
+        }
+        Ok(())
+    }
+
+    /// Whether the entry at `place` is known to be later than this tree's last publish in any other
+    /// catalogue.
+    pub fn is_news(&self, era: Era, root: &Hash, place: u64) -> Indexed<bool> {
+        Ok(place >= era.heard_at || self.place_of(root)?.is_some_and(|known| place >= known))
+    }
+
+    fn place_of(&self, root: &Hash) -> Indexed<Option<u64>> {
+        Ok(self.taken_up.get(&root.0)?.map(|place| place.value()))
+    }
+
+    fn roots_where(&self, is_wanted: impl Fn(&TreeRow) -> bool) -> Indexed<Vec<Hash>> {
+        let mut roots = Vec::new();
+        for entry in self.trees.iter()? {
+            let (root, row) = entry?;
+            let root = Hash(*root.value());
+            let row = TreeRow::decode(&root, row.value()).ok_or_else(corrupt)?;
+            roots.extend(is_wanted(&row).then_some(root));
+        }
+        Ok(roots)
+    }
+}
