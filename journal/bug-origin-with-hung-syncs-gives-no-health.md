@@ -8,7 +8,7 @@ that lock. It also asked the file system for its free space. And it took the loc
 waited for the packs, which are locked while a new one's name is synced.
 
 **Fix.** The check reads only memory. A task of its own looks at the index and the free space, and a commit lets go of the totals
-first. An origin is degraded once such a look, or a commit, has taken 30 s. Before, it said so only if its copy of the catalogue also
+first. An origin is degraded once a write, a commit or a look at the free space has taken 30 s. Before, it said so only if its copy of the catalogue also
 had something to sync. The checks of replicas and relays took no lock that is held across a sync.
 
 **Test.** `every_role_answers_and_says_so_when_its_syncs_hang_from_its_first_second`.

@@ -57,6 +57,8 @@ fn every_role_answers_and_says_so_when_its_syncs_hang_from_its_first_second() {
     let mut overlay = Overlay::start_with(|plan| (plan.cores, plan.edges) = (1, 1));
     let nodes = ["registry-2", "core-0", "edge-0", "origin-0"];
     overlay.prepare_faults(nodes.map(|id| (id, "HANG_SYNCS_WHILE")));
+    // So that none is healthy before it has written to its catalogue.
+    overlay.publish("/studio/first", b"first");
     for id in nodes {
         // A new index grows with its first rows, and redb syncs under its lock when it does.
         overlay.wipe(id);

@@ -4,20 +4,17 @@
 
 use std::convert::Infallible;
 
-use ridgeline_proof::Time;
 use ridgeline_upload::limits::TREE_BYTES_MAX;
 use tokio::time::sleep;
 
 use crate::Replica;
-use crate::limits::{DISK_HUNG_AFTER, INDEX_PAUSE};
+use crate::limits::INDEX_PAUSE;
 
 /// What the last look found.
 #[derive(Default)]
 pub struct Disk {
     pub index_failure: Option<String>,
     pub is_full: bool,
-    /// When the look began that is under way.
-    looking_since: Option<Time>,
 }
 
 pub async fn run(replica: &Replica) -> Infallible {
@@ -30,15 +27,9 @@ pub async fn run(replica: &Replica) -> Infallible {
 impl Replica {
     /// Blocks. A read that fails also has the index opened again.
     pub fn look_at_disk(&self) {
-        self.disk.lock().looking_since = Some(Time::now());
         self.metrics.origin_free_bytes.set(self.store.free_bytes().unwrap_or(0) as i64);
         let is_full = self.store.check_room(TREE_BYTES_MAX as u64).is_err();
         let index_failure = self.store.read(|index| index.cursor()).err().map(|it| it.to_string());
-        *self.disk.lock() = Disk { index_failure, is_full, looking_since: None };
-    }
-
-    pub fn disk_hangs(&self, now: Time) -> bool {
-        let begun = [self.disk.lock().looking_since, self.store.committing_since()];
-        begun.into_iter().flatten().any(|since| now >= since + DISK_HUNG_AFTER)
+        *self.disk.lock() = Disk { index_failure, is_full };
     }
 }

@@ -47,6 +47,7 @@ use ridgeline_registry_client::RegistryClient;
 use crate::disk::Disk;
 use crate::health::Standing;
 use crate::intake::Intake;
+use crate::limits::DISK_HUNG_AFTER;
 use crate::metrics::Metrics;
 use crate::quota::Unsynced;
 use crate::scrubber::Suspects;
@@ -169,7 +170,7 @@ impl Origin {
     /// What is wrong with the store, if its disk has long been silent.
     pub fn disk_fault(&self, now: Time) -> Option<String> {
         let why = "the disk of its store hangs, so it takes no uploads or repairs";
-        self.0.disk_hangs(now).then(|| why.to_owned())
+        (now >= self.0.store.busy_since()? + DISK_HUNG_AFTER).then(|| why.to_owned())
     }
 
     /// Whether its peers can give it every tree that it lacks.

@@ -100,7 +100,7 @@ pub const INDEX_BATCH_BYTES: usize = 2 << 20;
 /// How often an idle origin looks for new catalogue entries and updates its gauges.
 pub const INDEX_PAUSE: Duration = Duration::from_millis(100);
 
-/// How long a commit, or a look at the disk, may take before the origin says that its disk hangs. A busy
+/// How long a write or a commit may take before the origin says that its disk hangs. A busy
 /// disk can take seconds over one sync.
 pub const DISK_HUNG_AFTER: Duration = Duration::from_secs(30);
 

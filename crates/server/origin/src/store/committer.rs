@@ -39,9 +39,7 @@ pub fn run(shared: &Shared, mut queue: mpsc::Receiver<Job>) {
 
 /// Commits these jobs together, on the calling thread.
 pub fn sync_and_commit(shared: &Shared, jobs: Vec<Job>) {
-    *shared.committing_since.lock() = Some(Time::now());
-    commit(shared, sync_packs(jobs));
-    *shared.committing_since.lock() = None;
+    shared.timed(|| commit(shared, sync_packs(jobs)));
 }
 
 /// Syncs each pack once, and fails the jobs whose pack would not sync.

@@ -78,11 +78,22 @@ struct Shared {
     unlisted: Mutex<Vec<Extent>>,
     /// See [`Store::progress`].
     progress: AtomicU64,
-    /// When the commit began that is under way.
-    committing_since: Mutex<Option<Time>>,
+    /// When each piece of [timed](Shared::timed) work began that is under way, the oldest first.
+    busy_since: Mutex<Vec<Time>>,
 }
 
 impl Shared {
+    /// Does work that only a hung disk makes long.
+    fn timed<T>(&self, work: impl FnOnce() -> T) -> T {
+        let began = Time::now();
+        self.busy_since.lock().push(began);
+        let outcome = work();
+        let mut busy_since = self.busy_since.lock();
+        let own = busy_since.iter().position(|&since| since == began);
+        busy_since.remove(own.expect("only this call takes it out"));
+        outcome
+    }
+
     /// Opens the index again after `failure`, or starts a new one if it is damaged.
     fn recover(&self, failure: &io::Error) -> io::Result<()> {
         let (anew, listed) = self.index.reopen(Some(failure), summarize)?;
@@ -172,7 +183,7 @@ impl Store {
             outlines: Cache::with_weighter(4096, OUTLINE_CACHE_BYTES, ByMemory),
             unlisted: Mutex::new(survey.unlisted),
             progress: AtomicU64::new(0),
-            committing_since: Mutex::default(),
+            busy_since: Mutex::default(),
         });
         let start = || {
             let ((jobs, queue), shared) = (mpsc::channel(COMMIT_JOBS_MAX), shared.clone());
@@ -212,9 +223,9 @@ impl Store {
         self.shared.progress.load(Ordering::Relaxed)
     }
 
-    /// When the commit began that is under way. Does not block.
-    pub fn committing_since(&self) -> Option<Time> {
-        *self.shared.committing_since.lock()
+    /// When the oldest write, commit or look at the free space began that is under way. Does not block.
+    pub fn busy_since(&self) -> Option<Time> {
+        self.shared.busy_since.lock().first().copied()
     }
 
     /// How long origins have run on this index. No change of the date moves it, and a crash or an
@@ -255,7 +266,7 @@ impl Store {
 
     /// The space that is left on the disk.
     pub fn free_bytes(&self) -> io::Result<u64> {
-        self.shared.packs.free_bytes()
+        self.shared.timed(|| self.shared.packs.free_bytes())
     }
 
     /// Changes the index, along with whatever else is waiting.
@@ -289,7 +300,8 @@ impl Store {
         let Record { header, own, borrowed } = record;
         let front = header.encode();
         self.check_room((front.len() + own.len()) as u64)?;
-        let (pack, at, retainer) = self.shared.packs.append([&front, &own])?;
+        let (pack, at, retainer) =
+            self.shared.timed(|| self.shared.packs.append([&front, &own]))?;
         let unreadable = || io::Error::other("a tree's header would not read back");
         let mut placement = Located::parse(&front, at).ok_or_else(unreadable)?.placement;
         if arrival == Arrival::Upgrade {
