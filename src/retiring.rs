@@ -12,7 +12,9 @@ use ridgeline_proof::limits::REVOCATION_WINDOW;
 use ridgeline_proof::{Binding, Kind, Name, Tables};
 use ridgeline_publisher::{Error, Evidence, Origins, files_in, published_with};
 use ridgeline_registry_client::limits::name_batches;
-use ridgeline_registry_client::{Known, Life, NameState, Refusal, RegistryClient, Span};
+use ridgeline_registry_client::{
+    Error as RegistryError, Known, Life, NameState, Refusal, RegistryClient, Span,
+};
 use ridgeline_release::{Manifest, STATE_FOLDER, is_short_cut};
 
 use crate::exit::Exit;
@@ -34,6 +36,7 @@ pub async fn spare_needed(
         spared.push(Refusal::InUse { name: known.binding.name, channel });
     }
     for release in releases_over(client, chosen).await?.iter().filter(|it| it.life == Life::Live) {
+        backdate(client, release, chosen).await?;
         let name = &release.binding.name;
         let is_live_file = |it: &Known| {
             (it.life, it.binding.kind) == (Life::Live, Kind::File) && it.binding.name.is_under(name)
@@ -78,6 +81,34 @@ async fn releases_over(client: &RegistryClient, chosen: &[Known]) -> Result<Vec<
         }
     }
     Ok(releases)
+}
+
+/// Gives those of `files` that were freed, and then bound to the same content again, the position that
+/// they had when `release` was bound. They are no newer than it for that.
+pub async fn backdate(client: &RegistryClient, release: &Known, files: &mut [Known]) -> Result<()> {
+    let folder = &release.binding.name;
+    let is_later = |it: &&mut Known| {
+        let name = &it.binding.name;
+        it.first > release.first && name.is_under(folder) && !is_internal(folder, name)
+    };
+    let mut later: HashMap<_, _> =
+        files.iter_mut().filter(is_later).map(|it| (it.binding.name.clone(), it)).collect();
+    if later.is_empty() {
+        return Ok(());
+    }
+    let note = |then: Known| {
+        if let Some(now) = later.get_mut(&then.binding.name)
+            && now.binding.same_content(&then.binding)
+        {
+            now.first = then.first;
+        }
+    };
+    let span = Span::Prefix(format!("{folder}/"));
+    match client.survey_between(release.first..release.first, span, note).await {
+        // A replica of version 0.2 knows no past.
+        Ok(()) | Err(RegistryError::Refused(Refusal::NotUpgraded)) => Ok(()),
+        Err(error) => Err(failed(error)),
+    }
 }
 
 /// Fails if a held release inside `outer` needs one of the `doomed` files in order to come back.
@@ -312,16 +343,17 @@ async fn absent_files(client: &RegistryClient, release: &Known) -> Result<Vec<Kn
         let note = |then: Known| {
             let name = &then.binding.name;
             if (then.life, then.binding.kind) == (Life::Live, Kind::File)
-                && then.first < release.first
+                && (then.first < release.first || files.contains_key(name))
             {
                 were_kept.extend((end == retired).then(|| name.clone()));
-                files.insert(name.clone(), Known { life: Life::Gone, ..then });
+                files.entry(name.clone()).or_insert(Known { life: Life::Gone, ..then });
             }
         };
         client.survey_between(0..end, span.clone(), note).await.map_err(failed)?;
     }
     let note = |now: Known| {
-        if let Some(file) = files.get_mut(&now.binding.name).filter(|it| it.first == now.first) {
+        let file = files.get_mut(&now.binding.name);
+        if let Some(file) = file.filter(|it| it.binding.same_content(&now.binding)) {
             *file = now;
         }
     };

@@ -435,6 +435,7 @@ async fn narrow(
     files: &mut Vec<Known>,
 ) -> Result<Option<Parts>> {
     let is_own = |it: &Known| listing::is_internal(&release.binding.name, &it.binding.name);
+    retiring::backdate(client, release, files).await?;
     files.retain(|file| may_be_file_of(release, file));
     // A release is retired before its files.
     files.retain(|file| match (release.life, file.life) {

@@ -135,3 +135,25 @@ fn a_free_that_is_refused_deletes_no_part_of_the_release() {
     overlay.line("retire /studio/1/game --now --free").fails_with(1);
     assert_eq!(overlay.names("--all --held"), held);
 }
+
+#[test]
+fn a_file_that_was_freed_alone_and_published_again_still_goes_and_comes_with_its_release() {
+    let overlay = start();
+    overlay.build("one");
+    overlay.line("publish one /studio/1").succeeds();
+    overlay.revoke_key();
+    overlay.add_key("");
+    for step in
+        ["retire /studio/1 --now", "retire /studio/1/game --now --free", "publish one /studio/1"]
+    {
+        overlay.line(step).succeeds();
+    }
+    let all = overlay.names("--all");
+    overlay.line("retire /studio/1/game").fails_with(1);
+    overlay.line("retire /studio/1").succeeds();
+    assert_eq!(overlay.names("--all"), [""; 0]);
+    overlay.line("retire /studio/1 --undo").succeeds();
+    assert_eq!(overlay.names("--all"), all);
+    overlay.line("retire /studio/1 --now").succeeds();
+    assert_eq!([overlay.names("--all"), overlay.names("--all --held")].concat(), [""; 0]);
+}
