@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, ensure};
 use humantime::format_duration;
 use ridgeline_proof::Name;
+use ridgeline_registry_client::{Expiry, RegistryClient};
 use serde_json::json;
 
 use super::ls::publisher_of;
@@ -18,12 +19,12 @@ const STOPPED: &str =
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A folder such as /studio/replays. With no option, the expiries at or under it are listed
+    /// A folder such as /studio/replays. With no option, the expiries that act on it are listed
     folder: String,
     /// Retire each name under it once that has been live for so long, such as 30d
     #[arg(long, value_name = "SPAN", value_parser = parse_span)]
     after: Option<Duration>,
-    /// Remove the folder's expiry
+    /// Remove the folder's own expiry. That of a folder above it still acts
     #[arg(long, conflicts_with = "after")]
     never: bool,
 }
@@ -42,12 +43,15 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
             let whole = |_| Exit::Usage.because(anyhow!("give a folder under {path}/"));
             let folder: Name = path.parse().map_err(whole)?;
             let (client, tables) = registry::connect_for(config, &folder).await?;
+            if args.never {
+                check_removal(&around(&client, path).await?, &folder)?;
+            }
             client.set_expiry(folder, args.after).await.map_err(failed)?;
             (client, tables)
         } else {
             registry::connect(config, Some(publisher)).await?
         };
-        Ok((client.expiries(path).await.map_err(failed)?, tables))
+        Ok((around(&client, path).await?, tables))
     })?;
     let (mut rows, mut listed) = (Vec::new(), Vec::new());
     for (folder, expiry) in expiries {
@@ -60,8 +64,30 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         }));
     }
     let text = match rows.is_empty() {
-        true => format!("no folder at or under {path} has an expiry"),
+        true => format!("no expiry acts at or under {path}"),
         false => table(["FOLDER", "RETIRED AFTER", "STATE"], rows),
     };
     Ok(Report::new(text, json!({"expiries": listed})))
+}
+
+/// The expiries of `path`, of the folders under it, and of those that it is in.
+async fn around(client: &RegistryClient, path: &str) -> Result<Vec<(Name, Expiry)>> {
+    let mut all = client.expiries(&format!("/{}", publisher_of(path)?)).await.map_err(failed)?;
+    let is_above = |folder: &Name| path.parse().is_ok_and(|it: Name| it.is_under(folder));
+    all.retain(|(folder, _)| folder.is_within(path) || is_above(folder));
+    Ok(all)
+}
+
+/// `--never` reads as if it kept the folder's names, which it cannot do inside another expiry.
+fn check_removal(expiries: &[(Name, Expiry)], folder: &Name) -> Result<()> {
+    let Some((outer, _)) = expiries.iter().find(|(it, _)| folder.is_under(it)) else {
+        return Ok(());
+    };
+    let warning = format!(
+        "the expiry of {outer} acts on {folder} too; to keep its names, give it a longer one, such \
+         as --after 100years"
+    );
+    ensure!(expiries.iter().any(|(it, _)| it == folder), "nothing was changed: {warning}");
+    tracing::warn!("{warning}");
+    Ok(())
 }

@@ -9,7 +9,7 @@ use anyhow::{Context as _, Result};
 use indicatif::DecimalBytes;
 use ridgeline_config::Config;
 use ridgeline_proof::{KeyId, Name, Revocation};
-use ridgeline_registry_client::{Error, Life, RegistryClient};
+use ridgeline_registry_client::{Error, Life, Refusal, RegistryClient};
 use serde::Serialize;
 use serde_json::json;
 use tokio::time::timeout;
@@ -31,6 +31,9 @@ struct Served {
     bytes: u64,
     /// The channels whose target needs any of those names.
     channels: Vec<Name>,
+    /// The folders whose expiry it set, which stops with it.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    expiries: Vec<Name>,
 }
 
 pub fn run(context: &Context, id: KeyId) -> Result<Report> {
@@ -98,12 +101,20 @@ impl Served {
         let broken = tables.channels.rows().filter(|row| !intact.contains(&row.release));
         served.channels = broken.map(|row| row.channel.clone()).collect();
         served.channels.sort();
+        let expiries = match client.expiries(&format!("/{}", grant.publisher)).await {
+            Err(Error::Refused(Refusal::NotUpgraded)) => Vec::new(),
+            read => read?,
+        };
+        served.expiries =
+            expiries.into_iter().filter(|it| it.1.key == Some(id)).map(|it| it.0).collect();
         Ok(served)
     }
 }
 
 impl Display for Served {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let stopped = "The expiries of these folders have stopped. Set again those that are yours:";
+        write!(f, "{}", excerpt(stopped, &self.expiries))?;
         if self.names == 0 {
             return write!(f, "No live name was under it, so nothing went offline.");
         }

@@ -61,3 +61,28 @@ fn a_stolen_keys_expiry_ends_with_the_key_and_is_undone_with_its_other_retires()
     overlay.line("expire /studio/other --after 1s").succeeds();
     eventually("only that is retired", || names(&overlay, "") == ["/studio/clips/1"]);
 }
+
+#[test]
+fn a_folder_inside_an_expiry_is_not_said_to_have_none() {
+    let overlay = start();
+    for folder in ["clips", "clips-kept", "clips/long"] {
+        overlay.line(&format!("expire /studio/{folder} --after 30d")).succeeds();
+    }
+    let refused = overlay.line("expire /studio/clips/finals --never").fails_with(1);
+    assert!(refused.contains("the expiry of /studio/clips acts"), "{refused}");
+    for words in ["clips/finals", "clips/long --never"] {
+        let listed = overlay.line(&format!("expire /studio/{words}")).succeeds()["expiries"].take();
+        assert_eq!((&listed[0]["folder"], &listed[1]), (&json!("/studio/clips"), &json!(null)));
+    }
+    overlay.line("expire /studio/clips/finals --after 100years").succeeds();
+}
+
+#[test]
+fn a_revocation_says_which_expiries_it_stops() {
+    let overlay = start();
+    overlay.export("studio");
+    overlay.on("studio", "expire /studio/clips --after 30d").succeeds();
+    overlay.line("expire /studio/other --after 30d").succeeds();
+    let revoked = overlay.line(&format!("key revoke {}", overlay.key)).succeeds();
+    assert_eq!(revoked["offline"]["expiries"], json!(["/studio/clips"]));
+}
