@@ -131,6 +131,30 @@ fn nobody_needs_to_reach_the_leader_but_the_other_replicas() {
     assert_eq!(overlay.leader(&REPLICAS), leader);
 }
 
+/// Lets nobody call some ports of the leader, and says which that is.
+fn wall_in_the_leader(overlay: &Overlay, network: &Network, ports: Cut) -> &'static str {
+    let leader = overlay.leader(&REPLICAS);
+    let callers = REPLICAS.into_iter().chain(["origin-0", "core-0", USERS]);
+    callers.filter(|id| *id != leader).for_each(|id| network.cut(id, leader, ports));
+    leader
+}
+
+#[test]
+fn a_leader_whose_control_port_nobody_can_call_passes_on_the_lead() {
+    let (overlay, network) = start(|_| {});
+    let walled_in = wall_in_the_leader(&overlay, &network, Cut::ControlCalls);
+    eventually("another leads", || overlay.leader(&REPLICAS) != walled_in);
+    publish_and_fetch(&overlay);
+}
+
+#[test]
+fn a_leader_whose_publish_port_nobody_can_call_blocks_no_revocation() {
+    let (overlay, network) = start(|_| {});
+    wall_in_the_leader(&overlay, &network, Cut::OtherCalls);
+    overlay.revoke_key();
+    eventually("the edge knows", || metric(&overlay, "edge-0", "follower_keys_revoked") == 1.0);
+}
+
 #[test]
 fn a_core_that_reaches_no_replica_follows_another_core() {
     let (overlay, network) = start(|plan| plan.cores = 2);

@@ -43,6 +43,20 @@ pub const PROBE_PAUSE: Duration = Duration::from_millis(500);
 /// The round trip is the least of this many measurements.
 pub const PROBES_KEPT: usize = 3;
 
+/// A replica that has not called for this long, beside the round trips, cannot.
+pub const CALLS_SILENCE: Duration = PROBE_PAUSE.saturating_mul(3);
+
+/// A leader passes on the lead once it has found that of most voters this many times in a row, a
+/// probe's pause apart. One finding could be of its own pause.
+pub const SILENT_CHECKS: u32 = 2;
+
+/// One that still leads after this many is unhealthy.
+pub const SILENT_CHECKS_UNHEALTHY: u32 = 10;
+
+/// A leader keeps the lead for this long though its publish port is out of reach. Anyone can flood
+/// that port, and must not keep the lead moving.
+pub const LEAD_KEPT_MIN: Duration = Duration::from_secs(5);
+
 /// How often the leader looks for a replica that is nearer to a majority.
 pub const MOVE_PAUSE: Duration = Duration::from_secs(2);
 

@@ -19,6 +19,7 @@ use crate::directory::Directory;
 use crate::freshness::Freshness;
 use crate::limits::{HEARTBEAT, RAFT_LEASE, UNSAVED_BYTES_MAX, WRITE_TIMEOUT};
 use crate::metrics::Metrics;
+use crate::raft::callers::{self, Callers};
 use crate::raft::founding::Beginning;
 use crate::raft::pace::Pace;
 use crate::raft::{
@@ -45,6 +46,7 @@ pub(crate) struct Node {
     /// Orders the changes of each publisher that the leader vets.
     pub(crate) publishers: Lines<Label>,
     pub(crate) pace: Pace,
+    pub(crate) callers: Callers,
     pub(crate) verdict: watch::Sender<Verdict>,
     pub(crate) freshness: Mutex<Freshness>,
     started: tokio::time::Instant,
@@ -106,6 +108,7 @@ impl Node {
             served_changed: Notify::new(),
             publishers: Lines::default(),
             pace: Pace::default(),
+            callers: Callers::default(),
             state,
             directory,
             peers,
@@ -144,6 +147,7 @@ impl Node {
             never = compare::run(self, &joined) => match never {},
             never = self.steer(&joined) => match never {},
             never = hung_disk::watch(self, &joined) => match never {},
+            never = callers::watch(self, &joined) => match never {},
             never = usage::copy_if_new(self, &joined) => match never {},
             never = placement::run(self, &joined) => match never {},
             never = campaigns::pace(self, &joined) => match never {},
@@ -250,6 +254,9 @@ impl Node {
         is_level.then_some(()).ok_or("catching up")?;
         if self.peers.headway.has_stopped() {
             return Err("it leads, but its log has stopped committing".to_owned());
+        }
+        if joined.report().state.is_leader() && self.callers.are_long_silent() {
+            return Err("it leads, but no majority can call its control port".to_owned());
         }
         self.doubt().map_or(Ok(()), |doubt| Err(doubt.to_owned()))
     }

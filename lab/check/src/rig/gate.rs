@@ -23,6 +23,10 @@ pub enum Cut {
     Control,
     /// Writes of over 3,000 bytes and what follows them, as on a path that drops large packets.
     Large,
+    /// Only the connections that one end opens to the other's control port, as behind a firewall.
+    ControlCalls,
+    /// The same for its other ports.
+    OtherCalls,
 }
 
 /// From where to where. Each is listed once for every fault that causes it.
@@ -70,13 +74,15 @@ struct Lane {
 impl Lane {
     /// Waits until a write of this size may pass.
     async fn clear(&mut self, bytes: usize) -> io::Result<()> {
-        let is_control = self.gate.is_control;
+        let (is_control, is_call) = (self.gate.is_control, self.ends.1 == self.gate.behind.ip());
         let holds = |&(from, to, cut): &_| {
             (from, to) == self.ends
                 && match cut {
                     Cut::All => true,
                     Cut::Control => is_control,
                     Cut::Large => bytes > NARROW_BYTES,
+                    Cut::ControlCalls => is_call && is_control,
+                    Cut::OtherCalls => is_call && !is_control,
                 }
         };
         let open = self.gate.cuts.wait_for(|cuts| !cuts.iter().any(holds)).await;

@@ -75,6 +75,8 @@ pub(super) enum Call {
     AppendShort(AppendEntriesRequest<Types>, Vec<Hash>),
     /// Gets the pages of those sums, ahead of the reply. Since level 2.
     CopyServed,
+    /// The sender has a client, and cannot reach the receiver's publish port. Since level 2.
+    NoDetour,
 }
 
 /// The links to the other replicas. Clones share them.
@@ -199,6 +201,15 @@ impl Peers {
         self.poll(peer, Request::Raft(era, Call::ToMajority)).await?
     }
 
+    /// Tells the leader that its publish port is out of reach.
+    pub(super) async fn complain(&self, leader: &Member, era: u64) {
+        if self.level(&leader.id) >= 2 {
+            let request = Request::Raft(era, Call::NoDetour);
+            // The client tries again, and so this does.
+            let _ = self.call::<()>(leader, CALL_TIMEOUT, &request).await;
+        }
+    }
+
     /// Whether the peer would vote as asked.
     pub(super) async fn would_vote(
         &self,
@@ -243,7 +254,12 @@ impl Peers {
 
     /// The highest level that this replica is known to have.
     pub(crate) fn level(&self, peer: &Label) -> u8 {
-        self.levels.lock().get(peer).copied().unwrap_or(0)
+        self.known_level(peer).unwrap_or(0)
+    }
+
+    /// `None` until a link to it has been opened.
+    pub(super) fn known_level(&self, peer: &Label) -> Option<u8> {
+        self.levels.lock().get(peer).copied()
     }
 
     /// An older version could not apply the log, and may have founded a registry of its own.

@@ -35,14 +35,20 @@ pub(super) fn to_majority(node: &Node, report: &Report) -> Option<Duration> {
 }
 
 async fn better_place(node: &Node, joined: &Joined) -> Option<Label> {
-    let (report, ledger) = (joined.report(), node.state.ledger());
+    let report = joined.report();
     let own = to_majority(node, &report).filter(|_| report.state.is_leader())?;
     let wanted = own.checked_sub(MOVE_GAIN_MIN.max(own / 5))?;
+    best_other(node, joined).await.filter(|(time, _)| *time < wanted).map(|(_, id)| id)
+}
+
+/// Of the other voters that could lead, the nearest to a majority, and its round trip to that.
+pub(super) async fn best_other(node: &Node, joined: &Joined) -> Option<(Duration, Label)> {
+    let (report, ledger) = (joined.report(), node.state.ledger());
     let members = &report.membership_config;
     let fit = members.voter_ids().filter(|id| voters::is_fit_successor(&report, &ledger, id));
     let ask = async |voter: &Member| {
         Some((node.peers.to_majority(voter, joined.era).await?, voter.id.clone()))
     };
     let answers = join_all(fit.filter_map(|id| members.get_node(&id)).map(ask)).await;
-    answers.into_iter().flatten().min().filter(|(time, _)| *time < wanted).map(|(_, id)| id)
+    answers.into_iter().flatten().min()
 }

@@ -32,6 +32,7 @@ pub(crate) async fn serve(
             return Err(DropReason::NotAdmitted);
         }
         node.directory.hear_from(peer);
+        node.callers.hear(&peer.id);
         // The order matters. A write is either in the progress that we report to a new incarnation,
         // or its reply, which gets its sender last, names that incarnation.
         node.memory.hear(&sender);
@@ -64,7 +65,7 @@ pub(crate) async fn serve(
                     node.fail(error);
                     return Err(DropReason::Stopping);
                 }
-                answer(node, &joined, &mut link, call).await?
+                answer(node, &joined, (peer, &mut link), call).await?
             }
         };
         let reply = [codec::encode(&node.memory.sender()), reply].concat();
@@ -75,7 +76,7 @@ pub(crate) async fn serve(
 async fn answer(
     node: &Arc<Node>,
     joined: &Joined,
-    link: &mut Link,
+    (peer, link): (&Member, &mut Link),
     call: Call,
 ) -> Result<Vec<u8>, DropReason> {
     fn encode<T: serde::Serialize, E>(reply: Result<T, E>) -> Result<Vec<u8>, DropReason> {
@@ -128,6 +129,10 @@ async fn answer(
         Call::Served => {
             let node = node.clone();
             encode(blocking(move || node.served.offer()).await)
+        }
+        Call::NoDetour => {
+            node.callers.hear_complaint(&peer.id);
+            Ok(Vec::new())
         }
         Call::CopyServed => Ok(usage::send_copy(node, link).await.map(|()| Vec::new())?),
         Call::Snapshot(vote, meta) => {

@@ -88,6 +88,12 @@ pub(super) fn is_fit_successor(report: &Report, ledger: &Ledger, voter: &Label) 
     *voter != report.id && is_up(report, voter) && is_active(ledger, voter)
 }
 
+/// Whether it is a fit successor that has nearly all of the log.
+pub(super) fn could_lead(report: &Report, ledger: &Ledger, id: &Label) -> bool {
+    let votes = report.membership_config.voter_ids().any(|voter| voter == *id);
+    votes && is_fit_successor(report, ledger, id) && has_caught_up(report, id)
+}
+
 pub(super) async fn hand_to(raft: &Raft, successor: Label) {
     // If either step fails, the others elect a leader as they would after a crash.
     let _ = raft.trigger().transfer_leader(successor.clone()).await;

@@ -27,10 +27,14 @@ pub(super) async fn arrive(node: &Node, link: &mut Link) -> Result<(), DropReaso
 
 /// Copies frames between the client and the leader until either closes its link.
 pub(super) async fn carry(node: &Node, client: Link) -> Result<(), DropReason> {
-    let address = node.other_leader().unwrap_or_else(|| node.me.clone()).addresses.publish;
-    let address = address.ok_or(DropReason::NotAdmitted)?;
-    let mut leader =
-        within(node.patience(CALL_TIMEOUT), dial(&node.identity, address, Purpose::Proxy)).await?;
+    let other = node.other_leader();
+    let address = other.as_ref().unwrap_or(&node.me).addresses.publish;
+    let call = dial(&node.identity, address.ok_or(DropReason::NotAdmitted)?, Purpose::Proxy);
+    let leader = within(node.patience(CALL_TIMEOUT), call).await;
+    if let (Err(_), Some(other)) = (&leader, &other) {
+        node.callers.note_no_detour(&other.id);
+    }
+    let mut leader = leader?;
     if !leader.peer().member().is_some_and(|peer| node.directory.admits_replica(peer)) {
         return Err(DropReason::NotAdmitted);
     }

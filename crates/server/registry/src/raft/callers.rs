@@ -1,0 +1,96 @@
+//! A leader that cannot be called passes on the lead.
+//!
+//! Raft runs on links that the leader opens, so a firewall before its ports would never depose it.
+//! But no other replica signs a bulletin without calling its control port, and no change gets past
+//! its publish port.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+
+use parking_lot::Mutex;
+use ridgeline_proof::Label;
+use tokio::time::{Instant, sleep};
+
+use super::{Report, placement, voters};
+use crate::limits::{
+    CALLS_SILENCE, LEAD_KEPT_MIN, PROBE_PAUSE, SILENT_CHECKS, SILENT_CHECKS_UNHEALTHY,
+};
+use crate::node::{Joined, Node};
+
+#[derive(Default)]
+pub(crate) struct Callers(Mutex<Heard>);
+
+#[derive(Default)]
+struct Heard {
+    /// When each replica last called.
+    calls: HashMap<Label, Instant>,
+    /// The checks in a row at which no majority had called lately.
+    silent_checks: u32,
+    /// A replica that has a client, and could not reach this one's publish port for it.
+    complainant: Option<Label>,
+    /// The leader that this replica has to tell the same.
+    out_of_reach: Option<Label>,
+}
+
+impl Callers {
+    pub(super) fn hear(&self, replica: &Label) {
+        self.0.lock().calls.insert(replica.clone(), Instant::now());
+    }
+
+    pub(super) fn hear_complaint(&self, replica: &Label) {
+        self.0.lock().complainant = Some(replica.clone());
+    }
+
+    /// The leader hears of it from [`watch`], whose links do not depend on the publish port's thread.
+    pub(crate) fn note_no_detour(&self, leader: &Label) {
+        self.0.lock().out_of_reach = Some(leader.clone());
+    }
+
+    /// Whether no majority has called for longer than a change of leader takes.
+    pub(crate) fn are_long_silent(&self) -> bool {
+        self.0.lock().silent_checks >= SILENT_CHECKS_UNHEALTHY
+    }
+
+    /// Whether no majority has called for some checks. Every replica since version 0.3.0 probes
+    /// every other, so a silence means that it cannot.
+    fn check(&self, node: &Node, report: &Report) -> bool {
+        let (mut heard, silence) = (self.0.lock(), node.patience(CALLS_SILENCE));
+        let calls = |id: &&Label| {
+            **id == report.id
+                || heard.calls.get(*id).is_some_and(|last| last.elapsed() < silence)
+                || node.peers.known_level(id) == Some(0)
+        };
+        let voters = Vec::from_iter(report.membership_config.voter_ids());
+        let is_silent = 2 * voters.iter().filter(calls).count() <= voters.len();
+        heard.silent_checks = if is_silent { heard.silent_checks.saturating_add(1) } else { 0 };
+        heard.silent_checks >= SILENT_CHECKS
+    }
+}
+
+pub(crate) async fn watch(node: &Node, joined: &Joined) -> Infallible {
+    let mut leads_since = Instant::now();
+    loop {
+        sleep(PROBE_PAUSE).await;
+        let (report, ledger) = (joined.report(), node.state.ledger());
+        let are_silent = node.callers.check(node, &report);
+        let complainant = node.callers.0.lock().complainant.take();
+        let out_of_reach = node.callers.0.lock().out_of_reach.take();
+        if !report.state.is_leader() {
+            if let Some(leader) =
+                node.other_leader().filter(|it| Some(&it.id) == out_of_reach.as_ref())
+            {
+                node.peers.complain(&leader, joined.era).await;
+            }
+            leads_since = Instant::now();
+        } else if are_silent && let Some((_, next)) = placement::best_other(node, joined).await {
+            tracing::error!("no majority can call the control port; handing the lead to {next}");
+            voters::hand_to(&joined.raft, next).await;
+        } else if let Some(next) = complainant
+            && leads_since.elapsed() > LEAD_KEPT_MIN
+            && voters::could_lead(&report, &ledger, &next)
+        {
+            tracing::error!("{next} cannot call the publish port; handing the lead to it");
+            voters::hand_to(&joined.raft, next).await;
+        }
+    }
+}
