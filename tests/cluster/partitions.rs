@@ -156,6 +156,28 @@ fn a_leader_whose_publish_port_nobody_can_call_blocks_no_revocation() {
 }
 
 #[test]
+fn an_expiry_that_waited_for_a_majority_does_not_rest_from_that() {
+    let (overlay, network) = start(|_| {});
+    let (leader, is_live) =
+        (overlay.leader(&REPLICAS), |name| overlay.line(&format!("ls {name}")).code == 0);
+    let folder = format!("/studio/replays/{}", vec!["x".repeat(200); 4].join("/"));
+    let build = overlay.path("build");
+    fs::create_dir(&build).unwrap();
+    (0..10).for_each(|number| fs::write(build.join(number.to_string()), "x").unwrap());
+    overlay.line(&format!("publish build {folder}")).succeeds();
+    // Heartbeats pass, and so does the setting. The entry that retires those names does not.
+    let others = Vec::from_iter(REPLICAS.into_iter().filter(|id| *id != leader));
+    let narrow = network.part(leader, &others, Cut::Large);
+    overlay.line("expire /studio/replays --after 1s").succeeds();
+    std::thread::sleep(std::time::Duration::from_secs(12));
+    drop(narrow);
+
+    eventually("they expire", || !is_live(folder.as_str()));
+    overlay.publish("/studio/replays/later", b"later");
+    eventually("a later name expires", || !is_live("/studio/replays/later"));
+}
+
+#[test]
 fn a_core_that_reaches_no_replica_follows_another_core() {
     let (overlay, network) = start(|plan| plan.cores = 2);
     let _apart = [

@@ -109,17 +109,19 @@ async fn expire_all(node: &Arc<Node>, ages: &Mutex<Ages>) -> io::Result<()> {
             if next <= began {
                 let age = Duration::from_secs(expiry.seconds);
                 let before = ages.lock().older_than(age);
-                expire(node, &of, before).await?;
+                let waited = expire(node, &of, before).await?;
+                let worked = (node.now() - began).saturating_sub(waited);
                 let pause = (age / EXPIRY_CHECKS).min(*EXPIRY_PAUSE.end());
-                next = node.now() + pause.max((node.now() - began) * EXPIRY_REST_FACTOR);
+                next = node.now() + pause.max(worked * EXPIRY_REST_FACTOR);
             }
             due.insert(of, next);
         }
     }
 }
 
-/// Goes through a folder once. Only what is due goes into the log.
-async fn expire(node: &Arc<Node>, of: &(Name, Expiry), before: u64) -> io::Result<()> {
+/// Goes through a folder once. Only what is due goes into the log. Says how long it waited for other
+/// replicas and changes, which is no work to rest from.
+async fn expire(node: &Arc<Node>, of: &(Name, Expiry), before: u64) -> io::Result<Duration> {
     let change = |names| {
         let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let action = Action::Dated(unix_seconds, Step::Expire { of: of.clone(), before, names });
@@ -138,7 +140,7 @@ async fn expire(node: &Arc<Node>, of: &(Name, Expiry), before: u64) -> io::Resul
             io::Result::Ok(Vec::from_iter(entries.iter().filter_map(|it| it.name().cloned())))
         })
     };
-    let mut after = None;
+    let (mut after, mut waited) = (None, Duration::ZERO);
     loop {
         let (state, folder, last) = (node.state.clone(), of.0.clone(), after.take());
         let page = blocking(move || state.read(|_, it| it.under(&folder, last.as_ref())));
@@ -149,7 +151,7 @@ async fn expire(node: &Arc<Node>, of: &(Name, Expiry), before: u64) -> io::Resul
             if names.is_empty() {
                 continue;
             }
-            let early = change(names.clone());
+            let (early, began) = (change(names.clone()), node.now());
             let turn = take_turn(node, (of.1.key, None), &early).await;
             // No release or channel may come between the last look and the log.
             let _alone = node.publishers.alone(of.0.publisher()).await;
@@ -161,12 +163,14 @@ async fn expire(node: &Arc<Node>, of: &(Name, Expiry), before: u64) -> io::Resul
                 true => None,
                 false => make_way(node, &change, Holders::Majority).await,
             };
-            if node.propose(&seen, change).await.is_err() {
-                return Ok(());
+            let logged = node.propose(&seen, change).await;
+            waited += node.now() - began;
+            if logged.is_err() {
+                return Ok(waited);
             }
         }
         if after.is_none() {
-            return Ok(());
+            return Ok(waited);
         }
     }
 }

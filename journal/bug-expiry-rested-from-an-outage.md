@@ -1,0 +1,13 @@
+# After an outage, expiry stopped for ten times as long
+
+**How it showed.** The replicas were apart for 6 s. A name that was published afterwards, under an expiry of 3 s, stayed for a minute.
+
+**Cause.** The leader rests ten times as long as a pass over a folder took, and that included its wait for a majority.
+
+**Fix.** Only the reading counts.
+
+**Test.** `an_expiry_that_waited_for_a_majority_does_not_rest_from_that`.
+
+**Cost.** None.
+
+Found by: the promise check.
