@@ -102,10 +102,11 @@ impl Desk {
                 return Ok(vec![place]);
             }
             Step::Hold(wanted) | Step::Purge(wanted) | Step::Free(wanted) => {
-                let mut places = Vec::new();
+                let (wanted, mut places) = (wanted.clone(), Vec::new());
                 for publisher in BTreeSet::<Label>::from_iter(wanted.iter().map(Name::publisher)) {
                     places.push(asker.wait(lines.alone(publisher)).await?);
                 }
+                self.read(move |it, names| vetting::vet_withdrawal(it, names, &wanted)).await?;
                 return Ok(places);
             }
             Step::Restore(wanted) => {

@@ -156,6 +156,26 @@ async fn an_expiry_leaves_a_live_release_its_files_under_a_revoked_key() {
 }
 
 #[tokio::test]
+async fn a_file_that_was_freed_alone_is_a_part_of_its_release_again() {
+    let group = Group::start(1).await;
+    let part = [group.publish("/studio/game/1/a.pak").await.name];
+    let (game, root) = (release(&group, &group.key, "/studio/game/1").await, group.operator());
+    group.revoke(&group.key).await;
+    root.purge(std::slice::from_ref(&game)).await.unwrap();
+    root.free(&part).await.unwrap();
+
+    let new = group.grant("studio", 1).await;
+    group.commit(&new, &[file(&new, part[0].as_str(), b"/studio/game/1/a.pak")]).await.unwrap();
+    release(&group, &new, game.as_str()).await;
+    let client = group.publisher(&new);
+    client.move_channel(name("/studio/stable"), game).await.unwrap();
+    assert!(matches!(refusal(root.purge(&part).await), Refusal::PartOfRelease { .. }));
+    client.set_expiry(name("/studio/game"), Some(Duration::from_secs(1))).await.unwrap();
+    wait_for_expiry(&group, &new, "/studio/game/1").await;
+    assert_eq!(life(&group, &part[0]).await, Life::Live);
+}
+
+#[tokio::test]
 async fn a_longer_expiry_holds_inside_a_shorter_one() {
     let group = Group::start(1).await;
     let (client, kept) = (group.publisher(&group.key), group.publish("/studio/r/finals/a").await);

@@ -49,13 +49,22 @@ impl Failure {
     }
 }
 
+/// What a change is decided for. Each stage leaves a live release more files than the one before.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    /// The rules of the log, which are frozen.
+    Logged,
+    /// The leader's check before that. A file stays a part though it was freed and published again.
+    Vetted,
+    /// An expiry's choice. So does one whose key is revoked, which may be about to be signed again.
+    Foreseen,
+}
+
 /// One change while it is being decided.
 pub(super) struct Draft<'a> {
     names: &'a Names<'a>,
     by: Act,
-    /// Whether a live release keeps even those of its files whose key is revoked. They may be about
-    /// to be signed again.
-    keeps_revoked_files: bool,
+    stage: Stage,
     pub(super) ledger: Ledger,
     pub(super) entries: Vec<Entry>,
 }
@@ -66,7 +75,7 @@ impl<'a> Draft<'a> {
         ledger: Ledger,
         proposal: Proposal,
     ) -> Result<Self, Failure> {
-        Self::draw_up(names, ledger, proposal, false)
+        Self::draw_up(names, ledger, proposal, Stage::Logged)
     }
 
     /// For choosing what an expiry proposes. It takes nothing that a live release may need, and the
@@ -76,17 +85,17 @@ impl<'a> Draft<'a> {
         ledger: Ledger,
         proposal: Proposal,
     ) -> Result<Self, Failure> {
-        Self::draw_up(names, ledger, proposal, true)
+        Self::draw_up(names, ledger, proposal, Stage::Foreseen)
     }
 
     fn draw_up(
         names: &'a Names<'a>,
         ledger: Ledger,
         Proposal { id, key, action }: Proposal,
-        keeps_revoked_files: bool,
+        stage: Stage,
     ) -> Result<Self, Failure> {
         let by = Act { key, unix_seconds: 0 };
-        let mut draft = Self { names, by, keeps_revoked_files, ledger, entries: Vec::new() };
+        let mut draft = Self { names, by, stage, ledger, entries: Vec::new() };
         if !draft.ledger.has_done(id) {
             key.map_or(Ok(()), |key| draft.ledger.check_unrevoked(key))?;
             draft.act(action)?;

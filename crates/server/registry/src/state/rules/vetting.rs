@@ -5,13 +5,14 @@
 
 use std::io;
 
-use ridgeline_proof::catalogue::Entry;
+use ridgeline_proof::catalogue::{Act, Entry};
 use ridgeline_proof::{ChannelRow, KeyId, Kind, Label, Name};
 use ridgeline_registry_client::limits::FOLDER_KEY_ROLLBACK_EIGHTHS;
 use ridgeline_registry_client::{Life, Quota, Refusal};
 
 use super::channels::{check_name, has_files};
-use super::{Failure, is_folder_key};
+use super::holds::Withdrawal;
+use super::{Draft, Failure, Stage, is_folder_key};
 use crate::state::{Ledger, Names};
 
 /// A search for a live name that would hide a file of a channel. What a revoked key left there must
@@ -101,6 +102,21 @@ pub(crate) fn vet_move(
         }
     }
     vet_shadows(ledger, names, row, target.kind, search)
+}
+
+/// Refuses to take a file from a live release, also one that the log's rule overlooks.
+pub(crate) fn vet_withdrawal(
+    ledger: &Ledger,
+    names: &Names,
+    wanted: &[Name],
+) -> Result<(), Failure> {
+    let (by, ledger) = (Act { key: None, unix_seconds: 0 }, ledger.clone());
+    let mut draft = Draft { names, by, stage: Stage::Vetted, ledger, entries: Vec::new() };
+    match draft.withdraw(wanted.to_vec(), Withdrawal::Hold) {
+        // Every other refusal is the log's to make.
+        Err(Failure::Refused(other)) if !matches!(other, Refusal::PartOfRelease { .. }) => Ok(()),
+        verdict => verdict,
+    }
 }
 
 /// Refuses to bring a name back from a hold where it would hide a file of a channel.
