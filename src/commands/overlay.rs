@@ -3,6 +3,7 @@
 mod apply;
 mod guard;
 mod roster;
+mod votes;
 
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
@@ -269,6 +270,7 @@ fn set_standing(operator: &Operator, member: Member, context: &Context) -> Resul
             .context(format!("{id} may not be {standing} yet; run this again, or `overlay sync`")),
         _ => error,
     })?;
+    votes::await_expulsions(std::slice::from_ref(&member), &delivery, context)?;
     warn_of_weak_points(&operator.members()?);
     let text = format!("{id} is {standing}.\n{}{delivery}", seeds_advice(&member));
     Ok(Report::new(text, json!({"member": member, "parcel": delivery.parcel})))
@@ -280,6 +282,7 @@ fn sync(context: &Context) -> Result<Report> {
     let members = operator.members()?;
     operator.refresh()?;
     let delivery = announce(&operator, &members, context)?;
+    votes::await_expulsions(&members, &delivery, context)?;
     let text = format!("Sent {} records.\n{delivery}", members.len());
     Ok(Report::new(text, json!({"records": members.len(), "parcel": delivery.parcel})))
 }

@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::guard::Seen;
 use super::roster::Turn;
-use super::{DATA_ROOT, announce, open_with_roster, seeds_advice, warn_of_weak_points};
+use super::{DATA_ROOT, announce, open_with_roster, seeds_advice, votes, warn_of_weak_points};
 use crate::context::Context;
 use crate::output::Report;
 
@@ -73,6 +73,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         operator.refresh()?;
         // Every record, so that running it again also delivers what an earlier run only issued.
         let delivery = announce(&operator, &operator.members()?, context)?;
+        votes::await_expulsions(&operator.members()?, &delivery, context)?;
         text += &delivery.to_string();
         parcel = delivery.parcel;
     }

@@ -28,6 +28,24 @@ fn the_last_copy_is_expelled_only_by_force() {
 }
 
 #[test]
+fn a_replica_can_be_stopped_as_soon_as_it_is_expelled() {
+    let mut overlay = crate::common::Overlay::start_with(|plan| {
+        (plan.registries, plan.origins, plan.cores, plan.edges) = (2, 1, 1, 1);
+        // Each step of taking a vote then lasts long enough to be missed.
+        let slow = ridgeline_overlay::local::Tweak::env("registry", "RIDGELINE_LAB", "slow-sync");
+        plan.tweaks.push(slow);
+    });
+    let (leader, other) = match overlay.leader(&["registry-0", "registry-1"]) {
+        "registry-0" => ("registry-0", "registry-1"),
+        _ => ("registry-1", "registry-0"),
+    };
+    overlay.line(&format!("overlay expel {leader}")).succeeds();
+    overlay.kill(leader).unwrap();
+    overlay.publish("/studio/a", b"a");
+    eventually("it votes alone", || overlay.metrics(other).unwrap().sum("registry_voters") == 1.0);
+}
+
+#[test]
 fn two_expulsions_at_once_do_not_count_on_each_others_copy() {
     let overlay = start([1, 2, 1, 1]);
     let mut codes = std::thread::scope(|scope| {

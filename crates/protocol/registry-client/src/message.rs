@@ -53,6 +53,7 @@ impl Request {
                 | Query::LogSince { .. }
                 | Query::Expiries { .. },
             ) => 1,
+            Self::Query(Query::Voters) => 2,
             _ => 0,
         }
     }
@@ -272,6 +273,8 @@ pub enum Query {
         /// What the folders start with, if a slash is added to them.
         prefix: String,
     },
+    /// Asks for [`Answer::Voters`].
+    Voters,
 }
 
 /// What edges say that they have served of one publisher's content.
@@ -386,6 +389,8 @@ pub enum Answer {
     Served(Vec<Total>),
     /// Folders, each with its expiry.
     Expiries(Vec<(Name, Expiry)>),
+    /// The replicas that vote, or did before a change that is under way.
+    Voters(Vec<Label>),
 }
 
 /// One page of the names that stand for some content, in byte order.

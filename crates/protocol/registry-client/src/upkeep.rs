@@ -91,6 +91,14 @@ impl RegistryClient {
         }
     }
 
+    /// The replicas whose votes the registry may need.
+    pub async fn voters(&self) -> Result<Vec<Label>, Error> {
+        match self.query(Query::Voters).await? {
+            Answer::Voters(voters) => Ok(voters),
+            _ => Err(Error::Unexpected),
+        }
+    }
+
     /// What a name stands for, also if it is retired.
     pub async fn known(&self, name: &Name) -> Result<Option<Known>, Error> {
         let mut found = None;

@@ -78,7 +78,7 @@ impl Checker<'_> {
             | Query::Served { publisher: Some(publisher), .. } => {
                 self.may_read(&format!("/{publisher}/"))
             }
-            Query::Backup | Query::Served { publisher: None, .. } => {
+            Query::Backup | Query::Voters | Query::Served { publisher: None, .. } => {
                 allow(*self.peer == Peer::Operator)
             }
             Query::Incarnation => self.origin().map(drop),

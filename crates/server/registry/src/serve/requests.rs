@@ -182,6 +182,7 @@ impl Desk {
                 Answer::Challenge(self.stopwatch.challenge(Time::now(), ledger.catalogue.size))
             }
             Query::Backup => Answer::Done,
+            Query::Voters => Answer::Voters(ledger.membership.voter_ids().collect()),
             Query::Expiries { prefix } => {
                 let all = ledger.raised.expiries.iter().map(|(folder, it)| (folder.clone(), *it));
                 let is_wanted = |(folder, _): &(_, _)| format!("{folder}/").starts_with(&prefix);
