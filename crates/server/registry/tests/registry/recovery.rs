@@ -3,9 +3,9 @@
 use ridgeline_control::{Purpose, dial};
 use ridgeline_durable::state_file;
 use ridgeline_registry::recovery::{inspect, recover, restore};
-use ridgeline_registry_client::NameState;
+use ridgeline_registry_client::{NameState, Refusal};
 
-use crate::group::{Group, copy_folder, eventually, files, identity, is_revoked};
+use crate::group::{Group, copy_folder, eventually, files, identity, is_revoked, refusal};
 
 #[tokio::test]
 async fn a_backup_brings_back_its_moment_in_a_new_era() {
@@ -36,6 +36,22 @@ async fn a_backup_brings_back_its_moment_in_a_new_era() {
     assert!(after.era > before.era);
     assert_eq!((after.tables, after.catalogue), (before.tables, before.catalogue));
     assert_eq!(group.operator().look_up(&[lost.name]).await.unwrap(), [NameState::Unknown]);
+}
+
+#[tokio::test]
+async fn a_key_whose_grant_a_restore_lost_cannot_bring_it_back() {
+    let (mut group, mut backup) = (Group::start(1).await, Vec::new());
+    let names = [group.publish("/studio/a").await.name];
+    group.operator().backup(&mut backup).await.unwrap();
+    let stolen = group.grant("studio", 1).await;
+    group.revoke(&stolen).await;
+    group.wipe(0);
+    restore(&identity(&group.replica_record(0)), &group.folder(0), backup.as_slice(), 0).unwrap();
+    group.start_each([0]);
+
+    let (thief, unknown) = (group.publisher(&stolen), Refusal::UnknownKey(stolen.row.id));
+    assert_eq!(refusal(thief.grant(stolen.row.grant.clone()).await), unknown);
+    assert_eq!(refusal(thief.retire(&names).await), unknown);
 }
 
 #[tokio::test]
