@@ -204,3 +204,18 @@ async fn a_key_that_reads_nothing_has_few_long_replies_built_for_it() {
     links.push(ask("honest").await);
     assert_eq!(builds.recv().await, Some("honest"));
 }
+
+#[tokio::test]
+async fn a_request_to_the_registry_is_not_sent_on_once_its_link_is_dropped() {
+    let ((mut listener, _), me) = (listen(anyone()).await, node("core-1", &operator()));
+    for purpose in [Purpose::Registry, Purpose::Detour, Purpose::Proxy] {
+        let (near, mut far) =
+            tokio::join!(dial(&me, listener.local_addr(), purpose), listener.accept());
+        drop(near.unwrap());
+        // A reset empties the sender's queue. After an orderly close, its kernel keeps trying.
+        let Err(LinkError::Io(error)) = far.recv_bytes().await else {
+            panic!("{purpose:?} was closed")
+        };
+        assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
+    }
+}
