@@ -59,7 +59,8 @@ impl<T> Hearing<T> {
         loop {
             let now = Time::now();
             if !self.asked.is_empty() && now - self.began >= self.patience {
-                self.asked.iter().for_each(|&edge| edges.note_tardy(now, edge));
+                let silent = self.asked.iter().filter(|edge| !self.dismissed.contains(edge));
+                silent.for_each(|&edge| edges.note_tardy(now, edge));
                 return Ok(None);
             }
             if now >= next_witness && links.len() < LINKS_MAX {

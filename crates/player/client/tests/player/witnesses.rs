@@ -245,3 +245,21 @@ async fn a_dead_edge_is_not_dialled_again_for_each_name_that_is_opened() {
     }
     assert!(client.usage().connections < 10, "{:?}", client.usage());
 }
+
+#[tokio::test]
+async fn an_edge_that_disputed_a_liar_at_once_is_still_asked_about_a_retired_name() {
+    let case = async |(number, liar): (usize, usize)| {
+        let overlay = Overlay::default();
+        let ((mut edges, _), (retired, _)) =
+            (region(&overlay, 2), overlay.publish(&format!("/studio/{number}"), 100));
+        overlay.retire(&retired);
+        edges.push(TestEdge::start(&overlay, "frozen"));
+        edges[2].state().frozen = true;
+        let client = client(&Vec::from_iter(&edges));
+        edges[liar].behave(refusing(Refusal::Revoked));
+        assert!(client.open(&name("/studio/absent")).await.is_err());
+        edges[liar].behave(carelessly);
+        assert!(fetch(&client, &retired).await.is_err(), "{retired} was served");
+    };
+    join_all([0, 1].repeat(4).into_iter().enumerate().map(case)).await;
+}
