@@ -7,7 +7,7 @@ use ridgeline_proof::codec;
 use ridgeline_release::{DeltaHead, DeltaIndex, delta_name};
 
 use super::{CHANNEL, MIB, Thing, downloaded, file, make, small};
-use crate::common::{BINARY, Outcome, noise};
+use crate::common::{BINARY, Outcome, eventually, noise};
 
 #[test]
 fn preloading_the_installed_release_keeps_another_channels_preload() {
@@ -56,4 +56,30 @@ fn a_false_delta_that_was_preloaded_takes_little_of_a_later_updates_memory() {
     update.args(["update", CHANNEL, "game", "--config"]).arg(overlay.config_path());
     Outcome::of(update.current_dir(overlay.path(""))).succeeds();
     overlay.assert_installed("3");
+}
+
+#[test]
+fn a_false_delta_does_not_fail_a_preload_that_lacks_the_secret() {
+    let overlay = small();
+    overlay.line("secret new secret").succeeds();
+    overlay.release("1", &[("game", file("1"))]);
+    overlay.update();
+    let (index, base) = (DeltaIndex::new(&[], &[], Vec::new()), "/studio/1".parse().unwrap());
+    let lies = [(99, 0..10), (0, 0..10_000_000), (0, 0..u64::MAX)].map(|lie| vec![lie]);
+    for (rest, version) in lies.into_iter().chain([vec![(0, 20..30), (0, 0..10)]]).zip(2..) {
+        make(&overlay.path("next"), &[("game", Thing::File(noise(version, 50_000)))]);
+        let release = format!("/studio/{version}");
+        let options = "--channel /studio/next --secret secret --no-delta";
+        overlay.line(&format!("publish next {release} {options}")).succeeds();
+        let name = delta_name(&release.parse().unwrap(), Some(&base)).unwrap();
+        fs::write(overlay.path("lie"), DeltaHead::new(&index, rest, None).encode()).unwrap();
+        overlay.line(&format!("publish lie {name} --public")).succeeds();
+        eventually("the channel has moved", || {
+            overlay.line("update /studio/next game --download-only").succeeds()["release"]
+                == *release
+        });
+    }
+    let report = overlay.line("update /studio/next game --secret secret").succeeds();
+    assert!(downloaded(&report) < 25_000, "{report}");
+    overlay.assert_installed("next");
 }

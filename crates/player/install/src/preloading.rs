@@ -11,7 +11,7 @@ use ridgeline_release::{Header, ManifestError, block_name};
 use crate::deltas;
 use crate::download::{self, Job, Source};
 use crate::error::Error;
-use crate::fetch::{Fetcher, Origin};
+use crate::fetch::{Fetcher, Origin, optional};
 use crate::limits::{DOWNLOADS_MAX, PRELOAD_RECORD_BYTES_MAX};
 use crate::plan::Plan;
 use crate::preload::{Log, Preload};
@@ -96,7 +96,8 @@ impl Preloading<'_> {
         blocking(self.preload, move |it| it.begin(&name, &channel, secret)).await
     }
 
-    /// The delta from `base`, and the ranges of blocks that its head lists.
+    /// The delta from `base`, and the ranges of blocks that its head lists. `None` if there is no
+    /// such delta, or it lists what the release does not have.
     async fn parts_from(&self, base: Option<&Name>) -> Result<Option<Parts>, Error> {
         let (fetcher, name) = (self.fetcher, &self.release.binding().name);
         let Some(delta) = deltas::find(fetcher, name, base).await? else { return Ok(None) };
@@ -105,18 +106,29 @@ impl Preloading<'_> {
         };
         let mut blocks = Vec::new();
         for listed in head.rest.chunk_by(|a, b| a.0 == b.0) {
-            let block = block_name(name, listed[0].0).or(Err(ManifestError::Malformed))?;
-            blocks.push((block, Vec::from_iter(listed.iter().map(|(_, range)| range.clone()))));
+            let ranges = Vec::from_iter(listed.iter().map(|(_, range)| range.clone()));
+            let is_in_order = ranges.iter().flat_map(|range| [range.start, range.end]).is_sorted();
+            match block_name(name, listed[0].0) {
+                Ok(block) if is_in_order => blocks.push((block, ranges)),
+                _ => return Ok(None),
+            }
         }
         let open = |(block, ranges): (Name, Vec<Range<u64>>)| async move {
             let unopened = Origin::Name(block.clone());
             if ranges.iter().all(|range| fetcher.holds(&unopened, range.clone())) {
                 return Ok((unopened, ranges));
             }
-            Ok::<_, Error>((Origin::Open(fetcher.open(&block).await?), ranges))
+            let file = fetcher.open(&block).await?;
+            match ranges.iter().all(|range| range.end <= file.len()) {
+                true => Ok((Origin::Open(file), ranges)),
+                false => Err(Error::Manifest(ManifestError::Malformed)),
+            }
         };
-        let mut parts: Parts =
-            stream::iter(blocks).map(open).buffered(DOWNLOADS_MAX).try_collect().await?;
+        let parts = stream::iter(blocks).map(open).buffered(DOWNLOADS_MAX).try_collect().await;
+        let Some(mut parts): Option<Parts> = optional(parts)? else {
+            // If the blocks have gone with their release, that is the failure.
+            return fetcher.open(name).await.map(|_| None);
+        };
         let whole = 0..delta.len();
         parts.insert(0, (Origin::Open(delta), vec![whole]));
         Ok(Some(parts))

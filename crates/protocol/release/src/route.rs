@@ -6,9 +6,7 @@ use ridgeline_proof::limits::SEGMENT_BYTES;
 
 use crate::limits::{LOOK_UP_BYTES, RUN_BYTES_MAX};
 use crate::secret::TAG_BYTES;
-use crate::{
-    Block, Chunk, Manifest, Part, Secret, Slot, total_length, unpack_chunks, unpack_frame,
-};
+use crate::{Block, Chunk, Manifest, Part, Secret, Slot, unpack_chunks, unpack_frame};
 
 /// How published bytes hold their chunks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -125,7 +123,8 @@ fn route_by_place(
             start: (0, 0),
         };
         // The wanted chunks one by one, and those of them that the frame lacks.
-        let (mut singly, mut beside_frame, mut at) = (Vec::new(), Vec::new(), frame_bytes);
+        let (mut singly, mut beside_frame, mut at) =
+            (Runs::default(), Runs::default(), frame_bytes);
         for (slot, in_frame) in slots.by_ref().take(count).zip(block.in_frame()) {
             let packed = at..at + stored(&slot);
             at = packed.end;
@@ -141,10 +140,11 @@ fn route_by_place(
                 continue;
             }
             if !in_frame && frame_bytes > 0 {
-                extend(&mut beside_frame, &slot, source.clone());
+                beside_frame.extend(&slot, source.clone());
             }
-            extend(&mut singly, &slot, source);
+            singly.extend(&slot, source);
         }
+        let (mut singly, mut beside_frame) = (singly.runs, beside_frame.runs);
         if densest == Packing::Frame && frame_bytes > 0 {
             beside_frame.insert(0, frame);
             if cost(&beside_frame, held) < cost(&singly, held) {
@@ -156,22 +156,31 @@ fn route_by_place(
     runs
 }
 
-/// Adds a chunk to the last run if it follows on and fits, or else begins a run.
-fn extend(
-    runs: &mut Vec<Run>,
-    &Slot { entry, offset, chunk, .. }: &Slot,
-    (part, part_length, range, packing): (Part, u64, Range<u64>, Packing),
-) {
-    if let Some(run) = runs.last_mut()
-        && (run.part, run.range.end, run.start.0) == (part, range.start, entry)
-        && let length = total_length(&run.chunks)
-        && run.start.1 + length == offset
-        && length < RUN_BYTES_MAX
-    {
-        run.range.end = range.end;
-        run.chunks.push(chunk);
-    } else {
-        let (chunks, start) = (vec![chunk], (entry, offset));
-        runs.push(Run { part, part_length, range, packing, chunks, start });
+#[derive(Default)]
+struct Runs {
+    runs: Vec<Run>,
+    /// Where the last one ends in its file.
+    end: u64,
+}
+
+impl Runs {
+    /// Adds a chunk to the last run if it follows on and fits, or else begins a run.
+    fn extend(
+        &mut self,
+        &Slot { entry, offset, chunk, .. }: &Slot,
+        (part, part_length, range, packing): (Part, u64, Range<u64>, Packing),
+    ) {
+        if let Some(run) = self.runs.last_mut()
+            && (run.part, run.range.end, run.start.0) == (part, range.start, entry)
+            && self.end == offset
+            && offset - run.start.1 < RUN_BYTES_MAX
+        {
+            run.range.end = range.end;
+            run.chunks.push(chunk);
+        } else {
+            let (chunks, start) = (vec![chunk], (entry, offset));
+            self.runs.push(Run { part, part_length, range, packing, chunks, start });
+        }
+        self.end = offset + u64::from(chunk.length);
     }
 }

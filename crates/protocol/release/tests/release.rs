@@ -1,11 +1,14 @@
 //! Cutting files into chunks, and what a manifest refuses.
 
 use std::collections::HashSet;
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
 
 use ridgeline_proof::testing::content;
 use ridgeline_proof::{Hash, codec};
 use ridgeline_release::limits::{ENTRIES_MAX, STRETCH_BYTES};
-use ridgeline_release::{Content, Entry, Manifest, ManifestError, Node};
+use ridgeline_release::{Chunk, Content, Entry, Manifest, ManifestError, Node, held_runs};
 
 fn entries(paths: &[(&str, Option<&str>)]) -> Vec<Entry> {
     let node = |target: Option<&str>| target.map_or(Node::Folder, |to| Node::Link(to.into()));
@@ -77,4 +80,15 @@ fn an_insert_changes_only_the_chunks_around_it() {
     assert_eq!((after.digest, after.length()), (Hash::of(&new), new.len() as u64));
     let known: HashSet<_> = before.chunks.iter().map(|chunk| chunk.hash).collect();
     assert_eq!(after.chunks.iter().filter(|chunk| !known.contains(&chunk.hash)).count(), 1);
+}
+
+/// If each chunk cost a pass over its run, this would take 10^11 steps.
+#[test]
+fn a_file_of_one_byte_chunks_is_routed_in_one_pass() {
+    let content = Content { digest: Hash::ZERO, chunks: vec![Chunk::of(b"x"); 1 << 20] };
+    let entry = Entry { path: "pad".into(), node: Node::File { content, executable: false } };
+    let (manifest, (sender, runs)) = (Manifest::new(vec![entry]).unwrap(), mpsc::channel());
+    thread::spawn(move || sender.send(held_runs(&manifest, &|_, _| true)));
+    let runs = runs.recv_timeout(Duration::from_secs(20)).expect("it is still routing");
+    assert_eq!(Vec::from_iter(runs.iter().map(|run| run.chunks.len())), [1 << 18; 4]);
 }
