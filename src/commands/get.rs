@@ -122,6 +122,9 @@ pub fn run(mut args: Args, context: &Context) -> Result<Report> {
             };
             return Ok(carry_out(&client, &args.output, download).await?.report("written"));
         }
+        if secret.is_none() {
+            SecretFile::refuse(&client, reader.file()).await.map_err(update::failed)?;
+        }
         let bar = progress_bar(&args.name);
         bar.set_length(bytes);
         if to_stdout {

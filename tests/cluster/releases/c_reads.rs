@@ -4,6 +4,7 @@
 
 use std::ffi::CString;
 use std::fs;
+use std::process::Command;
 use std::ptr::{null, null_mut};
 
 use ridgeline_client::{Client, Config, Status};
@@ -11,7 +12,7 @@ use ridgeline_ffi::{ridgeline_close, ridgeline_open, ridgeline_read, ridgeline_s
 use ridgeline_install::{Error, SecretFile};
 
 use super::{Thing, make, small};
-use crate::common::{eventually, noise, text};
+use crate::common::{BINARY, eventually, noise, text};
 
 #[test]
 fn a_read_after_a_name_was_freed_gives_the_file_that_it_stands_for_now() {
@@ -62,4 +63,32 @@ fn a_read_after_a_name_was_freed_gives_the_file_that_it_stands_for_now() {
     });
     // SAFETY: no call is using it.
     unsafe { ridgeline_close(client) };
+}
+
+#[test]
+fn a_secret_file_gives_no_bytes_without_its_secret() {
+    let (overlay, mut client) = (small(), null_mut());
+    overlay.line("secret new secret").succeeds();
+    fs::write(overlay.path("video"), noise(1, 100_000)).unwrap();
+    overlay.line("publish video /studio/video --secret secret").succeeds();
+    for options in ["-o part --range 0-99", "-o /dev/null --range 0-"] {
+        let error = overlay.line(&format!("get /studio/video {options}")).fails_with(1);
+        assert!(error.contains("secret"), "{error}");
+    }
+    let mut get = Command::new(BINARY);
+    get.args(["get", "/studio/video", "-o", "-", "--config"]).arg(overlay.config_path());
+    let piped = get.output().unwrap();
+    assert_eq!((piped.status.code(), piped.stdout.len()), (Some(1), 0));
+
+    let (config, mut bytes) = (CString::new(text(overlay.config_path())).unwrap(), [0; 100]);
+    // SAFETY: each pointer is null, a string or room for what is stored there, and the client is open.
+    unsafe {
+        assert_eq!(ridgeline_open(config.as_ptr(), null(), 0, &raw mut client), Status::Ok);
+        let (name, to) = (c"/studio/video".as_ptr(), bytes.as_mut_ptr());
+        assert_eq!(
+            ridgeline_read(client.as_ref(), name, 0, to, 100, None, null_mut()),
+            Status::Error
+        );
+        ridgeline_close(client);
+    }
 }

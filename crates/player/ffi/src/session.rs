@@ -141,7 +141,11 @@ impl Session {
                     take(&bytes);
                 }
             } else {
-                let mut reader = self.client.open(name).await?.read(range.clone())?;
+                let file = self.client.open(name).await?;
+                if secret.is_none() {
+                    SecretFile::refuse(&self.client, &file).await?;
+                }
+                let mut reader = file.read(range.clone())?;
                 while let Some(chunk) = reader.next().await? {
                     take(&chunk.bytes);
                 }

@@ -83,6 +83,20 @@ impl SecretFile {
         failure.map_or(Ok(None), Err)
     }
 
+    /// Fails if `file` is secret. Call it before reading a name with no secret, since the bytes
+    /// under a secret file's name are not that file's.
+    pub async fn refuse(client: &Client, file: &File) -> Result<(), Error> {
+        if file.binding().kind == Kind::Release {
+            let fetcher = Fetcher::new(client.clone(), Default::default());
+            let start = fetcher.read_header(file, file.len().min(MANIFEST_BYTES_MAX)).await;
+            // What is no manifest at all is not secret.
+            if let Some(Ok(header)) = optional(start)?.as_deref().map(Header::decode) {
+                header.admit(None)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Looks in `file`, which is published at or above `name`.
     async fn find_in(
         fetcher: &Fetcher,

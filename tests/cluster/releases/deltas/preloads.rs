@@ -49,7 +49,8 @@ fn store_by_name(overlay: &Overlay, names: &[&str]) {
     fs::remove_file(&overlay.preloads()[0]).unwrap();
     let mut stored = vec![1];
     for name in names {
-        let bytes = overlay.get(name, &["--range", "0-"]).unwrap();
+        let (status, bytes) = overlay.curl("edge-0", name, &[]);
+        assert_eq!(status, 200);
         let header = ridgeline_install::RecordHeader::new(Hash::of(name.as_bytes()), 0, &bytes);
         stored.extend([header.encode(), bytes].concat());
     }
