@@ -10,8 +10,8 @@
 | No run replaced a key before revoking it, and "revoked" was excused if the request began before the new signatures | Every run does, again and again, and such a name is never revoked | Fail 3 of 3 |
 | Origins were not searched for purged bytes, and deleted all that had no name within 2 s | They are searched. `missed-purges` keeps the default of a day, and an origin sleeps through a purge and a compaction | Fail 1 of 1 |
 | A retire that was merely tried excused "not found" | Not if an honest edge served the name 10 s later | |
-| The 20 s of the read-back were checked between passes | No read begins after them | |
-| `--apart` kept players and publishers near every node | With odd seeds they are far from all. Even ones keep them near, where they see a stale answer first | |
+| The 20 s of the read-back were checked between passes | No read begins after them, and each name is tried again by itself. One large file had held up a pass, and so failed 22 names at 350 ms | |
+| `--apart` kept players and publishers near every node | With odd seeds they are far from all, on paths that lose nothing: at 150 ms and 2% loss, TCP could not bring a 6 MiB file to the origins within a command's 25 s. Even ones keep them near, where they see a stale answer first | |
 
 The test of 400 ms has its wipe and rejoin, its "not found", its origins and its second core back, and passes unchanged.
 

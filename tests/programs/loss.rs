@@ -53,3 +53,10 @@ fn the_promises_hold_over_such_links() {
     Outcome::of(Command::new(BINARY).args(["lab", "check", "--loss", "1"])).succeeds();
     assert!(retransmitted_segments() > 0);
 }
+
+#[test]
+fn the_promises_hold_for_far_users_over_lossy_links() {
+    let check = "lab check --seed 1 --apart 100 --loss 1 --regions 3 --registries 3 \
+        --scenario cut-off --faults kill,pause,cut-off";
+    Outcome::of(Command::new(BINARY).args(check.split_whitespace())).succeeds();
+}

@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 use futures_util::future::join_all;
-use futures_util::{StreamExt, stream};
 use ridgeline_proof::limits::SEGMENT_BYTES;
 use ridgeline_proof::{Name, segment_count};
 use ridgeline_wire::{Ask, Span};
+use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -76,20 +76,19 @@ impl Load {
     /// Marks the end of all faults, and reads every acknowledged name.
     pub async fn read_back(&self, patience: Duration) {
         self.scene.recorder.note(What::Healed);
-        let deadline = Instant::now() + patience;
-        let (mut unread, mut turn) = (self.scene.acked(), 0);
-        // In passes, so that a lost name does not use up the time of those behind it.
-        while !unread.is_empty() && Instant::now() < deadline {
-            turn += 1;
-            let reads = unread.into_iter().zip(turn..).map(|(title, turn)| async move {
-                let reader = &self.readers[turn % self.readers.len()];
-                let is_in_time = Instant::now() < deadline;
-                (!(is_in_time && reader.read(&title.name, None, Pace::Full).await)).then_some(title)
-            });
-            let outcomes = stream::iter(reads).buffer_unordered(READ_BACK_WIDTH);
-            unread = outcomes.filter_map(std::future::ready).collect().await;
-            sleep(RETRY).await;
-        }
+        let (deadline, turns) = (Instant::now() + patience, &Semaphore::new(READ_BACK_WIDTH));
+        // Each try queues anew, so that a lost name does not use up the time of those behind it.
+        let read = |(title, first): (Title, usize)| async move {
+            for reader in self.readers.iter().cycle().skip(first % self.readers.len()) {
+                let turn = turns.acquire().await;
+                if Instant::now() >= deadline || reader.read(&title.name, None, Pace::Full).await {
+                    break;
+                }
+                drop(turn);
+                sleep(RETRY).await;
+            }
+        };
+        join_all(self.scene.acked().into_iter().zip(1..).map(read)).await;
     }
 
     /// A player that only ever fails breaks no other rule, so each must work at last.
