@@ -10,6 +10,7 @@ mod disks;
 mod edits;
 mod faults;
 mod overlaps;
+mod pauses;
 mod player;
 #[cfg(feature = "program-tests")]
 mod power_cut;

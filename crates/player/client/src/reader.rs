@@ -134,7 +134,8 @@ impl Reader {
     }
 
     /// The next bytes, or `None` at the end. After a cancelled call or [`Error::Unavailable`], the
-    /// next call carries on from the same place.
+    /// next call carries on from the same place. But it renews a lapsed lease from the start, which
+    /// takes round trips: to wait a frame at a time, keep polling the same future.
     pub async fn next(&mut self) -> Result<Option<Chunk>, Error> {
         let Some(Range { start, end }) = self.wanted.front().cloned() else {
             self.lesson.finish().await;

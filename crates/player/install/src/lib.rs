@@ -64,6 +64,7 @@ mod threads;
 mod undo;
 mod volume;
 mod wanted;
+mod window;
 mod work;
 
 pub use error::Error;

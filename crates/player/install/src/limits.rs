@@ -1,10 +1,19 @@
 //! Bounds on an install's memory and parallel work.
 
+use std::time::Duration;
+
 /// The most bytes of a file that are gathered for one write.
 pub const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
 /// The memory for all that is being downloaded, unpacked or patched. Downloads wait for it.
 pub const WORKING_BYTES_MAX: u64 = 136 << 20;
+
+/// No more is left unfinished than the line brings in this time. It outlasts the look-up and the
+/// first byte of a name that is far away and in no cache, so that the line stays busy.
+pub const UNFINISHED_TIME: Duration = Duration::from_secs(4);
+
+/// But this much may be, on any line.
+pub const UNFINISHED_BYTES_MIN: u64 = 2 << 20;
 
 /// Under a rate limit, bytes are asked for this often.
 pub const BURSTS_PER_SECOND: u64 = 4;

@@ -1,0 +1,53 @@
+//! Calls that are slow: what a pause keeps, and what they take from other calls.
+
+use std::time::Duration;
+
+use ridgeline_client::{Client, Config};
+use ridgeline_install::{Install, Step};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use super::{CHANNEL, MIB, Thing, downloaded, small};
+use crate::common::{Overlay, noise};
+
+fn install(overlay: &Overlay) -> Install {
+    Install::new(Client::new(Config::of(overlay.config()).unwrap()).unwrap(), overlay.path("game"))
+}
+
+#[test]
+fn a_pause_on_a_slow_line_keeps_most_of_what_has_come() {
+    let (overlay, names) =
+        (small(), Vec::from_iter((0..16).map(|number| format!("pack-{number}"))));
+    let packs =
+        names.iter().zip(0..).map(|(name, seed)| (&**name, Thing::File(noise(seed, 2 * MIB))));
+    overlay.release("1", &Vec::from_iter(packs));
+    let ((progress, mut done), channel) = (watch::channel(0), CHANNEL.parse().unwrap());
+    let slow = install(&overlay).with_rate_limit(MIB as u64 / 2).with_progress(move |now| {
+        progress.send_replace(if now.step == Step::Downloading { now.done } else { 0 });
+    });
+    Runtime::new().unwrap().block_on(async {
+        tokio::select! {
+            outcome = slow.preload(&channel) => panic!("it ended before the pause: {outcome:?}"),
+            _ = done.wait_for(|&done| done >= 6 * MIB as u64) => {}
+        }
+    });
+    let rest = downloaded(&overlay.update());
+    assert!(rest < 30 * MIB, "{rest} bytes were still missing");
+    overlay.assert_installed("1");
+}
+
+/// As the C library's 512 threads are few for some hundreds of calls.
+#[test]
+fn a_download_needs_only_one_blocking_thread() {
+    let overlay = small();
+    overlay.release("1", &[("pack", Thing::File(noise(1, 3 * MIB)))]);
+    let runtime = Builder::new_multi_thread().max_blocking_threads(1).enable_all().build().unwrap();
+    let (install, channel) = (install(&overlay), CHANNEL.parse().unwrap());
+    let both = async { install.preload(&channel).await.and(install.update(&channel).await) };
+    runtime
+        .block_on(async { timeout(Duration::from_secs(60), both).await })
+        .expect("it hangs")
+        .unwrap();
+    overlay.assert_installed("1");
+}
