@@ -24,8 +24,6 @@ retired one is last served 2 s after its retire.
 **Cost.** A new request on catalogue links of level 2, so the edge, its core and that core's replica must all be upgraded. While an
 edge lags, a replica reads each new entry once more for it. The edge keeps up to 16 MiB of names.
 
-**Still open.** Our client wants a binding proved against its own bulletin, which takes the hashes of the missing entries. And a
-request through a channel must know that no missing entry binds its path. So both still wait or go to another edge, as in 0.3.0.
-`our_client_opens_a_live_name_at_an_edge_that_is_behind_a_large_publish` is expected to fail.
+Our client and channels needed [a further fix](bug-lagging-edge-proved-no-name.md).
 
 Found by: the audit of 0.3.0.

@@ -14,6 +14,6 @@ bulletin, ahead of those entries, so such bytes are held back for 1 s before the
 **Tests.** `replacing_a_key_fails_no_download_and_no_request`, and `frontend/tests/frontend/withdrawal.rs`.
 
 **Cost.** What the kernel already holds under a revoked key is cut off 1 s later than before, at most 9.5 s after the revocation.
-An edge that gets the new signatures over 1 s after the revocation still resets its downloads.
+An edge that is behind needed [a further fix](bug-replacing-a-key-resets-downloads-at-a-far-edge.md).
 
 Found by: the audit of 0.3.0.

@@ -79,10 +79,43 @@ fn an_edge_that_is_behind_a_large_publish_still_serves_its_live_names() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a slow edge proves no name until it has copied a publish")]
 fn our_client_opens_a_live_name_at_an_edge_that_is_behind_a_large_publish() {
-    let got = behind_a_large_publish("300kbit").0.get("/studio/live", &["--timeout", "3"]);
-    assert!(got.is_ok(), "known issue: a slow edge proves no name until it has copied a publish");
+    let (overlay, _) = behind_a_large_publish("300kbit");
+    assert_eq!(overlay.get("/studio/live", &["--timeout", "3"]).unwrap().len(), FILE_BYTES);
+    assert!(overlay.get("/studio/leak", &["--timeout", "3"]).is_err());
+}
+
+#[test]
+fn a_revoked_key_ends_its_downloads_in_time_at_an_edge_that_is_behind() {
+    let (overlay, [_, download]) = behind_a_large_publish("300kbit");
+    assert!(download.take_error().unwrap().is_none());
+    overlay.revoke_key();
+    std::thread::sleep(REVOCATION_WINDOW);
+    assert!(download.take_error().unwrap().is_some(), "it has been reset");
+    assert!(overlay.get("/studio/live", &["--timeout", "1"]).is_err());
+}
+
+#[test]
+fn a_channel_leads_to_known_files_at_an_edge_that_is_behind_and_hides_no_new_one() {
+    enter_own_network();
+    let overlay = overlay();
+    std::fs::create_dir(overlay.path("small")).unwrap();
+    for version in ["1", "2"] {
+        std::fs::write(overlay.path("small/file"), version).unwrap();
+        overlay.line(&format!("publish small /studio/a/{version}")).succeeds();
+    }
+    overlay.line("channel set /studio/stable /studio/a/2").succeeds();
+    // Names can be published under a channel that points into its own folder.
+    overlay.line("channel set /studio/a /studio/a/2").succeeds();
+    assert_eq!(overlay.curl("edge-0", "/studio/a/file", &[]), (200, b"2".into()));
+    make_build(&overlay, 18_000);
+    slow_down(overlay.node("core-0").unwrap().control.port(), "300kbit");
+    overlay.line("publish build /studio/game").succeeds();
+    overlay.publish("/studio/a/file", b"its own");
+    overlay.line("channel set /studio/stable /studio/a/1").succeeds();
+    assert_eq!(overlay.curl("edge-0", "/studio/stable/file", &[]), (200, b"1".into()));
+    assert_eq!(overlay.curl("edge-0", "/.ridgeline/channels/studio/stable", &[]).0, 200);
+    assert_eq!(overlay.curl("edge-0", "/studio/a/file", &[]).0, 504);
 }
 
 #[test]
@@ -117,18 +150,19 @@ fn a_take_over_leaves_an_edge_that_is_behind_serving() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a new process serves nothing until it has caught up")]
 fn an_edge_that_starts_behind_a_large_publish_serves_its_live_names() {
     let (mut overlay, _) = behind_a_large_publish("300kbit");
+    // No handshake outlasts the ten seconds that the default queue holds.
+    output_of(Command::new("tc").args("qdisc add dev lo parent 1:1 bfifo limit 32000".split(' ')));
     overlay.restart("edge-0").unwrap();
     eventually("it has started", || overlay.metrics("edge-0").is_ok());
     std::thread::sleep(Duration::from_secs(5));
-    let status = overlay.curl("edge-0", "/studio/live", &[]).0;
-    assert_eq!(status, 200, "known issue: a new process serves nothing until it has caught up");
+    assert_eq!(overlay.curl("edge-0", "/studio/live", &[]).0, 200);
+    assert_eq!(overlay.curl("edge-0", "/studio/leak", &[]).0, 503);
+    assert!(overlay.metrics("edge-0").unwrap().sum("follower_catalogue_lag") > 0.0);
 }
 
 #[test]
-#[should_panic(expected = "known issue: a revocation overtakes the new signatures")]
 fn replacing_a_key_fails_no_download_at_an_edge_with_a_slow_line() {
     enter_own_network();
     let overlay = overlay();
@@ -145,7 +179,7 @@ fn replacing_a_key_fails_no_download_at_an_edge_with_a_slow_line() {
     output_of(Command::new("tc").args("qdisc del dev lo root".split(' ')));
     let mut rest = Vec::new();
     let is_finished = download.read_to_end(&mut rest).is_ok() && rest.len() > FILE_BYTES;
-    assert!(is_finished, "known issue: a revocation overtakes the new signatures");
+    assert!(is_finished);
 }
 
 #[test]

@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 
-use ridgeline_proof::catalogue::Page;
 use ridgeline_proof::catalogue::compaction::{Gap, SignedCompaction, SparsePage};
 use ridgeline_proof::catalogue::withdrawals::SignedWithdrawals;
-use ridgeline_proof::{Attestation, Hash, Invalid, Label, TablesChanges, TablesHead, codec};
+use ridgeline_proof::catalogue::{EntryProof, Page};
+use ridgeline_proof::{
+    Attestation, Hash, Invalid, Label, NameId, TablesChanges, TablesHead, codec,
+};
 use serde::{Deserialize, Serialize};
 
 /// Joins the parent's next round.
@@ -70,6 +72,25 @@ pub type CompactionReply = Option<SignedCompaction>;
 /// The names that the first of the wanted entries withdraw, if a replica in reach has those.
 pub type WithdrawalsReply = Option<SignedWithdrawals>;
 
+/// The most names in a [`BindingsRequest`].
+pub const BINDINGS_MAX: usize = 64;
+
+/// Asks for the latest bindings of some names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BindingsRequest {
+    /// As in [`PageRequest`].
+    pub size: u64,
+    /// The names, each with the position of the binding that the child has. A replica goes by that.
+    #[serde(deserialize_with = "codec::at_most::<BINDINGS_MAX, _, _>")]
+    pub names: Vec<(NameId, u64)>,
+}
+
+/// For each of the first names that were asked for, the proof of its binding if the parent has one.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct BindingsReply(
+    #[serde(deserialize_with = "codec::at_most::<BINDINGS_MAX, _, _>")] pub Vec<Option<EntryProof>>,
+);
+
 /// What a catalogue link carries from level 1 on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CatalogueRequest {
@@ -82,6 +103,8 @@ pub enum CatalogueRequest {
     },
     /// From level 2 on: asks for a [`WithdrawalsReply`].
     Withdrawals(PageRequest),
+    /// From level 2 on: asks for a [`BindingsReply`].
+    Bindings(BindingsRequest),
 }
 
 impl CatalogueRequest {

@@ -46,3 +46,6 @@ pub const WITHDRAWALS_READS_MAX: usize = 16;
 
 /// It ends with the read that takes it to this many names, so that a slow path soon delivers it.
 pub(crate) const WITHDRAWALS_NAMES: usize = 4096;
+
+/// For the same reason, an answer on bindings ends with the one that takes it to this many bytes.
+pub(crate) const BINDINGS_BYTES: usize = 32 << 10;

@@ -25,13 +25,14 @@ use tokio::sync::{Notify, Semaphore, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::completeness::Completeness;
-use crate::limits::{FLIGHT_TIME_MAX, LATE_REPLIES_MAX, nonces_max};
+use crate::errands::Errands;
+use crate::limits::{BORROW_PAUSE, FLIGHT_TIME_MAX, LATE_REPLIES_MAX, nonces_max};
 use crate::metrics::{self, Metrics};
 use crate::saved::{self, Saved, Unsaved};
 use crate::served::Unreported;
-use crate::withdrawals::Errands;
 use crate::{
-    CatalogueCopy, Lease, Pace, Permits, Rounds, Scope, View, children, compactions, driver, pages,
+    Borrowed, CatalogueCopy, Lease, Pace, Permits, Rounds, Scope, View, children, compactions,
+    driver, pages,
 };
 
 /// Hears what a [`Follower`] learns. Each method runs on a thread where it may block.
@@ -113,6 +114,7 @@ pub(crate) struct Shared {
     complete_as_of: AtomicU64,
     withdrawals_as_of: AtomicU64,
     foresees_withdrawals: AtomicBool,
+    has_borrowed: AtomicBool,
     applied_changed: Notify,
     thread: Mutex<Option<JoinHandle<()>>>,
 }
@@ -144,6 +146,7 @@ impl Shared {
         let (size, as_of) = (completeness.applied(), completeness.as_of());
         let nanos = |time: Option<Time>| time.map_or(0, Time::as_nanos);
         self.foresees_withdrawals.store(completeness.foresees_withdrawals(), Ordering::Release);
+        self.has_borrowed.store(!completeness.loans.is_empty(), Ordering::Release);
         self.withdrawals_as_of.store(nanos(completeness.withdrawals_as_of()), Ordering::Release);
         self.complete_as_of.store(nanos(as_of), Ordering::Release);
         if self.applied.swap(size, Ordering::AcqRel) != size {
@@ -248,6 +251,7 @@ impl Follower {
             complete_as_of: AtomicU64::new(0),
             withdrawals_as_of: AtomicU64::new(0),
             foresees_withdrawals: AtomicBool::new(false),
+            has_borrowed: AtomicBool::new(false),
             withdrawals_foreseen: AtomicU64::new(0),
             applied_changed: Notify::new(),
             thread: Mutex::default(),
@@ -392,6 +396,28 @@ impl Follower {
         self.0.withdrawals_foreseen.load(Ordering::Acquire)
     }
 
+    /// Has a relay that is behind fetch a name's latest binding ahead of its pages, proved against a recent
+    /// bulletin's catalogue of `size` entries, or else against the latest. It has one at position `known`.
+    pub fn borrow(&self, name: NameId, known: u64, size: Option<u64>) {
+        self.0.completeness.lock().loans.want((name, known), size);
+    }
+
+    /// What came of that, unless a later entry withdraws the name. With a `size`, that is known of
+    /// every entry up to it. Ask before looking the name up, and believe it only if the catalogue has a
+    /// binding that is no later. Takes a lock only while something is borrowed.
+    pub fn borrowed(&self, name: NameId, size: Option<u64>) -> Option<Borrowed> {
+        let known =
+            self.0.has_borrowed.load(Ordering::Acquire).then(|| self.0.completeness.lock())?;
+        let is_live = known.foresees(size.unwrap_or(0)) && !known.will_withdraw(name.into());
+        known.loans.get(name, size).filter(|_| is_live)
+    }
+
+    /// Whether entries that have yet to come may sign this revoked key's names again, while it was
+    /// known to be valid less than a [`LEASE`] ago.
+    pub fn may_be_replaced(&self, now: Time, key: KeyId) -> bool {
+        self.0.permits.load().was_lately_valid(now.counting_pauses(), key) && !self.caught_up()
+    }
+
     /// Whether the catalogue has been emptied and has yet to catch up, so that it may lack names
     /// that it had when [`Follower::fresh`] returned.
     pub fn is_refilling(&self) -> bool {
@@ -407,13 +433,26 @@ impl Follower {
     /// A view from a round that began after this call, with the catalogue applied up to it. What
     /// it lacks was not acknowledged before the call. Many calls share one round.
     pub async fn catch_up(&self) -> Arc<View> {
+        let view = self.next_view().await;
+        self.0.until_applied(view.bulletin.catalogue.size).await;
+        view
+    }
+
+    /// The same, but it is enough to know which names the missing entries [will
+    /// withdraw](Follower::will_withdraw).
+    pub async fn foresee(&self) {
+        let size = self.next_view().await.bulletin.catalogue.size;
+        while !self.0.completeness.lock().foresees(size) {
+            tokio::time::sleep(BORROW_PAUSE).await;
+        }
+    }
+
+    async fn next_view(&self) -> Arc<View> {
         let asked = lease_now();
         if self.0.rounds.lock().hurry(Scope::Full) {
             self.0.poke.notify_one();
         }
-        let view = self.0.view_since(asked).await;
-        self.0.until_applied(view.bulletin.catalogue.size).await;
-        view
+        self.0.view_since(asked).await
     }
 
     /// [`Follower::catch_up`], for as long as one round may take.

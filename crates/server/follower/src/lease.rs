@@ -71,6 +71,8 @@ pub struct Permits {
     until: Time,
     /// `None` for a revoked key.
     keys: Arc<HashMap<KeyId, Option<GrantedKey>>>,
+    /// For each key that has just been revoked, the end of the last lease under which it was valid.
+    last_leases: Arc<HashMap<KeyId, Time>>,
 }
 
 impl Permits {
@@ -88,6 +90,11 @@ impl Permits {
             Some(Some(granted)) => Ok(granted),
             None => Err(Refusal::Busy),
         }
+    }
+
+    /// Whether a node that had not heard of this key's revocation would still be using it.
+    pub fn was_lately_valid(&self, now: Time, key: KeyId) -> bool {
+        self.last_leases.get(&key).is_some_and(|until| now < *until)
     }
 }
 
@@ -112,7 +119,7 @@ impl Lease {
     /// No lease, and what an earlier run knew: the registry's mark and the revoked keys.
     pub fn new(anchor: PublicKey, mark: Option<Mark>, revoked: BTreeSet<KeyId>) -> Self {
         let keys = Arc::new(revoked.iter().map(|&key| (key, None)).collect());
-        let (permits, unpurged) = (Permits { until: Time::ZERO, keys }, revoked.clone());
+        let (permits, unpurged) = (Permits { keys, ..Permits::default() }, revoked.clone());
         let replicas = Replicas::default();
         Self { anchor, mark, marked: Time::ZERO, view: None, replicas, revoked, unpurged, permits }
     }
@@ -222,17 +229,20 @@ impl Lease {
             self.replicas.learn(next.tables.members.rows());
         }
         if before.is_none_or(|before| before.keys != next.bulletin.tables.keys) {
-            self.read_keys(&next.tables);
+            self.read_keys(now, &next.tables);
         }
         self.view = Some(Arc::new(next));
         self.extend();
         Ok(())
     }
 
-    fn read_keys(&mut self, tables: &Tables) {
+    fn read_keys(&mut self, now: Time, tables: &Tables) {
+        let last_leases = Arc::make_mut(&mut self.permits.last_leases);
+        last_leases.retain(|_, until| now < *until);
         for row in tables.keys.rows().filter(|row| row.is_revoked()) {
             if self.revoked.insert(row.id) {
                 self.unpurged.insert(row.id);
+                last_leases.insert(row.id, self.permits.until);
             }
         }
         let live = tables.keys.rows().filter(|row| !self.revoked.contains(&row.id));

@@ -156,14 +156,27 @@ pub const WITHDRAWALS_LAG: Duration = Duration::from_secs(1);
 /// The pause between its questions.
 pub const WITHDRAWALS_PAUSE: Duration = Duration::from_millis(250);
 
-/// The pause after a parent of an earlier version, since each try of one costs a handshake.
-pub const WITHDRAWALS_REDIAL_PAUSE: Duration = Duration::from_secs(1);
+/// The pause after a parent of an earlier version, or one that keeps no link, since each try of one costs a handshake.
+pub const ERRAND_REDIAL_PAUSE: Duration = Duration::from_secs(1);
 
 /// The names that it keeps from the answers, at about 32 bytes each. Past it, it asks no more.
 pub const WITHDRAWALS_KEPT_MAX: usize = 1 << 19;
 
 /// Such questions that a core has under way for its children. Further ones wait.
-pub const WITHDRAWALS_LINKS_MAX: usize = 8;
+pub const ERRAND_LINKS_MAX: usize = 8;
+
+/// The pause between a relay's requests for bindings, while it is as far behind.
+pub const BORROW_PAUSE: Duration = Duration::from_millis(50);
+
+/// The bulletins' heads that it has bindings proved against: the last few seconds' worth. A player whose
+/// bulletin has another waits.
+pub const BORROWED_HEADS_MAX: usize = 256;
+
+/// The bindings that it has yet to ask for. Past it, those for the oldest bulletin are dropped.
+pub const BORROWED_WANTED_MAX: usize = 4096;
+
+/// The memory for those that it was given. Past it, all are dropped, and asked for again on demand.
+pub const BORROWED_BYTES_MAX: usize = 16 << 20;
 
 /// A node that starts this many entries behind asks its own region's parents first. Fewer entries
 /// cross any distance in a few round trips.

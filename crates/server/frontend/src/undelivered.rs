@@ -81,7 +81,12 @@ impl Undelivered {
             // A revocation arrives ahead of the entries that signed its names again before it.
             Err(Refusal::Revoked) => {
                 let since = *self.revoked_since.insert(revoked_since.unwrap_or(now));
-                if now - since < NEW_KEY_WAIT { Ok(Leave::Wait) } else { Err(Cut::Revoked) }
+                let is_awaited = |key| {
+                    directory.may_use(now, key).is_ok() || directory.may_be_replaced(now, key)
+                };
+                let may_wait = now - since < NEW_KEY_WAIT
+                    || self.stretches.iter().all(|it| is_awaited(it.file.key));
+                if may_wait { Ok(Leave::Wait) } else { Err(Cut::Revoked) }
             }
             Err(why) => Err(Cut::barred(why)),
         }

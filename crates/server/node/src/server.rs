@@ -108,7 +108,9 @@ impl Server {
         if lag == Lag::Stuck {
             return Health::Unhealthy("its catalogue is behind, and does not grow".to_owned());
         }
-        if !self.relay.directory().is_ready(now) {
+        // An edge that is behind lacks the names that players want most.
+        let is_behind = self.relay.member().role == Role::Edge && !self.follower.is_current(now);
+        if is_behind || !self.relay.directory().is_ready(now) {
             return Health::Unhealthy("catching up with the catalogue".to_owned());
         }
         let health = match &self.origin {
@@ -151,8 +153,8 @@ impl Job for Server {
         let serves_while_behind =
             follower.leased(now) && follower.knows_withdrawals(now) && !follower.is_current(now);
         serves_while_behind.then_some(
-            "the catalogue is behind, and a new process would serve nothing until it has caught \
-             up. Try again then, or stop this process first",
+            "the catalogue is behind, and a new process might not get through to a core. Try again \
+             once it has caught up, or stop this process first",
         )
     }
 

@@ -206,7 +206,7 @@ impl Relay {
         if !retired.is_empty() {
             let names = retired.iter().copied().collect();
             // Nothing is being fetched for what is history.
-            if followed.has_caught_up() {
+            if followed.has_caught_up() || followed.follower.knows_withdrawals(Time::now()) {
                 self.cache.keep_out(Time::now(), &names);
             }
             self.cache.retire(&names);

@@ -1,9 +1,9 @@
 //! Messages on control links, whose senders may hold a stolen key or a captured relay's.
 
 use ridgeline_control::{Credential, Purpose};
-use ridgeline_proof::catalogue::Head;
 use ridgeline_proof::catalogue::compaction::{GapProof, SignedCompaction, are_ordered, subtrees};
 use ridgeline_proof::catalogue::withdrawals::{SignedWithdrawals, Withdrawals};
+use ridgeline_proof::catalogue::{Entry, EntryProof, Head, leaf};
 use ridgeline_proof::testing::{label, member, name, operator, secret};
 use ridgeline_proof::{
     Binding, Challenge, Hash, Kind, PayloadHash, Receipt, Revocation, Role, Tables, UploadId, codec,
@@ -18,7 +18,8 @@ use ridgeline_upload::{
     Sketch, Success,
 };
 use ridgeline_wire::follow::{
-    CatalogueRequest, PageRequest, RoundRequest, SparseRequest, WithdrawalsReply,
+    BindingsReply, BindingsRequest, CatalogueRequest, PageRequest, RoundRequest, SparseRequest,
+    WithdrawalsReply,
 };
 use ridgeline_wire::served::{Amount, Item, Served, Tally};
 
@@ -31,6 +32,7 @@ pub const ALL: &[Decoder] = &[
     Decoder { name: "catalogue-request", samples: catalogue_requests, feed: catalogue_request },
     Decoder { name: "compaction", samples: compactions, feed: compaction },
     Decoder { name: "withdrawals", samples: withdrawals_replies, feed: withdrawals_reply },
+    Decoder { name: "bindings", samples: bindings_replies, feed: bindings_reply },
     Decoder { name: "served", samples: served_reports, feed: served_report },
     Decoder { name: "gap-proof", samples: gap_proofs, feed: gap_proof },
     Decoder { name: "registry-request", samples: registry_requests, feed: registry_request },
@@ -91,6 +93,10 @@ fn catalogue_requests() -> Vec<Vec<u8>> {
         CatalogueRequest::Page(page),
         CatalogueRequest::Compaction { after: 900 },
         CatalogueRequest::Withdrawals(PageRequest { from: 3, size: 900 }),
+        CatalogueRequest::Bindings(BindingsRequest {
+            size: 900,
+            names: vec![(name("/a/b").id(), 2)],
+        }),
     ])
 }
 
@@ -137,7 +143,12 @@ fn compaction(bytes: &[u8]) -> bool {
 
 fn withdrawals() -> Withdrawals {
     let head = Head { size: 900, root: Hash::ZERO };
-    Withdrawals { head, positions: 3..800, names: vec![name("/a/b").id().into()] }
+    Withdrawals {
+        head,
+        positions: 3..800,
+        root_before: Hash::ZERO,
+        names: vec![name("/a/b").id().into()],
+    }
 }
 
 fn withdrawals_replies() -> Vec<Vec<u8>> {
@@ -150,6 +161,19 @@ fn withdrawals_reply(bytes: &[u8]) -> bool {
     let Some(Some(signed)) = message::<WithdrawalsReply>(bytes) else { return false };
     let checked = signed.check(&operator().public(), 3, &withdrawals().head);
     checked.inspect(|(it, _)| assert_eq!(*it, withdrawals())).is_ok()
+}
+
+fn bindings_replies() -> Vec<Vec<u8>> {
+    let entry = codec::encode(&Entry::Bind(binding())).into();
+    encode_each([BindingsReply(vec![None, Some(EntryProof { position: 0, path: vec![], entry })])])
+}
+
+/// Each is checked against the catalogue that has only its entry, since the fuzzer cannot hash.
+fn bindings_reply(bytes: &[u8]) -> bool {
+    let Some(BindingsReply(proofs)) = message(bytes) else { return false };
+    proofs.iter().flatten().all(|proof| {
+        proof.check(&binding().name.id(), &Head { size: 1, root: leaf(&proof.entry) }).is_ok()
+    })
 }
 
 fn gap_proofs() -> Vec<Vec<u8>> {

@@ -10,7 +10,7 @@ use ridgeline_metrics::Registry;
 use ridgeline_proof::catalogue::compaction::SignedCompaction;
 use ridgeline_proof::{Hash, Member, Time, codec};
 use ridgeline_wire::follow::{
-    CatalogueRequest, Elsewhere, SparseReply, SparseRequest, WithdrawalsReply,
+    BindingsReply, CatalogueRequest, Elsewhere, SparseReply, SparseRequest, WithdrawalsReply,
 };
 use tokio::sync::mpsc::Sender;
 
@@ -63,6 +63,7 @@ async fn lie(follower: Follower, mut link: Link) -> Result<(), LinkError> {
             CatalogueRequest::Page(request) => codec::encode(&false_page(&follower, request)),
             CatalogueRequest::Compaction { .. } => false_compaction(&follower),
             CatalogueRequest::Withdrawals(_) => codec::encode::<WithdrawalsReply>(&None),
+            CatalogueRequest::Bindings(_) => codec::encode(&BindingsReply::default()),
         };
         link.send_bytes(&reply).await?;
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalogue::Head;
 use crate::catalogue::sworn::Sworn;
-use crate::{Invalid, Member, NameId, PublicKey, Record, SecretKey, Signed};
+use crate::{Hash, Invalid, Member, NameId, PublicKey, Record, SecretKey, Signed};
 
 /// The start of a name's hash. A name that shares it with a withdrawn one only waits for the entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,7 +28,9 @@ pub struct Withdrawals {
     pub head: Head,
     /// The entries that it speaks of.
     pub positions: Range<u64>,
-    /// Every name that one of them withdraws.
+    /// The root over all before them.
+    pub root_before: Hash,
+    /// Every name that one of them withdraws, or brings back.
     pub names: Vec<ShortId>,
 }
 

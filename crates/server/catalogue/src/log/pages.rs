@@ -6,12 +6,13 @@ use std::ops::Range;
 use bytes::Bytes;
 use ridgeline_proof::catalogue::compaction::{Gap, SparsePage, are_ordered, subtrees};
 use ridgeline_proof::catalogue::withdrawals::{ShortId, Withdrawals};
-use ridgeline_proof::catalogue::{Entry, Head, Page, leaf};
-use ridgeline_proof::{Hash, Invalid, merkle};
+use ridgeline_proof::catalogue::{Entry, EntryProof, Head, Page, leaf};
+use ridgeline_proof::{Hash, Invalid, NameId, merkle};
 
 use super::{Catalogue, Growth, decode};
 use crate::limits::{
-    PAGE_BYTES, PAGE_GAPS_MAX, SLOTS_PER_READ, WITHDRAWALS_NAMES, WITHDRAWALS_READS_MAX,
+    BINDINGS_BYTES, PAGE_BYTES, PAGE_GAPS_MAX, SLOTS_PER_READ, WITHDRAWALS_NAMES,
+    WITHDRAWALS_READS_MAX,
 };
 
 impl Catalogue {
@@ -60,14 +61,44 @@ impl Catalogue {
         let (head, mut names, mut end) = (Head::of(&self.frontier(size)?), Vec::new(), from);
         for _ in 0..WITHDRAWALS_READS_MAX {
             let entries = self.entries(end..size)?;
-            let withdrawn = entries.iter().filter_map(Entry::withdrawn);
+            let withdrawn = entries.iter().filter_map(|entry| match entry {
+                // It could hide a file of a channel.
+                Entry::Revive { name, .. } => Some(name),
+                _ => entry.withdrawn(),
+            });
             names.extend(withdrawn.map(|name| ShortId::from(name.id())));
             end += entries.len() as u64;
             if end == size || names.len() >= WITHDRAWALS_NAMES {
                 break;
             }
         }
-        Ok(Withdrawals { head, positions: from..end, names })
+        let root_before = self.frontier(from)?.root();
+        Ok(Withdrawals { head, positions: from..end, root_before, names })
+    }
+
+    /// For each of the first of `names`, proves its latest entry against the head of the first `size`,
+    /// if that is a binding among those.
+    pub fn prove_bindings(&self, names: &[(NameId, u64)], size: u64) -> Vec<Option<EntryProof>> {
+        let positions = names.iter().map(|(name, _)| Some(self.lookup(name, true).ok()??.0));
+        self.prove_some(positions, size)
+    }
+
+    /// Proves the entries at the first of `positions`, as many as make a short answer.
+    pub fn prove_some(
+        &self,
+        positions: impl Iterator<Item = Option<u64>>,
+        size: u64,
+    ) -> Vec<Option<EntryProof>> {
+        let (mut proofs, mut bytes) = (Vec::new(), 0);
+        for position in positions {
+            let proof = position.and_then(|position| self.prove(position, size, true).ok());
+            bytes += proof.as_ref().map_or(0, |it| it.entry.len() + size_of_val(&it.path[..]));
+            proofs.push(proof);
+            if bytes >= BINDINGS_BYTES {
+                break;
+            }
+        }
+        proofs
     }
 
     /// The positions and the gaps to ask for next, on the way to `size` entries.

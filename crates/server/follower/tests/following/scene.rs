@@ -18,8 +18,8 @@ use ridgeline_proof::{
     Attestation, Binding, Bulletin, KeyId, Member, NoncePath, Role, Tables, codec,
 };
 use ridgeline_wire::follow::{
-    CatalogueRequest, Elsewhere, PageRequest, Round, RoundReply, RoundRequest, SparseReply,
-    WithdrawalsReply,
+    BindingsReply, CatalogueRequest, Elsewhere, PageRequest, Round, RoundReply, RoundRequest,
+    SparseReply, WithdrawalsReply,
 };
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -228,6 +228,11 @@ impl Parent {
                     CatalogueRequest::Withdrawals(it) => {
                         let teller = self.teller.lock().clone().unwrap_or(registry);
                         codec::encode(&teller.withdrawals(it))
+                    }
+                    CatalogueRequest::Bindings(it) => {
+                        let teller = self.teller.lock().clone().unwrap_or(registry);
+                        let catalogue = &teller.0.lock().catalogue;
+                        codec::encode(&BindingsReply(catalogue.prove_bindings(&it.names, it.size)))
                     }
                 },
                 _ if conduct.refuses_rounds => {

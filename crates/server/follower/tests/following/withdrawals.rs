@@ -60,3 +60,55 @@ async fn those_of_another_catalogue_or_of_a_former_replica_are_not_believed() {
     assert!(within(20, || edge.knows_withdrawals(too_late)).await);
     assert!(will_withdraw(&edge, 0));
 }
+
+#[tokio::test]
+async fn bindings_pass_a_core_that_is_behind_too_but_none_of_a_withdrawn_name_is_given() {
+    let registry = Registry::new();
+    let replica = Parent::start("registry-0", Role::Registry, &registry).await;
+    let (_core, core) = Child::core(&registry, &replica).await;
+    registry.publish(0..10);
+    let edge = Child::empty(&edge(), [&core]);
+    assert!(within(20, || edge.caught_up()).await);
+
+    replica.conduct().page_delay = FOR_EVER;
+    registry.retire(1..2);
+    registry.publish(0..2);
+    assert!(within(20, || borrow(&edge, 0, 13) == Some(11)).await);
+    assert!(!within(1, || borrow(&edge, 1, 13).is_some()).await);
+
+    replica.conduct().page_delay = Duration::ZERO;
+    assert!(within(30, || edge.caught_up()).await);
+    assert_eq!(borrow(&edge, 0, 13), None);
+}
+
+#[tokio::test]
+async fn a_core_that_lends_bindings_of_another_catalogue_is_passed_over() {
+    let (registry, other) = (Registry::new(), Registry::new());
+    let cores = two_cores(&registry).await;
+    let edge = Child::edge(&cores);
+    assert!(within(20, || edge.caught_up()).await);
+
+    for core in &cores {
+        core.conduct().page_delay = FOR_EVER;
+        core.take_withdrawals_from(&other);
+    }
+    registry.publish(0..2);
+    other.publish(0..1);
+    other.publish(2..3);
+    assert!(within(20, || !edge.caught_up()).await);
+    let is_lent = || {
+        edge.borrow(name("/fern/0").id(), 0, None);
+        edge.borrowed(name("/fern/0").id(), None).is_some()
+    };
+    assert!(!within(3, is_lent).await);
+
+    cores[1].take_withdrawals_from(&registry);
+    assert!(within(20, is_lent).await);
+}
+
+/// Asks for the name's binding, and gives its position if that has come.
+fn borrow(edge: &Child, number: u64, size: u64) -> Option<u64> {
+    let name = name(&format!("/fern/{number}")).id();
+    edge.borrow(name, number, Some(size));
+    edge.borrowed(name, Some(size)).map(|it| it.position)
+}

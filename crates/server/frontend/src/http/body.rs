@@ -13,7 +13,7 @@ use futures_util::future::{Either, LocalBoxFuture, select};
 use hyper::body::{Frame, SizeHint};
 use ridgeline_proof::Time;
 use ridgeline_proof::limits::{LEASE, SEGMENT_BYTES};
-use ridgeline_relay::{Fate, Listed, Payload};
+use ridgeline_relay::{Directory, Fate, Listed, Payload};
 use ridgeline_wire::{Refusal, Span};
 use tokio::time::{sleep, timeout};
 
@@ -151,8 +151,10 @@ async fn find_again(
     why: Refusal,
 ) -> Result<Listed, Refusal> {
     let directory = connection.directory();
-    let is_fresh =
-        is_about_keys(why) && timeout(ROUND_WAIT_MAX, directory.catch_up()).await.is_ok();
+    let is_fresh = is_about_keys(why) && {
+        let news = select(directory.catch_up(), signed_again(directory, &begun).boxed_local());
+        matches!(timeout(ROUND_WAIT_MAX, news).await, Ok(Either::Left(_)))
+    };
     let found = directory.file(Time::now(), begun.file.name_id()).await;
     match (Fate::of(&begun.file, &found), found) {
         (Fate::Withdrawn, _) => return Err(Refusal::NotFound),
@@ -165,6 +167,18 @@ async fn find_again(
     }
     sleep(SWEEP_EVERY).await;
     Ok(begun)
+}
+
+/// Ends once the name has another binding. An edge that is behind finds that before it has caught up.
+async fn signed_again(directory: &dyn Directory, begun: &Listed) {
+    loop {
+        directory.note_disputed(begun);
+        sleep(SWEEP_EVERY).await;
+        let found = directory.file(Time::now(), begun.file.name_id()).await;
+        if found.is_ok_and(|listed| listed.position != begun.position) {
+            return;
+        }
+    }
 }
 
 /// Whether the name may just have been signed again, and this node or a parent has yet to hear.

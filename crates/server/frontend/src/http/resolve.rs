@@ -1,22 +1,39 @@
 //! From a path to a file, directly or through a channel, with only final negative answers (P6).
 
 use std::cell::Cell;
+use std::pin::pin;
 
+use futures_util::FutureExt;
+use futures_util::future::select;
 use hyper::StatusCode;
 use ridgeline_proof::limits::LEASE;
-use ridgeline_proof::{Name, Time};
+use ridgeline_proof::{Kind, Name, Time};
 use ridgeline_relay::{Directory, Listed};
 use ridgeline_wire::Refusal;
+use tokio::time::{sleep, timeout};
 
 use super::routes::status_of;
 use crate::connection::Connection;
-use crate::limits::CHANNEL_PARTS_MAX;
+use crate::limits::{CHANNEL_PARTS_MAX, LAP_TIME, SWEEP_EVERY};
+
+/// What is known of all that was acknowledged before a request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Heard {
+    Little,
+    /// Channels, keys and withdrawals, as at an edge that is behind.
+    AllButBindings,
+    All,
+}
 
 /// The file bound to `name`, or else the one that `name` reaches through a channel.
 pub(crate) async fn file(connection: &Connection, name: &Name) -> Result<Listed, StatusCode> {
     let (directory, earlier_target) = (connection.directory(), Cell::new(None));
-    settle(connection, async |caught_up| match directory.file(Time::now(), name.id()).await {
+    settle(connection, async |heard| match directory.file(Time::now(), name.id()).await {
+        Err(Refusal::NotFound) if heard == Heard::AllButBindings => {
+            through_closed_channel(directory, name).await
+        }
         Err(Refusal::NotFound) => {
+            let caught_up = heard == Heard::All;
             let target = through_channel(directory, name).ok_or(Refusal::NotFound)?;
             let is_old = earlier_target.replace(Some(target.id())) == Some(target.id());
             let reached = directory.file(Time::now(), target.id()).await;
@@ -39,9 +56,9 @@ pub(crate) async fn file(connection: &Connection, name: &Name) -> Result<Listed,
 /// Where `channel` points.
 pub(crate) async fn channel(connection: &Connection, channel: &Name) -> Result<Name, StatusCode> {
     let directory = connection.directory();
-    settle(connection, async |caught_up| {
+    settle(connection, async |heard| {
         let release = directory.channel(channel.id()).ok_or(Refusal::NotFound)?;
-        caught_up.then_some(release).ok_or(Refusal::Stale)
+        (heard != Heard::Little).then_some(release).ok_or(Refusal::Stale)
     })
     .await
 }
@@ -50,9 +67,9 @@ pub(crate) async fn channel(connection: &Connection, channel: &Name) -> Result<N
 /// does [`Refusal::Stale`], which stands for a likely answer, and which false names cannot crowd out.
 async fn settle<T>(
     connection: &Connection,
-    find: impl AsyncFn(bool) -> Result<T, Refusal>,
+    find: impl AsyncFn(Heard) -> Result<T, Refusal>,
 ) -> Result<T, StatusCode> {
-    let first = find(false).await;
+    let first = find(Heard::Little).await;
     // It is then the edge that is late, and not the registry.
     let is_behind = matches!(first, Err(Refusal::Busy));
     let _place = match first {
@@ -71,26 +88,60 @@ async fn settle<T>(
     let rounds = async {
         loop {
             connection.directory().catch_up().await;
-            match find(true).await {
+            match find(Heard::All).await {
                 Err(Refusal::Stale) => {}
                 settled => return settled.map_err(status_of),
             }
         }
     };
+    // Catching up may take minutes, and only a negative answer needs it.
+    let meanwhile = async {
+        sleep(LAP_TIME).await;
+        connection.directory().foresee().await;
+        loop {
+            if let Ok(found) = find(Heard::AllButBindings).await {
+                return Ok(found);
+            }
+            sleep(SWEEP_EVERY).await;
+        }
+    };
     let late =
         if is_behind { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::GATEWAY_TIMEOUT };
     // With no round in that time, the edge has no lease either.
-    tokio::time::timeout(LEASE, rounds).await.unwrap_or(Err(late))
+    let first =
+        timeout(LEASE, select(pin!(rounds), pin!(meanwhile)).map(|it| it.factor_first().0)).await;
+    first.unwrap_or(Err(late))
+}
+
+/// The file that `name` reaches through a channel, if the registry lets nobody publish `name` itself.
+async fn through_closed_channel(directory: &dyn Directory, name: &Name) -> Result<Listed, Refusal> {
+    let (channel, release) = channel_of(directory, name).ok_or(Refusal::NotFound)?;
+    let target = directory.file(Time::now(), release.id()).await?;
+    if channel == *name {
+        return Ok(target);
+    }
+    let is_closed = target.file.kind == Kind::Release && !release.is_under(&channel);
+    let file = moved(name, &channel, &release).filter(|_| is_closed).ok_or(Refusal::NotFound)?;
+    directory.file(Time::now(), file.id()).await
 }
 
 /// Replaces the longest leading part of `name` that is a channel with what it points to.
 fn through_channel(directory: &dyn Directory, name: &Name) -> Option<Name> {
+    let (channel, target) = channel_of(directory, name)?;
+    moved(name, &channel, &target)
+}
+
+fn moved(name: &Name, channel: &Name, target: &Name) -> Option<Name> {
+    format!("{target}{}", name.as_str().strip_prefix(channel.as_str())?).parse().ok()
+}
+
+/// That part, and what it points to.
+fn channel_of(directory: &dyn Directory, name: &Name) -> Option<(Name, Name)> {
     let text = name.as_str();
     let ends = text.match_indices('/').map(|(at, _)| at).chain([text.len()]);
     let ends: Vec<usize> = ends.take(CHANNEL_PARTS_MAX + 1).collect();
     ends.into_iter().rev().find_map(|end| {
-        let (channel, rest) = text.split_at(end);
-        let target = directory.channel(channel.parse::<Name>().ok()?.id())?;
-        format!("{target}{rest}").parse().ok()
+        let channel: Name = text[..end].parse().ok()?;
+        directory.channel(channel.id()).map(|target| (channel, target))
     })
 }

@@ -32,5 +32,5 @@ pub const RECEIVE_BYTES: usize = 32 << 10;
 pub const STRETCHES_PER_RELEASE: usize = 16;
 
 /// How long bytes under a revoked key are held back for an entry that signs them again. Past it, the
-/// connection is reset.
+/// connection is reset. An edge that is behind waits on, until the last lease that had the key ends.
 pub const NEW_KEY_WAIT: Duration = Duration::from_secs(1);

@@ -9,8 +9,8 @@ use ridgeline_durable::blocking;
 use ridgeline_proof::catalogue::withdrawals::SignedWithdrawals;
 use ridgeline_proof::{Budget, Label, Member, Role, TablesHead, codec};
 use ridgeline_wire::follow::{
-    CatalogueRequest, Elsewhere, PageRequest, Round, RoundReply, RoundRequest, SparseRequest,
-    WithdrawalsReply, encode_page,
+    BindingsReply, BindingsRequest, CatalogueRequest, Elsewhere, PageRequest, Round, RoundReply,
+    RoundRequest, SparseRequest, WithdrawalsReply, encode_page,
 };
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
@@ -83,6 +83,7 @@ impl Followers {
                 CatalogueRequest::Page(_) => "page",
                 CatalogueRequest::Compaction { .. } => "compaction",
                 CatalogueRequest::Withdrawals(_) => "withdrawals",
+                CatalogueRequest::Bindings(_) => "bindings",
             };
             let allowance = self.admit(peer, kind)?;
             let _in_memory = allowance.pages.acquire().await;
@@ -95,6 +96,7 @@ impl Followers {
                 CatalogueRequest::Withdrawals(request) => {
                     codec::encode(&self.withdrawals(request).await)
                 }
+                CatalogueRequest::Bindings(request) => codec::encode(&self.bindings(request).await),
             };
             link.meter().while_moving(TRANSFER_TIMEOUT, link.send_bytes(&reply)).await?;
         }
@@ -170,6 +172,21 @@ impl Followers {
             let Credential::Node(replica) = node.identity.credential() else { return None };
             let withdrawals = node.state.catalogue().withdrawals(from, size).ok()?;
             Some(SignedWithdrawals::sign((node.identity.secret(), replica.clone()), &withdrawals))
+        })
+        .await
+    }
+
+    /// As for a page, the asker checks each proof against its own bulletin.
+    async fn bindings(&self, BindingsRequest { size, names }: BindingsRequest) -> BindingsReply {
+        if self.node.joined().is_none() {
+            return BindingsReply::default();
+        }
+        let (state, _reading) = (self.node.state.clone(), self.readers.acquire().await);
+        blocking(move || {
+            let positions: Result<Vec<_>, _> = state.read(|_, index| {
+                names.iter().map(|&(_, position)| index.bound_again(position, size)).collect()
+            });
+            BindingsReply(state.catalogue().prove_some(positions.into_iter().flatten(), size))
         })
         .await
     }

@@ -142,6 +142,14 @@ impl<'a> Names<'a> {
         latest.filter(is_binding).map(|it| self.binding(name, it.position)).transpose()
     }
 
+    /// For the name of the entry at `position`: where its last entry before `end` is, if that binds it.
+    pub(crate) fn bound_again(&self, position: u64, end: u64) -> io::Result<Option<u64>> {
+        let entry = self.catalogue.entry(position).ok();
+        let Some(name) = entry.as_ref().and_then(Entry::name) else { return Ok(None) };
+        let history = self.rows.history(name, end, |_| true)?;
+        Ok(history.first().filter(|it| is_binding(it)).map(|it| it.position))
+    }
+
     /// A name's latest binding, unless it has none or has been freed.
     pub(super) fn find(&self, name: &Name) -> io::Result<Option<(Binding, Life)>> {
         let is_last = |it: Mention| matches!(it.effect, Effect::Binds | Effect::Frees);

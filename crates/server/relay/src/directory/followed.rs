@@ -17,7 +17,7 @@ use ridgeline_wire::{Answer, Ask, BINDING_PAGE_BYTES, MEMBERS_PER_PAGE, Priority
 use tokio::sync::oneshot;
 
 use super::lookups::Lookups;
-use super::names::{Lack, Names, Reach};
+use super::names::{Lack, Latest, Names, Reach};
 use super::progress::Progress;
 use super::{Directory, Lag, Listed, Lookup};
 use crate::Metrics;
@@ -82,6 +82,7 @@ impl Followed {
 
     fn listed(&self, now: Time, name: &NameId, reach: Reach) -> Result<Listed, Lack> {
         let (edition, was_refilling) = (self.edition(now), self.follower.is_refilling());
+        let borrowed = self.follower.borrowed(*name, None);
         let latest = match self.follower.will_withdraw(*name) {
             true => Err(Refusal::Busy.into()),
             false => self.names.latest(self.follower.catalogue(), name, reach),
@@ -93,10 +94,21 @@ impl Followed {
                 return Err(Refusal::Busy.into());
             }
             let file = latest.file.ok_or(Refusal::NotFound)?;
-            Ok(Listed { position: latest.position, file, edition })
+            Ok(match borrowed {
+                Some(it)
+                    if it.position > latest.position && self.may_use(now, it.file.key).is_ok() =>
+                {
+                    Listed { position: it.position, file: it.file, edition }
+                }
+                _ => Listed { position: latest.position, file, edition },
+            })
         });
         match &listed {
-            Ok(listed) => self.follower.may_use(now, listed.file.key)?,
+            Ok(listed) => self.follower.may_use(now, listed.file.key).inspect_err(|why| {
+                if *why == Refusal::Revoked {
+                    self.note_disputed(listed);
+                }
+            })?,
             Err(_) if !self.follower.leased(now) => Err(Refusal::Unavailable)?,
             // A catalogue that is filling again lacks names that exist.
             Err(Lack::Refused(_)) if was_refilling || self.follower.is_refilling() => {
@@ -120,6 +132,9 @@ impl Followed {
         if !self.follower.leased(now) {
             return Err(Refusal::Unavailable.into());
         }
+        if self.is_edge && !has_all_entries() {
+            return Ok((self.borrowed_proof(now, name, size, reach)?, true));
+        }
         // What a process has heard since it left its folder, it cannot prove.
         if !has_all_entries() || self.names.is_beyond_catalogue(size) {
             return Err(Refusal::Busy.into());
@@ -132,6 +147,32 @@ impl Followed {
             return Err(Refusal::Stale.into());
         }
         Ok((self.names.proof(catalogue, (latest.position, size), reach)?, latest.file.is_some()))
+    }
+
+    /// The same at an edge that lacks some of those entries, for a name that it knows and that they
+    /// leave live. It denies nothing, since a parent could have kept a later binding back.
+    fn borrowed_proof(
+        &self,
+        now: Time,
+        name: &NameId,
+        size: u64,
+        reach: Reach,
+    ) -> Result<Bytes, Lack> {
+        let borrowed = self.follower.borrowed(*name, Some(size));
+        let known = match self.names.latest(self.follower.catalogue(), name, reach) {
+            Ok(Latest { position, file: Some(_) }) => position,
+            Err(Lack::NotInMemory) => return Err(Lack::NotInMemory),
+            _ => return Err(Refusal::Busy.into()),
+        };
+        match borrowed {
+            Some(it) if it.position >= known && self.may_use(now, it.file.key).is_ok() => {
+                Ok(it.proof)
+            }
+            _ => {
+                self.follower.borrow(*name, known, Some(size));
+                Err(Refusal::Busy.into())
+            }
+        }
     }
 
     /// Proves a row against a table of a recent bulletin.
@@ -159,9 +200,8 @@ impl Followed {
 
 impl Directory for Followed {
     fn is_ready(&self, now: Time) -> bool {
-        // An edge that is behind can prove no binding to a new player.
-        let is_behind = self.is_edge && !self.follower.is_current(now);
-        self.follower.leased(now) && self.has_caught_up() && !is_behind
+        let knows_names = if self.is_edge { !self.is_barred(now) } else { self.has_caught_up() };
+        self.follower.leased(now) && knows_names
     }
 
     fn may_use(&self, now: Time, key: KeyId) -> Result<(), Refusal> {
@@ -189,6 +229,14 @@ impl Directory for Followed {
 
     fn will_withdraw(&self, name: NameId) -> bool {
         self.follower.will_withdraw(name)
+    }
+
+    fn may_be_replaced(&self, now: Time, key: KeyId) -> bool {
+        self.is_edge && self.follower.may_be_replaced(now, key)
+    }
+
+    fn note_disputed(&self, listed: &Listed) {
+        self.follower.borrow(listed.file.name_id(), listed.position, None);
     }
 
     fn files_at(&self, positions: Range<u64>) -> Lookup<Vec<Arc<BoundFile>>> {
@@ -220,6 +268,10 @@ impl Directory for Followed {
                 })
             }
             Ask::Bulletin { nonce } => self.attest(Scope::Full, nonce, priority),
+            // On a line that pages fill, the link for local rounds may not open.
+            Ask::LocalBulletin { nonce } if !self.follower.is_current(now) => {
+                self.attest(Scope::Full, nonce, priority)
+            }
             Ask::LocalBulletin { nonce } => self.attest(Scope::Local, nonce, priority),
             Ask::Key { key, table } => self.row(|tables| &tables.keys, table, &key).into(),
             Ask::Channel { channel, table } => {
@@ -252,5 +304,9 @@ impl Directory for Followed {
             return std::future::ready(()).boxed();
         }
         self.follower.catch_up().map(drop).boxed()
+    }
+
+    fn foresee(&self) -> BoxFuture<'_, ()> {
+        self.follower.foresee().boxed()
     }
 }

@@ -54,7 +54,7 @@ impl Fate {
 
 /// The registry's state, as far as this node has followed it. No method blocks.
 pub trait Directory: Send + Sync + 'static {
-    /// Whether the lease holds and the catalogue keeps up, so that askers can be served.
+    /// Whether the lease holds and it is known which names are live, so that askers can be served.
     fn is_ready(&self, now: Time) -> bool;
 
     /// Whether the lease holds and `key` is valid. Check it, with a fresh reading of the clock,
@@ -79,6 +79,15 @@ pub trait Directory: Send + Sync + 'static {
         false
     }
 
+    /// Whether a revoked key's bytes may still be held, since entries that are on their way may sign
+    /// them again.
+    fn may_be_replaced(&self, _: Time, _: KeyId) -> bool {
+        false
+    }
+
+    /// Says that a parent has the name under another key, so that its entry is needed soon.
+    fn note_disputed(&self, _: &Listed) {}
+
     /// What has become of a binding that is being served. Ask whenever the edition has changed.
     fn fate(&self, now: Time, begun: &BoundFile) -> Fate {
         match self.file(now, begun.name_id()) {
@@ -102,6 +111,11 @@ pub trait Directory: Send + Sync + 'static {
 
     /// Waits until everything acknowledged before this call is known, however long that takes.
     fn catch_up(&self) -> BoxFuture<'_, ()>;
+
+    /// The same, but for the names that have been bound for the first time, or signed again.
+    fn foresee(&self) -> BoxFuture<'_, ()> {
+        self.catch_up()
+    }
 }
 
 /// An answer that is usually at hand, and otherwise comes from another thread.
