@@ -4,16 +4,19 @@
 8 visitors a second who fetched one byte, 41 to 48 downloads finished in 68 s. On 0.3.0, which refused 94% of the visitors, 128 did.
 
 **Cause.** The [fix for three addresses](bug-three-addresses-filled-an-edge.md) lets a visitor close a download. The visitor leaves at
-once, a waiting player takes the place, and the next visitor closes another. The choice ignored how far a download had come.
+once, a waiting player takes the place, and the next visitor closes another. The choice ignored how far a download had come. And until a
+sweep had seen it, a download that had just begun counted as idle, so that any newcomer could close it, as on 0.3.0.
 
-**Fix.** Of the downloads whose holder no other outweighs twice over, the one that has had the least content goes. Going by the largest
-holder alone would leave one or two of the sample of 16 to choose from.
+**Fix.** A newcomer who would close a download takes one of a sixteenth more places. Once those are full, the download that has had the
+least content goes, of those whose holder no other outweighs twice over. In its first 2 s, a connection is downloading once it has been handed a segment.
 
-**Test.** `short_visits_close_no_download_that_has_come_far`, and two in `eviction.rs`.
+**Tests.** Those in `frontend/tests/frontend/full_table.rs`, and two in `eviction.rs`.
 
-**Cost.** Each visitor still closes a download, mostly one that has just begun: of 30 s, half were under 2 s old, and the oldest 27 s.
-In the same run 107 and 108 downloads now finish, not 128, and 96-98% of the visitors are served.
-Bots that have taken much can hold up to twice as many
-places as the largest honest network, where they were held level with it.
+**Cost.** A sixteenth more connections, at most 2,048. Bots that have taken much can hold up to twice as many places as the largest
+honest network.
+
+**Still open.** Newcomers from small networks who stay, and come faster than downloads end, still close those of large networks
+(`strangers_who_stay_close_no_download`, which is expected to fail). A carrier's players look like a few bots that download, so refusing
+the newcomers would let three addresses lock everyone out again. So would sparing any download above some rate.
 
 Found by: a tester of the relays.

@@ -55,13 +55,12 @@ impl Activity {
     }
 
     /// Whether it has taken a segment's worth of content, or been kept waiting for some, within `time`.
-    pub fn has_downloaded_within(&self, now: Time, time: Duration, handed: Handed) -> bool {
+    pub fn has_downloaded_within(&self, now: Time, time: Duration) -> bool {
         self.downloading_at.get().is_some_and(|at| now - at <= time)
-            || (self.has_more(handed) && handed.is_established)
     }
 
-    /// A byte now and then is no download.
-    fn has_more(&self, handed: Handed) -> bool {
+    /// Whether it has been handed a segment's worth since. A byte now and then is no download.
+    pub fn has_more(&self, handed: Handed) -> bool {
         handed.content >= self.downloaded.get() + SEGMENT_BYTES as u64
     }
 

@@ -36,6 +36,7 @@ pub(crate) struct Connection {
     pub activity: Activity,
     /// It speaks plain HTTP, whose clients cannot resume elsewhere.
     pub is_http: Cell<bool>,
+    opened_at: Time,
     /// It has made a request.
     has_asked: Cell<bool>,
     /// When it opened, until it has made a valid request or been counted as silent.
@@ -65,6 +66,7 @@ impl Connection {
             meter: Meter::default(),
             activity: Activity::default(),
             is_http: (!matches!(protocol, Protocol::Asks)).into(),
+            opened_at: now,
             has_asked: false.into(),
             silent_since: Some(now).into(),
             metrics,
@@ -188,6 +190,11 @@ impl Connection {
         if self.asker.is_settled(now) {
             return Ok(());
         }
+        // A request is not read before its first turn, and that wait is neither silence nor waste.
+        if !self.may_start.get() && !self.asker.is_debtor() && self.sender.has_input() {
+            self.asker.settle(now, Progress::UnderWay);
+            return Ok(());
+        }
         if self.silent_since.get().is_some_and(|since| now - since >= LAP_TIME) {
             self.silent_since.set(None);
             self.metrics.silent.inc();
@@ -200,6 +207,13 @@ impl Connection {
         let is_kept_waiting = self.activity.kept_waiting.get() || self.sender.is_held();
         let alive = self.sender.still_for(now) <= limit || is_kept_waiting;
         alive.then_some(()).ok_or(Cut::TimedOut)
+    }
+
+    /// Whether it has lately taken content, or has been handed its first and has had no time to.
+    pub fn is_downloading(&self, now: Time) -> bool {
+        let is_trusted = self.is_established() || now - self.opened_at < 2 * LAP_TIME;
+        self.activity.has_downloaded_within(now, PATIENCE)
+            || (is_trusted && self.activity.has_more(self.handed()))
     }
 
     /// Whether a worker that drains may close it. An HTTP client does not send its first request
@@ -216,7 +230,7 @@ impl Connection {
         self.meter.count(now, || self.sender.acknowledged(), &self.local.served);
     }
 
-    pub fn handed(&self) -> Handed<'_> {
+    fn handed(&self) -> Handed<'_> {
         let (content, is_established) = (self.asker.content(), self.is_established());
         Handed { content, sender: &self.sender, is_established }
     }

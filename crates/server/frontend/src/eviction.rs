@@ -39,6 +39,10 @@ pub(crate) struct Claim {
 }
 
 impl Claim {
+    pub fn is_players_download(&self) -> bool {
+        self.is_downloading && !self.is_debtor
+    }
+
     fn yields_to(&self, newcomer: Holder) -> bool {
         // Bots that come back each time that they are closed must not push out a player whose request
         // is still on its way.
@@ -60,10 +64,10 @@ pub(crate) fn choose(
 ) -> Option<usize> {
     let yielding = Vec::from_iter(claims.filter(|(_, claim)| claim.yields_to(newcomer)));
     let (key, weakest) = yielding.iter().min_by_key(|(_, claim)| claim.strength())?;
-    if weakest.is_debtor || !weakest.is_downloading {
+    if !weakest.is_players_download() {
         return Some(*key);
     }
-    // All are downloads. Each short visit closes one, so were it any of the largest holder's, none
+    // All are downloads. Each newcomer closes one, so were it any of the largest holder's, none
     // would last long enough to finish. Of holders that are about as large, the least advanced goes.
     let is_large = |holder| !yielding.iter().any(|(_, it)| it.holder.far_outweighs(holder));
     let large = yielding.iter().filter(|(_, claim)| is_large(claim.holder));

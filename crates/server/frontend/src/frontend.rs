@@ -23,7 +23,7 @@ use tokio_rustls::TlsAcceptor;
 use crate::access_log::AccessLog;
 use crate::door::Door;
 use crate::http::Waiters;
-use crate::limits::SMALL_PART;
+use crate::limits::{CONNECTIONS_MAX, SMALL_PART};
 use crate::metrics::Metrics;
 use crate::placement::Placement;
 use crate::scheduler::Ledger;
@@ -110,6 +110,8 @@ pub(crate) struct Shared {
     pub placement: Placement,
     /// The connections that one worker may have.
     pub capacity: usize,
+    /// It may have this many more, where a newcomer would otherwise close a download.
+    pub spare_places: usize,
     pub shared_bytes: Option<u64>,
     pub round_waiters: Waiters,
     pub hasher: RandomState,
@@ -186,6 +188,9 @@ impl Frontend {
             inboxes,
             placement: Placement::new(workers),
             capacity: connections_max(serve).div_ceil(workers),
+            spare_places: connections_max(serve)
+                .min(CONNECTIONS_MAX)
+                .div_ceil(workers * SMALL_PART as usize),
             shared_bytes,
             round_waiters: Waiters::new(connections_max(serve).div_ceil(SMALL_PART as usize)),
             hasher: RandomState::default(),

@@ -19,7 +19,7 @@ use crate::connection::Connection;
 use crate::door::Door;
 use crate::eviction::{self, Claim, Holder};
 use crate::frontend::{Protocol, Shared};
-use crate::limits::{CONNECTION_BYTES, CONNECTIONS_MAX, EVICTION_SAMPLE, PATIENCE, SWEEP_EVERY};
+use crate::limits::{CONNECTION_BYTES, CONNECTIONS_MAX, EVICTION_SAMPLE, SWEEP_EVERY};
 use crate::metrics::Cut;
 use crate::placement;
 use crate::scheduler::{Payer, Standing, Terms};
@@ -192,7 +192,7 @@ impl Worker {
     fn serve(self: &Rc<Self>, (stream, peer, protocol): Handed) {
         let (now, shared) = (Time::now(), &self.local.shared);
         let has_room =
-            self.table.borrow().len() < shared.capacity || self.evict(now, Payer::at(peer));
+            self.table.borrow().len() < shared.capacity || self.make_room(now, Payer::at(peer));
         let Some(Ok(stream)) = has_room.then(|| tokio::net::TcpStream::from_std(stream)) else {
             self.count().fetch_sub(1, Relaxed);
             return shared.metrics.port(&protocol).cut(Cut::NoRoom);
@@ -210,25 +210,32 @@ impl Worker {
         slot.insert(Entry { connection, task: task.abort_handle() });
     }
 
-    /// Closes a connection to make room for one from `payer`, if one of a sample yields to it.
-    fn evict(&self, now: Time, payer: Payer) -> bool {
-        let mut table = self.table.borrow_mut();
+    /// Finds room in a full table for a connection from `payer`, if one of a sample yields to it. That one
+    /// is closed, unless it is a download and a spare place is free.
+    fn make_room(&self, now: Time, payer: Payer) -> bool {
+        let (mut table, shared) = (self.table.borrow_mut(), &self.local.shared);
+        let places = shared.capacity + shared.spare_places;
         let holder = |payer| Holder { payer, places: self.local.turns.scheduler().places(payer) };
         let claim = |connection: &Connection| {
-            let Connection { asker, sender, activity, .. } = connection;
+            let Connection { asker, sender, .. } = connection;
             Claim {
                 holder: holder(asker.payer()),
                 is_debtor: asker.is_debtor(),
-                is_downloading: activity.has_downloaded_within(now, PATIENCE, connection.handed()),
+                is_downloading: connection.is_downloading(now),
                 content: asker.content(),
                 quiet_for: now - sender.last_write(),
             }
         };
-        // The table is full, so its keys have no gaps.
-        let sample = std::iter::repeat_with(|| fastrand::usize(..table.len()));
-        let claims = sample.take(EVICTION_SAMPLE).map(|key| (key, claim(&table[key].connection)));
-        let weakest = eviction::choose(holder(payer), claims);
-        weakest.map(|key| self.cut(&table.remove(key), Cut::Evicted)).is_some()
+        // The table is full, so its keys have few gaps.
+        let keys = std::iter::repeat_with(|| fastrand::usize(..places));
+        let sample = keys.filter_map(|key| Some((key, claim(&table.get(key)?.connection))));
+        let Some(key) = eviction::choose(holder(payer), sample.take(EVICTION_SAMPLE)) else {
+            return false;
+        };
+        if table.len() >= places || !claim(&table[key].connection).is_players_download() {
+            self.cut(&table.remove(key), Cut::Evicted);
+        }
+        true
     }
 
     /// A blocked connection makes no write that could notice a revocation, so this looks for it.

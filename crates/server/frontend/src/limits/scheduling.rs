@@ -50,6 +50,10 @@ pub const WASTE_EARNED: f64 = 4.0;
 /// who has as large a part of those places gets 503.
 pub const SMALL_PART: u32 = 16;
 
+/// A debtor is not rationed while its connections cost one part in this many of such a small part, and
+/// those of all debtors and of all who are in doubt cost no more than the whole of it.
+pub const UNRATIONED_PARTS: u32 = 4;
+
 /// A ticket's share, against a network's.
 pub const TICKET_WEIGHT: u32 = 8;
 

@@ -10,10 +10,14 @@ use super::account::{Account, Standing};
 use super::{Payer, Terms};
 use crate::limits::{
     ACCOUNTS_MAX, CONNECTION_COST, DEBT_FORGIVEN_IN, LAP_TIME, QUIET_MAX, SMALL_PART,
+    UNRATIONED_PARTS,
 };
 
 /// Data, HTTP and HTTPS.
 const PORTS: u32 = 3;
+
+/// Each connection that the filter lets through renews a ration for this long, until the debt is gone.
+const RATION_LASTS: Duration = LAP_TIME.saturating_mul(3);
 
 /// The connections that everyone in a prefix may open between them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,6 +48,8 @@ struct Entry {
     lone_debtor: Option<Payer>,
     /// Until when its latest waste counts against it, unless it takes content first.
     doubted_until: Time,
+    /// When those that it has opened in debt with no ration will have cost no more than they may.
+    unrationed_until: Time,
     /// When the connections that it has opened in debt will be within its ration.
     rationed_until: Time,
     /// When the filter was last told its ration, and what.
@@ -125,6 +131,9 @@ impl Ledger {
         let Some(debtor @ Payer::Prefix(network, prefix_len)) = self.debtor(now, payer) else {
             return self.decide_without_debt(now, payer);
         };
+        if self.spares(now, debtor) {
+            return Admission { is_admitted: true, ration: None };
+        }
         self.with(debtor, |entry| {
             let paid_for = entry.account.income().div_duration_f64(CONNECTION_COST) as u32;
             let per_second = paid_for.saturating_add(1);
@@ -140,11 +149,30 @@ impl Ledger {
             if is_news {
                 entry.announced = Some((now, per_second));
             }
-            // Each connection that the filter lets through renews it, until the debt is gone.
-            let lasts = 3 * LAP_TIME;
+            let lasts = RATION_LASTS;
             let ration = is_news.then_some(Ration { network, prefix_len, per_second, lasts });
             Admission { is_admitted, ration }
         })
+    }
+
+    /// Lets a debtor's connection in while that costs little, since a ration also shuts out the players at
+    /// its address. Those who are in doubt come first, and one who has been rationed stays so.
+    fn spares(&mut self, now: Time, debtor: Payer) -> bool {
+        let cost = CONNECTION_COST * SMALL_PART;
+        let is_spared = self.doubted_due - now < LAP_TIME / 2
+            && self.with(debtor, |entry| {
+                let is_rationed = entry.announced.is_some_and(|(at, _)| now - at < RATION_LASTS);
+                let is_spared = !is_rationed && entry.unrationed_until - now < LAP_TIME;
+                if is_spared {
+                    entry.unrationed_until =
+                        entry.unrationed_until.max(now) + cost * UNRATIONED_PARTS;
+                }
+                is_spared
+            });
+        if is_spared {
+            self.doubted_due = self.doubted_due.max(now) + cost;
+        }
+        is_spared
     }
 
     /// Thousands of addresses can each waste too little to be in debt. So those who have lately done

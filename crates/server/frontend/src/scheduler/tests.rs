@@ -324,21 +324,46 @@ fn a_debtor_may_open_as_many_connections_as_its_players_pay_for() {
     assert!((295..320).contains(&admitted_in_a_second(100 * CONNECTION_COST)));
 }
 
-#[test]
-#[should_panic(expected = "known issue: bots use up the ration of a carrier's address")]
-fn a_player_gets_in_beside_bots_at_its_address_that_keep_connecting() {
+/// How many of a player's 20 tries get in, while bots at its address make this many every 10 ms.
+fn admitted_beside_bots(tries: usize) -> u32 {
     let (mut ledger, carrier, mut admitted) = (Ledger::default(), at(0, 1), 0);
     for tick in 0..3000 {
         let now = Time::ZERO + tick * Duration::from_millis(10);
-        if ledger.admit(now, carrier.payer).is_admitted {
-            waste(&mut ledger, now, carrier, 1);
+        for _ in 0..tries {
+            if ledger.admit(now, carrier.payer).is_admitted {
+                waste(&mut ledger, now, carrier, 1);
+            }
         }
         // A player tries once a second, for the last 20 s.
         if tick >= 1000 && tick % 100 == 0 {
             admitted += u32::from(ledger.admit(now, carrier.payer).is_admitted);
         }
     }
+    admitted
+}
+
+#[test]
+fn a_player_gets_in_beside_bots_at_its_address_that_keep_connecting() {
+    assert_eq!([1, 3].map(admitted_beside_bots), [20; 2]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: bots use up the ration of a carrier's address")]
+fn a_player_gets_in_beside_bots_at_its_address_that_flood() {
+    let admitted = admitted_beside_bots(10);
     assert!(admitted >= 10, "known issue: bots use up the ration of a carrier's address");
+}
+
+#[test]
+fn many_debtors_that_each_connect_slowly_share_a_small_part() {
+    let (mut ledger, mut admitted) = (Ledger::default(), 0);
+    // Each of 100 networks connects 100 times a second, for a minute.
+    for number in 0..600_000 {
+        let (now, bot) = (Time::ZERO + number * Duration::from_micros(100), at(number % 100, 1));
+        waste(&mut ledger, now, bot, 1);
+        admitted += u32::from(ledger.admit(now, bot.payer).is_admitted && number >= 400_000);
+    }
+    assert!(admitted / 20 <= 100 * 3 + 1250, "{admitted}");
 }
 
 #[test]

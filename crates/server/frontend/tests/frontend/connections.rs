@@ -106,6 +106,22 @@ fn a_request_that_never_ends_is_closed() {
 }
 
 #[test]
+fn a_request_that_waits_long_for_its_first_turn_is_not_taken_for_silence() {
+    let uplink_mbit = Some(1.try_into().unwrap());
+    let settings = ServeSettings { uplink_mbit, workers: 1, ..ServeSettings::default() };
+    let edge = Edge::start_with("127.0.0.1:0", &settings);
+    edge.publish("/studio/patch", 1 << 20);
+    let player = |_| {
+        let mut player = edge.connect();
+        player.send("GET", "/studio/patch", &[]);
+        player
+    };
+    let _players = Vec::from_iter((0..120).map(player));
+    std::thread::sleep(ridgeline_frontend::limits::FIRST_ANSWER_WITHIN * 5 / 4);
+    assert_eq!(edge.cuts("timed_out"), 0);
+}
+
+#[test]
 fn draining_finishes_the_responses_under_way() {
     let edge = Edge::start();
     let bytes = edge.publish("/studio/patch", 16 << 20);

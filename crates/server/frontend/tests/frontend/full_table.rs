@@ -1,6 +1,6 @@
 //! Who gets in when bots hold every connection that an edge takes.
 
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Read};
 use std::net::TcpStream;
 use std::thread::sleep;
 
@@ -30,35 +30,71 @@ fn filled(source: impl Fn(u8) -> [u8; 4], range: &str) -> (Edge, Vec<Client<TcpS
     (edge, bots)
 }
 
+/// More players come and stay than there are spare places.
 #[track_caller]
-fn assert_served(edge: &Edge, source: [u8; 4]) {
-    let mut player = Client::over(dial_from(source, edge.http()));
-    assert_eq!(player.fetch("GET", PATCH, &[]).body.len(), 100_000);
+fn assert_served(edge: &Edge, source: impl Fn(u8) -> [u8; 4]) {
+    let player = |number| {
+        let mut player = Client::over(dial_from(source(number), edge.http()));
+        assert_eq!(player.fetch("GET", PATCH, &[]).body.len(), 100_000);
+        player
+    };
+    let _players = Vec::from_iter((0..PLACES / 8).map(player));
     assert_eq!(edge.cuts("no_room"), 0);
 }
 
 #[test]
 fn three_addresses_that_download_keep_nobody_else_out() {
     let (edge, _bots) = filled(|number| [127, 1 + number % 3, 0, 1], "Range: bytes=0-");
-    assert_served(&edge, [127, 9, 0, 1]);
+    assert_served(&edge, |number| [127, 9, number, 1]);
 }
 
 #[test]
 fn an_address_that_downloads_keeps_no_neighbour_out() {
     let (edge, _bots) = filled(|number| [127, 1 + number % 3, 0, 1], "Range: bytes=0-");
-    assert_served(&edge, [127, 1, 0, 2]);
+    assert_served(&edge, |number| [127, 1, 0, 2 + number]);
 }
 
 #[test]
 fn a_byte_now_and_then_holds_no_place() {
     let (edge, _bots) = filled(|number| [127, 1, number, 1], "Range: bytes=0-0");
-    assert_served(&edge, [127, 1, 0, 1]);
+    assert_served(&edge, |number| [127, 1, number, 1]);
+}
+
+fn carriers(number: u8) -> [u8; 4] {
+    [127, 1 + number % 4, 0, 1 + number]
+}
+
+fn is_open(player: &&Client<TcpStream>) -> bool {
+    let link = player.0.get_ref();
+    link.set_nonblocking(true).unwrap();
+    link.peek(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
+}
+
+/// Players from other networks, who stay.
+fn strangers(edge: &Edge, count: u8) -> Vec<Client<TcpStream>> {
+    let stranger = |number| {
+        let mut player = Client::over(dial_from([127, 9, number, 1], edge.http()));
+        assert_eq!(player.fetch("GET", PATCH, &[]).status, 200);
+        player
+    };
+    (0..count).map(stranger).collect()
 }
 
 #[test]
-fn short_visits_close_no_download_that_has_come_far() {
-    let source = |number: u8| [127, 1 + number % 4, 0, 1 + number];
-    let (edge, mut players) = filled(source, "Range: bytes=0-");
+fn short_visits_close_no_download() {
+    let (edge, players) = filled(carriers, "Range: bytes=0-");
+    for number in 0..16 {
+        let mut visitor = Client::over(dial_from([127, 9, number, 1], edge.http()));
+        assert_eq!(visitor.fetch("GET", PATCH, &["Range: bytes=0-0"]).status, 206);
+        drop(visitor);
+        eventually(|| edge.metric("http_connections") <= PLACES.into());
+    }
+    assert_eq!(players.iter().filter(is_open).count(), players.len());
+}
+
+#[test]
+fn strangers_who_stay_close_no_download_that_has_come_far() {
+    let (edge, mut players) = filled(carriers, "Range: bytes=0-");
     let (far, near) = players.split_at_mut(usize::from(PLACES / 4));
     edge.publish("/studio/game", 500_000);
     for player in &mut *far {
@@ -68,23 +104,31 @@ fn short_visits_close_no_download_that_has_come_far() {
     for player in near {
         assert_eq!(player.fetch("GET", PATCH, &["Range: bytes=0-0"]).status, 206);
     }
-    let mut others = Vec::new();
-    for number in 0..16 {
-        let mut visitor = Client::over(dial_from([127, 9, number, 1], edge.http()));
-        assert_eq!(visitor.fetch("GET", PATCH, &["Range: bytes=0-0"]).status, 206);
-        drop(visitor);
-        eventually(|| edge.metric("http_connections") < PLACES.into());
-        // A player who was waiting takes the place that the visitor leaves.
-        let mut next = Client::over(dial_from(source(PLACES + number), edge.http()));
-        assert_eq!(next.fetch("GET", PATCH, &[]).status, 200);
-        others.push(next);
-        sleep(SWEEP_EVERY * 5 / 4);
+    let _strangers = strangers(&edge, PLACES / 16 + 16);
+    assert_eq!(edge.cuts("evicted"), 16);
+    assert_eq!(far.iter().filter(is_open).count(), far.len());
+}
+
+#[test]
+#[should_panic(expected = "known issue: a full edge gives downloads' places away")]
+fn strangers_who_stay_close_no_download() {
+    let (edge, players) = filled(carriers, "Range: bytes=0-");
+    let _strangers = strangers(&edge, PLACES / 8);
+    let open = players.iter().filter(is_open).count();
+    assert_eq!(open, players.len(), "known issue: a full edge gives downloads' places away");
+}
+
+#[test]
+fn a_download_that_has_just_begun_keeps_its_place() {
+    let settings = ServeSettings { connections_max: 1, workers: 1, ..ServeSettings::default() };
+    let edge = Edge::start_with("127.0.0.1:0", &settings);
+    edge.publish(PATCH, 100_000);
+    for _ in 0..5 {
+        let mut player = edge.connect();
+        assert_eq!(player.fetch("GET", PATCH, &[]).status, 200);
+        assert!(edge.connect().0.read(&mut [0]).is_err());
+        assert_eq!(edge.cuts("evicted"), 0);
+        drop(player);
+        eventually(|| edge.metric("http_connections") == 0);
     }
-    let is_open = |player: &&Client<TcpStream>| {
-        let link = player.0.get_ref();
-        link.set_nonblocking(true).unwrap();
-        link.peek(&mut [0]).is_err_and(|error| error.kind() == ErrorKind::WouldBlock)
-    };
-    let open = far.iter().filter(is_open).count();
-    assert_eq!(open, far.len());
 }

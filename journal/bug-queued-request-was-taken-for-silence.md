@@ -1,0 +1,14 @@
+# A request that waited for its first turn was taken for silence
+
+**How it showed.** An edge with a twentieth of a processor reset 4,459 of 8,000 honest players after 10 s, with no status.
+
+**Cause.** No HTTP is read before a connection's first turn, and one that had been sent nothing for 10 s was closed as silent. The wait also
+counted as waste, so twenty such players put their address in debt.
+
+**Fix.** One whose request waits for that turn is neither charged nor closed, unless it is a debtor's. It then gets its file, or 503.
+
+**Test.** `a_request_that_waits_long_for_its_first_turn_is_not_taken_for_silence`.
+
+**Cost.** One system call a second for each such connection. A bot that sends a few bytes falls into debt only after its first turn.
+
+Found by: running the crowd of slow players against a starved edge.
