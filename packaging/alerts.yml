@@ -108,7 +108,10 @@ groups:
           summary: "{{ $labels.node }} cannot serve the newest names"
 
       - alert: RidgelineUnderReplicatedTrees
-        expr: ridgeline_under_replicated_trees > 0
+        # A far origin always lacks the last few while publishing goes on.
+        expr: >-
+          ridgeline_under_replicated_trees > 0
+          unless ridgeline_origin_whole_entries >= ridgeline_follower_catalogue_entries offset 2m
         for: 15m
         labels: { severity: page }
         annotations:

@@ -1,6 +1,7 @@
-//! A node on which only syncs fail or hang still answers, and says what is wrong.
+//! A node on which only syncs fail, hang or are slow still answers, and says what is wrong.
 
 use std::fs;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use ridgeline_overlay::local::Tweak;
@@ -83,4 +84,42 @@ fn every_role_answers_and_says_so_when_its_syncs_hang_from_its_first_second() {
     for id in nodes {
         eventually("it is well again", || overlay.health_of(id) == Health::Healthy);
     }
+}
+
+#[test]
+fn an_origin_that_always_lacks_the_last_trees_shows_when_it_has_the_earlier_ones() {
+    let mut overlay =
+        Overlay::start_with(|plan| (plan.registries, plan.cores, plan.edges) = (1, 1, 1));
+    overlay.prepare_faults([("origin-2", "SLOW_SYNCS_WHILE")]);
+    overlay.kill("origin-2").unwrap();
+    (0..5).for_each(|at| overlay.publish(&format!("/studio/missed-{at}"), b"missed"));
+    overlay.revive("origin-2");
+    fs::write(overlay.path("broken"), "").unwrap();
+
+    let (overlay, published) = (&overlay, AtomicUsize::new(5));
+    std::thread::scope(|scope| {
+        let watcher = scope.spawn(|| {
+            for round in 1..=2 {
+                eventually("more is published", || published.load(Ordering::SeqCst) >= 10 * round);
+                let trees = published.load(Ordering::SeqCst) as f64;
+                let length =
+                    || overlay.metrics("registry-0").unwrap().sum("registry_catalogue_entries");
+                // The gauge lags, but its second change from now on has all of those.
+                for _ in 0..2 {
+                    let before = length();
+                    eventually("the catalogue grows", || length() > before);
+                }
+                let entries = length();
+                eventually("it has those", || {
+                    overlay.metrics("origin-2").unwrap().sum("origin_whole_entries") >= entries
+                });
+                let has = overlay.metrics("origin-2").unwrap().sum("origin_trees");
+                assert!(has >= trees, "it has {has} of {trees}");
+            }
+        });
+        while !watcher.is_finished() {
+            overlay.publish(&format!("/studio/{}", published.load(Ordering::SeqCst)), b"new");
+            published.fetch_add(1, Ordering::SeqCst);
+        }
+    });
 }

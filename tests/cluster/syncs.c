@@ -1,5 +1,5 @@
-/* Loaded into a node with LD_PRELOAD. Its syncs fail while the path in FAIL_SYNCS_WHILE exists, and
- * hang while that in HANG_SYNCS_WHILE does. */
+/* Loaded into a node with LD_PRELOAD. Its syncs fail while the path in FAIL_SYNCS_WHILE exists,
+ * hang while that in HANG_SYNCS_WHILE does, and are slow while that in SLOW_SYNCS_WHILE does. */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <stdlib.h>
@@ -13,6 +13,7 @@ static int exists(const char *variable) {
 
 static int sync_by(long call, int file) {
     while (exists("HANG_SYNCS_WHILE")) usleep(100000);
+    if (exists("SLOW_SYNCS_WHILE")) usleep(300000);
     if (!exists("FAIL_SYNCS_WHILE")) return syscall(call, file);
     errno = EIO;
     return -1;

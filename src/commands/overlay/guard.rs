@@ -1,6 +1,6 @@
 //! Looks at the nodes that would stay, before a change takes one out of service.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
@@ -108,8 +108,9 @@ fn refuse(id: &Label, hazard: Option<String>) -> Result<()> {
 #[derive(Default)]
 pub struct Seen {
     conditions: HashMap<Label, Condition>,
-    /// Those that had such a lease at an earlier look, so that their gauges have followed it.
-    informed: HashSet<Label>,
+    /// Those that had such a lease at an earlier look, so that their gauges have followed it, and how
+    /// long the catalogue was then.
+    informed: HashMap<Label, Option<u64>>,
 }
 
 impl Seen {
@@ -146,7 +147,7 @@ impl Seen {
         let lease_age = reading.figures.as_ref().and_then(|it| it.lease_age_seconds);
         let is_fresh =
             lease_age.is_none_or(|age| age + LAST_ROUND_TIME.as_secs_f64() <= waited.as_secs_f64());
-        let was_informed = self.informed.contains(&reading.id);
+        let informed = self.informed.get(&reading.id).copied();
         let condition = match reading.role {
             // Its admin port may be out of the operator's reach, but its publish port is not.
             Role::Registry if is_in_touch && !matches!(reading.health, Health::Unhealthy(_)) => {
@@ -155,12 +156,12 @@ impl Seen {
             Role::Registry => Condition::Absent,
             _ if !reading.serves() => Condition::Absent,
             _ if !is_fresh => Condition::Answering,
-            Role::Origin if !was_informed => Condition::Serving,
-            _ if reading.is_whole() => Condition::Whole,
+            Role::Origin if informed.is_none() => Condition::Serving,
+            _ if reading.is_whole(informed.flatten()) => Condition::Whole,
             _ => Condition::Serving,
         };
         if is_fresh && lease_age.is_some() {
-            self.informed.insert(reading.id.clone());
+            self.informed.entry(reading.id.clone()).or_insert(reading.known_entries());
         }
         let best = self.conditions.entry(reading.id.clone()).or_default();
         *best = condition.max(*best);

@@ -53,6 +53,18 @@ fn content_that_origins_have_deleted_is_not_brought_back() {
 }
 
 #[test]
+fn a_hold_that_had_ended_leaves_the_origins_whole_and_free_to_change() {
+    let overlay = restored(&["retire /studio/lost"], &[]);
+    for id in ORIGINS {
+        let log = overlay.path(&format!("cluster/logs/{id}.log"));
+        let has_asked = || std::fs::read_to_string(&log).unwrap().contains("cannot come back");
+        eventually("it has asked the others", has_asked);
+    }
+    eventually("all is well", || overlay.line("status --check").code == 0);
+    overlay.line("overlay rotate origin-0").succeeds();
+}
+
+#[test]
 fn deleted_content_is_not_brought_back_by_the_root_key_alone() {
     let overlay = restored(&["retire /studio/kept", "retire /studio/lost"], &[]);
     std::fs::remove_dir_all(overlay.config().keys.as_ref().unwrap()).unwrap();

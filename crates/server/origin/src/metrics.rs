@@ -23,6 +23,8 @@ metrics! {
         under_replicated_trees: Gauge,
         /// Those of them that no peer could give in the last pass of repair.
         origin_trees_unobtainable: Gauge,
+        /// Catalogue entries, from the first on, whose trees all have a good copy here.
+        origin_whole_entries: Gauge,
         /// Payload bytes from publishers.
         origin_bytes_uploaded: Counter,
         /// Payload bytes that publishers did not have to send.

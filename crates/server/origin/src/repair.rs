@@ -46,7 +46,15 @@ type Arriving = Arc<Mutex<HashSet<Fingerprint>>>;
 /// The copies that peers lately could not send, and when. Each try makes the peer read its copy.
 type Damaged = Mutex<HashMap<(Label, Hash), Time>>;
 
-/// The trees that a peer described, and then could not send.
+/// What one peer could not give.
+#[derive(Default)]
+struct Shortfall {
+    /// The trees that it has no copy of.
+    absent: Vec<Hash>,
+    /// Those that it described, and then could not send.
+    partial: Partial,
+}
+
 type Partial = HashMap<Hash, Put>;
 
 /// One sweep over the missing trees.
@@ -70,8 +78,8 @@ async fn pass(replica: &Replica, damaged: &Damaged) -> bool {
     let batches = std::iter::from_fn(|| {
         let summary = replica.store.summary();
         // Even shares, so that a few large trees come from all peers at once.
-        let count = summary.missing.len().div_ceil(REPAIR_LINKS).clamp(1, REQUEST_TREES_MAX);
-        let batch = summary.missing_after(after, count);
+        let count = summary.missing.wanted().div_ceil(REPAIR_LINKS).clamp(1, REQUEST_TREES_MAX);
+        let batch = summary.missing.after(after, count);
         after = Some(*batch.last()?);
         Some(batch)
     });
@@ -94,10 +102,11 @@ impl From<LinkError> for Failure {
 }
 
 impl Pass<'_> {
-    /// Returns how many of `roots` are still missing after every peer has been tried.
+    /// Returns how many of `roots` are still lacking after every peer has been tried.
     async fn mend(&self, turn: usize, mut roots: Vec<Hash>) -> usize {
         let (me, mut partial) = (&self.replica.me, Partial::new());
-        let is_missing = |root: &Hash| self.replica.store.summary().missing.contains(root);
+        let is_missing = |root: &Hash| self.replica.store.summary().missing.is_wanted(root);
+        let mut denials = HashMap::<Hash, usize>::new();
         for peer in self.peers.iter().cycle().skip(turn).take(self.peers.len()) {
             roots.retain(is_missing);
             let is_due = |root: &Hash| !self.damaged.lock().contains_key(&(peer.id.clone(), *root));
@@ -105,8 +114,8 @@ impl Pass<'_> {
             if due.is_empty() || self.has_failed(me) || self.has_failed(peer) {
                 continue;
             }
-            let mut unsent = Partial::new();
-            match self.fetch(peer, &due, &mut unsent).await {
+            let mut shortfall = Shortfall::default();
+            match self.fetch(peer, &due, &mut shortfall).await {
                 Ok(()) => {}
                 Err(Failure::Peer(error)) => {
                     tracing::debug!(peer = %peer.id, %error, "cannot repair from a peer");
@@ -114,16 +123,25 @@ impl Pass<'_> {
                 }
                 Err(Failure::Disk(error)) => self.give_up(&error),
             }
-            let tried = unsent.keys().map(|root| ((peer.id.clone(), *root), Time::now()));
+            let tried =
+                shortfall.partial.keys().map(|root| ((peer.id.clone(), *root), Time::now()));
             self.damaged.lock().extend(tried);
-            partial.extend(unsent);
+            partial.extend(shortfall.partial);
+            shortfall.absent.into_iter().for_each(|root| *denials.entry(root).or_default() += 1);
+        }
+        for &root in &roots {
+            if denials.get(&root).copied().unwrap_or(0) == self.peers.len()
+                && self.replica.store.summary().missing.note_peers(root, true)
+            {
+                tracing::warn!(%root, "no origin has this tree, so its retired names cannot come back");
+            }
         }
         for put in roots.iter().filter_map(|root| partial.remove(root)) {
             if is_missing(&put.root) && !self.has_failed(me) {
                 self.piece_together(put).await.unwrap_or_else(|error| self.give_up(&error));
             }
         }
-        roots.into_iter().filter(is_missing).count()
+        roots.iter().filter(|root| self.replica.store.summary().missing.is_lacking(root)).count()
     }
 
     fn give_up(&self, error: &io::Error) {
@@ -185,17 +203,20 @@ impl Pass<'_> {
         &self,
         peer: &Member,
         roots: &[Hash],
-        partial: &mut Partial,
+        Shortfall { absent, partial }: &mut Shortfall,
     ) -> Result<(), Failure> {
         let mut link = self.dial(peer).await?;
         link.send(&Fetch::Describe(roots.to_vec())).await?;
         let mut wanted = Vec::new();
         for &root in roots {
             let described = within(PEER_TIME_MAX, link.recv::<Described>()).await?;
-            wanted.extend(described.map(|(layout, sketch)| {
-                let sent = Need::whole(sketch.bytes());
-                Wanted { put: Put { root, layout, sketch, sent }, may_borrow: true }
-            }));
+            let Some((layout, sketch)) = described else {
+                absent.push(root);
+                continue;
+            };
+            self.replica.store.summary().missing.note_peers(root, false);
+            let sent = Need::whole(sketch.bytes());
+            wanted.push(Wanted { put: Put { root, layout, sketch, sent }, may_borrow: true });
         }
         let (mut reader, mut writer) = link.split();
         while !wanted.is_empty() {

@@ -136,11 +136,23 @@ impl Reading {
         matches!(self.health, Health::Healthy | Health::Degraded(_))
     }
 
-    /// Whether it is healthy, and as an origin has every tree that it should.
-    pub fn is_whole(&self) -> bool {
+    /// How long the catalogue is, by its latest bulletin.
+    pub fn known_entries(&self) -> Option<u64> {
+        let metrics = self.metrics.as_ref()?;
+        Some(
+            (metrics.get("follower_catalogue_entries")? + metrics.get("follower_catalogue_lag")?)
+                as u64,
+        )
+    }
+
+    /// Whether it is healthy, and as an origin has every tree that it should, or that the catalogue's
+    /// first `entries` need. While publishing goes on, a far origin always lacks the last few.
+    pub fn is_whole(&self, entries: Option<u64>) -> bool {
         let lacks =
             |it: &Metrics| it.sum("under_replicated_trees") + it.sum("origin_entries_behind");
-        let has_all = self.metrics.as_ref().is_some_and(|it| lacks(it) == 0.0);
+        let has_those = |it: &Metrics| Some(it.get("origin_whole_entries")? as u64 >= entries?);
+        let has_all =
+            self.metrics.as_ref().is_some_and(|it| lacks(it) == 0.0 || has_those(it) == Some(true));
         self.health == Health::Healthy && (self.role != Role::Origin || has_all)
     }
 

@@ -86,9 +86,11 @@ fn commit(shared: &Shared, mut jobs: Vec<Job>) {
 fn publish(shared: &Shared, changes: Changes) -> Vec<Extent> {
     let (mut listed, mut unlisted) = (Vec::new(), Vec::new());
     let (mut summary, now) = (shared.summary.lock(), Time::now());
+    let indexed = summary.cursor.size;
     summary.cursor = changes.cursor.unwrap_or(summary.cursor);
     summary.generation += u64::from(changes.is_rewound);
     for (root, before, after) in changes.rows {
+        summary.missing.change(root, (before.as_ref(), after.as_ref()), indexed);
         before.iter().for_each(|row| summary.remove(root, row));
         after.iter().for_each(|row| summary.add(root, row, now));
         let extents = |row: Option<TreeRow>| -> Vec<_> {

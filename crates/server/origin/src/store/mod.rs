@@ -17,6 +17,7 @@ mod coverage;
 #[cfg(feature = "testing")]
 pub mod fuzzing;
 mod index;
+mod missing;
 mod packs;
 mod record;
 mod row;
@@ -110,6 +111,7 @@ fn summarize(index: &Snapshot) -> Indexed<(Summary, Vec<Extent>)> {
     let (mut summary, mut listed, now) = (Summary::new(index.cursor()?), Vec::new(), Time::now());
     index.scan(None, usize::MAX, |root, row| {
         summary.add(root, &row, now);
+        summary.missing.change(root, (None, Some(&row)), 0);
         listed.extend(row.stored.iter().flat_map(Placement::extents));
     })?;
     Ok((summary, listed))

@@ -8,6 +8,7 @@ use ridgeline_proof::{Hash, Label, Time};
 use ridgeline_upload::Stored;
 
 use super::coverage::Coverage;
+use super::missing::Missing;
 use super::row::{Purpose, TreeRow};
 
 const PURPOSES: usize = Purpose::Dropped as usize + 1;
@@ -46,7 +47,7 @@ pub struct Summary {
     /// The number of good copies.
     pub trees: i64,
     /// Trees that names need, and of which there is no good copy.
-    pub missing: BTreeSet<Hash>,
+    pub missing: Missing,
     /// Good copies in the first record format.
     pub old: BTreeSet<Hash>,
     /// Trees for the collector to look at, and when each last changed or the store was opened.
@@ -73,11 +74,6 @@ impl Summary {
         self.usage.get(publisher).copied().unwrap_or_default()
     }
 
-    /// The next missing trees in order.
-    pub fn missing_after(&self, after: Option<Hash>, count: usize) -> Vec<Hash> {
-        self.missing.range(past(after)).take(count).copied().collect()
-    }
-
     /// The next trees of the first format in order.
     pub fn old_after(&self, after: Option<Hash>, count: usize) -> Vec<Hash> {
         self.old.range(past(after)).take(count).copied().collect()
@@ -88,12 +84,9 @@ impl Summary {
         self.to_review.range(past(after)).take(count).map(|(root, at)| (*root, *at)).collect()
     }
 
-    /// Counts a row.
+    /// Counts a row, but for [`Summary::missing`].
     pub(super) fn add(&mut self, root: Hash, row: &TreeRow, now: Time) {
         self.tally(row, 1);
-        if row.is_missing() {
-            self.missing.insert(root);
-        }
         if row.intact().is_some_and(|copy| copy.is_old) {
             self.old.insert(root);
         }
@@ -105,7 +98,6 @@ impl Summary {
     /// Undoes [`Summary::add`].
     pub(super) fn remove(&mut self, root: Hash, row: &TreeRow) {
         self.tally(row, -1);
-        self.missing.remove(&root);
         self.old.remove(&root);
         self.to_review.remove(&root);
     }
@@ -132,6 +124,6 @@ impl Summary {
     }
 }
 
-fn past(after: Option<Hash>) -> (Bound<Hash>, Bound<Hash>) {
+pub(super) fn past(after: Option<Hash>) -> (Bound<Hash>, Bound<Hash>) {
     (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded)
 }

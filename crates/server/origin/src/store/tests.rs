@@ -397,20 +397,27 @@ proptest! {
     }
 }
 
-/// `tests/fixtures/origin/make.sh` says what each archive holds.
+/// `make.sh` there says what each archive holds.
+fn fixtures() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../tests/fixtures/origin")
+}
+
+fn unpack(archive: &Path) -> tempfile::TempDir {
+    let (folder, mut tar) = (tempfile::tempdir().unwrap(), std::process::Command::new("tar"));
+    assert!(tar.arg("-xzf").arg(archive).current_dir(&folder).status().unwrap().success());
+    folder
+}
+
 #[test]
 fn every_stored_fixture_opens_whole_with_its_index_and_without() {
-    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../tests/fixtures/origin");
-    let files = fs::read_dir(fixtures).unwrap().map(|file| file.unwrap().path());
+    let files = fs::read_dir(fixtures()).unwrap().map(|file| file.unwrap().path());
     let archives: Vec<_> = files.filter(|path| path.extension().unwrap() == "gz").collect();
     assert!(!archives.is_empty());
     let numbers: String = (1..=40_000).map(|n| format!("{n}\n")).collect();
     let old = file("/studio/old", numbers.into());
     let files = [file("/studio/copy", old.bytes.clone()), old.edited("/studio/new", 0, b"0\n")];
     for (archive, has_index) in archives.iter().flat_map(|it| [(it, true), (it, false)]) {
-        let folder = tempfile::tempdir().unwrap();
-        let mut tar = std::process::Command::new("tar");
-        assert!(tar.arg("-xzf").arg(archive).current_dir(&folder).status().unwrap().success());
+        let folder = unpack(archive);
         if !has_index {
             fs::remove_file(folder.path().join("index.redb")).unwrap();
         }
@@ -421,5 +428,24 @@ fn every_stored_fixture_opens_whole_with_its_index_and_without() {
         let mut holds = 0;
         store.read(|index| index.holds(|_, _| holds += 1)).unwrap();
         assert_eq!(holds, u32::from(has_index));
+    }
+}
+
+#[test]
+fn the_stored_era_and_places_still_tell_an_old_purge_from_a_later_one() {
+    let numbers: String = (0..=40_000).map(|n| format!("{n}\n")).collect();
+    let root = file("/studio/new", numbers.into()).put.root;
+    // Its binding is at place 4. With no era on record, no place is trusted.
+    for (archive, expected) in [("era-1", [false, true, true]), ("format-2", [false, false, true])]
+    {
+        let folder = unpack(&fixtures().join(format!("{archive}.tar.gz")));
+        let (found, verdicts) = std::sync::mpsc::channel();
+        let restore = move |edit: &mut Edit| {
+            let era = edit.enter_era(ridgeline_proof::era::FOUNDINGS.end, 100)?;
+            found.send([3, 4, 100].map(|place| edit.is_news(era, &root, place).unwrap())).unwrap();
+            Ok(())
+        };
+        open(&folder).change(restore).unwrap();
+        assert_eq!(verdicts.recv().unwrap(), expected, "{archive}");
     }
 }

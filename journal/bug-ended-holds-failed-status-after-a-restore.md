@@ -1,0 +1,18 @@
+# After a restore, a hold that had ended kept every origin degraded
+
+**How it showed.** A name was retired, the registry was backed up, the hold ended, and the backup was restored. Every live name was served,
+yet for a whole hold `status` said "Some files cannot be served", no origin was whole, and none could be rotated or expelled without `--force`.
+
+**Cause.** The restored catalogue held the name again, so its deleted tree counted as lacking.
+
+**Fix.** A tree stops counting if only retired names need it, no part of it is here, and in one pass of repair every other origin has said
+that it has no copy. The origin logs that once, and goes on asking. The tree counts again once a peer describes it, or a live name needs it.
+Ending such holds would instead delete a copy that comes back with an old disk.
+
+**Tests.** `a_hold_that_had_ended_leaves_the_origins_whole_and_free_to_change`, and
+`only_a_held_tree_that_is_nowhere_stops_counting_and_only_while_that_is_so`.
+
+**Cost.** Held content that every origin has lost shows only in their logs, and when `retire --undo` refuses it. The verdict is kept in memory,
+so an origin that starts while a peer is down counts such trees until that peer answers or is expelled.
+
+Found by: a tester of the operator's tools.
