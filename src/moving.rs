@@ -146,7 +146,7 @@ impl Announcement {
 }
 
 /// The channel that never exists, in whose log a publish of `release` says that it has begun.
-fn starts_log(release: &Name) -> Option<Name> {
+pub fn starts_log(release: &Name) -> Option<Name> {
     release.join(&format!("{STATE_FOLDER}/begun")).ok()
 }
 

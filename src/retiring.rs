@@ -184,8 +184,8 @@ pub struct Parts {
     /// What the manifest lists, if it could be read.
     listed: Option<HashSet<Name>>,
     certain: HashSet<Name>,
-    /// The entry of the newest name that the catalogue leaves in doubt.
-    pub last_unsure: Option<u64>,
+    /// The names that the catalogue leaves in doubt, with their entries.
+    pub unsure: HashMap<Name, u64>,
 }
 
 impl Parts {
@@ -217,15 +217,16 @@ impl Parts {
         let span = Span::Prefix(format!("{name}/"));
         client.survey(span, |known| under.push(known)).await.map_err(failed)?;
         parts.certain = &parts.certain & &published_with(release, &under, evidence);
-        parts.last_unsure = Some(release.first);
-        let unsure = under.iter().filter(|it| parts.judge(it) == Part::Unsure);
-        parts.last_unsure = unsure.map(|it| it.first).max();
+        backdate(client, release, &mut under).await?;
+        // A release is bound after its files, so a later name is none of them.
+        under.retain(|it| it.first < release.first && parts.judge(it) != Part::Yes);
+        parts.unsure = under.into_iter().map(|it| (it.binding.name, it.first)).collect();
         Ok(parts)
     }
 
     fn of(release: &Known, listed: HashSet<Name>) -> Self {
         let (release, certain) = (release.clone(), listed.clone());
-        Self { release, listed: Some(listed), certain, last_unsure: None }
+        Self { release, listed: Some(listed), certain, unsure: HashMap::new() }
     }
 
     /// Whether the manifest lists a name, or could not be read.
@@ -239,9 +240,7 @@ impl Parts {
         if name == release || is_internal(release, name) || self.certain.contains(name) {
             return Part::Yes;
         }
-        // A release is bound after its files, so a later name is none of them.
-        let may_be_listed = name.is_under(release) && known.first < self.release.first;
-        if may_be_listed && self.last_unsure.is_some() { Part::Unsure } else { Part::No }
+        if self.unsure.contains_key(name) { Part::Unsure } else { Part::No }
     }
 }
 

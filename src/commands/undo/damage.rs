@@ -69,6 +69,8 @@ pub enum Stage {
 enum Age {
     Older,
     Unsure,
+    /// Just as unsure, since it may be part of the thief's first release.
+    Beside,
     Newer,
 }
 
@@ -141,7 +143,8 @@ impl Theft {
             let age = match known.first {
                 first if first >= boundary.start => Age::Newer,
                 _ if in_opening == Part::Yes => Age::Newer,
-                first if first >= boundary.older || in_opening == Part::Unsure => Age::Unsure,
+                _ if in_opening == Part::Unsure => Age::Beside,
+                first if first >= boundary.older => Age::Unsure,
                 _ => Age::Older,
             };
             let is_served = is_live && !damage.tables.is_revoked(known.binding.key);
@@ -207,11 +210,19 @@ impl Theft {
         let list = match known.life {
             _ if is_stolen && !is_ours && age == Age::Newer => &mut damage.unknown,
             Life::Live if !should_be_live => &mut damage.revived,
+            // `--now` would free it, although an earlier run has retired it.
+            _ if is_stolen
+                && !is_ours
+                && age == Age::Beside
+                && self.evidence == Evidence::Proof =>
+            {
+                &mut damage.undated
+            }
             _ if !should_be_live => return,
             Life::Live if is_ours && is_revoked => &mut damage.unsigned,
             Life::Live if is_ours || !is_stolen => return,
             Life::Held { .. } if is_ours => &mut damage.retired,
-            _ if is_stolen && !is_ours && age == Age::Unsure => &mut damage.undated,
+            _ if is_stolen && !is_ours && age != Age::Older => &mut damage.undated,
             _ => {
                 damage.suspects.extend(older_key.filter(|_| !is_ours));
                 &mut damage.lost

@@ -9,6 +9,7 @@ use ridgeline_publisher::Evidence;
 use ridgeline_registry_client::{Known, RegistryClient, Span};
 
 use crate::listing::{self, Zone};
+use crate::moving::starts_log;
 use crate::registry::failed;
 use crate::retiring::{Part, Parts};
 
@@ -141,7 +142,7 @@ fn act_of(entry: &Entry) -> Option<Act> {
 pub struct OpeningPublish {
     release: Name,
     parts: Parts,
-    /// None of its entries is older.
+    /// Of its entries, only those of an earlier run are older.
     start: u64,
     /// Whether `--since` gave the very entry, the binding has a date, and no name is in doubt.
     is_certain: bool,
@@ -176,8 +177,12 @@ impl OpeningPublish {
         let earlier = || moves.iter().filter(|(at, _)| *at < entry);
         let date = dates.iter().filter(|(at, _)| *at < known.first).max_by_key(|(at, _)| *at);
         let age = |it: &ChannelMove| by.unix_seconds.abs_diff(it.by.unix_seconds);
+        let is_slow = date.is_some_and(|(_, it)| age(it) > MOVE_SECONDS_MAX);
+        // A publish that was to end in a move may have waited for an origin, or been run again.
+        let log = starts_log(release);
+        let was_to_move = dates.iter().any(|(_, it)| Some(&it.channel) == log.as_ref());
         if earlier().any(|(_, it)| [&it.from, &it.to].contains(&&Some(release.clone())))
-            || date.is_some_and(|(_, it)| age(it) > MOVE_SECONDS_MAX)
+            || (is_slow && !was_to_move)
         {
             return Ok(None);
         }
@@ -186,21 +191,28 @@ impl OpeningPublish {
         let last_move = earlier().map(|(at, _)| *at).filter(|at| *at < known.first).max();
         let start = start.max(last_move.unwrap_or(0));
         let parts = Parts::by_origins(client, &known, evidence).await?;
+        let mut opening = Self { release: release.clone(), parts, start, is_certain: false };
         // Once the release is freed nothing marks the names beside it as unsure, so it waits too.
-        let is_alone = parts.last_unsure.is_none_or(|entry| entry < start);
-        let is_certain = is_alone && date.is_some() && matches!(since, Since::Entry(_));
-        Ok(Some(Self { release: release.clone(), parts, start, is_certain }))
+        let is_alone = !opening.parts.unsure.iter().any(|(name, at)| opening.may_cover(name, *at));
+        opening.is_certain =
+            is_alone && !is_slow && date.is_some() && matches!(since, Since::Entry(_));
+        Ok(Some(opening))
     }
 
     /// Whether the thief bound this name with it. The owner may have just used the same folder.
     pub fn covers(&self, known: &Known) -> Part {
-        let is_near = known.first >= self.start && known.binding.name.is_under(&self.release);
         match self.parts.judge(known) {
             Part::Yes if self.is_certain => Part::Yes,
             Part::Yes => Part::Unsure,
-            _ if is_near => Part::Unsure,
+            _ if self.may_cover(&known.binding.name, known.first) => Part::Unsure,
             _ => Part::No,
         }
+    }
+
+    /// A publish may be slow or resumed, so a name that its manifest lists may be of any age.
+    fn may_cover(&self, name: &Name, first: u64) -> bool {
+        let is_listed = self.parts.unsure.contains_key(name) && self.parts.may_list(name);
+        is_listed || (first >= self.start && name.is_under(&self.release))
     }
 }
 

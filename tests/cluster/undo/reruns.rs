@@ -1,5 +1,8 @@
-//! `key undo` beside its own earlier runs.
+//! `key undo` beside its own earlier runs, and those of the thief's publish.
 
+use ridgeline_proof::testing::name;
+
+use super::interruptions::block_on;
 use super::start;
 use super::theft::next_second;
 use crate::common::Overlay;
@@ -50,4 +53,58 @@ fn what_a_late_start_has_signed_is_shown_and_a_run_with_the_right_one_names_it()
     assert_eq!(overlay.installed("/studio/stable"), "good");
     overlay.line("retire /studio/2").succeeds();
     overlay.line(&undo).succeeds();
+}
+
+/// The entry of the thief's move to a release with this file, once the key has been replaced.
+fn steal_with(overlay: &Overlay, file: &[u8], before: &[&str]) -> u64 {
+    overlay.build("evil");
+    std::fs::write(overlay.path("evil/a"), file).unwrap();
+    overlay.publish("/studio/clip", b"ours");
+    overlay.export("thief");
+    before.iter().for_each(|step| _ = overlay.on("thief", step).succeeds());
+    overlay.on("thief", "publish evil /studio/2 --channel /studio/stable").succeeds();
+    overlay.revoke_key();
+    overlay.add_key("");
+    overlay.line("channel log /studio/stable").succeeds()["moves"][0]["entry"].as_u64().unwrap()
+}
+
+#[test]
+fn a_file_of_the_thiefs_first_release_is_not_signed_for_being_older_than_another_move() {
+    let overlay = start();
+    let first_commit = ["publish evil/a /studio/2/a", "channel set /studio/live /studio/clip"];
+    let since = steal_with(&overlay, b"evil", &first_commit);
+    for options in ["", " --discard --now"] {
+        let left = overlay.line(&format!("key undo {} --since {since}{options}", overlay.key));
+        assert!(left.fails_with(1).contains("/studio/2/a (entry"));
+        assert_eq!(overlay.get("/studio/2/a", &[]), Err(4));
+    }
+}
+
+#[test]
+fn a_discarded_release_that_cannot_be_freed_on_its_word_is_named() {
+    let overlay = start();
+    let since = steal_with(&overlay, &vec![7; 5 << 20], &[]);
+    let undo = format!("key undo {} --since {since} --discard", overlay.key);
+    overlay.line(&undo).succeeds();
+    assert!(overlay.line(&format!("{undo} --now")).fails_with(1).contains("/studio/2/a (entry"));
+}
+
+#[test]
+fn a_thiefs_release_is_not_signed_for_having_waited_long_before_its_move() {
+    let overlay = start();
+    overlay.build("evil");
+    overlay.export("thief");
+    block_on(async {
+        let begun = name("/studio/2/.ridgeline/begun");
+        overlay.studio().await.registry().keep_channel(begun).await.unwrap();
+    });
+    overlay.on("thief", "publish evil /studio/2").succeeds();
+    std::thread::sleep(std::time::Duration::from_secs(32));
+    overlay.on("thief", "publish evil /studio/2 --channel /studio/stable").succeeds();
+    overlay.revoke_key();
+    overlay.add_key("");
+    let since = overlay.line("channel log /studio/stable").succeeds()["moves"][0]["entry"].take();
+    let left = overlay.line(&format!("key undo {} --since {since}", overlay.key)).fails_with(1);
+    assert!(left.contains("/studio/2 (entry"), "{left}");
+    assert_eq!(overlay.get("/studio/2/game", &[]), Err(4));
 }
