@@ -7,6 +7,7 @@ mod fleet;
 #[cfg(all(unix, feature = "lab"))]
 mod lab;
 mod listing;
+mod logging;
 mod moving;
 mod output;
 mod registry;
@@ -14,13 +15,10 @@ mod remains;
 mod retiring;
 mod submit;
 
-use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Parser;
-use tracing_subscriber::filter::{LevelFilter, Targets};
-use tracing_subscriber::prelude::*;
 
 use crate::commands::Command;
 use crate::context::Context;
@@ -46,7 +44,7 @@ fn main() -> ExitCode {
         Ok(cli) => cli,
         Err(error) => return refuse_usage(&error),
     };
-    start_logging();
+    logging::start();
     warn_of_switches();
     #[cfg(unix)]
     raise_open_files_limit();
@@ -88,18 +86,4 @@ fn raise_open_files_limit() {
     if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
         tracing::debug!(%error, "cannot raise the limit on open files");
     }
-}
-
-/// Logs go to stderr. `RIDGELINE_LOG` is a level, or a list such as `info,openraft=debug`.
-fn start_logging() {
-    let default = Targets::new()
-        .with_target("ridgeline", LevelFilter::INFO)
-        .with_target("openraft", LevelFilter::OFF)
-        .with_default(LevelFilter::WARN);
-    let chosen = std::env::var("RIDGELINE_LOG").ok().and_then(|text| text.parse::<Targets>().ok());
-    let lines = tracing_subscriber::fmt::layer()
-        .with_writer(std::io::stderr)
-        .with_ansi(std::io::stderr().is_terminal())
-        .log_internal_errors(false);
-    tracing_subscriber::registry().with(lines).with(chosen.unwrap_or(default)).init();
 }

@@ -55,6 +55,7 @@ pub fn run(args: Args, _: &Context) -> Result<Report> {
         return runtime.block_on(supervisor::run(&args.file)).map(|()| Report::silent());
     }
     end_on_panic();
+    crate::logging::detach()?;
     // Caught from the start: opening a large store takes a while, and SIGHUP would end the process.
     let early = Arc::new(AtomicBool::new(false));
     signal_hook::flag::register(signal_hook::consts::SIGHUP, early.clone())?;
