@@ -131,6 +131,20 @@ fn nobody_needs_to_reach_the_leader_but_the_other_replicas() {
     assert_eq!(overlay.leader(&REPLICAS), leader);
 }
 
+#[test]
+fn a_leader_that_reaches_one_of_five_does_not_keep_the_others_from_electing() {
+    const FIVE: [&str; 5] = ["registry-0", "registry-1", "registry-2", "registry-3", "registry-4"];
+    let (mut overlay, network) = start(|plan| plan.registries = 5);
+    let leader = overlay.leader(&FIVE);
+    let others = Vec::from_iter(FIVE.into_iter().filter(|id| *id != leader));
+    // Those can still call it, but lack an entry and so do not get its vote.
+    others[2..].iter().for_each(|id| network.cut(leader, id, Cut::ControlCalls));
+    overlay.publish("/studio/a", b"a");
+    overlay.kill(others[0]).unwrap();
+    overlay.leader(&others[1..]);
+    publish_and_fetch(&overlay);
+}
+
 /// Lets nobody call some ports of the leader, and says which that is.
 fn wall_in_the_leader(overlay: &Overlay, network: &Network, ports: Cut) -> &'static str {
     let leader = overlay.leader(&REPLICAS);

@@ -2,7 +2,8 @@
 //!
 //! Raft runs on links that the leader opens, so a firewall before its ports would never depose it.
 //! But no other replica signs a bulletin without calling its control port, and no change gets past
-//! its publish port.
+//! its publish port. So does one that reaches no majority, since the voters that it still reaches
+//! would stand by it, and the others may be no majority without them.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -13,9 +14,9 @@ use tokio::time::{Instant, sleep};
 
 use super::{Report, placement, voters};
 use crate::limits::{
-    CALLS_SILENCE, LEAD_KEPT_MIN, PROBE_PAUSE, SILENT_CHECKS, SILENT_CHECKS_UNHEALTHY,
+    CALLS_SILENCE, LEAD_KEPT_MIN, PROBE_PAUSE, RAFT_LEASE, SILENT_CHECKS, SILENT_CHECKS_UNHEALTHY,
 };
-use crate::node::{Joined, Node};
+use crate::node::{Joined, Node, is_in_touch};
 
 #[derive(Default)]
 pub(crate) struct Callers(Mutex<Heard>);
@@ -75,6 +76,7 @@ pub(crate) async fn watch(node: &Node, joined: &Joined) -> Infallible {
         let are_silent = node.callers.check(node, &report);
         let complainant = node.callers.0.lock().complainant.take();
         let out_of_reach = node.callers.0.lock().out_of_reach.take();
+        let has_minority = leads_since.elapsed() > RAFT_LEASE && !is_in_touch(&report);
         if !report.state.is_leader() {
             if let Some(leader) =
                 node.other_leader().filter(|it| Some(&it.id) == out_of_reach.as_ref())
@@ -82,8 +84,10 @@ pub(crate) async fn watch(node: &Node, joined: &Joined) -> Infallible {
                 node.peers.complain(&leader, joined.era).await;
             }
             leads_since = Instant::now();
-        } else if are_silent && let Some((_, next)) = placement::best_other(node, joined).await {
-            tracing::error!("no majority can call the control port; handing the lead to {next}");
+        } else if (are_silent || has_minority)
+            && let Some((_, next)) = placement::best_other(node, joined).await
+        {
+            tracing::error!("no majority is in touch both ways; handing the lead to {next}");
             voters::hand_to(&joined.raft, next).await;
         } else if let Some(next) = complainant
             && leads_since.elapsed() > LEAD_KEPT_MIN
