@@ -19,7 +19,7 @@ those of uploads that are unfinished when an era begins. See `origin/src/store/i
 
 **Cost.** An origin may keep purged bytes for the hold, or until `publisher abort-uploads`, if it had not heard of a restore or recovery
 when the purge was made: it was down, or the purge came within seconds. That needs a second restore or recovery, a lost index, or a
-tree that 0.3.0 indexed. An upload that is unfinished at a recovery is kept for the hold too, as one at a restore already was.
+tree that 0.3.0 indexed. `retire --now` names such an origin. An upload that is unfinished at a recovery is kept for the hold too, as one at a restore already was.
 
 **Not taken.** An entry that marks the start of each era would date every end. Older nodes could not read a new kind of entry, and
 eras that they began would lack it.

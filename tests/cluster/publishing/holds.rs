@@ -84,9 +84,12 @@ fn a_retire_that_races_a_repair_leaves_no_tree_behind() {
     eventually("it dials a peer", || {
         overlay.is_dialled("origin-1") || overlay.is_dialled("origin-2")
     });
-    overlay.line("retire /studio/a --now").succeeds();
-    overlay.settle(&["origin-0"], 0);
-    ORIGINS[1..].iter().for_each(|id| overlay.resume(id).unwrap());
+    // The command asks the origins afterwards, and would wait for longer than the repair.
+    std::thread::scope(|scope| {
+        scope.spawn(|| overlay.line("retire /studio/a --now").succeeds());
+        overlay.settle(&["origin-0"], 0);
+        ORIGINS[1..].iter().for_each(|id| overlay.resume(id).unwrap());
+    });
     eventually("the repair ends", || overlay.metric("origin-0", "origin_trees_repaired") == 1);
     eventually("nothing is left", || overlay.packs("origin-0").is_empty());
 }
