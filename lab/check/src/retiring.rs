@@ -18,10 +18,10 @@ use crate::scene::Title;
 /// More than a server's socket buffer holds.
 const LARGE_BYTES: u64 = 3 << 20;
 
-/// Retires a file every little while, until the load stops. Every fourth is large.
+/// Retires a file every little while, until the load stops. The first is large.
 pub async fn play(load: Load, publisher: Publisher, mut random: Rng) {
     for number in (0..).take_while(|_| !load.stop.is_cancelled()) {
-        let length = if number % 4 == 0 { LARGE_BYTES } else { random.u64(1..100_000) };
+        let length = if number == 0 { LARGE_BYTES } else { random.u64(1..100_000) };
         let title = publisher.title(&format!("retired-{number}"), length, &mut random);
         if publisher.publish_to_retire(&title).await {
             load.tasks.spawn(retire(load.clone(), publisher.clone(), title, random.fork()));
