@@ -12,12 +12,13 @@ name. A later binding with other bytes is then remembered, so the old one is nev
 
 At first `Client::open` still returned on one edge's word. So a first ranged read ended as unavailable, and `ridgeline_stat` gave a
 retired file's length and digest. Now every `open` asks a second edge of the region, as those of releases and empty files did.
-Asking other regions too was not built: every file of a region with one edge would wait for a far one.
+An edge that is alone in its region was still believed, and could serve a retired name, so the next region is now asked about it.
+Only that one: if all were, a player who can reach few edges would wait at every `open`.
 
-**Tests.** `freed::*`, of which `a_regions_only_edge_cannot_fail_a_read_of_the_new_bytes` is expected to fail, and
+**Tests.** `freed::*`, `a_regions_only_edge_cannot_serve_a_retired_name` and
 `one_edge_cannot_serve_a_retired_name_while_the_other_has_yet_to_greet`.
 
-**Cost.** One bulletin and one look-up after a false first segment. One more look-up and round trip for each `open`. For a
+**Cost.** One bulletin and one look-up after a false first segment. One more look-up and round trip for each `open`, and where a region has one edge, one to the next region for each name. For a
 name that is under a second old, the second edge may need its next round: a small update then took 0.7 s in place of 0.06.
 
 Found by: a review of the fixes near it.

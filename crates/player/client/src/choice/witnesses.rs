@@ -17,7 +17,8 @@ pub(crate) enum Claim {
     Denial,
     /// The same of a name that the caller can do without, which is not worth a long wait.
     HarmlessDenial,
-    /// A binding is the name's latest entry. Only the edge's own region is asked.
+    /// A binding is the name's latest entry. Only the edge's own region is asked, or the best other
+    /// one if it is alone there.
     Binding,
 }
 
@@ -33,7 +34,10 @@ impl Choice {
     ) -> Option<(usize, Duration)> {
         let mut regions = self.regions.ranked(now);
         if claim == Claim::Binding {
-            regions = vec![self.region(claimant)];
+            let own = self.region(claimant);
+            let has_other = |region: &usize| self.regions.edges(*region) != [claimant];
+            let real = regions.into_iter().filter(|it| self.regions.real().any(|real| real == *it));
+            regions = Vec::from_iter([own].into_iter().chain(real).find(has_other));
         }
         // A host name may lead to the claimant itself, and a former edge may have been stolen.
         if self.regions.real().next().is_some() {
@@ -45,6 +49,10 @@ impl Choice {
         let (_, edge) = edges
             .filter(|(_, edge)| *edge != claimant && !skipped.contains(edge))
             .filter(|&(_, edge)| claim == Claim::Denial || !self.is_tardy(now, edge))
+            .filter(|&(_, edge)| {
+                let is_neighbour = self.region(edge) == self.region(claimant);
+                claim != Claim::Binding || is_neighbour || self.is_available(now, edge)
+            })
             .min_by_key(|&(rank, edge)| {
                 let is_troubled = !self.is_available(now, edge) || self.is_tardy(now, edge);
                 (is_troubled, rank, !self.is_prompt(edge), order::mix(self.salt ^ edge as u64))

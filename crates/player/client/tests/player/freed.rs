@@ -75,10 +75,11 @@ async fn one_edge_cannot_fail_a_read_of_the_new_bytes() {
 }
 
 /// Opens and reads the name twice, as a player whose region has only the liar.
-async fn open_and_read() -> (Result<Vec<u8>, Error>, Result<Vec<u8>, Error>) {
+async fn open_and_read(honest_after: Duration) -> (Result<Vec<u8>, Error>, Result<Vec<u8>, Error>) {
     let overlay = Overlay::default();
     let (liar, honest) = (TestEdge::start(&overlay, "a"), TestEdge::start(&overlay, "b"));
     let name = free(&overlay, &liar, 100, 1, false);
+    honest.state().greets_after = honest_after;
     let client = client(&[&liar, &honest]);
     let read = async || client.open(&name).await?.read(..)?.to_vec().await;
     (read().await, read().await)
@@ -86,14 +87,12 @@ async fn open_and_read() -> (Result<Vec<u8>, Error>, Result<Vec<u8>, Error>) {
 
 #[tokio::test]
 async fn a_file_that_was_opened_by_the_old_binding_is_worth_opening_again() {
-    let (first, second) = open_and_read().await;
+    let (first, second) = open_and_read(Duration::from_secs(2)).await;
     assert!(matches!(first, Ok(_) | Err(Error::Unavailable { .. })), "{first:?}");
     assert_eq!(second.unwrap(), NEW);
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a region's only edge is believed")]
 async fn a_regions_only_edge_cannot_fail_a_read_of_the_new_bytes() {
-    let (first, _) = open_and_read().await;
-    assert!(first.is_ok(), "known issue: a region's only edge is believed");
+    assert_eq!(open_and_read(Duration::ZERO).await.0.unwrap(), NEW);
 }

@@ -263,3 +263,14 @@ async fn an_edge_that_disputed_a_liar_at_once_is_still_asked_about_a_retired_nam
     };
     join_all([0, 1].repeat(4).into_iter().enumerate().map(case)).await;
 }
+
+#[tokio::test]
+async fn a_regions_only_edge_cannot_serve_a_retired_name() {
+    let overlay = Overlay::default();
+    let (liar, honest) = (TestEdge::start(&overlay, "a"), TestEdge::start(&overlay, "b"));
+    let (name, _) = overlay.publish("/studio/f", 100);
+    overlay.retire(&name);
+    liar.behave(carelessly);
+    assert!(matches!(fetch(&client(&[&liar, &honest]), &name).await, Err(Error::NotFound(_))));
+    assert!(matches!(client(&[&liar, &honest]).open(&name).await, Err(Error::NotFound(_))));
+}
