@@ -15,11 +15,20 @@ static int is_named(const char *variable, const char *from, const char *to) {
     return path && (!strcmp(from, path) || !strcmp(to, path));
 }
 
+static int is_doomed;
+
+/* Kills the process when it first deletes a folder's content after a rename to the path in KILL_AFTER. */
+int unlinkat(int folder, const char *path, int flags) {
+    if (is_doomed) raise(SIGKILL);
+    return syscall(SYS_unlinkat, folder, path, flags);
+}
+
 /* Kills the process just before it renames something from or to the path in KILL_AT. For that in
  * PAUSE_AT it once makes the folder "paused", and waits up to two minutes for it to be removed. */
 int rename(const char *from, const char *to) {
     static int pauses;
     if (is_named("KILL_AT", from, to)) raise(SIGKILL);
+    is_doomed |= is_named("KILL_AFTER", to, to);
     if (is_named("PAUSE_AT", from, to) && pauses++ == 0 && mkdir("paused", 0700) == 0) {
         for (int waits = 0; waits < 12000 && access("paused", F_OK) == 0; waits++) usleep(10000);
     }

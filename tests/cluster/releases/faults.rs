@@ -57,6 +57,7 @@ fn a_release_that_is_revoked_among_its_renames_is_taken_back() {
     let (overlay, outcome) = outlast_the_lease(Overlay::revoke_key);
     assert!(!outcome.fails_with(4).contains("half done"));
     overlay.assert_installed("1");
+    verify_says_revoked(&overlay, "/studio/1");
 }
 
 #[test]
@@ -182,4 +183,24 @@ fn one_failed_chmod_does_not_leave_a_game_that_cannot_run() {
     overlay.release("1", &[("game", Thing::Program("1".into()))]);
     Outcome::of(&mut overlay.faulty_update("FAIL_FIRST_CHMOD", "1")).succeeds();
     overlay.assert_installed("1");
+}
+
+/// Retires a release whose key is revoked, and requires `verify` to say so of its install.
+fn verify_says_revoked(overlay: &Overlay, release: &str) {
+    overlay.line("channel delete /studio/stable").succeeds();
+    overlay.line(&format!("retire {release}")).succeeds();
+    eventually("edges have heard", || overlay.get(release, &[]) == Err(3));
+    overlay.line("verify game").fails_with(4);
+}
+
+#[test]
+fn verify_does_not_pass_a_thiefs_retired_release_after_a_kill_at_its_updates_end() {
+    let overlay = small();
+    overlay.release("1", &[("game", file("good"))]);
+    overlay.update();
+    overlay.release("evil", &[("game", file("evil"))]);
+    let status = overlay.faulty_update("KILL_AFTER", "game/.ridgeline/manifest").status().unwrap();
+    assert_eq!(status.signal(), Some(9), "{status}");
+    overlay.revoke_key();
+    verify_says_revoked(&overlay, "/studio/evil");
 }

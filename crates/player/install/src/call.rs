@@ -245,10 +245,10 @@ impl Call {
     /// A thief's release is retired too, once the studio has undone the theft.
     async fn check_signer(&self, site: &Arc<Site>) -> Result<(), Error> {
         let release = self.release.clone();
-        if let Some(key) = blocking(site, move |site| site.signer(&release)).await?
-            && self.options.client.is_revoked(key).await?
-        {
-            return Err(ridgeline_client::Error::Revoked(self.release.clone()).into());
+        for key in blocking(site, move |site| site.signers(&release)).await? {
+            if self.options.client.is_revoked(key).await? {
+                return Err(ridgeline_client::Error::Revoked(self.release.clone()).into());
+            }
         }
         Ok(())
     }
@@ -407,6 +407,7 @@ impl Call {
         let Findings { changes, was_install, other_game, .. } = findings;
         // The game may have been started during the download.
         running::check(work, &changes)?;
+        signer.map(|key| work.site.set_signer(&self.release, key)).transpose()?;
         let followed = work.site.channels()?;
         work.site.follow(self.channel.as_ref(), other_game || !was_install)?;
         let mut committed =
@@ -416,8 +417,8 @@ impl Call {
                     let _ = work.site.set_channels(&followed);
                 }
             })?;
-        if let Some(key) = signer {
-            committed.warnings.extend(work.site.set_signer(&self.release, key).err());
+        if signer.is_some() {
+            committed.warnings.extend(work.site.forget_previous_signer().err());
         }
         committed.warnings.extend(spent.filter_map(|log| log.remove().err()));
         if self.mode == Mode::Download && !was_install {

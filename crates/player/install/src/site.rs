@@ -30,9 +30,19 @@ const NEW_MANIFEST: &str = "manifest.new";
 const PREVIOUS_MANIFEST: &str = "manifest.previous";
 const CHANNELS: &str = "channels";
 const SIGNER: &str = "signer";
+const PREVIOUS_SIGNER: &str = "signer.previous";
 /// In the order to delete them.
-const FILES: [&str; 8] =
-    [MANIFEST, RECORD, DETAILS, CHANNELS, SIGNER, NEW_MANIFEST, PREVIOUS_MANIFEST, LOCK];
+const FILES: [&str; 9] = [
+    MANIFEST,
+    RECORD,
+    DETAILS,
+    CHANNELS,
+    SIGNER,
+    PREVIOUS_SIGNER,
+    NEW_MANIFEST,
+    PREVIOUS_MANIFEST,
+    LOCK,
+];
 
 /// An install's folder, locked for as long as this lives.
 #[derive(Debug)]
@@ -129,17 +139,37 @@ impl Site {
     }
 
     /// The key that had signed `release` when it was last installed. Version 0.2.0 did not record it.
-    pub fn signer(&self, release: &Name) -> Result<Option<KeyId>, Error> {
-        let recorded: Option<(Name, KeyId)> = read_or_default(&self.own.join(SIGNER))?;
-        Ok(recorded.filter(|(name, _)| name == release).map(|(_, key)| key))
+    /// A commit that did not end may have left two, of which the earlier comes first.
+    pub fn signers(&self, release: &Name) -> Result<Vec<KeyId>, Error> {
+        let recorded = [self.signer(PREVIOUS_SIGNER)?, self.signer(SIGNER)?].into_iter().flatten();
+        Ok(recorded.filter(|(name, _)| name == release).map(|(_, key)| key).collect())
     }
 
+    fn signer(&self, file: &str) -> Result<Option<(Name, KeyId)>, Error> {
+        read_or_default(&self.own.join(file))
+    }
+
+    /// Records the key of a release that is about to be committed, and keeps the installed one's
+    /// until [`Site::forget_previous_signer`].
     pub fn set_signer(&self, release: &Name, key: KeyId) -> Result<(), Error> {
-        let path = self.own.join(SIGNER);
-        if self.signer(release)? != Some(key) {
-            state_file::write(&path, FORMAT, &Some((release, key))).map_err(at(&path))?;
+        let write = |file, signer: (&Name, KeyId)| {
+            let path = self.own.join(file);
+            state_file::write(&path, FORMAT, &Some(signer)).map_err(at(&path))
+        };
+        if self.signer(SIGNER)? == Some((release.clone(), key)) {
+            return Ok(());
         }
-        Ok(())
+        if let Some(installed) = Record::read(&self.root)?.release
+            && let Some(&key) = self.signers(&installed)?.first()
+        {
+            write(PREVIOUS_SIGNER, (&installed, key))?;
+        }
+        write(SIGNER, (release, key))
+    }
+
+    pub fn forget_previous_signer(&self) -> Result<(), Error> {
+        let path = self.own.join(PREVIOUS_SIGNER);
+        if_present(fs::remove_file(&path)).map(drop).map_err(at(&path))
     }
 
     /// Says which folders begin another volume. The install's top, `""`, is one if our own
