@@ -286,4 +286,22 @@ mod tests {
         assert_eq!([0, 90, 99].map(|hour| since(hour)[0].bytes), [1_001_000, 100_100, 10_010]);
         assert!(since(100).is_empty() && book.totals(Some("other"), 0).unwrap().is_empty());
     }
+
+    /// The fixture has 10 bytes in each length of span, from three reports of `core-0`. It is a copy, since
+    /// which `core-1` has not reported.
+    #[test]
+    fn the_stored_tables_keep_their_sums_and_count_nothing_twice() {
+        let (folder, start) = (tempfile::tempdir().unwrap(), 20_000 * DAY);
+        let fixture =
+            concat!(env!("CARGO_MANIFEST_DIR"), "/../../../tests/fixtures/served-1.redb.gz");
+        let unpacked = std::process::Command::new("gzip").args(["-dc", fixture]).output().unwrap();
+        fs::write(folder.path().join("served.redb"), unpacked.stdout).unwrap();
+        let book = ServedBook::in_folder(folder.path());
+        let rows = [(label("studio"), Item::Other, Amount { bytes: 1, downloads: 0 })];
+        let again = Stretch { run: 7, counted: 0, until: 1, age_ms: 0 };
+        assert_eq!(book.add(start, &label("core-0"), again, &rows).unwrap(), 3);
+        book.add_unnumbered(start, &label("core-1"), &rows).unwrap();
+        let since = |time| book.totals(None, time).unwrap()[0].bytes;
+        assert_eq!([0, start - DAY, start].map(since), [30, 20, 10]);
+    }
 }
