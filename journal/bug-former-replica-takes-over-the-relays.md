@@ -25,8 +25,19 @@ missed the change, all of `usurpers.rs` beside it.
 parent returns up to 3 s later, and from then on each node makes one more handshake every 2 s.
 
 **Still open.** For as long as such a node reaches no honest parent, it follows the thief:
-`a_node_that_missed_an_expulsion_and_can_ask_only_that_replica_waits` is expected to fail. It sees just what it would after the
-operator's own recovery. The root key's signature on each era would tell the two apart, but recovery would then need that key, and a
-thief with a changed program could still sign in the old era.
+`a_node_that_missed_an_expulsion_and_can_ask_only_that_replica_waits` is expected to fail.
+
+No fix is possible while recovery stays as it is. Suppose that the node reaches only the replica R, in one of two worlds:
+
+1. The other replicas are lost for good, and the operator has run `registry recover --force` on R. The node must follow, or delivery never resumes.
+2. A thief has run the same command on a copy of R's folder, and the operator has expelled R where the node cannot hear of it. The node must wait.
+
+The command reads only R's folder and credential, so the node receives the same bytes in both, for as long as it is cut off. It can trust no clock,
+and waiting for any set time only delays both. So it acts alike in both, and is wrong in one.
+
+Only something that the thief lacks can tell them apart. The root key's signature on each era would, if recovery needed that key, which may be
+offline. But eras that 0.3.0 began have none, and must still be followed. And a thief need begin no era: with a changed program, R signs in the old
+one, as an honest leader whose peers the node cannot reach does. Against that each bulletin would need a majority's signatures, which replicas
+of 0.3.0 do not give, so a thief could pass for one of those.
 
 Found by: the audit of 0.3.0.

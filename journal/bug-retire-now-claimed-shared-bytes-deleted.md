@@ -35,4 +35,16 @@ Losing acknowledged data is worse than keeping purged bytes and saying so, and t
 version. Binding the neighbours to new trees would need their publisher's key, which neither the operator nor the end of a hold has.
 Holes in the old record would look like rot to an origin that has lost its index.
 
+## Why no other design was taken
+
+A fix must not lose a live byte, beside origins of 0.3.0 or after a restore. The tree's root covers the purged leaf, so there are three ways:
+
+| Way | Why not |
+|---|---|
+| Keep the tree, without those bytes | That is trimming, whatever its form. To an origin of 0.3.0 the copy is damaged: it cannot copy the tree to an empty disk, so the neighbours have fewer copies than promised |
+| Bind the neighbours to a new tree, and delete the old | It needs their key. And every earlier backup binds them to the old root, so a restore would leave live names with no bytes |
+| Never put two names in one tree | It is safe, but helps nothing that is stored already, and costs a signature, a root in each relay's cache and at least 4 KiB for each small file. Sharing a signature among a batch is what the design rests on |
+
+So the bytes stay, and the command says which names keep them.
+
 Found by: the audit of 0.3.0.

@@ -163,6 +163,17 @@ impl KeyRow {
         self.revocation.is_some()
     }
 
+    /// Whether the operator, or the key itself, has signed this as the end of this key.
+    pub fn is_ended_by(&self, revocation: &Signed<Revocation>, anchor: &PublicKey) -> bool {
+        let own = || revocation.open(self.open(anchor)?.public());
+        revocation.open(anchor).or_else(|_| own()).is_ok_and(|it| it.key == self.id)
+    }
+
+    /// Its revocation, if that holds without the word of the replica that listed it.
+    pub fn proved_revocation(&self, anchor: &PublicKey) -> Option<&Signed<Revocation>> {
+        self.revocation.as_ref().filter(|it| self.is_ended_by(it, anchor))
+    }
+
     /// Checks the grant, and that it is for this row's id. Says nothing of revocation.
     pub fn open(&self, anchor: &PublicKey) -> Result<GrantedKey, Invalid> {
         let key = GrantedKey::check(&self.grant, anchor)?;

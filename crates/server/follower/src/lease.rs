@@ -239,13 +239,16 @@ impl Lease {
     fn read_keys(&mut self, now: Time, tables: &Tables) {
         let last_leases = Arc::make_mut(&mut self.permits.last_leases);
         last_leases.retain(|_, until| now < *until);
-        for row in tables.keys.rows().filter(|row| row.is_revoked()) {
-            if self.revoked.insert(row.id) {
+        // These are kept for good, so a stolen replica must not be able to make one up.
+        for row in tables.keys.rows() {
+            if !self.revoked.contains(&row.id) && row.proved_revocation(&self.anchor).is_some() {
+                self.revoked.insert(row.id);
                 self.unpurged.insert(row.id);
                 last_leases.insert(row.id, self.permits.until);
             }
         }
-        let live = tables.keys.rows().filter(|row| !self.revoked.contains(&row.id));
+        let live =
+            tables.keys.rows().filter(|row| !row.is_revoked() && !self.revoked.contains(&row.id));
         let live = live.filter_map(|row| {
             let checked = self.permits.keys.get(&row.id).cloned().flatten();
             Some((row.id, Some(checked.or_else(|| row.open(&self.anchor).ok())?)))

@@ -34,8 +34,13 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
     loop {
         let view = views.borrow_and_update().clone();
         if let Some(view) = view.filter(|view| Some(view.bulletin.tables.keys) != settled) {
-            let rows = view.tables.keys.rows();
-            kept.extend(rows.filter_map(|row| Some((row.id, row.revocation.clone()?))));
+            for row in view.tables.keys.rows() {
+                if !kept.contains_key(&row.id)
+                    && let Some(revocation) = row.proved_revocation(shared.identity.anchor())
+                {
+                    kept.insert(row.id, revocation.clone());
+                }
+            }
             if saved < kept.len() && save(shared, kept.clone()).await.is_ok() {
                 saved = kept.len();
             }

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use ridgeline_proof::testing::{member, secret};
-use ridgeline_proof::{Member, Role, Standing, Time};
+use ridgeline_proof::{KeyRow, Member, Revocation, Role, Standing, Time};
 use ridgeline_wire::Refusal;
 use tempfile::TempDir;
 
@@ -58,6 +58,19 @@ impl Theft {
         let child = self.start(self.folder.path());
         assert!(within(20, || follows(&child, &self.stolen)).await);
         child
+    }
+
+    /// The node has followed a thief that lists the honest replica as expelled, and the thief is gone.
+    async fn with_a_false_record() -> Self {
+        let theft = Theft::new(true).await;
+        theft.answer(expel);
+        let honest = theft.registry.change().signer.clone();
+        theft.stolen.list(&Member { serial: honest.serial + 1, ..expel(honest) });
+        theft.misled().await.leave_folder();
+
+        theft.thief.conduct().refuses_rounds = true;
+        theft.honest.conduct().refuses_rounds = false;
+        theft
     }
 
     async fn assert_that_it_returns(&self, child: &Child) {
@@ -155,6 +168,49 @@ async fn no_node_leaves_an_era_that_a_replica_in_good_standing_has_signed() {
 }
 
 #[tokio::test]
+async fn a_thiefs_false_revocation_is_forgotten_with_the_thief() {
+    let theft = Theft::new(true).await;
+    theft.registry.list(&Member { serial: 2, ..expel(theft.former.clone()) });
+    let revocation = Some(secret("registry-1").sign(&Revocation { key: key().row.id }));
+    let keys = theft.stolen.change().tables.keys.with(KeyRow { revocation, ..key().row });
+    theft.stolen.change().tables.keys = keys.unwrap();
+    let child = theft.misled().await;
+    assert!(child.may_use(Time::now(), key().row.id).is_err());
+
+    theft.honest.conduct().refuses_rounds = false;
+    assert!(within(30, || follows(&child, &theft.registry)).await);
+    assert!(within(10, || child.may_use(Time::now(), key().row.id).is_ok()).await);
+}
+
+/// The mirror image of [`a_thiefs_false_record_of_an_honest_replica_does_not_lock_it_out`].
+#[tokio::test]
+async fn an_expelled_replica_gains_nothing_by_listing_the_honest_one_as_expelled() {
+    let theft = Theft::new(false).await;
+    theft.answer(expel);
+    theft.thief.conduct().refuses_rounds = true;
+    let child = theft.start(theft.folder.path());
+    assert!(within(20, || follows(&child, &theft.registry)).await);
+    child.leave_folder();
+    drop(child);
+
+    let honest = theft.registry.change().signer.clone();
+    theft.stolen.list(&Member { serial: honest.serial + 1, ..expel(honest) });
+    theft.honest.conduct().refuses_rounds = true;
+    theft.thief.conduct().refuses_rounds = false;
+    let child = theft.start(theft.folder.path());
+    assert!(!within(5, || era_of(&child).is_some()).await);
+}
+
+#[tokio::test]
+async fn a_node_that_a_false_record_has_locked_out_returns_without_two_of_its_files() {
+    let theft = Theft::with_a_false_record().await;
+    for file in ["known-replicas", "follower"] {
+        std::fs::remove_file(theft.folder.path().join(file)).unwrap();
+    }
+    theft.assert_that_it_returns(&theft.start(theft.folder.path())).await;
+}
+
+#[tokio::test]
 #[should_panic(expected = "known issue: a node that can ask only an expelled replica follows it")]
 async fn a_node_that_missed_an_expulsion_and_can_ask_only_that_replica_waits() {
     let theft = Theft::new(true).await;
@@ -168,14 +224,7 @@ async fn a_node_that_missed_an_expulsion_and_can_ask_only_that_replica_waits() {
 #[tokio::test]
 #[should_panic(expected = "known issue: a false record locks an honest replica out")]
 async fn a_thiefs_false_record_of_an_honest_replica_does_not_lock_it_out() {
-    let theft = Theft::new(true).await;
-    theft.answer(expel);
-    let honest = theft.registry.change().signer.clone();
-    theft.stolen.list(&Member { serial: honest.serial + 1, ..expel(honest) });
-    theft.misled().await.leave_folder();
-
-    theft.thief.conduct().refuses_rounds = true;
-    theft.honest.conduct().refuses_rounds = false;
+    let theft = Theft::with_a_false_record().await;
     let child = theft.start(theft.folder.path());
     let is_back = within(10, || follows(&child, &theft.registry)).await;
     assert!(is_back, "known issue: a false record locks an honest replica out");

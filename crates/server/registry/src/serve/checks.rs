@@ -175,12 +175,8 @@ impl Checker<'_> {
 
     fn revocation(&self, revocation: Signed<Revocation>) -> Result<Action, Refusal> {
         let id = revocation.peek_unverified().or(Err(Refusal::Malformed))?.key;
-        let own = self.open(&self.ledger.key(id)?.grant)?.key;
-        revocation
-            .open(self.anchor)
-            .or_else(|_| revocation.open(&own))
-            .or(Err(Refusal::BadSignature))?;
-        Ok(Action::Revoke(id, revocation))
+        let is_signed = self.ledger.key(id)?.is_ended_by(&revocation, self.anchor);
+        is_signed.then_some(Action::Revoke(id, revocation)).ok_or(Refusal::BadSignature)
     }
 
     fn commit(&self, commit: Commit) -> Result<Stored, Refusal> {
