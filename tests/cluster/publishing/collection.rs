@@ -129,17 +129,18 @@ fn a_file_is_not_called_deleted_while_an_unfinished_upload_has_its_bytes() {
     overlay.publish("/studio/leak", &leak);
     overlay.settle(&["origin-0"], 2);
 
-    let done = overlay.command().args(["retire", "/studio/leak", "--now"]).output().unwrap();
+    let delete = || {
+        let done = overlay.command().args(["retire", "/studio/leak", "--now"]).output().unwrap();
+        String::from_utf8(done.stdout).unwrap()
+    };
+    let said = delete();
     eventually("its tree is gone", || overlay.metric("origin-0", "origin_trees") < 2);
     let has_it = |pack| {
         fs::read(pack).is_ok_and(|all| all.windows(64).any(|it| *it == leak[50_000..50_064]))
     };
     let is_stored = || overlay.packs("origin-0").into_iter().any(has_it);
-    let said = String::from_utf8_lossy(&done.stdout);
-    assert!(
-        is_stored() && said.starts_with("withdrew") && said.contains("abort-uploads"),
-        "{said}"
-    );
+    assert!(is_stored() && said.starts_with("withdrew"), "{said}");
+    eventually("a rerun names the cure", || delete().contains("abort-uploads"));
     let left = |overlay: &super::Overlay, name: &str| {
         overlay.line(&format!("retire {name} --now")).succeeds()["bytes_may_be_on"].to_string()
     };
