@@ -14,7 +14,7 @@ Refusing outright would have left no way to free the thief's name.
 The pattern alone was tried first. It took a batch of 4,096 replays for a release's first commit, and a large neighbour
 that was the entry before for its first file. Pattern and manifest together still did, if the thief listed that neighbour and committed
 in the same second, since the catalogue does not show where a commit begins. So they are enough only for a retire, which can be undone.
-`--now` takes just the names that also share the manifest's tree, which the thief must have made. An entry before every commit would
+`--now` and `--discard` take just the names that also share the manifest's tree, which the thief must have made. An entry before every commit would
 prove more, but would cost each publish a second round, and say nothing of what is bound already.
 
 If a name beside the thief's first release is unsure, `key undo` leaves that release too. Freeing it first was tried, but

@@ -8,11 +8,11 @@ had waited over 30 s for a slow origin before its move, or been run again.
 
 **Fix.** Any name that the manifest lists is in doubt, however old. So is a release whose publish logged that it was to end in a move.
 All are left offline with their entries, for the user to give the
-right one. `--now` also names those that an earlier `--discard` has retired, and that it cannot free on the manifest's word.
+right one. `--now` also names those that are retired already, and that it cannot free on the manifest's word.
 
 **Test.** `a_file_of_the_thiefs_first_release_is_not_signed_for_being_older_than_another_move`,
 `a_thiefs_release_is_not_signed_for_having_waited_long_before_its_move`,
-`a_discarded_release_that_cannot_be_freed_on_its_word_is_named`.
+`a_retired_release_that_cannot_be_freed_on_its_word_is_named`.
 
 **Cost.** A thief who lists the owner's names makes the owner give an entry number.
 

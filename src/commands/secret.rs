@@ -1,6 +1,6 @@
 //! `ridgeline secret`.
 
-use std::io::Write;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
@@ -27,16 +27,9 @@ enum Action {
 }
 
 pub fn run(Args { action: Action::New { file } }: Args) -> Result<Report> {
-    // A temporary file is readable by its owner alone.
-    let write = || {
-        let mut new = NamedTempFile::new_in(folder_of(&file))?;
-        new.write_all(Secret::generate().to_text().as_bytes())?;
-        new.as_file().sync_all()?;
-        new.persist_noclobber(&file).map_err(|failure| failure.error)?;
-        sync_folder(folder_of(&file))
-    };
     let path = file.to_string_lossy();
-    write().with_context(|| format!("cannot write a secret to {path}"))?;
+    write_new(&file, &Secret::generate().to_text())
+        .with_context(|| format!("cannot write a secret to {path}"))?;
     let text =
         format!("wrote a secret to {path}; keep a copy, since nothing else can open its releases");
     Ok(Report::new(text, json!({"path": path})))
@@ -45,4 +38,13 @@ pub fn run(Args { action: Action::New { file } }: Args) -> Result<Report> {
 /// Reads the secret in the file that an option names, if it was given.
 pub fn load(file: Option<&Path>) -> Result<Option<Secret>> {
     Ok(file.map(Secret::load).transpose()?)
+}
+
+/// Writes a file that only its owner can read, and fails if there is one already.
+pub fn write_new(file: &Path, text: &str) -> io::Result<()> {
+    let mut new = NamedTempFile::new_in(folder_of(file))?;
+    new.write_all(text.as_bytes())?;
+    new.as_file().sync_all()?;
+    new.persist_noclobber(file).map_err(|failure| failure.error)?;
+    sync_folder(folder_of(file))
 }

@@ -1,17 +1,19 @@
 //! `ridgeline ticket`.
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
 use ed25519_dalek::SigningKey;
 use ed25519_dalek::pkcs8::spki::der::pem::LineEnding;
 use ed25519_dalek::pkcs8::{DecodePrivateKey, EncodePrivateKey, KeypairBytes};
-use ridgeline_config::file::{self, Access};
+use ridgeline_durable::folder_of;
 use ridgeline_proof::{PublicKey, SecretKey, random_bytes};
 use ridgeline_ticket as ticket;
 use serde_json::json;
 
+use super::secret::write_new;
 use crate::output::Report;
 
 #[derive(clap::Args)]
@@ -57,7 +59,14 @@ pub fn run(args: Args) -> Result<Report> {
             if !file.exists() {
                 // Without the public half, which some libraries cannot read past.
                 let key = KeypairBytes { secret_key: random_bytes(), public_key: None };
-                file::write(&file, key.to_pkcs8_pem(LineEnding::LF)?.as_bytes(), Access::Secret)?;
+                let pem = key.to_pkcs8_pem(LineEnding::LF)?;
+                let made =
+                    fs::create_dir_all(folder_of(&file)).and_then(|()| write_new(&file, &pem));
+                match made {
+                    // Another run has made it, and printed its public half.
+                    Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+                    made => made.with_context(|| format!("cannot write {}", file.display()))?,
+                }
             }
             let key = read_key(&file)?.public();
             Ok(Report::new(

@@ -210,7 +210,7 @@ impl Theft {
         let list = match known.life {
             _ if is_stolen && !is_ours && age == Age::Newer => &mut damage.unknown,
             Life::Live if !should_be_live => &mut damage.revived,
-            // `--now` would free it, although an earlier run has retired it.
+            // `--now` would free it, although it is retired already.
             _ if is_stolen
                 && !is_ours
                 && age == Age::Beside

@@ -74,7 +74,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         };
         let record = owner.vouched().await.map_err(publish::failed)?;
         let keys = args.key_id.clone();
-        let evidence = if args.now { Evidence::Proof } else { Evidence::Pattern };
+        let evidence = if args.discard { Evidence::Proof } else { Evidence::Pattern };
         let theft =
             Theft { keys, grants: stolen, since: args.since, publisher, prefix, record, evidence };
 

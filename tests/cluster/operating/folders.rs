@@ -242,3 +242,13 @@ fn settings_that_a_windows_editor_has_saved_still_follow_a_change() {
     desk.run("overlay add registry-1 --role registry --region eu --host 127.0.0.9").succeeds();
     assert_eq!(Config::load(&desk.path("net/ridgeline.toml")).unwrap().registries.len(), 2);
 }
+
+#[test]
+fn a_ticket_key_that_is_made_twice_at_once_is_one_key() {
+    let desk = Desk::new();
+    for round in 0..20 {
+        let made = at_once(&desk, std::iter::repeat_n(format!("ticket key login/{round}.pem"), 8));
+        let keys = BTreeSet::from_iter(made.into_iter().map(|it| it.succeeds().to_string()));
+        assert_eq!(keys.len(), 1);
+    }
+}

@@ -107,9 +107,9 @@ fn a_large_file_of_a_revoked_release_is_retired_with_it_but_not_deleted_on_its_w
 
     let since = overlay.line("channel log /studio/stable").succeeds()["moves"][0]["entry"].take();
     let undo = |rest: String| overlay.line(&format!("key undo {} --since {rest}", overlay.key));
-    let planned = undo(format!("{since} --discard --dry-run")).succeeds();
+    let planned = undo(format!("{since} --dry-run")).succeeds();
     assert!(planned["unknown"].to_string().contains("/studio/3/a"), "{planned}");
-    let unsure = undo(format!("{since} --discard --now")).fails_with(1);
+    let unsure = undo(format!("{since} --discard")).fails_with(1);
     let (_, entry) = unsure.split_once("/studio/3/a (entry ").unwrap();
     undo(format!("{} --discard --now", entry.split(')').next().unwrap())).succeeds();
     assert_eq!(overlay.names("--all"), [""; 0]);

@@ -81,11 +81,13 @@ fn a_file_of_the_thiefs_first_release_is_not_signed_for_being_older_than_another
 }
 
 #[test]
-fn a_discarded_release_that_cannot_be_freed_on_its_word_is_named() {
+fn a_retired_release_that_cannot_be_freed_on_its_word_is_named() {
     let overlay = start();
     let since = steal_with(&overlay, &vec![7; 5 << 20], &[]);
     let undo = format!("key undo {} --since {since} --discard", overlay.key);
-    overlay.line(&undo).succeeds();
+    for step in ["channel delete /studio/stable", "retire /studio/2"] {
+        overlay.line(step).succeeds();
+    }
     assert!(overlay.line(&format!("{undo} --now")).fails_with(1).contains("/studio/2/a (entry"));
 }
 
