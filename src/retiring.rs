@@ -111,29 +111,22 @@ pub async fn backdate(client: &RegistryClient, release: &Known, files: &mut [Kno
     }
 }
 
-/// Fails if a held release inside `outer` needs one of the `doomed` files in order to come back.
-pub async fn check_held_inside(
-    client: &RegistryClient,
-    outer: &Name,
-    doomed: &[Known],
-) -> Result<()> {
+/// Those of the `doomed` files that a held release needs in order to come back, each with that release.
+pub async fn needed_by_held(client: &RegistryClient, doomed: &[Known]) -> Result<Vec<Broken>> {
+    let mut needed = Vec::new();
     for release in releases_over(client, doomed).await? {
+        let Life::Held { .. } = release.life else { continue };
         let name = &release.binding.name;
-        if name.is_under(outer) && matches!(release.life, Life::Held { .. }) {
-            let may_need = |it: &&Known| {
-                it.life != Life::Gone && it.binding.name.is_under(name) && it.first < release.first
-            };
-            let mut shared = Vec::from_iter(doomed.iter().filter(may_need).cloned());
-            keep_needed(client, &release, &mut shared).await?;
-            if let Some(Known { binding: Binding { name: file, .. }, .. }) = shared.first() {
-                anyhow::bail!(
-                    "{file} may also be a file of the retired release {name}, which could then not \
-                     be brought back; --recursive deletes both releases"
-                );
-            }
-        }
+        let may_need = |it: &&Known| {
+            let is_part = it.first < release.first || is_internal(name, &it.binding.name);
+            it.life != Life::Gone && it.binding.name.is_under(name) && is_part
+        };
+        let mut files = Vec::from_iter(doomed.iter().filter(may_need).cloned());
+        keep_needed(client, &release, &mut files).await?;
+        let broken = |it: Known| Broken { release: name.clone(), file: it.binding.name };
+        needed.extend(files.into_iter().map(broken));
     }
-    Ok(())
+    Ok(needed)
 }
 
 /// The blocks and deltas, in any state, of the retired releases that list one of the `doomed` files.

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context as _, Result, anyhow, ensure};
+use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use indicatif::DecimalBytes;
 use ridgeline_config::Config;
 use ridgeline_proof::catalogue::Entry;
@@ -23,7 +23,7 @@ use crate::listing;
 use crate::output::{Report, excerpt};
 use crate::registry::{self, failed};
 use crate::remains::Remains;
-use crate::retiring::{self, Part, Parts, Unstored};
+use crate::retiring::{self, Broken, Part, Parts, Unstored};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -230,8 +230,8 @@ async fn withdraw(
         retiring::check_revoked(tables, chosen)?;
     }
     if args.now {
-        if !args.recursive {
-            retiring::check_held_inside(client, &args.name, chosen).await?;
+        if choice.is_release || args.older_than.is_some() {
+            spare_held(client, args, chosen).await?;
         }
         let doomed = [&chosen[..], &choice.gone].concat();
         (copies, keepers) = retiring::copies(client, tables, &doomed).await?;
@@ -259,6 +259,23 @@ async fn withdraw(
         chosen.extend(late);
     }
     Ok((spared, keepers))
+}
+
+/// `--now` ends the hold of no release that it was not asked to delete, unless it names a part of one.
+async fn spare_held(client: &RegistryClient, args: &Args, chosen: &mut Vec<Known>) -> Result<()> {
+    let needed = retiring::needed_by_held(client, chosen).await?;
+    if args.older_than.is_some() {
+        let files = HashSet::<_>::from_iter(needed.into_iter().map(|it| it.file));
+        chosen.retain(|it| !files.contains(&it.binding.name));
+    } else if let Some(Broken { release, file }) =
+        needed.iter().find(|it| it.release.is_under(&args.name))
+    {
+        bail!(
+            "{file} may also be a file of the retired release {release}, which could then not be \
+             brought back; --recursive deletes both releases"
+        );
+    }
+    Ok(())
 }
 
 async fn take(

@@ -1,6 +1,7 @@
 //! `retire --now` says what it has left, also when it is run again.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
 use ridgeline_proof::testing::name;
 use ridgeline_publisher::Item;
@@ -154,4 +155,26 @@ fn a_thiefs_release_over_the_owners_is_deleted_with_no_doubt_about_their_files()
     overlay.revoke_key();
     overlay.line("retire /studio/game --now").succeeds();
     assert_eq!(overlay.names("--all"), ours);
+}
+
+#[test]
+fn deleting_by_age_takes_no_old_file_from_a_young_release_that_is_held() {
+    let overlay = start();
+    overlay.build("one");
+    let deleted_by = |seconds: u64| {
+        let (release, age) = (format!("/studio/{seconds}/1"), Duration::from_secs(seconds));
+        overlay.line(&format!("publish one/game {release}/game")).succeeds();
+        overlay.publish(&format!("{release}/notes"), b"old");
+        std::thread::sleep(age + Duration::from_secs(1));
+        let began = Instant::now();
+        overlay.line(&format!("publish one {release}")).succeeds();
+        overlay.line(&format!("retire {release}")).succeeds();
+        let by_age = format!("retire /studio/{seconds} --recursive --older-than {seconds}s --now");
+        let names = overlay.line(&by_age).succeeds()["names"].take();
+        (began.elapsed() < age).then_some((names, release))
+    };
+    let (names, release) =
+        [3, 15, 75].into_iter().find_map(deleted_by).expect("it takes under 75 s");
+    assert_eq!(names, 1);
+    overlay.line(&format!("retire {release} --undo")).succeeds();
 }
