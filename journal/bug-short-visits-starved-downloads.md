@@ -5,15 +5,17 @@
 
 **Cause.** The [fix for three addresses](bug-three-addresses-filled-an-edge.md) lets a visitor close a download. The visitor leaves at
 once, a waiting player takes the place, and the next visitor closes another. The choice ignored how far a download had come. And until a
-sweep had seen it, a download that had just begun counted as idle, so that any newcomer could close it, as on 0.3.0.
+sweep had seen it, a download that had just begun counted as idle, so that any newcomer could close it, as on 0.3.0. So could one
+whose reader had paused for a moment, and was in debt for it.
 
 **Fix.** A newcomer who would close a download takes one of a sixteenth more places. Once those are full, the download that has had the
-least content goes, of those whose holder no other outweighs twice over. In its first 2 s, a connection is downloading once it has been handed a segment.
+least content goes, of those whose holder no other outweighs twice over. In its first 2 s, a connection is downloading once it has been handed a segment. A debtor's HTTP response is
+downloading until it has paused for 5 s.
 
 **Tests.** Those in `frontend/tests/frontend/full_table.rs`, and two in `eviction.rs`.
 
 **Cost.** A sixteenth more connections, at most 2,048. Bots that have taken much can hold up to twice as many places as the largest
-honest network.
+honest network. A bot that never reads keeps its place for 5 s, unless its network holds far more than the newcomer's.
 
 **Still open.** Newcomers from small networks who stay, and come faster than downloads end, still close those of large networks
 (`strangers_who_stay_close_no_download`, which is expected to fail). A carrier's players look like a few bots that download, so refusing

@@ -17,7 +17,8 @@ use crate::activity::{Activity, Handed};
 use crate::asker::Asker;
 use crate::frontend::{Protocol, Shared};
 use crate::limits::{
-    ESTABLISHED_AFTER_BYTES, FIRST_ANSWER_WITHIN, LAP_TIME, PATIENCE, QUIET_MAX, REQUEST_BYTES,
+    DEBTORS_PAUSE_MAX, ESTABLISHED_AFTER_BYTES, FIRST_ANSWER_WITHIN, LAP_TIME, PATIENCE, QUIET_MAX,
+    REQUEST_BYTES,
 };
 use crate::metrics::{Cut, PortMetrics};
 use crate::readings::Intake;
@@ -211,6 +212,10 @@ impl Connection {
 
     /// Whether it has lately taken content, or has been handed its first and has had no time to.
     pub fn is_downloading(&self, now: Time) -> bool {
+        if self.asker.is_debtor() {
+            let has_begun = self.activity.is_responding.get() && self.asker.content() > 0;
+            return has_begun && now - self.sender.last_write() < DEBTORS_PAUSE_MAX;
+        }
         let is_trusted = self.is_established() || now - self.opened_at < 2 * LAP_TIME;
         self.activity.has_downloaded_within(now, PATIENCE)
             || (is_trusted && self.activity.has_more(self.handed()))

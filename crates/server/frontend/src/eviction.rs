@@ -1,7 +1,7 @@
 //! Which connection gives its place to a newcomer, when a worker's table is full.
 //!
-//! Refusing every newcomer would let a flood lock everyone out by holding the table. So a debtor goes,
-//! or one that is not downloading, or a download of whoever holds far more places than the newcomer.
+//! Refusing every newcomer would let a flood lock everyone out by holding the table. So one goes
+//! that is not downloading, a debtor's first, or a download of whoever holds far more places than the newcomer.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -39,21 +39,18 @@ pub(crate) struct Claim {
 }
 
 impl Claim {
-    pub fn is_players_download(&self) -> bool {
-        self.is_downloading && !self.is_debtor
-    }
-
     fn yields_to(&self, newcomer: Holder) -> bool {
         // Bots that come back each time that they are closed must not push out a player whose request
         // is still on its way.
-        let is_spared = self.quiet_for < 2 * LAP_TIME && newcomer.far_outweighs(self.holder);
-        self.is_debtor || self.holder.far_outweighs(newcomer) || !(self.is_downloading || is_spared)
+        let is_spared =
+            !self.is_debtor && self.quiet_for < 2 * LAP_TIME && newcomer.far_outweighs(self.holder);
+        self.holder.far_outweighs(newcomer) || !(self.is_downloading || is_spared)
     }
 
     fn strength(&self) -> impl Ord + use<> {
         let Self { holder: Holder { places, .. }, is_debtor, is_downloading, .. } = *self;
         let share = Reverse((places.network, places.address));
-        (!is_debtor, is_downloading, share, self.content > 0, Reverse(self.quiet_for))
+        (is_downloading, !is_debtor, share, self.content > 0, Reverse(self.quiet_for))
     }
 }
 
@@ -64,14 +61,15 @@ pub(crate) fn choose(
 ) -> Option<usize> {
     let yielding = Vec::from_iter(claims.filter(|(_, claim)| claim.yields_to(newcomer)));
     let (key, weakest) = yielding.iter().min_by_key(|(_, claim)| claim.strength())?;
-    if !weakest.is_players_download() {
+    if !weakest.is_downloading {
         return Some(*key);
     }
     // All are downloads. Each newcomer closes one, so were it any of the largest holder's, none
-    // would last long enough to finish. Of holders that are about as large, the least advanced goes.
+    // would last long enough to finish. Of holders that are about as large, a debtor's goes, or
+    // else the least advanced.
     let is_large = |holder| !yielding.iter().any(|(_, it)| it.holder.far_outweighs(holder));
     let large = yielding.iter().filter(|(_, claim)| is_large(claim.holder));
-    large.min_by_key(|(_, claim)| claim.content).map(|(key, _)| *key)
+    large.min_by_key(|(_, claim)| (!claim.is_debtor, claim.content)).map(|(key, _)| *key)
 }
 
 #[cfg(test)]

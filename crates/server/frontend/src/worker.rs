@@ -232,7 +232,7 @@ impl Worker {
         let Some(key) = eviction::choose(holder(payer), sample.take(EVICTION_SAMPLE)) else {
             return false;
         };
-        if table.len() >= places || !claim(&table[key].connection).is_players_download() {
+        if table.len() >= places || !table[key].connection.is_downloading(now) {
             self.cut(&table.remove(key), Cut::Evicted);
         }
         true

@@ -58,6 +58,10 @@ pub const QUIET_MAX: Duration = Duration::from_secs(60);
 /// would wait longer, and an idle child is sent a sign of life this often.
 pub const PATIENCE: Duration = QUIET_MAX.checked_div(3).unwrap();
 
+/// A debtor's HTTP response counts as a download until it has paused for this long. An honest player
+/// is often in debt at first, for what was read ahead of it.
+pub const DEBTORS_PAUSE_MAX: Duration = PATIENCE.checked_div(4).unwrap();
+
 /// How often every connection is settled, and checked for revoked bytes and time-outs.
 pub const SWEEP_EVERY: Duration = Duration::from_millis(200);
 

@@ -5,9 +5,9 @@ use std::net::TcpStream;
 use std::thread::sleep;
 
 use ridgeline_frontend::ServeSettings;
-use ridgeline_frontend::limits::SWEEP_EVERY;
+use ridgeline_frontend::limits::{DEBTORS_PAUSE_MAX, SWEEP_EVERY};
 
-use crate::harness::{Client, Edge, dial_from, eventually};
+use crate::harness::{Client, Edge, dial_from, dial_with_buffer, eventually};
 
 const PLACES: u8 = 96;
 const PATCH: &str = "/studio/patch";
@@ -131,4 +131,27 @@ fn a_download_that_has_just_begun_keeps_its_place() {
         drop(player);
         eventually(|| edge.metric("http_connections") == 0);
     }
+}
+
+#[test]
+fn a_debtors_download_keeps_its_place_only_while_it_moves() {
+    let settings = ServeSettings { connections_max: 1, workers: 1, ..ServeSettings::default() };
+    let edge = Edge::start_with("127.0.0.1:0", &settings);
+    edge.publish(PATCH, 8 << 20);
+    for _ in 0..60 {
+        assert_eq!(edge.get("/studio/none", &["Connection: close"]).status, 404);
+        eventually(|| edge.metric("http_connections") == 0);
+    }
+    let mut player = Client::over(dial_with_buffer(edge.http(), 16 << 10));
+    player.send("GET", PATCH, &[]);
+    assert_eq!(player.head().status, 200);
+    assert!(edge.connect().0.read(&mut [0]).is_err());
+    assert_eq!(edge.cuts("evicted"), 0);
+
+    sleep(DEBTORS_PAUSE_MAX);
+    eventually(|| {
+        drop(edge.connect());
+        edge.cuts("evicted") > 0
+    });
+    player.expect_reset();
 }
