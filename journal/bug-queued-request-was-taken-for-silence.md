@@ -5,7 +5,8 @@
 **Cause.** No HTTP is read before a connection's first turn, and one that had been sent nothing for 10 s was closed as silent. The wait also
 counted as waste, so twenty such players put their address in debt.
 
-**Fix.** One whose request waits for that turn is neither charged nor closed, unless it is a debtor's. It then gets its file, or 503.
+**Fix.** One whose request waits for that turn is neither charged nor closed. At first a debtor's still was, and the test failed under load,
+since what is read ahead of a few players can put their address in debt. It then gets its file, or 503.
 
 **Test.** `a_request_that_waits_long_for_its_first_turn_is_not_taken_for_silence`.
 

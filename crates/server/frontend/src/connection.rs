@@ -192,7 +192,7 @@ impl Connection {
             return Ok(());
         }
         // A request is not read before its first turn, and that wait is neither silence nor waste.
-        if !self.may_start.get() && !self.asker.is_debtor() && self.sender.has_input() {
+        if !self.may_start.get() && self.sender.has_input() {
             self.asker.settle(now, Progress::UnderWay);
             return Ok(());
         }
