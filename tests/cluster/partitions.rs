@@ -7,6 +7,7 @@ use ridgeline_check::{Cut, Network, USERS, forget_an_acknowledgement};
 use ridgeline_overlay::local::{Plan, Tweak};
 
 const REPLICAS: [&str; 3] = ["registry-0", "registry-1", "registry-2"];
+const FIVE: [&str; 5] = ["registry-0", "registry-1", "registry-2", "registry-3", "registry-4"];
 
 fn start(shape: impl FnOnce(&mut Plan)) -> (Overlay, Network) {
     let mut network = None;
@@ -133,7 +134,6 @@ fn nobody_needs_to_reach_the_leader_but_the_other_replicas() {
 
 #[test]
 fn a_leader_that_reaches_one_of_five_does_not_keep_the_others_from_electing() {
-    const FIVE: [&str; 5] = ["registry-0", "registry-1", "registry-2", "registry-3", "registry-4"];
     let (mut overlay, network) = start(|plan| plan.registries = 5);
     let leader = overlay.leader(&FIVE);
     let others = Vec::from_iter(FIVE.into_iter().filter(|id| *id != leader));
@@ -143,6 +143,21 @@ fn a_leader_that_reaches_one_of_five_does_not_keep_the_others_from_electing() {
     overlay.kill(others[0]).unwrap();
     overlay.leader(&others[1..]);
     publish_and_fetch(&overlay);
+}
+
+#[test]
+fn a_leader_whose_majority_has_a_voter_that_logs_nothing_gives_way_to_one_with_a_sound_majority() {
+    let (overlay, network) = start(|plan| plan.registries = 5);
+    let leader = overlay.leader(&FIVE);
+    let others = Vec::from_iter(FIVE.into_iter().filter(|id| *id != leader));
+    network.cut(leader, others[0], Cut::Large);
+    let build = overlay.path("build");
+    fs::create_dir(&build).unwrap();
+    (0..30).for_each(|number| fs::write(build.join(number.to_string()), "x").unwrap());
+    overlay.line("publish build /studio/1").succeeds();
+    let _apart = network.part(leader, &others[2..], Cut::All);
+    let revoke = format!("key revoke {}", overlay.key);
+    eventually("a revocation gets through", || overlay.line(&revoke).code == 0);
 }
 
 /// Lets nobody call some ports of the leader, and says which that is.

@@ -256,6 +256,8 @@ mod tests {
     #[test]
     fn the_calls_keep_their_bytes() {
         assert_eq!(codec::encode(&Call::Ahead(change(b"one"))), b"\x09\x03one");
+        let plain = [Call::Served, Call::CopyServed, Call::NoDetour, Call::Reached];
+        assert_eq!(plain.map(|call| codec::encode(&call)).concat(), [8, 11, 12, 13]);
         let (short, hash) = (append(&[b""]), Hash([7; 32]));
         let expected = [&b"\x0a"[..], &codec::encode(&short), b"\x01\x20", &hash.0].concat();
         assert_eq!(codec::encode(&Call::AppendShort(short, vec![hash])), expected);

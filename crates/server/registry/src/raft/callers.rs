@@ -5,7 +5,7 @@
 //! its publish port. So does one that reaches no majority, since the voters that it still reaches
 //! would stand by it, and the others may be no majority without them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::convert::Infallible;
 
 use parking_lot::Mutex;
@@ -89,6 +89,11 @@ pub(crate) async fn watch(node: &Node, joined: &Joined) -> Infallible {
         {
             tracing::error!("no majority is in touch both ways; handing the lead to {next}");
             voters::hand_to(&joined.raft, next).await;
+        } else if let Some(next) = could_commit(node, joined, &report).await {
+            tracing::error!(
+                "the log has stopped; handing the lead to {next}, which reaches others"
+            );
+            voters::hand_to(&joined.raft, next).await;
         } else if let Some(next) = complainant
             && leads_since.elapsed() > LEAD_KEPT_MIN
             && voters::could_lead(&report, &ledger, &next)
@@ -97,4 +102,30 @@ pub(crate) async fn watch(node: &Node, joined: &Joined) -> Infallible {
             voters::hand_to(&joined.raft, next).await;
         }
     }
+}
+
+/// If the log has stopped, a voter that could mend that with voters that this replica cannot reach.
+/// Those that it reaches and that log nothing do not count: they could not even store a vote.
+async fn could_commit(node: &Node, joined: &Joined, report: &Report) -> Option<Label> {
+    let (members, ledger) = (&report.membership_config, node.state.ledger());
+    node.peers.headway.has_stopped().then_some(())?;
+    let is_stuck = |id: &Label| voters::is_up(report, id) && node.peers.headway.is_failing(id);
+    let is_enough = |reached: BTreeSet<Label>| {
+        let count =
+            |set: &BTreeSet<_>| set.intersection(&reached).filter(|id| !is_stuck(id)).count();
+        members.get_joint_config().iter().all(|voters| 2 * count(voters) > voters.len())
+    };
+    // Then a slow entry has stopped it, and would stop any leader.
+    if is_enough(members.voter_ids().filter(|id| voters::is_up(report, id)).collect()) {
+        return None;
+    }
+    for (id, voter) in members.nodes() {
+        if voters::could_lead(report, &ledger, id)
+            && !is_stuck(id)
+            && node.peers.reached_by(voter, joined.era).await.is_some_and(is_enough)
+        {
+            return Some(id.clone());
+        }
+    }
+    None
 }

@@ -59,6 +59,11 @@ impl Distances {
         times.get(voters.len() / 2).copied()
     }
 
+    /// The replicas that answered their last probe.
+    pub(super) fn reached(&self) -> Vec<Label> {
+        self.0.lock().iter().filter(|(_, it)| !it.has_failed).map(|(id, _)| id.clone()).collect()
+    }
+
     fn note(&self, peer: Label, time: Option<Duration>) {
         let mut all = self.0.lock();
         let probes = all.entry(peer).or_default();

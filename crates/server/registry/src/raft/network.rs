@@ -1,6 +1,6 @@
 //! Calls to other replicas, over links that are kept open.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -77,6 +77,8 @@ pub(super) enum Call {
     CopyServed,
     /// The sender has a client, and cannot reach the receiver's publish port. Since level 2.
     NoDetour,
+    /// Gets the other replicas that the receiver reaches. Since level 2.
+    Reached,
 }
 
 /// The links to the other replicas. Clones share them.
@@ -199,6 +201,13 @@ impl Peers {
     pub(super) async fn to_majority(&self, peer: &Member, era: u64) -> Option<Duration> {
         (self.level(&peer.id) >= 1).then_some(())?;
         self.poll(peer, Request::Raft(era, Call::ToMajority)).await?
+    }
+
+    /// The replicas that the peer reaches, and itself.
+    pub(super) async fn reached_by(&self, peer: &Member, era: u64) -> Option<BTreeSet<Label>> {
+        (self.level(&peer.id) >= 2).then_some(())?;
+        let others: Vec<Label> = self.poll(peer, Request::Raft(era, Call::Reached)).await?;
+        Some(others.into_iter().chain([peer.id.clone()]).collect())
     }
 
     /// Tells the leader that its publish port is out of reach.

@@ -130,6 +130,7 @@ async fn answer(
             let node = node.clone();
             encode(blocking(move || node.served.offer()).await)
         }
+        Call::Reached => Ok(codec::encode(&node.peers.distances.reached())),
         Call::NoDetour => {
             node.callers.hear_complaint(&peer.id);
             Ok(Vec::new())

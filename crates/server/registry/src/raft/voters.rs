@@ -135,7 +135,7 @@ fn heard(report: &Report, id: &Label) -> Option<InstantOf<Types>> {
     report.heartbeat.as_ref()?.get(id)?.as_deref().copied()
 }
 
-fn is_up(report: &Report, id: &Label) -> bool {
+pub(super) fn is_up(report: &Report, id: &Label) -> bool {
     is_heard_within(report, id, RAFT_LEASE)
 }
 
