@@ -18,6 +18,8 @@ fix counted by /64, of which one site has 65,536.
 (`a_flood_from_very_many_addresses_leaves_a_new_address_its_turn`). The operator then has the same chance as each bot's
 connection. Beside 60,000 addresses and about 20,000 connections a second to each replica, `key revoke` took 0.4 s and
 0.1 s in two runs, and the wait grows with the rate. Charging only connections that send a first packet costs a bot
-nothing to pass, and a signature in that packet takes about as long to check as a handshake.
+nothing to pass, and a signature in that packet takes about as long to check as a handshake. Work to be proved favours
+the side with 30,000 hosts. One way is left, and has not been tried: a token in the first packet, under a secret that the root key shares
+with each replica. It would serve only commands that have the operator's folder, and the port would have to read from every bot.
 
 Found by: the audit of 0.3.0.

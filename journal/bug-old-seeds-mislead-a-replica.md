@@ -38,7 +38,10 @@ and they waited for its answer. That is why empty replicas pass on what they kno
 
 A host that goes back whole, or is installed again from an old copy of its folder, loses the notes too. It then holds just
 what it held at that earlier time, when starting was right. So no rule can stop it, short of asking the operator after every power
-cut. Two tests are expected to fail: `two_hosts_that_went_back_whole_sign_nothing_that_lacks_a_revocation` and
+cut: give two such hosts no message from the others, and they see exactly what they saw after a power cut of that time, when they had to
+start. The same holds for one that hears only from the replica that was then honest. Asking origins and cores, which remember the
+replicas, would only move the limit, since those that answer can have gone back too. And no registry could start without one of them.
+Two tests are expected to fail: `two_hosts_that_went_back_whole_sign_nothing_that_lacks_a_revocation` and
 `a_reinstalled_replica_with_old_seeds_that_reaches_only_an_expelled_one_waits`.
 
 Found by: a review of the fix.

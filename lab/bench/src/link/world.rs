@@ -21,7 +21,9 @@ use super::tunnel::STOP_WITHIN;
 use super::wire::{Shape, Wire};
 
 /// What comes in through the device is delivered. What a program sends to a host goes out through it.
+/// The device's queue outlasts a pause of the thread that reads it, so that only the wires lose packets.
 const ROUTES: &str = "ip link set lo up
+    ip link set world txqueuelen 30000
     ip route add local 198.18.0.0/16 dev lo
     ip rule add pref 1 iif world lookup local
     ip rule add pref 2 to 198.18.0.0/16 lookup 100
