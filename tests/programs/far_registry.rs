@@ -7,7 +7,7 @@ use std::{fs, thread};
 use ridgeline_bench::link::world::{Place, World};
 use ridgeline_proof::testing::may_fail;
 
-use crate::common::{Outcome, Overlay, text};
+use crate::common::{Outcome, Overlay, eventually, run, text};
 
 const FAR: Duration = Duration::from_millis(400);
 
@@ -142,4 +142,32 @@ fn the_one_far_voter_is_not_left_behind_by_an_older_commands_full_commit() {
     });
     let issue = "known issue: an older command outruns a far voter";
     may_fail(issue, || assert!(lag < LAG_MAX, "{issue}: by {lag:?} after {took:?}"));
+}
+
+#[test]
+fn the_lead_does_not_go_back_to_a_central_replica_whose_publish_port_is_shut() {
+    const FIVE: [&str; 5] = ["registry-0", "registry-1", "registry-2", "registry-3", "registry-4"];
+    let world = World::enter(0.0, |from, to| {
+        match from.region == to.region || from.is_user || to.is_user {
+            true => Duration::ZERO,
+            false => {
+                Duration::from_millis(if from.region == 0 || to.region == 0 { 20 } else { 120 })
+            }
+        }
+    });
+    let world = world.unwrap();
+    let overlay = Overlay::start_with(|plan| {
+        (plan.registries, plan.origins, plan.cores, plan.edges, plan.regions) = (5, 1, 1, 1, 5);
+        world.lay(plan).unwrap();
+    });
+    eventually("the centre leads", || overlay.leader(&FIVE) == FIVE[0]);
+    let shut = overlay.node(FIVE[0]).unwrap().publish.unwrap();
+    let (host, port) = (shut.ip().to_string(), shut.port().to_string());
+    run("ip", &["rule", "add", "pref", "0", "to", &host, "dport", &port, "prohibit"]);
+    overlay.revoke_key();
+    // Longer than a move for nearness takes.
+    for _ in 0..50 {
+        assert_ne!(overlay.leader(&FIVE), FIVE[0]);
+        thread::sleep(Duration::from_millis(200));
+    }
 }

@@ -57,6 +57,9 @@ pub const SILENT_CHECKS_UNHEALTHY: u32 = 10;
 /// that port, and must not keep the lead moving.
 pub const LEAD_KEPT_MIN: Duration = Duration::from_secs(5);
 
+/// One that has given way for that is not handed the lead for being near, for this long.
+pub const LEAD_SHUNNED: Duration = Duration::from_mins(30);
+
 /// How often the leader looks for a replica that is nearer to a majority.
 pub const MOVE_PAUSE: Duration = Duration::from_secs(2);
 

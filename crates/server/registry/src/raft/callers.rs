@@ -14,7 +14,8 @@ use tokio::time::{Instant, sleep};
 
 use super::{Report, placement, voters};
 use crate::limits::{
-    CALLS_SILENCE, LEAD_KEPT_MIN, PROBE_PAUSE, RAFT_LEASE, SILENT_CHECKS, SILENT_CHECKS_UNHEALTHY,
+    CALLS_SILENCE, LEAD_KEPT_MIN, LEAD_SHUNNED, PROBE_PAUSE, RAFT_LEASE, SILENT_CHECKS,
+    SILENT_CHECKS_UNHEALTHY,
 };
 use crate::node::{Joined, Node, is_in_touch};
 
@@ -31,6 +32,8 @@ struct Heard {
     complainant: Option<Label>,
     /// The leader that this replica has to tell the same.
     out_of_reach: Option<Label>,
+    /// When this one last gave up the lead on such a complaint.
+    gave_way: Option<Instant>,
 }
 
 impl Callers {
@@ -45,6 +48,11 @@ impl Callers {
     /// The leader hears of it from [`watch`], whose links do not depend on the publish port's thread.
     pub(crate) fn note_no_detour(&self, leader: &Label) {
         self.0.lock().out_of_reach = Some(leader.clone());
+    }
+
+    /// Whether its publish port was lately out of reach, so that it should be the last to lead.
+    pub(super) fn is_shunned(&self) -> bool {
+        self.0.lock().gave_way.is_some_and(|time| time.elapsed() < LEAD_SHUNNED)
     }
 
     /// Whether no majority has called for longer than a change of leader takes.
@@ -99,6 +107,7 @@ pub(crate) async fn watch(node: &Node, joined: &Joined) -> Infallible {
             && voters::could_lead(&report, &ledger, &next)
         {
             tracing::error!("{next} cannot call the publish port; handing the lead to it");
+            node.callers.0.lock().gave_way = Some(Instant::now());
             voters::hand_to(&joined.raft, next).await;
         }
     }

@@ -8,7 +8,7 @@ use ridgeline_proof::{Label, Member};
 use tokio::time::sleep;
 
 use super::{Report, voters};
-use crate::limits::{MOVE_CHECKS, MOVE_GAIN_MIN, MOVE_PAUSE};
+use crate::limits::{LEAD_SHUNNED, MOVE_CHECKS, MOVE_GAIN_MIN, MOVE_PAUSE};
 use crate::node::{Joined, Node};
 
 pub(crate) async fn run(node: &Node, joined: &Joined) -> Infallible {
@@ -28,8 +28,14 @@ pub(crate) async fn run(node: &Node, joined: &Joined) -> Infallible {
     }
 }
 
+/// What this replica tells a leader that looks for a successor.
+pub(super) fn bid(node: &Node, report: &Report) -> Option<Duration> {
+    to_majority(node, report)
+        .map(|time| if node.callers.is_shunned() { LEAD_SHUNNED } else { time })
+}
+
 /// The round trip within which this replica hears from a majority, if it is fit to lead.
-pub(super) fn to_majority(node: &Node, report: &Report) -> Option<Duration> {
+fn to_majority(node: &Node, report: &Report) -> Option<Duration> {
     let voters: Vec<_> = report.membership_config.voter_ids().collect();
     node.peers.distances.to_majority(&node.me.id, &voters).filter(|_| node.health().is_ok())
 }

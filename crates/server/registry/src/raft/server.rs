@@ -125,7 +125,7 @@ async fn answer(
             Ok(codec::encode(&node.confirm().await.ok().and_then(|ledger| ledger.applied.clone())))
         }
         Call::Digest(sequence) => Ok(codec::encode(&node.state.digest_at(sequence))),
-        Call::ToMajority => Ok(codec::encode(&placement::to_majority(node, &joined.report()))),
+        Call::ToMajority => Ok(codec::encode(&placement::bid(node, &joined.report()))),
         Call::Served => {
             let node = node.clone();
             encode(blocking(move || node.served.offer()).await)
