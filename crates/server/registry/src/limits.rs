@@ -249,6 +249,12 @@ pub const AHEAD_BYTES_HELD: usize = 3 * REQUEST_FRAME_BYTES_MAX;
 /// The bytes of short changes that the furthest voter may lack.
 pub const LAG_BYTES: usize = SHORT_BACKLOG_BYTES;
 
+/// And of brief ones that publish nothing, such as rollbacks, beside those.
+pub const BRIEF_LAG_BYTES: usize = LAG_BYTES / 2;
+
+/// Enough for the move of a channel with the longest names.
+pub const BRIEF_CHANGE_BYTES_MAX: usize = 3 << 10;
+
 /// How long one of them counts against that, beside [`LAG_ROUND_TRIPS`].
 pub const LAG_PATIENCE: Duration = Duration::from_secs(2);
 

@@ -15,7 +15,7 @@ use crate::limits::{
     CHANGE_COST_NAMES, IMPATIENT_TURN_WAIT, MOVE_COST_NAMES, OVERTAKING_ENTRIES_MAX,
 };
 use crate::raft::ahead::{Holders, is_long, make_way};
-use crate::raft::pace::{Turn, take_turn};
+use crate::raft::pace::{self, Flow, Turn, take_turn};
 use crate::state::rules::overtaken::{Stake, vet_files};
 use crate::state::rules::unmarked::Suspect;
 use crate::state::rules::vetting::{self, Search};
@@ -46,12 +46,15 @@ impl Desk {
             Change::Commit(commit) => self.stopwatch.size_before(&commit.receipts),
             _ => None,
         };
-        let kind = std::mem::discriminant(&change);
+        let kind = match change {
+            Change::Commit(_) | Change::SignAgain(_) => pace::Kind::Commit,
+            _ => pace::Kind::Other,
+        };
         let (desk, asking, seen) = (self.clone(), asker.clone(), ledger.clone());
         let check = move || desk.checker(&asking, &seen).change(id, change);
         let proposal = blocking(check).await?;
         let (early, mut proposal) = blocking(move || (Encoded::new(&proposal), proposal)).await;
-        let wait = || asker.wait(take_turn(&self.node, (proposal.key, Some(kind)), &early));
+        let wait = || asker.wait(take_turn(&self.node, Flow { key: proposal.key, kind }, &early));
         // A client that cannot be told to go on waiting would time out meanwhile.
         let turn = match asker.is_patient {
             true => Some(wait().await?),

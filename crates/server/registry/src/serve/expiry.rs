@@ -19,7 +19,7 @@ use tokio::time::sleep;
 use crate::limits::{AGES_SAVE_PAUSE, EXPIRY_CHECKS, EXPIRY_PAUSE, EXPIRY_REST_FACTOR};
 use crate::node::Node;
 use crate::raft::ahead::{Holders, make_way};
-use crate::raft::pace::{Turn, take_turn};
+use crate::raft::pace::{Flow, Kind, Turn, take_turn};
 use crate::state::{Action, Encoded, Proposal, Step};
 
 /// It is in the catalogue's folder, so it is set aside with that.
@@ -152,7 +152,7 @@ async fn expire(node: &Arc<Node>, of: &(Name, Expiry), before: u64) -> io::Resul
                 continue;
             }
             let (early, began) = (change(names.clone()), node.now());
-            let turn = take_turn(node, (of.1.key, None), &early).await;
+            let turn = take_turn(node, Flow { key: of.1.key, kind: Kind::Expiry }, &early).await;
             // No release or channel may come between the last look and the log.
             let _alone = node.publishers.alone(of.0.publisher()).await;
             let seen = node.state.ledger();
