@@ -16,12 +16,15 @@ A core numbers what it is told (`follower/src/served/history.rs`). A replica sto
 commit as the sums, takes only a report that goes on from there, and answers with that number. A copy is of one moment, numbers included,
 and takes the place of the file whole. So after a copy, a crash or a lost reply, the core sends just what is missing.
 
+A replica that lacks a report's name or publisher takes it only once it has caught up. Before, it counted those bytes under no name, and
+new disks could copy that.
+
 A core of 0.3.0 numbers nothing. Its first report after a copy is left out, however late it comes.
 
 ## Test
 
 `new_disks_in_quick_turn_lose_no_usage` and `what_a_core_kept_for_a_replica_with_a_new_disk_is_counted_once`, in
-`tests/cluster/registry_recovery.rs`, and the tests in `history.rs` and `state/served/copying.rs`.
+`tests/cluster/registry_recovery.rs`, `a_replica_that_is_behind_counts_a_download_under_its_name_once_it_has_that`, and the tests in `history.rs` and `state/served/copying.rs`.
 
 ## Cost
 

@@ -160,6 +160,22 @@ fn a_leader_whose_majority_has_a_voter_that_logs_nothing_gives_way_to_one_with_a
     eventually("a revocation gets through", || overlay.line(&revoke).code == 0);
 }
 
+#[test]
+fn a_replica_that_is_behind_counts_a_download_under_its_name_once_it_has_that() {
+    let (overlay, network) = start(|_| {});
+    let leader = overlay.leader(&REPLICAS);
+    let others = Vec::from_iter(REPLICAS.into_iter().filter(|id| *id != leader));
+    let apart = network.part(others[0], &[leader, others[1]], Cut::All);
+    overlay.publish("/studio/new", &[7; 1000]);
+    eventually("the edge serves", || overlay.curl("edge-0", "/studio/new", &[]).0 == 200);
+    // Each byte shows under its name, and under its publisher.
+    let has_both = |id| metric(&overlay, id, "registry_served_bytes") == 2000.0;
+    eventually("the leader has counted it", || has_both(leader));
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    drop(apart);
+    eventually("so has the other", || has_both(others[0]));
+}
+
 /// Lets nobody call some ports of the leader, and says which that is.
 fn wall_in_the_leader(overlay: &Overlay, network: &Network, ports: Cut) -> &'static str {
     let leader = overlay.leader(&REPLICAS);

@@ -36,9 +36,16 @@ pub(super) async fn take(
             return Err(DropReason::NotAdmitted);
         }
         let frame = link.meter().while_moving(TRANSFER_TIMEOUT, link.recv_bytes()).await?;
-        let (node, core, thread) = (node.clone(), peer.id.clone(), threads.acquire().await);
-        let added = blocking(move || add(&node, &core, &frame)).await;
-        drop(thread);
+        let add = async |is_current| {
+            let (node, core, frame) = (node.clone(), peer.id.clone(), frame.clone());
+            let _thread = threads.acquire().await;
+            blocking(move || add(&node, &core, &frame, is_current)).await
+        };
+        let mut added = add(false).await;
+        // The core keeps the report until this replica has caught up with its names.
+        if matches!(added, Err(DropReason::Starting)) && node.read_current().await.is_ok() {
+            added = add(true).await;
+        }
         let answered = match added {
             Ok(reply) => {
                 within(TRANSFER_TIMEOUT, link.send_bytes(&reply)).await.map_err(Into::into)
@@ -50,8 +57,8 @@ pub(super) async fn take(
     }
 }
 
-/// Gives the encoded reply.
-fn add(node: &Node, core: &Label, frame: &[u8]) -> Result<Vec<u8>, DropReason> {
+/// Gives the encoded reply. Unless the state `is_current`, a name that it lacks counts as starting.
+fn add(node: &Node, core: &Label, frame: &[u8], is_current: bool) -> Result<Vec<u8>, DropReason> {
     let (Report(mut rows), stretch) = match codec::decode(frame) {
         Ok(NumberedReport(report, stretch)) => (report, Some(stretch)),
         Err(_) => (codec::decode(frame).or(Err(DropReason::Malformed))?, None),
@@ -60,15 +67,20 @@ fn add(node: &Node, core: &Label, frame: &[u8]) -> Result<Vec<u8>, DropReason> {
         tracing::warn!("cannot record what was served: {error}");
         DropReason::Stopping
     };
+    let all = rows.len();
     rows.retain(|(publisher, ..)| node.state.ledger().account(publisher).is_ok());
+    let mut knows_all = rows.len() == all;
     // An edge that lies can add no row but for a name that was published.
     for (publisher, item, _) in &mut rows {
         if let Item::Release(name) | Item::File(name) = &item
             && (name.publisher() != *publisher
                 || !node.state.read(|_, names| names.mentions(name)).map_err(failed)?)
         {
-            *item = Item::Other;
+            (*item, knows_all) = (Item::Other, false);
         }
+    }
+    if !knows_all && !is_current {
+        return Err(DropReason::Starting);
     }
     let (book, now) = (&node.served, unix_seconds());
     let reply = match stretch {
