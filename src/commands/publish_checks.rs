@@ -72,6 +72,9 @@ impl CheckArgs {
         };
         // A secret release's files get no names, and the registry must not hear of their paths.
         let is_secret = release.secret.is_some();
+        if is_secret && build.is_some() {
+            publish_secrecy::check_not_served(publisher.registry(), name, &files).await?;
+        }
         let (kind, files) = if is_secret { (Kind::Release, Vec::new()) } else { (kind, files) };
         let (name, channel) = (name.clone(), channel.cloned());
         let intent =

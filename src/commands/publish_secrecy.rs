@@ -8,10 +8,11 @@ use anyhow::{Result, anyhow, ensure};
 use ridgeline_proof::catalogue::{ChannelMove, Entry};
 use ridgeline_proof::{Kind, Name};
 use ridgeline_registry_client::{
-    Error, Known, Log, NameState, Refusal, RegistryClient, Span, unmarked_log,
+    Error, Known, Life, Log, NameState, Refusal, RegistryClient, Span, unmarked_log,
 };
 use ridgeline_release::{STATE_FOLDER, delta_name, secret_mark_name};
 
+use crate::output::excerpt;
 use crate::{listing, registry};
 
 /// A folder of more names than this is searched for secrets with no mark only once.
@@ -64,6 +65,27 @@ pub async fn check_file(
     for release in earlier.iter().filter(|_| !matches!(state[..], [NameState::Bound(_)])) {
         check_public(registry, release).await?;
     }
+    Ok(())
+}
+
+/// Fails if some of the `files`, with their lengths, of a new secret release are live in the clear, as
+/// a publish without `--secret` that was cut short leaves them. The registry hears of no path.
+pub async fn check_not_served(
+    registry: &RegistryClient,
+    release: &Name,
+    files: &[(Name, u64)],
+) -> Result<()> {
+    let (lengths, mut served) = (HashMap::<_, _>::from_iter(files.iter().cloned()), Vec::new());
+    let mut is_published = false;
+    listing::visit(registry, release.as_str(), u64::MAX, |Known { binding, life, .. }| {
+        is_published |= binding.name == *release;
+        if life == Life::Live && lengths.get(&binding.name) == Some(&binding.length) {
+            served.push(binding.name);
+        }
+    })
+    .await?;
+    let heading = "anyone can read these files of the secret build; retire them first:";
+    ensure!(is_published || served.is_empty(), "{}", excerpt(heading, &served).trim_end());
     Ok(())
 }
 

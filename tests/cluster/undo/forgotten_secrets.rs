@@ -114,3 +114,16 @@ fn beside_a_secret_file_with_no_mark_that_came_after_its_folder_was_searched() {
     publish_unmarked_secret(&overlay, "/studio/0/b");
     assert_refused(&overlay, "publish one/game /studio/0/c");
 }
+
+#[test]
+fn a_secret_build_is_refused_while_a_publish_that_was_cut_short_serves_its_files() {
+    let overlay = start();
+    overlay.build("one");
+    overlay.line("secret new secret").succeeds();
+    overlay.line("publish one/game /studio/1/game").succeeds();
+    overlay.publish("/studio/1/trailer", b"public");
+    let refused = overlay.line("publish one /studio/1 --secret secret").fails_with(1);
+    assert!(refused.contains("/studio/1/game") && !refused.contains("trailer"), "{refused}");
+    overlay.line("retire /studio/1/game").succeeds();
+    overlay.line("publish one /studio/1 --secret secret").succeeds();
+}
