@@ -1,12 +1,12 @@
 //! An origin tells the truth about its disk, whatever has happened to it.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, symlink};
 use std::time::{Duration, Instant};
 
 use ridgeline_watch::probe::{self, Health};
 
-use super::{ORIGINS, start};
+use super::{ORIGINS, hold_for, start};
 use crate::common::{Overlay, eventually, noise};
 
 /// The storage manual's test, as fast as a script can make it. Gives the trees that it then has.
@@ -37,6 +37,32 @@ fn disks_that_are_replaced_as_fast_as_health_allows_lose_nothing() {
         assert_eq!(trees_when_whole(&overlay, id), 1.0, "{id} called itself whole");
     }
     assert!(overlay.get("/studio/a", &[]).unwrap() == bytes);
+}
+
+#[test]
+fn no_origin_is_whole_without_a_held_tree_that_a_peer_has_yet_to_find_on_its_disk() {
+    let mut overlay = start(&[hold_for(3600)]);
+    overlay.publish("/studio/held", b"held");
+    overlay.line("retire /studio/held").succeeds();
+    overlay.settle(&ORIGINS, 1);
+    overlay.kill("origin-0").unwrap();
+    fs::remove_file(overlay.store("origin-0").join("index.redb")).unwrap();
+    // A link to itself cannot be read, so the search goes on as it would in a large store.
+    let (pack, aside) = (overlay.packs("origin-0").remove(0), overlay.path("pack"));
+    fs::rename(&pack, &aside).and_then(|()| symlink(&pack, &pack)).unwrap();
+    ORIGINS[1..].iter().for_each(|id| overlay.wipe(id));
+    ORIGINS.iter().for_each(|id| overlay.restart(id).unwrap());
+
+    let lacks_it = |id| overlay.metrics(id).is_ok_and(|it| it.sum("under_replicated_trees") == 1.0);
+    ORIGINS[1..].iter().for_each(|id| eventually("it lacks the tree", || lacks_it(id)));
+    // Several passes of repair.
+    std::thread::sleep(Duration::from_secs(5));
+    ORIGINS[1..].iter().for_each(|id| eventually("it still lacks the tree", || lacks_it(id)));
+
+    overlay.kill("origin-0").unwrap();
+    fs::rename(&aside, &pack).unwrap();
+    overlay.revive("origin-0");
+    overlay.settle(&ORIGINS, 1);
 }
 
 #[test]

@@ -205,6 +205,8 @@ pub enum Fetch {
     Describe(Vec<Hash>),
     /// Gets, for each tree, `true` and then those bytes, or `false` if any of them is not good.
     Read(Vec<(Hash, Ranges)>),
+    /// Gets those of the roots of which the peer is sure that it has no copy, good or bad. Since level 2.
+    Absent(Vec<Hash>),
 }
 
 /// A tree without its payloads, or `None` if the peer has no copy with a good header.

@@ -49,7 +49,7 @@ type Damaged = Mutex<HashMap<(Label, Hash), Time>>;
 /// What one peer could not give.
 #[derive(Default)]
 struct Shortfall {
-    /// The trees that it has no copy of.
+    /// The trees that it is sure to have no copy of.
     absent: Vec<Hash>,
     /// Those that it described, and then could not send.
     partial: Partial,
@@ -207,16 +207,21 @@ impl Pass<'_> {
     ) -> Result<(), Failure> {
         let mut link = self.dial(peer).await?;
         link.send(&Fetch::Describe(roots.to_vec())).await?;
-        let mut wanted = Vec::new();
+        let (mut wanted, mut undescribed) = (Vec::new(), Vec::new());
         for &root in roots {
             let described = within(PEER_TIME_MAX, link.recv::<Described>()).await?;
             let Some((layout, sketch)) = described else {
-                absent.push(root);
+                undescribed.push(root);
                 continue;
             };
             self.replica.store.summary().missing.note_peers(root, false);
             let sent = Need::whole(sketch.bytes());
             wanted.push(Wanted { put: Put { root, layout, sketch, sent }, may_borrow: true });
+        }
+        if !undescribed.is_empty() && link.level() >= 2 {
+            let request = Fetch::Absent(undescribed.clone());
+            let sure: Vec<Hash> = within(PEER_TIME_MAX, link.call(&request)).await?;
+            absent.extend(undescribed.into_iter().filter(|root| sure.contains(root)));
         }
         let (mut reader, mut writer) = link.split();
         while !wanted.is_empty() {
@@ -365,6 +370,9 @@ pub async fn serve(replica: &Replica, link: Link, peer: &Member) -> Result<(), L
                         transfer::send(&mut writer, &checked.payloads[span(range)]).await?;
                     }
                 }
+            }
+            Fetch::Absent(roots) if roots.len() <= REQUEST_TREES_MAX => {
+                writer.send(&replica.blocking(|it| it.store.absent(roots)).await?).await?;
             }
             _ => return Err(LinkError::Malformed),
         }

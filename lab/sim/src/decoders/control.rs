@@ -299,7 +299,11 @@ fn upload_requests() -> Vec<Vec<u8>> {
         upload::Request::Manifest { name: binding().name, root, offset: 1 },
         upload::Request::Unfinished { publisher: binding().name.publisher(), after: Some(root) },
     ];
-    let fetches = [Fetch::Describe(vec![root]), Fetch::Read(vec![(root, need().ranges)])];
+    let fetches = [
+        Fetch::Describe(vec![root]),
+        Fetch::Read(vec![(root, need().ranges)]),
+        Fetch::Absent(vec![root]),
+    ];
     [encode_each(requests), encode_each(fetches)].concat()
 }
 

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use ridgeline_proof::Hash;
 use ridgeline_upload::Ranges;
 
 use super::blocks::BLOCK_BYTES;
@@ -14,6 +15,18 @@ impl Store {
     /// Whether there are ranges that [`Store::salvage`] has yet to look through.
     pub fn awaits_salvage(&self) -> bool {
         !self.shared.unlisted.lock().is_empty()
+    }
+
+    /// Those of these trees that have no copy here. None while salvage may yet find one.
+    pub fn absent(&self, roots: Vec<Hash>) -> io::Result<Vec<Hash>> {
+        let was_settled = !self.awaits_salvage();
+        let rows = self.rows(&roots)?;
+        let is_settled = was_settled && !self.awaits_salvage();
+        let absent = roots
+            .into_iter()
+            .zip(rows)
+            .filter(|(_, row)| is_settled && row.as_ref().is_none_or(|row| row.stored.is_none()));
+        Ok(absent.map(|(root, _)| root).collect())
     }
 
     /// Adopts the whole trees in unlisted ranges and frees the rest. Returns how many it found.
