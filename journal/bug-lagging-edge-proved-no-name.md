@@ -11,11 +11,16 @@ on only if it knows the name, has no later entry for it, has the registry's word
 use the key. So a stolen core can delay a name, but cannot bring one back or have it denied. A request through a channel goes on once
 the withdrawals are known, if the registry lets nobody publish its path. An undo still can, so withdrawals now list names that come back.
 
-**Tests.** `our_client_opens_a_live_name_at_an_edge_that_is_behind_a_large_publish`,
+A tester found three gaps in the first version. An update failed, since it waited for the edge to deny a delta: it now does without one
+after 5 s of "busy". Only HTTP had a binding borrowed when a parent disputed its key: now any fetch does. And a question about a withdrawn
+name got no proof, so the edge gave up its link for another core's, whose handshake waited behind the pages.
+
+**Tests.** `our_clients_download_outlives_new_signatures_at_an_edge_that_is_behind`, `our_client_opens_a_live_name_at_an_edge_that_is_behind_a_large_publish`,
 `a_channel_leads_to_known_files_at_an_edge_that_is_behind_and_hides_no_new_one`, and `follower/tests/following/withdrawals.rs`.
 
 **Cost.** An edge keeps two more links open to a core, and a core one to a replica. While it lags, each name that players open costs about
-1 KB on its line for each bulletin, and their bulletins come from the leader. Names that only the missing entries bind still wait.
+1 KB on its line for each bulletin, and their bulletins come from the leader. Names that only the missing entries bind still wait,
+and so does a search for a secret build's file. An update may fetch in full what a delta would have saved, and launchers of 0.3.0 cannot update there.
 
 **Tries that failed.** A local bulletin needs a link of its own, whose handshake waited 9 s behind the pages.
 

@@ -8,7 +8,8 @@ counted as waste, so twenty such players put their address in debt.
 **Fix.** One whose request waits for that turn is neither charged nor closed. At first a debtor's still was, and the test failed under load,
 since what is read ahead of a few players can put their address in debt. It then gets its file, or 503.
 
-**Test.** `a_request_that_waits_long_for_its_first_turn_is_not_taken_for_silence`.
+**Tests.** `a_request_that_waits_long_for_its_first_turn_is_not_taken_for_silence`. A tester found that a hand-over closed such a request as
+idle: `draining_answers_the_requests_that_wait_for_their_first_turn`.
 
 **Cost.** One system call a second for each such connection. A bot that sends a few bytes falls into debt only after its first turn.
 

@@ -116,6 +116,9 @@ fn a_channel_leads_to_known_files_at_an_edge_that_is_behind_and_hides_no_new_one
     assert_eq!(overlay.curl("edge-0", "/studio/stable/file", &[]), (200, b"1".into()));
     assert_eq!(overlay.curl("edge-0", "/.ridgeline/channels/studio/stable", &[]).0, 200);
     assert_eq!(overlay.curl("edge-0", "/studio/a/file", &[]).0, 504);
+    // The edge cannot say that there is no delta.
+    overlay.line("update /studio/stable installed").succeeds();
+    assert_eq!(std::fs::read(overlay.path("installed/file")).unwrap(), b"1");
 }
 
 #[test]
@@ -180,6 +183,26 @@ fn replacing_a_key_fails_no_download_at_an_edge_with_a_slow_line() {
     let mut rest = Vec::new();
     let is_finished = download.read_to_end(&mut rest).is_ok() && rest.len() > FILE_BYTES;
     assert!(is_finished);
+}
+
+#[test]
+fn our_clients_download_outlives_new_signatures_at_an_edge_that_is_behind() {
+    enter_own_network();
+    // More than is read ahead, and little enough for its binding to fit a small packet.
+    let (overlay, length) = (overlay(), FILE_BYTES * 3 / 2);
+    make_build(&overlay, 6000);
+    overlay.line("publish build /studio/game").succeeds();
+    overlay.publish("/studio/live", &Vec::from_iter((0..length).map(|at| (at / 4099) as u8)));
+    let mut get = overlay.command();
+    get.args(["get", "/studio/live", "-o", "-", "--timeout", "10"]);
+    let mut get = get.stdout(Stdio::piped()).spawn().unwrap();
+    let mut bytes = get.stdout.take().unwrap();
+    bytes.read_exact(&mut [0]).unwrap();
+    slow_down(overlay.node("core-0").unwrap().control.port(), "100kbit");
+    overlay.line("key add studio").succeeds();
+    overlay.line("key resign --all").succeeds();
+    let rest = std::io::copy(&mut bytes, &mut std::io::sink()).unwrap();
+    assert!(get.wait().unwrap().success() && rest + 1 == length as u64);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use crate::edges::Edges;
 use crate::effort::Effort;
 use crate::inquiry::{Bulletins, Question, lease_clock};
 use crate::keys::Keys;
-use crate::limits::HEAD_START_SEGMENTS;
+use crate::limits::{HEAD_START_SEGMENTS, SHORTCUT_WAIT_MAX};
 use crate::withdrawals::Withdrawals;
 use crate::{Config, Error, File, Reader};
 
@@ -109,6 +109,15 @@ impl Client {
     pub async fn open_optional(&self, name: &Name) -> Result<File, Error> {
         let effort = &mut Effort::new(&self.0);
         effort.denial = Claim::HarmlessDenial;
+        self.open_with(effort, name).await
+    }
+
+    /// The same for a name that only saves work, such as a delta. It is also called absent once edges have
+    /// answered only "busy" for some seconds, since one that is behind cannot deny any name.
+    pub async fn open_shortcut(&self, name: &Name) -> Result<File, Error> {
+        let effort = &mut Effort::new(&self.0);
+        effort.denial = Claim::HarmlessDenial;
+        effort.busy_wait_max = Some(SHORTCUT_WAIT_MAX.min(self.0.config.timeout / 2));
         self.open_with(effort, name).await
     }
 

@@ -28,6 +28,8 @@ pub(crate) struct Effort<'a> {
     pub called: Time,
     /// How much a denial matters to the caller.
     pub denial: Claim,
+    /// How long edges may be too busy to prove a binding, before its name counts as absent.
+    pub busy_wait_max: Option<Duration>,
     /// The edge whose answer was accepted last.
     pub answered_by: Option<usize>,
     /// It may be queued behind all the segments that its reader has asked for.
@@ -71,6 +73,7 @@ impl<'a> Effort<'a> {
             began,
             called: began.counting_pauses(),
             denial: Claim::Denial,
+            busy_wait_max: None,
             answered_by: None,
             awaits_content: false,
             stale_answers: 0,

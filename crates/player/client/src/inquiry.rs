@@ -152,7 +152,7 @@ impl Effort<'_> {
         mut since: Time,
         check: impl Fn(&[u8], &Confirmed) -> Result<T, Fault>,
     ) -> Result<T, Error> {
-        let mut unproven = None;
+        let (mut unproven, mut busy_since) = (None, None);
         loop {
             let began = Time::now();
             let bulletin = self.bulletin(since).await?;
@@ -189,6 +189,14 @@ impl Effort<'_> {
                 }
                 Err(fault) => fault,
             };
+            let is_busy = fault == Fault::Refused(Refusal::Busy) && hearing.is_none();
+            busy_since = is_busy.then(|| busy_since.unwrap_or_else(Time::now));
+            if let Question::Binding(name) = question
+                && let Some((since, most)) = busy_since.zip(self.busy_wait_max)
+                && Time::now() - since >= most
+            {
+                return Err(Error::NotFound(name.clone()));
+            }
             match question.denial(fault) {
                 Some(_) if bulletin.drawn() < self.called => since = self.called,
                 Some(error) => match hearing.as_mut().filter(|it| it.is_of_denial()) {

@@ -41,6 +41,9 @@ pub const WARY_FOR: Duration = Duration::from_secs(60);
 /// The asks that one reader keeps open, however short its ranges are.
 pub const READER_ASKS_MAX: usize = 256;
 
+/// How long a delta is waited for at edges that are behind with their catalogues. Past it, the update does without.
+pub const SHORTCUT_WAIT_MAX: Duration = Duration::from_secs(5);
+
 /// Segments asked for beside a binding, before the file's length is known: one run.
 pub const HEAD_START_SEGMENTS: u32 = 64;
 

@@ -85,7 +85,7 @@ pub(crate) async fn find(
     base: Option<&Name>,
 ) -> Result<Option<File>, Error> {
     let Ok(name) = delta_name(release, base) else { return Ok(None) };
-    fetcher.open_optional(&name).await
+    fetcher.open_shortcut(&name).await
 }
 
 /// A delta's head, and its length.
@@ -101,7 +101,7 @@ pub(crate) async fn read_head(
 /// The releases that the channel pointed to before `release`, latest first.
 pub(crate) async fn ancestors(fetcher: &Fetcher, release: &Name) -> Result<Vec<Name>, Error> {
     let Ok(name) = ancestors_name(release) else { return Ok(Vec::new()) };
-    let file = fetcher.open_optional(&name).await?.filter(|it| it.len() <= ancestors::BYTES_MAX);
+    let file = fetcher.open_shortcut(&name).await?.filter(|it| it.len() <= ancestors::BYTES_MAX);
     let Some(file) = file else { return Ok(Vec::new()) };
     let bytes = optional(fetcher.read(&file, 0..file.len()).await)?;
     Ok(bytes.and_then(|bytes| ancestors::decode(&bytes)).unwrap_or_default())
@@ -151,7 +151,7 @@ async fn hops(
     let (mut hops, mut release) = (Vec::new(), release.clone());
     for base in &ancestors[..between] {
         let step = find(fetcher, &release.binding().name, Some(base)).await?;
-        let (Some(step), Some(next)) = (step, fetcher.open_optional(base).await?) else { break };
+        let (Some(step), Some(next)) = (step, fetcher.open_shortcut(base).await?) else { break };
         // Any release on the way may have a delta straight from the installed one.
         let last = find(fetcher, base, Some(installed)).await?;
         let bytes = step.len() + last.as_ref().map_or(0, File::len);

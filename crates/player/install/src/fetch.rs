@@ -103,6 +103,11 @@ impl Fetcher {
         optional(self.open_by(self.client.open_optional(name)).await)
     }
 
+    /// The same for a name that only saves work, which is not long waited for.
+    pub async fn open_shortcut(&self, name: &Name) -> Result<Option<File>, Error> {
+        optional(self.open_by(self.client.open_shortcut(name)).await)
+    }
+
     /// Reads `ranges` in order.
     pub fn stream(&self, origin: Origin, ranges: Vec<Range<u64>>) -> Stream<'_> {
         let unasked = ranges.into_iter().filter(|range| !range.is_empty()).collect();

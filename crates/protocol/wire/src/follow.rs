@@ -85,7 +85,8 @@ pub struct BindingsRequest {
     pub names: Vec<(NameId, u64)>,
 }
 
-/// For each of the first names that were asked for, the proof of its binding if the parent has one.
+/// For each of the first names that were asked for, the proof of its latest binding. If the name is withdrawn, it
+/// is of the child's binding, so an honest parent nearly always has one.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct BindingsReply(
     #[serde(deserialize_with = "codec::at_most::<BINDINGS_MAX, _, _>")] pub Vec<Option<EntryProof>>,

@@ -35,6 +35,8 @@ impl Default for Errands {
 #[derive(Default)]
 pub(crate) struct Standby {
     link: KeptLink,
+    /// To whichever other parent is tried, so that the first link is still there afterwards.
+    other_link: KeptLink,
     /// How many places after the parent of the rounds the one that is asked comes.
     places: usize,
 }
@@ -59,7 +61,9 @@ impl Standby {
         request: CatalogueRequest,
     ) -> R {
         let Some(parent) = self.parent(shared) else { return R::default() };
-        ask(shared, &mut self.link, parent, request).await
+        let is_first = self.link.as_ref().is_none_or(|(address, _)| *address == parent);
+        let link = if is_first { &mut self.link } else { &mut self.other_link };
+        ask(shared, link, parent, request).await
     }
 
     /// Has the next question go to another parent.
@@ -68,7 +72,7 @@ impl Standby {
     }
 
     async fn stand_by(&mut self, shared: &Shared) {
-        self.places = 0;
+        (self.places, self.other_link) = (0, None);
         if let Some(parent) = self.parent(shared)
             && let Ok(mut link) = link_to(shared, &mut self.link, parent).await
             // Nothing comes unasked but the link's end.

@@ -399,7 +399,10 @@ impl Follower {
     /// Has a relay that is behind fetch a name's latest binding ahead of its pages, proved against a recent
     /// bulletin's catalogue of `size` entries, or else against the latest. It has one at position `known`.
     pub fn borrow(&self, name: NameId, known: u64, size: Option<u64>) {
-        self.0.completeness.lock().loans.want((name, known), size);
+        let mut completeness = self.0.completeness.lock();
+        if !completeness.will_withdraw(name.into()) {
+            completeness.loans.want((name, known), size);
+        }
     }
 
     /// What came of that, unless a later entry withdraws the name. With a `size`, that is known of

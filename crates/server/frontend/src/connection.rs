@@ -191,8 +191,7 @@ impl Connection {
         if self.asker.is_settled(now) {
             return Ok(());
         }
-        // A request is not read before its first turn, and that wait is neither silence nor waste.
-        if !self.may_start.get() && self.sender.has_input() {
+        if self.is_unread() {
             self.asker.settle(now, Progress::UnderWay);
             return Ok(());
         }
@@ -208,6 +207,11 @@ impl Connection {
         let is_kept_waiting = self.activity.kept_waiting.get() || self.sender.is_held();
         let alive = self.sender.still_for(now) <= limit || is_kept_waiting;
         alive.then_some(()).ok_or(Cut::TimedOut)
+    }
+
+    /// Whether its first request waits for a turn. That is neither silence nor waste.
+    fn is_unread(&self) -> bool {
+        !self.may_start.get() && self.sender.has_input()
     }
 
     /// Whether it has lately taken content, or has been handed its first and has had no time to.
@@ -227,7 +231,7 @@ impl Connection {
         let is_new = self.is_http.get() && !self.has_asked.get();
         let may_wait = is_new && self.shared().has_successor.load(Relaxed);
         let time = if may_wait { FIRST_ANSWER_WITHIN } else { LAP_TIME };
-        self.activity.is_idle_for(now, time, &self.sender)
+        self.activity.is_idle_for(now, time, &self.sender) && !self.is_unread()
     }
 
     /// Adds the content that its peer has acknowledged to the worker's counts.

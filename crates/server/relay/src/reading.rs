@@ -244,7 +244,12 @@ impl Reading {
                     self.listed = Some(changes);
                     return Poll::Pending;
                 }
-                Wait::Failed(refusal) => return Poll::Ready(Err(refusal)),
+                Wait::Failed(refusal) => {
+                    if refusal == Refusal::Stale {
+                        self.worker.relay.directory.note_disputed(self.file.name_id());
+                    }
+                    return Poll::Ready(Err(refusal));
+                }
                 Wait::Retry => self.claim(now, &run),
             }
         }

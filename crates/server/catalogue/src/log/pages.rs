@@ -77,21 +77,22 @@ impl Catalogue {
     }
 
     /// For each of the first of `names`, proves its latest entry against the head of the first `size`,
-    /// if that is a binding among those.
+    /// if that is a binding among those, and otherwise the entry that comes with the name.
     pub fn prove_bindings(&self, names: &[(NameId, u64)], size: u64) -> Vec<Option<EntryProof>> {
-        let positions = names.iter().map(|(name, _)| Some(self.lookup(name, true).ok()??.0));
+        let latest = |name| Some(self.lookup(name, true).ok()??.0).filter(|at| *at < size);
+        let positions = names.iter().map(|(name, known)| latest(name).unwrap_or(*known));
         self.prove_some(positions, size)
     }
 
     /// Proves the entries at the first of `positions`, as many as make a short answer.
     pub fn prove_some(
         &self,
-        positions: impl Iterator<Item = Option<u64>>,
+        positions: impl Iterator<Item = u64>,
         size: u64,
     ) -> Vec<Option<EntryProof>> {
         let (mut proofs, mut bytes) = (Vec::new(), 0);
         for position in positions {
-            let proof = position.and_then(|position| self.prove(position, size, true).ok());
+            let proof = self.prove(position, size, true).ok();
             bytes += proof.as_ref().map_or(0, |it| it.entry.len() + size_of_val(&it.path[..]));
             proofs.push(proof);
             if bytes >= BINDINGS_BYTES {

@@ -140,6 +140,7 @@ pub struct Parent {
     teller: Arc<Mutex<Option<Registry>>>,
     conduct: Arc<Mutex<Conduct>>,
     pages_asked: Arc<AtomicU32>,
+    pub bindings_asked: Arc<AtomicU32>,
 }
 
 impl Parent {
@@ -152,6 +153,7 @@ impl Parent {
             teller: Arc::default(),
             conduct: Arc::default(),
             pages_asked: Arc::default(),
+            bindings_asked: Arc::default(),
         };
         registry.list(&parent.member);
         let (mut listener, server) = (listen(&parent.member).await, parent.clone());
@@ -230,6 +232,7 @@ impl Parent {
                         codec::encode(&teller.withdrawals(it))
                     }
                     CatalogueRequest::Bindings(it) => {
+                        self.bindings_asked.fetch_add(1, Ordering::Relaxed);
                         let teller = self.teller.lock().clone().unwrap_or(registry);
                         let catalogue = &teller.0.lock().catalogue;
                         codec::encode(&BindingsReply(catalogue.prove_bindings(&it.names, it.size)))

@@ -1,5 +1,6 @@
 //! An edge that gets no pages still learns which names are withdrawn, and only from the registry.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use ridgeline_proof::limits::LEASE;
@@ -111,4 +112,20 @@ fn borrow(edge: &Child, number: u64, size: u64) -> Option<u64> {
     let name = name(&format!("/fern/{number}")).id();
     edge.borrow(name, number, Some(size));
     edge.borrowed(name, Some(size)).map(|it| it.position)
+}
+
+#[tokio::test]
+async fn asking_for_a_withdrawn_name_sends_no_question_to_another_core() {
+    let registry = Registry::new();
+    let cores = two_cores(&registry).await;
+    registry.publish(0..10);
+    let edge = Child::edge(&cores);
+    assert!(within(20, || edge.caught_up()).await);
+
+    cores.iter().for_each(|core| core.conduct().page_delay = FOR_EVER);
+    registry.retire(0..1);
+    assert!(within(20, || will_withdraw(&edge, 0)).await);
+    assert!(!within(2, || borrow(&edge, 0, 11).is_some()).await);
+    assert!(within(20, || borrow(&edge, 1, 11) == Some(1)).await);
+    assert_eq!(cores[1].bindings_asked.load(Ordering::Relaxed), 0);
 }

@@ -172,7 +172,7 @@ async fn find_again(
 /// Ends once the name has another binding. An edge that is behind finds that before it has caught up.
 async fn signed_again(directory: &dyn Directory, begun: &Listed) {
     loop {
-        directory.note_disputed(begun);
+        directory.note_disputed(begun.file.name_id());
         sleep(SWEEP_EVERY).await;
         let found = directory.file(Time::now(), begun.file.name_id()).await;
         if found.is_ok_and(|listed| listed.position != begun.position) {

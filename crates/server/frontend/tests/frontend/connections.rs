@@ -122,6 +122,26 @@ fn a_request_that_waits_long_for_its_first_turn_is_not_taken_for_silence() {
 }
 
 #[test]
+fn draining_answers_the_requests_that_wait_for_their_first_turn() {
+    let uplink_mbit = Some(1.try_into().unwrap());
+    let settings = ServeSettings { uplink_mbit, workers: 1, ..ServeSettings::default() };
+    let edge = Edge::start_with("127.0.0.1:0", &settings);
+    let bytes = edge.publish("/studio/patch", 40_000);
+    let player = |_| {
+        let mut player = edge.connect();
+        player.send("GET", "/studio/patch", &[]);
+        player
+    };
+    // The uplink is in arrears when the others come.
+    let _first = Vec::from_iter((0..8).map(player));
+    eventually(|| edge.metric("serve_content_bytes_total") > 0);
+    let players = Vec::from_iter((0..12).map(player));
+    eventually(|| edge.metric("http_connections") == 20);
+    edge.frontend.drain(Duration::from_secs(60));
+    players.into_iter().for_each(|mut player| assert!(player.reply().body == bytes));
+}
+
+#[test]
 fn draining_finishes_the_responses_under_way() {
     let edge = Edge::start();
     let bytes = edge.publish("/studio/patch", 16 << 20);

@@ -143,11 +143,12 @@ impl<'a> Names<'a> {
     }
 
     /// For the name of the entry at `position`: where its last entry before `end` is, if that binds it.
-    pub(crate) fn bound_again(&self, position: u64, end: u64) -> io::Result<Option<u64>> {
+    /// Otherwise `position`.
+    pub(crate) fn bound_again(&self, position: u64, end: u64) -> io::Result<u64> {
         let entry = self.catalogue.entry(position).ok();
-        let Some(name) = entry.as_ref().and_then(Entry::name) else { return Ok(None) };
+        let Some(name) = entry.as_ref().and_then(Entry::name) else { return Ok(position) };
         let history = self.rows.history(name, end, |_| true)?;
-        Ok(history.first().filter(|it| is_binding(it)).map(|it| it.position))
+        Ok(history.first().filter(|it| is_binding(it)).map_or(position, |it| it.position))
     }
 
     /// A name's latest binding, unless it has none or has been freed.

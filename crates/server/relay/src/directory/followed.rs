@@ -106,7 +106,7 @@ impl Followed {
         match &listed {
             Ok(listed) => self.follower.may_use(now, listed.file.key).inspect_err(|why| {
                 if *why == Refusal::Revoked {
-                    self.note_disputed(listed);
+                    self.follower.borrow(*name, listed.position, None);
                 }
             })?,
             Err(_) if !self.follower.leased(now) => Err(Refusal::Unavailable)?,
@@ -235,8 +235,10 @@ impl Directory for Followed {
         self.is_edge && self.follower.may_be_replaced(now, key)
     }
 
-    fn note_disputed(&self, listed: &Listed) {
-        self.follower.borrow(listed.file.name_id(), listed.position, None);
+    fn note_disputed(&self, name: NameId) {
+        if let Ok(known) = self.names.latest(self.follower.catalogue(), &name, Reach::Memory) {
+            self.follower.borrow(name, known.position, None);
+        }
     }
 
     fn files_at(&self, positions: Range<u64>) -> Lookup<Vec<Arc<BoundFile>>> {

@@ -86,7 +86,7 @@ pub trait Directory: Send + Sync + 'static {
     }
 
     /// Says that a parent has the name under another key, so that its entry is needed soon.
-    fn note_disputed(&self, _: &Listed) {}
+    fn note_disputed(&self, _: NameId) {}
 
     /// What has become of a binding that is being served. Ask whenever the edition has changed.
     fn fate(&self, now: Time, begun: &BoundFile) -> Fate {
