@@ -157,13 +157,17 @@ impl Trial {
         self.figures(&before, &after, tally, carried)
     }
 
-    /// Players fetch each file once, timed from the first request to the last byte.
+    /// Players fetch each file once, timed from the first request to the last byte. They arrive
+    /// once `attack` has run for as long as it does before a steady trial is measured.
     pub fn each_once<P: Player>(
         &self,
         players: &Players<P>,
         attack: Option<&attack::Plan>,
     ) -> anyhow::Result<Figures> {
         let flood = self.flood(attack.map(|plan| Flood::aim(plan, self.sources)).transpose()?)?;
+        if flood.is_some() {
+            sleep(STAGGER + self.ramp);
+        }
         let before = self.read(None, flood.as_ref())?;
         let arrivals = vec![Duration::ZERO; self.players.min(self.library.files())];
         let tally = self.load(Order::EachOnce, players, &arrivals)?.wait()?;

@@ -9,10 +9,11 @@ use anyhow::Result;
 use parking_lot::RwLock;
 use ridgeline_config::ClusterFile;
 
+use super::inject::Injector;
 use super::packets::Forge;
-use super::scout::{self, Intel};
+use super::scout;
 use super::sender::{Plain, Spoofer, Targets};
-use super::{BATCH, Kind, Plan, Progress, Stream, cores_for};
+use super::{BATCH, Kind, Plan, Progress, Shared, Stream, cores_for};
 use crate::limits::COPIES_MAX;
 use crate::rig;
 
@@ -66,12 +67,17 @@ impl Blind {
         }
     }
 
-    /// One thread's share of every stream.
-    pub fn run(&self, plan: &Plan, intel: &Intel, progress: &Progress) -> Result<()> {
+    /// One thread's way in, if frames are forged. Those of a flood take a second or so to make.
+    pub fn injector(&self, plan: &Plan) -> Result<Option<Injector>> {
         // A copy is quicker to make than a new frame, but costs the server more to free.
-        let shortfall = cores_for(&self.streams).div_ceil(plan.threads);
-        let copies = if self.spoofs { shortfall.clamp(1, COPIES_MAX) } else { 1 };
-        let mut spoofer = self.spoofs.then(|| Spoofer::new(copies)).transpose()?;
+        let copies = cores_for(&self.streams).div_ceil(plan.threads).clamp(1, COPIES_MAX);
+        self.spoofs.then(|| Injector::new(copies)).transpose()
+    }
+
+    /// One thread's share of every stream.
+    pub fn run(&self, injector: Option<Injector>, (plan, intel, progress): &Shared) -> Result<()> {
+        let copies = injector.as_ref().map_or(1, Injector::copies);
+        let mut spoofer = injector.map(Spoofer::new);
         let mut plain = Plain::new()?;
         let (streams, threads) = (&self.streams, plan.threads as f64);
         let (mut forge, mut payloads) = (Forge::new(intel), vec![Vec::new(); BATCH]);

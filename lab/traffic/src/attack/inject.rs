@@ -79,11 +79,11 @@ fn load<'a>(programs: &'a mut Ebpf, name: &str) -> Result<&'a mut Xdp> {
 }
 
 /// One thread's way in.
+#[derive(Debug)]
 pub(super) struct Injector {
     name: String,
     copies: usize,
     socket: Socket,
-    headers: MultiHeaders<LinkAddr>,
     _redirect: Redirect,
 }
 
@@ -109,19 +109,21 @@ impl Injector {
         let link = entries.find_map(|entry| entry.address?.as_link_addr().copied());
         let socket = Socket::new(Domain::PACKET, Type::RAW, None)?;
         bind(socket.as_raw_fd(), &link.context("the link is gone")?)?;
-        Ok(Self {
-            name,
-            copies,
-            socket,
-            headers: MultiHeaders::preallocate(BATCH, None),
-            _redirect: redirect,
-        })
+        Ok(Self { name, copies, socket, _redirect: redirect })
+    }
+
+    pub fn copies(&self) -> usize {
+        self.copies
     }
 
     /// Sends whole Ethernet frames, and says how many the server is given.
-    pub fn send(&mut self, frames: &[Vec<u8>]) -> io::Result<usize> {
+    pub fn send(
+        &self,
+        headers: &mut MultiHeaders<LinkAddr>,
+        frames: &[Vec<u8>],
+    ) -> io::Result<usize> {
         let slices: Vec<_> = frames.iter().map(|frame| [IoSlice::new(frame)]).collect();
-        let (socket, headers) = (self.socket.as_raw_fd(), &mut self.headers);
+        let socket = self.socket.as_raw_fd();
         match sendmmsg(socket, headers, &slices, [None; BATCH], [], MsgFlags::empty()) {
             Ok(sent) => Ok(sent.count() * self.copies),
             Err(nix::Error::ENOBUFS) => Ok(0),

@@ -28,6 +28,7 @@ use serde::Serialize;
 use self::blind::Blind;
 use self::bots::Squad;
 use self::connections::Connections;
+use self::inject::Injector;
 use self::scout::Intel;
 use crate::limits::{ATTACK_RATE_MAX, ATTACK_SECONDS_MAX, CONNECTIONS_PER_CORE, PACKETS_PER_CORE};
 use crate::rig;
@@ -189,7 +190,8 @@ pub struct Aimed {
     plan: Plan,
     intel: Intel,
     connections: Vec<(Connections, u64)>,
-    blind: Option<Blind>,
+    /// With the way in of each of its threads.
+    blind: Option<(Blind, Vec<Option<Injector>>)>,
     squads: Vec<Squad>,
 }
 
@@ -206,9 +208,11 @@ impl Aimed {
                 })?;
             }
         }
-        if let Some(aimed) = self.blind.map(Arc::new) {
-            for aimed in repeat_n(aimed.clone(), shared.0.threads) {
-                flood.spawn(move |(plan, intel, progress)| aimed.run(plan, intel, progress))?;
+        if let Some((aimed, injectors)) = self.blind {
+            let aimed = Arc::new(aimed);
+            for injector in injectors {
+                let aimed = aimed.clone();
+                flood.spawn(move |shared| aimed.run(injector, shared))?;
             }
             flood.spawn(move |(plan, _, progress)| {
                 aimed.scout(plan, progress);
@@ -253,7 +257,8 @@ impl Flood {
         Ok(Self::aim(plan, Sources::Botnet)?.start()?)
     }
 
-    /// Does all that comes before the first packet, which can take seconds: bots connect.
+    /// Does all that comes before the first packet, which can take seconds: bots connect, and
+    /// forgers get their links. So the flood has its rate from the moment that it starts.
     pub fn aim(plan: &Plan, sources: Sources) -> anyhow::Result<Aimed> {
         ensure!(
             plan.duration.as_secs() <= ATTACK_SECONDS_MAX,
@@ -295,7 +300,10 @@ impl Flood {
                     }
                     _ => vec![data_port()?],
                 };
-                Some(Blind::aim(blind, &cluster, node.pid, ports))
+                let blind = Blind::aim(blind, &cluster, node.pid, ports);
+                let injectors = (0..plan.threads).map(|_| blind.injector(plan));
+                let injectors = injectors.collect::<Result<_, _>>()?;
+                Some((blind, injectors))
             };
             anyhow::Ok(Aimed { plan: plan.clone(), intel, connections, blind, squads })
         };

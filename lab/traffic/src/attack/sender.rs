@@ -11,7 +11,7 @@ use std::time::Instant;
 use etherparse::{PacketBuilder, TcpHeader, TcpOptionElement};
 use fastrand::Rng;
 use nix::libc::{in_addr, in_pktinfo};
-use nix::sys::socket::{ControlMessage, MsgFlags, MultiHeaders, SockaddrIn, sendmmsg};
+use nix::sys::socket::{ControlMessage, LinkAddr, MsgFlags, MultiHeaders, SockaddrIn, sendmmsg};
 use socket2::{Domain, Socket, Type};
 
 use super::inject::{Injector, NOBODY_BLOCK};
@@ -66,17 +66,15 @@ impl Guise {
 /// Forges whole frames, for a rig's server. It knows everything but the sequence numbers.
 pub(super) struct Spoofer {
     injector: Injector,
+    headers: MultiHeaders<LinkAddr>,
     frames: Vec<Vec<u8>>,
     rng: Rng,
 }
 
 impl Spoofer {
-    pub fn new(copies: usize) -> anyhow::Result<Self> {
-        Ok(Self {
-            injector: Injector::new(copies)?,
-            frames: vec![Vec::new(); BATCH],
-            rng: Rng::new(),
-        })
+    pub fn new(injector: Injector) -> Self {
+        let headers = MultiHeaders::preallocate(BATCH, None);
+        Self { injector, headers, frames: vec![Vec::new(); BATCH], rng: Rng::new() }
     }
 
     pub fn send(&mut self, kind: Kind, to: &Targets, payloads: &[Vec<u8>]) -> io::Result<usize> {
@@ -85,7 +83,7 @@ impl Spoofer {
             let guise = Guise::mix(kind)[self.rng.usize(..8)];
             wrap(payload, guise, to, &mut self.rng, frame).map_err(io::Error::other)?;
         }
-        self.injector.send(&self.frames[..payloads.len()])
+        self.injector.send(&mut self.headers, &self.frames[..payloads.len()])
     }
 }
 
