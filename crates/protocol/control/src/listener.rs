@@ -27,13 +27,14 @@ use crate::{Identity, Link, LinkError, link, warn_refused};
 pub struct Admission {
     is_member: Arc<dyn Fn(IpAddr) -> bool + Send + Sync>,
     strangers: bool,
+    on_refusal: Option<Arc<dyn Fn(SocketAddr) + Send + Sync>>,
 }
 
 impl Admission {
     /// Admits the addresses for which `is_member` holds, and resets others unread. It runs once
     /// for each connection.
     pub fn members(is_member: impl Fn(IpAddr) -> bool + Send + Sync + 'static) -> Self {
-        Self { is_member: Arc::new(is_member), strangers: false }
+        Self { is_member: Arc::new(is_member), strangers: false, on_refusal: None }
     }
 
     /// Whether `address` is a member's.
@@ -54,6 +55,11 @@ impl Admission {
     /// credential, an address shares one small budget with every flood.
     pub fn and_strangers(self) -> Self {
         Self { strangers: true, ..self }
+    }
+
+    /// Tells `note` of each peer that is not a member, just before it is reset.
+    pub fn on_refusal(self, note: impl Fn(SocketAddr) + Send + Sync + 'static) -> Self {
+        Self { on_refusal: Some(Arc::new(note)), ..self }
     }
 }
 
@@ -246,8 +252,8 @@ impl Door {
         let mut shares = Shares(quick_cache::unsync::Cache::new(FAMILIAR_ADDRESSES_MAX));
         let mut reserve = Reserve::new();
         loop {
-            let (tcp, from) = match listener.accept().await {
-                Ok((tcp, from)) => (tcp, from.ip().to_canonical()),
+            let (tcp, peer, from) = match listener.accept().await {
+                Ok((tcp, peer)) => (tcp, peer, peer.ip().to_canonical()),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a control connection");
                     tokio::time::sleep(ACCEPT_RETRY_PAUSE).await;
@@ -265,6 +271,7 @@ impl Door {
             } else if admission.strangers {
                 self.start(&mut strangers, &mut reserve, tcp, from);
             } else {
+                admission.on_refusal.iter().for_each(|note| note(peer));
                 warn_unlisted("control", from);
                 self.reset(&tcp, DropReason::NotMember);
             }

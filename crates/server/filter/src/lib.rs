@@ -105,6 +105,12 @@ impl Filter {
         Guard { port: local.port(), tenants: tenants.iter().map(Arc::downgrade).collect() }
     }
 
+    /// Call it on resetting a connection to `port` as soon as it is accepted. A node with few
+    /// newcomers might otherwise never learn that its cookies arrive.
+    pub fn note_refused(&self, port: u16, peer: SocketAddr) {
+        self.0.tenants.read().iter().for_each(|tenant| tenant.note_refused(port, peer));
+    }
+
     /// Leaves XDP to the node's next process. The program goes too, unless another process has it.
     pub fn leave(&self) {
         *self.0.has_left.lock() = true;

@@ -1,6 +1,6 @@
 //! One address of this node in one interface's tables.
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -82,6 +82,10 @@ impl Tenant {
         self.slot().is_flooded(now())
     }
 
+    pub fn note_refused(&self, port: u16, peer: SocketAddr) {
+        self.slot().trials.note_refused(hash(&self.tables, self.slot(), port, peer));
+    }
+
     pub fn take_census(&self, connections: &[Connection]) {
         note_all(&self.tables, self.slot(), connections, now());
     }
@@ -146,12 +150,17 @@ fn release_ports(tables: &Tables, number: u32) {
 pub(crate) fn note_all(tables: &Tables, slot: &Slot, connections: &[Connection], now: u64) {
     for Connection { local, peer, .. } in connections {
         if slot.has(words(local.ip())) {
-            let ports = u64::from(peer.port()) << 16 | u64::from(local.port());
-            slot.sightings.note(tables.memory.trace(slot, words(peer.ip()), ports, now).hash);
+            slot.sightings.note(hash(tables, slot, local.port(), *peer));
         }
     }
     slot.sightings.age();
     slot.census_until.set(now + CENSUS_LIFE);
+}
+
+/// What the programs know a connection to `port` by.
+fn hash(tables: &Tables, slot: &Slot, port: u16, peer: SocketAddr) -> u64 {
+    let ports = u64::from(peer.port()) << 16 | u64::from(port);
+    tables.memory.trace(slot, words(peer.ip()), ports, 0).hash
 }
 
 /// The programs' clock.

@@ -22,6 +22,7 @@ use crate::worker::Local;
 
 pub(crate) struct Door {
     listener: AsyncFd<TcpListener>,
+    port: u16,
     pub protocol: Protocol,
 }
 
@@ -29,9 +30,10 @@ impl Door {
     /// It must be called inside the worker's runtime.
     #[expect(unsafe_code, reason = "tokio's own listener registers each socket that it accepts")]
     pub fn new(listener: TcpListener, protocol: Protocol) -> io::Result<Self> {
+        let port = listener.local_addr()?.port();
         // SAFETY: a `TcpListener` owns its descriptor, and this one is never replaced.
         let listener = unsafe { AsyncFd::register_with_interest(listener, Interest::READABLE) }?;
-        Ok(Self { listener, protocol })
+        Ok(Self { listener, port, protocol })
     }
 
     /// Hands each connection that is let in to `serve`, for ever.
@@ -64,10 +66,12 @@ impl Door {
         let started = Time::now();
         while let Ok(accepted) = ready.try_io(|it| SockRef::from(it.get_ref()).accept4(flags)) {
             let ((socket, peer), now) = (accepted?, Time::now());
-            let peer = peer.as_socket().ok_or(ErrorKind::ConnectionAborted)?.ip().to_canonical();
+            let from = peer.as_socket().ok_or(ErrorKind::ConnectionAborted)?;
+            let peer = from.ip().to_canonical();
             match admit(local, now, peer) {
                 Ok(()) => serve(socket.into(), peer),
                 Err(reason) => {
+                    local.shared.filter.note_refused(self.port, from);
                     local.turns.scheduler_mut().note_overhead(CONNECTION_COST);
                     local.shared.metrics.port(&self.protocol).cut(reason);
                 }

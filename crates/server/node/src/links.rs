@@ -6,6 +6,7 @@ use std::thread::available_parallelism;
 
 use prometheus_client::registry::Registry;
 use ridgeline_control::{Link, Listener, Purpose};
+use ridgeline_filter::Filter;
 use ridgeline_follower::Follower;
 use ridgeline_origin::Origin;
 use ridgeline_proof::Addresses;
@@ -20,6 +21,7 @@ pub struct Ports(Vec<Runtime>);
 pub struct Switchboard {
     pub follower: Follower,
     pub origin: Option<Origin>,
+    pub filter: Filter,
 }
 
 impl Switchboard {
@@ -30,7 +32,10 @@ impl Switchboard {
             runtime.block_on(Listener::bind(address, identity.clone(), admission, metrics))
         };
         let control = runtime("control", 1)?;
-        let members = bind(&control, addresses.control, self.follower.admission())?;
+        let (filter, port) = (self.filter.clone(), addresses.control.port());
+        let admission =
+            self.follower.admission().on_refusal(move |peer| filter.note_refused(port, peer));
+        let members = bind(&control, addresses.control, admission)?;
         let (board, mut runtimes) = (Arc::new(self), Vec::new());
         let mut bulk = control.handle().clone();
         if let Some((origin, address)) = board.origin.clone().zip(addresses.publish) {

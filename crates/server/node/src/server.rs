@@ -79,13 +79,13 @@ impl Server {
             ports,
             relay: relay.clone(),
             admits: Box::new(move |address| is_edge || admission.admits_to_data_port(address)),
-            filter,
+            filter: filter.clone(),
             shared_bytes: file.shared_bytes,
             serve: &file.serve,
             http: &file.http,
         };
         let frontend = Frontend::start_on(inherited, parts, metrics)?;
-        let board = Switchboard { follower: follower.clone(), origin: origin.clone() };
+        let board = Switchboard { follower: follower.clone(), origin: origin.clone(), filter };
         let control = (!is_edge).then(|| board.listen(addresses, metrics)).transpose()?;
         let listening = Mutex::new(Some((frontend, control)));
         Ok(Self { follower, relay, origin, supply: Mutex::default(), listening })

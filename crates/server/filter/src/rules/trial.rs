@@ -117,4 +117,14 @@ impl Trials {
     fn place(&self, path: Path) -> &Word {
         &self.proved[(path.0 >> 48) as usize % PATHS]
     }
+
+    /// The node has reset this connection unread, so no later packet can prove its path. If a cookie
+    /// opened it, cookies work, and the next SYN can be tried at no cost.
+    #[cfg(not(target_arch = "bpf"))]
+    pub fn note_refused(&self, connection: u64) {
+        if self.awaits(connection) {
+            let words = [&self.opening, &self.source, &self.unproved, &self.lost, &self.next_at];
+            words.into_iter().for_each(|word| word.set(0));
+        }
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::net::{TcpListener, TcpStream};
+use std::time::Duration;
 
 use socket2::SockRef;
 
@@ -26,6 +27,23 @@ fn on_a_default_veth_newcomers_get_in_during_a_flood() {
         assert_eq!(listener.accept().unwrap().1, peer.local_addr().unwrap());
     }
     assert!(counted(&filter, Verdict::FloodSyn) > counted(&filter, Verdict::Cookie));
+}
+
+/// As at a core that has just started: it resets a child that it does not know yet, the child calls
+/// again, and then nobody calls for hours.
+#[test]
+fn a_node_that_refused_its_first_caller_still_answers_a_flood_with_cookies() {
+    for host in NODE {
+        let (link, data) = (Veth::new(), address(host, DATA_PORT));
+        let (listener, filter) = (TcpListener::bind(data).unwrap(), start(data));
+        let [_peer, refused] = link.connect(&listener);
+        filter.note_refused(DATA_PORT, refused.peer_addr().unwrap());
+        SockRef::from(&refused).set_linger(Some(Duration::ZERO)).unwrap();
+        drop(refused);
+        exchange(&link.connect(&listener));
+        link.flood(&filter, data);
+        assert_eq!(counted(&filter, Verdict::FloodSyn), 0);
+    }
 }
 
 #[test]
