@@ -51,6 +51,8 @@ pub struct Venue {
     pub folder: PathBuf,
     /// Another build of `ridgeline`, for the relays to run.
     pub relay_program: Option<PathBuf>,
+    /// Whether the measured relay is kept off the receive cores.
+    pub is_pinned: bool,
 }
 
 impl Venue {
@@ -59,7 +61,7 @@ impl Venue {
         let layout = network.layout(needs)?;
         let rig = (network.rig == rig::Kind::Nic).then(|| Rig::enter(&layout, network));
         let rig = rig.transpose().context("cannot build the rig")?.map(Arc::new);
-        Ok(Self { rig, ..Self::from(&layout) })
+        Ok(Self { rig, is_pinned: !network.as_installed, ..Self::from(&layout) })
     }
 }
 
@@ -71,6 +73,7 @@ impl From<&Layout> for Venue {
             rig: None,
             folder: std::env::temp_dir(),
             relay_program: None,
+            is_pinned: true,
         }
     }
 }
@@ -95,7 +98,7 @@ impl Stage {
         settings: &[String],
         shape: impl FnOnce(&mut Plan),
     ) -> Result<Self> {
-        let Venue { mut layout, rig, folder, relay_program } = venue.into();
+        let Venue { mut layout, rig, folder, relay_program, is_pinned } = venue.into();
         let scratch = Scratch::new_in(&folder)
             .with_context(|| format!("cannot make a folder in {}", folder.display()))?;
         let certificate = Certificate::issue(scratch.path())?;
@@ -115,7 +118,7 @@ impl Stage {
             pin("", &layout.backend),
             pin("core", &layout.parent),
             pin("edge", &layout.players),
-            pin(id, &layout.server),
+            pin(id, &[&layout.server[..], if is_pinned { &[] } else { &layout.receive }].concat()),
             Tweak::settings("origin", &format!("serve.workers = {origin_workers}")),
             Tweak::settings(
                 "core",

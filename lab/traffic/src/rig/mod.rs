@@ -73,6 +73,10 @@ pub struct Options {
     /// Cores that only receive the server's packets; with none, its workers' cores do
     #[arg(long, value_name = "N", value_parser = within(0, 64), default_value_t = 0)]
     pub receive_cores: usize,
+    /// Set the server up as the operator's guide does: with ridgeline.sysctl, and free to run on
+    /// its receive cores too
+    #[arg(long)]
+    pub as_installed: bool,
     /// Make the server's kernel cut up UDP sends itself, as it must for many cards
     #[arg(long)]
     pub no_udp_offload: bool,
@@ -96,12 +100,14 @@ impl Options {
     /// Shares out the cores that this thread may use.
     pub fn layout(&self, needs: Needs) -> Result<Layout> {
         let plain = self.receive_cores == 0
+            && !self.as_installed
             && !self.no_udp_offload
             && !self.private_link
             && self.uplink.is_none();
         ensure!(
             self.rig == Kind::Nic || plain,
-            "--receive-cores, --no-udp-offload, --private-link and --uplink need --rig nic"
+            "--receive-cores, --as-installed, --no-udp-offload, --private-link and --uplink need \
+             --rig nic"
         );
         Layout::of(needs, (self.rig == Kind::Nic).then_some(self.receive_cores))
     }
@@ -193,6 +199,9 @@ impl Rig {
         let mut rig = Self { home, world, server, _polling, outlet: None, nic, wan, out };
         rig.route()?;
         rig.imitate_card(if layout.wire.is_empty() { &layout.players } else { &layout.wire })?;
+        if options.as_installed {
+            rig.install_settings()?;
+        }
         let nic = &rig.nic.name;
         if options.no_udp_offload {
             rig.server.run(&format!("ethtool -K {nic} tx-udp-segmentation off"))?;
@@ -243,6 +252,21 @@ impl Rig {
         if fs::exists("/proc/sys/net/ipv6")? {
             self.world.run(&format!("ip address add fd20::1/64 dev {wan} nodad"))?;
             self.server.run(&format!("ip address add fd20::2/64 dev {nic} nodad"))?;
+        }
+        Ok(())
+    }
+
+    /// Gives the server those of `ridgeline.sysctl` that a namespace has to itself. Its parents get the
+    /// larger send buffers, which players have no use for.
+    fn install_settings(&self) -> Result<()> {
+        let lines = include_str!("../../../../packaging/ridgeline.sysctl").lines();
+        let settings = lines.filter_map(|line| line.strip_prefix("net.ipv4.")?.split_once(" = "));
+        for (name, value) in settings.filter(|it| it.0 != "tcp_allowed_congestion_control") {
+            let setting = format!("ipv4/{}", name.replace('.', "/"));
+            self.server.configure(&setting, value)?;
+            if name == "tcp_wmem" {
+                self.world.configure(&setting, value)?;
+            }
         }
         Ok(())
     }

@@ -73,7 +73,7 @@ impl Namespace {
     }
 
     /// Writes one of its own settings under `/proc/sys/net`.
-    pub fn configure(&self, setting: &str, value: u32) -> io::Result<()> {
+    pub fn configure(&self, setting: &str, value: impl ToString) -> io::Result<()> {
         self.inside(|| std::fs::write(format!("/proc/sys/net/{setting}"), value.to_string()))?
     }
 
