@@ -97,6 +97,11 @@ impl Filter {
         self.0.tenants.read().iter().any(|tenant| tenant.is_flooded())
     }
 
+    /// The names of the interfaces on which it has XDP.
+    pub fn interfaces(&self) -> Vec<String> {
+        self.0.tenants.read().iter().map(|tenant| tenant.interface().to_owned()).collect()
+    }
+
     /// Guards an outgoing connection, given its local address. Connections that the node accepts
     /// are guarded without this.
     pub fn guard(&self, local: SocketAddr) -> Guard {

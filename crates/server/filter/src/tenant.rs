@@ -47,6 +47,10 @@ impl Tenant {
         release_ports(&self.tables, self.membership.slot);
     }
 
+    pub fn interface(&self) -> &str {
+        &self.place.interface.name
+    }
+
     pub fn is_at(&self, place: &Place) -> bool {
         (self.place.address, &self.place.interface.name) == (place.address, &place.interface.name)
     }

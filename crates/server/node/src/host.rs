@@ -8,7 +8,7 @@ use ridgeline_frontend::limits::{CONNECTION_BYTES, CONNECTIONS_MAX, WORKERS_MAX}
 use ridgeline_proof::Role;
 use ridgeline_relay::limits::SHRUNK_PARTS;
 
-use crate::limits::{CONNECTIONS_MIN, CONNECTIONS_WANTED};
+use crate::limits::{CONNECTIONS_MIN, CONNECTIONS_WANTED, RECEIVE_CORES_WANTED};
 
 /// Cards that a hypervisor makes up. The speed that they report is no limit.
 const EMULATED_CARDS: [&str; 6] = ["virtio_net", "vmxnet3", "hv_netvsc", "vif", "e1000", "e1000e"];
@@ -34,9 +34,11 @@ impl Host {
         }
     }
 
-    /// A quarter of the cores is left for the kernel to receive on, which a flood keeps busy.
+    /// A quarter of the cores is left for the kernel to receive on, and no fewer than a flood keeps busy,
+    /// up to half.
     pub fn workers(&self) -> usize {
-        (self.cores - self.cores.div_ceil(4)).clamp(1, WORKERS_MAX)
+        let for_a_flood = self.cores.div_ceil(2).min(RECEIVE_CORES_WANTED);
+        (self.cores - self.cores.div_ceil(4).max(for_a_flood)).clamp(1, WORKERS_MAX)
     }
 
     /// Half, since sockets and the catalogue need memory too. An origin reads through the page cache,
@@ -170,6 +172,9 @@ mod tests {
     #[test]
     fn cores_are_left_for_receiving() {
         let host = |cores| Host { cores, memory_bytes: 0, disk_bytes: 0, uplink_mbit: None };
-        assert_eq!([1, 2, 4, 8, 128].map(|cores| host(cores).workers()), [1, 1, 3, 6, 32]);
+        assert_eq!(
+            [1, 2, 4, 6, 8, 16, 128].map(|cores| host(cores).workers()),
+            [1, 1, 2, 3, 5, 12, 32]
+        );
     }
 }

@@ -17,6 +17,7 @@ mod host;
 mod job;
 mod limits;
 mod links;
+mod receiving;
 mod running;
 mod server;
 mod succession;

@@ -52,3 +52,13 @@ pub const DISK_WATCHED_EVERY: Duration = Duration::from_secs(1);
 pub fn free_bytes_min(total: u64) -> u64 {
     ridgeline_relay::limits::disk_reserve(total) / 4
 }
+
+/// The cores that it takes to receive the promised flood of 3 million packets a second. One loses over
+/// half of all packets, players' and parents' included.
+pub const RECEIVE_CORES_MIN: usize = 2;
+
+/// Two still lose a quarter, which a crowd's stock TCP does not always outlast. Three lose a twentieth.
+pub const RECEIVE_CORES_WANTED: usize = 3;
+
+/// Over this many queues, that flood takes too little of any one core to hinder a worker there.
+pub const RECEIVE_QUEUES_SPREAD: usize = 12;

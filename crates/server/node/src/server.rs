@@ -16,12 +16,12 @@ use ridgeline_origin::Origin;
 use ridgeline_proof::{Member, Role, Standing, Time};
 use ridgeline_relay::{Lag, Relay, Store};
 
-use crate::NodeFile;
 use crate::faults::with_fault;
 use crate::job::Job;
 use crate::limits::{READY_TIME_MAX, TAKE_OVER_POLL};
 use crate::links::{Ports, Switchboard};
 use crate::supply::{Counts, Supply};
+use crate::{NodeFile, receiving};
 
 /// A running origin, core or edge.
 pub struct Server {
@@ -29,6 +29,8 @@ pub struct Server {
     relay: Arc<Relay>,
     origin: Option<Origin>,
     supply: Mutex<Supply>,
+    filter: Filter,
+    workers: usize,
     /// Taken when the node stops. An edge has no control port.
     listening: Mutex<Option<(Frontend, Option<Ports>)>>,
 }
@@ -85,10 +87,16 @@ impl Server {
             http: &file.http,
         };
         let frontend = Frontend::start_on(inherited, parts, metrics)?;
-        let board = Switchboard { follower: follower.clone(), origin: origin.clone(), filter };
+        let board = Switchboard {
+            follower: follower.clone(),
+            origin: origin.clone(),
+            filter: filter.clone(),
+        };
         let control = (!is_edge).then(|| board.listen(addresses, metrics)).transpose()?;
         let listening = Mutex::new(Some((frontend, control)));
-        Ok(Self { follower, relay, origin, supply: Mutex::default(), listening })
+        let workers = file.serve.workers;
+        receiving::check(&filter.interfaces(), workers);
+        Ok(Self { follower, relay, origin, supply: Mutex::default(), filter, workers, listening })
     }
 
     /// How much it can serve.
@@ -144,6 +152,7 @@ impl Job for Server {
     }
 
     fn reload(&self) {
+        receiving::check(&self.filter.interfaces(), self.workers);
         let listening = self.listening.lock().expect("nothing panics while it is held");
         listening.iter().for_each(|(frontend, _)| frontend.reload());
     }
