@@ -17,6 +17,8 @@ mod meter;
 #[cfg(feature = "testing")]
 pub mod simulated;
 mod slots;
+#[cfg(target_os = "linux")]
+mod thin;
 mod tls;
 mod warnings;
 

@@ -13,6 +13,8 @@ use tokio::time::{Instant, timeout_at};
 use tokio_rustls::TlsStream;
 
 use crate::limits::{METER_LOOKS, TRANSFER_BYTES_PER_SECOND_MIN};
+#[cfg(target_os = "linux")]
+use crate::thin::Suited;
 use crate::{LinkError, within};
 
 /// Watches one link, both ways, and does not keep it open.
@@ -60,6 +62,9 @@ struct Counted {
     /// Counted after TLS, so that padding is no progress.
     received: u64,
     written: u64,
+    /// Only a link of rounds has it.
+    #[cfg(target_os = "linux")]
+    suited: Option<Suited>,
 }
 
 impl Counted {
@@ -81,7 +86,26 @@ pub(crate) struct Stream(Arc<Mutex<Counted>>);
 
 impl Stream {
     pub(crate) fn new(tls: TlsStream<TcpStream>) -> Self {
-        Self(Arc::new(Mutex::new(Counted { tls, received: 0, written: 0 })))
+        Self(Arc::new(Mutex::new(Counted {
+            tls,
+            received: 0,
+            written: 0,
+            #[cfg(target_os = "linux")]
+            suited: None,
+        })))
+    }
+
+    /// Notes that it carries rounds.
+    #[cfg(target_os = "linux")]
+    pub(crate) fn carry_rounds(&self) {
+        self.0.lock().suited = Some(Suited::ToLong);
+    }
+
+    /// Call it before each frame is sent.
+    #[cfg(target_os = "linux")]
+    pub(crate) fn suit_to_frame(&self, bytes: usize) {
+        let Counted { tls, suited, .. } = &mut *self.0.lock();
+        *suited = suited.map(|suited| suited.to_frame(tls.get_ref().0, bytes));
     }
 
     pub(crate) fn meter(&self) -> Meter {
@@ -134,5 +158,14 @@ impl AsyncWrite for Stream {
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.0.lock().tls).poll_shutdown(context)
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+impl Meter {
+    pub(crate) fn congestion_control(&self) -> Vec<u8> {
+        let stream = self.0.upgrade().unwrap();
+        let name = socket2::SockRef::from(stream.lock().tls.get_ref().0).tcp_congestion().unwrap();
+        name.into_iter().take_while(|&byte| byte != 0).collect()
     }
 }
