@@ -31,7 +31,7 @@ pub fn set_retransmit_floor(socket: &impl AsFd, floor: RetransmitFloor) {
 
 /// For small messages that are seldom followed by more, so that only a time-out repairs their loss.
 /// It sets the short floor, and keeps the first six time-outs from doubling while few packets are in
-/// flight (`Documentation/networking/tcp-thin.rst`).
+/// flight (`Documentation/networking/tcp-thin.rst`). Under BBR they double all the same.
 pub fn retransmit_promptly(socket: &impl AsFd) {
     set_retransmit_floor(socket, RetransmitFloor::Short);
     let _ = set(socket, libc::TCP_THIN_LINEAR_TIMEOUTS, 1);
@@ -65,6 +65,11 @@ pub fn unacknowledged(socket: &impl AsFd) -> u64 {
     // SAFETY: the descriptor is open while `socket` is borrowed, and the call writes one `int`.
     let status = unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
     if status == 0 { bytes as u64 } else { u64::MAX }
+}
+
+/// The packets that were sent again, less those that the peer says it had already.
+pub fn losses(socket: &impl AsFd) -> u32 {
+    info(socket).map_or(0, |info| info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups))
 }
 
 /// Bytes that the peer has acknowledged since the connection began.

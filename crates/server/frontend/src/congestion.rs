@@ -56,6 +56,11 @@ pub(crate) fn choose_for_child(socket: &impl AsFd) -> bool {
     own().is_some_and(|own| own_is_set(set(socket, own.child.name())))
 }
 
+/// The same control by name, for a child's own end of such a connection.
+pub fn congestion_control_between_relays() -> Option<&'static str> {
+    own().map(|own| own.child.name())
+}
+
 fn own_or_bbr(own: Option<&str>, set: impl Fn(&str) -> io::Result<()>) -> bool {
     own.is_some_and(|own| own_is_set(set(own))) || set("bbr").is_ok()
 }

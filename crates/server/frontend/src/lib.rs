@@ -35,7 +35,7 @@ mod turns;
 mod undelivered;
 mod worker;
 
-pub use congestion::load_congestion_control;
+pub use congestion::{congestion_control_between_relays, load_congestion_control};
 pub use frontend::{Frontend, Parts, Ports, StartError};
 #[doc(hidden)]
 pub use http::select_ranges;

@@ -66,6 +66,7 @@ impl Server {
             settings: &file.relay,
             store: origin.clone().map(|origin| Arc::new(origin) as Arc<dyn Store>),
             filter: filter.clone(),
+            congestion_control: ridgeline_frontend::congestion_control_between_relays(),
         };
         let relay = Relay::start(follower.clone(), parts, metrics)?;
 

@@ -26,6 +26,7 @@ mod link;
 mod memory;
 mod metrics;
 mod neighbours;
+mod nudges;
 mod prewarm;
 mod reader;
 mod reading;

@@ -208,6 +208,18 @@ pub const CONNECT_TIME_MAX: Duration = Duration::from_millis(3500);
 /// How long a parent that owes answers may send nothing at all. Past it, the connection is closed.
 pub const SILENCE_MAX: Duration = Duration::from_secs(5);
 
+/// A connection to a parent is lossy each time that it has lost this many more of the child's packets.
+pub const LOSSY_AFTER: u32 = 3;
+
+/// For this long it is then nudged whenever the parent falls silent.
+pub const LOSSY_FOR: Duration = Duration::from_secs(5);
+
+/// The least silence before a nudge, and between two. On a longer path it is a round trip.
+pub const NUDGE_GAP_MIN: Duration = Duration::from_micros(500);
+
+/// Nudges are also one part in this many of the silence apart, so a dead parent gets about a hundred.
+pub const NUDGE_SILENCE_PARTS: u32 = 16;
+
 /// The least time between two connections to one parent.
 pub const DIAL_PAUSE: Duration = Duration::from_millis(50);
 

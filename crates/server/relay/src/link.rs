@@ -3,19 +3,23 @@
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
 
 use ridgeline_control::{connect, explain_reset};
 use ridgeline_proof::{Member, Time};
-use ridgeline_tcp::round_trip;
-use ridgeline_wire::frame::encode_hello;
+use ridgeline_tcp::{losses, round_trip};
+use ridgeline_wire::frame::{CONNECTION, Request, encode_hello};
+use socket2::SockRef;
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::fetch::ParentId;
 use crate::limits::{DIAL_PAUSE, RECEIVE_BYTES_PER_TURN, REDIAL_EVERY};
+use crate::nudges::Nudges;
 use crate::{Worker, credential};
 
 /// Wakes the task that keeps one parent's connection.
@@ -71,17 +75,35 @@ impl ParentLink {
         let address = parent.addresses.port_for(port, &worker.relay.member().addresses);
         let time = worker.fetcher.borrow().patience(id).to_connect();
         let mut stream = timeout(time, connect(&worker.relay.identity, address)).await??;
-        worker.fetcher.borrow_mut().handle_opened(id, round_trip(&stream).unwrap_or_default());
+        let round_trip = round_trip(&stream).unwrap_or_default();
+        worker.fetcher.borrow_mut().handle_opened(id, round_trip);
         stream.set_nodelay(true)?;
+        if let Some(name) = worker.relay.congestion_control {
+            // The frontend reports a host that refuses it.
+            let _ = SockRef::from(&stream).set_tcp_congestion(name.as_bytes());
+        }
         let _guard = worker.relay.filter.guard(stream.local_addr()?);
         let mut hello = Vec::new();
         encode_hello(&credential(&worker.relay.identity, parent), &mut hello);
         stream.write_all(&hello).await?;
         let greeted = Time::now();
+        let (mut nudges, mut timer) = (Nudges::new(round_trip), pin!(sleep(Duration::ZERO)));
         poll_fn(|cx| {
             self.waker.set(Some(cx.waker().clone()));
             let now = Time::now();
             let reading = self.poll_read(cx, worker, id, &stream, now)?;
+            let silent_since = worker.fetcher.borrow().silent_since(id);
+            if let Some(since) = silent_since {
+                if nudges.is_due(now, since, || losses(&stream)) {
+                    Request::Cancel(CONNECTION).encode(worker.fetcher.borrow_mut().output(id));
+                }
+                if nudges.is_lossy(now) {
+                    timer.as_mut().reset(Instant::now() + (nudges.due - now));
+                    if timer.as_mut().poll(cx).is_ready() {
+                        cx.waker().wake_by_ref();
+                    }
+                }
+            }
             self.poll_write(cx, worker, id, &stream)?;
             let fetcher = worker.fetcher.borrow();
             let unanswered = (!fetcher.is_reachable(id)).then_some(greeted);

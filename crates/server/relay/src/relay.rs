@@ -37,6 +37,9 @@ pub struct Parts<'a> {
     pub store: Option<Arc<dyn Store>>,
     /// Guards the connections to parents.
     pub filter: Filter,
+    /// Their congestion control, if the node has one that loss does not slow. Any other soon has no
+    /// room for a nudge.
+    pub congestion_control: Option<&'static str>,
 }
 
 /// What the workers of a node share.
@@ -52,6 +55,7 @@ pub struct Relay {
     pub(crate) walks: Walks,
     pub(crate) prewarm: Prewarm,
     pub(crate) filter: Filter,
+    pub(crate) congestion_control: Option<&'static str>,
     pub(crate) metrics: Metrics,
     pub(crate) followed: Option<Arc<Followed>>,
     is_purging: AtomicBool,
@@ -152,7 +156,7 @@ impl Relay {
     }
 
     fn new(directory: Arc<dyn Directory>, parts: Parts, metrics: Metrics) -> io::Result<Self> {
-        let Parts { identity, data_dir, settings, store, filter } = parts;
+        let Parts { identity, data_dir, settings, store, filter, congestion_control } = parts;
         let me = identity.member().cloned();
         let me = me.ok_or_else(|| io::Error::other("a relay needs a node's credential"))?;
         let (memory, quota) = (mebibytes(settings.memory_mib), mebibytes(settings.disk_mib));
@@ -178,6 +182,7 @@ impl Relay {
             walks: Walks::default(),
             prewarm: Prewarm::new(settings),
             filter,
+            congestion_control,
             metrics,
             followed: None,
             is_purging: false.into(),

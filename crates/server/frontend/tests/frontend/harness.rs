@@ -47,6 +47,7 @@ impl Edge {
         let (address, folder): (SocketAddr, _) =
             (address.parse().unwrap(), tempfile::tempdir().unwrap());
         let parts = ridgeline_relay::Parts {
+            congestion_control: None,
             identity: identity("node", role),
             data_dir: folder.path(),
             settings: &ridgeline_relay::Settings { memory_mib: 16, ..Default::default() },
