@@ -9,14 +9,21 @@ use std::process::Command;
 use std::sync::{Mutex, PoisonError};
 
 use common::{BINARY, Outcome};
+use ridgeline_proof::Role;
 use ridgeline_proof::testing::may_fail;
+use ridgeline_traffic::attack::{FULL_FLOOD, Flood, Sources};
+use ridgeline_traffic::cores::Needs;
+use ridgeline_traffic::library::Library;
+use ridgeline_traffic::rig::Options;
+use ridgeline_traffic::stage::{Stage, Venue};
 use serde_json::Value;
 
 const WARM: &str = "--turnover --players 256 --files 16";
 const COLD: &str = "--cache cold --files 64 --players 16";
 
+static RIG: Mutex<()> = Mutex::new(());
+
 fn bench(workers: usize, receive_cores: usize, options: &str) -> Value {
-    static RIG: Mutex<()> = Mutex::new(());
     let _turn = RIG.lock().unwrap_or_else(PoisonError::into_inner);
     let line = format!(
         "lab bench --rig nic --attack-cores 16 --seconds 5 --workers {workers} \
@@ -35,8 +42,8 @@ fn may_miss_the_promise(report: &Value) {
 }
 
 #[test]
-fn the_default_edge_on_four_cores_keeps_70_percent() {
-    may_miss_the_promise(&bench(3, 1, WARM));
+fn the_default_edge_on_four_cores_keeps_70_percent_by_plain_http() {
+    may_miss_the_promise(&bench(2, 2, &format!("{WARM} --as-installed --via plain-http")));
 }
 
 #[test]
@@ -69,11 +76,20 @@ fn an_edge_keeps_70_percent_under_many_kinds_of_attack_at_once() {
 }
 
 #[test]
-fn a_cold_edge_keeps_70_percent_of_a_flood_that_has_reached_its_rate() {
-    let report = bench(2, 2, COLD);
-    let rate = report["flooded"]["attack_per_second"].as_f64().unwrap();
-    may_fail("known issue: timed too early", || {
-        assert!(rate >= 2e6, "known issue: timed too early, at {rate:.0} packets a second");
-    });
-    may_miss_the_promise(&report);
+fn a_cold_edge_keeps_70_percent() {
+    may_miss_the_promise(&bench(2, 2, COLD));
+}
+
+/// Making the forgers' links is what takes time, and a trial is timed from the flood's start.
+#[test]
+fn a_flood_has_its_links_before_it_starts() {
+    let _turn = RIG.lock().unwrap_or_else(PoisonError::into_inner);
+    let venue = Venue::open(&Options::nic(), Needs { server: 1, attackers: 2, cached: true });
+    let stage =
+        Stage::start_shaped(venue.unwrap(), Role::Edge, &[], |it| it.binary = BINARY.into());
+    let stage = stage.unwrap();
+    let plan = stage.attack(&FULL_FLOOD, &Library::new("none", 1, &[1], 1.0));
+    let _aimed = Flood::aim(&plan, Sources::Botnet).unwrap();
+    let links = std::fs::read_to_string("/proc/thread-self/net/dev").unwrap();
+    assert_eq!(links.matches("flood").count(), 2 * plan.threads, "{links}");
 }
