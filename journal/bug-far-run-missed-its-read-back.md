@@ -10,12 +10,14 @@ device queued only 500 packets, and lost the rest whenever its one thread was of
 
 **Fix.** Each name is tried again by itself, within the same 20 s. The device queues 30,000 packets.
 
-**Test.** That run.
+**Test.** That run. It has passed twice since, the second time with none of 1,206,057 packets lost.
 
 **Cost.** None.
 
 **Two other failures at such a load** left no log. `a_dead_registry_is_named_as_the_cause` failed 7 of 80 runs with 40 at once on two
 busy cores. In six, the set-up's handshakes outlasted their 5 s. In one, the edge did not greet within the test's 4 s, and the command
-truthfully said that no edge had answered.
+truthfully said that no edge had answered. `real_processes_keep_the_promises` failed 3 of 3 with three at once on four busy cores. The
+checker kills a command after 6 s, and hardly any finished in that time; its own timers ran up to 10 s late. The failures that were read
+were all of progress. That these starved runs show the first failures' causes is likely, but not proved.
 
 Found by: the promise check.
