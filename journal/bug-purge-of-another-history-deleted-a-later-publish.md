@@ -13,9 +13,11 @@ Tuesday's catalogue simply continues the one that the origin has read.
 **Fix.** The index keeps its era, and how long the catalogue was when it first heard of that. An end from there on always counts. An
 earlier one counts only against a place from the founding's era, from which every backup descends. Otherwise the tree is kept for the
 hold. Its pins then lose their keys, so that it is not taken for an unfinished upload, which goes after a day or with its key. So do
-those of uploads that are unfinished when an era begins. See `origin/src/store/index/eras.rs`.
+those of uploads that are unfinished when an era begins. If 0.3.0 has run on the index meanwhile, as after a failed take-over, the era
+and the places are set anew. See `origin/src/store/index/eras.rs`.
 
-**Tests.** The three `a_purge_in_one_backup_spares_*` in `tests/cluster/undo/restores.rs`.
+**Tests.** The three `a_purge_in_one_backup_spares_*` in `tests/cluster/undo/restores.rs`, and
+`a_place_is_not_trusted_after_an_earlier_version_has_moved_the_cursor`.
 
 **Cost.** An origin may keep purged bytes for the hold, or until `publisher abort-uploads`, if it had not heard of a restore or recovery
 when the purge was made: it was down, or the purge came within seconds. That needs a second restore or recovery, a lost index, or a

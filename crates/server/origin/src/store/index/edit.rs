@@ -9,7 +9,7 @@ use ridgeline_upload::Fingerprint;
 
 use super::{
     ABORTED, Bytes32, CURSOR, ERA, HOLDS, HOOKS, HOOKS_OF, HookKey, Indexed, NAMES, NamePlace,
-    RUNNING_TIME, START, TAKEN_UP, TREES, get_cursor, get_row,
+    OWN_CURSOR, RUNNING_TIME, START, TAKEN_UP, TREES, get_cursor, get_row,
 };
 use crate::store::coverage::Extent;
 use crate::store::row::TreeRow;
@@ -29,6 +29,7 @@ pub struct Changes {
 pub struct Edit<'a> {
     pub(super) trees: Table<'a, Bytes32, &'static [u8]>,
     pub(super) era: Table<'a, (), (u64, u64)>,
+    pub(super) own_cursor: Table<'a, (), Bytes32>,
     pub(super) taken_up: Table<'a, Bytes32, u64>,
     hooks: Table<'a, HookKey, Bytes32>,
     hooks_of: Table<'a, u64, &'static [u8]>,
@@ -45,6 +46,7 @@ impl<'a> Edit<'a> {
         Ok(Self {
             trees: transaction.open_table(TREES)?,
             era: transaction.open_table(ERA)?,
+            own_cursor: transaction.open_table(OWN_CURSOR)?,
             taken_up: transaction.open_table(TAKEN_UP)?,
             hooks: transaction.open_table(HOOKS)?,
             hooks_of: transaction.open_table(HOOKS_OF)?,
@@ -143,6 +145,7 @@ impl<'a> Edit<'a> {
     /// Moves the cursor.
     pub fn set_cursor(&mut self, cursor: Head) -> Indexed<()> {
         self.cursor.insert((), (cursor.size, &cursor.root.0))?;
+        self.own_cursor.insert((), &cursor.root.0)?;
         self.changes.cursor = Some(cursor);
         Ok(())
     }

@@ -29,7 +29,10 @@ fn is_founding(era: u64) -> bool {
 impl Edit<'_> {
     /// Follows this era, whose catalogue has reached `size`, unless it does so already.
     pub fn enter_era(&mut self, number: u64, size: u64) -> Indexed<Era> {
-        let known = self.era.get(())?.map(|it| it.value());
+        let cursor = self.cursor()?;
+        // If an earlier version has run on this index since, it may have missed publishes and eras.
+        let is_own = self.own_cursor.get(())?.is_some_and(|it| *it.value() == cursor.root.0);
+        let known = self.era.get(())?.map(|it| it.value()).filter(|_| is_own);
         if let Some((_, heard_at)) = known.filter(|it| it.0 == number) {
             return Ok(Era { number, heard_at });
         }
@@ -39,9 +42,8 @@ impl Edit<'_> {
         let is_first = known.is_none() && is_founding(number);
         if is_first {
             // An earlier version kept no places, but none is beyond what it had read.
-            let read = self.cursor()?.size;
             for root in self.roots_where(TreeRow::is_needed)? {
-                self.taken_up.insert(&root.0, read)?;
+                self.taken_up.insert(&root.0, cursor.size)?;
             }
         } else {
             // Their commits may be among the entries that were never read.
@@ -53,6 +55,7 @@ impl Edit<'_> {
             }
         }
         let heard_at = if is_first { 0 } else { size };
+        self.own_cursor.insert((), &cursor.root.0)?;
         self.era.insert((), (number, heard_at))?;
         Ok(Era { number, heard_at })
     }
@@ -84,5 +87,41 @@ impl Edit<'_> {
             roots.extend(is_wanted(&row).then_some(root));
         }
         Ok(roots)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ridgeline_proof::testing::label;
+
+    use super::super::{CURSOR, Index};
+    use super::*;
+
+    #[test]
+    fn a_place_is_not_trusted_after_an_earlier_version_has_moved_the_cursor() {
+        let (folder, root) = (tempfile::tempdir().unwrap(), Hash::of(b"tree"));
+        let index = Index::closed(&folder.path().join("index.redb"));
+        index.reopen(None, |_| Ok(())).unwrap();
+        let publish = |edit: &mut Edit| {
+            let era = edit.enter_era(1, 0)?;
+            edit.update(root, |row| *row = Some(TreeRow { names: 1, ..TreeRow::new(label("a")) }))?;
+            edit.take_up(era, &root, 5)
+        };
+        index.write(publish).unwrap();
+        // Among those entries, the tree may have been purged and published again.
+        let read_on = |database: &redb::Database| {
+            let write = database.begin_write()?;
+            write.open_table(CURSOR)?.insert((), (50, &[1; 32]))?;
+            Ok(write.commit()?)
+        };
+        index.with(read_on).unwrap();
+
+        let restore = |edit: &mut Edit| {
+            edit.enter_era(1, 50)?;
+            let era = edit.enter_era(FOUNDINGS.end, 60)?;
+            assert_eq!([49, 50].map(|at| edit.is_news(era, &root, at).unwrap()), [false, true]);
+            Ok(())
+        };
+        index.write(restore).unwrap();
     }
 }

@@ -32,6 +32,8 @@ const TREES: TableDefinition<Bytes32, &[u8]> = TableDefinition::new("trees/2");
 /// The registry's era, and the size of its catalogue when the origin first heard of it. That size is
 /// zero if no other era came before.
 const ERA: TableDefinition<(), (u64, u64)> = TableDefinition::new("era/1");
+/// The root of the cursor as this version left it. Version 0.3.0 moves the cursor alone.
+const OWN_CURSOR: TableDefinition<(), Bytes32> = TableDefinition::new("own-cursor/1");
 /// By root: the place of the last entry that gave a name that tree, if that was in the founding's era
 /// and no upload is known to have wanted it since. It outlasts a rewind.
 const TAKEN_UP: TableDefinition<Bytes32, u64> = TableDefinition::new("taken-up/1");
