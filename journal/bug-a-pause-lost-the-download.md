@@ -5,12 +5,18 @@ A preload did the same, and so would a kill or an outage.
 
 **Cause.** About 32 MiB of frames or records came side by side, whatever the line, and each is stored only once it is whole.
 
-**Fix.** What is partly downloaded is bounded by the most that the line has brought in 4 s, and at least 2 MiB. A longer frame comes alone.
+**Fix.** A file's download begins only when those before it lack less than the line has lately brought in 3 s, or 1 MiB. One then often
+runs alone, so under a rate limit it asks for three bursts ahead.
+
+**Tried.** A bound on unfinished jobs, in place of files. Readers that waited for their turn kept what they had read ahead, so a pause of
+many plain files kept 30% where it had kept 72%. And a lone frame came one burst a round trip: 110 s for 40 under a limit, from a far, cold edge.
+A tester of the fix found both. They are now 90% and 41 s.
 
 **Not built.** Storing partial frames would need a new format, and checks for bytes that cannot be unpacked yet.
 
 **Test.** `a_pause_on_a_slow_line_keeps_most_of_what_has_come`.
 
-**Cost.** An update starts with 2 MiB under way, and needs a few more round trips to fill a fast line.
+**Cost.** An update starts with 1 MiB under way, and needs a few more round trips to fill the line: in single runs from a far, cold edge, 60 s
+for 52 and 14 s for 13. Files that began just before the line slowed down still come side by side.
 
 Found by: a tester of the clients.

@@ -15,8 +15,8 @@ fn install(overlay: &Overlay) -> Install {
     Install::new(Client::new(Config::of(overlay.config()).unwrap()).unwrap(), overlay.path("game"))
 }
 
-#[test]
-fn a_pause_on_a_slow_line_keeps_most_of_what_has_come() {
+/// Pauses a preload or an update of 32 MiB once six have come.
+fn pause_and_finish(is_preload: bool) {
     let (overlay, names) =
         (small(), Vec::from_iter((0..16).map(|number| format!("pack-{number}"))));
     let packs =
@@ -26,15 +26,25 @@ fn a_pause_on_a_slow_line_keeps_most_of_what_has_come() {
     let slow = install(&overlay).with_rate_limit(MIB as u64 / 2).with_progress(move |now| {
         progress.send_replace(if now.step == Step::Downloading { now.done } else { 0 });
     });
+    let call = async {
+        if is_preload { slow.preload(&channel).await } else { slow.update(&channel).await }
+    };
     Runtime::new().unwrap().block_on(async {
         tokio::select! {
-            outcome = slow.preload(&channel) => panic!("it ended before the pause: {outcome:?}"),
+            outcome = call => panic!("it ended before the pause: {outcome:?}"),
             _ = done.wait_for(|&done| done >= 6 * MIB as u64) => {}
         }
     });
     let rest = downloaded(&overlay.update());
     assert!(rest < 30 * MIB, "{rest} bytes were still missing");
     overlay.assert_installed("1");
+}
+
+#[test]
+fn a_pause_on_a_slow_line_keeps_most_of_what_has_come() {
+    std::thread::scope(|scope| {
+        _ = [true, false].map(|it| scope.spawn(move || pause_and_finish(it)))
+    });
 }
 
 /// As the C library's 512 threads are few for some hundreds of calls.

@@ -49,7 +49,7 @@ enum {
  * Every call takes NULL in its place.
  *
  * To pause, cancel and later make the same call. Downloading goes on from about where it was:
- * it repeats a few seconds' worth or 2 MiB, or one compressed block of up to 16 MiB. */
+ * it repeats what comes in a few seconds at the line's recent best, or a block of up to 16 MiB. */
 typedef int32_t (*ridgeline_progress)(void *user, ridgeline_step step, uint64_t done,
                                       uint64_t total);
 

@@ -113,10 +113,15 @@ async fn pull<T>(
     let _turn = turns.acquire_many(weight as u32).await;
     let ranges = source.ranges().collect();
     let mut stream = fetcher.stream(source.origin.clone(), ranges);
+    let is_new = |range: &Range<u64>| !fetcher.holds(&source.origin, range.clone());
+    let awaited = source.ranges().filter(is_new).map(|range| range.end - range.start).sum();
+    if awaited > 0 {
+        stream.open().await?;
+    }
+    let mut place = window.enter(awaited).await;
     for Job { range, working_bytes, purpose } in source.jobs {
         let length = range.end - range.start;
-        let is_new = !fetcher.holds(&source.origin, range);
-        let room = window.enter(if is_new { length } else { 0 }).await;
+        let is_new = is_new(&range);
         let needed = (length + working_bytes).min(WORKING_BYTES_MAX) as u32;
         let memory = memory.clone().acquire_many_owned(needed).await.expect("it is never closed");
         // If the writers have failed, theirs is the error that is reported.
@@ -125,10 +130,9 @@ async fn pull<T>(
         }
         let count = |bytes| {
             meter.count(bytes);
-            window.count(if is_new { bytes } else { 0 });
+            place.count(if is_new { bytes } else { 0 });
         };
         let bytes = stream.take(length, count).await?;
-        drop(room);
         let _ = fetched.send((purpose, bytes, memory)).await;
     }
     Ok(())

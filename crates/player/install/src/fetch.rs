@@ -5,14 +5,15 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use ridgeline_client::{Client, File, Reader};
+use ridgeline_client::{Chunk, Client, File, Reader};
 use ridgeline_proof::limits::SEGMENT_BYTES;
 use ridgeline_proof::{Hash, Name};
 use ridgeline_release::limits::LOOK_UP_BYTES;
 use ridgeline_release::{Header, ManifestError, read_cost};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::Error;
-use crate::limits::{BURST_BYTES_MIN, BURSTS_PER_SECOND};
+use crate::limits::{BURST_BYTES_MIN, BURSTS_AHEAD, BURSTS_PER_SECOND};
 use crate::preload::Preload;
 use crate::rate::{Pacer, RateLimit};
 use crate::threads::blocking;
@@ -116,6 +117,7 @@ impl Fetcher {
             origin,
             unasked,
             reader: None,
+            ahead: VecDeque::new(),
             is_paid_for: false,
             record: (0, Vec::new()),
         }
@@ -139,6 +141,19 @@ impl Fetcher {
         Ok(bytes)
     }
 
+    /// A reader of `ranges`, once the rate limit allows them.
+    async fn reader(&self, file: &File, ranges: Vec<Range<u64>>) -> Result<Reader, Error> {
+        let cost = read_cost(file.len(), ranges.iter().cloned());
+        self.pay(cost.saturating_sub(LOOK_UP_BYTES)).await;
+        file.read_ranges(ranges).map_err(|_| Error::Inconsistent(file.binding().name.clone()))
+    }
+
+    /// The same with its first piece, since a reader asks for nothing until it is read.
+    async fn begin(self, file: File, ranges: Vec<Range<u64>>) -> Result<Begun, Error> {
+        let mut reader = self.reader(&file, ranges).await?;
+        Ok((reader.next().await?, reader))
+    }
+
     /// Waits until the rate limit allows `bytes` more.
     async fn pay(&self, bytes: u64) {
         self.spent.fetch_add(bytes, Ordering::Relaxed);
@@ -155,13 +170,19 @@ pub(crate) fn optional<T>(result: Result<T, Error>) -> Result<Option<T>, Error> 
     }
 }
 
+/// A reader, and its first piece.
+type Begun = (Option<Chunk>, Reader);
+
 /// Ranges of one file, as one run of bytes.
 pub(crate) struct Stream<'a> {
     fetcher: &'a Fetcher,
     origin: Origin,
-    /// What `reader` was not given. No range is empty.
+    /// What no reader was given. No range is empty.
     unasked: VecDeque<Range<u64>>,
     reader: Option<Reader>,
+    /// The bursts after the reader's. They are tasks, since one that waits for the rate limit holds
+    /// up all others.
+    ahead: VecDeque<AbortOnDropHandle<Result<Begun, Error>>>,
     /// Whether `reader` began under a limit. If one comes later, it pays as it reads.
     is_paid_for: bool,
     /// The preloaded record that was read last, and its offset.
@@ -170,13 +191,15 @@ pub(crate) struct Stream<'a> {
 
 impl Stream<'_> {
     /// The next range, which has this length. `progress` hears of each piece of it.
-    pub async fn take(&mut self, length: u64, progress: impl Fn(u64)) -> Result<Vec<u8>, Error> {
+    pub async fn take(
+        &mut self,
+        length: u64,
+        mut progress: impl FnMut(u64),
+    ) -> Result<Vec<u8>, Error> {
         let (mut bytes, mut first_new) = (Vec::with_capacity(length as usize), None);
         while (bytes.len() as u64) < length {
             let before = bytes.len();
-            if let Some(reader) = &mut self.reader
-                && let Some(piece) = reader.next().await?
-            {
+            if let Some(piece) = self.next_piece().await? {
                 first_new.get_or_insert((bytes.len(), piece.offset));
                 bytes.extend_from_slice(&piece.bytes);
                 if !self.is_paid_for {
@@ -185,8 +208,13 @@ impl Stream<'_> {
             } else if !self.take_preloaded(&mut bytes).await {
                 match self.origin.clone() {
                     // Its digest may find it in another release's preload.
-                    Origin::Name(name) => self.open(&name).await?,
-                    Origin::Open(file) => self.ask(&file).await?,
+                    Origin::Name(_) => self.open().await?,
+                    Origin::Open(file) => {
+                        let burst = self.burst();
+                        self.is_paid_for = burst.is_some();
+                        let ranges = self.next_ranges(burst);
+                        self.reader = Some(self.fetcher.reader(&file, ranges).await?);
+                    }
                     Origin::Preloaded(_) => {
                         bytes.resize(length as usize, 0);
                         self.unasked.pop_front();
@@ -206,9 +234,34 @@ impl Stream<'_> {
         Ok(bytes)
     }
 
-    async fn open(&mut self, name: &Name) -> Result<(), Error> {
-        self.origin = Origin::Open(self.fetcher.open(name).await?);
-        self.record = Default::default();
+    /// The next piece of what has been asked for, or `None` if all of that has come.
+    async fn next_piece(&mut self) -> Result<Option<Chunk>, Error> {
+        let Some(reader) = &mut self.reader else { return Ok(None) };
+        let mut piece = reader.next().await?;
+        if piece.is_none()
+            && let Some(burst) = self.ahead.pop_front()
+        {
+            let (first, reader) = burst.await.expect("it is aborted only when dropped")?;
+            (piece, self.reader) = (first, Some(reader));
+        }
+        while piece.is_some()
+            && self.is_paid_for
+            && self.ahead.len() < BURSTS_AHEAD
+            && !self.is_next_held()
+            && let (Some(burst), Origin::Open(file)) = (self.burst(), self.origin.clone())
+        {
+            let begin = self.fetcher.direct().begin(file, self.next_ranges(Some(burst)));
+            self.ahead.push_back(AbortOnDropHandle::new(tokio::spawn(begin)));
+        }
+        Ok(piece)
+    }
+
+    /// Looks the file up, if that has not been done.
+    pub async fn open(&mut self) -> Result<(), Error> {
+        if let Origin::Name(name) = &self.origin {
+            self.origin = Origin::Open(self.fetcher.open(name).await?);
+            self.record = Default::default();
+        }
         Ok(())
     }
 
@@ -235,11 +288,19 @@ impl Stream<'_> {
         true
     }
 
-    /// Asks for the ranges up to the next preloaded one, or for as much as the rate limit allows at
-    /// once. A burst ends where a segment does, so that no segment is fetched twice.
-    async fn ask(&mut self, file: &File) -> Result<(), Error> {
-        let burst = self.fetcher.pacer.rate().map(|rate| rate.get() / BURSTS_PER_SECOND);
-        self.is_paid_for = burst.is_some();
+    /// The bytes that the rate limit allows at once, if there is one.
+    fn burst(&self) -> Option<u64> {
+        self.fetcher.pacer.rate().map(|rate| rate.get() / BURSTS_PER_SECOND)
+    }
+
+    fn is_next_held(&self) -> bool {
+        let next = self.unasked.front();
+        next.is_none_or(|next| self.fetcher.holds(&self.origin, next.start..next.start + 1))
+    }
+
+    /// Takes the ranges up to the next preloaded one, or one `burst` of them. A burst ends where a
+    /// segment does, so that no segment is fetched twice.
+    fn next_ranges(&mut self, burst: Option<u64>) -> Vec<Range<u64>> {
         let mut segments_left =
             burst.map_or(u32::MAX.into(), |bytes| bytes.max(BURST_BYTES_MIN) / SEGMENT);
         let (mut ranges, mut reached) = (Vec::new(), 0);
@@ -255,10 +316,6 @@ impl Stream<'_> {
             ranges.push(std::mem::replace(&mut next.start, end)..end);
             self.unasked.pop_front_if(|range| range.is_empty());
         }
-        let cost = read_cost(file.len(), ranges.iter().cloned());
-        self.fetcher.pay(cost.saturating_sub(LOOK_UP_BYTES)).await;
-        let inconsistent = |_| Error::Inconsistent(file.binding().name.clone());
-        self.reader = Some(file.read_ranges(ranges).map_err(inconsistent)?);
-        Ok(())
+        ranges
     }
 }

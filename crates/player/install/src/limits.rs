@@ -8,17 +8,20 @@ pub const WRITE_BUFFER_BYTES: usize = 256 << 10;
 /// The memory for all that is being downloaded, unpacked or patched. Downloads wait for it.
 pub const WORKING_BYTES_MAX: u64 = 136 << 20;
 
-/// No more is left unfinished than the line brings in this time. It outlasts the look-up and the
-/// first byte of a name that is far away and in no cache, so that the line stays busy.
-pub const UNFINISHED_TIME: Duration = Duration::from_secs(4);
+/// A download begins once those before it lack no more than the line brings in this time. That outlasts
+/// the first byte of a name that is far away and in no cache, so the line stays busy.
+pub const AWAITED_TIME: Duration = Duration::from_secs(3);
 
-/// But this much may be, on any line.
-pub const UNFINISHED_BYTES_MIN: u64 = 2 << 20;
+/// Or no more than this, on any line.
+pub const AWAITED_BYTES_MIN: u64 = 1 << 20;
 
 /// Under a rate limit, bytes are asked for this often.
 pub const BURSTS_PER_SECOND: u64 = 4;
 
-/// But at least this many at once, since each ask brings a proof of about 2 KiB.
+/// Bursts that are asked for beside the one that is arriving, to hide their round trips.
+pub const BURSTS_AHEAD: usize = 3;
+
+/// A burst has at least this many bytes, since each ask brings a proof of about 2 KiB.
 pub const BURST_BYTES_MIN: u64 = 256 << 10;
 
 /// The longest record of a preload. A kill loses only the records that are on their way.

@@ -1,45 +1,73 @@
-//! Bounds the jobs that are partly downloaded, since a pause, a kill or an outage loses those.
+//! Bounds the files that are downloaded side by side. A pause, a kill or an outage loses what has
+//! come of each one's next jobs.
 
-use std::sync::Mutex;
 use std::time::Instant;
 
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{Mutex, watch};
 
-use crate::limits::{UNFINISHED_BYTES_MIN, UNFINISHED_TIME, WORKING_BYTES_MAX};
+use crate::limits::{AWAITED_BYTES_MIN, AWAITED_TIME};
 
-/// Room for as many bytes as have ever come within [`UNFINISHED_TIME`].
+/// A download begins only when those before it are about to end.
 pub(crate) struct Window {
-    room: Semaphore,
-    period: Mutex<Period>,
+    queue: Mutex<()>,
+    state: watch::Sender<State>,
 }
 
-struct Period {
-    began: Instant,
-    bytes: u64,
-    /// The window's size.
-    most: u64,
+struct State {
+    /// What the downloads that have begun still lack.
+    awaited: u64,
+    period_began: Instant,
+    /// What came in the last period, and what has in this one.
+    arrived: [u64; 2],
+}
+
+impl State {
+    fn has_room(&self) -> bool {
+        self.arrived.iter().chain([&AWAITED_BYTES_MIN]).any(|&bytes| self.awaited < bytes)
+    }
+}
+
+/// One download's place in the window.
+pub(crate) struct Place<'a> {
+    state: &'a watch::Sender<State>,
+    awaited: u64,
 }
 
 impl Window {
     pub fn new() -> Self {
-        let period = Period { began: Instant::now(), bytes: 0, most: UNFINISHED_BYTES_MIN };
-        Self { room: Semaphore::new(period.most as usize), period: Mutex::new(period) }
+        let state = State { awaited: 0, period_began: Instant::now(), arrived: [0; 2] };
+        Self { queue: Mutex::default(), state: watch::Sender::new(state) }
     }
 
-    /// Waits for room for a job of this length. One that is longer than the window takes all of it.
-    pub async fn enter(&self, length: u64) -> SemaphorePermit<'_> {
-        let size = self.period.lock().expect("nothing panics under it").most;
-        self.room.acquire_many(length.min(size) as u32).await.expect("it is never closed")
-    }
-
-    /// Takes note of bytes that have come.
-    pub fn count(&self, bytes: u64) {
-        let mut period = self.period.lock().expect("nothing panics under it");
-        if period.began.elapsed() >= UNFINISHED_TIME {
-            (period.began, period.bytes) = (Instant::now(), 0);
+    /// Waits until a download of this many bytes may begin.
+    pub async fn enter(&self, awaited: u64) -> Place<'_> {
+        if awaited > 0 {
+            let _first = self.queue.lock().await;
+            _ = self.state.subscribe().wait_for(State::has_room).await;
+            self.state.send_modify(|state| state.awaited += awaited);
         }
-        period.bytes = (period.bytes + bytes).min(WORKING_BYTES_MAX);
-        self.room.add_permits(period.bytes.saturating_sub(period.most) as usize);
-        period.most = period.most.max(period.bytes);
+        Place { state: &self.state, awaited }
+    }
+}
+
+impl Place<'_> {
+    /// Takes note of bytes that have come.
+    pub fn count(&mut self, bytes: u64) {
+        let bytes = bytes.min(self.awaited);
+        self.awaited -= bytes;
+        self.state.send_if_modified(|state| {
+            if state.period_began.elapsed() >= AWAITED_TIME {
+                (state.period_began, state.arrived) = (Instant::now(), [state.arrived[1], 0]);
+            }
+            state.arrived[1] += bytes;
+            state.awaited -= bytes;
+            state.has_room()
+        });
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        self.state.send_modify(|state| state.awaited -= self.awaited);
     }
 }
