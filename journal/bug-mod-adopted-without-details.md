@@ -5,7 +5,7 @@
 **Cause:** 0.3.0 recorded it like any shipped file. An install whose `install.details` is lost is in the same state.
 
 **Fix:** the details now list the files that an update wrote. Any other may be the player's, and is displaced when a release has
-no file at its path. That also covers a mod that a launcher of 0.3.0 adopts after a newer one has run.
+no file at its path. That also covers a mod that a launcher of 0.3.0 adopts after a newer one has run, unless that one had written the same path.
 
 For a file that is replaced, the times decide. It is taken for the player's if they show that no update staged it: it was never
 renamed after its last write, or that write is dated before its making. If most of the install's files and most of its bytes look so, it was copied, and
