@@ -11,8 +11,8 @@ on only if it knows the name, has no later entry for it, has the registry's word
 use the key. So a stolen core can delay a name, but cannot bring one back or have it denied. A request through a channel goes on once
 the withdrawals are known, if the registry lets nobody publish its path. An undo still can, so withdrawals now list names that come back.
 
-A tester found three gaps in the first version. An update failed, since it waited for the edge to deny a delta: it now does without one
-after 5 s of "busy". Only HTTP had a binding borrowed when a parent disputed its key: now any fetch does. And a question about a withdrawn
+A tester found four gaps in the first version. An update failed, since it waited for the edge to deny a delta: it now does without one
+after 5 s. The edge said "busy" for names that it could not prove, so players waited for it to confirm a healthy edge's denial. Only HTTP had a binding borrowed when a parent disputed its key: now any fetch does. And a question about a withdrawn
 name got no proof, so the edge gave up its link for another core's, whose handshake waited behind the pages.
 
 **Tests.** `our_clients_download_outlives_new_signatures_at_an_edge_that_is_behind`, `our_client_opens_a_live_name_at_an_edge_that_is_behind_a_large_publish`,

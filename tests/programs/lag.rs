@@ -82,7 +82,11 @@ fn an_edge_that_is_behind_a_large_publish_still_serves_its_live_names() {
 fn our_client_opens_a_live_name_at_an_edge_that_is_behind_a_large_publish() {
     let (overlay, _) = behind_a_large_publish("300kbit");
     assert_eq!(overlay.get("/studio/live", &["--timeout", "3"]).unwrap().len(), FILE_BYTES);
-    assert!(overlay.get("/studio/leak", &["--timeout", "3"]).is_err());
+    // A player would wait for a busy edge, even when another has denied the name.
+    for name in ["/studio/leak", "/studio/absent"] {
+        let failure = overlay.line(&format!("get {name} -o gone --timeout 1")).fails_with(5);
+        assert!(failure.contains("out of touch"), "{failure}");
+    }
 }
 
 #[test]

@@ -113,7 +113,7 @@ impl Client {
     }
 
     /// The same for a name that only saves work, such as a delta. It is also called absent once edges have
-    /// answered only "busy" for some seconds, since one that is behind cannot deny any name.
+    /// been unable to tell for some seconds, since one that is behind cannot deny any name.
     pub async fn open_shortcut(&self, name: &Name) -> Result<File, Error> {
         let effort = &mut Effort::new(&self.0);
         effort.denial = Claim::HarmlessDenial;

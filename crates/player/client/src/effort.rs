@@ -28,7 +28,7 @@ pub(crate) struct Effort<'a> {
     pub called: Time,
     /// How much a denial matters to the caller.
     pub denial: Claim,
-    /// How long edges may be too busy to prove a binding, before its name counts as absent.
+    /// How long edges may be unable to prove a binding, before its name counts as absent.
     pub busy_wait_max: Option<Duration>,
     /// The edge whose answer was accepted last.
     pub answered_by: Option<usize>,

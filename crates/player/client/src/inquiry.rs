@@ -189,7 +189,8 @@ impl Effort<'_> {
                 }
                 Err(fault) => fault,
             };
-            let is_busy = fault == Fault::Refused(Refusal::Busy) && hearing.is_none();
+            let is_busy = matches!(fault, Fault::Refused(Refusal::Busy | Refusal::Unavailable))
+                && hearing.is_none();
             busy_since = is_busy.then(|| busy_since.unwrap_or_else(Time::now));
             if let Question::Binding(name) = question
                 && let Some((since, most)) = busy_since.zip(self.busy_wait_max)

@@ -26,7 +26,7 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep, interval_at, sle
 use self::output::Output;
 use crate::access_log::Access;
 use crate::connection::Connection;
-use crate::limits::{INPUT_BYTES, LOOKUPS_OPEN_MAX, PATIENCE, ROUND_WAIT_MAX};
+use crate::limits::{INPUT_BYTES, LAP_TIME, LOOKUPS_OPEN_MAX, PATIENCE, ROUND_WAIT_MAX};
 use crate::metrics::Cut;
 use crate::readings::{Readings, is_short};
 use crate::served::AskedFiles;
@@ -354,15 +354,20 @@ async fn find(
     lookup: Lookup<Listed>,
 ) -> Result<Listed, Refusal> {
     match lookup.await {
-        Err(Refusal::NotFound | Refusal::Busy | Refusal::Revoked)
+        Err(why @ (Refusal::NotFound | Refusal::Busy | Refusal::Revoked))
             if connection.asker.is_member() =>
         {
+            // A child asks again after a dispute over keys, and the binding may be borrowed by then.
+            let (wait, late) = match why {
+                Refusal::Revoked => (LAP_TIME, Refusal::Stale),
+                _ => (ROUND_WAIT_MAX, Refusal::Unavailable),
+            };
             // Waiting would only keep the child from a parent that has the name.
             if matches!(connection.shared().relay.watch_lag(Time::now()), Lag::Stuck | Lag::Hung) {
-                return Err(Refusal::Unavailable);
+                return Err(late);
             }
-            let round = timeout(ROUND_WAIT_MAX, connection.directory().catch_up());
-            round.await.or(Err(Refusal::Unavailable))?;
+            let round = timeout(wait, connection.directory().catch_up());
+            round.await.or(Err(late))?;
             connection.directory().file(Time::now(), name).await
         }
         found => found,

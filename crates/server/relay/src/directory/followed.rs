@@ -158,13 +158,17 @@ impl Followed {
         size: u64,
         reach: Reach,
     ) -> Result<Bytes, Lack> {
+        // A player waits for a busy edge to confirm another's denial.
+        let unknown =
+            if self.follower.is_current(now) { Refusal::Busy } else { Refusal::Unavailable };
         let borrowed = self.follower.borrowed(*name, Some(size));
         let known = match self.names.latest(self.follower.catalogue(), name, reach) {
             Ok(Latest { position, file: Some(_) }) => position,
             Err(Lack::NotInMemory) => return Err(Lack::NotInMemory),
-            _ => return Err(Refusal::Busy.into()),
+            _ => return Err(unknown.into()),
         };
         match borrowed {
+            _ if self.follower.will_withdraw(*name) => Err(unknown.into()),
             Some(it) if it.position >= known && self.may_use(now, it.file.key).is_ok() => {
                 Ok(it.proof)
             }
