@@ -11,6 +11,6 @@ since what is read ahead of a few players can put their address in debt. It then
 **Tests.** `a_request_that_waits_long_for_its_first_turn_is_not_taken_for_silence`. A tester found that a hand-over closed such a request as
 idle: `draining_answers_the_requests_that_wait_for_their_first_turn`.
 
-**Cost.** One system call a second for each such connection. A bot that sends a few bytes falls into debt only after its first turn.
+**Cost.** Two system calls a second for each such connection. A bot that sends a few bytes falls into debt only after its first turn.
 
 Found by: running the crowd of slow players against a starved edge.

@@ -193,11 +193,13 @@ impl Sender {
         poll(&mut [PollFd::new(&*stream, PollFlags::RDHUP)], Some(&AT_ONCE)) == Ok(1)
     }
 
-    /// Whether the peer has sent something that has yet to be read, and is still there.
+    /// Whether the peer has sent something that has yet to be read, and has not reset the connection.
     pub fn has_input(&self) -> bool {
         let stream = self.stream.borrow();
-        let mut asked = [PollFd::new(&*stream, PollFlags::IN | PollFlags::RDHUP)];
-        poll(&mut asked, Some(&AT_ONCE)) == Ok(1) && asked[0].revents() == PollFlags::IN
+        let mut asked = [PollFd::new(&*stream, PollFlags::IN)];
+        poll(&mut asked, Some(&AT_ONCE)) == Ok(1)
+            && asked[0].revents() == PollFlags::IN
+            && rustix::io::ioctl_fionread(&*stream).is_ok_and(|bytes| bytes > 0)
     }
 
     /// Lets go of what has been delivered, and says whether the rest may still be sent.

@@ -52,3 +52,22 @@ async fn an_empty_edge_starts_below_a_core_whose_compaction_has_become_void() {
     assert!(within(20, || edge.caught_up()).await);
     assert!(edge.catalogue().keeps(0));
 }
+
+/// Its edges get no pages meanwhile, and would take that as a reason to begin again from the compaction.
+#[tokio::test]
+async fn a_core_that_has_fallen_behind_passes_on_no_compaction_before_it_has_its_entries() {
+    let registry = Registry::new();
+    let replica = Parent::start("registry-0", Role::Registry, &registry).await;
+    registry.publish(0..10);
+    let (core, record) = Child::core(&registry, &replica).await;
+    let edge = Child::empty(&edge(), [&record]);
+    assert!(within(20, || edge.caught_up()).await);
+
+    replica.conduct().rate = Some(50_000);
+    registry.publish(0..20_000);
+    compact(&registry);
+    assert!(within(20, || core.prove_gap(0).is_some()).await);
+    assert!(!within(5, || edge.prove_gap(0).is_some()).await);
+    replica.conduct().rate = None;
+    assert!(within(30, || edge.caught_up() && edge.prove_gap(0).is_some()).await);
+}

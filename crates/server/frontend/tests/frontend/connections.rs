@@ -111,9 +111,12 @@ fn a_request_that_waits_long_for_its_first_turn_is_not_taken_for_silence() {
     let settings = ServeSettings { uplink_mbit, workers: 1, ..ServeSettings::default() };
     let edge = Edge::start_with("127.0.0.1:0", &settings);
     edge.publish("/studio/patch", 1 << 20);
-    let player = |_| {
+    let player = |number| {
         let mut player = edge.connect();
         player.send("GET", "/studio/patch", &[]);
+        if number % 2 == 1 {
+            player.0.get_ref().shutdown(std::net::Shutdown::Write).unwrap();
+        }
         player
     };
     let _players = Vec::from_iter((0..120).map(player));
