@@ -6,6 +6,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use ridgeline_proof::limits::REVOCATION_WINDOW;
+use ridgeline_proof::testing::may_fail;
 
 use crate::common::{BINARY, Overlay, eventually};
 use crate::loss::enter_own_network;
@@ -167,6 +168,18 @@ fn an_edge_that_starts_behind_a_large_publish_serves_its_live_names() {
     assert_eq!(overlay.curl("edge-0", "/studio/live", &[]).0, 200);
     assert_eq!(overlay.curl("edge-0", "/studio/leak", &[]).0, 503);
     assert!(overlay.metrics("edge-0").unwrap().sum("follower_catalogue_lag") > 0.0);
+}
+
+#[test]
+fn an_edge_that_starts_behind_a_long_queue_of_pages_serves_its_live_names() {
+    const ISSUE: &str = "known issue: handshakes and proofs wait behind the pages";
+    may_fail(ISSUE, || {
+        let (mut overlay, _) = behind_a_large_publish("300kbit");
+        overlay.restart("edge-0").unwrap();
+        eventually("it has started", || overlay.metrics("edge-0").is_ok());
+        std::thread::sleep(Duration::from_secs(5));
+        assert_eq!(overlay.curl("edge-0", "/studio/live", &[]).0, 200, "{ISSUE}");
+    });
 }
 
 #[test]
