@@ -134,8 +134,8 @@ async fn play(
     if aim.is_none_or(|aim| aim.origins() == HASTY) {
         require_deletion(rig, origins(rig), &shipping.retired_seeds()).await;
     }
-    let publishers = [&load.studio, &theft.owner, &sharer, &rotator, &replacer];
-    require_purge(rig, publishers.into_iter().chain(&publisher)).await;
+    let publishers = [&load.studio, &theft.owner, &sharer, &rotator];
+    require_purge(rig, publishers.into_iter().chain(&replacer).chain(&publisher)).await;
     Ok(())
 }
 
