@@ -2,7 +2,7 @@
 //!
 //! It asks only the registry, since an edge may be out of reach and a revoked release unreadable.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Result, anyhow, ensure};
 use ridgeline_proof::catalogue::{ChannelMove, Entry};
@@ -68,24 +68,31 @@ pub async fn check_file(
     Ok(())
 }
 
-/// Fails if some of the `files`, with their lengths, of a new secret release are live in the clear, as
-/// a publish without `--secret` that was cut short leaves them. The registry hears of no path.
+/// Fails if some of the `files` of a new secret release are live in the clear, in any version, as a
+/// publish without `--secret` that was cut short leaves them. The registry hears of no path.
 pub async fn check_not_served(
     registry: &RegistryClient,
     release: &Name,
     files: &[(Name, u64)],
 ) -> Result<()> {
-    let (lengths, mut served) = (HashMap::<_, _>::from_iter(files.iter().cloned()), Vec::new());
-    let mut is_published = false;
+    let paths = HashSet::<_>::from_iter(files.iter().map(|(name, _)| name));
+    let (mut served, mut others, mut is_published) = (Vec::new(), Vec::new(), false);
     listing::visit(registry, release.as_str(), u64::MAX, |Known { binding, life, .. }| {
         is_published |= binding.name == *release;
-        if life == Life::Live && lengths.get(&binding.name) == Some(&binding.length) {
-            served.push(binding.name);
+        if life == Life::Live {
+            if paths.contains(&binding.name) { &mut served } else { &mut others }
+                .push(binding.name);
         }
     })
     .await?;
-    let heading = "anyone can read these files of the secret build; retire them first:";
-    ensure!(is_published || served.is_empty(), "{}", excerpt(heading, &served).trim_end());
+    let text = [
+        excerpt("anyone can read these files of the secret build; retire them first:", &served),
+        excerpt(
+            "These may be left from the same publish; `retire --recursive` takes all:",
+            &others,
+        ),
+    ];
+    ensure!(is_published || served.is_empty(), "{}", text.concat().trim_end());
     Ok(())
 }
 

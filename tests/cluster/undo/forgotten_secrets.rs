@@ -122,8 +122,10 @@ fn a_secret_build_is_refused_while_a_publish_that_was_cut_short_serves_its_files
     overlay.line("secret new secret").succeeds();
     overlay.line("publish one/game /studio/1/game").succeeds();
     overlay.publish("/studio/1/trailer", b"public");
+    std::fs::write(overlay.path("one/game"), "built again").unwrap();
     let refused = overlay.line("publish one /studio/1 --secret secret").fails_with(1);
-    assert!(refused.contains("/studio/1/game") && !refused.contains("trailer"), "{refused}");
+    let (own, others) = refused.split_once("may be left").unwrap();
+    assert!(own.contains("/studio/1/game") && others.contains("/studio/1/trailer"), "{refused}");
     overlay.line("retire /studio/1/game").succeeds();
     overlay.line("publish one /studio/1 --secret secret").succeeds();
 }
