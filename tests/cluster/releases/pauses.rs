@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ridgeline_client::{Client, Config};
-use ridgeline_install::{Install, Step};
+use ridgeline_install::{Install, RateLimit, Step};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -60,4 +60,32 @@ fn a_download_needs_only_one_blocking_thread() {
         .expect("it hangs")
         .unwrap();
     overlay.assert_installed("1");
+}
+
+#[test]
+fn a_lowered_rate_limit_lets_no_further_burst_of_the_old_size_through() {
+    const BURST: u64 = 4 * MIB as u64;
+    let overlay = small();
+    overlay.release("1", &[("pack", Thing::File(noise(1, 16 * MIB)))]);
+    let (limit, (progress, mut done)) = (RateLimit::default(), watch::channel(0));
+    limit.set(4 * BURST);
+    let slowing =
+        install(&overlay).with_changing_rate_limit(limit.clone()).with_progress(move |now| {
+            if now.step == Step::Downloading && now.done > 0 {
+                limit.set(1000);
+                progress.send_replace(now.done);
+            }
+        });
+    let channel = CHANNEL.parse().unwrap();
+    let watched = async {
+        _ = done.wait_for(|&done| done >= BURST / 2).await;
+        tokio::time::sleep(Duration::from_secs(2)).await;
+    };
+    Runtime::new().unwrap().block_on(async {
+        tokio::select! {
+            outcome = slowing.update(&channel) => panic!("it ended: {outcome:?}"),
+            () = watched => {}
+        }
+    });
+    assert!(*done.borrow() < BURST * 3 / 2, "{} bytes came", *done.borrow());
 }

@@ -173,6 +173,14 @@ pub(crate) fn optional<T>(result: Result<T, Error>) -> Result<Option<T>, Error> 
 /// A reader, and its first piece.
 type Begun = (Option<Chunk>, Reader);
 
+/// Ranges that are asked for once the rate limit allows them.
+struct Burst {
+    ranges: Vec<Range<u64>>,
+    /// The size that the limit gave it.
+    size: u64,
+    begun: AbortOnDropHandle<Result<Begun, Error>>,
+}
+
 /// Ranges of one file, as one run of bytes.
 pub(crate) struct Stream<'a> {
     fetcher: &'a Fetcher,
@@ -182,7 +190,7 @@ pub(crate) struct Stream<'a> {
     reader: Option<Reader>,
     /// The bursts after the reader's. They are tasks, since one that waits for the rate limit holds
     /// up all others.
-    ahead: VecDeque<AbortOnDropHandle<Result<Begun, Error>>>,
+    ahead: VecDeque<Burst>,
     /// Whether `reader` began under a limit. If one comes later, it pays as it reads.
     is_paid_for: bool,
     /// The preloaded record that was read last, and its offset.
@@ -236,22 +244,28 @@ impl Stream<'_> {
 
     /// The next piece of what has been asked for, or `None` if all of that has come.
     async fn next_piece(&mut self) -> Result<Option<Chunk>, Error> {
+        // After the limit was lowered, they are cut again.
+        let size = self.burst().unwrap_or(u64::MAX);
+        while let Some(Burst { ranges, .. }) = self.ahead.pop_back_if(|burst| burst.size > size) {
+            ranges.into_iter().rev().for_each(|range| self.unasked.push_front(range));
+        }
         let Some(reader) = &mut self.reader else { return Ok(None) };
         let mut piece = reader.next().await?;
         if piece.is_none()
             && let Some(burst) = self.ahead.pop_front()
         {
-            let (first, reader) = burst.await.expect("it is aborted only when dropped")?;
+            let (first, reader) = burst.begun.await.expect("it is aborted only when dropped")?;
             (piece, self.reader) = (first, Some(reader));
         }
         while piece.is_some()
             && self.is_paid_for
             && self.ahead.len() < BURSTS_AHEAD
             && !self.is_next_held()
-            && let (Some(burst), Origin::Open(file)) = (self.burst(), self.origin.clone())
+            && let (Some(size), Origin::Open(file)) = (self.burst(), self.origin.clone())
         {
-            let begin = self.fetcher.direct().begin(file, self.next_ranges(Some(burst)));
-            self.ahead.push_back(AbortOnDropHandle::new(tokio::spawn(begin)));
+            let ranges = self.next_ranges(Some(size));
+            let begun = tokio::spawn(self.fetcher.direct().begin(file, ranges.clone()));
+            self.ahead.push_back(Burst { ranges, size, begun: AbortOnDropHandle::new(begun) });
         }
         Ok(piece)
     }
