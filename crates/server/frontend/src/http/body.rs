@@ -151,11 +151,13 @@ async fn find_again(
     why: Refusal,
 ) -> Result<Listed, Refusal> {
     let directory = connection.directory();
-    let is_fresh = is_about_keys(why) && {
+    let revocations = directory.revocations();
+    let has_caught_up = is_about_keys(why) && {
         let news = select(directory.catch_up(), signed_again(directory, &begun).boxed_local());
         matches!(timeout(ROUND_WAIT_MAX, news).await, Ok(Either::Left(_)))
     };
     let found = directory.file(Time::now(), begun.file.name_id()).await;
+    let is_fresh = has_caught_up && directory.revocations() == revocations;
     match (Fate::of(&begun.file, &found), found) {
         (Fate::Withdrawn, _) => return Err(Refusal::NotFound),
         (_, Ok(listed)) if listed.position != begun.position => return Ok(listed),

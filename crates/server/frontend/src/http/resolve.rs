@@ -87,9 +87,11 @@ async fn settle<T>(
     };
     let rounds = async {
         loop {
+            let revocations = connection.directory().revocations();
             connection.directory().catch_up().await;
             match find(Heard::All).await {
                 Err(Refusal::Stale) => {}
+                Err(Refusal::Revoked) if connection.directory().revocations() != revocations => {}
                 settled => return settled.map_err(status_of),
             }
         }

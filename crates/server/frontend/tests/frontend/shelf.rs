@@ -153,6 +153,10 @@ impl Directory for Shelf {
         state.may_use(key).map(|()| state.keys[&key].clone())
     }
 
+    fn revocations(&self) -> usize {
+        self.state().revoked.len()
+    }
+
     fn tables(&self) -> Option<Tables> {
         Some(Tables::default())
     }

@@ -126,3 +126,20 @@ fn a_download_fails_if_the_catalogue_stays_behind_wherever_it_waits() {
     eventually(|| edge.metric("http_connections") == 0);
     assert!(paused.expect_reset().len() < 20_000 && drained.expect_reset().is_empty());
 }
+
+/// The round that the request waits for has the name's first binding, and the keys are from a later one.
+#[test]
+fn a_revocation_that_overtakes_a_requests_round_is_not_final() {
+    let edge = Edge::start();
+    let bytes = edge.publish("/studio/other", 100);
+    let (first, again) = (bytes.clone(), bytes.clone());
+    edge.shelf.state().unheard.push(Box::new(move |state| {
+        state.publish_at(PATCH, &first, 0, None);
+        state.revoked.insert(TestKey::new("studio", 0).row.id);
+        state.unheard.push(Box::new(move |state| _ = state.publish_at(PATCH, &again, 0, Some(1))));
+    }));
+    let mut client = edge.connect();
+    client.send("GET", PATCH, &[]);
+    let reply = client.reply();
+    assert_eq!((reply.status, &reply.body[..]), (200, &bytes[..]));
+}

@@ -212,6 +212,10 @@ impl Directory for Followed {
         self.follower.may_use(now, key)
     }
 
+    fn revocations(&self) -> usize {
+        self.follower.revocations()
+    }
+
     fn granted(&self, now: Time, key: KeyId) -> Result<GrantedKey, Refusal> {
         self.follower.granted(now, key)
     }

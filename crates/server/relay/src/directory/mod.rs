@@ -64,6 +64,10 @@ pub trait Directory: Send + Sync + 'static {
     /// The key, on the same conditions.
     fn granted(&self, now: Time, key: KeyId) -> Result<GrantedKey, Refusal>;
 
+    /// How many keys are known to be revoked. The keys can be newer than the catalogue, so a name is
+    /// surely revoked only if this has not changed since before the last [`Directory::catch_up`].
+    fn revocations(&self) -> usize;
+
     /// The newest tables known, however old.
     fn tables(&self) -> Option<Tables>;
 
