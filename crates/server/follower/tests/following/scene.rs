@@ -46,6 +46,8 @@ pub struct Registry(Arc<Mutex<State>>);
 
 impl Registry {
     pub fn new() -> Self {
+        // A test has dozens of links, and all run at once.
+        rlimit::increase_nofile_limit(u64::MAX).unwrap();
         let folder = scratch();
         let mut tables = Tables::default();
         tables.keys = tables.keys.with(key().row).unwrap();
