@@ -1,5 +1,8 @@
 # A receive core that a flood overruns
 
+> The cold figures here were [timed too early](bug-flood-was-timed-too-early.md). [A later entry](bug-flood-starves-a-cold-edge.md) has two
+> receive cores, and [another](bug-flood-fails-downloads.md) the leases.
+
 ## The problem
 
 With one receive core, the full flood left a cold edge 39-49% and plain HTTP 62%, a flood of SYNs left 11%, and
