@@ -41,6 +41,12 @@ fn may_miss_the_promise(report: &Value) {
     });
 }
 
+/// It has held in every run on an idle machine.
+#[test]
+fn the_default_edge_on_four_cores_keeps_70_percent() {
+    may_miss_the_promise(&bench(2, 2, &format!("{WARM} --as-installed")));
+}
+
 #[test]
 fn the_default_edge_on_four_cores_keeps_70_percent_by_plain_http() {
     may_miss_the_promise(&bench(2, 2, &format!("{WARM} --as-installed --via plain-http")));
@@ -77,7 +83,15 @@ fn an_edge_keeps_70_percent_under_many_kinds_of_attack_at_once() {
 
 #[test]
 fn a_cold_edge_keeps_70_percent() {
-    may_miss_the_promise(&bench(2, 2, COLD));
+    let report = bench(2, 2, COLD);
+    let rate = report["flooded"]["attack_per_second"].as_f64().unwrap();
+    may_fail("known issue: too weak a flood", || {
+        assert!(
+            rate >= 2e6,
+            "known issue: too weak a flood on this machine, at {rate:.0} a second"
+        );
+    });
+    may_miss_the_promise(&report);
 }
 
 /// Making the forgers' links is what takes time, and a trial is timed from the flood's start.
