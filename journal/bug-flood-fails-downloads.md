@@ -16,7 +16,7 @@ options of Linux 6.15 turned off. It has not run on 6.12 itself.
 **Cost:** a long reply starts from CUBIC's window.
 
 **Open:** a cold edge with one receive core, which lost two thirds of its packets, failed 5 downloads in one run of three. We did not find whether it lost
-its lease or its parent.
+its lease or its parent. In three more runs each, in turn, none failed, and it got 248-285 MB/s with this fix and the nudges, and 228-256 without.
 
 ## A crowd
 
