@@ -10,6 +10,6 @@ which has the revocation and not yet the new signatures.
 
 **Test.** `a_revocation_that_overtakes_a_requests_round_is_not_final`.
 
-**Cost.** One more round for a 410 that falls together with a revocation. While keys are revoked in every round for 8 s, such a request gets 504.
+**Cost.** One more round for a 410 that falls together with a revocation. While keys are revoked in every round for 8 s, such a request gets 504, as a tester saw at 350 ms.
 
 Found by: the promise check.

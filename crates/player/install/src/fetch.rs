@@ -244,13 +244,13 @@ impl Stream<'_> {
 
     /// The next piece of what has been asked for, or `None` if all of that has come.
     async fn next_piece(&mut self) -> Result<Option<Chunk>, Error> {
-        // After the limit was lowered, they are cut again.
-        let size = self.burst().unwrap_or(u64::MAX);
-        while let Some(Burst { ranges, .. }) = self.ahead.pop_back_if(|burst| burst.size > size) {
-            ranges.into_iter().rev().for_each(|range| self.unasked.push_front(range));
-        }
         let Some(reader) = &mut self.reader else { return Ok(None) };
         let mut piece = reader.next().await?;
+        // After the limit was lowered, they are all cut again.
+        if self.burst().is_some_and(|size| self.ahead.iter().any(|burst| burst.size > size)) {
+            let ranges = self.ahead.drain(..).flat_map(|burst| burst.ranges);
+            ranges.rev().for_each(|range| self.unasked.push_front(range));
+        }
         if piece.is_none()
             && let Some(burst) = self.ahead.pop_front()
         {
