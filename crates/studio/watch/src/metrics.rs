@@ -64,6 +64,14 @@ impl Metrics {
         self.get(name).unwrap_or(0.0)
     }
 
+    /// Whether an origin has every tree that it should, or that the catalogue's first `entries` need.
+    /// While publishing goes on, a far origin always lacks the last few.
+    pub fn has_trees(&self, entries: Option<u64>) -> bool {
+        let lacking = self.sum("under_replicated_trees") + self.sum("origin_entries_behind");
+        let whole = self.get("origin_whole_entries").zip(entries);
+        lacking == 0.0 || whole.is_some_and(|(whole, entries)| whole as u64 >= entries)
+    }
+
     /// The sum of the samples whose label `key` is `value`.
     pub fn sum_where(&self, name: &str, key: &str, value: &str) -> f64 {
         let chosen = self.by_label(name, key).filter(|(label, _)| *label == value);

@@ -145,14 +145,9 @@ impl Reading {
         )
     }
 
-    /// Whether it is healthy, and as an origin has every tree that it should, or that the catalogue's
-    /// first `entries` need. While publishing goes on, a far origin always lacks the last few.
+    /// Whether it is healthy, and as an origin [has its trees](Metrics::has_trees).
     pub fn is_whole(&self, entries: Option<u64>) -> bool {
-        let lacks =
-            |it: &Metrics| it.sum("under_replicated_trees") + it.sum("origin_entries_behind");
-        let has_those = |it: &Metrics| Some(it.get("origin_whole_entries")? as u64 >= entries?);
-        let has_all =
-            self.metrics.as_ref().is_some_and(|it| lacks(it) == 0.0 || has_those(it) == Some(true));
+        let has_all = self.metrics.as_ref().is_some_and(|it| it.has_trees(entries));
         self.health == Health::Healthy && (self.role != Role::Origin || has_all)
     }
 

@@ -3,7 +3,9 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use ridgeline_config::ClusterNode;
 use ridgeline_proof::{Label, Role};
+use ridgeline_watch::probe;
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
@@ -107,14 +109,14 @@ impl Rig {
     /// Goes by what the manual tells an operator to look at.
     async fn wait_until_whole(&self, nodes: &[Label]) -> Result<()> {
         let deadline = Instant::now() + WRITE_PATIENCE;
+        let read = |node: &ClusterNode| block_in_place(|| probe::metrics(node.admin)).ok();
+        let replicas = self.nodes.iter().filter(|node| node.role == Role::Registry);
+        let lengths = replicas.filter_map(|node| read(node)?.get("registry_catalogue_entries"));
+        let entries = lengths.map(|entries| entries as u64).max();
         for id in nodes {
             let node = self.node(id)?;
-            let lacks_nothing = || {
-                let page = block_in_place(|| ridgeline_watch::probe::metrics(node.admin));
-                let gauges = ["under_replicated_trees", "origin_entries_behind"];
-                page.is_ok_and(|page| gauges.iter().all(|gauge| page.get(gauge) == Some(0.0)))
-            };
-            while !(is_healthy(node) && (node.role != Role::Origin || lacks_nothing())) {
+            let has_trees = || read(node).is_some_and(|page| page.has_trees(entries));
+            while !(is_healthy(node) && (node.role != Role::Origin || has_trees())) {
                 anyhow::ensure!(Instant::now() < deadline, "{id} never said that it is whole");
                 sleep(HEALTH_POLL).await;
             }
