@@ -8,7 +8,7 @@ use serde_json::json;
 
 use super::player::kept;
 use super::{CHANNEL, MIB, Thing, downloaded, file, listing, make, small, versions};
-use crate::common::{BINARY, Mount, Outcome, noise, run, text};
+use crate::common::{BINARY, Mount, Outcome, Overlay, noise, run, text};
 
 #[test]
 fn an_install_spans_mounts_and_each_stages_its_own_files() {
@@ -160,4 +160,41 @@ fn the_kept_manifest_outlasts_a_power_cut() {
     let _after = mount(cut, "after");
     let manifest = |at: &str| fs::read(overlay.path(at).join(".ridgeline/manifest")).unwrap();
     assert_eq!(manifest("after"), manifest("game"));
+}
+
+/// The top of an install, on a disk that has room for 16 MiB and 64 files.
+fn small_disk(overlay: &Overlay) -> Mount {
+    Mount::new(overlay.path("game"), &["-t", "tmpfs", "-o", "size=16m,nr_inodes=64", "none"])
+}
+
+#[test]
+fn a_disk_that_has_filled_up_takes_an_update_that_fits_in_place_of_earlier_downloads() {
+    for is_preload in [false, true] {
+        let overlay = small();
+        let _game = small_disk(&overlay);
+        overlay.release("1", &[("a", file("1"))]);
+        overlay.update();
+        overlay.release("2", &[("a", file("1")), ("pack", Thing::File(noise(1, 4 * MIB)))]);
+        if is_preload {
+            overlay.line("update /studio/stable game --download-only").succeeds();
+        } else {
+            make(&overlay.path("game"), &[(".ridgeline/stage/left", Thing::File(noise(1, MIB)))]);
+        }
+        fs::write(overlay.path("game/video"), vec![1; 16 * MIB]).unwrap_err();
+
+        overlay.release("3", &[("a", file("3"))]);
+        overlay.update();
+        fs::remove_file(overlay.path("game/video")).unwrap();
+        overlay.assert_installed("3");
+    }
+}
+
+#[test]
+fn a_disk_that_has_no_room_for_more_files_is_not_blamed_on_their_names() {
+    let overlay = small();
+    let _game = small_disk(&overlay);
+    let names = Vec::from_iter((0..64).map(|number| format!("\u{e9}{number}")));
+    overlay.release("1", &Vec::from_iter(names.iter().map(|it| (it.as_str(), file("1")))));
+    let error = overlay.line("update /studio/stable game").fails_with(1);
+    assert!(error.contains("No space left") && !error.contains("does not allow"), "{error}");
 }

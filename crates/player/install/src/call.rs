@@ -1,18 +1,16 @@
 //! The order of one call's steps.
 
-use std::fs;
-use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures_util::future::join;
-use ridgeline_client::{Client, File};
+use ridgeline_client::{Client, File, Status};
 use ridgeline_proof::{KeyId, Kind, Name};
 use ridgeline_release::{Header, Manifest, ManifestError, Secret};
 
 use crate::changes::Changes;
 use crate::commit::{self, Committed, Prepared};
-use crate::error::{Error, at};
+use crate::error::Error;
 use crate::fetch::Fetcher;
 use crate::kept::Kept;
 use crate::lenders::Lenders;
@@ -87,6 +85,24 @@ struct Findings {
     gaps: Option<Gaps>,
     was_install: bool,
     other_game: bool,
+}
+
+/// The bytes of a call's manifests.
+struct Encoded {
+    /// With none, the installed release is wanted.
+    fetched: Option<Release>,
+    kept: Arc<Kept>,
+}
+
+impl Encoded {
+    fn wanted(&self) -> &[u8] {
+        self.fetched.as_ref().map_or(self.kept.installed_manifest(), Release::encoded)
+    }
+
+    /// The installed one, if it is not the one that is wanted.
+    fn previous(&self) -> Option<&[u8]> {
+        Some(self.kept.installed_manifest()).filter(|it| *it != self.wanted())
+    }
 }
 
 /// What earlier calls have left in the install's own folder.
@@ -318,42 +334,33 @@ impl Call {
         watcher: Watcher,
     ) -> Result<(Arc<Work>, Findings), Error> {
         let (call, fetched, kept) = (self.clone(), remote.cloned(), kept.clone());
-        let (manifest, old) = blocking(&site, move |site| call.adopt(site, fetched, &kept)).await?;
+        let adopt = move |site: &Site| call.adopt(site, fetched, kept);
+        let (manifest, old, encoded) = blocking(&site, adopt).await?;
         let (release, launcher) = (self.release.clone(), self.options.launcher.clone());
         let work = Arc::new(Work { site, release, manifest, watcher, launcher });
         let call = self.clone();
-        let findings = blocking(&work, move |work| call.examine(work, old.as_ref())).await?;
+        let examine = move |work: &Work| call.examine(work, old.as_ref(), &encoded);
+        let findings = blocking(&work, examine).await?;
         Ok((work, findings))
     }
 
-    /// Stores the release's manifest for the commit. Gives it, and the installed one if that differs.
+    /// Gives the release's manifest, and the installed one if that differs.
     fn adopt(
         &self,
         site: &Site,
         fetched: Option<Release>,
-        kept: &Kept,
-    ) -> Result<(Arc<Manifest>, Option<Manifest>), Error> {
-        let installed = kept.installed_manifest();
-        let (manifest, encoded) = match &fetched {
-            Some(fetched) => (fetched.manifest().clone(), fetched.encoded()),
-            None => (Arc::new(self.installed_manifest(site, kept)?), installed),
+        kept: Arc<Kept>,
+    ) -> Result<(Arc<Manifest>, Option<Manifest>, Encoded), Error> {
+        let manifest = match &fetched {
+            Some(fetched) => fetched.manifest().clone(),
+            None => Arc::new(self.installed_manifest(site, &kept)?),
         };
         if site.ignores_case() {
             manifest.check_folded()?;
         }
-        let old = (installed != encoded).then(|| Manifest::decode(installed).ok()).flatten();
-        if self.mode.commits() {
-            let write = |path: PathBuf, bytes| {
-                let synced =
-                    |mut file: fs::File| file.write_all(bytes).and_then(|()| file.sync_all());
-                fs::File::create(&path).and_then(synced).map_err(at(&path))
-            };
-            write(site.new_manifest(), encoded)?;
-            if old.is_some() {
-                write(site.previous_manifest(), installed)?;
-            }
-        }
-        Ok((manifest, old))
+        let encoded = Encoded { fetched, kept };
+        let old = encoded.previous().and_then(|it| Manifest::decode(it).ok());
+        Ok((manifest, old, encoded))
     }
 
     /// The manifest that the last commit left, to verify a retired release by. The record has a
@@ -372,8 +379,16 @@ impl Call {
     }
 
     /// Surveys the folder, refuses what must be refused, and stages what the disk can lend.
-    fn examine(&self, work: &Work, old: Option<&Manifest>) -> Result<Findings, Error> {
+    fn examine(
+        &self,
+        work: &Work,
+        old: Option<&Manifest>,
+        encoded: &Encoded,
+    ) -> Result<Findings, Error> {
         let Work { site, manifest, release, watcher, .. } = work;
+        let store = || site.store_manifests(encoded.wanted(), old.and(encoded.previous()));
+        // Before the survey, so that a pause during it loses no download.
+        let stored = self.mode.commits().then(store);
         let (record, manifests) = (Record::read(&site.root)?, [manifest, old.unwrap_or(manifest)]);
         let survey = Survey::take(site, &record, manifests, !self.mode.verifies(), watcher)?;
         let followed = site.channels()?.iter().any(|known| Some(known) == self.channel.as_ref());
@@ -385,8 +400,14 @@ impl Call {
             return Err(Error::OtherGame { folder, installed, release });
         }
         let changes = survey.changes(site, manifest);
-        if self.mode.commits() {
-            preflight::check(work, &survey, &changes)?;
+        let check = |()| preflight::check(work, &survey, &changes);
+        match stored.map_or(Ok(()), |stored| stored.and_then(check)) {
+            // What earlier calls have left may be all that is in the way.
+            Err(error) if error.status() == Status::DiskFull => {
+                site.tidy();
+                stage::make_room(work, &survey).and_then(|()| store()).and_then(check)?
+            }
+            checked => checked?,
         }
         let copy = || stage::copy(work, &survey, self.mode.commits());
         let gaps = (self.mode != Mode::Inspect).then(copy).transpose()?;

@@ -118,3 +118,15 @@ impl Error {
 pub(crate) fn at(path: &Path) -> impl Fn(io::Error) -> Error {
     move |cause| Error::Disk { path: path.to_owned(), cause }
 }
+
+/// The error of a trial at `path`, which is `refusal` unless the disk is only full.
+pub(crate) fn of_trial(
+    path: PathBuf,
+    cause: io::Error,
+    refusal: fn(PathBuf, io::Error) -> Error,
+) -> Error {
+    match Status::of_disk(&cause) {
+        Status::DiskFull => Error::Disk { path, cause },
+        _ => refusal(path, cause),
+    }
+}

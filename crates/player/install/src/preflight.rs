@@ -9,7 +9,7 @@ use ridgeline_release::{Entry, Node};
 
 use crate::changes::{Changes, parent};
 use crate::commit::make_link;
-use crate::error::{Error, at};
+use crate::error::{Error, at, of_trial};
 use crate::record::Shipped;
 use crate::running;
 use crate::spelling::{self, ShortNames};
@@ -42,7 +42,9 @@ pub(crate) fn check(work: &Work, survey: &Survey, changes: &Changes) -> Result<(
         let (full, volume) = (site.root.join(path), site.volume(path));
         if matches!(node, Node::Link(_)) && links_tried.insert(volume.own()) {
             let made = volume.scratch().and_then(|it| make_link("none", &it.join("link"), false));
-            made.map_err(|cause| Error::NoLinks { path: full.clone(), cause })?;
+            made.map_err(|cause| {
+                of_trial(full, cause, |path, cause| Error::NoLinks { path, cause })
+            })?;
         }
     }
     let placed = changes.place.par_iter().map(|&at| site.root.join(&manifest.entries()[at].path));

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::{self, File, Metadata, TryLockError};
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -224,6 +224,16 @@ impl Site {
     /// The manifest of the release that is being staged.
     pub fn new_manifest(&self) -> PathBuf {
         self.own.join(NEW_MANIFEST)
+    }
+
+    /// Stores the manifest for the commit, and the one that it will replace.
+    pub fn store_manifests(&self, new: &[u8], previous: Option<&[u8]>) -> Result<(), Error> {
+        let write = |path: PathBuf, bytes| {
+            let synced = |mut file: File| file.write_all(bytes).and_then(|()| file.sync_all());
+            File::create(&path).and_then(synced).map_err(at(&path))
+        };
+        write(self.new_manifest(), new)?;
+        previous.map_or(Ok(()), |bytes| write(self.previous_manifest(), bytes))
     }
 
     /// Where a chain of deltas keeps what one makes for the next.

@@ -14,7 +14,7 @@ use ridgeline_release::{
 };
 
 use crate::changes::{Changes, name, parent};
-use crate::error::{Error, at};
+use crate::error::{Error, at, of_trial};
 use crate::inode::identity;
 use crate::limits::PLAIN_NAME_BYTES_MAX;
 use crate::work::Work;
@@ -57,7 +57,9 @@ fn try_names(root: &Path, trial: &Path, paths: &[&str]) -> Result<(), Error> {
         "" => &[STATE_FOLDER, LOCAL_FOLDER],
         _ => &[LOCAL_FOLDER],
     };
-    let refused = |path: &str, cause| Error::NameRefused { path: root.join(path), cause };
+    let refused = |path: &str, cause| {
+        of_trial(root.join(path), cause, |path, cause| Error::NameRefused { path, cause })
+    };
     let all = || own.iter().chain(paths).copied();
     for path in all() {
         if let Some(why) = windows_objection(name(path)).filter(|_| cfg!(windows)) {

@@ -47,7 +47,7 @@ pub(crate) fn copy(work: &Work, survey: &Survey, write: bool) -> Result<Gaps, Er
     }
     let room = jobs.iter().map(Job::space_needed).sum();
     if write {
-        work.site.make_room(jobs.iter().map(|job| (job.staged.as_path(), job.space_needed())))?;
+        check_room(work, &jobs)?;
     }
     let local = Places::new(survey.found.iter().filter_map(|(path, found)| {
         Some((work.site.root.join(path), placed(&found.content()?.chunks)))
@@ -61,6 +61,15 @@ pub(crate) fn copy(work: &Work, survey: &Survey, write: bool) -> Result<Gaps, Er
     let first = jobs.iter().zip(&missing).find(|(_, it)| !it.is_empty()).map(|(job, _)| job.entry);
     let wanted = Wanted::new(Places::new(jobs.iter().map(|job| job.staged.clone()).zip(missing)));
     Ok(Gaps { wanted, local, first, room, fetched_per_missing })
+}
+
+/// Deletes the staged files that nobody wants, and fails if the wanted ones have no room even so.
+pub(crate) fn make_room(work: &Work, survey: &Survey) -> Result<(), Error> {
+    check_room(work, &plan(work, survey, true)?)
+}
+
+fn check_room(work: &Work, jobs: &[Job]) -> Result<(), Error> {
+    work.site.make_room(jobs.iter().map(|job| (job.staged.as_path(), job.space_needed())))
 }
 
 /// Says that [`check`] found each staged file to have its digest. A commit needs one.
