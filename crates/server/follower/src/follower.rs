@@ -329,11 +329,6 @@ impl Follower {
         self.0.permits.load().granted(now.counting_pauses(), key).map(drop)
     }
 
-    /// How many keys [`Follower::may_use`] refuses as revoked.
-    pub fn revocations(&self) -> usize {
-        self.0.permits.load().revocations
-    }
-
     /// Like [`Follower::may_use`], and gives the key.
     pub fn granted(&self, now: Time, key: KeyId) -> Result<GrantedKey, Refusal> {
         self.0.permits.load().granted(now.counting_pauses(), key).cloned()

@@ -71,8 +71,6 @@ pub struct Permits {
     until: Time,
     /// `None` for a revoked key.
     keys: Arc<HashMap<KeyId, Option<GrantedKey>>>,
-    /// How many of those are revoked.
-    pub revocations: usize,
     /// For each key that has just been revoked, the end of the last lease under which it was valid.
     last_leases: Arc<HashMap<KeyId, Time>>,
 }
@@ -121,8 +119,7 @@ impl Lease {
     /// No lease, and what an earlier run knew: the registry's mark and the revoked keys.
     pub fn new(anchor: PublicKey, mark: Option<Mark>, revoked: BTreeSet<KeyId>) -> Self {
         let keys = Arc::new(revoked.iter().map(|&key| (key, None)).collect());
-        let (permits, unpurged) =
-            (Permits { keys, revocations: revoked.len(), ..Permits::default() }, revoked.clone());
+        let (permits, unpurged) = (Permits { keys, ..Permits::default() }, revoked.clone());
         let replicas = Replicas::default();
         Self { anchor, mark, marked: Time::ZERO, view: None, replicas, revoked, unpurged, permits }
     }
@@ -258,7 +255,6 @@ impl Lease {
         });
         let revoked = self.revoked.iter().map(|&key| (key, None));
         self.permits.keys = Arc::new(live.chain(revoked).collect());
-        self.permits.revocations = self.permits.keys.values().filter(|key| key.is_none()).count();
     }
 
     fn extend(&mut self) {

@@ -151,17 +151,16 @@ async fn find_again(
     why: Refusal,
 ) -> Result<Listed, Refusal> {
     let directory = connection.directory();
-    let revocations = directory.revocations();
+    let was_revoked = directory.may_use(Time::now(), begun.file.key) == Err(Refusal::Revoked);
     let has_caught_up = is_about_keys(why) && {
         let news = select(directory.catch_up(), signed_again(directory, &begun).boxed_local());
         matches!(timeout(ROUND_WAIT_MAX, news).await, Ok(Either::Left(_)))
     };
-    let found = directory.file(Time::now(), begun.file.name_id()).await;
-    let is_fresh = has_caught_up && directory.revocations() == revocations;
+    let found = directory.binding(Time::now(), begun.file.name_id()).await;
     match (Fate::of(&begun.file, &found), found) {
         (Fate::Withdrawn, _) => return Err(Refusal::NotFound),
         (_, Ok(listed)) if listed.position != begun.position => return Ok(listed),
-        (_, Err(Refusal::Revoked)) if is_fresh => return Err(Refusal::Revoked),
+        (_, Ok(_)) if was_revoked && has_caught_up => return Err(Refusal::Revoked),
         _ => {}
     }
     if directory.may_use(Time::now(), begun.file.key) == Err(Refusal::Unavailable) {

@@ -7,7 +7,7 @@ use futures_util::FutureExt;
 use futures_util::future::select;
 use hyper::StatusCode;
 use ridgeline_proof::limits::LEASE;
-use ridgeline_proof::{Kind, Name, Time};
+use ridgeline_proof::{KeyId, Kind, Name, Time};
 use ridgeline_relay::{Directory, Listed};
 use ridgeline_wire::Refusal;
 use tokio::time::{sleep, timeout};
@@ -28,7 +28,16 @@ enum Heard {
 /// The file bound to `name`, or else the one that `name` reaches through a channel.
 pub(crate) async fn file(connection: &Connection, name: &Name) -> Result<Listed, StatusCode> {
     let (directory, earlier_target) = (connection.directory(), Cell::new(None));
-    settle(connection, async |heard| match directory.file(Time::now(), name.id()).await {
+    let revoked = Cell::new(None);
+    let usable = async |name: &Name| {
+        let listed = directory.binding(Time::now(), name.id()).await?;
+        let allowed = directory.may_use(Time::now(), listed.file.key);
+        if allowed == Err(Refusal::Revoked) {
+            revoked.set(Some(listed.file.key));
+        }
+        allowed.map(|()| listed)
+    };
+    settle(connection, &revoked, async |heard| match usable(name).await {
         Err(Refusal::NotFound) if heard == Heard::AllButBindings => {
             through_closed_channel(directory, name).await
         }
@@ -36,7 +45,7 @@ pub(crate) async fn file(connection: &Connection, name: &Name) -> Result<Listed,
             let caught_up = heard == Heard::All;
             let target = through_channel(directory, name).ok_or(Refusal::NotFound)?;
             let is_old = earlier_target.replace(Some(target.id())) == Some(target.id());
-            let reached = directory.file(Time::now(), target.id()).await;
+            let reached = usable(&target).await;
             let stood_still = is_old && through_channel(directory, name) == Some(target);
             match reached {
                 // The name itself may just have been published, and would then win.
@@ -56,7 +65,7 @@ pub(crate) async fn file(connection: &Connection, name: &Name) -> Result<Listed,
 /// Where `channel` points.
 pub(crate) async fn channel(connection: &Connection, channel: &Name) -> Result<Name, StatusCode> {
     let directory = connection.directory();
-    settle(connection, async |heard| {
+    settle(connection, &Cell::default(), async |heard| {
         let release = directory.channel(channel.id()).ok_or(Refusal::NotFound)?;
         (heard != Heard::Little).then_some(release).ok_or(Refusal::Stale)
     })
@@ -65,8 +74,10 @@ pub(crate) async fn channel(connection: &Connection, channel: &Name) -> Result<N
 
 /// Tries `find`. A negative answer may be stale, so it then waits for a round and tries again. So
 /// does [`Refusal::Stale`], which stands for a likely answer, and which false names cannot crowd out.
+/// When `find` says that a key is revoked, it puts that key in `revoked`.
 async fn settle<T>(
     connection: &Connection,
+    revoked: &Cell<Option<KeyId>>,
     find: impl AsyncFn(Heard) -> Result<T, Refusal>,
 ) -> Result<T, StatusCode> {
     let first = find(Heard::Little).await;
@@ -87,11 +98,12 @@ async fn settle<T>(
     };
     let rounds = async {
         loop {
-            let revocations = connection.directory().revocations();
+            let revoked_before = revoked.get();
             connection.directory().catch_up().await;
             match find(Heard::All).await {
                 Err(Refusal::Stale) => {}
-                Err(Refusal::Revoked) if connection.directory().revocations() != revocations => {}
+                // The keys may be from a later round, whose entries sign the name again.
+                Err(Refusal::Revoked) if revoked.get() != revoked_before => {}
                 settled => return settled.map_err(status_of),
             }
         }

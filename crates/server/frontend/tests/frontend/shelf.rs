@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, ready};
+use futures_util::future::BoxFuture;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use ridgeline_proof::testing::{TestFile, TestKey, name};
 use ridgeline_proof::{BoundFile, GrantedKey, KeyId, Name, NameId, Tables, Time};
@@ -104,6 +104,15 @@ impl State {
         self.channels.insert(name(channel).id(), name(release));
     }
 
+    fn binding(&self, name: NameId) -> Result<Listed, Refusal> {
+        if self.is_applying || self.is_behind {
+            return Err(Refusal::Busy);
+        }
+        let edition = self.retired.len() as u64;
+        let live = self.files.get(&name).filter(|_| !self.retired.contains(&name));
+        live.map(|(it, _)| Listed { edition, ..it.clone() }).ok_or(Refusal::NotFound)
+    }
+
     fn may_use(&self, key: KeyId) -> Result<(), Refusal> {
         match (self.lease_lapsed, self.revoked.contains(&key)) {
             (true, _) => Err(Refusal::Unavailable),
@@ -153,23 +162,18 @@ impl Directory for Shelf {
         state.may_use(key).map(|()| state.keys[&key].clone())
     }
 
-    fn revocations(&self) -> usize {
-        self.state().revoked.len()
-    }
-
     fn tables(&self) -> Option<Tables> {
         Some(Tables::default())
     }
 
     fn file(&self, _: Time, name: NameId) -> Lookup<Listed> {
         let state = self.state();
-        if state.is_applying || state.is_behind {
-            return Err(Refusal::Busy).into();
-        }
-        let edition = state.retired.len() as u64;
-        let live = state.files.get(&name).filter(|_| !state.retired.contains(&name));
-        let listed = live.map(|(it, _)| Listed { edition, ..it.clone() }).ok_or(Refusal::NotFound);
-        listed.and_then(|listed| state.may_use(listed.file.key).map(|()| listed)).into()
+        state.binding(name).and_then(|it| state.may_use(it.file.key).map(|()| it)).into()
+    }
+
+    fn binding(&self, _: Time, name: NameId) -> Lookup<Listed> {
+        let state = self.state();
+        if state.lease_lapsed { Err(Refusal::Unavailable) } else { state.binding(name) }.into()
     }
 
     fn edition(&self, _: Time) -> Result<u64, Refusal> {
@@ -196,6 +200,7 @@ impl Directory for Shelf {
             return std::future::pending().boxed();
         }
         std::mem::take(&mut state.unheard).into_iter().for_each(|change| change(&mut state));
-        ready(()).boxed()
+        // Like a real round, it lets time-outs run.
+        tokio::task::yield_now().boxed()
     }
 }

@@ -11,6 +11,7 @@ use ridgeline_wire::Refusal;
 use crate::asks::{Asker, run};
 use crate::harness::{Edge, PATIENCE, eventually};
 use crate::revocation::{revoke, slow_reader};
+use crate::shelf::State;
 
 const PATCH: &str = "/studio/patch";
 
@@ -83,7 +84,7 @@ fn a_request_that_waits_while_the_key_is_replaced_gets_the_file() {
     client.send("GET", PATCH, &[]);
     sleep(SWEEP_EVERY);
     let again = bytes.clone();
-    let sign_again = move |state: &mut crate::shelf::State| {
+    let sign_again = move |state: &mut State| {
         state.publish_at(PATCH, &again, 0, Some(1));
     };
     edge.shelf.state().unheard.push(Box::new(sign_again));
@@ -142,4 +143,38 @@ fn a_revocation_that_overtakes_a_requests_round_is_not_final() {
     client.send("GET", PATCH, &[]);
     let reply = client.reply();
     assert_eq!((reply.status, &reply.body[..]), (200, &bytes[..]));
+}
+
+/// Has each further round bring the revocation of another publisher's key.
+fn revoke_in_every_round(state: &mut State, number: u32) {
+    state.unheard.push(Box::new(move |state| {
+        state.revoked.insert(TestKey::new("other", number).row.id);
+        revoke_in_every_round(state, number + 1);
+    }));
+}
+
+#[test]
+fn a_revoked_name_is_gone_while_other_keys_are_revoked_without_pause() {
+    let edge = Edge::start();
+    edge.publish(PATCH, 100);
+    edge.shelf.state().point("/studio/stable", PATCH);
+    revoke(&edge, "studio");
+    revoke_in_every_round(&mut edge.shelf.state(), 0);
+    assert_eq!([PATCH, "/studio/stable"].map(|path| edge.get(path, &[]).status), [410; 2]);
+}
+
+#[test]
+fn a_request_that_waits_for_its_first_bytes_is_not_held_up_by_other_keys_revocations() {
+    let edge = Edge::start();
+    edge.publish(PATCH, 200_000);
+    edge.shelf.state().stuck = Some(name(PATCH).id());
+    let mut client = edge.connect();
+    client.send("GET", PATCH, &[]);
+    sleep(SWEEP_EVERY);
+    revoke(&edge, "studio");
+    revoke_in_every_round(&mut edge.shelf.state(), 0);
+    ridgeline_follower::Observer::revoked(&*edge.relay, &[TestKey::new("studio", 0).row.id]);
+    edge.shelf.unstick();
+    assert_eq!(client.reply().status, 410);
+    assert!(edge.shelf.state().rounds <= 3, "one for the read, and up to two for the name");
 }

@@ -81,6 +81,17 @@ impl Followed {
     }
 
     fn listed(&self, now: Time, name: &NameId, reach: Reach) -> Result<Listed, Lack> {
+        let (listed, usable) = self.bound(now, name, reach)?;
+        Ok(usable.map(|()| listed)?)
+    }
+
+    /// A name's binding, and whether its key may be used.
+    fn bound(
+        &self,
+        now: Time,
+        name: &NameId,
+        reach: Reach,
+    ) -> Result<(Listed, Result<(), Refusal>), Lack> {
         let (edition, was_refilling) = (self.edition(now), self.follower.is_refilling());
         let borrowed = self.follower.borrowed(*name, None);
         let latest = match self.follower.will_withdraw(*name) {
@@ -103,20 +114,19 @@ impl Followed {
                 _ => Listed { position: latest.position, file, edition },
             })
         });
-        match &listed {
-            Ok(listed) => self.follower.may_use(now, listed.file.key).inspect_err(|why| {
-                if *why == Refusal::Revoked {
-                    self.follower.borrow(*name, listed.position, None);
-                }
-            })?,
-            Err(_) if !self.follower.leased(now) => Err(Refusal::Unavailable)?,
+        let listed = listed.map_err(|lack| match lack {
+            _ if !self.follower.leased(now) => Refusal::Unavailable.into(),
             // A catalogue that is filling again lacks names that exist.
-            Err(Lack::Refused(_)) if was_refilling || self.follower.is_refilling() => {
-                Err(Refusal::Busy)?;
+            Lack::Refused(_) if was_refilling || self.follower.is_refilling() => {
+                Refusal::Busy.into()
             }
-            Err(_) => {}
+            lack => lack,
+        })?;
+        let usable = self.follower.may_use(now, listed.file.key);
+        if usable == Err(Refusal::Revoked) {
+            self.follower.borrow(*name, listed.position, None);
         }
-        listed
+        Ok((listed, usable))
     }
 
     /// Proves a name's latest entry in the catalogue of `size` entries, and says whether it is a
@@ -212,10 +222,6 @@ impl Directory for Followed {
         self.follower.may_use(now, key)
     }
 
-    fn revocations(&self) -> usize {
-        self.follower.revocations()
-    }
-
     fn granted(&self, now: Time, key: KeyId) -> Result<GrantedKey, Refusal> {
         self.follower.granted(now, key)
     }
@@ -226,6 +232,13 @@ impl Directory for Followed {
 
     fn file(&self, now: Time, name: NameId) -> Lookup<Listed> {
         self.consult(now, move |this, now, reach| this.listed(now, &name, reach))
+    }
+
+    fn binding(&self, now: Time, name: NameId) -> Lookup<Listed> {
+        self.consult(now, move |this, now, reach| match this.bound(now, &name, reach)? {
+            (listed, Ok(()) | Err(Refusal::Revoked)) => Ok(listed),
+            (_, Err(why)) => Err(why.into()),
+        })
     }
 
     fn edition(&self, now: Time) -> Result<u64, Refusal> {

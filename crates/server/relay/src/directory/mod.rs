@@ -64,15 +64,16 @@ pub trait Directory: Send + Sync + 'static {
     /// The key, on the same conditions.
     fn granted(&self, now: Time, key: KeyId) -> Result<GrantedKey, Refusal>;
 
-    /// How many keys are known to be revoked. The keys can be newer than the catalogue, so a name is
-    /// surely revoked only if this has not changed since before the last [`Directory::catch_up`].
-    fn revocations(&self) -> usize;
-
     /// The newest tables known, however old.
     fn tables(&self) -> Option<Tables>;
 
     /// A name's binding, if it may be served. A refusal may be out of date.
     fn file(&self, now: Time, name: NameId) -> Lookup<Listed>;
+
+    /// The same, but a binding under a revoked key is given too. The keys can be newer than the
+    /// catalogue, so the name is surely revoked only if that key was before the last
+    /// [`Directory::catch_up`].
+    fn binding(&self, now: Time, name: NameId) -> Lookup<Listed>;
 
     /// A count that rises whenever a name may have been withdrawn. `Busy` at an edge whose catalogue
     /// is too old to tell, which then sends no content.
