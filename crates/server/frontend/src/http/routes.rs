@@ -72,7 +72,10 @@ async fn named_file(
         let found = resolve::file(connection, &name).await?;
         match file::respond(connection, request, &name, found).await {
             // Only `resolve` may say these.
-            Err(StatusCode::NOT_FOUND | StatusCode::GONE) => {}
+            Err(StatusCode::NOT_FOUND | StatusCode::GONE) => {
+                // The response that was given up has ended its own wait.
+                connection.activity.kept_waiting.set(true);
+            }
             outcome => return outcome,
         }
     }

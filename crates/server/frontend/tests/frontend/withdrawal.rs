@@ -4,7 +4,7 @@
 use std::io::{ErrorKind, Read};
 use std::thread::sleep;
 
-use ridgeline_frontend::limits::{NEW_KEY_WAIT, QUIET_MAX, SWEEP_EVERY};
+use ridgeline_frontend::limits::{FIRST_ANSWER_WITHIN, NEW_KEY_WAIT, QUIET_MAX, SWEEP_EVERY};
 use ridgeline_proof::testing::{TestKey, name};
 use ridgeline_wire::Refusal;
 
@@ -177,4 +177,18 @@ fn a_request_that_waits_for_its_first_bytes_is_not_held_up_by_other_keys_revocat
     edge.shelf.unstick();
     assert_eq!(client.reply().status, 410);
     assert!(edge.shelf.state().rounds <= 3, "one for the read, and up to two for the name");
+}
+
+#[test]
+fn a_request_whose_name_is_looked_up_again_gets_a_status_however_long_that_takes() {
+    let edge = Edge::start();
+    edge.publish(PATCH, 200_000);
+    edge.shelf.state().stuck = Some(name(PATCH).id());
+    let mut client = edge.connect();
+    client.send("GET", PATCH, &[]);
+    sleep(FIRST_ANSWER_WITHIN / 2);
+    edge.shelf.state().rounds_hang = true;
+    edge.shelf.state().retire(PATCH);
+    edge.shelf.unstick();
+    assert_eq!(client.reply().status, 504);
 }
