@@ -88,9 +88,11 @@ fn a_dishonest_parent_gets_nothing_through_and_the_other_takes_over() {
     let mut overlay = start(|_| {});
     let vices = [
         ("alter-payloads", "relay_shuns"),
-        ("invent-roots", "relay_shuns"),
+        // An honest parent that has another binding of the name sends the like.
+        ("invent-roots", "relay_drops"),
         ("say-not-found", "relay_drops"),
         ("stall", "relay_failovers"),
+        ("alter-proofs", "relay_shuns"),
     ];
     for (seed, (vice, metric)) in (0..).zip(vices) {
         overlay.tweak(&Tweak::env("core-0", "RIDGELINE_LAB", vice)).unwrap();

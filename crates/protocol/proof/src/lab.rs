@@ -15,7 +15,7 @@
 //!
 //! | Other switch | Effect |
 //! |---|---|
-//! | `alter-payloads`, `invent-roots`, `stall`, `say-not-found` | A relay answers asks dishonestly |
+//! | `alter-payloads`, `alter-proofs`, `invent-roots`, `stall`, `say-not-found` | A relay answers asks dishonestly |
 //! | `replay-bulletins`, `withhold-keys`, `local-for-full` | A core lies in rounds |
 //! | `receipts-outlive-disk` | The registry takes receipts from before an origin's restart |
 //! | `level-0` | A node's control links are those of version 0.2 |

@@ -79,7 +79,8 @@ pub enum Invalid {
     /// side has yet to hear that the name was signed again, so it is not proof of forgery.
     #[error("the proof is under another key than its name")]
     OtherKey,
-    /// The proof names a root that the binding does not.
+    /// The proof names a root that the binding does not. Nor is this proof of forgery, since the name
+    /// may have been freed and published again.
     #[error("the proof names a root that its name is not bound to")]
     UnknownRoot,
     /// The hash path does not lead to the trusted root.

@@ -99,8 +99,6 @@ impl ProvenRun {
         }
         let (root, rest) = encoded.split_first_chunk().ok_or(Invalid::Malformed)?;
         let (key, rest) = rest.split_first_chunk().ok_or(Invalid::Malformed)?;
-        let (hashes, []) = rest.as_chunks() else { return Err(Invalid::Malformed) };
-        let (payloads, path) = hashes.split_at_checked(indexes.len()).ok_or(Invalid::Malformed)?;
         if KeyId(*key) != file.key {
             return Err(Invalid::OtherKey);
         }
@@ -109,6 +107,8 @@ impl ProvenRun {
         if !roots.iter().map(|root| root.root).eq(listed) || roots[0].root != Hash(*root) {
             return Err(Invalid::UnknownRoot);
         }
+        let (hashes, []) = rest.as_chunks() else { return Err(Invalid::Malformed) };
+        let (payloads, path) = hashes.split_at_checked(indexes.len()).ok_or(Invalid::Malformed)?;
         let leaf =
             |(index, hash): (u32, &[u8; 32])| file.file_id().leaf(index, &PayloadHash(*hash));
         let mut leaves = indexes.clone().zip(payloads).map(leaf);

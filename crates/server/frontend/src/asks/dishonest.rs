@@ -14,10 +14,12 @@ pub(super) fn denies() -> bool {
 }
 
 pub(super) fn proof(honest: Bytes) -> Bytes {
-    match lab::switch("invent-roots") {
-        true => [&random_bytes::<32>(), &honest[32..]].concat().into(),
-        false => honest,
-    }
+    let altered = match () {
+        _ if lab::switch("invent-roots") => 0..32,
+        _ if lab::switch("alter-proofs") => honest.len() - 32..honest.len(),
+        _ => return honest,
+    };
+    [&honest[..altered.start], &random_bytes::<32>(), &honest[altered.end..]].concat().into()
 }
 
 pub(super) fn payload(honest: &[u8]) -> Option<Vec<u8>> {

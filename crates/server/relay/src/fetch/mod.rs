@@ -53,7 +53,7 @@ struct Fetch {
     asked_at: Time,
     /// The current parent's proof has verified.
     proven: bool,
-    /// A parent has the name under another key, so one of the two is behind.
+    /// A parent has another binding of the name, so one of the two is behind.
     is_disputed: bool,
 }
 
@@ -157,7 +157,7 @@ impl Fetcher {
         self.backlog.time()
     }
 
-    /// Has `claim` filled by a parent, or fails it: as `Stale` if the name seems to have been signed
+    /// Has `claim` filled by a parent, or fails it: as `Stale` if the name seems to have been bound
     /// again.
     pub fn fetch(&mut self, now: Time, claim: Claim, roots: RunRoots) {
         self.backlog.add(claim.bytes_left());

@@ -164,8 +164,8 @@ impl Fetcher {
                     Ok(()) => {
                         (parent.progress_at, parent.refusals, parent.suspect) = (now, 0, false)
                     }
-                    // One of us has yet to hear that the name was signed again.
-                    Err(Invalid::OtherKey) => {
+                    // One of us has yet to hear that the name was signed again, or freed and published.
+                    Err(Invalid::OtherKey | Invalid::UnknownRoot) => {
                         self.handle_refusal(now, id, header.id, Refusal::Stale)
                     }
                     Err(invalid) => return Err(invalid.into()),
@@ -257,7 +257,7 @@ impl Fetcher {
         if parent.refusals >= REFUSALS_MAX {
             self.avoid(now, id, "keeps refusing");
         }
-        fetch.is_disputed |= matches!(why, Refusal::Stale | Refusal::Revoked);
+        fetch.is_disputed |= matches!(why, Refusal::Stale | Refusal::Revoked | Refusal::PastEnd);
         fetch.tried.push(id);
         self.route(now, fetch);
     }

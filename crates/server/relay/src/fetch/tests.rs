@@ -4,9 +4,10 @@ use std::task::Waker;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use ridgeline_proof::limits::PROOF_HEADER_BYTES;
 use ridgeline_proof::testing::{label, member};
 use ridgeline_proof::{Publisher, Role};
-use ridgeline_wire::frame::{Header, Kind};
+use ridgeline_wire::frame::{HEADER_BYTES, Header, Kind};
 
 use super::*;
 use crate::limits::{AVOID_FIRST, IDLE_AFTER, LATE_AFTER, LEAVE_REGION_AFTER, TICK, silent_after};
@@ -22,6 +23,16 @@ struct Edge {
     sample: Sample,
     now: Time,
     readers: Vec<Weak<Run>>,
+}
+
+fn frames(sample: &Sample, id: u32, span: Span) -> Vec<u8> {
+    let frame = |kind, body: &[u8], last| {
+        [&Header { id, kind, length: body.len(), last }.encode(), body].concat()
+    };
+    let (proof, payloads) =
+        (&sample.signed.proofs[span.run() as usize], sample.signed.payloads(span.indexes()));
+    let data = (!payloads.is_empty()).then(|| frame(Kind::Data, &payloads, true));
+    [frame(Kind::Proof, proof, data.is_none()), data.unwrap_or_default()].concat()
 }
 
 impl Edge {
@@ -69,15 +80,7 @@ impl Edge {
     }
 
     fn frames(&self, id: u32, span: Span) -> Vec<u8> {
-        let frame = |kind, body: &[u8], last| {
-            [&Header { id, kind, length: body.len(), last }.encode(), body].concat()
-        };
-        let (proof, payloads) = (
-            &self.sample.signed.proofs[span.run() as usize],
-            self.sample.signed.payloads(span.indexes()),
-        );
-        let data = (!payloads.is_empty()).then(|| frame(Kind::Data, &payloads, true));
-        [frame(Kind::Proof, proof, data.is_none()), data.unwrap_or_default()].concat()
+        frames(&self.sample, id, span)
     }
 
     /// Says whether the connection stays.
@@ -410,4 +413,31 @@ fn a_parent_that_trickles_proofs_loses_all_of_its_asks_within_seconds() {
         }
     }
     assert_eq!(wanted.iter().filter(|(run, ..)| !edge.is_whole(run)).count(), 0);
+}
+
+/// The name was freed and published again, and either the parents or this edge have yet to hear.
+#[test]
+fn parents_that_have_other_content_under_the_name_are_not_shunned() {
+    for length in [16 * MIB - 1, 100] {
+        let mut edge = Edge::new();
+        let (run, mut parent, mut id, _) = edge.want(0);
+        let other = Sample::new(0, 0, length);
+        for _ in 0..3 {
+            let span = Span::starting(other.file.run_indexes(0));
+            assert!(edge.hear(parent, &frames(&other, id, span)), "{length}");
+            edge.asks().into_iter().for_each(|ask| (parent, id, _) = ask);
+        }
+        assert_eq!(edge.fetcher.shunned(edge.now), 0);
+        assert!(matches!(run.wait(&(0..64), Waker::noop()), Wait::Failed(Refusal::Stale)));
+    }
+}
+
+#[test]
+fn a_parent_that_alters_a_proof_is_shunned() {
+    let mut edge = Edge::new();
+    let (_run, forger, id, span) = edge.want(0);
+    let mut frames = edge.frames(id, span);
+    frames[HEADER_BYTES + PROOF_HEADER_BYTES] ^= 1;
+    assert!(!edge.hear(forger, &frames));
+    assert_eq!(edge.fetcher.shunned(edge.now), 1);
 }
