@@ -61,3 +61,31 @@ fn a_change_is_not_passed_over_for_an_earlier_file_with_a_higher_serial() {
     fs::rename(file(1), file(3)).unwrap();
     assert!(submit_all(&overlay).fails_with(1).contains("000003.toml"));
 }
+
+#[test]
+fn an_offline_folder_from_a_backup_expels_a_node_that_has_changed_since() {
+    let overlay = start([1, 1, 2, 1]);
+    let record = overlay.path("cluster/members/core-0.toml");
+    let backup = fs::read(&record).unwrap();
+    overlay.line("overlay drain core-0").succeeds();
+    overlay.line("overlay resume core-0").succeeds();
+    fs::write(record, backup).unwrap();
+    overlay.take_the_root_key_offline();
+    overlay.line("overlay expel core-0 --force").succeeds();
+    submit_all(&overlay).succeeds();
+    let is_leased = || overlay.metrics("core-0").unwrap().sum("follower_leased") > 0.0;
+    eventually("its lease lapses", || !is_leased());
+}
+
+#[test]
+fn an_offline_folder_from_a_backup_readmits_no_expelled_node() {
+    let overlay = start([1, 1, 1, 2]);
+    let record = overlay.path("cluster/members/edge-0.toml");
+    let backup = fs::read(&record).unwrap();
+    overlay.line("overlay expel edge-0 --force").succeeds();
+    fs::write(record, backup).unwrap();
+    overlay.take_the_root_key_offline();
+    overlay.line("overlay drain edge-0").succeeds();
+    overlay.line("overlay resume edge-0").succeeds();
+    assert!(submit_all(&overlay).fails_with(1).contains("Committed 0 changes"));
+}

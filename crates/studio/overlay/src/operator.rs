@@ -6,6 +6,7 @@
 //! edges.toml           the signed list of edges, for launchers
 //! members/ID.toml      the latest signed record of each node
 //! members.lock         held by the command that is changing a node
+//! records.lock         held while records, and the files that follow from them, are written
 //! outbox.last          the number of the outbox's latest file
 //! nodes/ID/            what is copied to that node's host
 //! ```
@@ -30,6 +31,11 @@ const SEEDS_MAX: usize = 16;
 /// How many changes of one node a folder from a backup may have missed. Serials add up to the edge
 /// list's, which a stolen replica must not be able to exhaust.
 const SERIAL_LEAD_MAX: u64 = 1 << 20;
+
+/// How far an expulsion's serial is ahead of the node's last known record. So it outranks the records
+/// that its signer has not seen: another command's of the same moment, and those of a later or an
+/// earlier copy of the folder.
+const EXPULSION_LEAD: u64 = 1 << 10;
 
 pub(crate) const EDGE_LIST: &str = "edges.toml";
 
@@ -135,6 +141,7 @@ impl Operator {
 
     /// Issues one more node. It joins once its record has reached the registry.
     pub fn add(&self, spec: &NodeSpec, data_root: &Path) -> Result<Member> {
+        let _writing = self.lock_records();
         let mut members = self.members()?;
         spec.check_among(&members)?;
         let key = SecretKey::generate();
@@ -151,6 +158,7 @@ impl Operator {
     pub fn rotate(&self, member: &Member) -> Result<Member> {
         let key = SecretKey::generate();
         let member = Member { key: key.public(), ..successor(member)? };
+        let _writing = self.lock_records();
         self.check_latest(&member)?;
         self.issue(&member, &key)?;
         self.follow_change(member.role)?;
@@ -173,7 +181,10 @@ impl Operator {
             "{} is the last active registry replica",
             member.id
         );
-        Ok(Member { standing, ..successor(member)? })
+        match standing {
+            Standing::Expelled => Ok(expulsion(member)),
+            _ => Ok(Member { standing, ..successor(member)? }),
+        }
     }
 
     /// The record that expels a node whose `row` in the registry is ahead of our `record`. The row
@@ -186,7 +197,7 @@ impl Operator {
             row.serial
         );
         let key = record.map_or_else(|| SecretKey::generate().public(), |record| record.key);
-        Ok(Member { key, standing: Standing::Expelled, serial: row.serial + 1, ..row.clone() })
+        Ok(Member { key, ..expulsion(row) })
     }
 
     /// The record that replaces a node's outgoing addresses, for [`Operator::reissue`].
@@ -199,6 +210,7 @@ impl Operator {
 
     /// Writes a node's latest record into its own folder, and into the seeds of its children.
     pub fn reissue(&self, member: &Member) -> Result<()> {
+        let _writing = self.lock_records();
         self.check_latest(member)?;
         self.write_credential(member)?;
         self.follow_change(member.role)
@@ -212,6 +224,7 @@ impl Operator {
 
     /// Writes what follows from a node's new standing.
     pub fn follow(&self, member: &Member) -> Result<()> {
+        let _writing = self.lock_records();
         match member.standing {
             Standing::Expelled => self.follow_change(member.role),
             // A draining node is still a seed.
@@ -222,6 +235,7 @@ impl Operator {
     /// Like [`Operator::keep`], but writes only the record, and returns the one before. It comes before
     /// a record is sent, since that may take effect however the command ends.
     pub fn note(&self, member: &Member) -> Result<Option<Member>> {
+        let _writing = self.lock_records();
         let before = self.check_latest(member)?;
         self.config.save_member(&member.id, &self.sign(member))?;
         Ok(before)
@@ -229,11 +243,18 @@ impl Operator {
 
     /// Undoes [`Operator::note`] of a record that the registry has refused.
     pub fn take_back(&self, refused: &Member, before: Option<Member>) -> Result<()> {
+        let _writing = self.lock_records();
         match before {
             _ if !self.members()?.contains(refused) => Ok(()),
             Some(before) => Ok(self.config.save_member(&before.id, &self.sign(&before))?),
             None => Ok(self.config.remove_member(&refused.id)?),
         }
+    }
+
+    /// A forced expulsion takes no turn, so this keeps it from falling between another command's
+    /// reading and writing. A lock that cannot be had must not stop it.
+    fn lock_records(&self) -> Option<File> {
+        lock(&self.config.path().with_file_name("records.lock")).ok()
     }
 
     /// Returns the record that `member` would replace. Nothing but an expulsion may replace one that
@@ -248,6 +269,7 @@ impl Operator {
     /// Writes again all that follows from the records, which a change that was cut short leaves
     /// out of date: the seeds, the edge list and the registry's addresses.
     pub fn refresh(&self) -> Result<()> {
+        let _writing = self.lock_records();
         let members = self.members()?;
         let mut present = members.iter().filter(|member| !member.is_expelled());
         present.try_for_each(|member| self.write_seeds(member, &members))?;
@@ -324,8 +346,11 @@ impl Operator {
 }
 
 fn take_turn(config: &Path) -> Result<File> {
-    let path = config.with_file_name("members.lock");
-    let locked = File::create(&path).and_then(|file| file.lock().map(|()| file));
+    lock(&config.with_file_name("members.lock"))
+}
+
+fn lock(path: &Path) -> Result<File> {
+    let locked = File::create(path).and_then(|file| file.lock().map(|()| file));
     locked.with_context(|| format!("cannot lock {}", path.display()))
 }
 
@@ -334,6 +359,14 @@ fn successor(member: &Member) -> Result<Member> {
     let id = &member.id;
     ensure!(!member.is_expelled(), "{id} is expelled: add a node with a new id");
     Ok(Member { serial: member.serial + 1, ..member.clone() })
+}
+
+fn expulsion(member: &Member) -> Member {
+    Member {
+        standing: Standing::Expelled,
+        serial: member.serial + EXPULSION_LEAD,
+        ..member.clone()
+    }
 }
 
 fn is_present(member: &Member, role: Role) -> bool {
@@ -362,12 +395,34 @@ fn seeds<'a>(member: &Member, all: &'a [Member]) -> Vec<&'a Member> {
 mod tests {
     use super::*;
 
+    fn spec(id: &str, role: &str, host: u8) -> NodeSpec {
+        let text = format!("id='{id}'\nrole='{role}'\nregion='r'\nhost='192.0.2.{host}'");
+        toml::from_str(&text).unwrap()
+    }
+
+    #[test]
+    fn a_forced_expulsion_outlasts_a_rotation_at_the_same_moment() {
+        let folder = tempfile::tempdir().unwrap();
+        let edges = Vec::from_iter((1..=12).map(|it| spec(&format!("edge-{it}"), "edge", it)));
+        let operator = Operator::create(folder.path(), &edges, Path::new("data")).unwrap();
+        for edge in operator.members().unwrap() {
+            let expelled = operator.with_standing(&edge, Standing::Expelled).unwrap();
+            let rotated = std::thread::scope(|scope| {
+                let rotation = scope.spawn(|| operator.rotate(&edge));
+                operator.keep(&expelled).unwrap();
+                rotation.join().unwrap()
+            });
+            let members = operator.members().unwrap();
+            assert!(members.contains(&expelled), "the folder has {} again", edge.id);
+            let list = file::read_toml::<Signed<EdgeList>>(&folder.path().join(EDGE_LIST));
+            assert_eq!(list.unwrap(), operator.root.sign(&EdgeList::of(&members)));
+            // The registry keeps the first of two records with one serial.
+            assert!(rotated.ok().is_none_or(|it| it.serial < expelled.serial));
+        }
+    }
+
     #[test]
     fn a_new_replica_becomes_a_seed_and_lets_the_first_go() {
-        let spec = |id: &str, role: &str, host: u8| -> NodeSpec {
-            let text = format!("id='{id}'\nrole='{role}'\nregion='r'\nhost='192.0.2.{host}'");
-            toml::from_str(&text).unwrap()
-        };
         let (folder, data) = (tempfile::tempdir().unwrap(), Path::new("data"));
         let founders = [spec("first", "registry", 1), spec("core", "core", 2)];
         let operator = Operator::create(folder.path(), &founders, data).unwrap();
