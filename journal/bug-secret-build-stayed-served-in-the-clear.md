@@ -5,12 +5,15 @@
 
 **Cause.** A secret release gives its files no names, so nothing looked at those that were there.
 
-**Fix.** A new secret release is refused while a live name under it has the path of one of its files. The refusal also lists the other
-names there, which may have been renamed since. The command lists the folder and compares, so the registry hears of no path. Comparing
-lengths too was tried first, and missed a file that had been built again.
+**Fix.** A new secret release is refused while any file under its name is live. The command lists the folder, so the registry hears of no
+path. `--allow-public-files` lets through those that are not at the path of one of its own files.
 
-**Test.** `a_secret_build_is_refused_while_a_publish_that_was_cut_short_serves_its_files`.
+Two narrower rules were tried first. Comparing paths and lengths missed a file that had been built again. Comparing paths missed a build whose
+folder had been renamed, or that had become a single file. The catalogue does not show which names one publish bound.
 
-**Cost.** One listing. A file that is meant to be public as well must be published after the release.
+**Tests.** `a_secret_build_is_refused_while_a_publish_that_was_cut_short_serves_its_files`,
+`a_secret_build_is_refused_while_files_that_it_has_since_renamed_are_served`.
+
+**Cost.** One listing. A trailer that was published under the name first needs that option.
 
 Found by: a review of the publisher's commands.

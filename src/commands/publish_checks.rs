@@ -34,6 +34,9 @@ pub struct CheckArgs {
     /// Allow files that hold only 64 hex digits, as a secret's file may
     #[arg(long)]
     allow_hex_files: bool,
+    /// Allow files that are already public under the name of a secret release
+    #[arg(long, requires = "secret")]
+    allow_public_files: bool,
     /// Allow the channel to go from a release to a single file, or the other way
     #[arg(long, requires = "channel")]
     pub allow_kind_change: bool,
@@ -72,8 +75,10 @@ impl CheckArgs {
         };
         // A secret release's files get no names, and the registry must not hear of their paths.
         let is_secret = release.secret.is_some();
-        if is_secret && build.is_some() {
-            publish_secrecy::check_not_served(publisher.registry(), name, &files).await?;
+        let registry = publisher.registry();
+        if is_secret {
+            publish_secrecy::check_not_served(registry, name, &files, self.allow_public_files)
+                .await?;
         }
         let (kind, files) = if is_secret { (Kind::Release, Vec::new()) } else { (kind, files) };
         let (name, channel) = (name.clone(), channel.cloned());
@@ -94,7 +99,6 @@ impl CheckArgs {
                 path.display()
             );
         }
-        let registry = publisher.registry();
         match intent.kind {
             _ if is_secret || release.public => {}
             Kind::Release => {

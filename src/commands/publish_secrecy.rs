@@ -68,31 +68,42 @@ pub async fn check_file(
     Ok(())
 }
 
-/// Fails if some of the `files` of a new secret release are live in the clear, in any version, as a
-/// publish without `--secret` that was cut short leaves them. The registry hears of no path.
+/// Fails if files are live in the clear under the name of a new secret release, as a publish without
+/// `--secret` that was cut short leaves them. They may have been renamed since, so any may be one. With
+/// `allow_others`, only those at the paths of its `files` count. The registry hears of no path.
 pub async fn check_not_served(
     registry: &RegistryClient,
     release: &Name,
     files: &[(Name, u64)],
+    allow_others: bool,
 ) -> Result<()> {
     let paths = HashSet::<_>::from_iter(files.iter().map(|(name, _)| name));
     let (mut served, mut others, mut is_published) = (Vec::new(), Vec::new(), false);
+    let mut releases = HashSet::from([release.clone()]);
     listing::visit(registry, release.as_str(), u64::MAX, |Known { binding, life, .. }| {
-        is_published |= binding.name == *release;
-        if life == Life::Live {
-            if paths.contains(&binding.name) { &mut served } else { &mut others }
-                .push(binding.name);
+        let name = binding.name;
+        is_published |= name == *release;
+        // An earlier run's own blocks are encrypted, and the publish is refused if they are not.
+        let is_part =
+            name.folders().any(|it| releases.contains(&it) && listing::is_internal(&it, &name));
+        match (binding.kind, life) {
+            (Kind::Release, _) => _ = releases.insert(name),
+            (_, Life::Live) if paths.contains(&name) => served.push(name),
+            (_, Life::Live) if !is_part && !allow_others => others.push(name),
+            _ => {}
         }
     })
     .await?;
     let text = [
         excerpt("anyone can read these files of the secret build; retire them first:", &served),
         excerpt(
-            "These may be left from the same publish; `retire --recursive` takes all:",
+            "anyone can read these, which may be left from a publish without --secret; `retire \
+             --recursive` takes all, or if they are meant to be public, give --allow-public-files:",
             &others,
         ),
-    ];
-    ensure!(is_published || served.is_empty(), "{}", text.concat().trim_end());
+    ]
+    .concat();
+    ensure!(is_published || text.is_empty(), "{}", text.trim_end());
     Ok(())
 }
 

@@ -122,7 +122,9 @@ fn a_publisher_who_has_a_secret_build_must_confirm_a_public_one() {
     let mut overlay = start();
     overlay.line("publish 1 /studio/demo-1 --channel /studio/demo").succeeds();
     overlay.publish("/studio/1/before", b"a plain file under the secret release's name");
-    overlay.line("publish 1 /studio/1 --channel /studio/stable --secret one").succeeds();
+    overlay
+        .line("publish 1 /studio/1 --channel /studio/stable --secret one --allow-public-files")
+        .succeeds();
     overlay.publish("/studio/1/after", b"and another");
     let assert_refused = |overlay: &Overlay, options: &str| {
         let error =

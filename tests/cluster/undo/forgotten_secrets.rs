@@ -126,6 +126,21 @@ fn a_secret_build_is_refused_while_a_publish_that_was_cut_short_serves_its_files
     let refused = overlay.line("publish one /studio/1 --secret secret").fails_with(1);
     let (own, others) = refused.split_once("may be left").unwrap();
     assert!(own.contains("/studio/1/game") && others.contains("/studio/1/trailer"), "{refused}");
+    let beside_others = "publish one /studio/1 --secret secret --allow-public-files";
+    overlay.line(beside_others).fails_with(1);
     overlay.line("retire /studio/1/game").succeeds();
+    overlay.line(beside_others).succeeds();
+}
+
+#[test]
+fn a_secret_build_is_refused_while_files_that_it_has_since_renamed_are_served() {
+    let overlay = after(&["publish one/game /studio/1/bin/game"]);
+    for path in ["one", "one/game"] {
+        let refused = overlay.line(&format!("publish {path} /studio/1 --secret secret"));
+        assert!(refused.fails_with(1).contains("/studio/1/bin/game"));
+    }
+    overlay.line("retire /studio/1 --recursive").succeeds();
+    // A secret release inside it shows nothing.
+    overlay.line("publish one /studio/1/add-on --secret secret").succeeds();
     overlay.line("publish one /studio/1 --secret secret").succeeds();
 }
