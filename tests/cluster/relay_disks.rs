@@ -89,6 +89,21 @@ mod mounted {
         bytes
     }
 
+    /// Retires `/studio/1` once the edge has no room to store that.
+    fn retire_on_a_full_disk(overlay: &Overlay, disk: &Mount) {
+        eventually("the disk is full", || {
+            fill_up(&disk.0.join("other"));
+            let cached = overlay.metrics("edge-0").unwrap().sum("relay_disk_cache_bytes");
+            cached == 0.0 && health(overlay).starts_with("degraded: its disk is full")
+        });
+        fill_up(&disk.0.join("other"));
+        // More than fits the pages that the catalogue has already.
+        for number in 0..6 {
+            overlay.publish(&format!("/studio/{number}{}", "/long".repeat(150)), b"new");
+        }
+        overlay.line("retire /studio/1").succeeds();
+    }
+
     #[test]
     fn a_cache_that_is_larger_than_its_disk_keeps_the_newest_and_gives_way_to_the_catalogue() {
         let mut overlay = start(1);
@@ -110,17 +125,7 @@ mod mounted {
         let mut overlay = start(1);
         let disk = small_disk(&mut overlay, 8);
         fetch_new(&overlay, 1, 100);
-        eventually("the disk is full", || {
-            fill_up(&disk.0.join("other"));
-            let cached = overlay.metrics("edge-0").unwrap().sum("relay_disk_cache_bytes");
-            cached == 0.0 && health(&overlay).starts_with("degraded: its disk is full")
-        });
-        fill_up(&disk.0.join("other"));
-        // More than fits the pages that the catalogue has already.
-        for number in 0..6 {
-            overlay.publish(&format!("/studio/{number}{}", "/long".repeat(150)), b"new");
-        }
-        overlay.line("retire /studio/1").succeeds();
+        retire_on_a_full_disk(&overlay, &disk);
         await_health(&overlay, "catalogue", "503");
         assert_eq!(overlay.curl("edge-0", "/studio/1", &[]).0, 503);
         assert_ne!(overlay.line("status --check").code, 0);
@@ -143,17 +148,7 @@ mod mounted {
         run_core(&mut overlay, "level-0");
         let disk = small_disk(&mut overlay, 8);
         let [_, live] = [1, 2].map(|seed| fetch_new(&overlay, seed, 100));
-        eventually("the disk is full", || {
-            fill_up(&disk.0.join("other"));
-            let cached = overlay.metrics("edge-0").unwrap().sum("relay_disk_cache_bytes");
-            cached == 0.0 && health(&overlay).starts_with("degraded: its disk is full")
-        });
-        fill_up(&disk.0.join("other"));
-        // More than fits the pages that the catalogue has already.
-        for number in 0..6 {
-            overlay.publish(&format!("/studio/{number}{}", "/long".repeat(150)), b"new");
-        }
-        overlay.line("retire /studio/1").succeeds();
+        retire_on_a_full_disk(&overlay, &disk);
         eventually("it serves nothing", || overlay.curl("edge-0", "/studio/2", &[]).0 == 503);
 
         run_core(&mut overlay, "");

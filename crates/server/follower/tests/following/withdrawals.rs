@@ -15,16 +15,21 @@ fn will_withdraw(edge: &Child, number: u64) -> bool {
     edge.will_withdraw(name(&format!("/fern/{number}")).id())
 }
 
-#[tokio::test]
-async fn withdrawals_pass_a_core_that_is_behind_too_however_many_they_are() {
+/// A replica that sends no more pages, and a core and an edge that have the names before that.
+async fn stalled_after_ten_names() -> (Registry, Parent, Child, Child) {
     let registry = Registry::new();
     let replica = Parent::start("registry-0", Role::Registry, &registry).await;
-    let (_core, core) = Child::core(&registry, &replica).await;
+    let (core, record) = Child::core(&registry, &replica).await;
     registry.publish(0..10);
-    let edge = Child::empty(&edge(), [&core]);
+    let edge = Child::empty(&edge(), [&record]);
     assert!(within(20, || edge.caught_up()).await);
-
     replica.conduct().page_delay = FOR_EVER;
+    (registry, replica, core, edge)
+}
+
+#[tokio::test]
+async fn withdrawals_pass_a_core_that_is_behind_too_however_many_they_are() {
+    let (registry, replica, _core, edge) = stalled_after_ten_names().await;
     registry.publish(10..20_000);
     registry.retire(1..10_000);
     let too_late = Time::now() + LEASE;
@@ -64,14 +69,7 @@ async fn those_of_another_catalogue_or_of_a_former_replica_are_not_believed() {
 
 #[tokio::test]
 async fn bindings_pass_a_core_that_is_behind_too_but_none_of_a_withdrawn_name_is_given() {
-    let registry = Registry::new();
-    let replica = Parent::start("registry-0", Role::Registry, &registry).await;
-    let (_core, core) = Child::core(&registry, &replica).await;
-    registry.publish(0..10);
-    let edge = Child::empty(&edge(), [&core]);
-    assert!(within(20, || edge.caught_up()).await);
-
-    replica.conduct().page_delay = FOR_EVER;
+    let (registry, replica, _core, edge) = stalled_after_ten_names().await;
     registry.retire(1..2);
     registry.publish(0..2);
     assert!(within(20, || borrow(&edge, 0, 13) == Some(11)).await);
