@@ -305,7 +305,7 @@ pub async fn make_whole(
     for release in chosen.iter().filter(|it| it.binding.kind == Kind::Release) {
         let is_lost = |it: &Known| it.life == Life::Gone || !can_return(&it.binding);
         let mut absent = absent_files(client, release).await?;
-        absent.retain(|it| !(is_lost(it) && is_short_cut(&it.binding.name)));
+        absent.retain(|it| !(is_lost(it) && is_short_cut(&release.binding.name, &it.binding.name)));
         match absent.iter().find(|it| is_lost(it)) {
             Some(Known { binding, .. }) => broken
                 .push(Broken { release: release.binding.name.clone(), file: binding.name.clone() }),
@@ -353,8 +353,9 @@ async fn absent_files(client: &RegistryClient, release: &Known) -> Result<Vec<Kn
     let mut absent: Vec<_> = files.into_values().filter(|it| it.life != Life::Live).collect();
     // A release may have been published again without some of its first parts.
     absent.retain(|Known { binding: Binding { name, .. }, life, .. }| {
+        let release = &release.binding.name;
         let is_spare =
-            is_short_cut(name) || (*life == Life::Gone && is_internal(&release.binding.name, name));
+            is_short_cut(release, name) || (*life == Life::Gone && is_internal(release, name));
         were_kept.contains(name) || !is_spare
     });
     keep_needed(client, release, &mut absent).await?;
@@ -398,9 +399,10 @@ pub async fn restore(client: &RegistryClient, chosen: &[Known]) -> Result<()> {
     // A retire that ran meanwhile may have taken a file. From now on the registry refuses that.
     for release in chosen.iter().filter(|it| it.binding.kind == Kind::Release) {
         let absent = absent_files(client, release).await?;
-        if let Some(file) = absent.into_iter().rfind(|it| !is_short_cut(&it.binding.name)) {
-            let (release, file) = (release.binding.name.clone(), file.binding.name);
-            client.retire(std::slice::from_ref(&release)).await.map_err(failed)?;
+        let (release, mut names) =
+            (&release.binding.name, absent.iter().map(|it| &it.binding.name));
+        if let Some(file) = names.rfind(|it| !is_short_cut(release, it)) {
+            client.retire(std::slice::from_ref(release)).await.map_err(failed)?;
             anyhow::bail!("{release} stays retired, since {file} was retired meanwhile; try again");
         }
     }

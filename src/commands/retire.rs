@@ -82,7 +82,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         let (client, tables) = registry::connect_for(config, &args.name).await?;
         let mut choice = choose(config, &client, &tables, &args).await?;
         if let Some(age) = args.older_than {
-            keep_older(&client, &args, age, &mut choice.names).await?;
+            keep_older(&client, &args, age, &mut choice).await?;
         }
         let (mut spared, mut keepers) = (Vec::new(), Vec::new());
         match args.undo {
@@ -115,6 +115,8 @@ struct Choice {
     unsure: Vec<Name>,
     /// What it would be about too, had that not been deleted earlier. The bytes may still be there.
     gone: Vec<Known>,
+    /// The names above NAME that are as old as `--older-than` asks.
+    older_above: HashSet<Name>,
 }
 
 impl Choice {
@@ -128,7 +130,7 @@ async fn keep_older(
     client: &RegistryClient,
     args: &Args,
     age: Duration,
-    chosen: &mut Vec<Known>,
+    choice: &mut Choice,
 ) -> Result<()> {
     let dates = dates_in(client, dates_log(&args.name.publisher())).await?;
     let mut now = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
@@ -156,6 +158,12 @@ async fn keep_older(
             && it.first < first_younger
             && revived.is_none_or(|date| *date < now.saturating_sub(age))
     };
+    for folder in args.name.folders().filter(|_| args.now) {
+        if client.known(&folder).await.map_err(failed)?.is_some_and(|it| is_older(&it)) {
+            choice.older_above.insert(folder);
+        }
+    }
+    let chosen = &mut choice.names;
     let releases = chosen.iter().filter(|it| it.binding.kind == Kind::Release && is_older(it));
     let own_folders: HashSet<_> =
         releases.filter_map(|it| it.binding.name.join(STATE_FOLDER).ok()).collect();
@@ -164,15 +172,16 @@ async fn keep_older(
     Ok(())
 }
 
-/// When `folder` and each name under it was last brought back or published again, if that was at the
-/// entry `since` or later.
+/// When `folder` and each name under or above it was last brought back or published again, if that was
+/// at the entry `since` or later.
 async fn revivals(
     client: &RegistryClient,
     folder: &Name,
     since: u64,
 ) -> Result<HashMap<Name, u64>> {
     let mut dates = HashMap::new();
-    for span in [Span::One(folder.clone()), Span::Prefix(format!("{folder}/"))] {
+    let above = folder.folders().map(Span::One);
+    for span in above.chain([Span::One(folder.clone()), Span::Prefix(format!("{folder}/"))]) {
         let note = |_, entry| {
             if let Entry::Revive { name, by } = entry {
                 dates.insert(name, by.unix_seconds);
@@ -231,7 +240,7 @@ async fn withdraw(
     }
     if args.now {
         if choice.is_release || args.older_than.is_some() {
-            spare_held(client, args, chosen).await?;
+            spare_held(client, args, &choice.older_above, chosen).await?;
         }
         let doomed = [&chosen[..], &choice.gone].concat();
         (copies, keepers) = retiring::copies(client, tables, &doomed).await?;
@@ -261,9 +270,16 @@ async fn withdraw(
     Ok((spared, keepers))
 }
 
-/// `--now` ends the hold of no release that it was not asked to delete, unless it names a part of one.
-async fn spare_held(client: &RegistryClient, args: &Args, chosen: &mut Vec<Known>) -> Result<()> {
-    let needed = retiring::needed_by_held(client, chosen).await?;
+/// `--now` ends the hold of no release that it was not asked to delete, unless it names a part of one
+/// that is old enough.
+async fn spare_held(
+    client: &RegistryClient,
+    args: &Args,
+    older_above: &HashSet<Name>,
+    chosen: &mut Vec<Known>,
+) -> Result<()> {
+    let mut needed = retiring::needed_by_held(client, chosen).await?;
+    needed.retain(|it| !older_above.contains(&it.release));
     if args.older_than.is_some() {
         let files = HashSet::<_>::from_iter(needed.into_iter().map(|it| it.file));
         chosen.retain(|it| !files.contains(&it.binding.name));
@@ -310,9 +326,12 @@ async fn undo(
     let can_return = |it: &Binding| {
         !tables.is_revoked(it.key) || signer.as_ref().is_some_and(|(record, _)| record.contains(it))
     };
+    let releases = chosen.iter().filter(|it| it.binding.kind == Kind::Release);
+    let releases = HashSet::<_>::from_iter(releases.map(|it| it.binding.name.clone()));
     let unknown = chosen.extract_if(.., |it| !can_return(&it.binding));
     let mut unknown: Vec<_> = unknown.map(|it| it.binding.name).collect();
-    unknown.retain(|name| *name == args.name || !is_short_cut(name));
+    unknown
+        .retain(|name| !name.folders().any(|it| releases.contains(&it) && is_short_cut(&it, name)));
     let broken = retiring::make_whole(client, chosen, can_return).await?;
     // The registry lets a name back under a channel that a revoked key has moved, for `key undo`.
     let names = Vec::from_iter(chosen.iter().map(|it| it.binding.name.clone()));
@@ -432,7 +451,14 @@ async fn choose(
     }
     gone.extend(top.clone().filter(|top| args.looks_back_on(top.life)));
     let chosen = top.filter(|top| args.concerns(top.life)).into_iter().chain(under);
-    Ok(Choice { names: chosen.collect(), is_release, others, unsure, gone })
+    Ok(Choice {
+        names: chosen.collect(),
+        is_release,
+        others,
+        unsure,
+        gone,
+        older_above: HashSet::new(),
+    })
 }
 
 /// A release is bound after its files, but may gain parts of its own later.

@@ -157,3 +157,52 @@ fn a_file_that_was_freed_alone_and_published_again_still_goes_and_comes_with_its
     overlay.line("retire /studio/1 --now").succeeds();
     assert_eq!([overlay.names("--all"), overlay.names("--all --held")].concat(), [""; 0]);
 }
+
+/// A file of the build `one` whose path ends as a delta's does, as in a copy of another release.
+const LIKE_A_DELTA: &str = "data/.ridgeline/delta-1";
+
+fn start_with_a_file_like_a_delta() -> (Overlay, String) {
+    let overlay = start();
+    overlay.build("one");
+    std::fs::create_dir(overlay.path("one/data/.ridgeline")).unwrap();
+    std::fs::write(overlay.path("one").join(LIKE_A_DELTA), "the studio's own").unwrap();
+    (overlay, format!("/studio/1/{LIKE_A_DELTA}"))
+}
+
+/// In the release `/studio/1`, a thief has bound that file to trees which the record does not have.
+fn start_with_that_file_offline() -> (Overlay, String) {
+    let (overlay, file) = start_with_a_file_like_a_delta();
+    overlay.line("publish one /studio/1").succeeds();
+    let second = overlay.add_key("");
+    overlay.export("thief");
+    overlay.revoke_key();
+    overlay.on("thief", &format!("publish one/{LIKE_A_DELTA} {file}")).succeeds();
+    overlay.line(&format!("key revoke {second}")).succeeds();
+    overlay.add_key("");
+    (overlay, file)
+}
+
+#[test]
+fn a_release_does_not_come_back_without_a_file_that_is_named_like_a_delta() {
+    let (overlay, file) = start_with_that_file_offline();
+    overlay.line("retire /studio/1 --recursive").succeeds();
+    assert!(overlay.line("retire /studio/1 --undo").fails_with(4).contains(&file));
+    assert_eq!(overlay.names("--all"), [""; 0]);
+}
+
+#[test]
+fn a_release_is_not_signed_again_without_a_file_that_is_named_like_a_delta() {
+    let (overlay, file) = start_with_that_file_offline();
+    assert_eq!(overlay.line("key resign").succeeds()["skipped"], json!([file, "/studio/1"]));
+}
+
+#[test]
+fn an_undo_names_a_file_like_a_delta_that_it_leaves_retired() {
+    let (overlay, file) = start_with_a_file_like_a_delta();
+    overlay.export("builder");
+    overlay.on("builder", &format!("publish one/{LIKE_A_DELTA} {file}")).succeeds();
+    overlay.line(&format!("retire {file}")).succeeds();
+    overlay.revoke_key();
+    overlay.add_key("");
+    assert!(overlay.line("retire /studio/1 --recursive --undo").fails_with(4).contains(&file));
+}

@@ -9,8 +9,19 @@ use serde_json::json;
 
 use super::interruptions::block_on;
 use super::start;
+use crate::common::Overlay;
 
 const ORIGINS: [&str; 3] = ["origin-0", "origin-1", "origin-2"];
+
+/// It is `/studio/1`, and its file `game` shares no tree with the rest.
+fn start_with_a_held_release() -> Overlay {
+    let overlay = start();
+    overlay.build("one");
+    for step in ["publish one/game /studio/1/game", "publish one /studio/1", "retire /studio/1"] {
+        overlay.line(step).succeeds();
+    }
+    overlay
+}
 
 #[test]
 fn deleting_a_file_says_which_names_keep_its_bytes() {
@@ -26,12 +37,7 @@ fn deleting_a_file_says_which_names_keep_its_bytes() {
 
 #[test]
 fn a_file_is_not_called_deleted_while_the_blocks_of_an_unread_release_may_have_it() {
-    let mut overlay = start();
-    overlay.build("one");
-    // So it shares no tree with the release.
-    overlay.line("publish one/game /studio/1/game").succeeds();
-    overlay.line("publish one /studio/1").succeeds();
-    overlay.line("retire /studio/1").succeeds();
+    let mut overlay = start_with_a_held_release();
     ORIGINS.iter().for_each(|id| overlay.kill(id).unwrap());
     let done = overlay.command().args(["retire", "/studio/1/game", "--now"]).output().unwrap();
     let (said, block) = (String::from_utf8_lossy(&done.stdout), "/studio/1/.ridgeline/block-0");
@@ -73,11 +79,7 @@ fn a_rerun_lists_the_names_that_still_keep_the_bytes() {
 
 #[test]
 fn a_rerun_deletes_the_copies_that_the_first_run_could_not_find() {
-    let mut overlay = start();
-    overlay.build("one");
-    overlay.line("publish one/game /studio/1/game").succeeds();
-    overlay.line("publish one /studio/1").succeeds();
-    overlay.line("retire /studio/1").succeeds();
+    let mut overlay = start_with_a_held_release();
     ORIGINS.iter().for_each(|id| overlay.kill(id).unwrap());
     let first = overlay.line("retire /studio/1/game --now").succeeds();
     assert_eq!(first["bytes_may_be_on"], json!(ORIGINS));
@@ -169,12 +171,26 @@ fn deleting_by_age_takes_no_old_file_from_a_young_release_that_is_held() {
         let began = Instant::now();
         overlay.line(&format!("publish one {release}")).succeeds();
         overlay.line(&format!("retire {release}")).succeeds();
-        let by_age = format!("retire /studio/{seconds} --recursive --older-than {seconds}s --now");
-        let names = overlay.line(&by_age).succeeds()["names"].take();
+        let by_age = |name: &str| {
+            let words = format!("retire {name} --recursive --older-than {seconds}s --now");
+            overlay.line(&words).succeeds()["names"].take()
+        };
+        let names = [by_age(&format!("{release}/game")), by_age(&format!("/studio/{seconds}"))];
         (began.elapsed() < age).then_some((names, release))
     };
     let (names, release) =
         [3, 15, 75].into_iter().find_map(deleted_by).expect("it takes under 75 s");
-    assert_eq!(names, 1);
+    assert_eq!(names, [0, 1]);
     overlay.line(&format!("retire {release} --undo")).succeeds();
+}
+
+#[test]
+fn deleting_by_age_takes_a_folder_of_an_old_release_that_is_held() {
+    let overlay = start_with_a_held_release();
+    let by_age =
+        |age| overlay.line(&format!("retire /studio/1/data --recursive --older-than {age} --now"));
+    assert_eq!(by_age("1h").succeeds()["names"], 0);
+    std::thread::sleep(Duration::from_secs(3));
+    by_age("1s").succeeds();
+    assert_eq!(overlay.names("--all --held"), ["/studio/1", "/studio/1/game"]);
 }

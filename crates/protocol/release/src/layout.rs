@@ -93,10 +93,11 @@ pub fn is_delta_name(name: &Name) -> bool {
     name.as_str().contains(&format!("/{STATE_FOLDER}/delta-"))
 }
 
-/// Whether `name` is a part that players can do without, and that only a publish with a base makes: a
-/// delta from another release, or the list of ancestors.
-pub fn is_short_cut(name: &Name) -> bool {
-    let part = name.as_str().rsplit_once(&format!("/{STATE_FOLDER}/")).map(|(_, part)| part);
+/// Whether `name` is a part of `release` that players can do without, and that only a publish with a
+/// base makes: a delta from another release, or the list of ancestors. Deeper down, a file of the
+/// release may have such a name.
+pub fn is_short_cut(release: &Name, name: &Name) -> bool {
+    let part = name.as_str().strip_prefix(&format!("{release}/{STATE_FOLDER}/"));
     part.is_some_and(|it| it == "ancestors" || (it.starts_with("delta-") && it != "delta-none"))
 }
 

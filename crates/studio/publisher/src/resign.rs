@@ -118,8 +118,7 @@ impl Publisher {
         left: &[Name],
     ) -> Result<Vec<Name>, Error> {
         let folders: HashSet<_> = left.iter().flat_map(Name::folders).collect();
-        let (left, mut broken) =
-            (HashSet::from_iter(left.iter().filter(|it| !is_short_cut(it))), Vec::new());
+        let (left, mut broken) = (HashSet::from_iter(left), Vec::new());
         for release in releases_among(bindings).filter(|it| folders.contains(it)) {
             if self.needs_offline(release, &left).await? {
                 broken.push(release.clone());
@@ -139,7 +138,8 @@ impl Publisher {
             return Ok(false);
         }
         let note = |Known { binding: Binding { name, key, .. }, first, .. }| {
-            if first < known.first && tables.is_revoked(key) && left.contains(&name) {
+            let may_need = first < known.first && !is_short_cut(release, &name);
+            if may_need && tables.is_revoked(key) && left.contains(&name) {
                 offline.push(name);
             }
         };
