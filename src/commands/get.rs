@@ -93,21 +93,17 @@ pub fn run(mut args: Args, context: &Context) -> Result<Report> {
     let (client, began) = (args.player.client(context)?, Instant::now());
     let secret = args.player.secret()?;
     context.block_on(async {
-        if let Some(secret) = &secret
-            && let Some(file) =
-                SecretFile::find(&client, &args.name, secret).await.map_err(update::failed)?
-        {
+        let found = match &secret {
+            Some(secret) => SecretFile::find(&client, &args.name, secret).await,
+            None => Ok(None),
+        };
+        if let Some(file) = unless_channel(found.map_err(update::failed), &client, &args).await? {
             let (content, bytes) = (file.content(), get_secret(&file, &args).await?);
             let about =
                 json!({"length": content.length(), "digest": content.digest, "key_id": file.key()});
             return Ok(report(&args, &client, (bytes, began), about));
         }
-        let reader = match start(&client, &args).await {
-            Err(error) if Exit::of(&error) == Exit::NotFound => {
-                return Err(update::instead_of_channel(&client, &args.name).await.unwrap_or(error));
-            }
-            reader => reader?,
-        };
+        let reader = unless_channel(start(&client, &args).await, &client, &args).await?;
         let (binding, bytes) = (reader.file().binding().clone(), reader.remaining());
         // On stdout or by range, a release is its manifest.
         if binding.kind == Kind::Release && !to_stdout && args.range.is_none() {
@@ -136,6 +132,16 @@ pub fn run(mut args: Args, context: &Context) -> Result<Report> {
             json!({"length": binding.length, "digest": binding.digest, "key_id": binding.key});
         Ok(report(&args, &client, (bytes, began), about))
     })
+}
+
+/// Says so if a name that was not `found` is a channel's.
+async fn unless_channel<T>(found: Result<T>, client: &Client, args: &Args) -> Result<T> {
+    match found {
+        Err(error) if Exit::of(&error) == Exit::NotFound => {
+            Err(update::instead_of_channel(client, &args.name).await.unwrap_or(error))
+        }
+        found => found,
+    }
 }
 
 /// The start of a manifest is on its way already. A long one is left, since it also comes compressed.

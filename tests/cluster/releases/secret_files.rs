@@ -6,15 +6,17 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::os::unix::fs::symlink;
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use ridgeline_client::{Client, Config, Edge, Status, Via};
 use ridgeline_install::{Secret, SecretFile};
 use ridgeline_proof::{Hash, Name};
 use ridgeline_wire::Refusal;
 use ridgeline_wire::frame::{CONNECTION, Header};
+use tokio::runtime::Runtime;
 
-use super::{file, make, small};
-use crate::common::Overlay;
+use super::{MIB, file, make, small};
+use crate::common::{Overlay, noise};
 
 /// Where a download to `name` gathers.
 pub fn part_of(overlay: &Overlay, name: &str) -> PathBuf {
@@ -98,7 +100,7 @@ fn an_absent_path_tells_no_edge_about_the_secret_folders_above_it() {
     config.edges.iter_mut().for_each(|edge| edge.udp = tap(edge.udp, heard.clone()));
     (config.via, config.learn_edges) = (Some(Via::Direct), false);
     let (client, secret) = (Client::new(config).unwrap(), Secret::load(&overlay.path("one")));
-    let (runtime, secret) = (tokio::runtime::Runtime::new().unwrap(), secret.unwrap());
+    let (runtime, secret) = (Runtime::new().unwrap(), secret.unwrap());
     let paths = ["/levels", "/levels/atlantis", "/levels/atlantis/map.fr"];
     let name = |path| format!("/studio/1{path}").parse::<Name>().unwrap();
     for path in paths {
@@ -147,8 +149,71 @@ fn an_edge_that_stays_busy_keeps_nothing_from_a_player_with_a_secret() {
         let client = Client::new(config.clone()).unwrap();
         SecretFile::find(&client, &name.parse().unwrap(), &secret).await.unwrap()
     };
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
+    Runtime::new().unwrap().block_on(async {
         assert_eq!(find("/studio/game/1/exe").await.unwrap().content().length(), 4);
         assert!(find("/studio/news/today").await.is_none());
     });
+}
+
+fn client_and_secret(overlay: &Overlay) -> (Client, Secret) {
+    let client = Client::new(Config::of(overlay.config()).unwrap()).unwrap();
+    (client, Secret::load(&overlay.path("one")).unwrap())
+}
+
+/// A caller reads what is called public as it is. If the name were published just then, that would be its manifest.
+#[test]
+fn an_absent_name_is_not_called_public() {
+    let overlay = small();
+    overlay.line("secret new one").succeeds();
+    let (client, secret) = client_and_secret(&overlay);
+    let name = "/studio/replays/soon".parse().unwrap();
+    let found = Runtime::new().unwrap().block_on(SecretFile::find(&client, &name, &secret));
+    assert_eq!(found.unwrap_err().status(), Status::NotFound);
+}
+
+#[test]
+fn a_read_of_a_secret_file_carries_on_after_calls_that_were_dropped() {
+    let (overlay, bytes) = (small(), noise(1, 3 * MIB));
+    fs::write(overlay.path("replay"), &bytes).unwrap();
+    overlay.line("secret new one").succeeds();
+    overlay.line("publish replay /studio/replay --secret one").succeeds();
+    let (client, secret) = client_and_secret(&overlay);
+    Runtime::new().unwrap().block_on(async {
+        let name = "/studio/replay".parse().unwrap();
+        let file = SecretFile::find(&client, &name, &secret).await.unwrap().unwrap();
+        let (mut reader, mut read) = (file.read(0..bytes.len() as u64).unwrap(), Vec::new());
+        // A look-up begins anew with each call, so each waits longer than the one before.
+        let (mut wait, mut dropped) = (Duration::ZERO, 0);
+        loop {
+            let next = tokio::select! {
+                biased;
+                next = reader.next() => next.unwrap(),
+                () = async { if !wait.is_zero() { tokio::time::sleep(wait).await } } => {
+                    (wait, dropped) = (2 * wait + Duration::from_millis(1), dropped + 1);
+                    continue;
+                }
+            };
+            let Some(next) = next else { break };
+            read.extend(next);
+            wait = Duration::ZERO;
+        }
+        assert!(dropped > 0 && read == bytes, "{} bytes after {dropped} drops", read.len());
+    });
+}
+
+#[test]
+fn a_secret_single_file_on_a_games_channel_does_not_delete_the_game() {
+    let overlay = small();
+    make(&overlay.path("1"), &[("exe", file("game")), ("level", file("level"))]);
+    overlay.line("secret new one").succeeds();
+    overlay.line("publish 1 /studio/1 --channel /studio/stable --secret one").succeeds();
+    overlay.line("update /studio/stable game --secret one").succeeds();
+    overlay.line("publish 1/exe /studio/2 --secret one").succeeds();
+    overlay.line("channel set /studio/stable /studio/2").succeeds();
+
+    let error = overlay.line("update /studio/stable game --secret one").fails_with(1);
+    assert!(error.contains("another game"), "{error}");
+    overlay.assert_installed("1");
+    overlay.line("update /studio/stable game --secret one --replace").succeeds();
+    overlay.line("update /studio/stable game --secret one").succeeds();
 }

@@ -393,7 +393,10 @@ impl Call {
         let survey = Survey::take(site, &record, manifests, !self.mode.verifies(), watcher)?;
         let followed = site.channels()?.iter().any(|known| Some(known) == self.channel.as_ref());
         let other_game = record.release.as_ref().filter(|installed| {
-            !followed && !same_game::resembles([release, installed], manifests, &survey)
+            // The registry keeps a channel from moving to a single file, but not to a secret one.
+            let [is_single, was_single] = manifests.map(|it| it.layout().single_file);
+            (is_single && !was_single)
+                || !(followed || same_game::resembles([release, installed], manifests, &survey))
         });
         if let Some(installed) = other_game.filter(|_| !self.options.replacing).cloned() {
             let (folder, release) = (site.root.clone(), release.clone());

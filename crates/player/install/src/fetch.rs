@@ -202,9 +202,31 @@ impl Stream<'_> {
     pub async fn take(
         &mut self,
         length: u64,
-        mut progress: impl FnMut(u64),
+        progress: impl FnMut(u64),
     ) -> Result<Vec<u8>, Error> {
-        let (mut bytes, mut first_new) = (Vec::with_capacity(length as usize), None);
+        let mut bytes = Vec::new();
+        let first_new = self.fill(&mut bytes, length, progress).await?;
+        if let (Some(preload), Origin::Open(file), Some((skip, offset))) =
+            (self.fetcher.keeper(), self.origin.clone(), first_new)
+        {
+            let keep = move |preload: &Preload| {
+                preload.append(file.binding(), offset, &bytes[skip..]).map(|()| bytes)
+            };
+            return blocking(preload, keep).await;
+        }
+        Ok(bytes)
+    }
+
+    /// Adds to `bytes` until they are the next range. Says where the first that it has downloaded is, in
+    /// `bytes` and in the file. With no rate limit and no preload, a cancelled call loses nothing.
+    pub async fn fill(
+        &mut self,
+        bytes: &mut Vec<u8>,
+        length: u64,
+        mut progress: impl FnMut(u64),
+    ) -> Result<Option<(usize, u64)>, Error> {
+        bytes.reserve_exact(length as usize - bytes.len());
+        let mut first_new = None;
         while (bytes.len() as u64) < length {
             let before = bytes.len();
             if let Some(piece) = self.next_piece().await? {
@@ -213,7 +235,7 @@ impl Stream<'_> {
                 if !self.is_paid_for {
                     self.fetcher.pacer.pay(piece.bytes.len() as u64).await;
                 }
-            } else if !self.take_preloaded(&mut bytes).await {
+            } else if !self.take_preloaded(bytes).await {
                 match self.origin.clone() {
                     // Its digest may find it in another release's preload.
                     Origin::Name(_) => self.open().await?,
@@ -231,15 +253,7 @@ impl Stream<'_> {
             }
             progress((bytes.len() - before) as u64);
         }
-        if let (Some(preload), Origin::Open(file), Some((skip, offset))) =
-            (self.fetcher.keeper(), self.origin.clone(), first_new)
-        {
-            let keep = move |preload: &Preload| {
-                preload.append(file.binding(), offset, &bytes[skip..]).map(|()| bytes)
-            };
-            return blocking(preload, keep).await;
-        }
-        Ok(bytes)
+        Ok(first_new)
     }
 
     /// The next piece of what has been asked for, or `None` if all of that has come.

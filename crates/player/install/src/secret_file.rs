@@ -35,9 +35,9 @@ enum Look {
 }
 
 impl SecretFile {
-    /// Finds `name` and downloads its release's manifest. `None` if the name is not secret, or is a
-    /// whole release. No edge is asked for a path that begins with a file or folder of a release
-    /// that `secret` opens, unless one edge denies that release and no other answers in time.
+    /// Finds `name` and downloads its release's manifest. `None` if the name is published, and is not
+    /// secret or is a whole release. No edge is asked for a path that begins with a file or folder of
+    /// a release that `secret` opens, unless one edge denies that release and no other answers in time.
     pub async fn find(
         client: &Client,
         name: &Name,
@@ -80,7 +80,7 @@ impl SecretFile {
                 Err(error) => return Err(error),
             }
         }
-        failure.map_or(Ok(None), Err)
+        Err(failure.unwrap_or_else(|| NotFound(name.clone()).into()))
     }
 
     /// Fails if `file` is secret. Call it before reading a name with no secret, since the bytes
@@ -171,6 +171,8 @@ impl SecretFile {
             range,
             blocks: self.release.sources(runs)?.into(),
             current: None,
+            stored: Vec::new(),
+            is_spoilt: false,
         })
     }
 
@@ -252,30 +254,38 @@ pub struct SecretReader<'a> {
     file: &'a SecretFile,
     range: Range<u64>,
     blocks: VecDeque<Source<Run>>,
-    current: Option<(Stream<'a>, std::vec::IntoIter<Job<Run>>)>,
+    current: Option<(Stream<'a>, VecDeque<Job<Run>>)>,
+    /// What has come of the current block's first job.
+    stored: Vec<u8>,
+    /// Bytes have failed their check, and those after them must not be taken for the next.
+    is_spoilt: bool,
 }
 
 impl SecretReader<'_> {
-    /// The next bytes, or `None` at the end. After an error, start a new read.
+    /// The next bytes, or `None` at the end. After a cancelled call it carries on, as
+    /// [`ridgeline_client::Reader::next`] does. After an error, start a new read.
     pub async fn next(&mut self) -> Result<Option<Vec<u8>>, Error> {
         let release = &self.file.release;
-        loop {
+        while !self.is_spoilt {
             if let Some((stream, jobs)) = &mut self.current
-                && let Some(Job { purpose: run, .. }) = jobs.next()
+                && let Some(Job { purpose: run, .. }) = jobs.front()
             {
-                let stored = stream.take(run.stored_bytes(), |_| {}).await?;
+                stream.fill(&mut self.stored, run.stored_bytes(), |_| {}).await?;
                 // A part's name may have been freed since the manifest was read.
                 let bytes = run
-                    .unpack(stored, release.secret())
+                    .unpack(std::mem::take(&mut self.stored), release.secret())
                     .filter(|all| split(&run.chunks, all).all(|(chunk, bytes)| chunk.is(bytes)));
-                let mut bytes = bytes.ok_or_else(|| Error::Inconsistent(self.file.name.clone()))?;
+                self.is_spoilt = bytes.is_none();
+                let Some(mut bytes) = bytes else { break };
                 bytes.truncate((self.range.end - run.start.1).min(bytes.len() as u64) as usize);
                 bytes.drain(..self.range.start.saturating_sub(run.start.1) as usize);
+                jobs.pop_front();
                 return Ok(Some(bytes));
             }
             let Some(block) = self.blocks.pop_front() else { return Ok(None) };
             let stream = release.fetcher.stream(block.origin.clone(), block.ranges().collect());
-            self.current = Some((stream, block.jobs.into_iter()));
+            self.current = Some((stream, block.jobs.into()));
         }
+        Err(Error::Inconsistent(self.file.name.clone()))
     }
 }
