@@ -51,6 +51,24 @@ fn what_the_game_saves_during_the_download_is_kept() {
 }
 
 #[test]
+fn a_link_that_the_player_repoints_during_the_download_is_kept() {
+    let (overlay, link) = (small(), |target: &str| Thing::Link(target.into()));
+    let links = ["dropped", "replaced", "untouched"].map(|it| (it, link("a")));
+    overlay.release("1", &[&links[..], &[("a", file("1"))]].concat());
+    overlay.update();
+    overlay.release("2", &[("a", file("2")), ("replaced", link("./a"))]);
+    let (game, paths) = (overlay.path("game"), ["dropped", "replaced"]);
+    let outcome = update_meanwhile(&overlay, move || {
+        for path in paths {
+            fs::remove_file(game.join(path)).unwrap();
+            symlink(format!("my {path}"), game.join(path)).unwrap();
+        }
+    });
+    overlay.assert_installed("2");
+    assert_eq!(kept(&overlay, &json!(outcome.unwrap())), ["my dropped", "my replaced"]);
+}
+
+#[test]
 fn a_shipped_file_that_the_player_changed_is_kept_whatever_the_release_does_with_it() {
     let (overlay, game) = (small(), "game");
     let paths = ["dropped", "folder next", "replaced", "same", "same time", "untouched"];

@@ -25,6 +25,8 @@ pub(crate) struct Changes {
     pub written: BTreeSet<String>,
     /// Those of `ours` that may be the player's work. They are moved away and kept, not deleted.
     pub precious: BTreeSet<String>,
+    /// Where each link led when it was surveyed.
+    pub targets: BTreeMap<String, String>,
 }
 
 impl Changes {

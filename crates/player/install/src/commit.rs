@@ -11,7 +11,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use ridgeline_durable::{folder_of, if_present};
-use ridgeline_release::{Entry, Manifest, Node};
+use ridgeline_release::{Entry, Manifest, Node, portable};
 
 use crate::changes::{Changes, is_program, parent};
 use crate::error::{Error, at};
@@ -108,11 +108,11 @@ impl Commit<'_> {
     fn carry_out(&mut self, changes: &Changes, confirm: Ask) -> Result<(), Error> {
         let Work { site, manifest, .. } = self.work;
         for path in &changes.remove {
-            let cleared = self.clear(path, changes.precious.contains(path), None);
+            let cleared = self.clear(path, changes, None);
             cleared.map_err(at(&site.root.join(path)))?;
         }
         for entry in changes.place.iter().map(|&at| &manifest.entries()[at]) {
-            self.clear(&entry.path, changes.precious.contains(&entry.path), Some(&entry.node))
+            self.clear(&entry.path, changes, Some(&entry.node))
                 .and_then(|()| self.put(entry))
                 .map_err(at(&site.root.join(&entry.path)))?;
         }
@@ -153,7 +153,7 @@ impl Commit<'_> {
     }
 
     /// Frees `path` for `next`. With no `next`, a folder that holds the player's files stays.
-    fn clear(&mut self, path: &str, precious: bool, next: Option<&Node>) -> io::Result<()> {
+    fn clear(&mut self, path: &str, changes: &Changes, next: Option<&Node>) -> io::Result<()> {
         let site = &self.work.site;
         check_way(site, path)?;
         let (full, volume) = (site.root.join(path), site.volume(path));
@@ -165,7 +165,8 @@ impl Commit<'_> {
             self.short_names.check(&full)?;
         }
         // The game may have saved since the survey, while the update was downloading.
-        let shipped = shipped.filter(|shipped| !precious && is_still(shipped, &full, &found));
+        let (precious, target) = (changes.precious.contains(path), changes.targets.get(path));
+        let shipped = shipped.filter(|it| !precious && is_still(it, target, &full, &found));
         match (shipped, next) {
             (_, Some(Node::Folder)) if found.is_dir() => return Ok(()),
             (Some(Shipped::Folder), _) => {
@@ -225,8 +226,8 @@ fn check_way(site: &Site, path: &str) -> io::Result<()> {
     }
 }
 
-/// Whether what was `found` at `path` is what the survey saw.
-fn is_still(shipped: &Shipped, path: &Path, found: &Metadata) -> bool {
+/// Whether what was `found` at `path` is what the survey saw. A link had this `target`.
+fn is_still(shipped: &Shipped, target: Option<&String>, path: &Path, found: &Metadata) -> bool {
     match shipped {
         Shipped::File(_, None) => false,
         // A backup or a hard link changes a stamp too.
@@ -236,7 +237,9 @@ fn is_still(shipped: &Shipped, path: &Path, found: &Metadata) -> bool {
                 && found.len() == stamp.length
                 && (stamp.vouches_for(&Stamp::of(path, found)) || has_digest())
         }
-        Shipped::Link => found.is_symlink(),
+        Shipped::Link => path
+            .read_link()
+            .is_ok_and(|now| target.is_some_and(|it| portable(&now).as_ref() == Some(it))),
         Shipped::Folder => true,
     }
 }

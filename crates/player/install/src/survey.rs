@@ -181,7 +181,12 @@ impl<'a> Survey<'a> {
         let is_no_folder = |path: &&String| !matches!(self.found.get(*path), Some(Found::Folder));
         let adopted = adopt.iter().map(|(_, entry)| &entry.path).filter(is_no_folder);
         let unsure = self.ours.keys().filter(|path| self.may_be_players(path, manifest));
+        let targets = self.found.iter().filter_map(|(path, found)| match found {
+            Found::Link(target) => Some((path.clone(), target.clone()?)),
+            _ => None,
+        });
         Changes {
+            targets: targets.collect(),
             place: place.map(|(index, _)| index).collect(),
             adopt: adopt.iter().map(|&(index, _)| index).collect(),
             set_mode: set_mode.map(|(index, _)| index).collect(),
