@@ -8,6 +8,8 @@ A preload did the same, and so would a kill or an outage.
 **Fix.** A file's download begins only when those before it lack less than the line has lately brought in 3 s, or 1 MiB. One then often
 runs alone, so under a rate limit it asks for three bursts ahead. They are cut again if the limit falls: at first they kept their size,
 and a tester saw 30 s of silence and then 2.9 MB at once. Cutting only the last ones missed a limit that fell during a read.
+Another tester found that each stream still let through the burst for which it was waiting. A burst now gives up its turn when the limit falls to under half
+(`a_burst_that_awaits_its_turn_is_cut_again_when_the_rate_limit_falls`).
 
 **Tried.** A bound on unfinished jobs, in place of files. Readers that waited for their turn kept what they had read ahead, so a pause of
 many plain files kept 30% where it had kept 72%. And a lone frame came one burst a round trip: 110 s for 40 under a limit, from a far, cold edge.

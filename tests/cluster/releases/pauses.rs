@@ -1,6 +1,6 @@
 //! Calls that are slow: what a pause keeps, and what they take from other calls.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ridgeline_client::{Client, Config};
 use ridgeline_install::{Install, RateLimit, Step};
@@ -88,4 +88,37 @@ fn a_lowered_rate_limit_lets_no_further_burst_of_the_old_size_through() {
         }
     });
     assert!(*done.borrow() < BURST * 3 / 2, "{} bytes came", *done.borrow());
+}
+
+#[test]
+fn a_burst_that_awaits_its_turn_is_cut_again_when_the_rate_limit_falls() {
+    const BURST: u64 = 4 * MIB as u64;
+    let overlay = small();
+    overlay.release("1", &[("pack", Thing::File(noise(1, 16 * MIB)))]);
+    let (limit, (progress, mut done)) = (RateLimit::default(), watch::channel((None, 0)));
+    limit.set(4 * BURST);
+    let slowing =
+        install(&overlay).with_changing_rate_limit(limit.clone()).with_progress(move |now| {
+            if now.step == Step::Downloading {
+                progress.send_modify(|it| *it = (it.0.or(Some(Instant::now())), now.done));
+            }
+        });
+    let watched = async {
+        let began = done.wait_for(|(_, done)| *done > 0).await.unwrap().0.unwrap();
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        limit.set(1000);
+        // The first goes at once, and one more each quarter of a second.
+        let due = BURST * (1 + (4.0 * began.elapsed().as_secs_f64() + 0.1) as u64);
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        let came = done.borrow().1;
+        assert!(came <= due + BURST / 2, "{came} bytes came, and {due} were due");
+    };
+    let channel = CHANNEL.parse().unwrap();
+    Runtime::new().unwrap().block_on(async {
+        tokio::select! {
+            // A slow machine may have had it all before the limit fell.
+            outcome = slowing.update(&channel) => drop(outcome.unwrap()),
+            () = watched => {}
+        }
+    });
 }

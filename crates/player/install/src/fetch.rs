@@ -1,6 +1,7 @@
 //! Reads published bytes: from what is preloaded if it can, and otherwise within the rate limit.
 
 use std::collections::VecDeque;
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -141,24 +142,43 @@ impl Fetcher {
         Ok(bytes)
     }
 
-    /// A reader of `ranges`, once the rate limit allows them.
-    async fn reader(&self, file: &File, ranges: Vec<Range<u64>>) -> Result<Reader, Error> {
+    /// A reader of `ranges`, once the rate limit allows them. `None` if they are a `burst` of so many
+    /// bytes, and the limit has meanwhile fallen too far for that.
+    async fn reader(
+        &self,
+        file: &File,
+        ranges: &[Range<u64>],
+        burst: Option<u64>,
+    ) -> Result<Option<Reader>, Error> {
         let cost = read_cost(file.len(), ranges.iter().cloned());
-        self.pay(cost.saturating_sub(LOOK_UP_BYTES)).await;
-        file.read_ranges(ranges).map_err(|_| Error::Inconsistent(file.binding().name.clone()))
+        let is_too_low = |rate| burst.is_some_and(|size| size > 2 * burst_at(rate));
+        tokio::select! {
+            biased;
+            () = self.pacer.until(is_too_low) => return Ok(None),
+            () = self.pay(cost.saturating_sub(LOOK_UP_BYTES)) => {}
+        }
+        let reader = file.read_ranges(ranges.iter().cloned());
+        reader.map(Some).map_err(|_| Error::Inconsistent(file.binding().name.clone()))
     }
 
     /// The same with its first piece, since a reader asks for nothing until it is read.
-    async fn begin(self, file: File, ranges: Vec<Range<u64>>) -> Result<Begun, Error> {
-        let mut reader = self.reader(&file, ranges).await?;
-        Ok((reader.next().await?, reader))
+    async fn begin(self, file: File, ranges: Vec<Range<u64>>, burst: u64) -> Result<Begun, Error> {
+        let Some(mut reader) = self.reader(&file, &ranges, Some(burst)).await? else {
+            return Ok(None);
+        };
+        Ok(Some((reader.next().await?, reader)))
     }
 
     /// Waits until the rate limit allows `bytes` more.
     async fn pay(&self, bytes: u64) {
-        self.spent.fetch_add(bytes, Ordering::Relaxed);
         self.pacer.pay(bytes).await;
+        self.spent.fetch_add(bytes, Ordering::Relaxed);
     }
+}
+
+/// The bytes that a limit of `rate` allows at once.
+fn burst_at(rate: NonZeroU64) -> u64 {
+    (rate.get() / BURSTS_PER_SECOND).max(BURST_BYTES_MIN)
 }
 
 /// Turns the errors that mean "go another way" into `None`.
@@ -170,8 +190,8 @@ pub(crate) fn optional<T>(result: Result<T, Error>) -> Result<Option<T>, Error> 
     }
 }
 
-/// A reader, and its first piece.
-type Begun = (Option<Chunk>, Reader);
+/// A reader and its first piece, unless its ranges must be cut again.
+type Begun = Option<(Option<Chunk>, Reader)>;
 
 /// Ranges that are asked for once the rate limit allows them.
 struct Burst {
@@ -199,11 +219,7 @@ pub(crate) struct Stream<'a> {
 
 impl Stream<'_> {
     /// The next range, which has this length. `progress` hears of each piece of it.
-    pub async fn take(
-        &mut self,
-        length: u64,
-        progress: impl FnMut(u64),
-    ) -> Result<Vec<u8>, Error> {
+    pub async fn take(&mut self, length: u64, progress: impl FnMut(u64)) -> Result<Vec<u8>, Error> {
         let mut bytes = Vec::new();
         let first_new = self.fill(&mut bytes, length, progress).await?;
         if let (Some(preload), Origin::Open(file), Some((skip, offset))) =
@@ -243,7 +259,10 @@ impl Stream<'_> {
                         let burst = self.burst();
                         self.is_paid_for = burst.is_some();
                         let ranges = self.next_ranges(burst);
-                        self.reader = Some(self.fetcher.reader(&file, ranges).await?);
+                        self.reader = self.fetcher.reader(&file, &ranges, burst).await?;
+                        if self.reader.is_none() {
+                            self.take_back(ranges);
+                        }
                     }
                     Origin::Preloaded(_) => {
                         bytes.resize(length as usize, 0);
@@ -260,16 +279,16 @@ impl Stream<'_> {
     async fn next_piece(&mut self) -> Result<Option<Chunk>, Error> {
         let Some(reader) = &mut self.reader else { return Ok(None) };
         let mut piece = reader.next().await?;
-        // After the limit was lowered, they are all cut again.
         if self.burst().is_some_and(|size| self.ahead.iter().any(|burst| burst.size > size)) {
-            let ranges = self.ahead.drain(..).flat_map(|burst| burst.ranges);
-            ranges.rev().for_each(|range| self.unasked.push_front(range));
+            self.take_back(Vec::new());
         }
         if piece.is_none()
             && let Some(burst) = self.ahead.pop_front()
         {
-            let (first, reader) = burst.begun.await.expect("it is aborted only when dropped")?;
-            (piece, self.reader) = (first, Some(reader));
+            match burst.begun.await.expect("it is aborted only when dropped")? {
+                Some((first, reader)) => (piece, self.reader) = (first, Some(reader)),
+                None => self.take_back(burst.ranges),
+            }
         }
         while piece.is_some()
             && self.is_paid_for
@@ -278,10 +297,16 @@ impl Stream<'_> {
             && let (Some(size), Origin::Open(file)) = (self.burst(), self.origin.clone())
         {
             let ranges = self.next_ranges(Some(size));
-            let begun = tokio::spawn(self.fetcher.direct().begin(file, ranges.clone()));
+            let begun = tokio::spawn(self.fetcher.direct().begin(file, ranges.clone(), size));
             self.ahead.push_back(Burst { ranges, size, begun: AbortOnDropHandle::new(begun) });
         }
         Ok(piece)
+    }
+
+    /// Makes `ranges` and the bursts after them unasked again.
+    fn take_back(&mut self, mut ranges: Vec<Range<u64>>) {
+        ranges.extend(self.ahead.drain(..).flat_map(|burst| burst.ranges));
+        ranges.into_iter().rev().for_each(|range| self.unasked.push_front(range));
     }
 
     /// Looks the file up, if that has not been done.
@@ -318,7 +343,7 @@ impl Stream<'_> {
 
     /// The bytes that the rate limit allows at once, if there is one.
     fn burst(&self) -> Option<u64> {
-        self.fetcher.pacer.rate().map(|rate| rate.get() / BURSTS_PER_SECOND)
+        self.fetcher.pacer.rate().map(burst_at)
     }
 
     fn is_next_held(&self) -> bool {
@@ -329,8 +354,7 @@ impl Stream<'_> {
     /// Takes the ranges up to the next preloaded one, or one `burst` of them. A burst ends where a
     /// segment does, so that no segment is fetched twice.
     fn next_ranges(&mut self, burst: Option<u64>) -> Vec<Range<u64>> {
-        let mut segments_left =
-            burst.map_or(u32::MAX.into(), |bytes| bytes.max(BURST_BYTES_MIN) / SEGMENT);
+        let mut segments_left = burst.map_or(u32::MAX.into(), |bytes| bytes / SEGMENT);
         let (mut ranges, mut reached) = (Vec::new(), 0);
         while let Some(next) = self.unasked.front_mut() {
             let first_new = (next.start / SEGMENT).max(reached);

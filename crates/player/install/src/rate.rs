@@ -43,6 +43,12 @@ impl Pacer {
         NonZeroU64::new(*self.limit.0.borrow())
     }
 
+    /// Waits until there is a limit that `is_met`.
+    pub async fn until(&self, is_met: impl Fn(NonZeroU64) -> bool) {
+        let mut limit = self.limit.0.subscribe();
+        _ = limit.wait_for(|&rate| NonZeroU64::new(rate).is_some_and(&is_met)).await;
+    }
+
     /// Waits until the limit allows `bytes` more. A limit that is raised or lifted cuts that short.
     pub async fn pay(&self, bytes: u64) {
         if self.rate().is_none() {
