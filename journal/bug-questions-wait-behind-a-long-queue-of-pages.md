@@ -2,14 +2,21 @@
 
 **How it showed.** On a line of 300 kbit/s to 1 Mbit/s that queued about 9 s of packets, an edge that was restarted while behind got no
 lease. In one run of three, an update at such an edge timed out, and so did downloads below such cores after `key resign --all`.
+Where rounds shared that queue, one large publish stopped an edge that was not restarted too.
 
-**Cause.** A page is up to 1 MiB, and its sender fills the queue. A handshake is given 5 s, and waits in that queue. The other two were not
-traced, but a long reply with bindings waits there too, as does the handshake of a link that a core opens to pass a question on.
+**Cause.** A page is up to 1 MiB, and its sender filled the queue. A handshake is given 5 s and a round 4 s, and both wait there.
 
-**Tried.** A relay's own two links are opened beforehand, which mended the rest. With a queue of under a second the restart works, and
-the downloads finished in the last two runs. Smaller pages were not built: a short page is how a parent that trickles is recognised.
+**Fix.** `control/src/brake.rs`. On a catalogue link, a long frame is handed to the kernel in pieces. What is outstanding is at most 16 KiB
+and what the path has delivered in 0.4 s and two round trips. Packets that have arrived behind a lost one count as delivered, so loss does
+not look like a queue. It is the parent that must be upgraded.
 
-**Still open.** Nothing wrong is served, and the relay recovers once it has caught up.
-`an_edge_that_starts_behind_a_long_queue_of_pages_serves_its_live_names` may fail.
+**Tests.** `an_edge_that_starts_behind_a_long_queue_of_pages_serves_its_live_names`,
+`pages_cost_no_lease_on_a_line_where_rounds_share_their_queue`, and those in `brake.rs`.
+
+**Cost.** A link's first long page takes up to seven round trips, as TCP's slow start does. A line that has suddenly become much slower
+still gets one page at once.
+
+**Tried.** Opening a relay's own two links beforehand mended only its questions. Smaller pages were not built: only their time would
+tell a slow line from a far and lossy one, which needs large pages, and most of them would be late and be asked of a second parent.
 
 Found by: a tester of the fixes.

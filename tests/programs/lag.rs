@@ -6,7 +6,6 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use ridgeline_proof::limits::REVOCATION_WINDOW;
-use ridgeline_proof::testing::may_fail;
 
 use crate::common::{BINARY, Overlay, eventually};
 use crate::loss::enter_own_network;
@@ -172,14 +171,29 @@ fn an_edge_that_starts_behind_a_large_publish_serves_its_live_names() {
 
 #[test]
 fn an_edge_that_starts_behind_a_long_queue_of_pages_serves_its_live_names() {
-    const ISSUE: &str = "known issue: handshakes and proofs wait behind the pages";
-    may_fail(ISSUE, || {
-        let (mut overlay, _) = behind_a_large_publish("300kbit");
-        overlay.restart("edge-0").unwrap();
-        eventually("it has started", || overlay.metrics("edge-0").is_ok());
-        std::thread::sleep(Duration::from_secs(5));
-        assert_eq!(overlay.curl("edge-0", "/studio/live", &[]).0, 200, "{ISSUE}");
-    });
+    let (mut overlay, _) = behind_a_large_publish("300kbit");
+    overlay.restart("edge-0").unwrap();
+    eventually("it has started", || overlay.metrics("edge-0").is_ok());
+    std::thread::sleep(Duration::from_secs(5));
+    assert_eq!(overlay.curl("edge-0", "/studio/live", &[]).0, 200);
+}
+
+#[test]
+fn pages_cost_no_lease_on_a_line_where_rounds_share_their_queue() {
+    enter_own_network();
+    let overlay = overlay();
+    overlay.publish("/studio/live", b"cached");
+    assert_eq!(overlay.curl("edge-0", "/studio/live", &[]).0, 200);
+    make_build(&overlay, 18_000);
+    slow_down(overlay.node("core-0").unwrap().control.port(), "300kbit");
+    output_of(Command::new("tc").args("filter del dev lo parent 1: prio 1".split(' ')));
+    overlay.line("publish build /studio/game").succeeds();
+    let end = Instant::now() + 2 * REVOCATION_WINDOW;
+    while Instant::now() < end {
+        assert_eq!(overlay.curl("edge-0", "/studio/live", &[]).0, 200);
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    assert!(overlay.metrics("edge-0").unwrap().sum("follower_catalogue_lag") > 0.0);
 }
 
 #[test]

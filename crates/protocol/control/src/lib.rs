@@ -8,6 +8,8 @@
 //! more: whoever serves it checks the role, and that the member is not expelled or the key revoked,
 //! on each request.
 
+#[cfg(target_os = "linux")]
+mod brake;
 mod frames;
 mod identity;
 pub mod limits;

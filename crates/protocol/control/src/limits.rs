@@ -27,6 +27,14 @@ pub const ROUND_TRIP_MAX: Duration = Duration::from_millis(600);
 /// trickle. It is a quarter of what CUBIC gets over 400 ms with 2% loss.
 pub const TRANSFER_BYTES_PER_SECOND_MIN: u32 = 8 << 10;
 
+/// What a catalogue link may always have outstanding: about TCP's first window. It takes a line of
+/// 300 kbit/s under half a second.
+pub const OUTSTANDING_BYTES_MIN: usize = 16 << 10;
+
+/// Beyond that, it may have what its path has delivered in this time and two round trips. A handshake
+/// waits in such a queue three times.
+pub const QUEUE_TIME_MAX: Duration = Duration::from_millis(400);
+
 /// How often a transfer's progress is looked at, in the time for which it may stall.
 pub const METER_LOOKS: u32 = 8;
 

@@ -6,12 +6,15 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use bytes::Buf;
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout_at};
 use tokio_rustls::TlsStream;
 
+#[cfg(target_os = "linux")]
+use crate::brake::{self, Brake};
 use crate::limits::{METER_LOOKS, TRANSFER_BYTES_PER_SECOND_MIN};
 #[cfg(target_os = "linux")]
 use crate::thin::Suited;
@@ -65,6 +68,9 @@ struct Counted {
     /// Only a link of rounds has it.
     #[cfg(target_os = "linux")]
     suited: Option<Suited>,
+    /// Only a catalogue link has it.
+    #[cfg(target_os = "linux")]
+    brake: Option<Brake>,
 }
 
 impl Counted {
@@ -92,6 +98,8 @@ impl Stream {
             written: 0,
             #[cfg(target_os = "linux")]
             suited: None,
+            #[cfg(target_os = "linux")]
+            brake: None,
         })))
     }
 
@@ -103,9 +111,58 @@ impl Stream {
 
     /// Call it before each frame is sent.
     #[cfg(target_os = "linux")]
-    pub(crate) fn suit_to_frame(&self, bytes: usize) {
+    fn suit_to_frame(&self, bytes: usize) {
         let Counted { tls, suited, .. } = &mut *self.0.lock();
         *suited = suited.map(|suited| suited.to_frame(tls.get_ref().0, bytes));
+    }
+
+    /// Notes that it carries pages of the catalogue.
+    #[cfg(target_os = "linux")]
+    pub(crate) fn carry_pages(&self) {
+        self.0.lock().brake = Some(Brake::default());
+    }
+
+    /// Writes and flushes a frame with its length.
+    pub(crate) async fn write_frame(&mut self, frame: &[u8]) -> io::Result<()> {
+        let length = (frame.len() as u32).to_be_bytes();
+        let mut rest = length.chain(frame);
+        #[cfg(target_os = "linux")]
+        {
+            self.suit_to_frame(frame.len());
+            self.write_braked(&mut rest).await?;
+        }
+        self.write_all_buf(&mut rest).await?;
+        self.flush().await
+    }
+
+    /// Writes a long frame as the link's brake allows, if it has one, and watches until most of it has
+    /// arrived. It leaves the rest once the connection is closing.
+    #[cfg(target_os = "linux")]
+    async fn write_braked(&mut self, rest: &mut impl Buf) -> io::Result<()> {
+        use crate::limits::OUTSTANDING_BYTES_MIN;
+
+        match &mut self.0.lock().brake {
+            Some(brake) if rest.remaining() > OUTSTANDING_BYTES_MIN => brake.begin(),
+            _ => return Ok(()),
+        }
+        let began = Instant::now();
+        while let Some((room, outstanding)) = self.look() {
+            if !rest.has_remaining() && outstanding <= OUTSTANDING_BYTES_MIN as u64 {
+                break;
+            }
+            self.write_all_buf(&mut rest.take(room)).await?;
+            self.flush().await?;
+            tokio::time::sleep(brake::pause(began.elapsed())).await;
+        }
+        Ok(())
+    }
+
+    /// The room that the brake gives, and the bytes that are outstanding.
+    #[cfg(target_os = "linux")]
+    fn look(&self) -> Option<(usize, u64)> {
+        let Counted { tls, brake, .. } = &mut *self.0.lock();
+        let flow = ridgeline_tcp::flow(tls.get_ref().0)?;
+        Some((brake.as_mut()?.room(Instant::now(), flow), flow.outstanding))
     }
 
     pub(crate) fn meter(&self) -> Meter {

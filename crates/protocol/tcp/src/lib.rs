@@ -13,6 +13,9 @@ use libc::{IPPROTO_TCP, c_int, socklen_t};
 const TCP_RTO_MAX_MS: c_int = 44;
 const TCP_RTO_MIN_US: c_int = 45;
 
+/// From `net/tcp_states.h`.
+const TCP_ESTABLISHED: u8 = 1;
+
 /// The least that a sender waits, beyond a round trip, before it sends a packet again.
 #[derive(Clone, Copy, Debug)]
 pub enum RetransmitFloor {
@@ -75,6 +78,28 @@ pub fn losses(socket: &impl AsFd) -> u32 {
 /// Bytes that the peer has acknowledged since the connection began.
 pub fn acknowledged(socket: &impl AsFd) -> u64 {
     info(socket).map_or(0, |info| info.tcpi_bytes_acked)
+}
+
+/// How far a connection's sending has got. What has arrived behind a lost packet counts as delivered.
+#[derive(Clone, Copy, Debug)]
+pub struct Flow {
+    /// Bytes that are unsent or on their way.
+    pub outstanding: u64,
+    /// Bytes since the connection began.
+    pub delivered: u64,
+    /// The shortest lately.
+    pub round_trip: Duration,
+}
+
+/// `None` once either end has begun to close the connection.
+pub fn flow(socket: &impl AsFd) -> Option<Flow> {
+    let info = info(socket).filter(|info| info.tcpi_state == TCP_ESTABLISHED)?;
+    let out_of_order = u64::from(info.tcpi_sacked) * u64::from(info.tcpi_snd_mss);
+    Some(Flow {
+        outstanding: unacknowledged(socket).saturating_sub(out_of_order),
+        delivered: info.tcpi_bytes_acked + out_of_order,
+        round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
+    })
 }
 
 fn set(socket: &impl AsFd, option: c_int, value: c_int) -> io::Result<()> {
