@@ -17,8 +17,20 @@ downloading until it has paused for 5 s.
 **Cost.** A sixteenth more connections, at most 2,048. Bots that have taken much can hold up to twice as many places as the largest
 honest network. A bot that never reads keeps its place for 5 s, unless its network holds far more than the newcomer's.
 
-**Still open.** Newcomers from small networks who stay, and come faster than downloads end, still close those of large networks
-(`strangers_who_stay_close_no_download`, which is expected to fail). A carrier's players look like a few bots that download, so refusing
-the newcomers would let three addresses lock everyone out again. So would sparing any download above some rate.
+**Second fix.** Responses were still reset while the same holders had connections that would have lost nothing. Now one goes first that is
+between two requests, and one of our own client, which resumes, goes before a response
+(`strangers_who_stay_cut_no_response_short_while_others_are_between_requests`).
+
+**Still open, and no full fix exists.** If the large holders have only HTTP responses under way, newcomers from small networks who stay, and
+come faster than downloads end, still reset some (`strangers_who_stay_close_no_download`, which is expected to fail). Take a table that a few
+networks fill with slow downloads. Up to any time T, honest carriers and bots can send the very same packets. The table is bounded, so
+an edge either resets a download before T, which is this bug, or refuses every further newcomer until T, which is the lock-out by three addresses.
+
+Other rules only move the choice:
+
+- Sparing downloads above some rate, or below some age, or networks below some share, tells bots what to keep to.
+- Limiting each network to a multiple of the free places needs no reset, but networks that come one after another each take most of what
+  is left, so a few dozen fill the table.
+- Pausing a download in place of resetting it keeps its socket and its buffers, which are what the table bounds.
 
 Found by: a tester of the relays.

@@ -64,11 +64,15 @@ impl Activity {
         handed.content >= self.downloaded.get() + SEGMENT_BYTES as u64
     }
 
-    /// Whether nothing that it has asked for is still on its way, and it has been so for `time`.
+    /// Whether nothing that it has asked for is still on its way.
+    pub fn is_answered(&self, sender: &Sender) -> bool {
+        !self.kept_waiting.get() && !self.is_responding.get() && sender.delivered()
+    }
+
+    /// Whether it has been so for `time`.
     /// It must seem so at two calls in a row, since its task may be about to write the last bytes.
     pub fn is_idle_for(&self, now: Time, time: Duration, sender: &Sender) -> bool {
-        let is_busy = self.kept_waiting.get() || self.is_responding.get();
-        let is_idle = now - sender.last_write() > time && !is_busy && sender.delivered();
+        let is_idle = now - sender.last_write() > time && self.is_answered(sender);
         self.seemed_idle.replace(is_idle) && is_idle
     }
 

@@ -15,6 +15,7 @@ use tokio::net::TcpStream;
 
 use crate::activity::{Activity, Handed};
 use crate::asker::Asker;
+use crate::eviction::Loss;
 use crate::frontend::{Protocol, Shared};
 use crate::limits::{
     DEBTORS_PAUSE_MAX, ESTABLISHED_AFTER_BYTES, FIRST_ANSWER_WITHIN, LAP_TIME, PATIENCE, QUIET_MAX,
@@ -223,6 +224,15 @@ impl Connection {
         let is_trusted = self.is_established() || now - self.opened_at < 2 * LAP_TIME;
         self.activity.has_downloaded_within(now, PATIENCE)
             || (is_trusted && self.activity.has_more(self.handed()))
+    }
+
+    /// What closing it would cost its player.
+    pub fn loss(&self) -> Loss {
+        match self.is_http.get() {
+            true if self.activity.is_answered(&self.sender) => Loss::Nothing,
+            true => Loss::Response,
+            false => Loss::Time,
+        }
     }
 
     /// Whether a worker that drains may close it. An HTTP client does not send its first request

@@ -26,12 +26,24 @@ impl Holder {
     }
 }
 
+/// What closing a connection would cost its player.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Loss {
+    /// It is between two requests.
+    Nothing,
+    /// Our own client goes on from where it was, here or elsewhere.
+    Time,
+    /// An HTTP response would be cut short.
+    Response,
+}
+
 /// What an open connection has to show for its place.
 #[derive(Clone, Copy)]
 pub(crate) struct Claim {
     pub holder: Holder,
     pub is_debtor: bool,
     pub is_downloading: bool,
+    pub loss: Loss,
     /// The bytes of content that it has been handed.
     pub content: u64,
     /// Since it was last sent anything, or opened.
@@ -65,11 +77,12 @@ pub(crate) fn choose(
         return Some(*key);
     }
     // All are downloads. Each newcomer closes one, so were it any of the largest holder's, none
-    // would last long enough to finish. Of holders that are about as large, a debtor's goes, or
-    // else the least advanced.
+    // would last long enough to finish. Of holders that are about as large, one goes that loses
+    // nothing, or else a debtor's, or else the least advanced of those that lose least.
     let is_large = |holder| !yielding.iter().any(|(_, it)| it.holder.far_outweighs(holder));
     let large = yielding.iter().filter(|(_, claim)| is_large(claim.holder));
-    large.min_by_key(|(_, claim)| (!claim.is_debtor, claim.content)).map(|(key, _)| *key)
+    let harm = |it: &Claim| (it.loss > Loss::Nothing, !it.is_debtor, it.loss, it.content);
+    large.min_by_key(|(_, claim)| harm(claim)).map(|(key, _)| *key)
 }
 
 #[cfg(test)]
@@ -83,8 +96,8 @@ mod tests {
     }
 
     fn download(holder: Holder) -> Claim {
-        let quiet_for = Duration::ZERO;
-        Claim { holder, is_debtor: false, is_downloading: true, content: 1 << 20, quiet_for }
+        let (quiet_for, loss) = (Duration::ZERO, Loss::Response);
+        Claim { holder, is_debtor: false, is_downloading: true, loss, content: 1 << 20, quiet_for }
     }
 
     fn silent(holder: Holder, quiet_for: Duration) -> Claim {
@@ -109,6 +122,13 @@ mod tests {
         let claims = [(1, 900, 9000), (2, 800, 500), (3, 100, 1)]
             .map(|(at, held, content)| Claim { content, ..download(holder(at, held)) });
         assert_eq!(chosen(holder(9, 0), claims), Some(1));
+    }
+
+    #[test]
+    fn a_client_that_can_resume_goes_before_a_response_unless_its_holder_is_far_smaller() {
+        let own = |held| Claim { loss: Loss::Time, content: 1 << 30, ..download(holder(2, held)) };
+        assert_eq!(chosen(holder(9, 0), [download(holder(1, 900)), own(800)]), Some(1));
+        assert_eq!(chosen(holder(9, 0), [download(holder(1, 900)), own(100)]), Some(0));
     }
 
     #[test]

@@ -17,7 +17,7 @@ use tokio::time::sleep;
 
 use crate::connection::Connection;
 use crate::door::Door;
-use crate::eviction::{self, Claim, Holder};
+use crate::eviction::{self, Claim, Holder, Loss};
 use crate::frontend::{Protocol, Shared};
 use crate::limits::{CONNECTION_BYTES, CONNECTIONS_MAX, EVICTION_SAMPLE, SWEEP_EVERY};
 use crate::metrics::Cut;
@@ -218,10 +218,12 @@ impl Worker {
         let holder = |payer| Holder { payer, places: self.local.turns.scheduler().places(payer) };
         let claim = |connection: &Connection| {
             let Connection { asker, sender, .. } = connection;
+            let is_downloading = connection.is_downloading(now);
             Claim {
                 holder: holder(asker.payer()),
                 is_debtor: asker.is_debtor(),
-                is_downloading: connection.is_downloading(now),
+                is_downloading,
+                loss: if is_downloading { connection.loss() } else { Loss::Nothing },
                 content: asker.content(),
                 quiet_for: now - sender.last_write(),
             }

@@ -6,6 +6,7 @@ use std::thread::sleep;
 
 use ridgeline_frontend::ServeSettings;
 use ridgeline_frontend::limits::{DEBTORS_PAUSE_MAX, SWEEP_EVERY};
+use socket2::SockRef;
 
 use crate::harness::{Client, Edge, dial_from, dial_with_buffer, eventually};
 
@@ -109,13 +110,43 @@ fn strangers_who_stay_close_no_download_that_has_come_far() {
     assert_eq!(far.iter().filter(is_open).count(), far.len());
 }
 
+/// Has each of `players` stop in the middle of a response, which it is still to read.
+fn begin_responses(edge: &Edge, players: &mut [Client<TcpStream>]) {
+    edge.publish("/studio/video", 8 << 20);
+    for player in players {
+        SockRef::from(player.0.get_ref()).set_recv_buffer_size(64 << 10).unwrap();
+        player.send("GET", "/studio/video", &[]);
+        assert_eq!(player.head().status, 200);
+        player.0.read_exact(&mut vec![0; 300_000]).unwrap();
+    }
+}
+
+fn was_reset(player: &Client<TcpStream>) -> bool {
+    player.0.get_ref().take_error().unwrap().is_some()
+}
+
+#[test]
+fn strangers_who_stay_cut_no_response_short_while_others_are_between_requests() {
+    let (edge, mut players) = filled(carriers, "Range: bytes=0-");
+    let (reading, between) = players.split_at_mut(usize::from(PLACES / 8));
+    edge.publish("/studio/game", 2 << 20);
+    for player in between {
+        assert_eq!(player.fetch("GET", "/studio/game", &[]).status, 200);
+    }
+    begin_responses(&edge, reading);
+    let _strangers = strangers(&edge, PLACES / 16 + 16);
+    assert_eq!(edge.cuts("evicted"), 16);
+    assert!(!reading.iter().any(was_reset));
+}
+
 #[test]
 #[should_panic(expected = "known issue: a full edge gives downloads' places away")]
 fn strangers_who_stay_close_no_download() {
-    let (edge, players) = filled(carriers, "Range: bytes=0-");
+    let (edge, mut players) = filled(carriers, "Range: bytes=0-");
+    begin_responses(&edge, &mut players);
     let _strangers = strangers(&edge, PLACES / 8);
-    let open = players.iter().filter(is_open).count();
-    assert_eq!(open, players.len(), "known issue: a full edge gives downloads' places away");
+    let is_kept = !players.iter().any(was_reset);
+    assert!(is_kept, "known issue: a full edge gives downloads' places away");
 }
 
 #[test]
