@@ -164,12 +164,13 @@ impl Connection {
         Ok(())
     }
 
-    /// Records that `bytes` of `payload` are about to be handed to this connection.
-    pub fn hand(&self, now: Time, payload: &Payload, bytes: usize) {
+    /// Records that `bytes` of `payload` are about to be handed to this connection. Its name was live in
+    /// the directory's `edition`.
+    pub fn hand(&self, now: Time, payload: &Payload, bytes: usize, edition: u64) {
         self.asker.note_content(bytes);
         self.meter.add(now, bytes, self.written());
         self.shared().metrics.serve.content_bytes.inc_by(bytes as u64);
-        self.sender.note_payload(payload, bytes);
+        self.sender.note_payload(payload, bytes, edition);
     }
 
     /// Counts `bytes` that the sender has just written.

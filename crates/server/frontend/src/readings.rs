@@ -94,7 +94,6 @@ pub(crate) struct Readings {
     hits_to_go: u32,
     /// The next miss waits for the peer to take what it has been sent.
     awaits_room: bool,
-    /// The directory's edition in which none of its names was withdrawn.
     edition: u64,
 }
 
@@ -115,6 +114,11 @@ fn weight(bytes: usize) -> usize {
 impl Readings {
     pub fn len(&self) -> usize {
         self.asks
+    }
+
+    /// The directory's edition in which none of its names was withdrawn.
+    pub fn edition(&self) -> u64 {
+        self.edition
     }
 
     /// Whether nothing is being waited for but the peer itself.

@@ -104,15 +104,15 @@ impl Sender {
         now - self.last_write().max(self.drained.get().1)
     }
 
-    /// Records that `bytes` of `payload` are about to be written.
-    pub fn note_payload(&self, payload: &Payload, bytes: usize) {
+    /// Records that `bytes` of `payload` are about to be written. Its name was live in `edition`.
+    pub fn note_payload(&self, payload: &Payload, bytes: usize, edition: u64) {
         if self.is_plain && bytes >= SPLICE_BYTES_MIN && payload.is_worth_exposing() {
             let mut offered = self.offered.borrow_mut();
             let is_full = offered.len() >= OFFERED_MAX;
             offered.pop_front_if(|_| is_full);
             offered.push_back(payload.clone());
         }
-        self.undelivered.borrow_mut().add(payload.file(), || self.acknowledged());
+        self.undelivered.borrow_mut().add(payload.file(), edition, || self.acknowledged());
     }
 
     /// Whether it has something to write, and waits for the catalogue.

@@ -38,8 +38,10 @@ pub(crate) struct Undelivered {
 }
 
 impl Undelivered {
-    /// Notes bytes of `file` that are about to be written. `acknowledged` asks the kernel.
-    pub fn add(&mut self, file: &Arc<BoundFile>, acknowledged: impl FnOnce() -> u64) {
+    /// Notes bytes of `file` that are about to be written, which was last known to be live in
+    /// `edition`. `acknowledged` asks the kernel.
+    pub fn add(&mut self, file: &Arc<BoundFile>, edition: u64, acknowledged: impl FnOnce() -> u64) {
+        self.edition = if self.stretches.is_empty() { edition } else { self.edition.min(edition) };
         match self.stretches.last_mut() {
             Some(last) if Arc::ptr_eq(&last.file, file) => last.end = None,
             _ => {

@@ -36,7 +36,10 @@ pub(super) fn gather(
                 asked.finish(id);
             }
         }
-        if let Err(why) = next.and_then(|(part, last)| add(output, (now, to), id, part, last)) {
+        let edition = runs.edition();
+        if let Err(why) =
+            next.and_then(|(part, last)| add(output, (now, to), id, (part, edition), last))
+        {
             runs.cancel(id);
             asked.cancel(id);
             // Only a relay has a use for the news that a parent has the name under another key.
@@ -51,7 +54,7 @@ fn add(
     output: &mut Output,
     (now, to): (Time, &Connection),
     id: u32,
-    part: Part,
+    (part, edition): (Part, u64),
     last: bool,
 ) -> Result<(), Refusal> {
     match part {
@@ -59,7 +62,7 @@ fn add(
         Part::Payload(payload) => {
             // A refusal is kinder than the reset that holding these bytes would bring.
             to.directory().may_use(now, payload.key())?;
-            to.hand(now, &payload, payload.len());
+            to.hand(now, &payload, payload.len(), edition);
             match dishonest::payload(&payload) {
                 Some(altered) => output.frame(id, Kind::Data, &altered, last),
                 None => output.data(id, payload, last),

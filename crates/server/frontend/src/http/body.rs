@@ -230,7 +230,7 @@ impl Runs {
         };
         let skip = (range.start % SEGMENT_BYTES as u64) as usize;
         let length = (range.end - range.start).min((payload.len() - skip) as u64);
-        self.connection.hand(Time::now(), &payload, length as usize);
+        self.connection.hand(Time::now(), &payload, length as usize, self.readings.edition());
         range.start += length;
         Poll::Ready(Ok(Bytes::from_owner(payload).slice(skip..skip + length as usize)))
     }

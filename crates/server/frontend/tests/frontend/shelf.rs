@@ -30,6 +30,8 @@ pub struct State {
     pub unheard: Vec<Change>,
     /// Whether entries have arrived and are still being applied.
     pub is_applying: bool,
+    /// The same for one name's entry, which the edition already counts.
+    pub unapplied: Option<NameId>,
     /// Whether the catalogue is too old to say that any name is live.
     pub is_behind: bool,
     retired: HashSet<NameId>,
@@ -105,7 +107,7 @@ impl State {
     }
 
     fn binding(&self, name: NameId) -> Result<Listed, Refusal> {
-        if self.is_applying || self.is_behind {
+        if self.is_applying || self.is_behind || self.unapplied == Some(name) {
             return Err(Refusal::Busy);
         }
         let edition = self.retired.len() as u64;

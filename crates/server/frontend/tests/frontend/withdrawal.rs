@@ -48,6 +48,24 @@ fn a_request_that_waits_for_its_first_bytes_gets_none_after_a_retire() {
 }
 
 #[test]
+fn bytes_that_are_handed_over_while_their_retire_is_being_applied_are_taken_back() {
+    let edge = Edge::start();
+    edge.publish("/studio/other", 12_000);
+    edge.publish(PATCH, 12_000);
+    edge.shelf.state().stuck = Some(name(PATCH).id());
+    let mut client = slow_reader(&edge, "/studio/other", &[]);
+    client.send("GET", PATCH, &[]);
+    sleep(2 * SWEEP_EVERY);
+    edge.shelf.state().unapplied = Some(name(PATCH).id());
+    edge.shelf.state().retire(PATCH);
+    sleep(2 * SWEEP_EVERY);
+    edge.shelf.unstick();
+    sleep(2 * SWEEP_EVERY);
+    edge.shelf.state().unapplied = None;
+    eventually(|| edge.cuts("retired") == 1);
+}
+
+#[test]
 fn a_download_outlasts_a_key_whose_revocation_arrives_before_the_new_signature() {
     let edge = Edge::start();
     let bytes = edge.publish(PATCH, 8 << 20);
