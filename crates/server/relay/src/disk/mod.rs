@@ -172,9 +172,13 @@ impl Disk {
 
     /// Gives up what waits to be written, for the sake of its memory.
     pub fn shed(&self) {
-        let mut queue = self.queue.lock();
-        for record in std::mem::take(&mut queue.records) {
-            queue.bytes -= record.weight();
+        self.shed_if(|_| true);
+    }
+
+    fn shed_if(&self, is_shed: impl Fn(&BoundFile) -> bool) {
+        let Queue { records, bytes, .. } = &mut *self.queue.lock();
+        for record in records.extract_if(.., |record| is_shed(record.run.file())) {
+            *bytes -= record.weight();
             self.metrics.disk_writes_skipped.inc_by(record.indexes.len() as u64);
         }
     }

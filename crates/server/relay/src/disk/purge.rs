@@ -67,6 +67,8 @@ impl Writer<'_> {
     /// A file that cannot be given holes is deleted whole.
     pub(super) fn erase_retired(&mut self, now: Time, names: &dyn Names) {
         let retired = self.retired_names(now, names);
+        // After a hang, they would be written when their names are no longer watched.
+        self.disk.shed_if(|file| retired.contains(&file.name_id()));
         // Looking holds up no reader, as changing the index would.
         if retired.is_empty() || !self.disk.index.read().has_any(&retired) {
             return;

@@ -209,6 +209,20 @@ fn a_retired_name_is_erased_from_a_file_that_it_shares() {
 }
 
 #[test]
+fn a_writer_that_has_hung_for_long_writes_no_name_that_was_retired_meanwhile() {
+    let (folder, files) = (tempdir().unwrap(), [file(0, 0, 5000), file(0, 1, 5000)]);
+    let disk = open(folder.path(), 64 * MIB);
+    let mut writer = Writer::load(&disk);
+    files.iter().for_each(|file| offer(&disk, file, 0..1));
+    disk.retire(Time::now(), &[files[0].file.name_id()]);
+    writer.erase_retired(Time::now() + crate::limits::RETIRED_WATCHED_FOR, &ALL_LIVE);
+    disk.close();
+    writer.run(Scratch::new().unwrap(), &ALL_LIVE);
+    assert!(!has_bytes(folder.path(), &files[0].signed.bytes) && holds(&disk, &files[1]));
+    assert_eq!(disk.queue.lock().bytes, 0);
+}
+
+#[test]
 fn shared_bytes_go_with_the_last_of_their_names() {
     let (folder, bytes) = (tempdir().unwrap(), content(1, MIB));
     let named = |name| [Sample::from(TestKey::new("game", 0).sign_file(name, &bytes))];
