@@ -80,7 +80,7 @@ pub enum Invalid {
     #[error("the proof is under another key than its name")]
     OtherKey,
     /// The proof names a root that the binding does not. Nor is this proof of forgery, since the name
-    /// may have been freed and published again.
+    /// may have been purged and published again.
     #[error("the proof names a root that its name is not bound to")]
     UnknownRoot,
     /// The hash path does not lead to the trusted root.

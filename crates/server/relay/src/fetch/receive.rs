@@ -164,7 +164,7 @@ impl Fetcher {
                     Ok(()) => {
                         (parent.progress_at, parent.refusals, parent.suspect) = (now, 0, false)
                     }
-                    // One of us has yet to hear that the name was signed again, or freed and published.
+                    // One of us has yet to hear that the name was signed again, or purged and published.
                     Err(Invalid::OtherKey | Invalid::UnknownRoot) => {
                         self.handle_refusal(now, id, header.id, Refusal::Stale)
                     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::BytesMut;
 use ridgeline_proof::limits::PROOF_HEADER_BYTES;
-use ridgeline_proof::testing::{label, member};
+use ridgeline_proof::testing::{TestKey, content, label, member};
 use ridgeline_proof::{Publisher, Role};
 use ridgeline_wire::frame::{HEADER_BYTES, Header, Kind};
 
@@ -415,13 +415,17 @@ fn a_parent_that_trickles_proofs_loses_all_of_its_asks_within_seconds() {
     assert_eq!(wanted.iter().filter(|(run, ..)| !edge.is_whole(run)).count(), 0);
 }
 
-/// The name was freed and published again, and either the parents or this edge have yet to hear.
+/// The name was purged, or lost in a restore, and published again. Either the parents or this edge have yet to hear.
 #[test]
-fn parents_that_have_other_content_under_the_name_are_not_shunned() {
-    for length in [16 * MIB - 1, 100] {
+fn parents_that_have_the_name_in_other_trees_are_not_shunned() {
+    for (length, first_leaf) in [(16 * MIB, 7), (100, 0)] {
         let mut edge = Edge::new();
         let (run, mut parent, mut id, _) = edge.want(0);
-        let other = Sample::new(0, 0, length);
+        let other = Sample::from(TestKey::new("game", 0).sign_file_at(
+            "/game/0",
+            &content(0, length),
+            first_leaf,
+        ));
         for _ in 0..3 {
             let span = Span::starting(other.file.run_indexes(0));
             assert!(edge.hear(parent, &frames(&other, id, span)), "{length}");
