@@ -14,7 +14,8 @@ not look like a queue. It is the parent that must be upgraded.
 `pages_cost_no_lease_on_a_line_where_rounds_share_their_queue`, and those in `brake.rs`.
 
 **Cost.** A link's first long page takes up to seven round trips, as TCP's slow start does. A line that has suddenly become much slower
-still gets one page at once.
+still gets one page at once. At 400 ms with 2% loss and CUBIC, an edge copied 3,000 long names in 17-38 s, and
+before in 21-37 s (ten times each).
 
 **Tried.** Opening a relay's own two links beforehand mended only its questions. Smaller pages were not built: only their time would
 tell a slow line from a far and lossy one, which needs large pages, and most of them would be late and be asked of a second parent.
