@@ -1,7 +1,9 @@
 //! Replicas on disks of their own, which need root.
 
 use std::fs::{self, File};
-use std::process::Command;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
@@ -59,6 +61,46 @@ fn a_leader_whose_disk_hangs_gives_way_and_says_so() {
     assert!(matches!(&health, Health::Unhealthy(why) if why.contains("disk")), "{health:?}");
 
     drop(frozen);
+    overlay.wait_until_healthy(leader).unwrap();
+}
+
+/// Every read of one file by one process hangs, as on a bad sector, until this is dropped.
+struct Unreadable(Child);
+
+impl Unreadable {
+    fn new(pid: u32, file: &Path) -> Self {
+        let mut strace = Command::new("strace");
+        strace.args(["-f", "-o", "/dev/null", "--inject=pread64:delay_enter=300s", "-P"]).arg(file);
+        let mut strace =
+            strace.arg(format!("--attach={pid}")).stderr(Stdio::piped()).spawn().unwrap();
+        let mut said = String::new();
+        BufReader::new(strace.stderr.as_mut().unwrap()).read_line(&mut said).unwrap();
+        let unreadable = Self(strace);
+        assert!(said.contains("attached"), "{said}");
+        unreadable
+    }
+}
+
+impl Drop for Unreadable {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[test]
+fn a_leader_whose_catalogue_cannot_be_read_gives_way_and_says_so() {
+    let mut overlay = Overlay::start_with(|it| (it.origins, it.cores, it.edges) = (1, 1, 1));
+    overlay.publish("/studio/a", b"a");
+    let leader = overlay.leader(&REPLICAS);
+    let node = overlay.node(leader).unwrap();
+    let unreadable = Unreadable::new(node.pid, &node.data_dir.join("catalogue/entries"));
+
+    overlay.line("ls /studio").succeeds();
+    overlay.revoke_key();
+    let health = probe::health(node.admin);
+    assert!(matches!(&health, Health::Unhealthy(why) if why.contains("disk")), "{health:?}");
+
+    drop(unreadable);
     overlay.wait_until_healthy(leader).unwrap();
 }
 

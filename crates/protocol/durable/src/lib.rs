@@ -6,6 +6,7 @@
 #[cfg(unix)]
 mod cached_file;
 mod panics;
+mod reads;
 #[cfg(target_os = "linux")]
 mod space;
 pub mod state_file;
@@ -19,6 +20,7 @@ use tempfile::NamedTempFile;
 #[cfg(unix)]
 pub use crate::cached_file::CachedFile;
 pub use crate::panics::{catch_panic, panic_is_caught};
+pub use crate::reads::{longest_read, timed_read};
 #[cfg(target_os = "linux")]
 pub use crate::space::{Space, space};
 

@@ -17,7 +17,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ridgeline_durable::CachedFile;
+use ridgeline_durable::{CachedFile, timed_read};
 use ridgeline_proof::Hash;
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
@@ -110,7 +110,7 @@ impl Files {
     pub(crate) fn node(&self, level: u32, index: u64) -> io::Result<Hash> {
         let at = self.layout.node(level, index).ok_or_else(in_gap)?;
         let mut hash = Hash::ZERO;
-        self.nodes.read_exact_at(&mut hash.0, at * NODE_BYTES, self.wait).map(|()| hash)
+        self.read_into(&self.nodes, &mut hash.0, at * NODE_BYTES).map(|()| hash)
     }
 
     /// The leaves of consecutive entries.
@@ -162,7 +162,12 @@ impl Files {
 
     fn read(&self, file: &CachedFile, range: Range<u64>) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; (range.end - range.start) as usize];
-        file.read_exact_at(&mut bytes, range.start, self.wait).map(|()| bytes)
+        self.read_into(file, &mut bytes, range.start).map(|()| bytes)
+    }
+
+    fn read_into(&self, file: &CachedFile, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+        let mut read = || file.read_exact_at(bytes, offset, self.wait);
+        if self.wait { timed_read(read) } else { read() }
     }
 }
 

@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use quick_cache::sync::Cache;
-use ridgeline_durable::{if_present, state_file, sync_folder};
+use ridgeline_durable::{if_present, state_file, sync_folder, timed_read};
 use ridgeline_proof::catalogue::leaf;
 use ridgeline_proof::merkle::Frontier;
 use ridgeline_proof::{Hash, codec};
@@ -106,7 +106,7 @@ impl Packs {
     fn unpack(&self, number: usize) -> io::Result<Arc<[Bytes]>> {
         let (start, end) = (self.places[number], self.places[number + 1]);
         let mut stored = vec![0; (end.offset - start.offset) as usize];
-        self.packs.read_exact_at(&mut stored, start.offset)?;
+        timed_read(|| self.packs.read_exact_at(&mut stored, start.offset))?;
         let (expected, packed) = stored.split_first_chunk().ok_or_else(damaged)?;
         if checksum(start.position, packed) != *expected {
             return Err(damaged());
@@ -121,7 +121,8 @@ impl Packs {
         let (first, end) = (index << level, (index + 1) << level);
         if let Some(above) = level.checked_sub(PACKED_LEVEL) {
             let (mut hash, at) = (Hash::ZERO, nodes_before(end - 1) + u64::from(above));
-            return self.nodes.read_exact_at(&mut hash.0, at * NODE_BYTES).map(|()| hash);
+            return timed_read(|| self.nodes.read_exact_at(&mut hash.0, at * NODE_BYTES))
+                .map(|()| hash);
         }
         let mut under = Frontier::default();
         while first + under.size() < end {

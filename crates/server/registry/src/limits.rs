@@ -30,8 +30,8 @@ pub const CAMPAIGN_TURN: Duration = Duration::from_millis(80);
 /// The longest pause between the campaigns of failed elections: enough for syncs of a second.
 pub const CAMPAIGN_PAUSE_MAX: Duration = Duration::from_secs(4);
 
-/// A write to the log that takes this long counts as hung, and a leader then passes on the lead. It
-/// is well above the slowest sync that elections allow for, and leaves a command time to try again.
+/// A read, or a write to the log, that takes this long counts as hung, and a leader then passes on the
+/// lead. It is well above the slowest sync that elections allow for, and leaves a command time to try again.
 pub const WRITE_HUNG: Duration = Duration::from_secs(3);
 
 /// How often a replica looks for such a write.

@@ -239,9 +239,7 @@ impl Node {
 
     pub(crate) fn health(&self) -> Result<(), String> {
         self.failure().map_or(Ok(()), Err)?;
-        if hung_disk::is_hung(self) {
-            return Err("a write to its disk hangs".to_owned());
-        }
+        hung_disk::fault(self).map_or(Ok(()), Err)?;
         let joined = match self.phase.lock().clone() {
             Phase::Joined(joined) => joined,
             Phase::Asking(why) => return Err(format!("starting, and {why}")),

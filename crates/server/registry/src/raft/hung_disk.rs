@@ -1,19 +1,33 @@
 //! A leader whose disk hangs passes on the lead.
 //!
 //! Its heartbeats need no disk, so the others would never replace it, and it could apply nothing.
-//! Only a stuck write to the log counts. Slow applying does not, since an entry that is heavy here
-//! is as heavy for the next leader.
+//! Only a stuck write to the log counts, or one stuck read. Slow applying does not, since an entry
+//! that is heavy here is as heavy for the next leader.
 
 use std::convert::Infallible;
 
+use ridgeline_durable::longest_read;
 use tokio::time::sleep;
 
-use super::voters;
+use super::{placement, voters};
 use crate::limits::{DISK_CHECK_PAUSE, WRITE_HUNG};
 use crate::node::{Joined, Node};
 
-pub(crate) fn is_hung(node: &Node) -> bool {
+/// What hangs, if anything does.
+pub(crate) fn fault(node: &Node) -> Option<&'static str> {
+    match (write_hangs(node), read_hangs()) {
+        (true, _) => Some("a write to its disk hangs"),
+        (_, true) => Some("a read of its disk hangs"),
+        _ => None,
+    }
+}
+
+fn write_hangs(node: &Node) -> bool {
     node.log.writing_for().is_some_and(|time| time > WRITE_HUNG)
+}
+
+fn read_hangs() -> bool {
+    longest_read().is_some_and(|time| time > WRITE_HUNG)
 }
 
 pub(crate) async fn watch(node: &Node, joined: &Joined) -> Infallible {
@@ -27,11 +41,14 @@ pub(crate) async fn watch(node: &Node, joined: &Joined) -> Infallible {
         }
         was_busy = is_busy;
         let (report, ledger) = (joined.report(), node.state.ledger());
-        if is_hung(node)
-            && report.state.is_leader()
-            && let Some(successor) = voters::successor_with_faster_disk(&report, &ledger)
-        {
-            tracing::error!("a write to the disk hangs; handing the lead to {successor}");
+        let Some(fault) = fault(node).filter(|_| report.state.is_leader()) else { continue };
+        // The log shows who can write. Only a replica itself knows whether it can read.
+        let successor = match write_hangs(node) {
+            true => voters::successor_with_faster_disk(&report, &ledger),
+            false => placement::best_other(node, joined).await.map(|(_, id)| id),
+        };
+        if let Some(successor) = successor {
+            tracing::error!("{fault}; handing the lead to {successor}");
             voters::hand_to(&joined.raft, successor).await;
         }
     }

@@ -9,6 +9,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 
 use redb::{BackendError, StorageBackend};
+use ridgeline_durable::timed_read;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// redb's page size. It writes whole pages, but for its header at the start of the first.
@@ -22,7 +23,8 @@ impl CheckedPages {
     /// The stored form of the pages that hold `length` bytes from `offset` on, unchecked.
     fn stored(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let mut stored = vec![0; (offset as usize % PAGE + length).div_ceil(PAGE) * STORED];
-        match self.0.read_exact_at(&mut stored, offset / PAGE as u64 * STORED as u64) {
+        let at = offset / PAGE as u64 * STORED as u64;
+        match timed_read(|| self.0.read_exact_at(&mut stored, at)) {
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => Err(damaged()),
             read => read.map(|()| stored),
         }
