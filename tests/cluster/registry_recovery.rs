@@ -3,7 +3,7 @@
 use std::time::Duration;
 use std::{fs, thread};
 
-use crate::common::{Overlay, eventually, text};
+use crate::common::{Overlay, eventually, run, text};
 
 fn one_replica() -> Overlay {
     Overlay::start_with(|it| (it.registries, it.origins, it.cores, it.edges) = (1, 1, 1, 1))
@@ -209,4 +209,42 @@ fn new_disks_in_quick_turn_lose_no_usage() {
     let all_show = || REPLICAS.iter().all(|id| shown(&overlay, id) >= 2.0 * served);
     eventually("every replica has every byte", all_show);
     assert_eq!(usage(&overlay), served);
+}
+
+#[test]
+fn old_disks_in_turn_lose_no_usage() {
+    const REPLICAS: [&str; 3] = ["registry-0", "registry-1", "registry-2"];
+    let mut overlay = Overlay::start_with(|it| (it.origins, it.cores, it.edges) = (1, 1, 1));
+    overlay.publish("/studio/a", &[7; 1000]);
+    download(&overlay, &REPLICAS, 2000.0);
+    let data = |it: &Overlay, id| it.node(id).unwrap().data_dir.clone();
+    for id in REPLICAS {
+        await_copy(&overlay, id);
+        overlay.stop(id).unwrap();
+        run("cp", &["-a", text(&data(&overlay, id)), text(&overlay.path(id))]);
+        overlay.revive(id);
+    }
+    download(&overlay, &REPLICAS, 4000.0);
+    // The core forgets its reports, as it does after ten minutes.
+    overlay.kill("core-0").unwrap();
+    for id in REPLICAS {
+        overlay.wipe(id);
+        run("cp", &["-aT", text(&overlay.path(id)), text(&data(&overlay, id))]);
+        overlay.revive(id);
+        eventually("it has both downloads", || shown(&overlay, id) == 4000.0);
+    }
+    assert_eq!(usage(&overlay), 2000.0);
+}
+
+#[test]
+fn a_replica_that_was_down_while_a_core_restarted_gets_what_it_missed() {
+    let mut overlay = Overlay::start_with(|it| (it.origins, it.cores, it.edges) = (1, 1, 1));
+    overlay.publish("/studio/a", &[7; 1000]);
+    download(&overlay, &["registry-0", "registry-1", "registry-2"], 2000.0);
+    await_copy(&overlay, "registry-0");
+    overlay.stop("registry-0").unwrap();
+    download(&overlay, &["registry-1", "registry-2"], 4000.0);
+    overlay.kill("core-0").unwrap();
+    overlay.revive("registry-0");
+    eventually("it has both downloads", || shown(&overlay, "registry-0") == 4000.0);
 }

@@ -221,6 +221,9 @@ pub const SERVED_COPY_PAUSE: Duration = Duration::from_secs(10);
 pub const SERVED_RUNS_KEPT: usize = 8;
 
 /// The names that have gauges of their own.
+/// How long cores may take to tell a replica what they kept while it was away.
+pub const SERVED_CATCH_UP: Duration = Duration::from_secs(5);
+
 pub const SERVED_NAMES_SHOWN: usize = 20;
 
 /// Threads that read pages, and again threads that check signatures or look up names. Further

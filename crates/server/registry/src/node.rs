@@ -148,7 +148,7 @@ impl Node {
             never = self.steer(&joined) => match never {},
             never = hung_disk::watch(self, &joined) => match never {},
             never = callers::watch(self, &joined) => match never {},
-            never = usage::copy_if_new(self, &joined) => match never {},
+            never = usage::copy_if_short(self, &joined) => match never {},
             never = placement::run(self, &joined) => match never {},
             never = campaigns::pace(self, &joined) => match never {},
         }

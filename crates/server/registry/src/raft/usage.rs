@@ -1,6 +1,8 @@
-//! A new replica copies the sums of what was served from another. They are in no log or snapshot.
+//! A replica that starts with less of the sums of what was served than another has, copies that
+//! one's. They are in no log or snapshot.
 
 use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 
 use ridgeline_control::{Link, LinkError};
@@ -9,33 +11,30 @@ use ridgeline_proof::{Member, Role};
 use tokio::time::sleep;
 
 use super::network::{Call, Request};
-use crate::limits::{POLL_PAUSE, SERVED_COPY_PAUSE, TRANSFER_TIMEOUT};
+use crate::limits::{POLL_PAUSE, SERVED_CATCH_UP, SERVED_COPY_PAUSE, TRANSFER_TIMEOUT};
 use crate::node::{Joined, Node};
 use crate::state::Page;
 
 /// The first level of a link that knows [`Call::Served`].
 const LINK_LEVEL: u8 = 2;
 
-pub(crate) async fn copy_if_new(node: &Arc<Node>, joined: &Joined) -> Infallible {
-    let book = node.clone();
-    if blocking(move || book.served.is_partial()).await {
-        // Until then it may not know the other replicas.
-        while node.health().is_err() {
-            sleep(POLL_PAUSE).await;
+pub(crate) async fn copy_if_short(node: &Arc<Node>, joined: &Joined) -> Infallible {
+    // Until then it may not know the other replicas.
+    while node.health().is_err() {
+        sleep(POLL_PAUSE).await;
+    }
+    for attempt in 0_u64.. {
+        match copy_from_fullest(node, joined, attempt > 0).await {
+            Ok(true) => break,
+            Ok(false) => {}
+            Err(error) => tracing::warn!("cannot copy what was served: {error}"),
         }
-        for attempt in 0_u64.. {
-            match copy_from_fullest(node, joined, attempt > 0).await {
-                Ok(true) => break,
-                Ok(false) => {}
-                Err(error) => tracing::warn!("cannot copy what was served: {error}"),
-            }
-            sleep(SERVED_COPY_PAUSE).await;
-        }
+        sleep(SERVED_COPY_PAUSE).await;
     }
     std::future::pending().await
 }
 
-/// Whether the sums are now whole: copied, or no other replica has any.
+/// Whether the sums are now whole: copied, or no other replica has more.
 ///
 /// A replica that was away may have missed reports, so it copies the one that has counted most.
 async fn copy_from_fullest(
@@ -55,17 +54,33 @@ async fn copy_from_fullest(
             all_have_answered = false;
         }
     }
-    let source = offers.into_iter().max_by_key(|(bytes, _)| *bytes).map(|(_, source)| source);
+    let source = offers.into_iter().max_by_key(|(bytes, _)| *bytes);
     // One that stays silent may be the replica that this one replaces.
     if !(all_have_answered || has_waited && source.is_some()) {
         return Ok(false);
     }
     let book = node.clone();
     match source {
-        Some(source) => copy(node, joined, source).await?,
-        None => blocking(move || book.served.mark_whole()).await?,
+        Some((bytes, source)) if lacks(node, bytes, has_waited).await? => {
+            copy(node, joined, source).await?;
+        }
+        _ => blocking(move || book.served.mark_whole()).await?,
     }
     Ok(true)
+}
+
+/// Whether its own sums are partial, or stay below the `bytes` that another has.
+async fn lacks(node: &Arc<Node>, bytes: i64, has_waited: bool) -> io::Result<bool> {
+    let book = node.clone();
+    // After a mere restart the cores have what it lacks. An old disk cannot wait for them, since the
+    // next replica's may be put back at any moment.
+    if (has_waited || node.log.sealed().is_some())
+        && !blocking(move || book.served.is_partial()).await
+    {
+        sleep(SERVED_CATCH_UP).await;
+    }
+    let book = node.clone();
+    Ok(blocking(move || book.served.offer()).await?.is_none_or(|own| own < bytes))
 }
 
 async fn copy(node: &Arc<Node>, joined: &Joined, from: &Member) -> Result<(), LinkError> {

@@ -120,10 +120,11 @@ impl ServedBook {
         Ok(Original { read, _database, tier: 0, after: OwnedKey::default() })
     }
 
-    /// An empty book beside this partial one, to take the pages of a copy.
+    /// An empty book beside this one, to take the pages of a copy.
     pub(crate) fn begin_copy(&self) -> io::Result<Self> {
         let path = self.path.with_extension("copy");
-        if_present(fs::remove_file(&path))?;
+        // A missing file would mark both books as partial.
+        if_present(fs::remove_file(&path)).and_then(|_| File::create(&path))?;
         Ok(Self { path, database: Mutex::default() })
     }
 
