@@ -24,4 +24,9 @@ catches up, short commits get 8 KiB/s.
 (`the_one_far_voter_is_not_left_behind_by_an_older_commands_full_commit`), and its short ones for at most 5 s. Holding them longer would fail publishes that
 work today.
 
+So a new leader no longer waits for its first entry before it signs (`reads.rs::confirm_early`). Whatever was acknowledged is before that entry, so
+it is enough to have applied all of those, and to hear from a majority. `delivery_outlasts_a_leader_whose_far_voter_is_behind` failed
+7.5 s after the kill without that. Changes still wait for the far voter. So does delivery if the leader died before it could say that
+its last entry was committed: nobody can then tell whether that was acknowledged.
+
 Found by: a tester of the registry.

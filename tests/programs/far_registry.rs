@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use ridgeline_bench::link::world::{Place, World};
+use ridgeline_proof::limits::LEASE;
 use ridgeline_proof::testing::may_fail;
 
 use crate::common::{Outcome, Overlay, eventually, run, text};
@@ -142,6 +143,27 @@ fn the_one_far_voter_is_not_left_behind_by_an_older_commands_full_commit() {
     });
     let issue = "known issue: an older command outruns a far voter";
     may_fail(issue, || assert!(lag < LAG_MAX, "{issue}: by {lag:?} after {took:?}"));
+}
+
+#[test]
+fn delivery_outlasts_a_leader_whose_far_voter_is_behind() {
+    let (_world, mut overlay) = start_with_one_far_voter();
+    overlay.publish("/studio/a", b"a");
+    Outcome::of(full_commit(&overlay).env("RIDGELINE_LAB", "level-0")).succeeds();
+    let entries = |it: &Overlay, id| it.metrics(id).unwrap().sum("registry_catalogue_entries");
+    let near = ["registry-0", "registry-1"];
+    eventually("both have it", || near.iter().all(|id| entries(&overlay, id) > 1000.0));
+    let leader = overlay.leader(&near);
+    overlay.kill(leader).unwrap();
+    let (killed, mut served) = (Instant::now(), Instant::now());
+    while killed.elapsed() < 2 * LEASE {
+        if overlay.curl("edge-0", "/studio/a", &[]).0 == 200 {
+            served = Instant::now();
+        }
+        // A change of leader on this path may itself stop delivery for 2 s.
+        assert!(served.elapsed() < LAG_MAX, "delivery stopped after {:?}", served - killed);
+        thread::sleep(Duration::from_millis(200));
+    }
 }
 
 #[test]

@@ -19,12 +19,28 @@ impl Node {
     /// The current state, if this replica leads. A majority answers a heartbeat sent after the
     /// call, so a deposed or paused leader cannot pass.
     pub(crate) async fn confirm(&self) -> Result<Arc<Ledger>, NotLeading> {
+        self.confirm_once_applied(|first_of_term| first_of_term).await
+    }
+
+    /// The same, for a read that no change rests on. A new leader's first entry is committed only once
+    /// a majority has caught up, which may take longer than a lease. But all that earlier leaders
+    /// acknowledged is before that entry, and it has usually heard that all of that is committed.
+    pub(crate) async fn confirm_early(&self) -> Result<Arc<Ledger>, NotLeading> {
+        self.confirm_once_applied(|first_of_term| first_of_term.saturating_sub(1)).await
+    }
+
+    async fn confirm_once_applied(&self, index: fn(u64) -> u64) -> Result<Arc<Ledger>, NotLeading> {
         let raft = self.joined().ok_or(NotLeading)?.raft;
         let read = LinearizerOption::from(ReadPolicy::ReadIndex).with_relaxed(true);
         let patience = self.patience(CALL_TIMEOUT);
-        let read = read.with_wait_timeout(patience);
-        match timeout(patience, raft.ensure_linearizable(read)).await {
-            Ok(Ok(_)) => self.trusted_ledger(),
+        let confirmed = async {
+            let read = raft.get_read_linearizer(read.with_wait_timeout(patience)).await.ok()?;
+            // What it has acknowledged itself, it has applied.
+            let needed = Some(index(read.noop_log_id().index));
+            raft.wait(None).applied_index_at_least(needed, "a read").await.ok()
+        };
+        match timeout(patience, confirmed).await {
+            Ok(Some(_)) => self.trusted_ledger(),
             _ => Err(NotLeading),
         }
     }
@@ -86,7 +102,7 @@ impl Node {
         leader: Option<&Label>,
     ) -> Result<Arc<Ledger>, NotLeading> {
         if leader == Some(&self.me.id) {
-            return self.confirm().await;
+            return self.confirm_early().await;
         }
         let leader = self.other_leader().ok_or(NotLeading)?;
         let confirmed = self.peers.confirm(&leader, joined.era).await.ok_or(NotLeading)?;

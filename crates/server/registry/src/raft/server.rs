@@ -121,9 +121,9 @@ async fn answer(
         Call::Vote(request) => encode(raft.vote(request).await),
         Call::PreVote(request) => encode(raft.pre_vote(request).await),
         Call::TakeOver(request) => encode(raft.handle_transfer_leader(request).await),
-        Call::Confirm => {
-            Ok(codec::encode(&node.confirm().await.ok().and_then(|ledger| ledger.applied.clone())))
-        }
+        Call::Confirm => Ok(codec::encode(
+            &node.confirm_early().await.ok().and_then(|ledger| ledger.applied.clone()),
+        )),
         Call::Digest(sequence) => Ok(codec::encode(&node.state.digest_at(sequence))),
         Call::ToMajority => Ok(codec::encode(&placement::bid(node, &joined.report()))),
         Call::Served => {
