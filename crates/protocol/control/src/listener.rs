@@ -26,7 +26,7 @@ use crate::{Identity, Link, LinkError, link, warn_refused};
 #[derive(Clone)]
 pub struct Admission {
     is_member: Arc<dyn Fn(IpAddr) -> bool + Send + Sync>,
-    strangers: bool,
+    admits_strangers: Arc<dyn Fn() -> bool + Send + Sync>,
     on_refusal: Option<Arc<dyn Fn(SocketAddr) + Send + Sync>>,
 }
 
@@ -34,7 +34,11 @@ impl Admission {
     /// Admits the addresses for which `is_member` holds, and resets others unread. It runs once
     /// for each connection.
     pub fn members(is_member: impl Fn(IpAddr) -> bool + Send + Sync + 'static) -> Self {
-        Self { is_member: Arc::new(is_member), strangers: false, on_refusal: None }
+        Self {
+            is_member: Arc::new(is_member),
+            admits_strangers: Arc::new(|| false),
+            on_refusal: None,
+        }
     }
 
     /// Whether `address` is a member's.
@@ -54,7 +58,12 @@ impl Admission {
     /// Admits every other address too: for the port that publishers use. Until it has shown a
     /// credential, an address shares one small budget with every flood.
     pub fn and_strangers(self) -> Self {
-        Self { strangers: true, ..self }
+        self.and_strangers_while(|| true)
+    }
+
+    /// The same, for as long as `is_open` holds.
+    pub fn and_strangers_while(self, is_open: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self { admits_strangers: Arc::new(is_open), ..self }
     }
 
     /// Tells `note` of each peer that is not a member, just before it is reset.
@@ -105,7 +114,7 @@ impl Listener {
         admission: Admission,
         metrics: &mut Registry,
     ) -> io::Result<Self> {
-        let drops = Self::register(admission.strangers, metrics);
+        let drops = Self::register((admission.admits_strangers)(), metrics);
         Self::bind_counting(address, identity, admission, drops).await
     }
 
@@ -260,15 +269,15 @@ impl Door {
                     continue;
                 }
             };
-            if (admission.is_member)(from)
-                || admission.strangers && self.familiar.get(&from).is_some()
+            let admits_strangers = (admission.admits_strangers)();
+            if (admission.is_member)(from) || admits_strangers && self.familiar.get(&from).is_some()
             {
                 if shares.take(Time::now(), from) {
                     self.start(&mut familiar, &mut reserve, tcp, from);
                 } else {
                     self.reset(&tcp, DropReason::OverShare);
                 }
-            } else if admission.strangers {
+            } else if admits_strangers {
                 self.start(&mut strangers, &mut reserve, tcp, from);
             } else {
                 admission.on_refusal.iter().for_each(|note| note(peer));

@@ -20,6 +20,8 @@ struct Known {
     has_joined: bool,
     /// From the settings, and from other replicas at start-up.
     hearsay: BTreeMap<Label, Member>,
+    /// Replicas of which it has only their own word, and which may be stolen and long expelled.
+    strangers: BTreeSet<Label>,
     /// Replicas that a longer log than ours has removed, which it does only to expelled ones.
     removed: BTreeSet<Label>,
     /// The admitted addresses, and the root of the member table that they are for.
@@ -35,6 +37,7 @@ impl Directory {
     pub(crate) fn learn<'a>(&self, members: impl IntoIterator<Item = &'a Member>) {
         let mut known = self.known.lock();
         for member in members {
+            known.strangers.remove(&member.id);
             if known.hearsay.get(&member.id).is_none_or(|old| old.serial < member.serial) {
                 known.hearsay.insert(member.id.clone(), member.clone());
                 known.addresses = None;
@@ -44,14 +47,36 @@ impl Directory {
 
     /// Takes note of a replica that calls while this one is starting.
     pub(crate) fn hear_from(&self, replica: &Member) {
-        if !self.known.lock().has_joined {
-            self.learn([replica]);
+        let mut known = self.known.lock();
+        if known.has_joined {
+            return;
         }
+        match known.hearsay.get(&replica.id) {
+            Some(old) if old.serial >= replica.serial => return,
+            Some(_) => {}
+            // It has nobody else's word to go by.
+            None if self.state.ledger().membership.nodes().count() <= 1 => {}
+            None => _ = known.strangers.insert(replica.id.clone()),
+        }
+        known.hearsay.insert(replica.id.clone(), replica.clone());
+        known.addresses = None;
     }
 
     /// From now on only the log adds replicas.
     pub(crate) fn note_joined(&self) {
-        self.known.lock().has_joined = true;
+        let Known { has_joined, hearsay, strangers, addresses, .. } = &mut *self.known.lock();
+        hearsay.retain(|id, _| !strangers.contains(id));
+        (*has_joined, *addresses) = (true, None);
+    }
+
+    pub(crate) fn has_joined(&self) -> bool {
+        self.known.lock().has_joined
+    }
+
+    /// Whether only its own calls name this replica. It can make a start wait, and can stop nobody.
+    pub(crate) fn is_stranger(&self, replica: &Member) -> bool {
+        self.known.lock().strangers.contains(&replica.id)
+            && self.state.ledger().tables.members.get(&replica.id).is_none()
     }
 
     /// Takes note of a replica that was expelled while this one was away.
@@ -92,11 +117,6 @@ impl Directory {
     /// Edges are left out: they follow cores, which keeps the registry's load apart from their number.
     pub(crate) fn admits_address(&self, address: IpAddr) -> bool {
         let (ledger, mut known) = (self.state.ledger(), self.known.lock());
-        // With old seeds, and a disk that is empty or from when it was alone, a call from another
-        // replica is its only way back.
-        if !known.has_joined && ledger.membership.nodes().count() <= 1 {
-            return true;
-        }
         let (members, Known { hearsay, addresses, .. }) = (&ledger.tables.members, &mut *known);
         addresses.take_if(|(root, _)| *root != members.head().root);
         let gather = || {

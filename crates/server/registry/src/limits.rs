@@ -97,6 +97,10 @@ pub const POLL_PAUSE: Duration = Duration::from_millis(40);
 /// elections of a history that the replicas may have forgotten.
 pub const TERMS_SKIPPED: RangeInclusive<u64> = 1..=1 << 16;
 
+/// How long a replica that may have forgotten others listens for their calls before it starts. They
+/// probe it twice a second, a lost packet is repeated within one, and a link takes three round trips.
+pub const START_LISTENING: Duration = Duration::from_secs(3);
+
 /// How long a replica may wait for the others at its start before the log says what for.
 pub const START_QUIET: Duration = Duration::from_secs(3);
 
@@ -217,13 +221,13 @@ pub const SERVED_PAGE_ROWS: usize = 1024;
 /// The pause before that copy is tried again.
 pub const SERVED_COPY_PAUSE: Duration = Duration::from_secs(10);
 
+/// How long cores may take to tell a replica what they kept while it was away.
+pub const SERVED_CATCH_UP: Duration = Duration::from_secs(5);
+
 /// The runs of one core for which a replica knows how far it has counted. The longest silent is dropped.
 pub const SERVED_RUNS_KEPT: usize = 8;
 
 /// The names that have gauges of their own.
-/// How long cores may take to tell a replica what they kept while it was away.
-pub const SERVED_CATCH_UP: Duration = Duration::from_secs(5);
-
 pub const SERVED_NAMES_SHOWN: usize = 20;
 
 /// Threads that read pages, and again threads that check signatures or look up names. Further

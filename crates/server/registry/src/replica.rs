@@ -260,9 +260,12 @@ impl Threads {
             on.block_on(Listener::bind_counting(address, node.identity.clone(), admission, drops))
         };
         let members = Admission::members(move |address| directory.admits_address(address));
+        // With old seeds and an old or empty disk, only their calls tell it of the other replicas.
+        let directory = node.directory.clone();
+        let callers = members.clone().and_strangers_while(move || !directory.has_joined());
         control.spawn(serve::control(
             node.clone(),
-            bind(&control, addresses.control, members.clone(), control_drops)?,
+            bind(&control, addresses.control, callers, control_drops)?,
         ));
         let address = addresses
             .publish

@@ -46,11 +46,13 @@ pub(crate) async fn serve(
                 let joined = joined.map_err(|_| DropReason::Starting)?;
                 // The others may have said meanwhile that it is expelled.
                 let is_expelled = node.directory.is_expelled(peer);
-                if !node.directory.admits_replica(peer) || is_expelled && era != joined.era {
+                let is_suspect = is_expelled || node.directory.is_stranger(peer);
+                if !node.directory.admits_replica(peer) || is_suspect && era != joined.era {
                     return Err(DropReason::NotAdmitted);
                 }
-                // Until it has state, it cannot tell whether the caller is expelled.
-                if era::replaces(era, joined.era) && node.state.ledger().applied.is_some() {
+                // Until it has caught up, it cannot tell whether the caller is expelled.
+                let applied = node.state.ledger().applied.clone();
+                if era::replaces(era, joined.era) && applied.is_some() && applied >= joined.found {
                     node.fail(startup::superseded(node, &peer.id));
                 }
                 if era::are_rivals(era, joined.era)

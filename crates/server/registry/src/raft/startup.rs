@@ -20,7 +20,9 @@ use super::network::Request;
 use super::restarts::{Answer, Answers, Roll};
 use super::{LogId, StoredMembership, Vote};
 use crate::compare::Verdict;
-use crate::limits::{CALL_TIMEOUT, FLOOR_PATIENCE, POLL_PAUSE, START_QUIET, TERMS_SKIPPED};
+use crate::limits::{
+    CALL_TIMEOUT, FLOOR_PATIENCE, POLL_PAUSE, START_LISTENING, START_QUIET, TERMS_SKIPPED,
+};
 use crate::node::{Joined, Node, Phase, is_in_touch};
 
 /// How far one replica has got.
@@ -107,7 +109,7 @@ impl<'a> Survey<'a> {
         // First, since a thief can recover an expelled replica and so give it a later era.
         self.note_removals();
         for (other, theirs) in of_other_eras {
-            if !node.directory.is_expelled(other) {
+            if !node.directory.is_expelled(other) && !node.directory.is_stranger(other) {
                 meet_other_era(node, &other.id, &theirs).await?;
             }
         }
@@ -216,9 +218,43 @@ impl<'a> Survey<'a> {
             && self.furthest().map_or(self.silent().is_empty(), covers_all)
     }
 
+    /// Whether a majority of the longest log's voters remembers, and so knows of any later voters.
+    fn is_vouched_for(&self) -> bool {
+        let has_witnesses = |it| self.heard.have_witnesses(it, |it| self.has_current_state(it));
+        self.furthest().is_none_or(|far| {
+            !far.has_logged() || far.membership.get_joint_config().iter().all(has_witnesses)
+        })
+    }
+
+    /// Whether a replica with no state would take it from a sole voter. A thief can make that of an
+    /// expelled replica, and this one's signature would then lead every relay to it.
+    fn rests_on_one_word(&self) -> bool {
+        self.node.state.ledger().applied.is_none()
+            && self.furthest().is_some_and(|far| far.membership.voter_ids().count() == 1)
+    }
+
+    /// What it waits for though it is complete, since its `seeds` may be as old as its disk.
+    fn last_doubt(&self, seeds: &[Member]) -> Option<String> {
+        let is_seed = |it: &&Member| seeds.iter().any(|seed| seed.id == it.id);
+        let silent =
+            Vec::from_iter(self.silent().iter().filter(is_seed).map(|it| it.id.to_string()));
+        if self.rests_on_one_word() && !silent.is_empty() {
+            return Some(format!(
+                "waiting to hear from: {}. {SOLE_VOTER_CURES}",
+                silent.join(", ")
+            ));
+        }
+        let may_miss_some = self.rests_on_one_word() || !self.is_vouched_for();
+        (may_miss_some && self.node.now() < Time::ZERO + START_LISTENING)
+            .then(|| "listening for replicas that it may have forgotten".to_owned())
+    }
+
     /// Why it is not complete, and what the operator can do.
     fn what_it_waits_for(&self) -> String {
         let silent: Vec<_> = self.silent().iter().map(|it| it.id.to_string()).collect();
+        if self.silent().iter().any(|it| self.node.directory.is_stranger(it)) {
+            return format!("waiting to hear from: {}. {STRANGER_CURES}", silent.join(", "));
+        }
         match self.furthest().map(|far| far.membership.voter_ids().collect::<Vec<_>>()).as_deref() {
             Some([only]) if silent.is_empty() => format!(
                 "{only}, the only voter, has had a reboot or another disk, and its state may be \
@@ -252,11 +288,7 @@ impl<'a> Survey<'a> {
     /// Voters of which no majority remembers may be beginning a second history. If it reused the
     /// terms of the first, [`super::forks`] could not tell their entries apart.
     fn terms_to_skip(&self) -> u64 {
-        let is_vouched_for = |far: &Progress| {
-            let has_witnesses = |it| self.heard.have_witnesses(it, |it| self.has_current_state(it));
-            !far.has_logged() || far.membership.get_joint_config().iter().all(has_witnesses)
-        };
-        match self.node.memory.remembers() || self.furthest().is_none_or(is_vouched_for) {
+        match self.node.memory.remembers() || self.is_vouched_for() {
             true => 0,
             false => fastrand::u64(TERMS_SKIPPED),
         }
@@ -385,6 +417,8 @@ async fn take_survey<'a>(node: &'a Node, beginning: &Beginning) -> io::Result<Su
             )
         } else if !survey.is_complete() {
             survey.what_it_waits_for()
+        } else if let Some(doubt) = survey.last_doubt(&beginning.seeds) {
+            doubt
         } else if survey.furthest().is_some() {
             return Ok(survey);
         } else {
@@ -409,6 +443,13 @@ const SILENT_LEARNER_CURES: &str = "A drained or new replica may have got a vote
     have forgotten, so start it, with an empty disk if it has none. Only if it never ran or is gone \
     for good, run `ridgeline overlay expel ID --force`, which cannot reach the registry yet. Then \
     restart the replicas with their new seeds.toml, and run `ridgeline overlay sync`";
+
+const SOLE_VOTER_CURES: &str = "A sole voter could be one that was stolen, so start the others, with \
+    empty disks after a recovery. If one is gone for good, run `ridgeline overlay expel ID --force`, \
+    and restart this replica with its new seeds.toml";
+
+const STRANGER_CURES: &str = "One has called that its disk and its seeds do not name, so restart this \
+    replica with the latest seeds.toml";
 
 const NO_STATE_CURES: &str = "If others run, give this one the latest seeds.toml. If every disk is \
     lost, use `ridgeline registry restore`. A new overlay is founded by the replica that has \

@@ -256,9 +256,13 @@ impl Group {
 
     /// Asks for rounds for longer than two elections take.
     pub async fn assert_no_bulletins(&self) {
+        self.assert_no_bulletins_from(self.up()).await;
+    }
+
+    pub async fn assert_no_bulletins_from(&self, replicas: impl AsRef<[usize]>) {
         let began = Instant::now();
         while began.elapsed() < Duration::from_millis(2500) {
-            for at in self.up() {
+            for &at in replicas.as_ref() {
                 let reply = self.ask_for_round(at, &round_request().1).await;
                 assert!(reply.expect("it answers").is_err(), "registry-{at} signed a bulletin");
             }

@@ -24,6 +24,16 @@ impl Group {
         self.wait_until_healthy().await;
     }
 
+    /// Returns once there are so many voters, and the leader has had time to remove it from the log.
+    async fn expel(&self, at: usize, voters: u64) {
+        self.set_standing(at, Standing::Expelled, 2).await;
+        self.wait_for_voters(voters).await;
+        for number in 0..10 {
+            self.publish(&format!("/studio/{number}")).await;
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    }
+
     fn save_disk(&mut self, at: usize) {
         self.crash([at]);
         copy_folder(&self.folder(at), &self.path(&format!("old-{at}")));
@@ -153,7 +163,23 @@ async fn a_replica_that_cannot_write_its_notes_runs_on() {
     assert!(is_revoked(&group.next_round().await.2, &group.key));
 }
 
-/// Nothing on the two hosts differs from what a power cut at that earlier time would have left.
+#[tokio::test]
+async fn two_hosts_that_went_back_whole_hear_of_the_replicas_that_run() {
+    let mut group = Group::start(2).await;
+    (0..2).for_each(|at| group.save_disk(at));
+    for at in 2..5 {
+        group.grow(at, at as u64 + 1).await;
+    }
+    group.revoke(&group.key).await;
+    (0..2).for_each(|at| group.roll_back(at, Group::wipe));
+    group.start_each(0..2);
+    for at in 0..2 {
+        let (_, tables) = eventually(async || group.round(at).await).await;
+        assert!(is_revoked(&tables, &group.key));
+    }
+}
+
+/// While the others are silent, nothing differs from what a power cut at that earlier time would have left.
 #[tokio::test]
 #[should_panic(expected = "known issue: two hosts that went back whole")]
 async fn two_hosts_that_went_back_whole_sign_nothing_that_lacks_a_revocation() {
@@ -277,12 +303,7 @@ async fn assert_a_thief_stops_nobody(absent: &[usize]) {
     }
     let honest: Vec<_> = group.up().into_iter().filter(|&at| at != 3).collect();
     group.crash(absent.iter().copied().chain([3]));
-    group.set_standing(3, Standing::Expelled, 2).await;
-    group.wait_for_voters(voters).await;
-    for number in 0..10 {
-        group.publish(&format!("/studio/{number}")).await;
-        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-    }
+    group.expel(3, voters).await;
     group.crash(group.up());
     recover(&identity(&group.replica_record(3)), &group.folder(3), 0).unwrap();
     group.start_each([3]);
@@ -341,15 +362,75 @@ async fn an_empty_replica_with_old_seeds_that_reaches_only_an_expelled_one_waits
     assert!(bulletin.era != thiefs && is_revoked(&tables, &group.key));
 }
 
-/// To it, the thief looks just like the replica that the operator has recovered.
 #[tokio::test]
-#[should_panic(expected = "known issue: it follows the only replica that it reaches")]
 async fn a_reinstalled_replica_with_old_seeds_that_reaches_only_an_expelled_one_waits() {
     let (mut group, thiefs) = an_empty_replica_and_a_thief(Group::wipe).await;
     group.crash([1, 2]);
     group.start_each([0]);
+    for _ in 0..2 {
+        group.assert_no_bulletins_from([0]).await;
+    }
+    assert_ne!(group.metric(0, "era"), thiefs);
+    let waiting = group.replica(0).health().unwrap_err();
+    assert!(waiting.contains("waiting to hear from: registry-1, registry-2."), "{waiting}");
+}
+
+#[tokio::test]
+async fn an_empty_replica_joins_a_recovered_one_once_the_lost_ones_are_expelled() {
+    let mut group = Group::start(3).await;
+    group.revoke(&group.key).await;
+    eventually(async || group.round(0).await).await;
+    group.crash(0..3);
+    group.wipe(1);
+    recover(&identity(&group.replica_record(0)), &group.folder(0), 0).unwrap();
+    group.start_each(0..2);
+    let says_how = |why: &String| why.contains("registry-2.") && why.contains("overlay expel");
+    eventually(async || group.replica(1).health().err().filter(says_how)).await;
+    group.crash([1]);
+    group.seed_expulsion(2);
+    group.start_each([1]);
+    let (_, tables) = eventually(async || group.round(1).await).await;
+    assert!(is_revoked(&tables, &group.key));
+}
+
+#[tokio::test]
+async fn an_expelled_replica_stops_none_that_never_heard_of_it() {
+    let mut group = Group::start(3).await;
+    group.crash([2]);
+    group.grow(3, 4).await;
+    group.save_disk(3);
+    group.expel(3, 3).await;
+    group.revoke_and_crash().await;
+    group.roll_back(3, Group::wipe);
+    recover(&identity(&group.replica_record(3)), &group.folder(3), 0).unwrap();
+    group.start_each([3, 2]);
+    let has_heard = |why: &String| why.contains("registry-3");
+    eventually(async || group.replica(2).health().err().filter(has_heard)).await;
+    group.start_each(0..2);
+    let (_, tables) = eventually(async || {
+        assert_eq!(group.replica(2).failure(), None);
+        group.round(2).await
+    })
+    .await;
+    assert!(is_revoked(&tables, &group.key));
+}
+
+/// Its seeds are from when the two were alone, so the thief looks just like a replica that the
+/// operator has recovered.
+#[tokio::test]
+#[should_panic(expected = "known issue: it follows the only replica that it knows")]
+async fn a_reinstalled_replica_whose_seeds_name_only_an_expelled_one_waits() {
+    let mut group = Group::start(2).await;
+    group.grow(2, 3).await;
+    group.crash([1]);
+    group.set_standing(1, Standing::Expelled, 2).await;
+    group.wait_for_voters(2).await;
+    group.revoke_and_crash().await;
+    let thiefs = recover(&identity(&group.replica_record(1)), &group.folder(1), 0).unwrap().era;
+    group.wipe(0);
+    group.start_each(0..2);
     let era = eventually(async || Some(group.metric(0, "era")).filter(|&era| era != 0)).await;
-    assert!(era != thiefs, "known issue: it follows the only replica that it reaches");
+    assert!(era != thiefs, "known issue: it follows the only replica that it knows");
 }
 
 #[tokio::test]
