@@ -53,22 +53,23 @@ pub fn send(context: &Context, changes: Vec<Change>) -> Result<Delivery> {
         return Ok(Delivery { parcel: Some(parcel.save_in(outbox, config)?) });
     }
     let client = crate::registry::as_operator(config)?;
-    context.block_on(parcel.deliver(&client, |_, _| false))?;
+    context.block_on(parcel.deliver(&client, |_| true, |_, _| false))?;
     Ok(Delivery { parcel: None })
 }
 
 impl Parcel {
-    /// Commits each change, and returns how many are in force. Doing it twice is harmless.
+    /// Commits each change that `is_due`, and returns how many are in force. Doing it twice is harmless.
     ///
     /// A node's record that is refused does not hold back the others, which may be expulsions. Any
     /// other refusal does, since a grant rests on the account before it.
     async fn deliver(
         &self,
         client: &RegistryClient,
+        is_due: impl Fn(&Change) -> bool,
         is_superseded: impl Fn(&Change, &Refusal) -> bool,
     ) -> Result<usize> {
         let (mut committed, mut refused) = (0, None);
-        for change in &self.changes {
+        for change in self.changes.iter().filter(|it| is_due(it)) {
             let outcome = match change.clone() {
                 Change::SetMember(member) => client.set_member(member).await,
                 Change::SetPublisher(account) => client.set_publisher(account).await,

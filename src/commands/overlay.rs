@@ -2,6 +2,7 @@
 
 mod apply;
 mod guard;
+mod overdue;
 mod roster;
 mod votes;
 
@@ -10,6 +11,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, anyhow};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+#[cfg(unix)]
+use futures_util::FutureExt;
 use ridgeline_overlay::{
     Departure, FIRST_PORT_DEFAULT, Hosts, NodeSpec, Operator, Ports, read_layout,
 };
@@ -17,6 +20,7 @@ use ridgeline_proof::{Label, Member, Role, Standing};
 use serde_json::json;
 
 use self::guard::Leaving;
+use self::overdue::{Held, is_origins_expulsion};
 use self::roster::{Roster, Turn};
 use crate::context::Context;
 use crate::exit::Exit;
@@ -75,6 +79,10 @@ enum Action {
         /// The node.toml whose credential opens the link
         #[arg(long = "as", value_name = "NODE_FILE")]
         node: PathBuf,
+        /// Expel an origin even if that may lose content, as for a stolen one
+        // `Leaving` says why this is off, and when to turn it on.
+        #[arg(long)]
+        force: bool,
     },
     /// Write a folder with only what one kind of user needs
     #[command(subcommand)]
@@ -159,7 +167,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         Action::Readdress { id, outgoing } => readdress(&id, outgoing, context),
         Action::Sync => sync(context),
         #[cfg(unix)]
-        Action::Submit { files, node } => deliver(&files, &node, context),
+        Action::Submit { files, node, force } => deliver(&files, &node, force, context),
         Action::Export(what) => export(what, context),
     }
 }
@@ -251,6 +259,12 @@ fn expel(node: &Leaving, context: &Context) -> Result<Report> {
         (row, record) => operator.expulsion_past(&row, record)?,
     };
     node.check(Departure::Expel, &roster, context)?;
+    if roster.record(&node.id) == Some(&member)
+        && is_origins_expulsion(&member)
+        && !node.is_forced()
+    {
+        announce_again(&operator, std::slice::from_ref(&member), context)?;
+    }
     set_standing(&operator, member, context)
 }
 
@@ -281,16 +295,28 @@ fn sync(context: &Context) -> Result<Report> {
     let _turn = operator.take_turn()?;
     let members = operator.members()?;
     operator.refresh()?;
-    let delivery = announce(&operator, &members, context)?;
+    let delivery = announce_again(&operator, &members, context)?;
     votes::await_expulsions(&members, &delivery, context)?;
     let text = format!("Sent {} records.\n{delivery}", members.len());
     Ok(Report::new(text, json!({"records": members.len(), "parcel": delivery.parcel})))
 }
 
 #[cfg(unix)]
-fn deliver(files: &[PathBuf], node: &Path, context: &Context) -> Result<Report> {
+fn deliver(files: &[PathBuf], node: &Path, force: bool, context: &Context) -> Result<Report> {
     let identity = ridgeline_node::NodeFile::load(node)?.identity()?;
-    let changes = context.block_on(submit::outbox::deliver(files, &identity))?;
+    let mut outbox = submit::outbox::Outbox::read(files, &identity);
+    let is_late = |record: &Member| is_origins_expulsion(record) && !force;
+    context.block_on(outbox.deliver(|it| !it.is_some_and(is_late)).map(Ok))?;
+    let late = Vec::from_iter(outbox.records().filter(is_late));
+    if let Some(client) = outbox.client().filter(|_| !late.is_empty()) {
+        let checked = Held::among(&late, &client, context).and_then(|held| {
+            let is_due = |it: &Member| is_late(it) && !held.contains(&it.id);
+            context.block_on(outbox.deliver(|it| it.is_some_and(is_due)).map(Ok))?;
+            held.check_none("overlay submit FILE --force")
+        });
+        outbox.note(checked);
+    }
+    let changes = outbox.outcome()?;
     Ok(Report::new(format!("Committed {changes} changes."), json!({"changes": changes})))
 }
 
@@ -332,4 +358,18 @@ fn announce<'a>(
 ) -> Result<Delivery> {
     let changes = members.into_iter().map(|member| Change::SetMember(operator.sign(member)));
     submit::send(context, changes.collect())
+}
+
+/// Like [`announce`], for records that were signed earlier, and that the registry may have lost.
+fn announce_again(operator: &Operator, members: &[Member], context: &Context) -> Result<Delivery> {
+    let is_online = operator.config().outbox.is_none();
+    let (late, others): (Vec<_>, Vec<_>) =
+        members.iter().cloned().partition(|it| is_online && is_origins_expulsion(it));
+    let sent = announce(operator, &others, context);
+    if late.is_empty() || sent.as_ref().is_err_and(|it| Exit::of(it) == Exit::Unavailable) {
+        return sent;
+    }
+    let held = Held::among(&late, &crate::registry::as_operator(operator.config())?, context)?;
+    announce(operator, late.iter().filter(|it| !held.contains(&it.id)), context)?;
+    held.check_none("overlay expel ID --force").and(sent)
 }

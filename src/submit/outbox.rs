@@ -7,48 +7,93 @@ use std::path::PathBuf;
 use anyhow::{Result, anyhow};
 use ridgeline_config::file;
 use ridgeline_control::Identity;
-use ridgeline_proof::{Label, PublicKey};
+use ridgeline_proof::{Label, Member, PublicKey};
 use ridgeline_registry_client::{Refusal, RegistryClient};
 
 use super::{Change, Parcel, number};
 use crate::exit::Exit;
 
-/// Returns how many changes are in force. A file that fails does not hold back the others, which
-/// may be revocations.
-pub async fn deliver(files: &[PathBuf], identity: &Identity) -> Result<usize> {
-    let (mut parcels, mut failures) = (Vec::new(), Vec::new());
-    for path in files {
-        match file::read_toml::<Parcel>(path) {
-            Ok(parcel) => parcels.push((path, parcel)),
-            Err(error) => failures.push(anyhow::Error::new(error)),
+/// The files, and what has become of them.
+pub struct Outbox<'a> {
+    identity: &'a Identity,
+    parcels: Vec<(&'a PathBuf, Parcel)>,
+    changes: usize,
+    failures: Vec<anyhow::Error>,
+    unreachable: Option<Vec<SocketAddr>>,
+}
+
+impl<'a> Outbox<'a> {
+    pub fn read(files: &'a [PathBuf], identity: &'a Identity) -> Self {
+        let (mut parcels, mut failures) = (Vec::new(), Vec::new());
+        for path in files {
+            match file::read_toml::<Parcel>(path) {
+                Ok(parcel) => parcels.push((path, parcel)),
+                Err(error) => failures.push(anyhow::Error::new(error)),
+            }
         }
+        Self { identity, parcels, changes: 0, failures, unreachable: None }
     }
-    let oldest_first = by_age(&parcels).into_iter().flat_map(|at| &parcels[at].1.changes);
-    let serials = Serials::of(oldest_first, identity.anchor());
-    let (mut changes, mut unreachable) = (0, None);
-    let mut client = None::<(Vec<SocketAddr>, RegistryClient)>;
-    for ((path, parcel), replicas) in parcels.iter().zip(replicas_for_each(&parcels)) {
-        if unreachable.as_ref() == Some(&replicas) {
-            continue;
-        }
-        client.take_if(|(reaches, _)| *reaches != replicas);
-        let (_, client) = client.get_or_insert_with(|| {
-            (replicas.clone(), RegistryClient::new(identity.clone(), replicas.clone()))
-        });
-        match parcel.deliver(client, |change, why| serials.supersede(change, why)).await {
-            Ok(count) => changes += count,
-            Err(error) => {
-                unreachable = (Exit::of(&error) == Exit::Unavailable).then_some(replicas);
-                failures.push(error.context(format!("cannot deliver {}", path.display())));
+
+    /// The nodes' records in them.
+    pub fn records(&self) -> impl Iterator<Item = Member> {
+        let changes = self.parcels.iter().flat_map(|(_, parcel)| &parcel.changes);
+        changes.filter_map(|change| record_in(change, self.identity.anchor()))
+    }
+
+    /// A client of the replicas that the latest file names, unless they did not answer.
+    pub fn client(&self) -> Option<RegistryClient> {
+        let replicas = replicas_for_each(&self.parcels).swap_remove(by_age(&self.parcels).pop()?);
+        let may_answer = self.unreachable.as_ref() != Some(&replicas);
+        may_answer.then(|| RegistryClient::new(self.identity.clone(), replicas))
+    }
+
+    /// Delivers the changes that are due, which is asked with the node's record if one is that. A file
+    /// that fails does not hold back the others, which may be revocations.
+    pub async fn deliver(&mut self, is_due: impl Fn(Option<&Member>) -> bool) {
+        let Self { identity, parcels, changes, failures, unreachable } = self;
+        let oldest_first = by_age(parcels).into_iter().flat_map(|at| &parcels[at].1.changes);
+        let serials = Serials::of(oldest_first, identity.anchor());
+        let is_due = |change: &Change| is_due(record_in(change, identity.anchor()).as_ref());
+        let mut client = None::<(Vec<SocketAddr>, RegistryClient)>;
+        for ((path, parcel), replicas) in parcels.iter().zip(replicas_for_each(parcels)) {
+            if unreachable.as_ref() == Some(&replicas) {
+                continue;
+            }
+            client.take_if(|(reaches, _)| *reaches != replicas);
+            let (_, client) = client.get_or_insert_with(|| {
+                (replicas.clone(), RegistryClient::new((*identity).clone(), replicas.clone()))
+            });
+            match parcel.deliver(client, is_due, |change, why| serials.supersede(change, why)).await
+            {
+                Ok(count) => *changes += count,
+                Err(error) => {
+                    *unreachable = (Exit::of(&error) == Exit::Unavailable).then_some(replicas);
+                    failures.push(error.context(format!("cannot deliver {}", path.display())));
+                }
             }
         }
     }
-    let mut exits = failures.iter().map(Exit::of);
-    let may_retry = exits.clone().find(|exit| *exit == Exit::Unavailable);
-    let Some(exit) = may_retry.or(exits.next()) else { return Ok(changes) };
-    let causes: String = failures.iter().map(|error| format!("{error:#}\n")).collect();
-    let rest = if may_retry.is_some() { "; submit them all again" } else { "" };
-    Err(exit.because(anyhow!("{causes}Committed {changes} changes from the other files{rest}.")))
+
+    /// Adds a failure of the caller's.
+    pub fn note(&mut self, outcome: Result<()>) {
+        self.failures.extend(outcome.err());
+    }
+
+    /// Returns how many changes are in force.
+    pub fn outcome(self) -> Result<usize> {
+        let Self { changes, failures, .. } = self;
+        let mut exits = failures.iter().map(Exit::of);
+        let may_retry = exits.clone().find(|exit| *exit == Exit::Unavailable);
+        let Some(exit) = may_retry.or(exits.next()) else { return Ok(changes) };
+        let causes: String = failures.iter().map(|error| format!("{error:#}\n")).collect();
+        let rest = if may_retry.is_some() { "; submit them all again" } else { "" };
+        Err(exit
+            .because(anyhow!("{causes}Committed {changes} changes from the other files{rest}.")))
+    }
+}
+
+fn record_in(change: &Change, anchor: &PublicKey) -> Option<Member> {
+    if let Change::SetMember(it) = change { it.open(anchor).ok() } else { None }
 }
 
 /// The places of the files, oldest first.

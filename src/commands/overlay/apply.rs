@@ -9,7 +9,9 @@ use serde_json::json;
 
 use super::guard::Seen;
 use super::roster::Turn;
-use super::{DATA_ROOT, announce, open_with_roster, seeds_advice, votes, warn_of_weak_points};
+use super::{
+    DATA_ROOT, announce_again, open_with_roster, seeds_advice, votes, warn_of_weak_points,
+};
 use crate::context::Context;
 use crate::output::Report;
 
@@ -72,7 +74,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         }
         operator.refresh()?;
         // Every record, so that running it again also delivers what an earlier run only issued.
-        let delivery = announce(&operator, &operator.members()?, context)?;
+        let delivery = announce_again(&operator, &operator.members()?, context)?;
         votes::await_expulsions(&operator.members()?, &delivery, context)?;
         text += &delivery.to_string();
         parcel = delivery.parcel;

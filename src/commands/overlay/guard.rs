@@ -47,24 +47,22 @@ impl Leaving {
         if self.force { Turn::Skip } else { Turn::Wait }
     }
 
+    /// Whether the check is skipped.
+    pub fn is_forced(&self) -> bool {
+        self.force
+    }
+
     /// Refuses a departure that leaves no majority, no whole copy or no serving relay.
     pub fn check(&self, departure: Departure, roster: &Roster, context: &Context) -> Result<()> {
         let (node, members) = (roster.latest(&self.id)?, roster.members());
         let id = &node.id;
-        let at_best = |own| {
-            departure.hazard(
-                &node,
-                &members,
-                |it| if it.id == *id { own } else { Condition::Whole },
-            )
-        };
         let at_worst = departure.hazard(&node, &members, |it| {
             if it.id == *id { Condition::Whole } else { Condition::Absent }
         });
         if self.force || at_worst.is_none() || roster.stores_nothing(&node) {
             return Ok(());
         } else if context.config()?.outbox.is_some() {
-            refuse(id, at_best(Condition::Whole))?;
+            refuse(id, departure.hazard(&node, &members, |_| Condition::Whole))?;
             ensure!(
                 (node.role, departure) != (Role::Origin, Departure::Expel),
                 "nothing was changed: {id} may have the last copy of a file, which cannot be seen \
@@ -74,23 +72,32 @@ impl Leaving {
             tracing::warn!("submit this only if `status` finds all but {id} healthy");
             return Ok(());
         }
-        let look_at_it = || match Reading::of(&node).serves() {
-            true => Condition::Serving,
-            false => Condition::Absent,
-        };
-        let own = look_at_it();
-        let hazard = |own, seen: &Seen| {
-            departure.hazard(&node, &members, |it| if it.id == *id { own } else { seen.of(it) })
-        };
-        let mut found = at_best(own);
-        if found.is_none() {
-            let others = stand_ins(&node, &members);
-            let seen = Seen::until(&others, |seen| hazard(own, seen).is_none(), context)?;
-            // What kept the others from serving may have stopped this one meanwhile.
-            found = hazard(own, &seen).and_then(|_| hazard(look_at_it(), &seen));
-        }
-        refuse(id, found)
+        refuse(id, look(departure, &node, &members, context)?)
     }
+}
+
+/// Watches the nodes that could stand in for `node`, and says what the overlay would lack without it.
+pub fn look(
+    departure: Departure,
+    node: &Member,
+    members: &[Member],
+    context: &Context,
+) -> Result<Option<String>> {
+    let look_at_it = || match Reading::of(node).serves() {
+        true => Condition::Serving,
+        false => Condition::Absent,
+    };
+    let hazard = |own, of_other: &dyn Fn(&Member) -> Condition| {
+        departure.hazard(node, members, |it| if it.id == node.id { own } else { of_other(it) })
+    };
+    let own = look_at_it();
+    if let Some(at_best) = hazard(own, &|_| Condition::Whole) {
+        return Ok(Some(at_best));
+    }
+    let is_enough = |seen: &Seen| hazard(own, &|it| seen.of(it)).is_none();
+    let seen = Seen::until(&stand_ins(node, members), is_enough, context)?;
+    // What kept the others from serving may have stopped this one meanwhile.
+    Ok(if is_enough(&seen) { None } else { hazard(look_at_it(), &|it| seen.of(it)) })
 }
 
 fn refuse(id: &Label, hazard: Option<String>) -> Result<()> {
@@ -120,13 +127,18 @@ impl Seen {
         is_enough: impl Fn(&Self) -> bool,
         context: &Context,
     ) -> Result<Self> {
-        let identity = Identity::operator(context.config()?.root_key()?);
+        // Only replicas are asked with the root key, which `overlay submit` lacks.
+        let has_replica = nodes.iter().any(|it| it.role == Role::Registry);
+        let identity = match has_replica {
+            true => Some(Identity::operator(context.config()?.root_key()?)),
+            false => None,
+        };
         let (began, mut seen) = (Instant::now(), Self::default());
         loop {
             let open = Vec::from_iter(nodes.iter().filter(|it| seen.of(it) < Condition::Whole));
             let waited = began.elapsed();
             let readings = in_parallel(&open, |node| Reading::of(node));
-            let votes = open.iter().map(|node| replica_is_in_touch(&identity, node));
+            let votes = open.iter().map(|node| replica_is_in_touch(identity.as_ref(), node));
             let votes = context.block_on(async { Ok(join_all(votes).await) })?;
             for (reading, is_in_touch) in readings.iter().zip(votes) {
                 seen.note(reading, is_in_touch, waited);
@@ -169,8 +181,9 @@ impl Seen {
 }
 
 /// Whether `node` is a replica that runs with the key in its record, and hears from a leader.
-async fn replica_is_in_touch(identity: &Identity, node: &Member) -> bool {
-    let Some(address) = node.addresses.publish.filter(|_| node.role == Role::Registry) else {
+async fn replica_is_in_touch(identity: Option<&Identity>, node: &Member) -> bool {
+    let address = node.addresses.publish.filter(|_| node.role == Role::Registry);
+    let Some((identity, address)) = identity.zip(address) else {
         return false;
     };
     let Ok(Ok(mut link)) = timeout(STEP_TIME_MAX, dial(identity, address, Purpose::Registry)).await

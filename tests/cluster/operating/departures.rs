@@ -221,3 +221,39 @@ fn a_check_fails_although_nobody_reads_its_report() {
     let checked = overlay.command().args(["status", "--check"]).stdout(writer).output().unwrap();
     assert_eq!(checked.status.code(), Some(5));
 }
+
+#[test]
+fn an_expulsion_that_is_delivered_late_does_not_take_the_last_copy() {
+    let (mut overlay, bytes) = (start([1, 1, 1, 1]), noise(1, 100_000));
+    overlay.publish("/studio/replay", &bytes);
+    // The folder is ahead of the registry, as it is after a restore.
+    let settings = fs::read(overlay.config_path()).unwrap();
+    overlay.take_the_root_key_offline();
+    let place = format!("--host 127.0.0.1 --port {}", overlay.claim_ports().unwrap());
+    let add = format!("overlay add origin-1 --role origin --region region-0 {place}");
+    let successor = serde_json::from_value(overlay.line(&add).succeeds()["member"].take()).unwrap();
+    overlay.line("overlay expel origin-0 --force").succeeds();
+    fs::write(overlay.config_path(), settings).unwrap();
+
+    let submit = "overlay submit --as cluster/nodes/core-0/node.toml cluster/outbox/000001.toml \
+                  cluster/outbox/000002.toml";
+    for words in ["overlay sync", "overlay expel origin-0", submit] {
+        let refusal = overlay.line(words).fails_with(5);
+        assert!(refusal.contains("origin-0") && refusal.contains("--force"), "{refusal}");
+    }
+    overlay.adopt(&successor).unwrap();
+    eventually("it is copied", || overlay.line("overlay sync").code == 0);
+    overlay.kill("origin-0").unwrap();
+    assert!(overlay.get("/studio/replay", &[]) == Ok(bytes));
+    overlay.line(submit).succeeds();
+}
+
+#[test]
+fn a_stolen_origins_expulsion_is_submitted_by_force() {
+    let overlay = start([1, 1, 1, 1]);
+    overlay.take_the_root_key_offline();
+    overlay.line("overlay expel origin-0 --force").succeeds();
+    let submit = "overlay submit --as cluster/nodes/core-0/node.toml cluster/outbox/000001.toml";
+    overlay.line(submit).fails_with(5);
+    assert_eq!(overlay.line(&format!("{submit} --force")).succeeds()["changes"], 1);
+}

@@ -1,0 +1,71 @@
+//! Expulsions of origins that are delivered long after they were checked.
+//!
+//! A restore brings expelled origins back, and one that still runs is given publishes again. So its
+//! expulsion may take the last copy now, although it did not the first time.
+
+use std::collections::HashMap;
+
+use anyhow::{Result, anyhow};
+use ridgeline_overlay::Departure;
+use ridgeline_proof::{Label, Member, Role};
+use ridgeline_registry_client::RegistryClient;
+
+use super::guard::look;
+use crate::context::Context;
+use crate::exit::Exit;
+use crate::output::excerpt;
+use crate::registry::failed;
+
+/// Whether a record must be sent after the others, which may admit its successors.
+pub fn is_origins_expulsion(record: &Member) -> bool {
+    record.role == Role::Origin && record.is_expelled()
+}
+
+/// The origins whose expulsion must wait, each with the reason.
+pub struct Held(Vec<(Label, String)>);
+
+impl Held {
+    /// Judges those of the `expulsions` that are not in force by the origins that would stay.
+    pub fn among(
+        expulsions: &[Member],
+        client: &RegistryClient,
+        context: &Context,
+    ) -> Result<Self> {
+        let tables = context.block_on(async { client.tables().await.map_err(failed) })?;
+        let is_leaving = |row: &Member| expulsions.iter().any(|it| it.id == row.id);
+        let admitted = tables.members.rows().filter(|it| !it.is_expelled()).cloned();
+        let (leaving, staying): (Vec<_>, Vec<_>) = admitted.partition(is_leaving);
+        let (mut held, mut hazards) = (Vec::new(), HashMap::new());
+        for origin in leaving {
+            let is_used =
+                tables.publishers.rows().any(|it| origin.group.as_ref() == Some(&it.group));
+            // One hazard holds back a whole group, so that it is waited for only once.
+            if is_used && !hazards.contains_key(&origin.group) {
+                let found = look(Departure::Expel, &origin, &staying, context)?;
+                hazards.extend(found.map(|why| (origin.group.clone(), why)));
+            }
+            held.extend(hazards.get(&origin.group).map(|why| (origin.id, why.clone())));
+        }
+        Ok(Self(held))
+    }
+
+    pub fn contains(&self, id: &Label) -> bool {
+        self.0.iter().any(|(held, _)| held == id)
+    }
+
+    /// Fails if there are any. `forced` is the command that sends one all the same.
+    pub fn check_none(&self, forced: &str) -> Result<()> {
+        if self.0.is_empty() {
+            return Ok(());
+        }
+        let lines = Vec::from_iter(self.0.iter().map(|(id, why)| format!("{id}: {why}")));
+        Err(Exit::Unavailable.because(anyhow!(
+            "{}Keep them running, and run this again once the others have copied from them. If one \
+             is stolen or gone for good, run `{forced}`",
+            excerpt(
+                "these origins are still admitted, since they may have the last copies:",
+                &lines
+            )
+        )))
+    }
+}
