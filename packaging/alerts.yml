@@ -13,11 +13,11 @@ groups:
           summary: "{{ $labels.node }} does not answer"
 
       - alert: RidgelineNoEdgeServes
-        expr: absent(ridgeline_unhealthy_seconds{role="edge"} == 0)
+        expr: absent(ridgeline_unhealthy_seconds{role="edge"} == 0 unless ridgeline_drained == 1)
         for: 5s
         labels: { severity: page }
         annotations:
-          summary: Every edge is down or unhealthy. `ridgeline status` says why
+          summary: Every edge is down, unhealthy or drained. `ridgeline status` says why
 
       - alert: RidgelineNodeUnhealthy
         expr: ridgeline_unhealthy_seconds > 300 or ridgeline_degraded_seconds > 300

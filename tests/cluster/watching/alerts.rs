@@ -85,3 +85,15 @@ fn dead_origins_page_for_the_cause_and_for_the_failed_requests() {
     });
     assert!(!prometheus.fires("NoLeader") && !prometheus.fires("NoEdgeServes"));
 }
+
+#[test]
+fn a_drained_edge_does_not_hide_that_no_other_serves() {
+    let mut overlay = small_overlay();
+    overlay.add_node("edge-1", "--role edge --region region-0");
+    let prometheus = Prometheus::start(&mut overlay);
+    overlay.line("overlay drain edge-0").succeeds();
+    overlay.kill("edge-1").unwrap();
+    eventually("it pages", || prometheus.fires("NoEdgeServes"));
+    overlay.line("overlay resume edge-0").succeeds();
+    eventually("the alert ends", || !prometheus.fires("NoEdgeServes"));
+}

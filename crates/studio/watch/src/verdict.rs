@@ -180,19 +180,22 @@ fn worst_fault(nodes: &[Node]) -> Option<Fault> {
     let has_lease = |node: &Node| {
         node.reading.metrics.as_ref().is_some_and(|metrics| metrics.sum("follower_leased") > 0.0)
     };
-    if !edges.with(|node| serves(node) || (is_cut_off(node) && has_lease(node))).any() {
+    // Launchers and load balancers send nobody to a drained edge.
+    let in_use = edges.with(|node| node.reading.standing == Standing::Active);
+    if !in_use.with(|node| serves(node) || (is_cut_off(node) && has_lease(node))).any() {
         let no_edge = edges.0.iter().all(|node| is_down(node)).then(|| "no edge answers".into());
-        let cause = no_edge.or(no_core).or(no_leader).unwrap_or_else(|| edges.complaint());
-        return fault(Stopped, "Players are not being served", cause, &edges);
+        let no_edge = no_edge.or_else(|| (!in_use.any()).then(|| "every edge is drained".into()));
+        let cause = no_edge.or(no_core).or(no_leader).unwrap_or_else(|| in_use.complaint());
+        return fault(Stopped, "Players are not being served", cause, &in_use);
     }
     if let Some(cause) = no_leader {
         return fault(Impaired, "Delivery is about to stop", cause, &replicas);
     }
 
     let cached_only = "Players get only files that are cached";
-    if !edges.with(serves).any() || !cores.any() {
+    if !in_use.with(serves).any() || !cores.any() {
         let cause = no_core.unwrap_or_else(|| "the edges reach no core".into());
-        return fault(Impaired, cached_only, cause, &edges);
+        return fault(Impaired, cached_only, cause, &in_use);
     }
     if !origins.with(|node| !is_down(node)).any() {
         return fault(Impaired, cached_only, "no origin answers".into(), &cores);
@@ -238,8 +241,7 @@ fn worst_fault(nodes: &[Node]) -> Option<Fault> {
         let cause = format!("{} refused them or cut them short", refusing.names());
         return fault(Impaired, failing, cause, &refusing);
     }
-    // A drained edge is not missed.
-    let out = edges.with(|node| !serves(node) && node.reading.standing == Standing::Active);
+    let out = in_use.with(|node| !serves(node));
     if out.any() {
         let cause = out.complaint();
         return fault(Impaired, "Players are being served, but not by every edge", cause, &out);
@@ -316,6 +318,18 @@ mod tests {
             sentence("", &["edge-0", "edge-1"]),
             "Players are not being served, since 3 s ago: no edge answers."
         );
+    }
+
+    #[test]
+    fn a_drained_edge_serves_no_players_in_place_of_the_others() {
+        let verdict = |down| {
+            let mut nodes = survey("", down);
+            nodes[3].standing = Standing::Draining;
+            overview_of([nodes]).verdict().clone()
+        };
+        assert_eq!(verdict(&[]).state, Delivery::Served);
+        let Verdict { state, sentence, .. } = verdict(&["edge-1"]);
+        assert!(state == Delivery::Stopped && sentence.contains("edge-1"), "{sentence}");
     }
 
     #[test]

@@ -78,6 +78,8 @@ metrics! {
         unhealthy_seconds: Gauge<f64, AtomicU64>,
         /// 1 once the node has been healthy. Until then, a fault may be older than it knows.
         has_been_healthy: Gauge,
+        /// 1 while it is an edge that could serve, but is drained.
+        drained: Gauge,
     }
 }
 
@@ -122,6 +124,7 @@ async fn time_faults(faults: Faults, health: Arc<impl Fn() -> Health>) -> Infall
         if matches!(health, Health::Healthy | Health::Drained) {
             faults.has_been_healthy.set(1);
         }
+        faults.drained.set(matches!(health, Health::Drained).into());
         let found = [
             (&faults.degraded_seconds, matches!(health, Health::Degraded(_))),
             (&faults.unhealthy_seconds, matches!(health, Health::Unhealthy(_))),
