@@ -181,6 +181,7 @@ async fn send(
                 channel,
                 listing: listing.clone(),
                 single_file,
+                allow_kind_change: args.checks.allow_kind_change,
                 making,
             };
             let prepared =

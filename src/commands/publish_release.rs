@@ -12,7 +12,7 @@ use ridgeline_install::{Error, Release};
 use ridgeline_proof::catalogue::ChannelMove;
 use ridgeline_proof::{Kind, Name};
 use ridgeline_publisher::{Item, Publisher};
-use ridgeline_registry_client::{NameState, Span};
+use ridgeline_registry_client::{NameState, Refusal, Span};
 use ridgeline_release::{Listing, ManifestError, Secret, ancestors_name, delta_name};
 use serde::Serialize;
 
@@ -56,6 +56,7 @@ pub struct Job<'a> {
     pub channel: Option<&'a Name>,
     pub listing: Listing,
     pub single_file: bool,
+    pub allow_kind_change: bool,
     pub making: Making,
 }
 
@@ -130,6 +131,7 @@ impl ReleaseArgs {
         let secret = secret::load(self.secret.as_deref())?;
         let mut bases = Bases { job: &job, secrets: self.secrets()?, releases: None };
         let previous = if self.no_delta { None } else { bases.of_channel(self.public).await? };
+        previous.iter().try_for_each(|it| job.check_kind(it))?;
         let mut others = Vec::<Release>::new();
         for name in &self.delta_from {
             if name == job.name || name.publisher() != job.name.publisher() {
@@ -188,6 +190,18 @@ impl ReleaseArgs {
 }
 
 impl Job<'_> {
+    /// To the registry a secret file is a release, so only the channel's manifest shows such a change.
+    fn check_kind(&self, previous: &Release) -> Result<()> {
+        let is_change = previous.manifest().layout().single_file != self.single_file;
+        match self.channel.cloned().filter(|_| self.making == Making::WhatIsNew) {
+            Some(channel) if is_change && !self.allow_kind_change => {
+                let (from, to) = (previous.name().clone(), self.name.clone());
+                Err(registry::failed(Refusal::KindChange { channel, from, to }))
+            }
+            _ => Ok(()),
+        }
+    }
+
     async fn states(&self, names: &[Name]) -> Result<Vec<NameState>> {
         self.publisher.registry().look_up(names).await.map_err(registry::failed)
     }

@@ -271,3 +271,19 @@ fn one_file_of_a_secret_release_or_a_secret_file_is_fetched_whole_by_range_and_r
         );
     }
 }
+
+#[test]
+fn a_secret_file_does_not_take_the_place_of_a_release_on_its_channel_nor_the_other_way() {
+    let overlay = start();
+    fs::write(overlay.path("file"), "alone").unwrap();
+    let publish = |path: &str, number: u32, more: &str| {
+        overlay.line(&format!(
+            "publish {path} /studio/{number} --channel /studio/stable --secret one{more}"
+        ))
+    };
+    publish("1", 1, "").succeeds();
+    assert!(publish("file", 2, "").fails_with(1).contains("--allow-kind-change"));
+    publish("file", 2, " --allow-kind-change").succeeds();
+    publish("file", 3, "").succeeds();
+    assert!(publish("2", 4, "").fails_with(1).contains("--allow-kind-change"));
+}
