@@ -54,10 +54,10 @@ pub struct Args {
 }
 
 impl Args {
-    /// Whether a name in this state has anything left to do.
-    fn concerns(&self, life: Life) -> bool {
-        match life {
-            Life::Live => !self.undo,
+    /// Whether a name has anything left to do. An undo that was cut short may not have signed it.
+    fn concerns(&self, known: &Known, tables: &Tables) -> bool {
+        match known.life {
+            Life::Live => !self.undo || tables.is_revoked(known.binding.key),
             Life::Held { .. } => self.undo || self.now,
             Life::Gone => self.free,
         }
@@ -333,6 +333,12 @@ async fn undo(
     unknown
         .retain(|name| !name.folders().any(|it| releases.contains(&it) && is_short_cut(&it, name)));
     let broken = retiring::make_whole(client, chosen, can_return).await?;
+    if let Some((_, publisher)) = &signer {
+        // That looks only at held files, and a live one may stay offline too.
+        let mut bindings = Vec::from_iter(chosen.iter().map(|it| it.binding.clone()));
+        let left = publisher.drop_broken(&mut bindings, &unknown).await.map_err(publish::failed)?;
+        chosen.retain(|it| !left.contains(&it.binding.name));
+    }
     // The registry lets a name back under a channel that a revoked key has moved, for `key undo`.
     let names = Vec::from_iter(chosen.iter().map(|it| it.binding.name.clone()));
     client.check_names(&names).await.map_err(failed)?;
@@ -346,7 +352,7 @@ async fn undo(
         }
         retiring::restore(client, chosen).await?;
         if let Some((_, publisher)) = &signer {
-            let unsigned = "the names are back but not served yet; `key resign` finishes the job";
+            let unsigned = "the names are back but not served yet; run this again";
             let signed =
                 publisher.take_over(retiring::signing_order(chosen.iter().filter(is_revoked)));
             signed.await.map_err(publish::failed).context(unsigned)?;
@@ -368,8 +374,8 @@ async fn undo(
             &unstored.names,
         ),
         excerpt(
-            "These stay retired, since their key is revoked and this machine has no record of \
-             signing them. Undo this where they were published, or publish them again from their \
+            "These stay offline, with any release that needs them, since their key is revoked and \
+             this machine has no record of signing them. Undo this where they were published, or publish them again from their \
              sources, which uploads nothing:",
             &unknown,
         ),
@@ -412,7 +418,7 @@ async fn choose(
         }
         inner.extend((known.binding.kind == Kind::Release).then(|| known.binding.name.clone()));
         gone.extend(args.looks_back_on(known.life).then(|| known.clone()));
-        match args.concerns(known.life) {
+        match args.concerns(&known, tables) {
             true => under.push(known),
             false => latest_other = Some(known),
         }
@@ -426,7 +432,7 @@ async fn choose(
         Some(release) => {
             let is_inside = |it: &Known| it.binding.name.folders().any(|it| inner.contains(&it));
             // An undo adds those that it needs of them later.
-            under.retain(|it| !(args.undo && is_inside(it)));
+            under.retain(|it| !(args.undo && is_inside(it) && it.life != Life::Live));
             let parts = narrow(config, client, tables, args, release, &mut under).await?;
             let judge = |it: &Known| match &parts {
                 // The files of a release inside are in no doubt, unless this one may list them too.
@@ -441,7 +447,8 @@ async fn choose(
         None => (under, gone) = (Vec::new(), Vec::new()),
     }
     let others = all - under.len();
-    let nothing_to_do = under.is_empty() && top.as_ref().is_none_or(|it| !args.concerns(it.life));
+    let nothing_to_do =
+        under.is_empty() && top.as_ref().is_none_or(|it| !args.concerns(it, tables));
     match top.as_ref().or(latest_other.as_ref().filter(|_| args.recursive)) {
         None if nothing_to_do => return Err(failed(Refusal::UnknownName(args.name.clone()))),
         Some(Known { life: Life::Gone, .. }) if nothing_to_do && args.undo => {
@@ -450,7 +457,7 @@ async fn choose(
         _ => {}
     }
     gone.extend(top.clone().filter(|top| args.looks_back_on(top.life)));
-    let chosen = top.filter(|top| args.concerns(top.life)).into_iter().chain(under);
+    let chosen = top.filter(|top| args.concerns(top, tables)).into_iter().chain(under);
     Ok(Choice {
         names: chosen.collect(),
         is_release,
@@ -489,7 +496,7 @@ async fn narrow(
         }
         _ => true,
     });
-    if args.undo && release.life != Life::Live {
+    if args.undo && (release.life != Life::Live || tables.is_revoked(release.binding.key)) {
         retiring::keep_needed(client, release, files).await?;
         return Ok(None);
     } else if files.iter().all(is_own) {

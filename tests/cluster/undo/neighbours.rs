@@ -206,3 +206,10 @@ fn an_undo_names_a_file_like_a_delta_that_it_leaves_retired() {
     overlay.add_key("");
     assert!(overlay.line("retire /studio/1 --recursive --undo").fails_with(4).contains(&file));
 }
+
+#[test]
+fn an_undo_signs_no_release_whose_file_stays_offline() {
+    let (overlay, file) = start_with_that_file_offline();
+    assert!(overlay.line("retire /studio/1 --undo").fails_with(4).contains(&file));
+    assert_eq!(overlay.line("ls /studio/1").succeeds()["names"][0]["revoked"], true);
+}

@@ -110,3 +110,26 @@ fn a_thiefs_release_is_not_signed_for_having_waited_long_before_its_move() {
     assert!(left.contains("/studio/2 (entry"), "{left}");
     assert_eq!(overlay.get("/studio/2/game", &[]), Err(4));
 }
+
+#[test]
+fn a_rerun_of_an_undo_signs_what_the_first_run_only_brought_back() {
+    let overlay = start();
+    overlay.build("one");
+    overlay.line("publish one /studio/1").succeeds();
+    // A run brings back the files, then the release, and then signs them all.
+    for is_release_back in [false, true] {
+        let mut back = overlay.names("--all");
+        let old = overlay.line("ls /studio/1").succeeds()["names"][0]["key_id"].take();
+        overlay.line("retire /studio/1").succeeds();
+        overlay.add_key("");
+        overlay.line(&format!("key revoke {}", old.as_str().unwrap())).succeeds();
+        back.retain(|it| is_release_back || it != "/studio/1");
+        let back = Vec::from_iter(back.iter().map(|it| name(it)));
+        block_on(async { overlay.studio().await.registry().restore(&back).await.unwrap() });
+
+        overlay.line("retire /studio/1 --undo").succeeds();
+        let listed = overlay.line("ls --all").succeeds()["names"].take();
+        assert!(listed.as_array().unwrap().iter().all(|it| it["revoked"] == false), "{listed}");
+        assert_eq!(overlay.line("retire /studio/1 --undo").succeeds()["names"], 0);
+    }
+}

@@ -112,7 +112,7 @@ impl Publisher {
 
     /// Takes out of `bindings`, and returns, the releases that would be served without a file if the
     /// names `left` are not signed.
-    async fn drop_broken(
+    pub async fn drop_broken(
         &self,
         bindings: &mut Vec<Binding>,
         left: &[Name],
