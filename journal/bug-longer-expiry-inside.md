@@ -1,5 +1,7 @@
 # A longer expiry on a subfolder was ignored
 
+Now [only the nearest expiry acts](bug-thief-had-the-owners-expiry-retire-a-folder.md), whatever its span.
+
 **Showed:** `expire` listed ten years for a folder, and the two seconds of the folder above it took its files.
 
 **Cause:** each expiry went through all the names under its folder.

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use humantime::format_duration;
 use ridgeline_proof::Name;
-use ridgeline_registry_client::{Expiry, RegistryClient};
+use ridgeline_registry_client::{Error, Expiry, Refusal, RegistryClient};
 use serde_json::json;
 
 use super::ls::publisher_of;
@@ -15,7 +15,7 @@ use crate::output::{Report, table};
 use crate::registry::{self, failed};
 
 const STOPPED: &str =
-    "stopped, since its key is revoked, and no shorter expiry acts here; set it again or remove it";
+    "stopped, since its key is revoked, and no expiry above acts here; set it again or remove it";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -43,10 +43,10 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
             let whole = |_| Exit::Usage.because(anyhow!("give a folder under {path}/"));
             let folder: Name = path.parse().map_err(whole)?;
             let (client, tables) = registry::connect_for(config, &folder).await?;
-            if args.never {
-                check_removal(&around(&client, path).await?, &folder)?;
+            match args.never {
+                true => remove(&client, folder).await?,
+                false => client.set_expiry(folder, args.after).await.map_err(failed)?,
             }
-            client.set_expiry(folder, args.after).await.map_err(failed)?;
             (client, tables)
         } else {
             registry::connect(config, Some(publisher)).await?
@@ -79,15 +79,23 @@ async fn around(client: &RegistryClient, path: &str) -> Result<Vec<(Name, Expiry
 }
 
 /// `--never` reads as if it kept the folder's names, which it cannot do inside another expiry.
-fn check_removal(expiries: &[(Name, Expiry)], folder: &Name) -> Result<()> {
-    let Some((outer, _)) = expiries.iter().find(|(it, _)| folder.is_under(it)) else {
-        return Ok(());
+async fn remove(client: &RegistryClient, folder: Name) -> Result<()> {
+    let expiries = around(client, folder.as_str()).await?;
+    let Some((outer, _)) = expiries.iter().rfind(|(it, _)| folder.is_under(it)) else {
+        return client.set_expiry(folder, None).await.map_err(failed);
     };
     let warning = format!(
         "the expiry of {outer} acts on {folder} too; to keep its names, give it a longer one, such \
          as --after 100years"
     );
-    ensure!(expiries.iter().any(|(it, _)| it == folder), "nothing was changed: {warning}");
+    ensure!(expiries.iter().any(|(it, _)| *it == folder), "nothing was changed: {warning}");
+    match client.set_expiry(folder, None).await {
+        Err(Error::Refused(Refusal::Forbidden)) => bail!(
+            "nothing was changed: the expiry of {outer} would then act here, so this takes the key \
+             that set that one, or the root key. With this key, give a span with --after"
+        ),
+        removed => removed.map_err(failed)?,
+    }
     tracing::warn!("{warning}");
     Ok(())
 }

@@ -86,3 +86,45 @@ fn a_revocation_says_which_expiries_it_stops() {
     let revoked = overlay.line(&format!("key revoke {}", overlay.key)).succeeds();
     assert_eq!(revoked["offline"]["expiries"], json!(["/studio/clips"]));
 }
+
+#[test]
+fn a_release_or_a_file_with_a_longer_expiry_of_its_own_stays_for_that_long() {
+    let overlay = start();
+    overlay.build("one");
+    for (path, name, span) in [("one", "1", "1h"), ("one/game", "2", "1h"), ("one", "3", "2s")] {
+        overlay.line(&format!("publish {path} /studio/nightly/{name}")).succeeds();
+        overlay.line(&format!("expire /studio/nightly/{name} --after {span}")).succeeds();
+    }
+    overlay.publish("/studio/nightly/4", b"the youngest");
+    overlay.line("expire /studio/nightly --after 1s").succeeds();
+    let is_due =
+        |name: &String| ["3", "4"].iter().any(|it| name.contains(&format!("nightly/{it}")));
+    eventually("the others are retired", || !names(&overlay, "--all").iter().any(is_due));
+    assert_eq!(names(&overlay, ""), ["/studio/nightly/1", "/studio/nightly/2"]);
+}
+
+#[test]
+fn a_thief_cannot_have_the_owners_expiry_retire_a_folder_that_is_kept() {
+    let overlay = start();
+    overlay.publish("/studio/clips/finals/1", b"final");
+    overlay.publish("/studio/clips/1", b"clip");
+    overlay.line("expire /studio/clips/finals --after 100years").succeeds();
+    overlay.line("expire /studio/clips --after 1s").succeeds();
+    eventually("the clip is retired", || names(&overlay, "") == ["/studio/clips/finals/1"]);
+
+    overlay.export("thief");
+    let refused = overlay.on("thief", "expire /studio/clips/finals --never").fails_with(1);
+    assert!(refused.contains("--after"), "{refused}");
+    overlay.on("thief", "expire /studio/clips/finals --after 1s").succeeds();
+    eventually("the final is retired", || names(&overlay, "").is_empty());
+    let held = overlay.line("ls /studio/clips/finals --held").succeeds();
+    let entry = &held["names"][0]["retired"]["entry"];
+    assert_eq!(held["names"][0]["retired"]["key_id"], overlay.key.to_string());
+
+    overlay.revoke_key();
+    overlay.add_key("");
+    overlay.line(&format!("key undo {} --since {entry}", overlay.key)).succeeds();
+    // This one is younger, so the other has had its turn once it has gone.
+    overlay.publish("/studio/clips/2", b"clip");
+    eventually("only that is retired", || names(&overlay, "") == ["/studio/clips/finals/1"]);
+}

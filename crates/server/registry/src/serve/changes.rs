@@ -120,6 +120,11 @@ impl Desk {
                 self.read(move |it, names| vetting::vet_restore(it, names, &wanted)).await?;
                 return Ok(places);
             }
+            Step::SetExpiry(folder, None) => {
+                let folder = folder.clone();
+                self.read(move |it, _| Ok(vetting::vet_expiry_removal(it, key, &folder)?)).await?;
+                return Ok(Vec::new());
+            }
             Step::EndHolds(positions) => {
                 let (all, group) =
                     (positions.clone(), asker.peer.member().and_then(|it| it.group.clone()));

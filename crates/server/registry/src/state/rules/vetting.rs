@@ -153,6 +153,23 @@ fn vet_return(ledger: &Ledger, names: &Names, name: &Name, since: u64) -> Result
     verdict
 }
 
+/// Refuses to hand a folder's names to another key's expiry. If `key` is stolen, nothing would tell
+/// the retires that follow from the owner's, so they could not be undone.
+pub(crate) fn vet_expiry_removal(
+    ledger: &Ledger,
+    key: Option<KeyId>,
+    folder: &Name,
+) -> Result<(), Refusal> {
+    let Some(key) = key else { return Ok(()) };
+    let is_anothers =
+        |by: Option<KeyId>| by.is_none_or(|by| by != key && !ledger.tables.is_revoked(by));
+    let hands_over = ledger.expiry_above(folder).is_some_and(|above| is_anothers(above.key));
+    match hands_over && ledger.raised.expiries.contains_key(folder) {
+        true => Err(Refusal::Forbidden),
+        false => Ok(()),
+    }
+}
+
 /// Those of the holds at these positions whose content is stored by `group`.
 pub(crate) fn holds_of(
     ledger: &Ledger,
