@@ -41,6 +41,10 @@ pub const WASTE_ALLOWED: Duration = CONNECTION_COST.saturating_mul(20);
 /// The time in which that much debt is forgiven.
 pub const DEBT_FORGIVEN_IN: Duration = Duration::from_secs(10);
 
+/// A debtor's connection may ask for this many absent names between segments of content, as an update
+/// does for deltas, and still get short turns. Past it, it waits for its address's.
+pub const REFUSALS_ALLOWED: u32 = 8;
+
 /// Useful cost pays for this many times as much waste. Our client greets three edges to use one.
 pub const WASTE_EARNED: f64 = 4.0;
 

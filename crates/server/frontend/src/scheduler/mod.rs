@@ -35,8 +35,8 @@ pub use self::line::Places;
 use self::line::{Line, Seat};
 pub use self::payer::Payer;
 use crate::limits::{
-    BURST, BYTES_PER_NANOSECOND, DEBT_FORGIVEN_IN, FETCHED_BYTE_COST, SMALL_PART, TICKET_WEIGHT,
-    TURN_BYTES_MIN, WASTE_ALLOWED,
+    BURST, BYTES_PER_NANOSECOND, DEBT_FORGIVEN_IN, FETCHED_BYTE_COST, REFUSALS_ALLOWED, SMALL_PART,
+    TICKET_WEIGHT, TURN_BYTES_MIN, WASTE_ALLOWED,
 };
 
 /// How a connection is served.
@@ -88,8 +88,8 @@ struct Flow<T> {
     ahead: u64,
     /// Its latest turn was given because it was overdue.
     is_out_of_turn: bool,
-    /// It has itself asked for what is not there.
-    has_wasted: bool,
+    /// How often it has asked for what is not there, since it was last sent a segment's worth at once.
+    refusals: u32,
 }
 
 /// The longest wait for a turn, while overdue connections fit their part.
@@ -156,7 +156,7 @@ impl<T> Scheduler<T> {
             prepaid,
             ahead,
             is_out_of_turn,
-            has_wasted: false,
+            refusals: 0,
         }))
     }
 
@@ -175,9 +175,9 @@ impl<T> Scheduler<T> {
         self.flows[id.0].patience = patience;
     }
 
-    /// Notes that a connection has asked for what is not there. In debt it is then never overdue.
+    /// Notes that a connection has asked for what is not there. In debt, one that keeps on is never overdue.
     pub fn note_waste(&mut self, id: FlowId) {
-        self.flows[id.0].has_wasted = true;
+        self.flows[id.0].refusals = self.flows[id.0].refusals.saturating_add(1);
     }
 
     /// Changes a connection's terms. If it waits, it goes on waiting.
@@ -197,8 +197,8 @@ impl<T> Scheduler<T> {
     /// Puts a connection in line for a turn of up to `wanted` bytes.
     pub fn wait(&mut self, now: Time, id: FlowId, wanted: usize) {
         self.flows[id.0].wanted = wanted;
-        let Flow { terms, seat, patience, has_wasted, .. } = self.flows[id.0];
-        let is_never_due = terms.is_debtor && has_wasted;
+        let Flow { terms, seat, patience, refusals, .. } = self.flows[id.0];
+        let is_never_due = terms.is_debtor && refusals > REFUSALS_ALLOWED;
         let due = if is_never_due { Time::from_nanos(u64::MAX) } else { now + wait_max(patience) };
         self.line_mut(terms).wait(due, seat);
     }
@@ -228,7 +228,10 @@ impl<T> Scheduler<T> {
     /// Charges a connection's payer. What is read ahead is charged as it is sent, since all of it at
     /// once would stall a download for many laps.
     pub fn charge(&mut self, now: Time, id: FlowId, cost: Cost) {
-        let Flow { terms, ahead, .. } = &mut self.flows[id.0];
+        let Flow { terms, ahead, refusals, .. } = &mut self.flows[id.0];
+        if cost.sent_bytes >= SEGMENT_BYTES as u64 {
+            *refusals = 0;
+        }
         // A small miss costs as much as a segment.
         let owed = *ahead + cost.fetched_bytes.next_multiple_of(SEGMENT_BYTES as u64);
         let ahead_max = if terms.is_debtor { 0 } else { READ_AHEAD_BYTES_MAX as u64 };

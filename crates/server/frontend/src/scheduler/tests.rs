@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use ridgeline_proof::limits::RUN_BYTES;
 
 use super::*;
-use crate::limits::{CONNECTION_COST, LAP_TIME, SWEEP_EVERY, WASTE_ALLOWED};
+use crate::limits::{CONNECTION_COST, LAP_TIME, REFUSALS_ALLOWED, SWEEP_EVERY, WASTE_ALLOWED};
 
 /// 1 Gbit/s.
 const UPLINK: f64 = 125e6;
@@ -219,13 +219,36 @@ fn a_debtor_gains_no_turn_by_more_connections_that_ask_for_false_names() {
         let _crowd: Vec<_> = players(1000).map(|terms| scheduler.open(terms, ())).collect();
         for _ in 0..connections {
             let bot = scheduler.open(Terms { is_debtor: true, ..at(0, 1) }, ());
-            scheduler.note_waste(bot);
+            (0..=REFUSALS_ALLOWED).for_each(|_| scheduler.note_waste(bot));
             scheduler.wait(now, bot, 0);
         }
         let later = now + 2 * wait_max(IN_LINE_FOR);
         std::iter::from_fn(|| scheduler.next_turn(later, Load::Idle).map(drop)).count()
     };
     assert_eq!(turns(100), turns(3));
+}
+
+/// An update looks for a delta that may not exist, and a browser for an icon.
+#[test]
+fn a_player_beside_bots_that_asks_for_a_few_absent_names_keeps_moving() {
+    let (mut now, mut scheduler) = (Time::ZERO, Scheduler::new(Time::ZERO, None));
+    let _crowd: Vec<_> = players(1000).map(|terms| scheduler.open(terms, false)).collect();
+    let debtor = Terms { is_debtor: true, ..at(0, 1) };
+    let bots = Vec::from_iter((0..100).map(|_| scheduler.open(debtor, false)));
+    let player = scheduler.open(debtor, true);
+    for bot in bots {
+        (0..=REFUSALS_ALLOWED).for_each(|_| scheduler.note_waste(bot));
+        scheduler.wait(now, bot, 0);
+    }
+    for _ in 0..5 {
+        (0..3).for_each(|_| scheduler.note_waste(player));
+        scheduler.wait(now, player, 0);
+        now += wait_max(IN_LINE_FOR);
+        scheduler.tick(now, true);
+        let mut turns = std::iter::from_fn(|| scheduler.next_turn(now, Load::Idle).map(|it| *it.0));
+        assert!(turns.any(|is_players| is_players));
+        scheduler.charge(now, player, Cost { sent_bytes: SEGMENT_BYTES as u64, ..Cost::default() });
+    }
 }
 
 #[test]
