@@ -2,8 +2,8 @@
 
 use std::ops::{Bound, Range, RangeBounds};
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use ridgeline_proof::catalogue::EntryProof;
 use ridgeline_proof::{Binding, BoundFile, Bulletin, Confirmed, Name, Time, codec};
@@ -30,6 +30,8 @@ pub struct File {
     /// The edge that showed the binding, and whether another has had its chance to deny the name.
     voucher: Option<usize>,
     is_witnessed: Arc<AtomicBool>,
+    /// A later binding of the same bytes, once a reader has met one. New readers begin with it.
+    pub(crate) successor: Arc<OnceLock<File>>,
 }
 
 impl File {
@@ -75,7 +77,11 @@ impl File {
             true => Ok(range),
             false => Err(Error::Range { name: self.bound.name.clone(), range, length }),
         };
-        Ok(Reader::new(self.clone(), ranges.into_iter().map(check).collect::<Result<_, _>>()?))
+        let latest = std::iter::successors(Some(self), |file| file.successor.get()).last();
+        Ok(Reader::new(
+            latest.unwrap_or(self).clone(),
+            ranges.into_iter().map(check).collect::<Result<_, _>>()?,
+        ))
     }
 
     /// Stores the whole file at `path`, as [`Reader::save`] does.
@@ -132,7 +138,15 @@ impl File {
             return Err(Fault::Refused(Refusal::Revoked));
         }
         let (shared, bound, is_witnessed) = (shared.clone(), Arc::new(bound), Arc::default());
-        Ok(Self { shared, bound, key, place, voucher: None, is_witnessed })
+        Ok(Self {
+            shared,
+            bound,
+            key,
+            place,
+            voucher: None,
+            is_witnessed,
+            successor: Arc::default(),
+        })
     }
 
     pub(crate) fn is_witnessed(&self) -> bool {

@@ -177,6 +177,7 @@ impl Reader {
     fn adopt(&mut self, file: File) -> bool {
         let changed = !Arc::ptr_eq(&file.bound, &self.file.bound) && file.bound != self.file.bound;
         if changed {
+            self.file.successor.get_or_init(|| file.clone());
             *self = Self::new(file, std::mem::take(&mut self.wanted));
         }
         changed

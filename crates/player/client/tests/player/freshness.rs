@@ -84,6 +84,18 @@ async fn a_download_carries_on_under_the_key_that_signed_it_again() {
 }
 
 #[tokio::test]
+async fn a_file_that_was_signed_again_is_fetched_twice_only_by_the_read_that_finds_that_out() {
+    let overlay = Overlay::default();
+    let (edge, (name, bytes)) = (TestEdge::start(&overlay, "a"), overlay.publish("/studio/f", 100));
+    let file = client(&[&edge]).open(&name).await.unwrap();
+    overlay.sign(name.as_str(), &bytes, 2);
+    assert_eq!(file.read(..).unwrap().to_vec().await.unwrap(), bytes);
+    edge.take_asks();
+    assert_eq!(file.clone().read(..).unwrap().to_vec().await.unwrap(), bytes);
+    assert_eq!(edge.take_segments(), [0]);
+}
+
+#[tokio::test]
 async fn a_download_does_not_carry_on_with_other_bytes_under_its_name() {
     let overlay = Overlay::default();
     let (edge, (name, bytes)) =
