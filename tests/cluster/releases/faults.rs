@@ -1,6 +1,7 @@
 //! Updates that are killed or paused at an exact step, or meet a fault of the disk.
 
 use std::fs;
+use std::os::unix::fs::symlink;
 use std::os::unix::process::ExitStatusExt;
 use std::process::Command;
 
@@ -13,13 +14,17 @@ use crate::common::{Outcome, Overlay, eventually, run, text};
 impl Overlay {
     /// An update with one of the faults of `faults.c`.
     fn faulty_update(&self, fault: &str, value: &str) -> Command {
+        self.faulty(&["update", CHANNEL, "game"], fault, value)
+    }
+
+    fn faulty(&self, arguments: &[&str], fault: &str, value: &str) -> Command {
         let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/releases/faults.c");
         let library = self.path("faults.so");
         run("cc", &["-shared", "-fPIC", "-o", text(&library), source]);
-        let mut update = self.command();
-        update.current_dir(self.path("")).args(["update", CHANNEL, "game"]);
-        update.env("LD_PRELOAD", library).env(fault, value);
-        update
+        let mut command = self.command();
+        command.current_dir(self.path("")).args(arguments);
+        command.env("LD_PRELOAD", library).env(fault, value);
+        command
     }
 
     fn kill_update_at(&self, path: &str) {
@@ -100,6 +105,41 @@ fn an_edit_during_an_update_is_not_hidden_by_a_change_of_mode() {
     overlay.while_paused(update, || rot(&overlay.path("game/tool"), 0)).succeeds();
     assert_eq!(kept(&overlay, &overlay.update()), ["rot1"]);
     overlay.assert_installed("2");
+}
+
+#[test]
+fn a_change_of_mode_follows_no_link_that_was_made_during_the_update() {
+    let overlay = small();
+    overlay.release("1", &[("a", file("1")), ("tool", Thing::Program("tool".into()))]);
+    overlay.update();
+    overlay.release("2", &[("a", file("2")), ("tool", file("tool"))]);
+    let (own, tool) = (overlay.path("own"), overlay.path("game/tool"));
+    fs::write(&own, "mine").unwrap();
+    let mode = own.metadata().unwrap().permissions();
+    let link = || fs::remove_file(&tool).and_then(|()| symlink(&own, &tool)).unwrap();
+    let outcome = overlay.while_paused(overlay.faulty_update("PAUSE_AT", "game/a"), link);
+    assert_eq!(own.metadata().unwrap().permissions(), mode);
+    assert!(outcome.fails_with(1).contains("no longer a file"));
+    assert_eq!(kept(&overlay, &overlay.update()), [text(&own)]);
+    overlay.assert_installed("2");
+}
+
+#[test]
+fn a_get_that_was_killed_leaves_no_install_once_it_is_repeated() {
+    let overlay = small();
+    overlay.release("1", &["a", "b"].map(|path| (path, file("1"))));
+    let get = ["get", "/studio/1", "-o", "game"];
+    let kill = || overlay.faulty(&get, "KILL_AT", "game/b").status().unwrap().signal();
+    assert_eq!(kill(), Some(9));
+    overlay.line(&get.join(" ")).succeeds();
+    assert!(!overlay.path("game/.ridgeline").exists());
+
+    // An update makes an install of it, which then stays one.
+    fs::remove_file(overlay.path("game/b")).unwrap();
+    assert_eq!(kill(), Some(9));
+    overlay.update();
+    overlay.line(&get.join(" ")).succeeds();
+    overlay.line("verify game").succeeds();
 }
 
 #[test]

@@ -414,7 +414,10 @@ impl Call {
         }
         let copy = || stage::copy(work, &survey, self.mode.commits());
         let gaps = (self.mode != Mode::Inspect).then(copy).transpose()?;
-        let (was_install, other_game) = (record.release.is_some(), other_game.is_some());
+        // A launcher of 0.3.0 that has updated it since leaves the mark, but notes its channel.
+        let was_install =
+            record.release.is_some() && !(site.is_passing() && site.channels()?.is_empty());
+        let other_game = other_game.is_some();
         Ok(Findings { changes, gaps, was_install, other_game })
     }
 
@@ -432,6 +435,8 @@ impl Call {
         // The game may have been started during the download.
         running::check(work, &changes)?;
         signer.map(|key| work.site.set_signer(&self.release, key)).transpose()?;
+        let is_passing = self.mode == Mode::Download && !was_install;
+        work.site.set_passing(is_passing)?;
         let followed = work.site.channels()?;
         work.site.follow(self.channel.as_ref(), other_game || !was_install)?;
         let mut committed =
@@ -445,7 +450,7 @@ impl Call {
             committed.warnings.extend(work.site.forget_previous_signer().err());
         }
         committed.warnings.extend(spent.filter_map(|log| log.remove().err()));
-        if self.mode == Mode::Download && !was_install {
+        if is_passing {
             committed.warnings.extend(work.site.leave().err());
         }
         Ok(committed)

@@ -119,6 +119,10 @@ impl Commit<'_> {
         for Entry { path, node } in changes.set_mode.iter().map(|&at| &manifest.entries()[at]) {
             let (full, run) = (site.root.join(path), is_program(node));
             let found = check_way(site, path).and_then(|()| full.symlink_metadata());
+            let found = found.and_then(|found| match found.is_file() {
+                true => Ok(found),
+                false => Err(io::Error::other("it is no longer a file; update again")),
+            });
             let before = Stamp::of(&full, &found.map_err(at(&full))?);
             self.undo.set_executable(&full, run).map_err(at(&full))?;
             if let Some(Shipped::File(_, Some(stamp))) = self.record.placed.get_mut(path)

@@ -31,8 +31,10 @@ const PREVIOUS_MANIFEST: &str = "manifest.previous";
 const CHANNELS: &str = "channels";
 const SIGNER: &str = "signer";
 const PREVIOUS_SIGNER: &str = "signer.previous";
+/// An empty file, which says that the record is only that of an unfinished download.
+const PASSING: &str = "passing";
 /// In the order to delete them.
-const FILES: [&str; 9] = [
+const FILES: [&str; 10] = [
     MANIFEST,
     RECORD,
     DETAILS,
@@ -41,6 +43,7 @@ const FILES: [&str; 9] = [
     PREVIOUS_SIGNER,
     NEW_MANIFEST,
     PREVIOUS_MANIFEST,
+    PASSING,
     LOCK,
 ];
 
@@ -170,6 +173,20 @@ impl Site {
     pub fn forget_previous_signer(&self) -> Result<(), Error> {
         let path = self.own.join(PREVIOUS_SIGNER);
         if_present(fs::remove_file(&path)).map(drop).map_err(at(&path))
+    }
+
+    /// Whether the last commit was that of a download, which meant to [leave](Site::leave).
+    pub fn is_passing(&self) -> bool {
+        self.own.join(PASSING).exists()
+    }
+
+    pub fn set_passing(&self, is_passing: bool) -> Result<(), Error> {
+        let path = self.own.join(PASSING);
+        let set = match is_passing {
+            true => File::create(&path).map(drop),
+            false => if_present(fs::remove_file(&path)).map(drop),
+        };
+        set.map_err(at(&path))
     }
 
     /// Says which folders begin another volume. The install's top, `""`, is one if our own
