@@ -1,32 +1,42 @@
-# A stolen replica's false record locks an honest replica out
+# A stolen replica's false record locked an honest replica out
 
-**How it shows.** A node follows a stolen replica whose table of members says that an honest replica is expelled, under a higher
-serial. With the thief gone and the node restarted, it still refuses that replica's bulletins. If the row is not an expulsion, the node
-returns at once.
+**How it showed.** A node followed a stolen replica whose table of members said that an honest replica was expelled, under a higher
+serial. With the thief expelled and the node restarted, it still refused that replica's bulletins. A thief that stayed in the true era
+did the same with a high sequence number, or with a few false entries in the catalogue. Each needs a changed program.
 
-**Cause.** A node keeps the newest record of each replica in `known-replicas`, across eras, so that an expelled one cannot return by
-recovering. It takes those from the table of members, whose rows only the bulletin's signer vouches for. It needs a changed program,
-since ours lists only what the operator has signed.
+**Cause.** A node keeps the newest record of each replica across eras, so that an expelled one cannot return by recovering. Those
+rows, its mark and its catalogue all rest on the word of a bulletin's signer. If two replicas each list the other as expelled, the node
+receives the same bytes whichever is the thief, so no rule in the follower alone can fix it.
 
-**Still open. No rule in the follower alone can fix it.** Take two replicas, A and B, each of whose tables says that the other is expelled.
-A node has followed A, restarts, and hears only B. If A is the thief, it should follow B. If B is, it must not. Both have credentials from the
-operator, and a thief chooses its era, sequence and serials freely, so the node receives the same bytes in both cases. Any rule that lets the
-honest replica back in therefore lets an expelled one take over a node that knew of its expulsion. Refusing is the safer of the two.
+**Fix.** The operator's signature on the expulsion, or on the new key, now reaches the node.
 
-**Left to try.** The node needs the operator's signature, which the leader checks and then drops: the log holds only the row.
+- A replica keeps the signed records of replicas from its `seeds.toml`, and from the changes that it makes as the leader. The log is unchanged.
+  `overlay expel` repeats the record once the replica has lost its vote, since that one may have been the leader.
+- Every node asks its parents and seeds for them in turn (`expulsions.rs`), and stores them. Only records that the table lists are passed on.
+- `known-replicas` keeps each signer's rows apart. A signer is *overruled* by a bulletin if the operator has ended its key and that bulletin's
+  tables say so too. Its rows then do not count, and a fresh bulletin may fall short of the mark.
+- That signer is forgotten only when the mark and the catalogue on disk are those of a replica in good standing, so a crash before that repeats the cure.
+- The catalogue is emptied only on proof that it is not the registry's (`obstacle.rs`), so retiring an honest replica empties none. An origin then
+  indexes again, as after a restore, and keeps each tree that has no name. Revocations were signed already, and are never dropped.
 
-- Signed rows would change the tables that released launchers decode, so the signatures must travel beside them: from the command to a file on
-  each replica, and by a new request through the cores.
-- The signed expulsion is not enough. Expulsions that 0.3.0 committed have none, so a node must go on believing bare rows, and may drop them
-  only once their signer is discredited. If any expulsion did that, an old thief could show that of an honest replica which has since been retired.
-  So the operator must sign a new statement, that a key was stolen.
-- A thief that lied within the true era has also set the node's mark and filled its catalogue, and both would have to go.
+A statement that a key was *stolen* was weighed, and is not needed. The fear was that an old thief could show the expulsion of an honest replica
+that has since been retired. But the node has the signature on the thief's own expulsion, and failing that, the word of each later replica that it has followed.
 
-That is a new record, a new file on every node and a new request, and it was not built. Until then, stop the node and delete `known-replicas` and
-`follower` from its data folder.
+The tests found two more faults. A parent that was refused cleared the flag that asks the next for whole tables, so beside a running thief the honest
+tables never applied. And [an origin that returned signed no receipts](bug-origin-signs-nothing-after-a-thiefs-era.md).
 
-**Tests.** In `follower/tests/following/usurpers.rs`, `a_thiefs_false_record_of_an_honest_replica_does_not_lock_it_out` is expected to fail.
-`an_expelled_replica_gains_nothing_by_listing_the_honest_one_as_expelled` is its mirror image, and
-`a_node_that_a_false_record_has_locked_out_returns_without_two_of_its_files` is the way out.
+**Tests.** In `follower/tests/following/usurpers.rs`, `a_thiefs_false_record_of_an_honest_replica_does_not_lock_it_out` and those after it.
+`an_expelled_replica_gains_nothing_by_listing_the_honest_one_as_expelled` is the mirror image. On real processes, `tests/cluster/stolen_replicas.rs`.
+
+**Cost.** One handshake for each node every 10 s, and a new request of level 2, so a node returns only through upgraded parents.
+
+**What is left.**
+
+- Take a thief whose expulsion the node knows only as a row, because 0.3.0 made it and no replica has had it in its seeds or from `overlay sync`. If
+  every replica that the node has followed since is then expelled while it is away, that thief can show their expulsions. The node is then one that
+  [missed an expulsion](bug-former-replica-takes-over-the-relays.md).
+- Nothing undoes what a thief did while it was followed: trees that its false retires deleted, or live names that its false compaction hid. A relay's
+  `catalogue` folder must then be deleted. A node that the thief misled while it ran 0.3.0 has not noted who signed, so its file
+  `follower` must be deleted. Replicas that lie are outside the promises.
 
 Found by: a review of the fix.

@@ -284,7 +284,7 @@ fn set_standing(operator: &Operator, member: Member, context: &Context) -> Resul
             .context(format!("{id} may not be {standing} yet; run this again, or `overlay sync`")),
         _ => error,
     })?;
-    votes::await_expulsions(std::slice::from_ref(&member), &delivery, context)?;
+    votes::await_expulsions(operator, std::slice::from_ref(&member), &delivery, context)?;
     warn_of_weak_points(&operator.members()?);
     let text = format!("{id} is {standing}.\n{}{delivery}", seeds_advice(&member));
     Ok(Report::new(text, json!({"member": member, "parcel": delivery.parcel})))
@@ -296,7 +296,7 @@ fn sync(context: &Context) -> Result<Report> {
     let members = operator.members()?;
     operator.refresh()?;
     let delivery = announce_again(&operator, &members, context)?;
-    votes::await_expulsions(&members, &delivery, context)?;
+    votes::await_expulsions(&operator, &members, &delivery, context)?;
     let text = format!("Sent {} records.\n{delivery}", members.len());
     Ok(Report::new(text, json!({"records": members.len(), "parcel": delivery.parcel})))
 }

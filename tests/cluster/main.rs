@@ -28,6 +28,7 @@ mod relay;
 mod relay_disks;
 mod releases;
 mod stolen_relays;
+mod stolen_replicas;
 mod succession;
 mod undo;
 mod usage;

@@ -75,7 +75,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         operator.refresh()?;
         // Every record, so that running it again also delivers what an earlier run only issued.
         let delivery = announce_again(&operator, &operator.members()?, context)?;
-        votes::await_expulsions(&operator.members()?, &delivery, context)?;
+        votes::await_expulsions(&operator, &operator.members()?, &delivery, context)?;
         text += &delivery.to_string();
         parcel = delivery.parcel;
     }

@@ -6,6 +6,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
+use ridgeline_overlay::Operator;
 use ridgeline_proof::{Member, Role};
 use ridgeline_registry_client::{Error, Refusal};
 
@@ -19,12 +20,17 @@ const PATIENCE: Duration = Duration::from_secs(20);
 const PAUSE: Duration = Duration::from_millis(100);
 
 /// `members` are the records that were just sent.
-pub fn await_expulsions(members: &[Member], sent: &Delivery, context: &Context) -> Result<()> {
+pub fn await_expulsions(
+    operator: &Operator,
+    members: &[Member],
+    sent: &Delivery,
+    context: &Context,
+) -> Result<()> {
     if sent.parcel.is_some() {
         return Ok(());
     }
     let expelled = members.iter().filter(|it| it.role == Role::Registry && it.is_expelled());
-    let mut voting = Vec::from_iter(expelled.map(|it| it.id.clone()));
+    let mut voting = Vec::from_iter(expelled.clone().map(|it| it.id.clone()));
     let (client, began) = (crate::registry::as_operator(context.config()?)?, Instant::now());
     context.block_on(async {
         while let Some(id) = voting.first() {
@@ -43,6 +49,15 @@ pub fn await_expulsions(members: &[Member], sent: &Delivery, context: &Context) 
                 Err(error) => return Err(crate::registry::failed(error)),
             }
             tokio::time::sleep(PAUSE).await;
+        }
+        // Only the leader keeps a record's signature, for the relays, and it may have been one of these.
+        for member in expelled {
+            if let Err(error) = client.set_member(operator.sign(member)).await {
+                tracing::warn!(
+                    "cannot repeat the expulsion of {}: {error}; run `overlay sync`",
+                    member.id
+                );
+            }
         }
         Ok(())
     })

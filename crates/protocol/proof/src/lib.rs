@@ -27,6 +27,7 @@ mod name;
 mod receipt;
 mod records;
 mod run;
+mod signed_replicas;
 mod table;
 mod tables;
 #[cfg(feature = "testing")]
@@ -48,6 +49,7 @@ pub use records::{
     ChannelRow, Grant, GrantedKey, KeyRow, Member, Publisher, Revocation, Role, Standing,
 };
 pub use run::{ProvenRun, VerifiedRoot, VerifiedSegments, encode_proof};
+pub use signed_replicas::SignedReplicas;
 pub use table::{Row, RowProof, Table, TableChanges, TableHead};
 pub use tables::{Tables, TablesChanges, TablesHead};
 pub use time::Time;

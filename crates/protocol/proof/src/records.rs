@@ -325,6 +325,17 @@ impl Member {
     pub fn is_expelled(&self) -> bool {
         self.standing == Standing::Expelled
     }
+
+    /// Whether it replaces `old`, a record of the same node. An operator's folder from a backup may
+    /// give an expulsion a serial that was used before.
+    pub fn is_later_than(&self, old: &Self) -> bool {
+        (self.serial, self.is_expelled()) > (old.serial, old.is_expelled())
+    }
+
+    /// Whether it expels the node of this credential, or gives it another key. No record ends a later one.
+    pub fn ends(&self, credential: &Self) -> bool {
+        self.serial >= credential.serial && (self.is_expelled() || self.key != credential.key)
+    }
 }
 
 impl Record for Member {

@@ -127,8 +127,7 @@ impl Tables {
     /// Whether an operator-signed credential still stands: the node is not expelled, and no later
     /// record has given it another key. One that is newer than this copy of the table stands.
     pub fn admits(&self, credential: &Member) -> bool {
-        let newer = self.members.get(&credential.id).filter(|row| row.serial >= credential.serial);
-        let current = newer.unwrap_or(credential);
-        !current.is_expelled() && current.key == credential.key
+        let row = self.members.get(&credential.id).filter(|row| row.serial >= credential.serial);
+        !row.unwrap_or(credential).ends(credential)
     }
 }

@@ -6,7 +6,7 @@ use ridgeline_proof::catalogue::compaction::{Gap, SignedCompaction, SparsePage};
 use ridgeline_proof::catalogue::withdrawals::SignedWithdrawals;
 use ridgeline_proof::catalogue::{EntryProof, Page};
 use ridgeline_proof::{
-    Attestation, Hash, Invalid, Label, NameId, TablesChanges, TablesHead, codec,
+    Attestation, Hash, Invalid, Label, Member, NameId, Signed, TablesChanges, TablesHead, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -92,6 +92,15 @@ pub struct BindingsReply(
     #[serde(deserialize_with = "codec::at_most::<BINDINGS_MAX, _, _>")] pub Vec<Option<EntryProof>>,
 );
 
+/// The most records in a [`ReplicasReply`]. An overlay that has had more replicas passes on none.
+pub const REPLICAS_MAX: usize = 4096;
+
+/// The operator's records of replicas that the parent has, as far as they are in force.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ReplicasReply(
+    #[serde(deserialize_with = "codec::at_most::<REPLICAS_MAX, _, _>")] pub Vec<Signed<Member>>,
+);
+
 /// What a catalogue link carries from level 1 on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CatalogueRequest {
@@ -106,6 +115,8 @@ pub enum CatalogueRequest {
     Withdrawals(PageRequest),
     /// From level 2 on: asks for a [`BindingsReply`].
     Bindings(BindingsRequest),
+    /// From level 2 on: asks for a [`ReplicasReply`].
+    Replicas,
 }
 
 impl CatalogueRequest {

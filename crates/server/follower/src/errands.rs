@@ -109,7 +109,7 @@ pub(crate) async fn pass_on<R: DeserializeOwned + Default>(
 }
 
 /// The reply is empty if the parent gives none.
-async fn ask<R: DeserializeOwned + Default>(
+pub(crate) async fn ask<R: DeserializeOwned + Default>(
     shared: &Shared,
     kept: &mut KeptLink,
     parent: SocketAddr,

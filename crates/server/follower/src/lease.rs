@@ -6,7 +6,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use ridgeline_proof::limits::LEASE;
 use ridgeline_proof::{
-    Bulletin, Confirmed, GrantedKey, KeyId, PublicKey, Role, Tables, Time, era, lab,
+    Bulletin, Confirmed, GrantedKey, KeyId, Member, PublicKey, Role, Tables, Time, era, lab,
 };
 use ridgeline_wire::Refusal;
 use serde::{Deserialize, Serialize};
@@ -109,6 +109,8 @@ pub struct Lease {
     /// When `mark` was first heard of.
     marked: Time,
     view: Option<Arc<View>>,
+    /// Whose bulletin that is.
+    signer: Option<Member>,
     pub(crate) replicas: Replicas,
     revoked: BTreeSet<KeyId>,
     unpurged: BTreeSet<KeyId>,
@@ -120,8 +122,18 @@ impl Lease {
     pub fn new(anchor: PublicKey, mark: Option<Mark>, revoked: BTreeSet<KeyId>) -> Self {
         let keys = Arc::new(revoked.iter().map(|&key| (key, None)).collect());
         let (permits, unpurged) = (Permits { keys, ..Permits::default() }, revoked.clone());
-        let replicas = Replicas::default();
-        Self { anchor, mark, marked: Time::ZERO, view: None, replicas, revoked, unpurged, permits }
+        let (replicas, marked) = (Replicas::default(), Time::ZERO);
+        Self {
+            anchor,
+            mark,
+            marked,
+            view: None,
+            signer: None,
+            replicas,
+            revoked,
+            unpurged,
+            permits,
+        }
     }
 
     /// The operator's public key.
@@ -175,12 +187,20 @@ impl Lease {
         self.mark.is_some_and(|mark| self.replicas.are_usurpers(mark.era, era, tables))
     }
 
+    /// The view, unless the operator has ended its signer's key.
+    pub(crate) fn credible_view(&self) -> Option<&Arc<View>> {
+        self.view()
+            .filter(|_| self.signer.as_ref().is_some_and(|it| !self.replicas.signed.ends(it)))
+    }
+
     /// Whether a bulletin has all that is known, or why it is not the registry's. `tables` must be
     /// its own.
     pub(crate) fn judge(&self, confirmed: &Confirmed, tables: &Tables) -> Result<bool, Failure> {
         let (era, signer) = (confirmed.bulletin().era, confirmed.replica());
-        let in_era = self.view.as_ref().filter(|view| view.bulletin.era == era);
-        if !self.replicas.admit(signer) || in_era.is_some_and(|view| !view.tables.admits(signer)) {
+        let in_era = self.credible_view().filter(|view| view.bulletin.era == era);
+        if !self.replicas.admit(signer, tables)
+            || in_era.is_some_and(|view| !view.tables.admits(signer))
+        {
             return Err(Failure::FormerReplica);
         }
         let known =
@@ -197,7 +217,11 @@ impl Lease {
     ) -> Result<(), Failure> {
         let (bulletin, drawn) = (*confirmed.bulletin(), confirmed.drawn());
         debug_assert_eq!(tables.head(), bulletin.tables);
-        let is_latest = self.judge(confirmed, tables)?;
+        let has_all = self.judge(confirmed, tables)?;
+        // What a bulletin lacks of an earlier one's, though it was asked for later, was never acknowledged.
+        let is_later = !confirmed.is_local() && drawn > self.marked;
+        let exposes = !has_all && is_later && self.replicas.overrule_any(bulletin.era, tables);
+        let is_latest = has_all || exposes;
         let in_era = self.view.as_deref().filter(|view| view.bulletin.era == bulletin.era);
         // A local bulletin rests on a replica's clock. It may bring news, but never time.
         let drawn = match in_era {
@@ -213,21 +237,21 @@ impl Lease {
         };
         // The later state is as fresh as the later nonce.
         next.drawn = in_era.map_or(drawn, |view| drawn.max(view.drawn));
-        if self.is_unmasked_by(bulletin.era, tables) {
+        if exposes || self.is_unmasked_by(bulletin.era, tables) {
             tracing::warn!(
                 "the registry that this node has followed was a former replica's; leaving it for era {}",
                 bulletin.era
             );
         }
-        self.replicas.followed(confirmed.replica(), bulletin.era);
+        self.replicas.followed(confirmed.replica(), bulletin.era, tables);
+        if is_latest {
+            self.signer = Some(confirmed.replica().clone());
+        }
         let mark = Some(Mark::of(&next.bulletin, &next.tables));
         if mark != self.mark {
             (self.mark, self.marked) = (mark, now);
         }
         let before = self.view.as_ref().map(|view| view.bulletin.tables);
-        if before.is_none_or(|before| before.members != next.bulletin.tables.members) {
-            self.replicas.learn(next.tables.members.rows());
-        }
         if before.is_none_or(|before| before.keys != next.bulletin.tables.keys) {
             self.read_keys(now, &next.tables);
         }

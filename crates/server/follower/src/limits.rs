@@ -56,6 +56,12 @@ pub const NEW_ERA_WAIT_MAX: Duration = Duration::from_secs(3);
 /// costs that parent a handshake.
 pub const SECOND_OPINION_PAUSE: Duration = Duration::from_secs(2);
 
+/// The pause between a node's questions for the operator's records of replicas. Each costs a parent a handshake.
+pub const EXPULSIONS_PAUSE: Duration = Duration::from_secs(10);
+
+/// The same while it has no lease.
+pub const EXPULSIONS_PAUSE_UNLEASED: Duration = Duration::from_secs(1);
+
 /// The pause before asking the next parent. It doubles with each failure in a row.
 pub const RETRY_PAUSE_MIN: Duration = Duration::from_millis(5);
 

@@ -24,16 +24,16 @@ use crate::home::{Home, may_be_starting};
 use crate::limits::{
     COMPACTION_DELAY, DISK_RETRY_PAUSE, HOME_PATIENCE, PAGE_TIME_MIN, RETRY_PAUSE_MAX,
 };
+use crate::obstacle::{self, Obstacle};
 use crate::parents::leader_address;
 use crate::race::{Suppliers, warn_if_late};
 use crate::saved::Saved;
 use crate::sources::Sources;
-use crate::{Mark, Observer, View};
+use crate::{Observer, View};
 
 pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) {
     let (shared, observer) = (shared.clone(), observer.clone());
     let mut views = shared.views.subscribe();
-    let was_lone = shared.rounds.lock().lease.mark().is_some_and(|mark| mark.replicas == 1);
     let mut pages = Pages {
         shared,
         observer,
@@ -43,7 +43,8 @@ pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) {
         link: None,
         progress: Progress::Unasked,
         failing_since: None,
-        was_lone,
+        obstacle: None,
+        inquiries: 0,
         compactor: Compactor::default(),
     };
     loop {
@@ -76,9 +77,10 @@ struct Pages {
     progress: Progress,
     /// Since when no request has given a full page.
     failing_since: Option<Time>,
-    /// Whether the registry had one replica when the catalogue was last level. If that one ran from
-    /// an old disk, the others' catalogue does not continue ours.
-    was_lone: bool,
+    /// What the last step found to be the cause of that.
+    obstacle: Option<Obstacle>,
+    /// How often a parent has been asked for the cause.
+    inquiries: usize,
     compactor: Compactor,
 }
 
@@ -98,10 +100,10 @@ impl Pages {
         let Bulletin { era, catalogue: head, .. } = view.bulletin;
         let catalogue = self.shared.catalogue.current();
         let ours = catalogue.head();
-        let is_lone = Mark::of(&view.bulletin, &view.tables).replicas == 1;
+        let obstacle = self.obstacle.take();
         let diverged = match ours.size >= head.size {
             true => ours != head,
-            false => self.was_lone && !is_lone && self.has_long_failed(),
+            false => obstacle == Some(Obstacle::OtherHistory),
         };
         let restored = era != self.shared.era.load(Ordering::Acquire);
         let lacks_needed = catalogue.compacted_size() > self.needed_from();
@@ -115,7 +117,7 @@ impl Pages {
                 // It may speak of the entries that are about to go.
                 self.shared.compaction.store(None);
             }
-            (self.progress, self.was_lone) = (Progress::Unasked, is_lone);
+            self.progress = Progress::Unasked;
             return self.start_over(era, None).await;
         }
         // A bulletin of a new era may have come meanwhile, and has then set this to zero.
@@ -128,7 +130,6 @@ impl Pages {
             self.shared.refilling.store(false, Ordering::Release);
             (self.sources, self.progress) = (Some(Sources::default()), Progress::Following);
             (self.home, self.failing_since) = (Some(Home::default()), None);
-            self.was_lone = is_lone;
             return Ok(!self.compactor.step(&self.shared, view).await);
         }
         if self.progress == Progress::Unasked {
@@ -138,27 +139,42 @@ impl Pages {
                 let _ = timeout(PAGE_TIME_MIN, asking).await;
             }
         }
-        match self.shortcut(view, &catalogue) {
-            Some(compaction) if compaction.size() > head.size => Ok(true),
-            Some(compaction) => self.start_over(era, Some(compaction)).await,
-            None => self.fetch(view, ours.size).await.map(|()| false),
+        let shortcut = self.shortcut(view, &catalogue);
+        let is_better = |it: &Arc<Compaction>| {
+            let missing = catalogue.kept(it.size()).saturating_sub(catalogue.kept(ours.size));
+            let is_less = it.size() - it.dropped() < missing;
+            obstacle == Some(Obstacle::Dropped) || is_less && !self.is_serving()
+        };
+        match shortcut.clone().filter(is_better) {
+            Some(compaction) if compaction.size() > head.size => return Ok(true),
+            Some(compaction) => return self.start_over(era, Some(compaction)).await,
+            None => self.fetch(view, ours.size).await?,
         }
+        // A node that is serving gives its parents time to send the entries first.
+        let is_pressed = self.failing_since.is_some() && shortcut.is_some() && !self.is_serving();
+        if is_pressed || self.has_long_failed() {
+            self.obstacle = self.inquire(head).await;
+        }
+        Ok(false)
     }
 
-    /// A compaction to begin again from: if that is less to fetch, or if the entries that come next
-    /// may be gone from the parents. A node that is serving gives them time to send those first.
+    /// A compaction that it could begin again from.
     fn shortcut(&self, view: &View, ours: &Catalogue) -> Option<Arc<Compaction>> {
-        let compaction = compactions::latest(&self.shared, view);
-        let compaction = compaction.filter(|it| it.size() <= self.needed_from())?;
-        let size = compaction.size();
-        let missing = ours.kept(size).saturating_sub(ours.kept(ours.size()));
-        // An origin's parents are the replicas, which have every entry.
-        let is_failing = self.failing_since.is_some() && self.shared.me.role != Role::Origin;
-        let is_better = match self.progress {
-            Progress::Following => is_failing && self.has_long_failed(),
-            _ => is_failing || size - compaction.dropped() < missing,
-        };
-        (is_better && size > ours.size().max(ours.compacted_size())).then_some(compaction)
+        let useful = ours.size().max(ours.compacted_size()) + 1..=self.needed_from();
+        compactions::latest(&self.shared, view).filter(|it| useful.contains(&it.size()))
+    }
+
+    fn is_serving(&self) -> bool {
+        self.progress == Progress::Following
+    }
+
+    /// Asks the parent of the rounds, which is up, and every second time another, since it may lie.
+    async fn inquire(&mut self, head: Head) -> Option<Obstacle> {
+        let route = self.shared.rounds.lock().route().clone();
+        let places = if self.inquiries.is_multiple_of(2) { 0 } else { self.inquiries / 2 };
+        self.inquiries += 1;
+        let parent = route.in_order().nth(places % route.parents().len().max(1))?;
+        obstacle::find(&self.shared, &mut self.link, parent, head).await
     }
 
     /// The first entry that no compaction may drop.

@@ -1,54 +1,91 @@
-//! The newest record of each replica that a node has heard of, in any era.
+//! What each replica that a node has followed, in any era, has said of the replicas.
 //!
 //! Whoever has a replica's folder can begin a new era, whose tables predate its expulsion or its new
-//! key. So a bulletin's signer is checked against these, and not against the tables of its era.
+//! key. So a bulletin's signer is checked against the newest of those records, and not against the
+//! tables of its era.
 //!
 //! A node that has missed such a change may follow that era. So it also keeps who has signed in
 //! which era, and can leave one in which only former replicas have.
+//!
+//! A thief may list honest replicas as expelled. So a replica's word is *overruled* once the operator's
+//! [signature](crate::expulsions) has ended its key, by the tables of any bulletin that say so too.
 
 use std::io;
 use std::path::Path;
 
 use ridgeline_durable::state_file;
-use ridgeline_proof::{Member, PublicKey, Role, Tables, era};
+use ridgeline_proof::{Hash, Member, PublicKey, Role, Signed, SignedReplicas, Tables, era};
 
 /// A file of its own, so that an earlier version can still open the folder.
 const FILE: &str = "known-replicas";
 const FORMAT: u8 = 1;
 
-/// The anchor, the records and the signers.
-type Stored = (PublicKey, Vec<Member>, Vec<(Member, u64)>);
+/// The anchor, the operator's records, and each witness with its era and its records.
+type Stored = (PublicKey, Vec<Signed<Member>>, Vec<(Member, u64, Vec<Member>)>);
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Replicas {
-    /// Only the table of members is used.
+    pub signed: SignedReplicas,
+    witnesses: Vec<Witness>,
+}
+
+/// A key whose bulletin the node has followed.
+#[derive(Clone, Debug)]
+struct Witness {
+    credential: Member,
+    /// That of its last bulletin.
+    era: u64,
+    /// The newest record of each replica that it has listed. Only the table of members is used.
     records: Tables,
-    /// A credential for each key whose bulletin the node has followed, and the era of the last.
-    signers: Vec<(Member, u64)>,
+    /// The root of the last table that those were taken from.
+    read: Option<Hash>,
 }
 
 impl Replicas {
     pub fn read(data_dir: &Path, anchor: &PublicKey) -> io::Result<Self> {
         let stored = state_file::read::<Stored>(&data_dir.join(FILE), FORMAT)?;
-        let (_, records, signers) =
-            stored.filter(|it| it.0 == *anchor).unwrap_or((*anchor, Vec::new(), Vec::new()));
-        let mut replicas = Self { records: Tables::default(), signers };
-        replicas.learn(&records);
+        let mut replicas = Self::default();
+        if let Some((_, signed, witnesses)) = stored.filter(|it| it.0 == *anchor) {
+            replicas.signed.learn(anchor, signed);
+            for (credential, era, records) in witnesses {
+                replicas.witness(&credential, era).learn(&records);
+            }
+        }
         Ok(replicas)
     }
 
     pub fn write(&self, data_dir: &Path, anchor: &PublicKey) -> io::Result<()> {
-        let records = self.records.members.rows().cloned().collect();
-        let stored: Stored = (*anchor, records, self.signers.clone());
+        let stored = |it: &Witness| {
+            (it.credential.clone(), it.era, it.records.members.rows().cloned().collect())
+        };
+        let stored: Stored =
+            (*anchor, self.signed.all(), self.witnesses.iter().map(stored).collect());
         state_file::write(&data_dir.join(FILE), FORMAT, &stored)
     }
 
-    /// Notes that the node has followed this signer's bulletin.
-    pub fn followed(&mut self, signer: &Member, era: u64) {
-        match self.signers.iter_mut().find(|(it, _)| it.id == signer.id && it.key == signer.key) {
-            Some((_, last)) => *last = era,
-            None => self.signers.push((signer.clone(), era)),
+    /// Notes that the node has followed this signer's bulletin, which has these tables.
+    pub fn followed(&mut self, signer: &Member, era: u64, tables: &Tables) {
+        let (witness, root) = (self.witness(signer, era), tables.members.head().root);
+        if witness.read.replace(root) != Some(root) {
+            witness.learn(tables.members.rows());
         }
+    }
+
+    /// Whether `signer` still stands, by the operator's word and by all that `tables` do not overrule.
+    pub fn admit(&self, signer: &Member, tables: &Tables) -> bool {
+        let objects =
+            |it: &Witness| !it.records.admits(signer) && !it.is_overruled(&self.signed, tables);
+        !self.signed.ends(signer) && !self.witnesses.iter().any(objects)
+    }
+
+    /// Whether `tables` overrule one who has signed in this era.
+    pub fn overrule_any(&self, era: u64, tables: &Tables) -> bool {
+        self.witnesses.iter().any(|it| it.era == era && it.is_overruled(&self.signed, tables))
+    }
+
+    /// Drops all that `tables` overrule. Call it once nothing else that the node has rests on their word.
+    pub fn forget_overruled(&mut self, tables: &Tables) {
+        self.witnesses.retain(|it| !it.is_overruled(&self.signed, tables));
     }
 
     /// Whether `tables`, of the era `other`, admit none who has signed in the node's era `own`, and
@@ -56,16 +93,30 @@ impl Replicas {
     pub fn are_usurpers(&self, own: u64, other: u64, tables: &Tables) -> bool {
         let allows_other = |era| era != own && (era == other || era::replaces(other, era));
         own != other
-            && self.signers.iter().any(|&(_, era)| era == own)
-            && self.signers.iter().all(|(signer, era)| !tables.admits(signer) || allows_other(*era))
+            && self.witnesses.iter().any(|it| it.era == own)
+            && self
+                .witnesses
+                .iter()
+                .all(|it| !tables.admits(&it.credential) || allows_other(it.era))
     }
 
+    fn witness(&mut self, signer: &Member, era: u64) -> &mut Witness {
+        let is_it = |it: &Witness| it.credential.id == signer.id && it.credential.key == signer.key;
+        let at = self.witnesses.iter().position(is_it).unwrap_or_else(|| {
+            let (credential, records) = (signer.clone(), Tables::default());
+            self.witnesses.push(Witness { credential, era, records, read: None });
+            self.witnesses.len() - 1
+        });
+        self.witnesses[at].era = era;
+        &mut self.witnesses[at]
+    }
+}
+
+impl Witness {
     /// Takes the replicas among `members` whose records are newer than the known ones.
-    pub fn learn<'a>(&mut self, members: impl IntoIterator<Item = &'a Member>) {
+    fn learn<'a>(&mut self, members: impl IntoIterator<Item = &'a Member>) {
         let known = &self.records.members;
-        // An operator's folder from a backup may give an expulsion a serial that was used before.
-        let rank = |it: &Member| (it.serial, it.is_expelled());
-        let is_news = |it: &&Member| known.get(&it.id).is_none_or(|old| rank(old) < rank(it));
+        let is_news = |it: &&Member| known.get(&it.id).is_none_or(|old| it.is_later_than(old));
         let news = members.into_iter().filter(|it| it.role == Role::Registry).filter(is_news);
         let news = Vec::from_iter(news.cloned());
         if !news.is_empty()
@@ -75,15 +126,15 @@ impl Replicas {
         }
     }
 
-    /// See [`Tables::admits`].
-    pub fn admit(&self, signer: &Member) -> bool {
-        self.records.admits(signer)
+    fn is_overruled(&self, signed: &SignedReplicas, tables: &Tables) -> bool {
+        signed.ends(&self.credential) && !tables.admits(&self.credential)
     }
 }
 
-impl PartialEq for Replicas {
+impl PartialEq for Witness {
     fn eq(&self, other: &Self) -> bool {
-        self.records.members.head() == other.records.members.head() && self.signers == other.signers
+        (&self.credential, self.era, self.records.members.head().root)
+            == (&other.credential, other.era, other.records.members.head().root)
     }
 }
 
@@ -100,16 +151,23 @@ mod tests {
         let (folder, anchor) = (tempfile::tempdir().unwrap(), operator().public());
         let [good, stolen] = ["registry-0", "registry-1"]
             .map(|id| member(id, Role::Registry, ([192, 0, 2, 1], 7000).into()));
+        let expelled =
+            |it: &Member| Member { standing: Standing::Expelled, serial: 2, ..it.clone() };
+        let listing = |rows: [Member; 2]| {
+            let none = Tables::default();
+            Tables { members: none.members.with_all(rows).unwrap(), ..none }
+        };
+        let truth = listing([good.clone(), expelled(&stolen)]);
+        let lie = listing([expelled(&good), stolen.clone()]);
         let mut replicas = Replicas::default();
-        replicas
-            .learn([&good, &Member { standing: Standing::Expelled, serial: 2, ..stolen.clone() }]);
-        replicas.followed(&good, 7);
-        replicas.followed(&stolen, era::after(7, 0));
+        replicas.followed(&good, 7, &truth);
+        replicas.followed(&stolen, era::after(7, 0), &lie);
+        replicas.signed.learn(&anchor, [operator().sign(&expelled(&stolen))]);
         replicas.write(folder.path(), &anchor).unwrap();
         assert_eq!(std::fs::read(folder.path().join(FILE)).unwrap(), stored);
 
         let read = Replicas::read(folder.path(), &anchor).unwrap();
         assert_eq!(read, replicas);
-        assert!(read.admit(&good) && !read.admit(&stolen));
+        assert!(read.admit(&good, &truth) && !read.admit(&stolen, &lie));
     }
 }

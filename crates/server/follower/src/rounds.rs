@@ -226,7 +226,7 @@ impl<W> Rounds<W> {
         let bulletin = *confirmed.bulletin();
         // A bulletin gives no lease without its tables: a parent could be hiding a revocation.
         let tables = base.apply(changes, &bulletin.tables);
-        self.resync = tables.is_err();
+        self.resync |= tables.is_err();
         let tables = tables.map_err(|_| Failure::BadTables)?;
         if self.lease.is_blind_leap(now, bulletin.era) {
             self.lease.judge(&confirmed, &tables)?;
@@ -238,6 +238,8 @@ impl<W> Rounds<W> {
             }
         }
         self.lease.install(now, &confirmed, &tables)?;
+        // Not before, or a parent that is refused would undo it each time for the next.
+        self.resync = false;
         self.doubt.take_if(|_| !confirmed.is_local());
         Ok((attestation, View { tables, bulletin, drawn: confirmed.drawn() }))
     }

@@ -5,6 +5,7 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use ridgeline_catalogue::Catalogue;
 use ridgeline_durable::{blocking, state_file};
@@ -12,10 +13,10 @@ use ridgeline_proof::{KeyId, PublicKey, Time};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use crate::Mark;
 use crate::follower::Shared;
 use crate::limits::{SAVE_WAIT_MAX, SYNC_INTERVAL, UNSAVED_TIME_MAX};
 use crate::replicas::Replicas;
+use crate::{Mark, View};
 
 const FORMAT: u8 = 2;
 const FILE: &str = "follower";
@@ -127,8 +128,18 @@ pub(crate) fn save_learned(shared: &Shared) -> Option<io::Error> {
 pub(crate) fn save(shared: &Shared) {
     let since =
         shared.unsaved.lock().get_or_insert(Unsaved { since: Time::now(), error: None }).since;
+    let is_level = |view: &Arc<View>| {
+        view.bulletin.era == shared.era.load(Ordering::Acquire)
+            && view.bulletin.catalogue == shared.catalogue.current().head()
+    };
+    let credible = shared.rounds.lock().lease.credible_view().cloned();
+    let credible = credible.filter(is_level);
     let errors = [save_learned(shared), try_to_save(shared, || shared.catalogue.current().sync())];
     let error = errors.into_iter().flatten().next();
+    if let Some(view) = credible.filter(|_| error.is_none()) {
+        // Only now does the disk hold nothing that they may have made up.
+        shared.rounds.lock().lease.replicas.forget_overruled(&view.tables);
+    }
     *shared.unsaved.lock() = error.is_some().then_some(Unsaved { since, error });
 }
 

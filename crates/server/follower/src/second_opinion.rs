@@ -38,7 +38,7 @@ async fn ask(shared: &Shared, parent: SocketAddr, view: &View) -> Result<(), Lin
     let Some((first, _)) = lone_round(shared, &mut link, &view.tables, false).await? else {
         return Ok(());
     };
-    let is_admitted = shared.rounds.lock().lease.replicas.admit(first.replica());
+    let is_admitted = shared.rounds.lock().lease.replicas.admit(first.replica(), &view.tables);
     if first.bulletin().era == view.bulletin.era || !is_admitted {
         return Ok(());
     }

@@ -56,7 +56,11 @@ pub async fn run(replica: &Replica) -> Infallible {
 async fn compare(replica: &Replica) -> io::Result<()> {
     replica.follower.first_view().await;
     let sides = replica.sides();
-    replica.standing.lock().incarnation = None;
+    {
+        // Both, since the era that was last compared may come back, if this one is a thief's.
+        let mut standing = replica.standing.lock();
+        (standing.incarnation, standing.compared) = (None, None);
+    }
     let incarnation = replica.registry()?.incarnate().await.map_err(io::Error::other)?;
     replica.standing.lock().incarnation = Some((incarnation, sides.1));
     let view = replica.follower.fresh().await;

@@ -9,7 +9,7 @@ use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use ridgeline_control::Identity;
-use ridgeline_proof::{Label, Member, Time, random_bytes};
+use ridgeline_proof::{Label, Member, SignedReplicas, Time, random_bytes};
 use ridgeline_registry_client::ChangeId;
 use tokio::sync::{Notify, RwLock, watch};
 use tokio::time::{sleep, timeout};
@@ -38,6 +38,8 @@ pub(crate) struct Node {
     pub(crate) me: Member,
     pub(crate) state: Arc<State>,
     pub(crate) directory: Arc<Directory>,
+    /// From its own files, and from the changes that it has made as the leader. The log has no signatures.
+    pub(crate) signed_replicas: Mutex<SignedReplicas>,
     pub(crate) peers: Peers,
     pub(crate) memory: Arc<Memory>,
     pub(crate) metrics: Metrics,
@@ -111,6 +113,7 @@ impl Node {
             callers: Callers::default(),
             state,
             directory,
+            signed_replicas: Mutex::default(),
             peers,
             memory,
             metrics,

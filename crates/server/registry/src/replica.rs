@@ -7,9 +7,9 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
 use parking_lot::Mutex;
-use ridgeline_control::{Admission, Identity, Listener};
+use ridgeline_control::{Admission, Credential, Identity, Listener};
 use ridgeline_metrics::{Labelled, QuotaGauges, Registry, count_reason};
-use ridgeline_proof::{Member, Role, Signed};
+use ridgeline_proof::{Member, Role, Signed, SignedReplicas};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
@@ -47,6 +47,8 @@ struct Shared {
     identity: Identity,
     data_dir: PathBuf,
     roster: Arc<Roster>,
+    /// Those of its seeds and its credential.
+    signed_replicas: SignedReplicas,
     metrics: Metrics,
     quotas: QuotaGauges,
     /// Of the control port, and of the publish port.
@@ -87,10 +89,17 @@ impl Replica {
     ) -> io::Result<Self> {
         let seeds = open_seeds(&identity, &settings.members)?;
         let roster = Arc::new(Roster::new(settings.learned, *identity.anchor()));
+        let mut signed_replicas = SignedReplicas::default();
+        let own = match identity.credential() {
+            Credential::Node(record) => Some(record.clone()),
+            _ => None,
+        };
+        signed_replicas.learn(identity.anchor(), settings.members.into_iter().chain(own));
         let shared = Arc::new(Shared {
             identity,
             data_dir: data_dir.to_owned(),
             roster,
+            signed_replicas,
             metrics: Metrics::register(metrics.sub_registry_with_prefix("registry")),
             quotas: register_quotas(metrics),
             drops: [false, true].map(|strangers| Listener::register(strangers, metrics)),
@@ -177,6 +186,7 @@ impl Shared {
         let state = State::open(data_dir).map_err(cannot_open(data_dir))?;
         let node = Node::new(self.identity.clone(), me, log, state, self.metrics.clone());
         let node = Arc::new(node.map_err(cannot_open(data_dir))?);
+        node.signed_replicas.lock().clone_from(&self.signed_replicas);
         node.directory.learn(&seeds);
         node.directory.learn(&self.roster.replicas(&node.state.ledger()));
         let beginning = Beginning { seeds, permit, roster: Some(self.roster.clone()) };

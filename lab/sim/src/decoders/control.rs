@@ -6,7 +6,8 @@ use ridgeline_proof::catalogue::withdrawals::{SignedWithdrawals, Withdrawals};
 use ridgeline_proof::catalogue::{Entry, EntryProof, Head, leaf};
 use ridgeline_proof::testing::{label, member, name, operator, secret};
 use ridgeline_proof::{
-    Binding, Challenge, Hash, Kind, PayloadHash, Receipt, Revocation, Role, Tables, UploadId, codec,
+    Binding, Challenge, Hash, Kind, Member, PayloadHash, Receipt, Revocation, Role, SignedReplicas,
+    Tables, UploadId, codec,
 };
 use ridgeline_registry::fuzzing;
 use ridgeline_registry_client::{
@@ -18,8 +19,8 @@ use ridgeline_upload::{
     Sketch, Success,
 };
 use ridgeline_wire::follow::{
-    BindingsReply, BindingsRequest, CatalogueRequest, PageRequest, RoundRequest, SparseRequest,
-    WithdrawalsReply,
+    BindingsReply, BindingsRequest, CatalogueRequest, PageRequest, ReplicasReply, RoundRequest,
+    SparseRequest, WithdrawalsReply,
 };
 use ridgeline_wire::served::{Amount, Item, Served, Tally};
 
@@ -33,6 +34,7 @@ pub const ALL: &[Decoder] = &[
     Decoder { name: "compaction", samples: compactions, feed: compaction },
     Decoder { name: "withdrawals", samples: withdrawals_replies, feed: withdrawals_reply },
     Decoder { name: "bindings", samples: bindings_replies, feed: bindings_reply },
+    Decoder { name: "replicas", samples: replicas_replies, feed: replicas_reply },
     Decoder { name: "served", samples: served_reports, feed: served_report },
     Decoder { name: "gap-proof", samples: gap_proofs, feed: gap_proof },
     Decoder { name: "registry-request", samples: registry_requests, feed: registry_request },
@@ -97,6 +99,7 @@ fn catalogue_requests() -> Vec<Vec<u8>> {
             size: 900,
             names: vec![(name("/a/b").id(), 2)],
         }),
+        CatalogueRequest::Replicas,
     ])
 }
 
@@ -174,6 +177,18 @@ fn bindings_reply(bytes: &[u8]) -> bool {
     proofs.iter().flatten().all(|proof| {
         proof.check(&binding().name.id(), &Head { size: 1, root: leaf(&proof.entry) }).is_ok()
     })
+}
+
+fn replicas_replies() -> Vec<Vec<u8>> {
+    let replica = Member { role: Role::Registry, ..CAST.members[0].clone() };
+    encode_each([ReplicasReply(vec![operator().sign(&replica)])])
+}
+
+fn replicas_reply(bytes: &[u8]) -> bool {
+    let Some(ReplicasReply(records)) = message(bytes) else { return false };
+    let mut known = SignedReplicas::default();
+    known.learn(&operator().public(), records);
+    !known.all().is_empty()
 }
 
 fn gap_proofs() -> Vec<Vec<u8>> {

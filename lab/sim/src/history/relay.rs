@@ -10,7 +10,8 @@ use ridgeline_metrics::Registry;
 use ridgeline_proof::catalogue::compaction::SignedCompaction;
 use ridgeline_proof::{Hash, Member, Time, codec};
 use ridgeline_wire::follow::{
-    BindingsReply, CatalogueRequest, Elsewhere, SparseReply, SparseRequest, WithdrawalsReply,
+    BindingsReply, CatalogueRequest, Elsewhere, ReplicasReply, SparseReply, SparseRequest,
+    WithdrawalsReply,
 };
 use tokio::sync::mpsc::Sender;
 
@@ -64,6 +65,7 @@ async fn lie(follower: Follower, mut link: Link) -> Result<(), LinkError> {
             CatalogueRequest::Compaction { .. } => false_compaction(&follower),
             CatalogueRequest::Withdrawals(_) => codec::encode::<WithdrawalsReply>(&None),
             CatalogueRequest::Bindings(_) => codec::encode(&BindingsReply::default()),
+            CatalogueRequest::Replicas => codec::encode(&ReplicasReply::default()),
         };
         link.send_bytes(&reply).await?;
     }

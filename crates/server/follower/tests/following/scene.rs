@@ -15,11 +15,11 @@ use ridgeline_proof::catalogue::compaction::SignedCompaction;
 use ridgeline_proof::catalogue::withdrawals::SignedWithdrawals;
 use ridgeline_proof::testing::{TestKey, bulletin, member, name, operator, secret};
 use ridgeline_proof::{
-    Attestation, Binding, Bulletin, KeyId, Member, NoncePath, Role, Tables, codec,
+    Attestation, Binding, Bulletin, KeyId, Member, NoncePath, Role, Signed, Tables, codec,
 };
 use ridgeline_wire::follow::{
-    BindingsReply, CatalogueRequest, Elsewhere, PageRequest, Round, RoundReply, RoundRequest,
-    SparseReply, WithdrawalsReply,
+    BindingsReply, CatalogueRequest, Elsewhere, PageRequest, ReplicasReply, Round, RoundReply,
+    RoundRequest, SparseReply, WithdrawalsReply,
 };
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -38,6 +38,8 @@ pub struct State {
     pub tables: Tables,
     pub catalogue: Catalogue,
     pub compaction: Option<SignedCompaction>,
+    /// The records of replicas that it gives as the operator's.
+    pub signed: Vec<Signed<Member>>,
     _folder: TempDir,
 }
 
@@ -58,6 +60,7 @@ impl Registry {
             tables,
             catalogue: Catalogue::open(&folder.path().join("catalogue")).unwrap(),
             compaction: None,
+            signed: Vec::new(),
             _folder: folder,
         })))
     }
@@ -78,6 +81,12 @@ impl Registry {
     pub fn list(&self, member: &Member) {
         let tables = &mut self.change().tables;
         tables.members = tables.members.with(member.clone()).unwrap();
+    }
+
+    /// The same for a replica's record, whose signature it keeps.
+    pub fn change_replica(&self, record: &Member) {
+        self.list(record);
+        self.change().signed.push(operator().sign(record));
     }
 
     /// Binds the names with these numbers, at about 200 bytes each. Gives the catalogue's size.
@@ -228,6 +237,9 @@ impl Parent {
                     }
                     CatalogueRequest::Compaction { .. } => {
                         codec::encode(&registry.0.lock().compaction)
+                    }
+                    CatalogueRequest::Replicas => {
+                        codec::encode(&ReplicasReply(registry.0.lock().signed.clone()))
                     }
                     CatalogueRequest::Withdrawals(it) => {
                         let teller = self.teller.lock().clone().unwrap_or(registry);

@@ -42,7 +42,7 @@ impl Theft {
 
     /// The operator replaces the replica's record, and revokes a key.
     fn answer(&self, replace: fn(Member) -> Member) {
-        self.registry.list(&Member { serial: 2, ..replace(self.former.clone()) });
+        self.registry.change_replica(&Member { serial: 2, ..replace(self.former.clone()) });
         self.registry.publish(0..3);
         let tables = &mut self.registry.change().tables;
         tables.keys = tables.keys.with(key().revoked_row()).unwrap();
@@ -194,20 +194,13 @@ async fn an_expelled_replica_gains_nothing_by_listing_the_honest_one_as_expelled
     drop(child);
 
     let honest = theft.registry.change().signer.clone();
-    theft.stolen.list(&Member { serial: honest.serial + 1, ..expel(honest) });
+    let lie = Member { serial: honest.serial + 1, ..expel(honest) };
+    theft.stolen.list(&lie);
+    theft.stolen.change().signed.push(secret("registry-1").sign(&lie));
     theft.honest.conduct().refuses_rounds = true;
     theft.thief.conduct().refuses_rounds = false;
     let child = theft.start(theft.folder.path());
     assert!(!within(5, || era_of(&child).is_some()).await);
-}
-
-#[tokio::test]
-async fn a_node_that_a_false_record_has_locked_out_returns_without_two_of_its_files() {
-    let theft = Theft::with_a_false_record().await;
-    for file in ["known-replicas", "follower"] {
-        std::fs::remove_file(theft.folder.path().join(file)).unwrap();
-    }
-    theft.assert_that_it_returns(&theft.start(theft.folder.path())).await;
 }
 
 #[tokio::test]
@@ -222,10 +215,102 @@ async fn a_node_that_missed_an_expulsion_and_can_ask_only_that_replica_waits() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a false record locks an honest replica out")]
 async fn a_thiefs_false_record_of_an_honest_replica_does_not_lock_it_out() {
     let theft = Theft::with_a_false_record().await;
     let child = theft.start(theft.folder.path());
-    let is_back = within(10, || follows(&child, &theft.registry)).await;
-    assert!(is_back, "known issue: a false record locks an honest replica out");
+    assert!(within(10, || follows(&child, &theft.registry)).await);
+    assert_eq!(child.may_use(Time::now(), key().row.id), Err(Refusal::Revoked));
+}
+
+/// A thief that stays in the true era, and goes on answering.
+async fn a_node_returns_from_a_thief(
+    replace: fn(Member) -> Member,
+    lie: fn(&Theft),
+    crashes: bool,
+) {
+    let theft = Theft::new(true).await;
+    theft.stolen.change().era = 1;
+    lie(&theft);
+    let mut child = theft.misled().await;
+    theft.answer(replace);
+    theft.registry.publish(3..8);
+    if crashes {
+        child.leave_folder();
+        drop(child);
+        child = theft.start(theft.folder.path());
+    }
+    theft.honest.conduct().refuses_rounds = false;
+    // The node may ask the thief for the operator's word first.
+    assert!(within(90, || follows(&child, &theft.registry)).await, "it stays with the thief");
+    assert_eq!(child.may_use(Time::now(), key().row.id), Err(Refusal::Revoked));
+
+    drop(child);
+    let child = theft.start(theft.folder.path());
+    assert!(within(20, || follows(&child, &theft.registry)).await, "it has kept a lie");
+}
+
+fn run_far_ahead(theft: &Theft) {
+    let honest = theft.registry.change().signer.clone();
+    theft.stolen.list(&Member { serial: u64::MAX, ..expel(honest) });
+    theft.stolen.publish(15..100);
+    theft.stolen.change().sequence += 1 << 60;
+}
+
+#[tokio::test]
+async fn a_node_returns_from_a_running_thief_that_has_set_its_mark() {
+    a_node_returns_from_a_thief(expel, run_far_ahead, false).await;
+}
+
+#[tokio::test]
+async fn a_restarted_node_returns_from_a_replicas_old_key_that_has_set_its_mark() {
+    let rotate = |it| Member { key: secret("new").public(), ..it };
+    a_node_returns_from_a_thief(rotate, run_far_ahead, true).await;
+}
+
+#[tokio::test]
+async fn a_node_drops_a_thiefs_entries_though_the_registry_has_more() {
+    let lie = |theft: &Theft| theft.stolen.change().sequence = theft.registry.change().sequence;
+    a_node_returns_from_a_thief(expel, lie, false).await;
+}
+
+#[tokio::test]
+async fn the_operators_word_reaches_an_edge_through_a_core() {
+    let (registry, stolen) = (Registry::new(), Registry::new());
+    let replica = Parent::start("registry-0", Role::Registry, &registry).await;
+    let former = member("registry-1", Role::Registry, ([127, 0, 0, 1], 1).into());
+    let (_core, core) = Child::core(&registry, &replica).await;
+    let edge = Child::empty(&edge(), [&core]);
+    assert!(within(20, || follows(&edge, &registry)).await);
+
+    stolen.change().signer = former.clone();
+    stolen.restore(registry.change().tables.clone());
+    stolen.list(&Member { serial: 2, ..expel(replica.member.clone()) });
+    replica.follow(&stolen);
+    assert!(within(30, || follows(&edge, &stolen)).await);
+    registry.change_replica(&Member { serial: 2, ..expel(former) });
+    replica.follow(&registry);
+    assert!(within(60, || follows(&edge, &registry)).await);
+}
+
+/// Both were expelled, the first by a version that kept no signature. Its thief has the second's.
+#[tokio::test]
+async fn a_retired_replicas_word_still_keeps_out_a_thief() {
+    let theft = Theft::new(false).await;
+    theft.registry.list(&Member { serial: 2, ..expel(theft.former.clone()) });
+    theft.thief.conduct().refuses_rounds = true;
+    let child = theft.start(theft.folder.path());
+    assert!(within(20, || follows(&child, &theft.registry)).await);
+    let next = member("registry-2", Role::Registry, ([127, 0, 0, 1], 2).into());
+    let retired = std::mem::replace(&mut theft.registry.change().signer, next);
+    let retired = Member { serial: 2, ..expel(retired) };
+    theft.registry.change_replica(&retired);
+    let sequence = theft.registry.change().sequence;
+    assert!(within(20, || child.view().unwrap().bulletin.sequence >= sequence).await);
+    drop(child);
+
+    theft.stolen.change_replica(&retired);
+    theft.honest.conduct().refuses_rounds = true;
+    theft.thief.conduct().refuses_rounds = false;
+    let child = theft.start(theft.folder.path());
+    assert!(!within(8, || era_of(&child).is_some()).await);
 }

@@ -9,8 +9,8 @@ use ridgeline_durable::blocking;
 use ridgeline_proof::catalogue::withdrawals::SignedWithdrawals;
 use ridgeline_proof::{Budget, Label, Member, Role, TablesHead, codec};
 use ridgeline_wire::follow::{
-    BindingsReply, BindingsRequest, CatalogueRequest, Elsewhere, PageRequest, Round, RoundReply,
-    RoundRequest, SparseRequest, WithdrawalsReply, encode_page,
+    BindingsReply, BindingsRequest, CatalogueRequest, Elsewhere, PageRequest, ReplicasReply, Round,
+    RoundReply, RoundRequest, SparseRequest, WithdrawalsReply, encode_page,
 };
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
@@ -84,6 +84,7 @@ impl Followers {
                 CatalogueRequest::Compaction { .. } => "compaction",
                 CatalogueRequest::Withdrawals(_) => "withdrawals",
                 CatalogueRequest::Bindings(_) => "bindings",
+                CatalogueRequest::Replicas => "replicas",
             };
             let allowance = self.admit(peer, kind)?;
             let _in_memory = allowance.pages.acquire().await;
@@ -97,6 +98,10 @@ impl Followers {
                     codec::encode(&self.withdrawals(request).await)
                 }
                 CatalogueRequest::Bindings(request) => codec::encode(&self.bindings(request).await),
+                CatalogueRequest::Replicas => {
+                    let (ledger, signed) = (self.node.state.ledger(), &self.node.signed_replicas);
+                    codec::encode(&ReplicasReply(signed.lock().listed_in(&ledger.tables)))
+                }
             };
             link.meter().while_moving(TRANSFER_TIMEOUT, link.send_bytes(&reply)).await?;
         }

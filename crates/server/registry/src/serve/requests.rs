@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use ridgeline_control::{Allowance, Link, LinkError, Peer, Purpose, Turns, within};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{ChannelRow, Tables, TablesHead, Time, codec};
-use ridgeline_registry_client::{Answer, Query, Refusal, Reply, Request};
+use ridgeline_registry_client::{Answer, Change, Query, Refusal, Reply, Request};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::sleep;
 
@@ -164,7 +164,11 @@ impl Desk {
         match request {
             Request::Query(query) => self.query(asker, &ledger, query).await,
             Request::Change(id, change) => {
-                self.change(asker, id, change).await.map(|()| encode(Answer::Done))
+                let record =
+                    if let Change::SetMember(it) = &change { Some(it.clone()) } else { None };
+                self.change(asker, id, change).await?;
+                self.node.signed_replicas.lock().learn(self.node.identity.anchor(), record);
+                Ok(encode(Answer::Done))
             }
         }
     }
