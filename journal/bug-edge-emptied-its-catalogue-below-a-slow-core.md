@@ -8,8 +8,13 @@ for 10 s takes the entries to be gone, and begins again from the compaction.
 
 **Fix.** A core that has fallen behind passes a compaction on only once it has its entries. One that is filling does so at once, as before.
 
-**Test.** `a_core_that_has_fallen_behind_passes_on_no_compaction_before_it_has_its_entries`.
+An edge could still begin again if its core had reached the compaction and was far behind later entries, and a restarted edge did so at its first
+failed page. Now it first asks a parent for the last entry, and then for the page (`obstacle.rs`). Only one that gives the first and not the second
+has dropped entries. The core's rule stays for edges of 0.3.0.
 
-**Cost.** None. An edge can still begin again if its core has reached the compaction, and is far behind later entries.
+**Tests.** `a_core_that_has_fallen_behind_passes_on_no_compaction_before_it_has_its_entries` and
+`an_edge_keeps_its_catalogue_while_its_core_has_no_pages_at_all`. On real processes, the run above now serves for all of 70 s.
+
+**Cost.** Up to three small requests after each page, once pages have failed for 10 s.
 
 Found by: repeating a tester's run of a replaced key below far cores.

@@ -15,7 +15,9 @@ use tokio::time::{sleep, timeout};
 
 use crate::View;
 use crate::follower::{Shared, lease_now};
-use crate::limits::{ERRAND_LINKS_MAX, ERRAND_REDIAL_PAUSE, PAGE_TIME_MIN, WITHDRAWALS_PAUSE};
+use crate::limits::{
+    ERRAND_LINKS_MAX, ERRAND_REDIAL_PAUSE, PAGE_TIME_MAX, PAGE_TIME_MIN, WITHDRAWALS_PAUSE,
+};
 use crate::pages::{KeptLink, link_to};
 
 /// A core's links for its children's questions.
@@ -39,6 +41,20 @@ pub(crate) struct Standby {
     other_link: KeptLink,
     /// How many places after the parent of the rounds the one that is asked comes.
     places: usize,
+    patience: Patience,
+}
+
+/// How long a parent may be silent over a question. It doubles each time that this has not been enough,
+/// since a core is silent while it fetches the answer over its own line.
+#[derive(Default)]
+pub(crate) struct Patience {
+    silences: u32,
+}
+
+impl Patience {
+    fn stall(&self) -> Duration {
+        PAGE_TIME_MIN.saturating_mul(2_u32.saturating_pow(self.silences)).min(PAGE_TIME_MAX)
+    }
 }
 
 impl Standby {
@@ -63,7 +79,7 @@ impl Standby {
         let Some(parent) = self.parent(shared) else { return R::default() };
         let is_first = self.link.as_ref().is_none_or(|(address, _)| *address == parent);
         let link = if is_first { &mut self.link } else { &mut self.other_link };
-        ask(shared, link, parent, request).await
+        ask(shared, link, parent, request, &mut self.patience).await
     }
 
     /// Has the next question go to another parent.
@@ -72,7 +88,7 @@ impl Standby {
     }
 
     async fn stand_by(&mut self, shared: &Shared) {
-        (self.places, self.other_link) = (0, None);
+        (self.places, self.other_link, self.patience) = Default::default();
         if let Some(parent) = self.parent(shared)
             && let Ok(mut link) = link_to(shared, &mut self.link, parent).await
             // Nothing comes unasked but the link's end.
@@ -103,7 +119,7 @@ pub(crate) async fn pass_on<R: DeserializeOwned + Default>(
     };
     let Some(parent) = parent else { return R::default() };
     let mut link = shared.errands.idle.lock().pop().flatten();
-    let reply = ask(shared, &mut link, parent, request).await;
+    let reply = ask(shared, &mut link, parent, request, &mut Patience::default()).await;
     shared.errands.idle.lock().push(link);
     reply
 }
@@ -114,6 +130,7 @@ pub(crate) async fn ask<R: DeserializeOwned + Default>(
     kept: &mut KeptLink,
     parent: SocketAddr,
     request: CatalogueRequest,
+    waited: &mut Patience,
 ) -> R {
     let asking = async {
         let mut link = link_to(shared, kept, parent).await?;
@@ -122,8 +139,10 @@ pub(crate) async fn ask<R: DeserializeOwned + Default>(
             sleep(ERRAND_REDIAL_PAUSE).await;
             return Ok(R::default());
         }
-        let (meter, stall) = (link.meter(), patience(PAGE_TIME_MIN, link.round_trip()));
-        let reply = meter.while_moving(stall, link.call(&request)).await?;
+        let (meter, stall) = (link.meter(), patience(waited.stall(), link.round_trip()));
+        let reply = meter.while_moving(stall, link.call(&request)).await;
+        waited.silences += u32::from(matches!(reply, Err(LinkError::TimedOut)));
+        let reply = reply?;
         *kept = Some((parent, link));
         Ok::<_, LinkError>(reply)
     };

@@ -20,8 +20,8 @@ pub(crate) async fn listen(shared: &Shared) {
             _ => shared.seeds.clone(),
         };
         let Some(&parent) = parents.get(turn / 2 % parents.len().max(1)) else { continue };
-        let mut link = None;
-        let asking = errands::ask(shared, &mut link, parent, CatalogueRequest::Replicas);
+        let (link, patience) = (&mut None, &mut Default::default());
+        let asking = errands::ask(shared, link, parent, CatalogueRequest::Replicas, patience);
         let ReplicasReply(records) = timeout(EXPULSIONS_PAUSE, asking).await.unwrap_or_default();
         let mut signed = shared.rounds.lock().lease.replicas.signed.clone();
         signed.learn(shared.identity.anchor(), records);

@@ -218,6 +218,10 @@ pub const COMPACTION_DELAY: Duration = Duration::from_secs(10);
 /// A relay rewrites its catalogue if that drops one entry for so many that stay.
 pub const COMPACTION_GAIN: u64 = 4;
 
+/// A relay that starts with a catalogue drops it for a compaction if that is so many times less to fetch.
+/// Signing every name again leaves it about as much either way.
+pub const SHORTCUT_GAIN: u64 = 4;
+
 /// Pages of such a rewrite between its syncs.
 pub const COMPACTION_SYNC_PAGES: u64 = 8;
 

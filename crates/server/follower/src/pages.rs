@@ -23,6 +23,7 @@ use crate::follower::Shared;
 use crate::home::{Home, may_be_starting};
 use crate::limits::{
     COMPACTION_DELAY, DISK_RETRY_PAUSE, HOME_PATIENCE, PAGE_TIME_MIN, RETRY_PAUSE_MAX,
+    SHORTCUT_GAIN,
 };
 use crate::obstacle::{self, Obstacle};
 use crate::parents::leader_address;
@@ -142,7 +143,10 @@ impl Pages {
         let shortcut = self.shortcut(view, &catalogue);
         let is_better = |it: &Arc<Compaction>| {
             let missing = catalogue.kept(it.size()).saturating_sub(catalogue.kept(ours.size));
-            let is_less = it.size() - it.dropped() < missing;
+            // One with names to serve meanwhile gives those up only for a large gain.
+            let has_names = ours.size >= catalogue.compacted_size().max(1);
+            let gain = if has_names { SHORTCUT_GAIN } else { 1 };
+            let is_less = (it.size() - it.dropped()).saturating_mul(gain) < missing;
             obstacle == Some(Obstacle::Dropped) || is_less && !self.is_serving()
         };
         match shortcut.clone().filter(is_better) {
@@ -166,6 +170,7 @@ impl Pages {
 
     fn is_serving(&self) -> bool {
         self.progress == Progress::Following
+            || self.shared.completeness.lock().withdrawals_as_of().is_some()
     }
 
     /// Asks the parent of the rounds, which is up, and every second time another, since it may lie.

@@ -2,9 +2,9 @@
 
 use ridgeline_proof::catalogue::compaction::SignedCompaction;
 use ridgeline_proof::testing::{member, operator, secret};
-use ridgeline_proof::{Member, Role, Standing};
+use ridgeline_proof::{Member, Role, Standing, Time};
 
-use crate::scene::{Child, Parent, Registry, edge, within};
+use crate::scene::{Child, Parent, Registry, edge, scratch, within};
 
 /// Has the registry's replica swear that its first 600 entries are dead.
 fn compact(registry: &Registry) {
@@ -70,4 +70,49 @@ async fn a_core_that_has_fallen_behind_passes_on_no_compaction_before_it_has_its
     assert!(!within(5, || edge.prove_gap(0).is_some()).await);
     replica.conduct().rate = None;
     assert!(within(30, || edge.caught_up() && edge.prove_gap(0).is_some()).await);
+}
+
+/// An edge with 10 entries whose core gives none of the next 590, which a compaction covers.
+async fn lacking_dead_entries(pages_from: u64) -> Child {
+    let registry = Registry::new();
+    let core = Parent::start("core-0", Role::Core, &registry).await;
+    registry.publish(0..10);
+    let edge = Child::edge([&core]);
+    assert!(within(20, || edge.caught_up()).await);
+    core.conduct().pages_from = pages_from;
+    registry.publish(10..1000);
+    compact(&registry);
+    edge
+}
+
+#[tokio::test]
+async fn an_edge_begins_again_from_a_compaction_if_its_core_has_dropped_the_entries() {
+    let edge = lacking_dead_entries(600).await;
+    assert!(within(40, || edge.caught_up() && !edge.catalogue().keeps(0)).await);
+}
+
+#[tokio::test]
+async fn an_edge_keeps_its_catalogue_while_its_core_has_no_pages_at_all() {
+    let edge = lacking_dead_entries(u64::MAX).await;
+    assert!(within(20, || edge.prove_gap(0).is_some()).await);
+    assert!(!within(14, || edge.catalogue().size() < 10).await);
+}
+
+#[tokio::test]
+async fn a_restarted_edge_serves_from_its_catalogue_though_a_compaction_is_a_little_less_to_fetch()
+{
+    let (registry, folder) = (Registry::new(), scratch());
+    let core = Parent::start("core-0", Role::Core, &registry).await;
+    registry.publish(0..10);
+    let child = Child::start(&edge(), folder.path(), [&core.member]);
+    assert!(within(20, || child.caught_up()).await);
+    drop(child);
+
+    registry.publish(10..1000);
+    compact(&registry);
+    core.conduct().page_delay = std::time::Duration::from_secs(3600);
+    let child = Child::start(&edge(), folder.path(), [&core.member]);
+    assert!(within(20, || child.prove_gap(0).is_some()).await);
+    assert!(!within(2, || child.catalogue().size() < 10).await);
+    assert!(within(20, || child.knows_withdrawals(Time::now())).await);
 }

@@ -140,6 +140,10 @@ pub struct Conduct {
     pub refuses_rounds: bool,
     /// How long it keeps each request for a page.
     pub page_delay: Duration,
+    /// It gives no page that begins before this entry, unless that is in a gap of the request.
+    pub pages_from: u64,
+    /// How long it keeps each question about withdrawals.
+    pub withdrawals_delay: Duration,
     /// Bytes a second on each link from it.
     pub rate: Option<u32>,
 }
@@ -231,9 +235,13 @@ impl Parent {
                     CatalogueRequest::Page(it) => {
                         self.pages_asked.fetch_add(1, Ordering::Relaxed);
                         sleep(conduct.page_delay).await;
+                        let from = it.positions.start;
                         let catalogue = &registry.0.lock().catalogue;
                         let page = catalogue.sparse_page(it.positions, &it.gaps, it.size);
-                        codec::encode::<SparseReply>(&page.or(Err(Elsewhere::default())))
+                        let first = it.gaps.first().filter(|gap| gap.start == from);
+                        let is_given = first.map_or(from, |gap| gap.end) >= conduct.pages_from;
+                        let page = page.ok().filter(|_| is_given);
+                        codec::encode::<SparseReply>(&page.ok_or_else(Elsewhere::default))
                     }
                     CatalogueRequest::Compaction { .. } => {
                         codec::encode(&registry.0.lock().compaction)
@@ -242,6 +250,7 @@ impl Parent {
                         codec::encode(&ReplicasReply(registry.0.lock().signed.clone()))
                     }
                     CatalogueRequest::Withdrawals(it) => {
+                        sleep(conduct.withdrawals_delay).await;
                         let teller = self.teller.lock().clone().unwrap_or(registry);
                         codec::encode(&teller.withdrawals(it))
                     }

@@ -127,3 +127,18 @@ async fn asking_for_a_withdrawn_name_sends_no_question_to_another_core() {
     assert!(within(20, || borrow(&edge, 1, 11) == Some(1)).await);
     assert_eq!(cores[1].bindings_asked.load(Ordering::Relaxed), 0);
 }
+
+/// As when it must first fetch the answer over a slow line.
+#[tokio::test]
+async fn withdrawals_come_through_a_core_that_is_long_silent_over_each_question() {
+    let registry = Registry::new();
+    let core = Parent::start("core-0", Role::Core, &registry).await;
+    registry.publish(0..10);
+    let edge = Child::edge([&core]);
+    assert!(within(20, || edge.caught_up()).await);
+
+    core.conduct().page_delay = FOR_EVER;
+    core.conduct().withdrawals_delay = Duration::from_secs(3);
+    registry.retire(0..1);
+    assert!(within(30, || will_withdraw(&edge, 0)).await);
+}
