@@ -28,7 +28,7 @@ tables never applied. And [an origin that returned signed no receipts](bug-origi
 **Tests.** In `follower/tests/following/usurpers.rs`, `a_thiefs_false_record_of_an_honest_replica_does_not_lock_it_out` and those after it.
 `an_expelled_replica_gains_nothing_by_listing_the_honest_one_as_expelled` is the mirror image. On real processes, `tests/cluster/stolen_replicas.rs`.
 
-**Cost.** One handshake for each node every 10 s, and a new request of level 2, so a node returns only through upgraded parents.
+**Cost.** One handshake for each node every 5 s, and a new request of level 2, so a node returns only through upgraded parents.
 
 **What is left.**
 

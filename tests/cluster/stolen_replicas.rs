@@ -97,8 +97,12 @@ fn every_node_returns_after(lie: fn(Bulletin) -> Bulletin, restarts: bool) {
     REPLICAS[1..].iter().for_each(|id| overlay.wait_until_healthy(id).unwrap());
     overlay.line(&format!("overlay expel {STOLEN} --force")).succeeds();
 
-    eventually("the edge is back", || overlay.get("/studio/kept", &["--timeout", "2"]).is_ok());
-    overlay.wait_until_healthy("origin-0").unwrap();
+    for id in ["origin-0", "core-0", "edge-0"] {
+        let log = overlay.path(&format!("cluster/logs/{id}.log"));
+        let is_back = || std::fs::read_to_string(&log).unwrap().contains("a former replica's");
+        eventually(&format!("{id} is back"), is_back);
+        overlay.wait_until_healthy(id).unwrap();
+    }
     overlay.publish("/studio/later", b"later");
     for name in ["kept", "later"] {
         assert_eq!(overlay.get(&format!("/studio/{name}"), &[]).unwrap(), name.as_bytes());

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::errands;
 use crate::follower::{Shared, lease_now};
-use crate::limits::{EXPULSIONS_PAUSE, EXPULSIONS_PAUSE_UNLEASED};
+use crate::limits::{EXPULSIONS_PAUSE, EXPULSIONS_PAUSE_UNLEASED, EXPULSIONS_TIME_MAX};
 
 pub(crate) async fn listen(shared: &Shared) {
     for turn in 0_usize.. {
@@ -22,7 +22,7 @@ pub(crate) async fn listen(shared: &Shared) {
         let Some(&parent) = parents.get(turn / 2 % parents.len().max(1)) else { continue };
         let (link, patience) = (&mut None, &mut Default::default());
         let asking = errands::ask(shared, link, parent, CatalogueRequest::Replicas, patience);
-        let ReplicasReply(records) = timeout(EXPULSIONS_PAUSE, asking).await.unwrap_or_default();
+        let ReplicasReply(records) = timeout(EXPULSIONS_TIME_MAX, asking).await.unwrap_or_default();
         let mut signed = shared.rounds.lock().lease.replicas.signed.clone();
         signed.learn(shared.identity.anchor(), records);
         shared.rounds.lock().lease.replicas.signed = signed;

@@ -57,10 +57,13 @@ pub const NEW_ERA_WAIT_MAX: Duration = Duration::from_secs(3);
 pub const SECOND_OPINION_PAUSE: Duration = Duration::from_secs(2);
 
 /// The pause between a node's questions for the operator's records of replicas. Each costs a parent a handshake.
-pub const EXPULSIONS_PAUSE: Duration = Duration::from_secs(10);
+pub const EXPULSIONS_PAUSE: Duration = Duration::from_secs(5);
 
 /// The same while it has no lease.
 pub const EXPULSIONS_PAUSE_UNLEASED: Duration = Duration::from_secs(1);
+
+/// How long one such question may take, so that a thief cannot hold up the next.
+pub const EXPULSIONS_TIME_MAX: Duration = Duration::from_secs(10);
 
 /// The pause before asking the next parent. It doubles with each failure in a row.
 pub const RETRY_PAUSE_MIN: Duration = Duration::from_millis(5);
