@@ -1,6 +1,7 @@
 //! Reading from the registry what a thief has left to be undone.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::ops::Range;
 
 use anyhow::Result;
 use ridgeline_proof::catalogue::{Act, Entry};
@@ -112,11 +113,18 @@ impl Theft {
         let opening =
             OpeningPublish::find(client, self.since, &self.keys, &logs, self.evidence).await?;
         let (mut names, mut channels) = (BTreeMap::new(), BTreeMap::new());
-        for (_, entry) in logs.into_iter().filter(|(at, _)| *at >= boundary.start) {
+        let mut exposed = Vec::new();
+        for (position, entry) in logs.into_iter().filter(|(at, _)| *at >= boundary.start) {
             match entry {
                 Entry::Hold { name, by } => self.follow(&tables, &mut names, name, true, by),
                 Entry::Revive { name, by } => self.follow(&tables, &mut names, name, false, by),
                 Entry::Channel(moved) if moved.from != moved.to => {
+                    if let Some(Trail::Stolen { was: Some(release), .. }) =
+                        channels.get(&moved.channel)
+                        && moved.by.key.is_none_or(|key| !tables.is_revoked(key))
+                    {
+                        exposed.push((Name::clone(release), boundary.start..position));
+                    }
                     self.follow(&tables, &mut channels, moved.channel, moved.from, moved.by);
                 }
                 _ => {}
@@ -130,7 +138,9 @@ impl Theft {
                 damage.channels.insert(channel, was);
             }
         }
-        let orphans = Orphans::find(client, &damage, boundary.start).await?;
+        let targets = damage.channels.values().flatten();
+        exposed.extend(targets.map(|it| (it.clone(), boundary.start..u64::MAX)));
+        let orphans = Orphans::find(client, exposed).await?;
         let (span, mut older) = (Span::Prefix(self.prefix.clone()), HashMap::new());
         let note = |it: Known| _ = older.insert(it.binding.name.clone(), it.binding);
         client.survey_between(since..boundary.older, span.clone(), note).await.map_err(failed)?;
@@ -237,14 +247,15 @@ impl Theft {
 struct Orphans(HashMap<Name, (Known, u64)>);
 
 impl Orphans {
-    async fn find(client: &RegistryClient, damage: &Damage, start: u64) -> Result<Self> {
+    /// Each name comes with the entries during which the thief's move was its channel's last.
+    async fn find(client: &RegistryClient, exposed: Vec<(Name, Range<u64>)>) -> Result<Self> {
         let mut orphans = HashMap::new();
-        for target in damage.channels.values().flatten() {
-            if let Some(known) = client.known(target).await.map_err(failed)?
+        for (target, entries) in exposed {
+            if let Some(known) = client.known(&target).await.map_err(failed)?
                 && let Life::Held { position, .. } = known.life
-                && position >= start
+                && entries.contains(&position)
             {
-                orphans.insert(target.clone(), (known, position));
+                orphans.insert(target, (known, position));
             }
         }
         Ok(Self(orphans))

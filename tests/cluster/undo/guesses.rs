@@ -273,3 +273,35 @@ fn a_release_that_expired_after_the_thief_moved_its_channel_comes_back() {
     assert_eq!(overlay.installed("/studio/stable"), "good");
     assert!(String::from_utf8_lossy(&done.stdout).contains("Expiries keep no log"));
 }
+
+#[test]
+fn a_release_that_the_thiefs_move_exposed_comes_back_also_after_a_rollback() {
+    let overlay = start();
+    ["good", "evil"].into_iter().for_each(|build| overlay.build(build));
+    overlay.export("thief");
+    for (release, channel) in [("old", "old"), ("1", "stable"), ("2", "beta")] {
+        overlay
+            .line(&format!("publish good /studio/game/{release} --channel /studio/{channel}"))
+            .succeeds();
+    }
+    let since = next_second();
+    overlay.on("thief", "publish evil /studio/evil --channel /studio/stable").succeeds();
+    overlay.on("thief", "channel set /studio/beta /studio/evil --no-estimate").succeeds();
+    // The log cannot tell this from an expiry's.
+    overlay.line("retire /studio/game/1").succeeds();
+    overlay.revoke_key();
+    overlay.add_key("");
+    overlay.line("key resign").succeeds();
+    for channel in ["stable", "beta"] {
+        overlay
+            .line(&format!("channel set /studio/{channel} /studio/game/old --no-estimate"))
+            .succeeds();
+    }
+    // This one the owner's own move has let go.
+    overlay.line("retire /studio/game/2").succeeds();
+
+    overlay.line(&format!("key undo {} --since {since}", overlay.key)).succeeds();
+    assert_eq!(overlay.names("--held"), ["/studio/game/2"]);
+    overlay.line("channel set /studio/stable /studio/game/1 --no-estimate").succeeds();
+    assert_eq!(overlay.installed("/studio/stable"), "good");
+}
