@@ -54,7 +54,7 @@ pub async fn spare_needed(
             let is_own = is_internal(name, &it.binding.name);
             let is_listed = listed.as_ref().is_none_or(|all| all.contains(&it.binding.name));
             if is_suspect(it) {
-                is_older(it) && (is_own || is_listed)
+                is_older(it) && (is_own || is_listed) && !is_short_cut(name, &it.binding.name)
             } else {
                 is_older(it) || is_own
             }

@@ -75,16 +75,22 @@ fn deleting_a_file_of_a_held_release_deletes_the_parts_that_copy_it() {
     assert_eq!(overlay.names("--all --held"), ["/studio/1", "/studio/1/data/level"]);
 }
 
+/// It leads to `/studio/2`, and only that machine has it in its record.
+fn start_with_a_delta_by_a_builder() -> Overlay {
+    let overlay = start();
+    overlay.build("one");
+    overlay.export("builder");
+    for number in [1, 2] {
+        let publish = format!("publish one /studio/{number} --channel /studio/beta");
+        overlay.on("builder", &publish).succeeds();
+    }
+    overlay
+}
+
 #[test]
 fn a_release_does_without_a_delta_that_is_left_under_a_revoked_key() {
     for was_retired in [false, true] {
-        let overlay = start();
-        overlay.build("one");
-        overlay.export("builder");
-        for number in [1, 2] {
-            let publish = format!("publish one /studio/{number} --channel /studio/beta");
-            overlay.on("builder", &publish).succeeds();
-        }
+        let overlay = start_with_a_delta_by_a_builder();
         overlay.line("channel delete /studio/beta").succeeds();
         if was_retired {
             overlay.line("retire /studio/2").succeeds();
@@ -100,14 +106,7 @@ fn a_release_does_without_a_delta_that_is_left_under_a_revoked_key() {
 
 #[test]
 fn a_release_is_signed_again_without_a_delta_that_is_left_under_a_revoked_key() {
-    let overlay = start();
-    overlay.build("one");
-    overlay.export("builder");
-    for number in [1, 2] {
-        overlay
-            .on("builder", &format!("publish one /studio/{number} --channel /studio/beta"))
-            .succeeds();
-    }
+    let overlay = start_with_a_delta_by_a_builder();
     overlay.revoke_key();
     let second = overlay.add_key("");
     overlay.line("publish one /studio/2").succeeds();
@@ -212,4 +211,16 @@ fn an_undo_signs_no_release_whose_file_stays_offline() {
     let (overlay, file) = start_with_that_file_offline();
     assert!(overlay.line("retire /studio/1 --undo").fails_with(4).contains(&file));
     assert_eq!(overlay.line("ls /studio/1").succeeds()["names"][0]["revoked"], true);
+}
+
+#[test]
+fn a_delta_that_is_left_under_a_revoked_key_can_be_retired_from_a_live_release() {
+    let overlay = start_with_a_delta_by_a_builder();
+    overlay.revoke_key();
+    overlay.add_key("");
+    overlay.line("publish one /studio/2").succeeds();
+    let is_left = |name: &String| name.starts_with("/studio/2/.ridgeline/delta-");
+    let delta = overlay.names("--all").into_iter().find(is_left).unwrap();
+    overlay.line(&format!("retire {delta}")).succeeds();
+    assert_whole(&overlay, "/studio/2");
 }
