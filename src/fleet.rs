@@ -78,9 +78,21 @@ impl Fleet {
 
     /// The nodes that the operator has expelled, but that the overlay still admits.
     pub fn unexpelled(&self) -> Vec<Label> {
+        self.ahead(|latest, _| latest.is_expelled())
+    }
+
+    /// The nodes that the operator has given a new key, but whose old one the overlay still admits.
+    pub fn unrotated(&self) -> Vec<Label> {
+        self.ahead(|latest, admitted| !latest.is_expelled() && latest.key != admitted.key)
+    }
+
+    /// The nodes whose latest record `differs` from the one that the overlay admits.
+    fn ahead(&self, differs: impl Fn(&Member, &Member) -> bool) -> Vec<Label> {
         let known = self.known();
-        let expelled = known.latest.values().filter(|it| it.is_expelled()).map(|it| it.id.clone());
-        let mut ids = Vec::from_iter(expelled.filter(|id| known.admitted.contains_key(id)));
+        let is_ahead =
+            |it: &&Member| known.admitted.get(&it.id).is_some_and(|old| differs(it, old));
+        let mut ids =
+            Vec::from_iter(known.latest.values().filter(is_ahead).map(|it| it.id.clone()));
         ids.sort();
         ids
     }

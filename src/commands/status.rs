@@ -46,10 +46,13 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     let nodes: Vec<_> = overview.readings().cloned().collect();
     let healthy = count_healthy(&nodes);
     let rows = if args.all { by_node(&nodes) } else { by_region(&nodes) };
-    let unexpelled = fleet.unexpelled();
+    let (unexpelled, unrotated) = (fleet.unexpelled(), fleet.unrotated());
     let mut troubles = troubles(&nodes);
     for id in &unexpelled {
         troubles += &format!("{id}: its expulsion has not reached the registry\n");
+    }
+    for id in &unrotated {
+        troubles += &format!("{id}: its new key has not reached the registry\n");
     }
     let text = [verdict.sentence.clone(), summary(&nodes, spread), rows, troubles].join("\n");
     let json = json!({
@@ -59,6 +62,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         "revocation": spread,
         "replicas_safe_to_reboot": safe_to_reboot(&nodes),
         "expulsions_not_in_force": unexpelled,
+        "rotations_not_in_force": unrotated,
         "nodes": nodes,
     });
     let roles = [Role::Registry, Role::Origin, Role::Core, Role::Edge];
@@ -77,6 +81,9 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         Err(Exit::Unavailable.because(anyhow!("a group with live names has no origin")))
     } else if let Some(id) = unexpelled.first().filter(|_| args.check) {
         Err(Exit::Unavailable.because(anyhow!("{id} is still admitted: expel it again")))
+    } else if let Some(id) = unrotated.first().filter(|_| args.check) {
+        Err(Exit::Unavailable
+            .because(anyhow!("the old key of {id} is still admitted: run `overlay sync`")))
     } else {
         printed.map(|()| Report::silent())
     }

@@ -257,3 +257,17 @@ fn a_stolen_origins_expulsion_is_submitted_by_force() {
     overlay.line(submit).fails_with(5);
     assert_eq!(overlay.line(&format!("{submit} --force")).succeeds()["changes"], 1);
 }
+
+#[test]
+fn status_says_while_the_registry_still_admits_a_nodes_old_key() {
+    let mut overlay = start([1, 1, 1, 2]);
+    // The folder is ahead of the registry, as it is after a restore.
+    let settings = fs::read(overlay.config_path()).unwrap();
+    overlay.take_the_root_key_offline();
+    overlay.line("overlay rotate edge-1").succeeds();
+    fs::write(overlay.config_path(), settings).unwrap();
+    eventually("status names it", || overlay.line("status --check").stderr.contains("edge-1"));
+    overlay.line("overlay sync").succeeds();
+    overlay.revive("edge-1");
+    eventually("it is in force", || overlay.line("status --check").code == 0);
+}
