@@ -90,6 +90,9 @@ pub fn run(args: Args) -> Result<Report> {
 fn read_key(path: &Path) -> Result<SecretKey> {
     let pem =
         fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    // The parser allows none of the white space that pasting adds.
+    let lines = pem.trim_start_matches('\u{feff}').lines().map(str::trim);
+    let pem = Vec::from_iter(lines.filter(|it| !it.is_empty())).join("\n");
     let key = SigningKey::from_pkcs8_pem(&pem)
         .with_context(|| format!("{} is not an Ed25519 private key in PEM", path.display()))?;
     Ok(SecretKey::from_seed(key.to_bytes()))

@@ -252,3 +252,15 @@ fn a_ticket_key_that_is_made_twice_at_once_is_one_key() {
         assert_eq!(keys.len(), 1);
     }
 }
+
+#[test]
+fn a_ticket_key_is_read_with_the_white_space_that_pasting_adds() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("login.pem");
+    let public_key =
+        || Outcome::of(Command::new(BINARY).args(["ticket", "key"]).arg(&path)).succeeds();
+    let made = public_key();
+    let pasted = fs::read_to_string(&path).unwrap().replace('\n', " \r\n  ");
+    fs::write(&path, format!("\u{feff}{pasted}\r\n")).unwrap();
+    assert_eq!(public_key(), made);
+}

@@ -75,8 +75,8 @@ impl PublisherKey {
 
     /// Reads what [`PublisherKey::to_line`] wrote, or the text of a key file.
     pub fn parse(text: &str) -> Option<Self> {
-        let text = text.trim_start_matches('\u{feff}');
-        let (seed, grant) = match text.trim().strip_prefix(KEY_LINE_PREFIX) {
+        let text = text.trim_start_matches('\u{feff}').trim();
+        let (seed, grant) = match text.strip_prefix(KEY_LINE_PREFIX) {
             Some(digits) => codec::decode(&hex::decode(digits).ok()?).ok()?,
             None => toml::from_str(text).map(|it: KeyFile<_>| (it.secret, it.grant)).ok()?,
         };
@@ -274,7 +274,10 @@ mod tests {
         let file = folder.save(&replays.publisher(), &limited).unwrap();
         assert_eq!(folder.newest(&replays.publisher()).unwrap().id(), wide.id());
         let with_mark = format!("\u{feff}{}\r\n", limited.to_line());
-        for text in [limited.to_line() + "\n", with_mark, std::fs::read_to_string(file).unwrap()] {
+        let saved = std::fs::read_to_string(file).unwrap();
+        // What a shell's `$(cat FILE)` leaves of a file that was saved on Windows.
+        let by_a_shell = saved.replace('\n', "\r\n").trim_end_matches('\n').to_owned();
+        for text in [limited.to_line() + "\n", with_mark, saved, by_a_shell] {
             let read = PublisherKey::parse(&text).unwrap();
             assert_eq!((read.id(), &read.grant), (limited.id(), &limited.grant));
         }

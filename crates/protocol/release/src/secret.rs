@@ -91,8 +91,9 @@ impl FromStr for Secret {
 
     fn from_str(text: &str) -> Result<Self, SecretError> {
         let text = text.trim_start_matches('\u{feff}');
-        let digits = match text.split_once('=') {
-            Some((key, value)) if key.trim() == "secret" => value.trim().trim_matches('"'),
+        let setting = Vec::from_iter(text.lines().filter_map(|it| it.split('#').next())).join("\n");
+        let digits = match setting.split_once('=') {
+            Some((key, value)) if key.trim() == "secret" => value.trim().trim_matches(['"', '\'']),
             _ => text.trim(),
         };
         hex::FromHex::from_hex(digits).map(Self::from_bytes).or(Err(SecretError::Malformed))
@@ -124,4 +125,18 @@ pub(crate) fn decrypt<'a>(
 ) -> Option<Cow<'a, [u8]>> {
     let Some(secret) = secret else { return Some(stored.into()) };
     secret.cipher().decrypt([[purpose as u8]], stored).ok().map(Cow::Owned)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_secrets_file_may_have_comments() {
+        let secret = Secret::generate();
+        let noted = format!("# Für 1.4\r\nsecret = '{}' # a = b\r\n\r\n", secret.digits());
+        assert_eq!(noted.parse::<Secret>().unwrap(), secret);
+        assert!(format!("# {}", secret.to_text()).parse::<Secret>().is_err());
+        assert!(secret.to_text().repeat(2).parse::<Secret>().is_err());
+    }
 }

@@ -68,8 +68,8 @@ fn is_key_digits(text: &str) -> bool {
 /// A game's own settings may have a `secret` too. Ours say whose they are, or have no other field.
 fn is_key_file(text: &str) -> bool {
     let is_secret = |line: &str| {
-        let value = line.strip_prefix("secret=").map(|value| value.trim_matches(['"', '\'']));
-        value.is_some_and(is_key_digits)
+        let value = line.strip_prefix("secret=").and_then(|it| it.split('#').next());
+        value.is_some_and(|it| is_key_digits(it.trim_matches(['"', '\''])))
     };
     let is_ours = |line: &str| {
         let starts = ["#", "version=", "secret=", "grant", "[grant", "body=", "signature="];
@@ -97,6 +97,7 @@ mod tests {
             text.split_once('\n').unwrap().1.into(),
             format!("my notes\n{text}more notes").into(),
             format!("KEY={own}").into(),
+            format!("# The beta\nsecret = \"{}\" # until May\n", "ef".repeat(32)).into(),
             format!("RIDGELINE_KEY={}", key.to_line()).into(),
             utf16,
         ] {
