@@ -45,6 +45,15 @@ A fix must not lose a live byte, beside origins of 0.3.0 or after a restore. The
 | Bind the neighbours to a new tree, and delete the old | It needs their key. And every earlier backup binds them to the old root, so a restore would leave live names with no bytes |
 | Never put two names in one tree | It is safe, but helps nothing that is stored already, and costs a signature, a root in each relay's cache and at least 4 KiB for each small file. Sharing a signature among a batch is what the design rests on |
 
+The second way needs no new format, so it was tried by hand, with the one means that exists: revoke the key, and publish the neighbour again
+under a new one. The purged bytes then left all three origins, and the neighbour's stayed. But after a restore of a backup from just before, the
+neighbour was live with no bytes, `key resign` could not bring it back, and every origin was degraded. Keeping the old tree for the hold would only
+move that to older backups. There are three more obstacles:
+
+- `key resign` signs the same trees. The registry lets no key swap the trees of a name whose key is valid, since a thief could do so too.
+- A held neighbour can be bound only by making it live.
+- The operator could grant itself a key. But the names would leave their publisher's record, so `key resign` would skip them after the next theft.
+
 So the bytes stay, and the command says which names keep them.
 
 Found by: the audit of 0.3.0.
