@@ -88,7 +88,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         match args.undo {
             true => {
                 let all = choice.names.len() + choice.others;
-                undo(config, &client, &tables, &args, &mut choice.names).await?;
+                undo(config, &client, &tables, &args, &mut choice).await?;
                 choice.others = all.saturating_sub(choice.names.len());
             }
             false => {
@@ -107,8 +107,8 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
 /// What the command is about.
 struct Choice {
     names: Vec<Known>,
-    /// Whether NAME is a release, in any state.
-    is_release: bool,
+    /// The releases at and under NAME, in any state.
+    releases: HashSet<Name>,
     /// How many other names under NAME `--recursive` would add.
     others: usize,
     /// Those of them that may be files of the release.
@@ -228,7 +228,8 @@ async fn withdraw(
     let chosen = &mut choice.names;
     let spared = retiring::spare_needed(config, client, tables, chosen).await?;
     // A release can go without the files that it shares, unless the point is to delete them.
-    let has_release = choice.is_release || chosen.iter().any(|it| it.binding.kind == Kind::Release);
+    let is_release = choice.releases.contains(&args.name);
+    let has_release = is_release || chosen.iter().any(|it| it.binding.kind == Kind::Release);
     let may_share = !args.now && has_release;
     let is_fatal = |it: &&Refusal| !may_share || matches!(it, Refusal::InUse { .. });
     if let Some(why) = spared.iter().find(is_fatal).filter(|_| args.older_than.is_none()) {
@@ -239,7 +240,7 @@ async fn withdraw(
         retiring::check_revoked(tables, chosen)?;
     }
     if args.now {
-        if choice.is_release || args.older_than.is_some() {
+        if is_release || args.older_than.is_some() {
             spare_held(client, args, &choice.older_above, chosen).await?;
         }
         let doomed = [&chosen[..], &choice.gone].concat();
@@ -314,7 +315,7 @@ async fn undo(
     client: &RegistryClient,
     tables: &Tables,
     args: &Args,
-    chosen: &mut Vec<Known>,
+    Choice { names: chosen, releases, .. }: &mut Choice,
 ) -> Result<()> {
     let is_revoked = |it: &&Known| tables.is_revoked(it.binding.key);
     let mut signer = None;
@@ -326,8 +327,6 @@ async fn undo(
     let can_return = |it: &Binding| {
         !tables.is_revoked(it.key) || signer.as_ref().is_some_and(|(record, _)| record.contains(it))
     };
-    let releases = chosen.iter().filter(|it| it.binding.kind == Kind::Release);
-    let releases = HashSet::<_>::from_iter(releases.map(|it| it.binding.name.clone()));
     let unknown = chosen.extract_if(.., |it| !can_return(&it.binding));
     let mut unknown: Vec<_> = unknown.map(|it| it.binding.name).collect();
     unknown
@@ -457,10 +456,12 @@ async fn choose(
         _ => {}
     }
     gone.extend(top.clone().filter(|top| args.looks_back_on(top.life)));
+    let mut releases = inner;
+    releases.extend(is_release.then(|| args.name.clone()));
     let chosen = top.filter(|top| args.concerns(top, tables)).into_iter().chain(under);
     Ok(Choice {
         names: chosen.collect(),
-        is_release,
+        releases,
         others,
         unsure,
         gone,
