@@ -177,8 +177,9 @@ impl Index {
         self.records().map(|record| record.name).collect()
     }
 
+    /// Whether retiring `names` may free anything. Bytes may have stayed for one whose own record has gone since.
     pub fn has_any(&self, names: &HashSet<NameId>) -> bool {
-        self.records().any(|record| names.contains(&record.name))
+        self.records().any(|record| record.is_retired || names.contains(&record.name))
     }
 
     fn records(&self) -> impl Iterator<Item = &Record> {

@@ -254,3 +254,21 @@ fn a_purge_that_fails_is_reported_and_does_not_end_until_it_works() {
         fs::remove_dir(&stuck).unwrap();
     });
 }
+
+#[test]
+fn bytes_that_stayed_for_another_name_go_with_it_though_its_record_was_evicted() {
+    let (folder, bytes) = (tempdir().unwrap(), content(1, MIB));
+    let files = ["/game/1/pack", "/game/2/pack"]
+        .map(|name| Sample::from(TestKey::new("game", 0).sign_file(name, &bytes)));
+    files.chunks(1).for_each(|file| drop(fill(folder.path(), 64 * MIB, file)));
+    let disk = open(folder.path(), 64 * MIB);
+    let (mut writer, now) = (Writer::load(&disk), Time::now());
+    disk.retire(now, &[files[0].file.name_id()]);
+    writer.erase_retired(now + crate::limits::RETIRED_WATCHED_FOR, &ALL_LIVE);
+    assert!(has_bytes(folder.path(), &bytes));
+
+    writer.delete(disk.list().unwrap().into_iter().max_by_key(|log| log.number).unwrap());
+    disk.retire(now, &[files[1].file.name_id()]);
+    writer.erase_retired(now, &ALL_LIVE);
+    assert!(!has_bytes(folder.path(), &bytes));
+}
