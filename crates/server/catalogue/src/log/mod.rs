@@ -186,9 +186,9 @@ impl Catalogue {
         self.compacted_size
     }
 
-    /// The size and the root.
+    /// The size and the root. It never waits for the disk.
     pub fn head(&self) -> Head {
-        Head::of(&self.tail.lock().frontier)
+        Head::of(&self.peaks.read())
     }
 
     /// The frontier of the first `size` entries.
@@ -517,4 +517,20 @@ fn decode(encoded: &[u8]) -> io::Result<Entry> {
 
 fn name_of(entry: &Entry) -> Option<NameId> {
     entry.name().map(|name| name.id())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A follower asks on the thread that keeps its lease.
+    #[test]
+    fn the_head_is_known_while_a_write_hangs() {
+        let folder = tempfile::tempdir().unwrap();
+        let catalogue = Arc::new(Catalogue::open(folder.path()).unwrap());
+        let (reader, (tell, told)) = (catalogue.clone(), std::sync::mpsc::channel());
+        let _writing = catalogue.tail.lock();
+        std::thread::spawn(move || tell.send(reader.head().size));
+        assert_eq!(told.recv_timeout(std::time::Duration::from_secs(30)), Ok(0));
+    }
 }
