@@ -20,7 +20,8 @@ use ridgeline_proof::{Hash, Label, Time, UploadId};
 use tokio::time::sleep;
 
 use crate::limits::{
-    COLLECT_GRACE, COLLECT_PAUSE, COLLECT_REST_FACTOR, PINS_KEPT_MAX, REVIEW_BATCH,
+    COLLECT_GRACE, COLLECT_PAUSE, COLLECT_REST_FACTOR, COLLECT_REST_MAX, PINS_KEPT_MAX,
+    REVIEW_BATCH,
 };
 use crate::store::{Commit, Edit, Indexed, Pin, TreeRow};
 use crate::{Replica, Settings};
@@ -91,12 +92,16 @@ async fn pass(replica: &Replica, view: &Arc<View>) -> io::Result<()> {
             edits.done().await?;
             replica.metrics.origin_trees_collected.inc_by(deleted);
         }
-        sleep(COLLECT_REST_FACTOR * (Time::now() - began)).await;
+        sleep(rest_after(Time::now() - began)).await;
         if !uploads.is_empty() {
             abort(replica, era, uploads).await?;
         }
     }
     Ok(())
+}
+
+fn rest_after(work: Duration) -> Duration {
+    (COLLECT_REST_FACTOR * work).min(COLLECT_REST_MAX)
 }
 
 /// An upload that was aborted long ago gets no new entry, and a compaction may have dropped the old
@@ -196,6 +201,12 @@ mod tests {
 
     fn judge(row: &TreeRow, live: &[Pin], idle: Duration, abandon_after: Duration) -> Verdict {
         super::judge(row, live, |_| false, idle, &abandoning_after(abandon_after))
+    }
+
+    #[test]
+    fn a_batch_that_hung_is_not_rested_from_for_longer_still() {
+        assert_eq!(rest_after(Duration::from_millis(50)), Duration::from_millis(200));
+        assert!(rest_after(HOUR) < Duration::from_secs(10));
     }
 
     #[test]

@@ -128,6 +128,9 @@ pub const COLLECT_PAUSE: Duration = Duration::from_secs(1);
 /// do not keep a core busy for the day that they stay.
 pub const COLLECT_REST_FACTOR: u32 = 4;
 
+/// The longest such rest. A batch that takes over a second has waited for the disk, and not worked.
+pub const COLLECT_REST_MAX: Duration = Duration::from_secs(4);
+
 /// How long a tree stays after its last name, or its upload's abort, in case a rerun wants it.
 pub const COLLECT_GRACE: Duration = Duration::from_secs(2);
 
