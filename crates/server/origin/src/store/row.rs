@@ -124,6 +124,7 @@ impl TreeRow {
     /// Notes that it may have had a name that a restore took, so that the end of its uploads, or of
     /// their keys, says nothing of it. The pins stay, since those uploads may still commit.
     pub fn spare(&mut self) {
+        self.dropped = false;
         self.pins.iter_mut().for_each(|pin| pin.key = None);
     }
 

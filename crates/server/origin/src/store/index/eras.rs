@@ -12,7 +12,7 @@ use ridgeline_proof::Hash;
 use ridgeline_proof::era::FOUNDINGS;
 
 use super::{Edit, Indexed, corrupt};
-use crate::store::row::{Purpose, TreeRow};
+use crate::store::row::TreeRow;
 
 /// The era that the index follows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,10 +46,8 @@ impl Edit<'_> {
                 self.taken_up.insert(&root.0, cursor.size)?;
             }
         } else {
-            // Their commits may be among the entries that were never read.
-            let is_upload =
-                |it: &TreeRow| it.purpose() == Purpose::Unfinished && !it.pins.is_empty();
-            for root in self.roots_where(is_upload)? {
+            // Their commits may be among the entries that were never read, also after an end that was.
+            for root in self.roots_where(|it| !it.is_needed() && !it.pins.is_empty())? {
                 self.taken_up.remove(&root.0)?;
                 self.update(root, |row| row.iter_mut().for_each(TreeRow::spare))?;
             }
@@ -92,10 +90,33 @@ impl Edit<'_> {
 
 #[cfg(test)]
 mod tests {
-    use ridgeline_proof::testing::label;
+    use ridgeline_proof::UploadId;
+    use ridgeline_proof::testing::{label, operator};
 
     use super::super::{CURSOR, Index};
     use super::*;
+    use crate::store::Pin;
+
+    /// The origin read an old purge only after a new upload had pinned the tree, and never its commit.
+    #[test]
+    fn a_dropped_tree_that_an_upload_pins_is_spared_when_an_era_begins() {
+        let (folder, root) = (tempfile::tempdir().unwrap(), Hash::of(b"tree"));
+        let index = Index::closed(&folder.path().join("index.redb"));
+        index.reopen(None, |_| Ok(())).unwrap();
+        let pins = vec![Pin { upload: UploadId([1; 16]), key: Some(operator().public().id()) }];
+        let restore = |edit: &mut Edit| {
+            let era = edit.enter_era(1, 0)?;
+            let dropped = TreeRow { dropped: true, pins, ..TreeRow::new(label("a")) };
+            edit.update(root, |row| *row = Some(dropped))?;
+            edit.take_up(era, &root, 0)?;
+            let era = edit.enter_era(FOUNDINGS.end, 2)?;
+            assert!(!edit.is_news(era, &root, 1)?);
+            Ok(())
+        };
+        index.write(restore).unwrap();
+        let row = index.read(|it| it.tree(&root)).unwrap().unwrap();
+        assert!(!row.dropped && !row.is_only_an_upload());
+    }
 
     #[test]
     fn a_place_is_not_trusted_after_an_earlier_version_has_moved_the_cursor() {
