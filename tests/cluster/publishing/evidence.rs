@@ -14,7 +14,7 @@ use super::{ORIGINS, block_on, hold_for, start, studio};
 use crate::common::{Overlay, eventually, noise};
 
 /// Long enough for the collector to abort an upload and delete its trees, twice over.
-const TIME_TO_COLLECT: Duration = Duration::from_secs(10);
+pub(super) const TIME_TO_COLLECT: Duration = Duration::from_secs(10);
 
 /// Holds that outlast a test, and unfinished uploads that are given up at once.
 fn start_impatient() -> Overlay {
@@ -34,7 +34,7 @@ impl Overlay {
     }
 
     /// From the file `backup`.
-    fn restore_registry(&mut self) {
+    pub(super) fn restore_registry(&mut self) {
         self.wipe("registry-0");
         let file = self.node("registry-0").unwrap().command[2].clone();
         self.ridgeline(&["registry", "restore", "backup", &file]).succeeds();

@@ -169,11 +169,13 @@ impl Batch {
     ) -> io::Result<Option<usize>> {
         match entry {
             Entry::Bind(binding) => {
+                let place = NamePlace { binding: position, hold: None };
                 let account = view.tables.publishers.get(&binding.name.publisher());
                 if account.is_none_or(|account| account.group != replica.group) {
+                    // If it was made in this group, it has ended, or the publisher could not have left.
+                    self.count(position, &binding, place, 0);
                     return Ok(Some(0));
                 }
-                let place = NamePlace { binding: position, hold: None };
                 let earlier_bytes =
                     self.move_name(sources, position, binding.name.clone(), |_| Some(place));
                 self.count(position, &binding, place, 1);
@@ -218,6 +220,7 @@ impl Batch {
         Ok((binding.name == name).then_some(encoded.len()))
     }
 
+    /// A `change` of zero is for a binding that begins and ends here.
     fn count(&mut self, position: u64, binding: &Binding, place: NamePlace, change: i32) {
         for tree in &binding.trees {
             let (ended_at, begun_at) = Default::default();
@@ -230,7 +233,7 @@ impl Batch {
             };
             let tally = self.trees.entry(tree.root).or_insert_with(new);
             *if place.hold.is_some() { &mut tally.holds } else { &mut tally.names } += change;
-            if change < 0 {
+            if change <= 0 {
                 tally.ended_at = Some(position);
             } else if tally.ended_at != Some(position) {
                 tally.begun_at = Some(position);
