@@ -142,6 +142,12 @@ fn a_purge_spares_a_later_publish(detours: usize, meanwhile: fn(&mut Overlay)) {
     // A new purge still counts, also at an origin that is down meanwhile.
     overlay.publish("/studio/marker", b"marker");
     await_trees(&overlay, 3.0);
+    // It may have stored that before it has heard of the restore, which would leave it unsure of the purge.
+    let metric = |id, name| overlay.metrics(id).unwrap().sum(name);
+    eventually("origin-0 has indexed it", || {
+        metric("origin-0", "origin_whole_entries")
+            == metric("registry-0", "registry_catalogue_entries")
+    });
     overlay.kill("origin-0").unwrap();
     overlay.line("retire /studio/again --now").succeeds();
     overlay.revive("origin-0");
