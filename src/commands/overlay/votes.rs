@@ -52,11 +52,11 @@ pub fn await_expulsions(
         }
         // Only the leader keeps a record's signature, for the relays, and it may have been one of these.
         for member in expelled {
-            if let Err(error) = client.set_member(operator.sign(member)).await {
-                tracing::warn!(
-                    "cannot repeat the expulsion of {}: {error}; run `overlay sync`",
-                    member.id
-                );
+            let repeated = client.set_member(operator.sign(member)).await;
+            if let Err(error @ Error::Unavailable { .. }) = repeated {
+                let id = &member.id;
+                tracing::warn!("cannot repeat the expulsion of {id}: {error}; run `overlay sync`");
+                break;
             }
         }
         Ok(())
