@@ -248,3 +248,39 @@ fn a_replica_that_was_down_while_a_core_restarted_gets_what_it_missed() {
     overlay.revive("registry-0");
     eventually("it has both downloads", || shown(&overlay, "registry-0") == 4000.0);
 }
+
+#[test]
+fn names_go_on_ageing_though_the_only_replica_is_recovered_again_and_again() {
+    let mut overlay = one_replica();
+    overlay.publish("/studio/replays/a", b"a");
+    overlay.line("expire /studio/replays --after 20s").succeeds();
+    let file = overlay.operator().node_file(&"registry-0".parse().unwrap());
+    let is_listed = |it: &Overlay| it.line("ls /studio").succeeds()["names"][0].is_object();
+    // Each run is long enough to save the ages once, and too short for the expiry.
+    for _ in 0..6 {
+        thread::sleep(Duration::from_secs(13));
+        if !is_listed(&overlay) {
+            return;
+        }
+        overlay.kill("registry-0").unwrap();
+        overlay.ridgeline(&["registry", "recover", text(&file), "--force"]).succeeds();
+        overlay.revive("registry-0");
+    }
+    panic!("the name has not expired");
+}
+
+#[test]
+fn names_come_back_after_a_restore_from_before_their_key_was_replaced() {
+    let mut overlay = one_replica();
+    overlay.publish("/studio/a", b"a");
+    for step in ["registry backup backup", "key add studio", "key resign --all"] {
+        overlay.line(step).succeeds();
+    }
+    overlay.revoke_key();
+    restore(&mut overlay, &[]);
+    overlay.revoke_key();
+    eventually("it is offline", || overlay.curl("edge-0", "/studio/a", &[]).0 == 410);
+    overlay.line("key add studio").succeeds();
+    overlay.line("key resign").succeeds();
+    eventually("it is served", || overlay.get("/studio/a", &[]).is_ok());
+}

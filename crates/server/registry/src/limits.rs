@@ -129,7 +129,7 @@ pub const EXPIRY_CHECKS: u32 = 64;
 /// The least and the most time between those.
 pub const EXPIRY_PAUSE: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_hours(1);
 
-/// But it rests at least this many times as long as the last one took.
+/// But it rests at least this many times as long as each of the last two took.
 pub const EXPIRY_REST_FACTOR: u32 = 10;
 
 /// How often a replica saves the ages of entries. A restart puts expiries off by up to this.

@@ -16,6 +16,7 @@ use serde::Serialize;
 use crate::raft::founding::first_ledger;
 use crate::raft::{Log, seat};
 use crate::replica::{cannot_open, open_seeds, own_record};
+use crate::serve::carry_ages;
 use crate::state::{Ledger, State};
 
 /// What a replica's state holds. Whatever was acknowledged later is lost if it is recovered.
@@ -64,7 +65,10 @@ pub fn inspect(identity: &Identity, data_dir: &Path) -> io::Result<Summary> {
 pub fn recover(identity: &Identity, data_dir: &Path, above_era: u64) -> io::Result<Summary> {
     let me = own_record(identity)?;
     let (log, state) = replay(data_dir)?;
-    begin_era(&log, &state, Ledger::clone(&state.ledger()), me, above_era)
+    let ledger = state.ledger();
+    let summary = begin_era(&log, &state, Ledger::clone(&ledger), me, above_era)?;
+    carry_ages(data_dir, &ledger, summary.era);
+    Ok(summary)
 }
 
 /// Lets an overlay's only replica start after a reboot, in the era that it had. The caller must know

@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -20,7 +21,7 @@ use crate::limits::{AGES_SAVE_PAUSE, EXPIRY_CHECKS, EXPIRY_PAUSE, EXPIRY_REST_FA
 use crate::node::Node;
 use crate::raft::ahead::{Holders, make_way};
 use crate::raft::pace::{Flow, Kind, Turn, take_turn};
-use crate::state::{Action, Encoded, Proposal, Step};
+use crate::state::{Action, Encoded, Ledger, Proposal, Step};
 
 /// It is in the catalogue's folder, so it is set aside with that.
 const FILE: &str = "catalogue/ages";
@@ -67,6 +68,19 @@ impl Ages {
     }
 }
 
+/// Lets the ages of one era hold in the next, which begins with the catalogue of `last`. Blocks.
+pub(crate) fn carry_ages(folder: &Path, last: &Ledger, era: u64) {
+    let path = folder.join(FILE);
+    if let Ok(Some(ages)) = state_file::read::<Ages>(&path, FORMAT)
+        && ages.era == last.era
+        // Entries that are yet to come must not seem old.
+        && ages.older_than(Duration::ZERO) <= last.catalogue.size
+    {
+        // Without it, names expire later.
+        let _ = state_file::write(&path, FORMAT, &Ages { era, ..ages });
+    }
+}
+
 pub(super) async fn run(node: Arc<Node>) {
     let path = node.state.folder().join(FILE);
     let saved = blocking(move || state_file::read(&path, FORMAT)).await;
@@ -94,8 +108,25 @@ async fn keep_ages(node: &Node, ages: &Mutex<Ages>) {
     }
 }
 
+/// When to go through a folder next, and how long the last time took.
+#[derive(Clone, Copy)]
+struct Schedule {
+    next: Time,
+    worked: Duration,
+}
+
+impl Schedule {
+    const AT_ONCE: Self = Self { next: Time::ZERO, worked: Duration::ZERO };
+
+    /// One long pass alone may have been a pause of the process, or of its disk.
+    fn after(self, now: Time, age: Duration, worked: Duration) -> Self {
+        let pause = (age / EXPIRY_CHECKS).min(*EXPIRY_PAUSE.end());
+        Self { next: now + pause.max(worked.min(self.worked) * EXPIRY_REST_FACTOR), worked }
+    }
+}
+
 async fn expire_all(node: &Arc<Node>, ages: &Mutex<Ages>) -> io::Result<()> {
-    let mut due = HashMap::<(Name, Expiry), Time>::new();
+    let mut due = HashMap::<(Name, Expiry), Schedule>::new();
     loop {
         sleep(*EXPIRY_PAUSE.start()).await;
         let (ledger, earlier) = (node.state.ledger(), std::mem::take(&mut due));
@@ -105,8 +136,8 @@ async fn expire_all(node: &Arc<Node>, ages: &Mutex<Ages>) -> io::Result<()> {
         }
         for (folder, &expiry) in ledger.raised.expiries.iter() {
             let (of, began) = ((folder.clone(), expiry), node.now());
-            let mut next = earlier.get(&of).copied().unwrap_or(began);
-            if next <= began {
+            let mut schedule = earlier.get(&of).copied().unwrap_or(Schedule::AT_ONCE);
+            if schedule.next <= began {
                 let age = Duration::from_secs(expiry.seconds);
                 let mut waited = Duration::ZERO;
                 // A release or a file with the folder's own name is no more left to the expiry above.
@@ -118,10 +149,9 @@ async fn expire_all(node: &Arc<Node>, ages: &Mutex<Ages>) -> io::Result<()> {
                 let before = ages.lock().older_than(age);
                 waited += expire(node, &of, Reach::Under, before).await?;
                 let worked = (node.now() - began).saturating_sub(waited);
-                let pause = (age / EXPIRY_CHECKS).min(*EXPIRY_PAUSE.end());
-                next = node.now() + pause.max(worked * EXPIRY_REST_FACTOR);
+                schedule = schedule.after(node.now(), age, worked);
             }
-            due.insert(of, next);
+            due.insert(of, schedule);
         }
     }
 }
@@ -198,6 +228,15 @@ async fn expire(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_pass_that_was_frozen_earns_no_rest_and_heavy_ones_do() {
+        let (age, hour) = (Duration::from_secs(64), Duration::from_hours(1));
+        let light = Schedule::AT_ONCE.after(Time::ZERO, age, Duration::from_millis(1));
+        let frozen = light.after(Time::ZERO, age, hour);
+        assert_eq!(frozen.next - Time::ZERO, Duration::from_secs(1));
+        assert_eq!(frozen.after(Time::ZERO, age, hour).next - Time::ZERO, 10 * hour);
+    }
 
     #[test]
     fn a_year_of_marks_stays_small_and_makes_no_entry_seem_older_or_much_younger() {
