@@ -306,14 +306,20 @@ impl Node {
 
     /// Puts this version's rules in force, once every replica has been upgraded to it.
     async fn raise_level(&self, report: &Report, ledger: &Ledger) {
-        let mut others = report.membership_config.nodes().filter(|(id, _)| **id != self.me.id);
-        if ledger.level() < LEVEL && others.all(|(id, _)| self.peers.level(id) >= LEVEL) {
+        if ledger.level() < LEVEL && self.all_are_upgraded(report, ledger) {
             let (id, action) = (ChangeId(random_bytes()), Action::Raise(LEVEL));
             if self.propose(ledger, Encoded::new(&Proposal { id, key: None, action })).await.is_ok()
             {
                 tracing::info!("every replica is upgraded, so this version's rules are in force");
             }
         }
+    }
+
+    /// After a recovery, only the member table names the others.
+    pub(crate) fn all_are_upgraded(&self, report: &Report, ledger: &Ledger) -> bool {
+        let listed = report.membership_config.nodes().map(|(_, replica)| replica);
+        let mut all = listed.chain(ledger.replicas().filter(|it| !it.is_expelled()));
+        all.all(|it| it.id == self.me.id || self.peers.level(&it.id) >= LEVEL)
     }
 }
 

@@ -12,7 +12,7 @@ use openraft::{StorageError, StorageHelper};
 use ridgeline_control::{Credential, Identity};
 use ridgeline_metrics::Registry;
 use ridgeline_proof::testing::{label, member, operator, secret};
-use ridgeline_proof::{Member, Role};
+use ridgeline_proof::{Member, Role, Standing};
 use tempfile::TempDir;
 
 use super::founding::first_ledger;
@@ -21,7 +21,7 @@ use super::{Log, LogEntry, LogId, StoredMembership, Types, Vote};
 use crate::metrics::Metrics;
 use crate::node::Node;
 use crate::recovery::inspect;
-use crate::state::{ImageWriter, State};
+use crate::state::{ImageWriter, Ledger, State};
 
 fn me() -> Member {
     member("registry-0", Role::Registry, ([127, 0, 0, 1], 7000).into())
@@ -37,6 +37,20 @@ pub(super) fn open_node(folder: &Path) -> Node {
     let (log, state) = (Log::open(folder).unwrap(), State::open(folder).unwrap());
     let metrics = Metrics::register(&mut Registry::default());
     Node::new(identity(), me(), log, state, metrics).unwrap()
+}
+
+#[tokio::test]
+async fn new_rules_wait_for_a_replica_that_has_yet_to_join_after_a_recovery() {
+    let folder = tempfile::tempdir().unwrap();
+    let (node, mut ledger) = (open_node(folder.path()), Ledger::default());
+    let (report, address) = (super::Report::new_initial(me().id), me().addresses.control);
+    ledger.set_member(me()).unwrap();
+    assert!(node.all_are_upgraded(&report, &ledger));
+    let other = member("registry-1", Role::Registry, address);
+    ledger.set_member(other.clone()).unwrap();
+    assert!(!node.all_are_upgraded(&report, &ledger));
+    ledger.set_member(Member { standing: Standing::Expelled, serial: 9, ..other }).unwrap();
+    assert!(node.all_are_upgraded(&report, &ledger));
 }
 
 /// The machine, with its snapshots as the receiver gets them.
