@@ -42,7 +42,8 @@ One small file, written for each change of replicas. The systemd unit lets a rep
 the folder and the new unit.
 
 A start after a power cut takes 3 s longer, as does joining a sole voter. After a recovery, or when one replica becomes three, the
-others join only once all have started or are expelled. The sole voter serves meanwhile.
+others join only once all have started or are expelled. The sole voter serves meanwhile. At first `overlay apply` then waited for a new
+replica that waited for the lost ones. It now expels those at once (`apply_replaces_the_replicas_that_a_recovery_lost`).
 
 ## What failed, and what is left
 

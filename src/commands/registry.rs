@@ -152,7 +152,8 @@ fn report(summary: &Summary, done: bool) -> Report {
     } else if done {
         format!(
             "Stop the other replicas ({others}) and move their data folders away. Then start this \
-             one, and them."
+             one, and them. They join once all have started, so first expel any that is gone for \
+             good, with --force, and give the rest their new seeds.toml."
         )
     } else {
         "Nothing was changed. Run this on each replica that is left, and then with --force on the \

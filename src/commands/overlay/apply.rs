@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use ridgeline_overlay::{Condition, Operator, Step, difference, pace, read_layout};
-use ridgeline_proof::{Member, Standing};
+use ridgeline_proof::{Member, Role, Standing};
 use serde_json::json;
 
 use super::guard::Seen;
@@ -46,7 +46,9 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         |it: &&Member| !it.is_expelled() && steps.iter().any(|step| step.role() == it.role);
     let concerned = Vec::from_iter(members.iter().filter(is_concerned));
     let most = count_due(pace(steps.clone(), &members, |_| Condition::Whole));
-    let plan = plan_as(&Seen::until(&concerned, |seen| count_due(plan_as(seen)) == most, context)?);
+    let seen = Seen::until(&concerned, |seen| count_due(plan_as(seen)) == most, context)?;
+    let mut plan = plan_as(&seen);
+    hasten_lost_replicas(&mut plan, &seen, context)?;
     let (mut text, mut due, mut later) = (String::new(), Vec::new(), Vec::new());
     for (step, obstacle) in plan {
         match obstacle {
@@ -91,6 +93,28 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     };
     let due = Vec::from_iter(due.iter().map(Step::to_string).chain(unsent));
     Ok(Report::new(text, json!({"steps": due, "later": later, "done": args.yes, "parcel": parcel})))
+}
+
+/// A new replica joins a sole voter, as after a recovery, only once all others answer or are expelled.
+/// So those that are down go at once, which changes no majority.
+fn hasten_lost_replicas(
+    plan: &mut [(Step, Option<String>)],
+    seen: &Seen,
+    context: &Context,
+) -> Result<()> {
+    let is_lost = |it: &Member| it.role == Role::Registry && seen.of(it) == Condition::Absent;
+    let lost = Vec::from_iter(plan.iter_mut().filter_map(|(step, obstacle)| match step {
+        Step::Expel(member) if obstacle.is_some() && is_lost(member) => Some((member, obstacle)),
+        _ => None,
+    }));
+    if !lost.is_empty()
+        && let Some(voter) = votes::sole_voter(context)?
+    {
+        for (_, obstacle) in lost.into_iter().filter(|(member, _)| member.id != voter) {
+            *obstacle = None;
+        }
+    }
+    Ok(())
 }
 
 /// Changes the operator's folder, and says what the operator must then do.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use ridgeline_overlay::Operator;
-use ridgeline_proof::{Member, Role};
+use ridgeline_proof::{Label, Member, Role};
 use ridgeline_registry_client::{Error, Refusal};
 
 use crate::context::Context;
@@ -18,6 +18,16 @@ use crate::submit::Delivery;
 const PATIENCE: Duration = Duration::from_secs(20);
 
 const PAUSE: Duration = Duration::from_millis(100);
+
+/// The registry's only voter, if it says that it has just one.
+pub fn sole_voter(context: &Context) -> Result<Option<Label>> {
+    if context.config()?.outbox.is_some() {
+        return Ok(None);
+    }
+    let client = crate::registry::as_operator(context.config()?)?;
+    let mut voters = context.block_on(async { Ok(client.voters().await.unwrap_or_default()) })?;
+    Ok(voters.pop().filter(|_| voters.is_empty()))
+}
 
 /// `members` are the records that were just sent.
 pub fn await_expulsions(

@@ -105,6 +105,24 @@ fn a_live_replica_is_not_expelled_before_a_dead_one() {
 }
 
 #[test]
+fn apply_replaces_the_replicas_that_a_recovery_lost() {
+    let mut overlay = start([3, 1, 1, 1]);
+    ["registry-0", "registry-1", "registry-2"].iter().for_each(|id| overlay.kill(id).unwrap());
+    overlay.line("registry recover cluster/nodes/registry-0/node.toml --force").succeeds();
+    overlay.revive("registry-0");
+    let mut layout = overlay.layout();
+    layout.retain(|line| !line.contains("registry-1") && !line.contains("registry-2"));
+    let new = ["registry-3", "registry-4"];
+    layout.extend(new.map(|id| overlay.new_line(id, "registry")));
+    for id in new {
+        overlay.apply(&layout, &["--yes"]).succeeds();
+        overlay.start_issued(id);
+    }
+    let voters = || overlay.metrics("registry-0").unwrap().sum("registry_voters");
+    eventually("three vote", || voters() == 3.0);
+}
+
+#[test]
 fn a_second_node_is_not_rotated_before_the_first_has_its_key() {
     let mut overlay = start([3, 1, 2, 1]);
     for [first, second] in [["registry-1", "registry-2"], ["core-0", "core-1"]] {

@@ -26,7 +26,7 @@ impl Overlay {
         self.members().into_iter().filter(|member| !member.is_expelled()).map(line).collect()
     }
 
-    pub(super) fn new_line(&mut self, id: &str, role: &str) -> String {
+    pub(crate) fn new_line(&mut self, id: &str, role: &str) -> String {
         let port = self.claim_ports().unwrap();
         format!(
             "id = '{id}', role = '{role}', region = 'region-0', host = '127.0.0.1', port = {port}"
@@ -39,7 +39,7 @@ impl Overlay {
         self.ridgeline(&[&["overlay", "apply", "layout.toml"], options].concat())
     }
 
-    pub(super) fn start_issued(&mut self, id: &str) {
+    pub(crate) fn start_issued(&mut self, id: &str) {
         let member = self.members().into_iter().find(|member| member.id.as_str() == id).unwrap();
         self.adopt(&member).unwrap();
         self.wait_until_healthy(id).unwrap();
