@@ -218,9 +218,9 @@ impl Lease {
         let (bulletin, drawn) = (*confirmed.bulletin(), confirmed.drawn());
         debug_assert_eq!(tables.head(), bulletin.tables);
         let has_all = self.judge(confirmed, tables)?;
-        // What a bulletin lacks of an earlier one's, though it was asked for later, was never acknowledged.
+        // A liar may have set the mark. A bulletin that was asked for earlier falls short of it anyway.
         let is_later = !confirmed.is_local() && drawn > self.marked;
-        let exposes = !has_all && is_later && self.replicas.overrule_any(bulletin.era, tables);
+        let exposes = !has_all && is_later && self.replicas.show_a_liar(bulletin.era, tables);
         let is_latest = has_all || exposes;
         let in_era = self.view.as_deref().filter(|view| view.bulletin.era == bulletin.era);
         // A local bulletin rests on a replica's clock. It may bring news, but never time.

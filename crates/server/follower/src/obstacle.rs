@@ -15,8 +15,7 @@ use crate::pages::{KeptLink, call, link_to};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Obstacle {
-    /// The catalogue of the bulletin does not begin with ours. Ours came from a stolen replica, or
-    /// from one that ran alone from an old disk.
+    /// The catalogue of the bulletin does not begin with ours.
     OtherHistory,
     /// The parent has that catalogue, but not the entries that come next.
     Dropped,

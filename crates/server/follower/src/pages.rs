@@ -30,11 +30,12 @@ use crate::parents::leader_address;
 use crate::race::{Suppliers, warn_if_late};
 use crate::saved::Saved;
 use crate::sources::Sources;
-use crate::{Observer, View};
+use crate::{Mark, Observer, View};
 
 pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) {
     let (shared, observer) = (shared.clone(), observer.clone());
     let mut views = shared.views.subscribe();
+    let was_lone = shared.rounds.lock().lease.mark().is_some_and(|mark| mark.replicas == 1);
     let mut pages = Pages {
         shared,
         observer,
@@ -46,6 +47,7 @@ pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) {
         failing_since: None,
         obstacle: None,
         inquiries: 0,
+        was_lone,
         compactor: Compactor::default(),
     };
     loop {
@@ -82,6 +84,9 @@ struct Pages {
     obstacle: Option<Obstacle>,
     /// How often a parent has been asked for the cause.
     inquiries: usize,
+    /// Whether the registry had one replica when the catalogue was last level. If that one ran from
+    /// an old disk, the others' catalogue does not continue ours.
+    was_lone: bool,
     compactor: Compactor,
 }
 
@@ -102,9 +107,15 @@ impl Pages {
         let catalogue = self.shared.catalogue.current();
         let ours = catalogue.head();
         let obstacle = self.obstacle.take();
+        let is_lone = Mark::of(&view.bulletin, &view.tables).replicas == 1;
+        // Otherwise it is the registry that has lost entries, and only a restore or a recovery ends that.
+        let may_be_false = || {
+            self.was_lone && !is_lone
+                || self.shared.rounds.lock().lease.replicas.show_a_liar(era, &view.tables)
+        };
         let diverged = match ours.size >= head.size {
             true => ours != head,
-            false => obstacle == Some(Obstacle::OtherHistory),
+            false => obstacle == Some(Obstacle::OtherHistory) && may_be_false(),
         };
         let restored = era != self.shared.era.load(Ordering::Acquire);
         let lacks_needed = catalogue.compacted_size() > self.needed_from();
@@ -118,7 +129,7 @@ impl Pages {
                 // It may speak of the entries that are about to go.
                 self.shared.compaction.store(None);
             }
-            self.progress = Progress::Unasked;
+            (self.progress, self.was_lone) = (Progress::Unasked, is_lone);
             return self.start_over(era, None).await;
         }
         // A bulletin of a new era may have come meanwhile, and has then set this to zero.
@@ -131,6 +142,7 @@ impl Pages {
             self.shared.refilling.store(false, Ordering::Release);
             (self.sources, self.progress) = (Some(Sources::default()), Progress::Following);
             (self.home, self.failing_since) = (Some(Home::default()), None);
+            self.was_lone = is_lone;
             return Ok(!self.compactor.step(&self.shared, view).await);
         }
         if self.progress == Progress::Unasked {

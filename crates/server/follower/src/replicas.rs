@@ -78,9 +78,14 @@ impl Replicas {
         !self.signed.ends(signer) && !self.witnesses.iter().any(objects)
     }
 
-    /// Whether `tables` overrule one who has signed in this era.
-    pub fn overrule_any(&self, era: u64, tables: &Tables) -> bool {
-        self.witnesses.iter().any(|it| it.era == era && it.is_overruled(&self.signed, tables))
+    /// Whether `tables` overrule one who has signed in this era, and who has shut out one of their replicas
+    /// with no signature to show for it. To be overruled is not enough: an honest replica may be expelled
+    /// from a registry that has lost state.
+    pub fn show_a_liar(&self, era: u64, tables: &Tables) -> bool {
+        let standing = || tables.serving_as(Role::Registry).filter(|it| !self.signed.ends(it));
+        let has_lied = |witness: &Witness| standing().any(|it| !witness.records.admits(it));
+        let mut of_the_era = self.witnesses.iter().filter(|it| it.era == era);
+        of_the_era.any(|it| it.is_overruled(&self.signed, tables) && has_lied(it))
     }
 
     /// Drops all that `tables` overrule. Call it once nothing else that the node has rests on their word.

@@ -249,9 +249,14 @@ async fn a_node_returns_from_a_thief(
     assert!(within(20, || follows(&child, &theft.registry)).await, "it has kept a lie");
 }
 
-fn run_far_ahead(theft: &Theft) {
+fn list_as_expelled(theft: &Theft) {
     let honest = theft.registry.change().signer.clone();
+    theft.registry.list(&honest);
     theft.stolen.list(&Member { serial: u64::MAX, ..expel(honest) });
+}
+
+fn run_far_ahead(theft: &Theft) {
+    list_as_expelled(theft);
     theft.stolen.publish(15..100);
     theft.stolen.change().sequence += 1 << 60;
 }
@@ -269,8 +274,48 @@ async fn a_restarted_node_returns_from_a_replicas_old_key_that_has_set_its_mark(
 
 #[tokio::test]
 async fn a_node_drops_a_thiefs_entries_though_the_registry_has_more() {
-    let lie = |theft: &Theft| theft.stolen.change().sequence = theft.registry.change().sequence;
+    let lie = |theft: &Theft| {
+        list_as_expelled(theft);
+        theft.stolen.change().sequence = theft.registry.change().sequence;
+    };
     a_node_returns_from_a_thief(expel, lie, false).await;
+}
+
+/// The node has followed one replica, which the operator expels from a registry that lacks its entries.
+/// Either that replica made them up, or the registry has lost them.
+async fn after_an_expulsion_from_a_registry_that_lacks_entries() -> (Theft, Child) {
+    let theft = Theft::new(true).await;
+    let sequence = theft.registry.change().sequence;
+    theft.stolen.change().era = 1;
+    theft.stolen.change().sequence = sequence + 10;
+    drop(theft.misled().await);
+    theft.answer(expel);
+    theft.thief.conduct().refuses_rounds = true;
+    theft.honest.conduct().refuses_rounds = false;
+    let child = theft.start(theft.folder.path());
+    (theft, child)
+}
+
+#[tokio::test]
+async fn an_ordinary_expulsion_makes_no_node_follow_a_registry_that_has_lost_state() {
+    let (theft, child) = after_an_expulsion_from_a_registry_that_lacks_entries().await;
+    assert!(!within(6, || child.view().is_some()).await);
+    theft.registry.publish(3..23);
+    theft.registry.change().sequence += 20;
+    assert!(!within(14, || child.caught_up()).await, "it follows one that has outgrown its own");
+
+    let tables = theft.registry.change().tables.clone();
+    theft.registry.restore(tables);
+    assert!(within(20, || follows(&child, &theft.registry)).await);
+}
+
+/// The mirror image of the test above.
+#[tokio::test]
+#[should_panic(expected = "known issue: a thief's false progress lasts until a recovery")]
+async fn a_node_returns_from_a_thief_that_made_up_only_entries() {
+    let (theft, child) = after_an_expulsion_from_a_registry_that_lacks_entries().await;
+    let is_back = within(10, || follows(&child, &theft.registry)).await;
+    assert!(is_back, "known issue: a thief's false progress lasts until a recovery");
 }
 
 #[tokio::test]
