@@ -5,10 +5,14 @@ and left its files. So it did a single file.
 
 **Cause.** An expiry passed over the names under an inner one's folder, but not that name itself.
 
-**Fix.** It passes over that too. The inner expiry retires it, after the longer of the two spans. With none above, it is left as it always was.
+**Fix.** It passes over that too, so a name with an expiry of its own never expires.
 
-**Test.** `a_release_or_a_file_with_a_longer_expiry_of_its_own_stays_for_that_long`.
+At first the inner expiry retired it, if there was one above, after the longer of the two spans. But a thief could then set one above, and have the
+owner's retire a release beyond `key undo`. And a key for a folder could retire the release with that folder's name. Having the outer one do it would
+let a thief shorten the inner span to the same end.
 
-**Cost.** One more look-up in each pass of an inner expiry.
+**Test.** `a_release_or_a_file_with_an_expiry_of_its_own_stays`.
+
+**Cost.** Such a name stays past its span, until it is retired or its expiry removed.
 
 Found by: a tester of the operator's tools.

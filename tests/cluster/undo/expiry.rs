@@ -87,20 +87,21 @@ fn a_revocation_says_which_expiries_it_stops() {
     assert_eq!(revoked["offline"]["expiries"], json!(["/studio/clips"]));
 }
 
+/// Else whoever sets the other of the two expiries could have it retired in the owner's name.
 #[test]
-fn a_release_or_a_file_with_a_longer_expiry_of_its_own_stays_for_that_long() {
+fn a_release_or_a_file_with_an_expiry_of_its_own_stays() {
     let overlay = start();
     overlay.build("one");
-    for (path, name, span) in [("one", "1", "1h"), ("one/game", "2", "1h"), ("one", "3", "2s")] {
+    for (path, name, span) in [("one", "1", "1h"), ("one/game", "2", "1h"), ("one", "3", "1s")] {
         overlay.line(&format!("publish {path} /studio/nightly/{name}")).succeeds();
         overlay.line(&format!("expire /studio/nightly/{name} --after {span}")).succeeds();
     }
-    overlay.publish("/studio/nightly/4", b"the youngest");
     overlay.line("expire /studio/nightly --after 1s").succeeds();
-    let is_due =
-        |name: &String| ["3", "4"].iter().any(|it| name.contains(&format!("nightly/{it}")));
-    eventually("the others are retired", || !names(&overlay, "--all").iter().any(is_due));
-    assert_eq!(names(&overlay, ""), ["/studio/nightly/1", "/studio/nightly/2"]);
+    // These are younger, so each expiry has had its turn once they have gone.
+    overlay.publish("/studio/nightly/3/replay", b"replay");
+    overlay.publish("/studio/nightly/4", b"the youngest");
+    eventually("those are retired", || names(&overlay, "--held --all").len() >= 2);
+    assert_eq!(names(&overlay, "--held --all"), ["/studio/nightly/3/replay", "/studio/nightly/4"]);
 }
 
 #[test]

@@ -139,15 +139,8 @@ async fn expire_all(node: &Arc<Node>, ages: &Mutex<Ages>) -> io::Result<()> {
             let mut schedule = earlier.get(&of).copied().unwrap_or(Schedule::AT_ONCE);
             if schedule.next <= began {
                 let age = Duration::from_secs(expiry.seconds);
-                let mut waited = Duration::ZERO;
-                // A release or a file with the folder's own name is no more left to the expiry above.
-                if let Some(above) = ledger.expiry_above(folder) {
-                    let before =
-                        ages.lock().older_than(age.max(Duration::from_secs(above.seconds)));
-                    waited += expire(node, &of, Reach::Itself, before).await?;
-                }
                 let before = ages.lock().older_than(age);
-                waited += expire(node, &of, Reach::Under, before).await?;
+                let waited = expire(node, &of, before).await?;
                 let worked = (node.now() - began).saturating_sub(waited);
                 schedule = schedule.after(node.now(), age, worked);
             }
@@ -156,28 +149,17 @@ async fn expire_all(node: &Arc<Node>, ages: &Mutex<Ages>) -> io::Result<()> {
     }
 }
 
-/// Which names of a folder to go through.
-#[derive(Clone, Copy)]
-enum Reach {
-    Itself,
-    Under,
-}
-
 /// Goes through a folder once. Only what is due goes into the log. Says how long it waited for other
 /// replicas and changes, which is no work to rest from.
-async fn expire(
-    node: &Arc<Node>,
-    of: &(Name, Expiry),
-    reach: Reach,
-    before: u64,
-) -> io::Result<Duration> {
+async fn expire(node: &Arc<Node>, of: &(Name, Expiry), before: u64) -> io::Result<Duration> {
     let change = |names| {
         let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         let action = Action::Dated(unix_seconds, Step::Expire { of: of.clone(), before, names });
         Encoded::new(&Proposal { id: ChangeId(random_bytes()), key: of.1.key, action })
     };
     let due = |mut names: Vec<Name>| {
-        // Only the nearest expiry acts on a name, so the retire is the doing of that one's key.
+        // Only the nearest expiry acts on a name, so the retire is the doing of that one's key. None
+        // acts on a name that has its own.
         let expiries = node.state.ledger().raised.expiries.clone();
         let inner = Vec::from_iter(expiries.keys().filter(|it| it.is_under(&of.0)));
         names.retain(|name| !inner.iter().any(|it| name.is_within(it.as_str())));
@@ -190,10 +172,7 @@ async fn expire(
     let (mut after, mut waited) = (None, Duration::ZERO);
     loop {
         let (state, folder, last) = (node.state.clone(), of.0.clone(), after.take());
-        let page = blocking(move || match reach {
-            Reach::Itself => Ok((vec![folder], None)),
-            Reach::Under => state.read(|_, it| it.under(&folder, last.as_ref())),
-        });
+        let page = blocking(move || state.read(|_, it| it.under(&folder, last.as_ref())));
         let names;
         (names, after) = page.await?;
         for batch in name_batches(&names) {

@@ -9,14 +9,6 @@ use ridgeline_registry_client::{Expiry, Refusal};
 
 use super::holds::Folders;
 use super::{Draft, Failure};
-use crate::state::Ledger;
-
-impl Ledger {
-    /// The expiry of the nearest folder above `folder` that has one.
-    pub(crate) fn expiry_above(&self, folder: &Name) -> Option<Expiry> {
-        folder.folders().find_map(|it| self.raised.expiries.get(&it).copied())
-    }
-}
 
 impl Draft<'_> {
     pub(super) fn set_expiry(&mut self, folder: Name, seconds: Option<u64>) -> Result<(), Failure> {
