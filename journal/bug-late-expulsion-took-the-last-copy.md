@@ -6,11 +6,13 @@ acknowledged on their receipts. `overlay sync` then expelled them all and exited
 **Cause.** An expulsion was checked only when it was signed. `sync`, `apply`, `submit` and a repeated `expel` sent it again unseen.
 
 **Fix.** They send origins' expulsions last, so that their successors are admitted and can copy. One that is not in force is then checked as
-`expel` checks it, against the origins that stay. If it fails, it is held back, and the command exits 5.
+`expel` checks it, against the origins that stay. If it fails, it is held back, and the command exits 5. `submit` sends no earlier
+record of such an origin: at first it did, and so could admit a stolen one whose expulsion it then held back.
 
 Having an expelled origin refuse uploads for good would not do, since it may never hear of its expulsion.
 
-**Tests.** `an_expulsion_that_is_delivered_late_does_not_take_the_last_copy`, `a_stolen_origins_expulsion_is_submitted_by_force`.
+**Tests.** `an_expulsion_that_is_delivered_late_does_not_take_the_last_copy`, `a_stolen_origins_expulsion_is_submitted_by_force`,
+`no_origin_is_admitted_by_an_old_file_if_a_later_one_expels_it`.
 
 **Cost.** Up to 10 s for each such origin. A file does not say why its origin was expelled, so `submit` takes `--force` for a stolen one, and where
 it cannot read the others' metrics.

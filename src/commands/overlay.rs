@@ -305,12 +305,14 @@ fn sync(context: &Context) -> Result<Report> {
 fn deliver(files: &[PathBuf], node: &Path, force: bool, context: &Context) -> Result<Report> {
     let identity = ridgeline_node::NodeFile::load(node)?.identity()?;
     let mut outbox = submit::outbox::Outbox::read(files, &identity);
-    let is_late = |record: &Member| is_origins_expulsion(record) && !force;
-    context.block_on(outbox.deliver(|it| !it.is_some_and(is_late)).map(Ok))?;
-    let late = Vec::from_iter(outbox.records().filter(is_late));
-    if let Some(client) = outbox.client().filter(|_| !late.is_empty()) {
+    let late = Vec::from_iter(outbox.records().filter(is_origins_expulsion));
+    // An earlier record of such an origin could admit it, and its expulsion then be held back.
+    let is_leaving = |record: &Member| late.iter().any(|it| it.id == record.id);
+    let is_first = |record: &Member| !is_leaving(record) || (force && record.is_expelled());
+    context.block_on(outbox.deliver(|it| it.is_none_or(is_first)).map(Ok))?;
+    if let Some(client) = outbox.client().filter(|_| !late.is_empty() && !force) {
         let checked = Held::among(&late, &client, context).and_then(|held| {
-            let is_due = |it: &Member| is_late(it) && !held.contains(&it.id);
+            let is_due = |it: &Member| is_origins_expulsion(it) && !held.contains(&it.id);
             context.block_on(outbox.deliver(|it| it.is_some_and(is_due)).map(Ok))?;
             held.check_none("overlay submit FILE --force")
         });

@@ -89,3 +89,15 @@ fn an_offline_folder_from_a_backup_readmits_no_expelled_node() {
     overlay.line("overlay resume edge-0").succeeds();
     assert!(submit_all(&overlay).fails_with(1).contains("Committed 0 changes"));
 }
+
+#[test]
+fn no_origin_is_admitted_by_an_old_file_if_a_later_one_expels_it() {
+    let mut overlay = start([1, 1, 1, 1]);
+    overlay.take_the_root_key_offline();
+    let place = format!("--host 127.0.0.1 --port {}", overlay.claim_ports().unwrap());
+    overlay.line(&format!("overlay add stolen --role origin --region region-0 {place}")).succeeds();
+    overlay.line("overlay expel stolen --force").succeeds();
+    // So no origin could show that it is whole.
+    overlay.kill("origin-0").unwrap();
+    assert_eq!(submit_all(&overlay).succeeds()["changes"], 1);
+}
