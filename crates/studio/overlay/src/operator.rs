@@ -11,9 +11,10 @@
 //! nodes/ID/            what is copied to that node's host
 //! ```
 
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use ridgeline_config::file::{self, Access};
@@ -36,6 +37,9 @@ const SERIAL_LEAD_MAX: u64 = 1 << 20;
 /// that its signer has not seen: another command's of the same moment, and those of a later or an
 /// earlier copy of the folder.
 const EXPULSION_LEAD: u64 = 1 << 10;
+
+/// How long a command waits for another to finish writing records. That one may be suspended.
+const RECORDS_WAIT_MAX: Duration = Duration::from_secs(5);
 
 pub(crate) const EDGE_LIST: &str = "edges.toml";
 
@@ -254,7 +258,14 @@ impl Operator {
     /// A forced expulsion takes no turn, so this keeps it from falling between another command's
     /// reading and writing. A lock that cannot be had must not stop it.
     fn lock_records(&self) -> Option<File> {
-        lock(&self.config.path().with_file_name("records.lock")).ok()
+        let file = File::create(self.config.path().with_file_name("records.lock")).ok()?;
+        let began = Instant::now();
+        while matches!(file.try_lock(), Err(TryLockError::WouldBlock))
+            && began.elapsed() < RECORDS_WAIT_MAX
+        {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        Some(file)
     }
 
     /// Returns the record that `member` would replace. Nothing but an expulsion may replace one that
@@ -346,11 +357,8 @@ impl Operator {
 }
 
 fn take_turn(config: &Path) -> Result<File> {
-    lock(&config.with_file_name("members.lock"))
-}
-
-fn lock(path: &Path) -> Result<File> {
-    let locked = File::create(path).and_then(|file| file.lock().map(|()| file));
+    let path = config.with_file_name("members.lock");
+    let locked = File::create(&path).and_then(|file| file.lock().map(|()| file));
     locked.with_context(|| format!("cannot lock {}", path.display()))
 }
 
@@ -419,6 +427,16 @@ mod tests {
             // The registry keeps the first of two records with one serial.
             assert!(rotated.ok().is_none_or(|it| it.serial < expelled.serial));
         }
+    }
+
+    #[test]
+    fn an_expulsion_does_not_wait_for_ever_for_a_suspended_command() {
+        let (folder, edge) = (tempfile::tempdir().unwrap(), spec("edge", "edge", 1));
+        let operator = Operator::create(folder.path(), &[edge], Path::new("data")).unwrap();
+        let (_suspended, (done, outcome)) = (operator.lock_records(), std::sync::mpsc::channel());
+        let expelled = expulsion(&operator.members().unwrap()[0]);
+        std::thread::spawn(move || done.send(operator.note(&expelled).is_ok()));
+        assert_eq!(outcome.recv_timeout(Duration::from_mins(1)), Ok(true));
     }
 
     #[test]
