@@ -320,9 +320,15 @@ async fn undo(
     let is_revoked = |it: &&Known| tables.is_revoked(it.binding.key);
     let mut signer = None;
     if let Some(first) = chosen.iter().find(is_revoked) {
-        let publisher = Publisher::connect_for(config, &first.binding.name, PATIENCE).await;
-        let publisher = publisher.map_err(publish::failed)?;
-        signer = Some((publisher.vouched().await.map_err(publish::failed)?, publisher));
+        let are_live = chosen.iter().filter(is_revoked).all(|it| it.life == Life::Live);
+        match Publisher::connect_for(config, &first.binding.name, PATIENCE).await {
+            Ok(it) => signer = Some((it.vouched().await.map_err(publish::failed)?, it)),
+            // The held names need no new signature.
+            Err(error) if are_live && !error.is_temporary() => {
+                tracing::warn!("cannot sign: {error}")
+            }
+            Err(error) => return Err(publish::failed(error)),
+        }
     }
     let can_return = |it: &Binding| {
         !tables.is_revoked(it.key) || signer.as_ref().is_some_and(|(record, _)| record.contains(it))
@@ -488,8 +494,11 @@ async fn narrow(
     let is_own = |it: &Known| listing::is_internal(&release.binding.name, &it.binding.name);
     retiring::backdate(client, release, files).await?;
     files.retain(|file| may_be_file_of(release, file));
+    let is_unsigned = args.undo && tables.is_revoked(release.binding.key);
     // A release is retired before its files.
     files.retain(|file| match (release.life, file.life) {
+        // It comes back after them, so what is held under one that only lacks its signature is not its own.
+        (Life::Live, Life::Held { .. }) if is_unsigned => is_own(file),
         (Life::Held { position: retired, .. }, Life::Held { position, .. })
             if position < retired =>
         {
@@ -497,7 +506,7 @@ async fn narrow(
         }
         _ => true,
     });
-    if args.undo && (release.life != Life::Live || tables.is_revoked(release.binding.key)) {
+    if is_unsigned || (args.undo && release.life != Life::Live) {
         retiring::keep_needed(client, release, files).await?;
         return Ok(None);
     } else if files.iter().all(is_own) {

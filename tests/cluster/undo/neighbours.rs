@@ -225,3 +225,32 @@ fn a_delta_that_is_left_under_a_revoked_key_can_be_retired_from_a_live_release()
     overlay.line(&format!("retire {delta}")).succeeds();
     assert_whole(&overlay, "/studio/2");
 }
+
+#[test]
+fn an_undo_of_a_live_release_takes_no_retired_neighbour_for_a_file() {
+    let mut overlay = start();
+    overlay.build("one");
+    overlay.publish("/studio/1/leak", b"leak");
+    overlay.line("retire /studio/1/leak").succeeds();
+    overlay.line("publish one /studio/1").succeeds();
+    overlay.revoke_key();
+    overlay.add_key("");
+    // So the manifest cannot be read.
+    ["origin-0", "origin-1", "origin-2"].iter().for_each(|id| overlay.kill(id).unwrap());
+    let names = overlay.line("retire /studio/1 --undo --dry-run").succeeds()["names"].take();
+    assert_eq!(names, overlay.names("--all").len());
+}
+
+#[test]
+fn a_name_that_cannot_be_signed_here_keeps_no_other_retired() {
+    let overlay = start();
+    overlay.publish("/studio/clips/offline", b"offline");
+    overlay.revoke_key();
+    overlay.add_key("");
+    overlay.publish("/studio/clips/held", b"held");
+    overlay.line("retire /studio/clips/held").succeeds();
+    std::fs::remove_dir_all(overlay.path("cluster/keys")).unwrap();
+    let left = overlay.line("retire /studio/clips --recursive --undo").fails_with(4);
+    assert!(left.contains("/studio/clips/offline"), "{left}");
+    assert_eq!(overlay.names("--held"), [""; 0]);
+}
