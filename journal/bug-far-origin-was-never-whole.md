@@ -12,6 +12,9 @@ the wait began: later names have a majority of their own.
 of members compare it with the catalogue's length when they began, and the alert with its length two minutes earlier. The older
 gauges are as they were.
 
+**Tried.** The manual first had scripts take that length from the registry's gauge. The checker did so, from any replica, and called an empty origin whole:
+all replicas had just been restarted, and showed 0. Both now take it from the origin's own bulletin, as the commands do.
+
 **Tests.** `an_origin_that_always_lacks_the_last_trees_shows_when_it_has_the_earlier_ones`, and
 `entries_are_whole_only_below_every_lacking_tree_and_rot_voids_them_all`.
 

@@ -64,6 +64,11 @@ impl Metrics {
         self.get(name).unwrap_or(0.0)
     }
 
+    /// How long the catalogue is, by the node's latest bulletin.
+    pub fn known_entries(&self) -> Option<u64> {
+        Some((self.get("follower_catalogue_entries")? + self.get("follower_catalogue_lag")?) as u64)
+    }
+
     /// Whether an origin has every tree that it should, or that the catalogue's first `entries` need.
     /// While publishing goes on, a far origin always lacks the last few.
     pub fn has_trees(&self, entries: Option<u64>) -> bool {

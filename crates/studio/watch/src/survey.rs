@@ -138,11 +138,7 @@ impl Reading {
 
     /// How long the catalogue is, by its latest bulletin.
     pub fn known_entries(&self) -> Option<u64> {
-        let metrics = self.metrics.as_ref()?;
-        Some(
-            (metrics.get("follower_catalogue_entries")? + metrics.get("follower_catalogue_lag")?)
-                as u64,
-        )
+        self.metrics.as_ref()?.known_entries()
     }
 
     /// Whether it is healthy, and as an origin [has its trees](Metrics::has_trees).

@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use ridgeline_config::ClusterNode;
 use ridgeline_proof::{Label, Role};
 use ridgeline_watch::probe;
 use tokio::task::block_in_place;
@@ -109,13 +108,14 @@ impl Rig {
     /// Goes by what the manual tells an operator to look at.
     async fn wait_until_whole(&self, nodes: &[Label]) -> Result<()> {
         let deadline = Instant::now() + WRITE_PATIENCE;
-        let read = |node: &ClusterNode| block_in_place(|| probe::metrics(node.admin)).ok();
-        let replicas = self.nodes.iter().filter(|node| node.role == Role::Registry);
-        let lengths = replicas.filter_map(|node| read(node)?.get("registry_catalogue_entries"));
-        let entries = lengths.map(|entries| entries as u64).max();
         for id in nodes {
-            let node = self.node(id)?;
-            let has_trees = || read(node).is_some_and(|page| page.has_trees(entries));
+            let (node, mut entries) = (self.node(id)?, None);
+            let mut has_trees = || {
+                block_in_place(|| probe::metrics(node.admin)).is_ok_and(|page| {
+                    entries = entries.or(page.known_entries());
+                    page.has_trees(entries)
+                })
+            };
             while !(is_healthy(node) && (node.role != Role::Origin || has_trees())) {
                 anyhow::ensure!(Instant::now() < deadline, "{id} never said that it is whole");
                 sleep(HEALTH_POLL).await;
