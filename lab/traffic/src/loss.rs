@@ -25,7 +25,8 @@ impl Loss {
         let ports = nodes.iter().flat_map(|node| [node.udp, node.http, node.https]).flatten();
         let ports: Vec<_> = ports.map(|it| format!("{} . {}", it.ip(), it.port())).collect();
         let (table, ports) = (format!("ridgeline-loss-{}", fastrand::u32(..)), ports.join(", "));
-        let drop = format!("numgen random mod 1000000 < {} drop", (percent * 1e4).round());
+        let drop =
+            format!("numgen random mod 1000000 offset 1 <= {} drop", (percent * 1e4).round());
         // On input, since a sender is told of a drop on output, and sends again at once.
         let rules = format!(
             "add table ip {table} {{ flags owner; chain input {{ \
