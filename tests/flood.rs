@@ -188,31 +188,42 @@ fn an_edge_accepts_the_tickets_that_the_command_mints() {
     }
 }
 
-/// An edge behind the rig's stand-in for a network card, flooded with forged frames. It needs root.
+/// A relay behind the rig's stand-in for a network card, flooded with forged frames. It needs root.
 #[cfg(feature = "program-tests")]
 mod behind_a_card {
+    use std::io::ErrorKind;
     use std::process::Command;
 
     use ridgeline_traffic::attack::Sources;
     use ridgeline_traffic::cores::{Layout, Needs};
+    use ridgeline_traffic::loss::Loss;
     use ridgeline_traffic::rig::{self, Options, Rig};
+    use tokio::io::AsyncReadExt;
+    use tokio::runtime::Runtime;
 
     use super::*;
 
     const BLIND: [Kind; 4] = [Kind::FakeRoots, Kind::Replays, Kind::MissingNames, Kind::Hellos];
+    const WORKERS: usize = 2;
 
-    /// `edge-0` is run with `wrapper` before its command. Drop the overlay before the rig.
     fn start(wrapper: &[&str]) -> (Rig, Overlay, Vec<u8>) {
-        let layout = Options::nic().layout(Needs { server: 1, attackers: 1, cached: true });
+        start_behind("edge-0", 1, wrapper)
+    }
+
+    /// The card has this many receive queues, and the node behind it is run with `wrapper` before its
+    /// command. Drop the overlay before the rig.
+    fn start_behind(id: &str, queues: usize, wrapper: &[&str]) -> (Rig, Overlay, Vec<u8>) {
+        let needs = Needs { server: 1, attackers: 1, cached: true };
+        let layout = Options::nic().layout(needs).unwrap();
         // A wire core would poll without pause, and hold up other tests' packets.
-        let layout = Layout { wire: Vec::new(), ..layout.unwrap() };
+        let layout = Layout { wire: Vec::new(), receive: layout.server.repeat(queues), ..layout };
         let rig = Rig::enter(&layout, &Options::nic()).unwrap();
         let overlay = Overlay::start_with(|plan| {
             (plan.registries, plan.origins, plan.cores, plan.edges) = (1, 1, 1, 1);
-            plan.host = rig::WORLD.into();
+            (plan.host, plan.threads) = (rig::WORLD.into(), WORKERS);
             let wrapper = rig.wrapper().into_iter().chain(wrapper.iter().map(|&word| word.into()));
             let (host, wrapper) = (Some(rig::SERVER.into()), wrapper.collect());
-            plan.tweaks.push(Tweak { target: "edge-0".into(), host, wrapper, ..Tweak::default() });
+            plan.tweaks.push(Tweak { target: id.into(), host, wrapper, ..Tweak::default() });
         });
         let patch = noise(1, 2 << 20);
         overlay.publish(PATCH, &patch);
@@ -299,5 +310,77 @@ mod behind_a_card {
         }
         let _flood = flood(&overlay, "edge-0", &BLIND);
         assert_eq!(overlay.get(PATCH, &EDGE).unwrap(), patch);
+    }
+
+    /// Cookies are used in a flood only once one has opened a connection that went on. A trial that
+    /// proved nothing is followed by a pause of 4 s, and then of twice as long each time.
+    #[test]
+    fn a_core_tries_a_cookie_again_as_soon_as_it_has_refused_the_caller_who_had_one() {
+        let (_rig, mut overlay, _) = start_behind("core-0", 1, &[]);
+        overlay.kill("edge-0").unwrap();
+        overlay.kill("core-0").unwrap();
+        overlay.revive("core-0");
+        let (core, runtime) = (overlay.node("core-0").unwrap(), Runtime::new().unwrap());
+        let cookies =
+            || overlay.metrics("core-0").unwrap().sum_where("filter_drops", "reason", "syn");
+        for (stranger, port) in [core.udp.unwrap(), core.control].repeat(4).into_iter().enumerate()
+        {
+            let (before, socket) = (cookies(), TcpSocket::new_v4().unwrap());
+            socket.bind((rig::player_address(port.ip(), stranger), 0).into()).unwrap();
+            let call = async { socket.connect(port).await?.read_u8().await };
+            assert_eq!(runtime.block_on(call).unwrap_err().kind(), ErrorKind::ConnectionReset);
+            assert!(cookies() > before, "call {stranger}, to {port}, got no cookie");
+        }
+    }
+
+    #[test]
+    fn an_edge_whose_packets_are_lost_nudges_its_core_under_a_control_that_loss_does_not_slow() {
+        let (rig, overlay, _) = start_behind("core-0", 1, &[]);
+        overlay.publish(NEXT, &noise(2, 100_000));
+        let (core, mut nudge) = (overlay.node("core-0").unwrap(), Vec::new());
+        Request::Cancel(frame::CONNECTION).encode(&mut nudge);
+        let links = || {
+            let to = core.udp.unwrap().to_string();
+            let shown =
+                Command::new("ss").args(["-tniHO", "state", "established", "dst", &to]).output();
+            String::from_utf8(shown.unwrap().stdout).unwrap()
+        };
+        let shown = links();
+        assert!(shown.contains(" ridgelink_"), "{shown}");
+
+        // Nothing is acknowledged from now on, so all that the edge writes stays in its socket.
+        let asks = || overlay.metrics("edge-0").unwrap().sum("relay_upstream_asks") as usize;
+        let unacknowledged = |link: &str| link.split_whitespace().nth(1)?.parse::<usize>().ok();
+        let before = asks();
+        let _loss = rig.inside(|| Loss::start(std::slice::from_ref(core), 100.0)).unwrap().unwrap();
+        let mut players = Vec::new();
+        eventually("it has written far more than its asks", || {
+            // The edge gives up on a request, and on the connection, after some seconds.
+            let mut player =
+                TcpStream::connect(overlay.node("edge-0").unwrap().http.unwrap()).unwrap();
+            write!(player, "GET {NEXT} HTTP/1.1\r\nHost: edge\r\n\r\n").unwrap();
+            players.push(player);
+            let written = links().lines().filter_map(unacknowledged).max().unwrap_or(0);
+            written > (asks() - before) * Request::ENCODED_BYTES_MAX + 10 * nudge.len()
+        });
+    }
+
+    /// Only a card is judged, so the node is shown the kernel's own list of the link's queues beside a
+    /// made-up device.
+    #[test]
+    fn an_edge_says_that_it_lacks_room_to_receive_on_a_card_with_one_queue() {
+        let as_card = r#"mount -t sysfs sysfs /sys; mount -t tmpfs cards /sys/class/net
+            for link in /sys/devices/virtual/net/*; do
+                mkdir -p /sys/class/net/${link##*/}/device; ln -s $link/* /sys/class/net/${link##*/}
+            done
+            exec "$@""#;
+        let cores = std::fs::read_to_string("/proc/stat").unwrap().matches("\ncpu").count();
+        for queues in [1, 2] {
+            let wrapper = ["unshare", "--mount", "sh", "-ec", as_card, "sh"];
+            let (_rig, overlay, _) = start_behind("edge-0", queues, &wrapper);
+            let metrics = overlay.metrics("edge-0").unwrap();
+            let lacks = metrics.sum_where("host_lacks", "what", "room to receive a flood") == 1.0;
+            assert_eq!(lacks, queues == 1 || cores < 2 + WORKERS, "{queues} queues");
+        }
     }
 }
