@@ -37,7 +37,8 @@ fn remedy(root: &Path, interface: &str, workers: usize) -> Option<String> {
     (!fits).then(|| {
         format!(
             "{interface} should have a receive queue for each of the {spare} cores beside the \
-             workers, and has {queues}. Try `ethtool -L {interface} combined {spare}`"
+             workers, and has {queues}. Try `ethtool -L {interface} combined {spare}`, which some \
+             drivers allow only while the node is stopped"
         )
     })
 }
