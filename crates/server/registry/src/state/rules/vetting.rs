@@ -163,9 +163,9 @@ pub(crate) fn vet_expiry_removal(
     let Some(key) = key else { return Ok(()) };
     let is_anothers =
         |by: Option<KeyId>| by.is_none_or(|by| by != key && !ledger.tables.is_revoked(by));
-    let expiries = &ledger.raised.expiries;
-    let above = folder.folders().find_map(|it| expiries.get(&it));
-    match expiries.contains_key(folder) && above.is_some_and(|it| is_anothers(it.key)) {
+    // Also if the folder has none, since it may get one before this change is logged.
+    let above = folder.folders().find_map(|it| ledger.raised.expiries.get(&it));
+    match above.is_some_and(|it| is_anothers(it.key)) {
         true => Err(Refusal::Forbidden),
         false => Ok(()),
     }
