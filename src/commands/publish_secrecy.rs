@@ -10,7 +10,7 @@ use ridgeline_proof::{Kind, Name};
 use ridgeline_registry_client::{
     Error, Known, Life, Log, NameState, Refusal, RegistryClient, Span, unmarked_log,
 };
-use ridgeline_release::{STATE_FOLDER, delta_name, secret_mark_name};
+use ridgeline_release::{STATE_FOLDER, block_name, delta_name, secret_mark_name};
 
 use crate::output::excerpt;
 use crate::{listing, registry};
@@ -79,21 +79,26 @@ pub async fn check_not_served(
 ) -> Result<()> {
     let paths = HashSet::<_>::from_iter(files.iter().map(|(name, _)| name));
     let (mut served, mut others, mut is_published) = (Vec::new(), Vec::new(), false);
-    let mut releases = HashSet::from([release.clone()]);
+    let (mut inner, mut parts) = (HashSet::new(), Vec::new());
     listing::visit(registry, release.as_str(), u64::MAX, |Known { binding, life, .. }| {
         let name = binding.name;
         is_published |= name == *release;
-        // An earlier run's own blocks are encrypted, and the publish is refused if they are not.
-        let is_part =
-            name.folders().any(|it| releases.contains(&it) && listing::is_internal(&it, &name));
+        let is_inner_part =
+            name.folders().any(|it| inner.contains(&it) && listing::is_internal(&it, &name));
         match (binding.kind, life) {
-            (Kind::Release, _) => _ = releases.insert(name),
+            (Kind::Release, _) => _ = inner.insert(name),
+            (_, Life::Live) if listing::is_internal(release, &name) => parts.push(name),
             (_, Life::Live) if paths.contains(&name) => served.push(name),
-            (_, Life::Live) if !is_part && !allow_others => others.push(name),
+            (_, Life::Live) if !is_inner_part && !allow_others => others.push(name),
             _ => {}
         }
     })
     .await?;
+    // A secret run binds one of these first. A public run's first block stops this one by its content.
+    let firsts = [block_name(release, 0)?, secret_mark_name(release)?];
+    if !firsts.iter().any(|it| parts.contains(it)) {
+        served.extend(parts);
+    }
     let text = [
         excerpt("anyone can read these files of the secret build; retire them first:", &served),
         excerpt(

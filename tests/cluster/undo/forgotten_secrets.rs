@@ -144,3 +144,31 @@ fn a_secret_build_is_refused_while_files_that_it_has_since_renamed_are_served() 
     overlay.line("publish one /studio/1/add-on --secret secret").succeeds();
     overlay.line("publish one /studio/1 --secret secret").succeeds();
 }
+
+#[test]
+fn a_secret_build_is_refused_while_a_public_delta_or_block_of_its_name_is_served() {
+    let overlay = after(&[]);
+    for (release, part) in [("/studio/1", "block-7"), ("/studio/2", "delta-1")] {
+        let (part, publish) = (
+            format!("{release}/.ridgeline/{part}"),
+            format!("publish one {release} --secret secret"),
+        );
+        overlay.publish(&part, b"some of the build");
+        assert!(overlay.line(&publish).fails_with(1).contains(&part));
+        overlay.line(&format!("retire {part}")).succeeds();
+        overlay.line(&publish).succeeds();
+    }
+}
+
+#[test]
+fn the_parts_that_a_secret_publish_left_do_not_stop_its_rerun() {
+    let overlay = after(&["publish one /studio/1 --secret secret"]);
+    let parts = Vec::from_iter(overlay.names("--all").iter().skip(1).map(|it| name(it)));
+    for (release, count) in [("/studio/2", 1), ("/studio/3", parts.len())] {
+        for part in parts.iter().take(count).filter(|it| !it.as_str().contains("delta")) {
+            let bytes = overlay.curl("edge-0", part.as_str(), &[]).1;
+            overlay.publish(&part.as_str().replace("/studio/1", release), &bytes);
+        }
+        overlay.line(&format!("publish one {release} --secret secret")).succeeds();
+    }
+}
