@@ -14,7 +14,7 @@ receives the same bytes whichever is the thief, so no rule in the follower alone
   `overlay expel` repeats the record once the replica has lost its vote, since that one may have been the leader.
 - Every node asks its parents and seeds for them in turn (`expulsions.rs`), and stores them. Only records that the table lists are passed on.
 - `known-replicas` keeps each signer's rows apart. A signer is *overruled* by a bulletin if the operator has ended its key and that bulletin's
-  tables say so too. Its rows then do not count. If they shut out a replica in good standing, it has lied, and a fresh bulletin may also fall short of the mark.
+  tables say so too. Its rows then do not count. If they shut out every other replica in good standing, it has lied, and a fresh bulletin may also fall short of the mark.
 - That signer is forgotten only when the mark and the catalogue on disk are those of a replica in good standing, so a crash before that repeats the cure.
 - The catalogue is emptied only after such a lie, and on proof that it is not the registry's (`obstacle.rs`), so retiring an honest replica empties none. An origin then
   indexes again, as after a restore, and keeps each tree that has no name. Revocations were signed already, and are never dropped.
@@ -23,7 +23,8 @@ A statement that a key was *stolen* was weighed, and is not needed. The fear was
 that has since been retired. But the node has the signature on the thief's own expulsion, and failing that, the word of each later replica that it has followed.
 
 The first version let any overruled signer void the mark. A tester put every replica back on an old disk and rotated the leader's key, and nodes then followed
-a registry that had lost acknowledged names (`an_ordinary_expulsion_makes_no_node_follow_a_registry_that_has_lost_state`).
+a registry that had lost acknowledged names (`an_ordinary_expulsion_makes_no_node_follow_a_registry_that_has_lost_state`). The second took one shut-out replica for proof, which
+a lost rotation also gives. An honest replica now passes for a liar only if the lost state ended every other replica's key, and the node has none of those signatures.
 
 The tests found two more faults. A parent that was refused cleared the flag that asks the next for whole tables, so beside a running thief the honest
 tables never applied. And [an origin that returned signed no receipts](bug-origin-signs-nothing-after-a-thiefs-era.md).
@@ -35,7 +36,7 @@ tables never applied. And [an origin that returned signed no receipts](bug-origi
 
 **What is left.**
 
-- A thief that makes up only a sequence number or entries, in the true era, leaves its nodes refusing the registry as one that has lost state
+- A thief that makes up a sequence number or entries in the true era, and does not shut out all the others, leaves its nodes refusing the registry as one that has lost state
   (`a_node_returns_from_a_thief_that_made_up_only_entries`, expected to fail). They receive the same bytes as if it had, and an honest replica had then been
   expelled. Only the operator knows which, and says so by `registry recover --force`, which frees every node.
 - Take a thief whose expulsion the node knows only as a row, because 0.3.0 made it and no replica has had it in its seeds or from `overlay sync`. If

@@ -78,12 +78,16 @@ impl Replicas {
         !self.signed.ends(signer) && !self.witnesses.iter().any(objects)
     }
 
-    /// Whether `tables` overrule one who has signed in this era, and who has shut out one of their replicas
-    /// with no signature to show for it. To be overruled is not enough: an honest replica may be expelled
-    /// from a registry that has lost state.
+    /// Whether `tables` overrule one who has signed in this era, and who has shut out every other of their
+    /// replicas that it knew, with no signature to show for it. Less is not enough: an honest replica may be
+    /// expelled from a registry that has lost state, such as another replica's rotation.
     pub fn show_a_liar(&self, era: u64, tables: &Tables) -> bool {
-        let standing = || tables.serving_as(Role::Registry).filter(|it| !self.signed.ends(it));
-        let has_lied = |witness: &Witness| standing().any(|it| !witness.records.admits(it));
+        let has_lied = |Witness { credential, records, .. }: &Witness| {
+            let is_known =
+                |it: &&Member| it.id != credential.id && records.members.get(&it.id).is_some();
+            let mut others = tables.serving_as(Role::Registry).filter(is_known).peekable();
+            others.peek().is_some() && others.all(|it| !records.admits(it) && !self.signed.ends(it))
+        };
         let mut of_the_era = self.witnesses.iter().filter(|it| it.era == era);
         of_the_era.any(|it| it.is_overruled(&self.signed, tables) && has_lied(it))
     }

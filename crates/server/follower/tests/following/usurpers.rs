@@ -283,8 +283,16 @@ async fn a_node_drops_a_thiefs_entries_though_the_registry_has_more() {
 
 /// The node has followed one replica, which the operator expels from a registry that lacks its entries.
 /// Either that replica made them up, or the registry has lost them.
-async fn after_an_expulsion_from_a_registry_that_lacks_entries() -> (Theft, Child) {
+/// It also lacks a third replica's rotation, whose signature never reached the node.
+async fn after_an_expulsion_from_a_registry_that_lacks_entries() -> Theft {
     let theft = Theft::new(true).await;
+    let third = member("registry-2", Role::Registry, ([127, 0, 0, 1], 2).into());
+    let signer = theft.registry.change().signer.clone();
+    for record in [&signer, &third] {
+        theft.registry.list(record);
+    }
+    theft.stolen.list(&signer);
+    theft.stolen.list(&Member { key: secret("new").public(), serial: 2, ..third });
     let sequence = theft.registry.change().sequence;
     theft.stolen.change().era = 1;
     theft.stolen.change().sequence = sequence + 10;
@@ -292,13 +300,13 @@ async fn after_an_expulsion_from_a_registry_that_lacks_entries() -> (Theft, Chil
     theft.answer(expel);
     theft.thief.conduct().refuses_rounds = true;
     theft.honest.conduct().refuses_rounds = false;
-    let child = theft.start(theft.folder.path());
-    (theft, child)
+    theft
 }
 
 #[tokio::test]
 async fn an_ordinary_expulsion_makes_no_node_follow_a_registry_that_has_lost_state() {
-    let (theft, child) = after_an_expulsion_from_a_registry_that_lacks_entries().await;
+    let theft = after_an_expulsion_from_a_registry_that_lacks_entries().await;
+    let child = theft.start(theft.folder.path());
     assert!(!within(6, || child.view().is_some()).await);
     theft.registry.publish(3..23);
     theft.registry.change().sequence += 20;
@@ -309,11 +317,19 @@ async fn an_ordinary_expulsion_makes_no_node_follow_a_registry_that_has_lost_sta
     assert!(within(20, || follows(&child, &theft.registry)).await);
 }
 
-/// The mirror image of the test above.
+#[tokio::test]
+async fn a_node_that_a_false_mark_has_locked_out_returns_without_its_file() {
+    let theft = after_an_expulsion_from_a_registry_that_lacks_entries().await;
+    std::fs::remove_file(theft.folder.path().join("follower")).unwrap();
+    theft.assert_that_it_returns(&theft.start(theft.folder.path())).await;
+}
+
+/// The mirror image of [`an_ordinary_expulsion_makes_no_node_follow_a_registry_that_has_lost_state`].
 #[tokio::test]
 #[should_panic(expected = "known issue: a thief's false progress lasts until a recovery")]
 async fn a_node_returns_from_a_thief_that_made_up_only_entries() {
-    let (theft, child) = after_an_expulsion_from_a_registry_that_lacks_entries().await;
+    let theft = after_an_expulsion_from_a_registry_that_lacks_entries().await;
+    let child = theft.start(theft.folder.path());
     let is_back = within(10, || follows(&child, &theft.registry)).await;
     assert!(is_back, "known issue: a thief's false progress lasts until a recovery");
 }
