@@ -8,17 +8,17 @@ use anyhow::{Context as _, Result, anyhow};
 use indicatif::DecimalBytes;
 use ridgeline_config::Config;
 use ridgeline_draft::LaterDelta;
-use ridgeline_install::{Error, Estimate};
+use ridgeline_install::{Error, Estimate, Release};
 use ridgeline_proof::Name;
 use ridgeline_publisher::{Item, Publisher};
-use ridgeline_registry_client::NameState;
-use ridgeline_release::{ManifestError, Secret, delta_name};
+use ridgeline_registry_client::{NameState, Refusal};
+use ridgeline_release::{ManifestError, Secret, ancestors, ancestors_name, delta_name};
 
+use super::publish_release::is_served;
 use super::published::Releases;
 use super::{publish, update};
 use crate::exit::Exit;
 use crate::output::progress_bar;
-use crate::registry;
 
 /// How long a delta's downloads and its publish may make no progress.
 const DELTA_PATIENCE: Duration = Duration::from_secs(20);
@@ -73,8 +73,7 @@ impl DeltaArgs {
         let releases = Releases::new(config, DELTA_PATIENCE, self.secrets()?)?;
         let present = present.filter(|it| self.delta && *it != release);
         for base in present.into_iter().chain(&self.delta_from) {
-            let state = publisher.registry().look_up(&[delta_name(release, Some(base))?]).await;
-            if matches!(state.map_err(registry::failed)?[..], [NameState::Bound(_)]) {
+            if is_served(&publisher, delta_name(release, Some(base))?).await? {
                 continue;
             }
             let added = add_delta(&publisher, &releases, base, release).await;
@@ -144,10 +143,35 @@ async fn add_delta(
         bar.set_length(total);
         bar.set_position(done);
     };
-    let delta = LaterDelta::make(base, release, show).await?.map_err(update::failed)?;
+    let name = release.name().clone();
+    let delta = LaterDelta::make(base.clone(), release, show).await?.map_err(update::failed)?;
     let item = Item::path(delta.name.clone(), &delta.path);
     // The registry refuses it if the release has been retired meanwhile.
-    publisher.publish(vec![item]).await.map(drop).map_err(publish::failed)
+    publisher.publish(vec![item]).await.map_err(|error| match error.refusal() {
+        Some(Refusal::Conflict(_)) => anyhow!(
+            "{name} has had one, which is retired or under a revoked key; publish {name} again \
+             with --delta-from to bring it back"
+        ),
+        _ => publish::failed(error),
+    })?;
+    if let Err(error) = add_ancestors(publisher, &base, &name).await {
+        tracing::warn!("players who skip {} will find no chain of deltas: {error:#}", base.name());
+    }
+    Ok(())
+}
+
+/// Publishes the list by which players find a chain of deltas, unless the release has had one.
+async fn add_ancestors(publisher: &Publisher, base: &Release, release: &Name) -> Result<()> {
+    let list = ancestors_name(release)?;
+    if let [NameState::Unknown] =
+        publisher.registry().look_up(std::slice::from_ref(&list)).await?[..]
+    {
+        // After a rollback, the release is among those of its base.
+        let earlier = base.ancestors().await?.into_iter().take_while(|it| it != release);
+        let names = Vec::from_iter(std::iter::once(base.name().clone()).chain(earlier));
+        publisher.publish(vec![Item::bytes(list, ancestors::encode(&names))]).await?;
+    }
+    Ok(())
 }
 
 fn explain(error: Error) -> anyhow::Error {

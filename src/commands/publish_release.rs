@@ -8,12 +8,13 @@ use anyhow::{Context as _, Result, anyhow, bail};
 use indicatif::DecimalBytes;
 use ridgeline_config::Config;
 use ridgeline_draft::{Bytes, Draft, Options, Part, Stage};
+use ridgeline_durable::blocking;
 use ridgeline_install::{Error, Release};
 use ridgeline_proof::catalogue::ChannelMove;
 use ridgeline_proof::{Kind, Name};
 use ridgeline_publisher::{Item, Publisher};
 use ridgeline_registry_client::{NameState, Refusal, Span};
-use ridgeline_release::{Listing, ManifestError, Secret, ancestors_name, delta_name};
+use ridgeline_release::{Listing, ManifestError, Secret, ancestors_name, delta_name, is_short_cut};
 use serde::Serialize;
 
 use super::published::Releases;
@@ -162,20 +163,25 @@ impl ReleaseArgs {
         }
         let mut draft = Draft::make(listing, name, lender, bases.clone(), options).await?;
 
-        let mut updates = Vec::new();
-        for (base, bytes) in bases.iter().zip(std::mem::take(&mut draft.update_bytes)) {
-            let from = base.name().clone();
-            match bytes {
-                Ok(bytes) => updates.push(Update { from, bytes }),
-                Err(error) if !self.delta_from.contains(&from) => skip(&from, &error),
-                Err(error) => return Err(update::failed(error)),
-            }
-        }
         if let Some(base) = previous.iter().chain(&others).next()
             && job.is_due(ancestors_name(job.name)?).await?
         {
             let earlier = base.ancestors().await.unwrap_or_default();
             draft.add_ancestors(&[vec![base.name().clone()], earlier].concat())?;
+        }
+        let taken = job.drop_taken(&mut draft.parts).await?;
+        let mut updates = Vec::new();
+        for (base, bytes) in bases.iter().zip(std::mem::take(&mut draft.update_bytes)) {
+            let from = base.name().clone();
+            match bytes {
+                Ok(_) if taken.contains(&delta_name(job.name, Some(&from))?) => tracing::warn!(
+                    "there will be no delta from {from}, since its name is bound to one that was made \
+                     otherwise; `retire --undo` or `key resign` may bring that one back"
+                ),
+                Ok(bytes) => updates.push(Update { from, bytes }),
+                Err(error) if !self.delta_from.contains(&from) => skip(&from, &error),
+                Err(error) => return Err(update::failed(error)),
+            }
         }
         let parts = job.items(std::mem::take(&mut draft.parts)).await?;
         let manifest = Item::bytes(job.name.clone(), std::mem::take(&mut draft.published_manifest));
@@ -231,8 +237,25 @@ impl Job<'_> {
 
     /// Whether to make the part that has this name.
     async fn is_due(&self, name: Name) -> Result<bool> {
-        Ok(self.making == Making::Everything
-            || matches!(self.states(&[name]).await?[..], [NameState::Unknown]))
+        Ok(self.making == Making::Everything || !is_served(self.publisher, name).await?)
+    }
+
+    /// Takes out, and returns, the short cuts whose names are bound to other bytes. A name never
+    /// changes, and players do without them.
+    async fn drop_taken(&self, parts: &mut Vec<Part>) -> Result<Vec<Name>> {
+        let mut taken = Vec::new();
+        for Part { name, bytes } in
+            parts.iter().filter(|it| is_short_cut(self.name, &it.name)).cloned()
+        {
+            if let [NameState::Bound(old) | NameState::Retired(old)] =
+                &self.states(std::slice::from_ref(&name)).await?[..]
+                && blocking(move || bytes.digest()).await? != Some(old.digest)
+            {
+                taken.push(name);
+            }
+        }
+        parts.retain(|it| !taken.contains(&it.name));
+        Ok(taken)
     }
 
     /// What is published already under another name is copied by the origins, and not read here.
@@ -261,6 +284,13 @@ impl Job<'_> {
         };
         parts.into_iter().map(item).collect()
     }
+}
+
+/// Whether a name is live under a valid key.
+pub async fn is_served(publisher: &Publisher, name: Name) -> Result<bool> {
+    let states = publisher.registry().look_up(&[name]).await.map_err(registry::failed)?;
+    let [NameState::Bound(binding)] = &states[..] else { return Ok(false) };
+    Ok(!publisher.registry().tables().await.map_err(registry::failed)?.is_revoked(binding.key))
 }
 
 /// The releases to make deltas from. A publish that needs none needs no edge.

@@ -1,5 +1,7 @@
 //! The parts of a release, made in order.
 
+use std::fs::File;
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -78,6 +80,18 @@ impl Bytes {
             Self::Published(original) => Some(original),
             _ => None,
         }
+    }
+
+    /// Their digest, unless they are only under a published name. Blocks.
+    pub fn digest(&self) -> io::Result<Option<Hash>> {
+        Ok(match self {
+            Self::Build { digest, .. } => Some(*digest),
+            Self::Temporary(path) => Some(Hash(
+                blake3::Hasher::new().update_reader(File::open(path)?)?.finalize().into(),
+            )),
+            Self::Memory(bytes) => Some(Hash::of(bytes)),
+            Self::Published(_) => None,
+        })
     }
 }
 

@@ -1,5 +1,8 @@
 //! `channel set` says what players will download, and makes the delta that they lack.
 
+use ridgeline_proof::testing::name;
+use ridgeline_release::delta_name;
+
 use super::{assert_near, program};
 use crate::releases::{MIB, downloaded, make, small};
 
@@ -68,4 +71,57 @@ fn no_delta_shows_a_secret_build_to_those_who_lack_its_secret() {
     }
     assert_eq!(names(), before);
     assert_eq!(overlay.line("channel show /studio/stable").succeeds()["release"], "/studio/old");
+}
+
+#[test]
+fn a_release_that_is_published_again_gets_its_delta_back() {
+    let overlay = small();
+    overlay.release("1", &[("game", program(1, 1))]);
+    overlay.release("2", &[("game", program(1, 2))]);
+    let run = |words: &str| overlay.line(words).succeeds();
+    let cost = || {
+        run("channel set /studio/stable /studio/1 --no-estimate");
+        let moved = run("channel set /studio/stable /studio/2 --delta");
+        run("channel set /studio/stable /studio/1 --no-estimate");
+        moved["bytes_to_download"].as_u64().unwrap()
+    };
+    let first = cost();
+    for retire in ["retire /studio/2", "retire /studio/2 --now"] {
+        run(retire);
+        run("publish 2 /studio/2 --delta-from /studio/1");
+        assert_eq!(cost(), first, "{retire}");
+    }
+    overlay.revoke_key();
+    run("key add studio");
+    run("publish 1 /studio/1");
+    run("publish 2 /studio/2 --delta-from /studio/1");
+    assert_eq!(cost(), first);
+}
+
+#[test]
+fn a_delta_whose_name_has_other_bytes_does_not_stop_a_release_from_being_published_again() {
+    let overlay = small();
+    overlay.release("1", &[("game", program(1, 1))]);
+    make(&overlay.path("2"), &[("game", program(1, 2))]);
+    overlay.line("publish 2 /studio/2").succeeds();
+    let delta = delta_name(&name("/studio/2"), Some(&name("/studio/1"))).unwrap();
+    overlay.publish(delta.as_str(), b"by another version");
+    overlay.line("retire /studio/2").succeeds();
+    let again = overlay.line("publish 2 /studio/2 --delta-from /studio/1");
+    assert!(again.stderr.contains("no delta from /studio/1"), "{}", again.stderr);
+    assert_eq!(again.succeeds()["downloads"]["updates"], serde_json::json!([]));
+}
+
+#[test]
+fn deltas_that_were_made_by_promotions_form_a_chain() {
+    let overlay = small();
+    overlay.release("1", &[("game", program(1, 1))]);
+    overlay.update();
+    for version in [2, 3] {
+        make(&overlay.path(&version.to_string()), &[("game", program(1, version))]);
+        overlay.line(&format!("publish {version} /studio/{version}")).succeeds();
+        overlay.line(&format!("channel set /studio/stable /studio/{version} --delta")).succeeds();
+    }
+    assert!(downloaded(&overlay.update()) < MIB / 8);
+    overlay.assert_installed("3");
 }
