@@ -20,6 +20,7 @@ pub mod patch;
 mod places;
 mod route;
 mod secret;
+mod stamp;
 mod windows;
 
 use chunk::pieces;
@@ -36,6 +37,7 @@ pub use pack::{estimate_frame, pack_chunk, pack_frame, unpack_chunks, unpack_fra
 pub use places::{ChunkReader, Places};
 pub use route::{Packing, Run, cost, held_runs, read_cost, route};
 pub use secret::{Secret, SecretError, TAG_BYTES};
+pub use stamp::Stamp;
 pub use windows::windows_objection;
 
 /// The folder at the top of an install where its state is kept. No release has this path.

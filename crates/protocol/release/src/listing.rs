@@ -3,14 +3,13 @@
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use ridgeline_proof::{Hash, NameError};
 use walkdir::WalkDir;
 
 use crate::{
-    Content, Entry, LOCAL_FOLDER, Manifest, ManifestError, Node, STATE_FOLDER, is_executable,
-    portable,
+    Content, Entry, LOCAL_FOLDER, Manifest, ManifestError, Node, STATE_FOLDER, Stamp,
+    is_executable, portable,
 };
 
 /// Why a folder cannot be a release.
@@ -29,9 +28,6 @@ pub enum DraftError {
     #[error(transparent)]
     Manifest(#[from] ManifestError),
 }
-
-/// A file's length, and when it was last written.
-type Stamp = (u64, Option<SystemTime>);
 
 /// The paths of a folder that is to be a release. They keep a [`Manifest`]'s rules.
 #[derive(Clone, Debug)]
@@ -90,7 +86,7 @@ impl Listing {
 
     /// The length of each entry of the outline.
     pub fn lengths(&self) -> impl Iterator<Item = u64> {
-        self.stamps.iter().map(|(length, _)| *length)
+        self.stamps.iter().map(|stamp| stamp.length)
     }
 
     /// The path and length of each regular file.
@@ -105,7 +101,10 @@ impl Listing {
         let [mut then, mut now] =
             [self, later].map(|it| it.outline.entries().iter().zip(&it.stamps));
         let pairs = std::iter::repeat_with(|| [then.next(), now.next()]);
-        let differing = pairs.take_while(|pair| *pair != [None, None]).find(|[a, b]| a != b)?;
+        let differing =
+            pairs.take_while(|pair| pair.iter().any(Option::is_some)).find(|[a, b]| {
+                !a.zip(*b).is_some_and(|(then, now)| then.0 == now.0 && then.1.is_like(now.1))
+            })?;
         differing.into_iter().flatten().map(|(entry, _)| entry.path.as_str()).min()
     }
 }
@@ -120,7 +119,7 @@ fn describe(folder: &Path, path: &Path) -> io::Result<(Entry, Stamp)> {
     } else if metadata.is_file() {
         let content = Content { digest: Hash::ZERO, chunks: Vec::new() };
         let executable = is_executable(&metadata).unwrap_or(false);
-        (Node::File { executable, content }, (metadata.len(), metadata.modified().ok()))
+        (Node::File { executable, content }, Stamp::of(&metadata))
     } else {
         return Err(io::Error::other("it is not a file, a folder or a link"));
     };

@@ -92,3 +92,24 @@ fn a_file_of_one_byte_chunks_is_routed_in_one_pass() {
     let runs = runs.recv_timeout(Duration::from_secs(20)).expect("it is still routing");
     assert_eq!(Vec::from_iter(runs.iter().map(|run| run.chunks.len())), [1 << 18; 4]);
 }
+
+#[cfg(unix)]
+#[test]
+fn a_listing_sees_a_rewrite_that_keeps_length_and_time_but_not_a_new_link() {
+    let [folder, cache] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let path = folder.path().join("a");
+    let build = |text: &str| {
+        // A disk's clock ticks coarsely.
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        std::fs::write(&path, text).unwrap();
+        std::fs::File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    };
+    let list = || ridgeline_release::Listing::read(folder.path(), |_, _| false).unwrap();
+    build("old");
+    let first = list();
+    build("new");
+    let second = list();
+    assert_eq!(first.first_change(&second), Some("a"));
+    std::fs::hard_link(&path, cache.path().join("a")).unwrap();
+    assert_eq!(second.first_change(&list()), None);
+}

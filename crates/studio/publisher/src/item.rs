@@ -5,11 +5,11 @@ use std::fs::{self, File, Metadata};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
-use std::time::SystemTime;
 
 use bytes::Bytes;
 use ridgeline_proof::limits::FILE_BYTES_MAX;
 use ridgeline_proof::{Binding, Hash, Kind, Name, PayloadHash, segment_count};
+use ridgeline_release::Stamp;
 
 use crate::Error;
 
@@ -86,18 +86,18 @@ impl Item {
 pub(crate) struct Source {
     pub(crate) item: Item,
     pub(crate) length: u64,
-    modified: Option<SystemTime>,
+    stamp: Stamp,
     /// The payload hashes of a copy, once an origin has told them.
     pub(crate) hashes: OnceLock<Vec<PayloadHash>>,
 }
 
 impl Source {
     pub(crate) fn new(item: Item) -> Result<Self, Error> {
-        let (length, modified) = stamp(&item.content)?;
+        let stamp @ Stamp { length, .. } = stamp(&item.content)?;
         if length > FILE_BYTES_MAX {
             return Err(Error::TooLarge { name: item.name, length });
         }
-        Ok(Self { item, length, modified, hashes: OnceLock::new() })
+        Ok(Self { item, length, stamp, hashes: OnceLock::new() })
     }
 
     /// What it is a copy of, if it has no bytes of its own.
@@ -114,7 +114,7 @@ impl Source {
     /// of the hashing, which would publish a mix of two versions, and a file that is still growing.
     pub(crate) fn check_unchanged(&self) -> Result<(), Error> {
         self.item.proviso.iter().try_for_each(|Proviso(check)| check())?;
-        let unchanged = stamp(&self.item.content)? == (self.length, self.modified);
+        let unchanged = self.stamp.is_like(&stamp(&self.item.content)?);
         unchanged.then_some(()).ok_or_else(|| self.changed())
     }
 
@@ -154,13 +154,13 @@ impl Reader<'_> {
     }
 }
 
-fn stamp(content: &Content) -> Result<(u64, Option<SystemTime>), Error> {
+fn stamp(content: &Content) -> Result<Stamp, Error> {
     match content {
-        Content::Memory(bytes) => Ok((bytes.len() as u64, None)),
-        Content::Stored(original) => Ok((original.length, None)),
+        Content::Memory(bytes) => Ok(Stamp::of_length(bytes.len() as u64)),
+        Content::Stored(original) => Ok(Stamp::of_length(original.length)),
         Content::Path(path) => {
             let file = fs::metadata(path).and_then(regular).map_err(unreadable(path))?;
-            Ok((file.len(), file.modified().ok()))
+            Ok(Stamp::of(&file))
         }
     }
 }
@@ -171,6 +171,7 @@ fn regular(file: Metadata) -> io::Result<Metadata> {
 }
 
 fn open_at(path: &Path, offset: u64) -> io::Result<File> {
+    fs::metadata(path).and_then(regular)?;
     let mut file = File::open(path)?;
     if offset > 0 {
         file.seek(SeekFrom::Start(offset))?;
@@ -180,4 +181,16 @@ fn open_at(path: &Path, offset: u64) -> io::Result<File> {
 
 pub(crate) fn unreadable(path: &Path) -> impl Fn(io::Error) -> Error {
     move |cause| Error::Read { path: path.to_owned(), cause }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A pipe would block for ever.
+    #[test]
+    fn a_source_that_is_no_longer_a_regular_file_is_not_opened() {
+        let error = open_at(&std::env::temp_dir(), 0).unwrap_err();
+        assert_eq!(error.to_string(), "it is not a regular file");
+    }
 }

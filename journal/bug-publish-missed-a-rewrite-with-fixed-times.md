@@ -1,0 +1,16 @@
+# `publish` mixed two builds that had fixed times
+
+**Showed:** a build with fixed times and lengths was written over the folder during a secret publish. It exited 0, with one file old and one new.
+A source that became a pipe hung the command.
+
+**Cause:** a change was told by length and time of writing, which a build can put back. A second read catches most others, but blocks that an earlier
+release has are not read again. A source's kind was checked only at the start.
+
+**Fix:** one stamp for listings and for single sources, which on Unix also has the inode's time of change. A file with several names has none, because a build
+cache that links it again would fail every publish. Windows has such a time, but what else moves it there could not be tried. The kind is checked at each opening.
+
+**Tests:** `a_listing_sees_a_rewrite_that_keeps_length_and_time_but_not_a_new_link`, and `a_source_that_is_no_longer_a_regular_file_is_not_opened`.
+
+**Cost:** a `chown` or `chmod` of a source during a publish now fails it, and it must be repeated.
+
+Found by: a tester of plain use.
