@@ -3,8 +3,9 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::path::PathBuf;
+use std::time::Duration;
 
-use crate::common::{Overlay, eventually, noise};
+use crate::common::{Overlay, eventually, noise, text};
 use ridgeline_overlay::local::{Plan, Tweak};
 
 const MIB: usize = 1 << 20;
@@ -88,8 +89,7 @@ fn a_dishonest_parent_gets_nothing_through_and_the_other_takes_over() {
     let mut overlay = start(|_| {});
     let vices = [
         ("alter-payloads", "relay_shuns"),
-        // An honest parent that has another binding of the name sends the like.
-        ("invent-roots", "relay_drops"),
+        ("invent-roots", "relay_shuns"),
         ("say-not-found", "relay_drops"),
         ("stall", "relay_failovers"),
         ("alter-proofs", "relay_shuns"),
@@ -106,6 +106,36 @@ fn a_dishonest_parent_gets_nothing_through_and_the_other_takes_over() {
         let edge = overlay.metrics("edge-0").unwrap();
         assert!(edge.sum(metric) > 0.0, "{vice}");
         assert_eq!(edge.sum("relay_signature_checks"), 1.0, "{vice}");
+    }
+}
+
+/// The node that sleeps through the change wakes to an ask, and so has the name in its former tree.
+#[test]
+fn no_parent_is_shunned_for_being_ahead_or_behind_when_a_name_gets_other_trees() {
+    let overlay = start(|plan| plan.edges = 2);
+    for (seed, sleeper) in (0..).zip(["edge-0", "core-0", "edge-0", "core-0"]) {
+        let (folder, bytes) = (overlay.path(&format!("game-{seed}")), noise(seed, 100_000));
+        let release = format!("/studio/game-{seed}");
+        let name = format!("{release}/b");
+        std::fs::create_dir(&folder).unwrap();
+        std::fs::write(folder.join("a"), "shares the tree").unwrap();
+        std::fs::write(folder.join("b"), &bytes).unwrap();
+        overlay.ridgeline(&["publish", text(&folder), &release]).succeeds();
+        assert!(overlay.curl("edge-1", &name, &[]) == (200, bytes.clone()));
+        let mut connection = dial(&overlay);
+        fetch_on(&mut connection, &format!("{release}/a"), 1);
+
+        overlay.pause(sleeper).unwrap();
+        overlay.line(&format!("retire {release} --now")).succeeds();
+        overlay.publish(&name, &bytes);
+        let request = format!("GET {name} HTTP/1.1\r\nHost: edge\r\nConnection: close\r\n\r\n");
+        // The edge may have closed the connection, or may cut the response as that of a retired name.
+        _ = connection.get_mut().write_all(request.as_bytes());
+        std::thread::sleep(Duration::from_millis(200));
+        overlay.resume(sleeper).unwrap();
+        _ = connection.read_to_end(&mut Vec::new());
+        eventually("it is served", || overlay.get(&name, &[]).is_ok_and(|got| got == bytes));
+        assert_eq!(count(&overlay, "edge-0", "relay_shuns"), 0, "{sleeper}");
     }
 }
 

@@ -164,8 +164,11 @@ impl Content {
         }
         self.talk_to_parents(node, network);
         while let Some(event) = self.fetcher.poll_event() {
-            if let fetch::Event::Fetched(claim, _) = event {
-                keep(node, &claim, deeds);
+            match event {
+                fetch::Event::Fetched(claim, _) => keep(node, &claim, deeds),
+                // No name gets other trees here.
+                fetch::Event::Disputed(dispute) => self.fetcher.settle(node.now, dispute, true),
+                fetch::Event::Output(_) => {}
             }
         }
         self.answer(node, network, deeds);

@@ -303,6 +303,13 @@ pub const DISK_HUNG_AFTER: Duration = Duration::from_secs(5);
 /// How long a retired name is kept out of memory and erased again from disk, since fetches under way may still bring it.
 pub const RETIRED_WATCHED_FOR: Duration = LEASE.saturating_mul(2);
 
+/// How long after a name's withdrawal a parent may still have its former trees and not be shunned. One
+/// that is further behind has long been reported for that.
+pub const WITHDRAWN_KEPT: Duration = Duration::from_mins(5);
+
+/// Such names share this many times: 512 KiB.
+pub const WITHDRAWN_SLOTS: usize = 1 << 16;
+
 /// How long a catalogue may be behind, or not grow, before the relay's health says so.
 pub const BEHIND_MAX: Duration = LEASE;
 

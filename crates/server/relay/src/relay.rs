@@ -206,6 +206,8 @@ impl Relay {
             }
         }
         if entries.iter().any(|entry| entry.withdrawn().is_some()) {
+            let (now, names) = (Time::now(), entries.iter().filter_map(Entry::withdrawn));
+            names.for_each(|name| followed.withdrawn.note(now, name.id()));
             followed.note_withdrawals();
         }
         if !retired.is_empty() {
@@ -296,6 +298,7 @@ impl Observer for Relay {
     fn rewound(&self) {
         if let Some(followed) = &self.followed {
             followed.names.clear();
+            followed.withdrawn.note_all(Time::now());
             followed.note_withdrawals();
         }
         self.cache.clear();

@@ -13,7 +13,7 @@ use tokio::sync::{Mutex, Notify};
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 
-use crate::fetch::{Event, Fetcher, ParentId};
+use crate::fetch::{Dispute, Event, Fetcher, ParentId};
 use crate::limits::{
     EAGER_PARENTS_MAX, FULL_PAUSE, IDLE_TICK, MEMORY_WAIT_MAX, SHED_AFTER, TICK, WAKES_WHEN_FULL,
 };
@@ -115,9 +115,17 @@ impl Worker {
                     self.stirred.notify_one();
                 }
                 Event::Fetched(claim, roots) => self.go_on(Time::now(), claim, roots),
+                Event::Disputed(dispute) => drop(spawn_local(self.clone().judge(dispute))),
             }
         }
         result
+    }
+
+    async fn judge(self: Rc<Self>, dispute: Dispute) {
+        let is_forged = self.relay.directory.is_beyond_dispute(dispute.file());
+        let is_forged = timeout(dispute.patience(), is_forged).await.unwrap_or(false);
+        self.drive(|fetcher| fetcher.settle(Time::now(), dispute, is_forged));
+        self.count_parents(Time::now());
     }
 
     fn roots(&self, now: Time, claim: &Claim) -> Result<RunRoots, Unverified> {

@@ -19,6 +19,7 @@ use tokio::sync::oneshot;
 use super::lookups::Lookups;
 use super::names::{Lack, Latest, Names, Reach};
 use super::progress::Progress;
+use super::withdrawn::Withdrawn;
 use super::{Directory, Lag, Listed, Lookup};
 use crate::Metrics;
 
@@ -26,6 +27,7 @@ pub(crate) struct Followed {
     pub follower: Follower,
     pub names: Names,
     pub lookups: Lookups<Self>,
+    pub withdrawn: Withdrawn,
     edition: AtomicU64,
     progress: Mutex<Progress>,
     is_edge: bool,
@@ -38,6 +40,7 @@ impl Followed {
             follower,
             names: Names::new(metrics.lookups.clone()),
             lookups: Lookups::default(),
+            withdrawn: Withdrawn::default(),
             edition: 0.into(),
             progress: Mutex::default(),
         }
@@ -260,6 +263,10 @@ impl Directory for Followed {
         if let Ok(known) = self.names.latest(self.follower.catalogue(), &name, Reach::Memory) {
             self.follower.borrow(name, known.position, None);
         }
+    }
+
+    fn was_lately_withdrawn(&self, now: Time, name: NameId) -> bool {
+        self.withdrawn.may_have(now, name)
     }
 
     fn files_at(&self, positions: Range<u64>) -> Lookup<Vec<Arc<BoundFile>>> {

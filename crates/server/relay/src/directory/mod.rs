@@ -4,6 +4,7 @@ mod followed;
 mod lookups;
 mod names;
 mod progress;
+mod withdrawn;
 
 use std::ops::Range;
 use std::pin::Pin;
@@ -92,6 +93,26 @@ pub trait Directory: Send + Sync + 'static {
 
     /// Says that a parent has the name under another key, so that its entry is needed soon.
     fn note_disputed(&self, _: NameId) {}
+
+    /// Whether the name may have been withdrawn so lately that a parent has yet to hear.
+    fn was_lately_withdrawn(&self, _: Time, _: NameId) -> bool {
+        false
+    }
+
+    /// Whether no honest parent can have had the name in other trees under this key, before this call.
+    /// One that is ahead has heard of a withdrawal that the next round shows. One that is behind has
+    /// missed one that this node saw lately.
+    fn is_beyond_dispute<'a>(&'a self, file: &'a BoundFile) -> BoxFuture<'a, bool> {
+        let name = file.name_id();
+        let is_steady = move || !self.was_lately_withdrawn(Time::now(), name);
+        Box::pin(async move {
+            if !is_steady() {
+                return false;
+            }
+            self.foresee().await;
+            self.file(Time::now(), name).await.is_ok_and(|it| *it.file == *file) && is_steady()
+        })
+    }
 
     /// What has become of a binding that is being served. Ask whenever the edition has changed.
     fn fate(&self, now: Time, begun: &BoundFile) -> Fate {

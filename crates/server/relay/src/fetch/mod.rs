@@ -13,6 +13,7 @@
 //! The same inputs give the same outputs in the same order.
 
 mod backlog;
+mod disputes;
 mod parents;
 mod patience;
 mod receive;
@@ -28,6 +29,7 @@ use ridgeline_wire::{Ask, Refusal, Span};
 use smallvec::SmallVec;
 
 use self::backlog::Backlog;
+pub use self::disputes::Dispute;
 pub use self::parents::ParentId;
 use self::parents::{Parent, Parents};
 pub use self::patience::Patience;
@@ -41,6 +43,8 @@ pub enum Event {
     /// A parent has sent all that it was asked for. If the claim [is in place](Claim::is_in_place),
     /// that was only the proof, and the payloads have yet to be checked.
     Fetched(Claim, RunRoots),
+    /// Find out whether an honest parent could have this name in other trees.
+    Disputed(Dispute),
 }
 
 /// A claim that is with a parent.

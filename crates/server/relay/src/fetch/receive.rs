@@ -8,7 +8,8 @@ use ridgeline_proof::{Invalid, ProvenRun, Time};
 use ridgeline_wire::Refusal;
 use ridgeline_wire::frame::{CONNECTION, HEADER_BYTES, Header, Kind};
 
-use super::{Asked, Event, Fetcher, ParentId};
+use super::disputes::fits_other_trees;
+use super::{Asked, Event, Fetch, Fetcher, ParentId, Probe};
 use crate::limits::{LARGE_BYTES_MIN, RECEIVE_BYTES, REFUSALS_MAX};
 
 /// Where a connection's stream of frames has got to.
@@ -86,10 +87,16 @@ impl Fetcher {
     }
 
     fn blame(&mut self, now: Time, id: ParentId, fault: Fault) -> io::Error {
-        let invalid = match fault {
-            Fault::Refused(why) => return io::Error::other(format!("it refused this node: {why}")),
-            Fault::Forged(invalid) => invalid,
-        };
+        match fault {
+            Fault::Refused(why) => io::Error::other(format!("it refused this node: {why}")),
+            Fault::Forged(invalid) => {
+                self.shun(now, id, invalid);
+                io::Error::other(invalid)
+            }
+        }
+    }
+
+    pub(super) fn shun(&mut self, now: Time, id: ParentId, invalid: Invalid) {
         self.metrics.count_drop(invalid.into());
         let parent = &mut self.parents.all[id.0];
         if parent.shun(now) {
@@ -100,7 +107,6 @@ impl Fetcher {
             self.metrics.shuns.inc();
         }
         self.move_all(now, id, true);
-        io::Error::other(invalid)
     }
 
     fn parse(&mut self, now: Time, id: ParentId, mut bytes: &[u8]) -> Result<(), Fault> {
@@ -150,6 +156,9 @@ impl Fetcher {
             (Kind::Refused(why), _) if header.id == CONNECTION => return Err(Fault::Refused(why)),
             (Kind::Refused(why), Some(_)) => self.handle_refusal(now, id, header.id, why),
             (Kind::Proof, Some(asked)) => {
+                let (Asked::Fetch(Fetch { roots, .. }) | Asked::Probe(Probe { roots, .. })) =
+                    &*asked;
+                let trees = roots.len();
                 let checked = match asked {
                     Asked::Fetch(fetch) if fetch.proven => Err(Invalid::Malformed),
                     Asked::Fetch(fetch) => {
@@ -164,9 +173,15 @@ impl Fetcher {
                     Ok(()) => {
                         (parent.progress_at, parent.refusals, parent.suspect) = (now, 0, false)
                     }
-                    // One of us has yet to hear that the name was signed again, or purged and published.
-                    Err(Invalid::OtherKey | Invalid::UnknownRoot) => {
+                    // One of us has yet to hear that the name was signed again.
+                    Err(Invalid::OtherKey) => {
                         self.handle_refusal(now, id, header.id, Refusal::Stale)
+                    }
+                    // A known forger gets no benefit of the doubt.
+                    Err(invalid)
+                        if fits_other_trees(invalid, trees) && !parent.forging.holds(now) =>
+                    {
+                        self.dispute(id, header.id, invalid)
                     }
                     Err(invalid) => return Err(invalid.into()),
                 }
@@ -250,7 +265,12 @@ impl Fetcher {
 
     /// A parent's refusal is never passed on: it only means that the next should be tried.
     fn handle_refusal(&mut self, now: Time, id: ParentId, ask: u32, why: Refusal) {
-        let Some(mut fetch) = self.cancel(id, ask) else { return };
+        if let Some(fetch) = self.cancel(id, ask) {
+            self.go_elsewhere(now, id, fetch, why);
+        }
+    }
+
+    pub(super) fn go_elsewhere(&mut self, now: Time, id: ParentId, mut fetch: Fetch, why: Refusal) {
         self.metrics.count_drop("parent_refused");
         let parent = self.parent(id);
         parent.refusals += 1;

@@ -94,6 +94,18 @@ impl Edge {
         true
     }
 
+    /// Gives every open dispute this verdict, and counts them.
+    fn settle(&mut self, is_forged: bool) -> usize {
+        let mut count = 0;
+        while let Some(event) = self.fetcher.poll_event() {
+            if let Event::Disputed(dispute) = event {
+                self.fetcher.settle(self.now, dispute, is_forged);
+                count += 1;
+            }
+        }
+        count
+    }
+
     fn answer(&mut self, (parent, id, span): (ParentId, u32, Span)) {
         assert!(self.hear(parent, &self.frames(id, span)));
     }
@@ -429,11 +441,38 @@ fn parents_that_have_the_name_in_other_trees_are_not_shunned() {
         for _ in 0..3 {
             let span = Span::starting(other.file.run_indexes(0));
             assert!(edge.hear(parent, &frames(&other, id, span)), "{length}");
+            assert_eq!(edge.settle(false), 1);
             edge.asks().into_iter().for_each(|ask| (parent, id, _) = ask);
         }
         assert_eq!(edge.fetcher.shunned(edge.now), 0);
         assert!(matches!(run.wait(&(0..64), Waker::noop()), Wait::Failed(Refusal::Stale)));
     }
+}
+
+/// The proof does not name that tree's root, and ends in that tree's path.
+#[test]
+fn a_run_across_two_trees_of_which_the_second_differs_is_only_disputed() {
+    let signed = TestKey::new("game", 0).sign_file_at("/game/0", &content(0, 2 * MIB), 1000);
+    let mut edge = Edge { sample: signed.into(), ..Edge::new() };
+    let (_run, parent, id, span) = edge.want(0);
+    let mut frames = edge.frames(id, span);
+    frames[HEADER_BYTES + edge.sample.signed.proofs[0].len() - 1] ^= 1;
+    assert!(edge.hear(parent, &frames));
+    assert_eq!((edge.settle(false), edge.fetcher.shunned(edge.now)), (1, 0));
+}
+
+#[test]
+fn a_parent_that_invents_a_root_is_shunned_and_another_is_asked() {
+    let mut edge = Edge::new();
+    let (run, forger, id, span) = edge.want(0);
+    let mut frames = edge.frames(id, span);
+    frames[HEADER_BYTES] ^= 1;
+    assert!(edge.hear(forger, &frames));
+    assert_eq!((edge.settle(true), edge.fetcher.shunned(edge.now)), (1, 1));
+    let ask = edge.asks().pop().unwrap();
+    assert_ne!(ask.0, forger);
+    edge.answer(ask);
+    assert!(edge.is_whole(&run));
 }
 
 #[test]
