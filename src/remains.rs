@@ -11,6 +11,7 @@ use ridgeline_release::STATE_FOLDER;
 
 use crate::output::excerpt;
 use crate::registry::failed;
+use crate::{listing, retiring};
 
 /// What keeps, or may keep, the bytes on origins.
 #[derive(Default)]
@@ -32,8 +33,9 @@ impl Remains {
         let mut bindings = Vec::from_iter(deleted.iter().map(|it| it.binding.clone()));
         bindings.extend(first_bindings(operator, deleted).await?);
         let mut remains = Self { names: sharers(operator, &bindings).await?, ..Self::default() };
+        remains.names.extend(repackers(operator, deleted).await?);
         // A group with no origins has no bytes.
-        let Ok(origins) = Origins::new(operator.identity(), tables, &publisher) else {
+        let Ok(origins) = Origins::ever_of(operator.identity(), tables, &publisher) else {
             return Ok(remains);
         };
         for (origin, answer) in origins.have_unfinished(&publisher, has_bytes_of(&bindings)).await {
@@ -139,4 +141,32 @@ async fn sharers(client: &RegistryClient, deleted: &[Binding]) -> Result<BTreeSe
     let all = Span::Prefix(format!("/{}/", one.name.publisher()));
     client.survey_between(u64::MAX..u64::MAX, all, note).await.map_err(failed)?;
     Ok(sharers)
+}
+
+/// The live and held names in trees that may have copies which no binding names. A publish packs all of
+/// a release's small files, also those that keep an earlier binding, whose leaves are then unclaimed.
+async fn repackers(client: &RegistryClient, deleted: &[Known]) -> Result<Vec<Name>> {
+    let mut names = Vec::new();
+    for release in retiring::releases_over(client, deleted).await? {
+        let folder = &release.binding.name;
+        let is_older = |it: &&Known| it.first < release.first && it.binding.name.is_under(folder);
+        let lengths = deleted.iter().filter(is_older).map(|it| it.binding.segments());
+        let Some(shortest) = lengths.min() else { continue };
+        let mut trees = HashMap::new();
+        listing::visit(client, folder.as_str(), 0, |Known { binding, first, life }| {
+            let is_part = first <= release.first || listing::is_internal(folder, &binding.name);
+            if let [tree] = binding.trees[..] {
+                let (unclaimed, keepers) =
+                    trees.entry(tree.root).or_insert((tree.leaves, Vec::new()));
+                *unclaimed = unclaimed.saturating_sub(binding.segments());
+                keepers.extend((is_part && life != Life::Gone).then_some(binding.name));
+            }
+        })
+        .await?;
+        names.extend(trees.into_values().filter(|it| it.0 >= shortest).flat_map(|it| it.1));
+    }
+    // In a dry run they are still there.
+    let own = HashSet::<_>::from_iter(deleted.iter().map(|it| &it.binding.name));
+    names.retain(|it| !own.contains(it));
+    Ok(names)
 }

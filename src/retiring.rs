@@ -67,7 +67,7 @@ pub async fn spare_needed(
 }
 
 /// The releases, in any state, that some of `chosen` are under, and that are not chosen themselves.
-async fn releases_over(client: &RegistryClient, chosen: &[Known]) -> Result<Vec<Known>> {
+pub async fn releases_over(client: &RegistryClient, chosen: &[Known]) -> Result<Vec<Known>> {
     let mut folders: BTreeSet<_> = chosen.iter().flat_map(|it| it.binding.name.folders()).collect();
     for known in chosen {
         folders.remove(&known.binding.name);

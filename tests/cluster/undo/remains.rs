@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
+use ridgeline_proof::Kind;
 use ridgeline_proof::testing::name;
 use ridgeline_publisher::Item;
 use serde_json::json;
@@ -13,10 +14,16 @@ use crate::common::Overlay;
 
 const ORIGINS: [&str; 3] = ["origin-0", "origin-1", "origin-2"];
 
+/// Writes the build `one` with a `game` that is too long to be packed into any shared tree.
+fn build_with_a_long_game(overlay: &Overlay) {
+    overlay.build("one");
+    fs::write(overlay.path("one/game"), "one".repeat(2 << 20)).unwrap();
+}
+
 /// It is `/studio/1`, and its file `game` shares no tree with the rest.
 fn start_with_a_held_release() -> Overlay {
     let overlay = start();
-    overlay.build("one");
+    build_with_a_long_game(&overlay);
     for step in ["publish one/game /studio/1/game", "publish one /studio/1", "retire /studio/1"] {
         overlay.line(step).succeeds();
     }
@@ -48,7 +55,8 @@ fn a_file_is_not_called_deleted_while_the_blocks_of_an_unread_release_may_have_i
 #[test]
 fn a_file_is_not_called_deleted_while_a_block_that_must_stay_has_it() {
     let (overlay, block) = (start(), "/studio/a/1/.ridgeline/block-0");
-    ["one", "outer"].into_iter().for_each(|build| overlay.build(build));
+    build_with_a_long_game(&overlay);
+    overlay.build("outer");
     overlay.line("publish one/game /studio/a/1/game").succeeds();
     overlay.line("publish one /studio/a/1").succeeds();
     overlay.line("retire /studio/a/1").succeeds();
@@ -193,4 +201,34 @@ fn deleting_by_age_takes_a_folder_of_an_old_release_that_is_held() {
     std::thread::sleep(Duration::from_secs(3));
     by_age("1s").succeeds();
     assert_eq!(overlay.names("--all --held"), ["/studio/1", "/studio/1/game"]);
+}
+
+#[test]
+fn a_file_is_not_called_deleted_while_its_release_has_packed_it_once_more() {
+    let overlay = start();
+    let kept_by = |release: &str, is_listed: bool| {
+        let leak = format!("{release}/leak");
+        overlay.publish(&leak, b"leak");
+        // It has no block, which would have it listed for another reason.
+        let mut items = Vec::from_iter(is_listed.then(|| Item::bytes(name(&leak), "leak")));
+        items.push(Item::bytes(name(release), "manifest").of_kind(Kind::Release));
+        block_on(async { overlay.studio().await.publish(items).await.unwrap() });
+        overlay.line(&format!("retire {release} --recursive")).succeeds();
+        overlay.line(&format!("retire {leak} --now")).succeeds()["bytes_kept_by"].take()
+    };
+    assert_eq!(kept_by("/studio/1", true), json!(["/studio/1"]));
+    assert_eq!(kept_by("/studio/2", false), json!([]));
+}
+
+#[test]
+fn the_origins_of_a_publishers_earlier_group_are_asked_too() {
+    let mut overlay = start();
+    overlay.add_node("origin-b", "--role origin --region region-0 --group second");
+    overlay.publish("/studio/leak", b"leak");
+    overlay.kill("origin-2").unwrap();
+    let may_be_on =
+        || overlay.line("retire /studio/leak --now").succeeds()["bytes_may_be_on"].take();
+    assert_eq!(may_be_on(), json!(["origin-2"]));
+    overlay.line("publisher set studio --group second").succeeds();
+    assert_eq!(may_be_on(), json!(["origin-2"]));
 }

@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use ridgeline_control::{Identity, LinkError};
 use ridgeline_proof::limits::{SEGMENT_BYTES, TREE_LEAVES_MAX};
-use ridgeline_proof::{Binding, Hash, KeyId, Label, Member, Name, Tables};
+use ridgeline_proof::{Binding, Hash, KeyId, Label, Member, Name, Role, Tables};
 use ridgeline_release::Manifest;
 use ridgeline_upload::{Request, Success};
 use tokio::time::timeout;
@@ -47,6 +47,17 @@ impl Origins {
             lines: Lines::default(),
             patience: PATIENCE,
         })
+    }
+
+    /// Like [`Origins::new`], with those of the groups that it may have had earlier. The tables show
+    /// only whether its account has ever changed.
+    pub fn ever_of(identity: &Identity, tables: &Tables, publisher: &Label) -> Result<Self, Error> {
+        let mut origins = Self::new(identity, tables, publisher)?;
+        if tables.publishers.get(publisher).is_some_and(|account| account.serial > 1) {
+            let is_origin = |it: &&Member| it.role == Role::Origin && !it.is_expelled();
+            origins.members = tables.members.rows().filter(is_origin).cloned().collect();
+        }
+        Ok(origins)
     }
 
     /// A release's manifest, from the first origin to give it. They keep it while it is held or
