@@ -191,13 +191,14 @@ fn an_edge_accepts_the_tickets_that_the_command_mints() {
 /// A relay behind the rig's stand-in for a network card, flooded with forged frames. It needs root.
 #[cfg(feature = "program-tests")]
 mod behind_a_card {
-    use std::io::ErrorKind;
+    use std::io::{BufRead, BufReader, ErrorKind};
     use std::process::Command;
 
     use ridgeline_traffic::attack::Sources;
     use ridgeline_traffic::cores::{Layout, Needs};
     use ridgeline_traffic::loss::Loss;
     use ridgeline_traffic::rig::{self, Options, Rig};
+    use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
     use tokio::io::AsyncReadExt;
     use tokio::runtime::Runtime;
 
@@ -382,5 +383,35 @@ mod behind_a_card {
             let lacks = metrics.sum_where("host_lacks", "what", "room to receive a flood") == 1.0;
             assert_eq!(lacks, queues == 1 || cores < 2 + WORKERS, "{queues} queues");
         }
+    }
+
+    /// What the kernel holds is sent by the core that receives acknowledgements, which a flood overruns.
+    #[test]
+    fn only_in_a_flood_is_little_left_in_the_kernel_for_a_near_http_player() {
+        const LEAST: u32 = 16 << 10;
+        let (_rig, overlay, patch) = start(&[]);
+        let edge = overlay.node("edge-0").unwrap();
+        let process = pidfd_open(Pid::from_raw(edge.pid as i32).unwrap(), PidfdFlags::empty());
+        let process = process.unwrap();
+        let left_after_download = |player: &TcpStream| {
+            let mut reader = BufReader::new(player);
+            write!(reader.get_mut(), "GET {PATCH} HTTP/1.1\r\nHost: edge\r\n\r\n").unwrap();
+            reader.by_ref().lines().take_while(|line| line.as_ref().unwrap() != "").count();
+            reader.read_exact(&mut vec![0; patch.len()]).unwrap();
+            let copy = |number| pidfd_getfd(&process, number, PidfdGetfdFlags::empty()).ok();
+            let own = Some(player.local_addr().unwrap().into());
+            let mut sockets = (0..1024).filter_map(copy).map(socket2::Socket::from);
+            sockets.find(|it| it.peer_addr().ok() == own).unwrap().tcp_notsent_lowat().unwrap()
+        };
+        // On a busy machine some players seem far or slow.
+        let (flood, mut player) = (flood(&overlay, "edge-0", &[Kind::Hellos]), None);
+        eventually("little is left", || {
+            left_after_download(player.insert(TcpStream::connect(edge.http.unwrap()).unwrap()))
+                == LEAST
+        });
+        flood.stop().unwrap();
+        eventually("more is left in peace", || {
+            left_after_download(player.as_ref().unwrap()) > LEAST
+        });
     }
 }

@@ -20,7 +20,9 @@ use tokio::net::TcpStream;
 
 use crate::connection::Connection;
 use crate::frontend::Protocol;
-use crate::limits::{LAP_TIME, QUIET_MAX, SPLICE_BYTES_MIN, TURN_BYTES_MIN, UNSENT_BYTES};
+use crate::limits::{
+    LAP_TIME, LONG_PATH, QUIET_MAX, SPLICE_BYTES_MIN, TURN_BYTES_MIN, UNSENT_BYTES,
+};
 use crate::metrics::Cut;
 use crate::pace::Pace;
 use crate::socket::{fit_to_path, widen_window};
@@ -34,8 +36,8 @@ const OFFERED_MAX: usize = RUN_BYTES / SPLICE_BYTES_MIN + 2;
 
 pub(crate) struct Sender {
     local: Rc<Local>,
-    /// Whether its round trip was known when it opened. After a SYN cookie it is not.
-    fits_path: bool,
+    /// After a SYN cookie it is not known until the connection is established.
+    round_trip: Cell<Option<Duration>>,
     stream: RefCell<TcpStream>,
     unsent_max: Cell<usize>,
     /// What the kernel was last told of that. It is raised while a piece is written.
@@ -65,7 +67,7 @@ impl Sender {
             set_retransmit_floor(&stream, RetransmitFloor::Short);
         }
         Self {
-            fits_path: fit_to_path(&stream, local.shared.relay.member().role == Role::Edge),
+            round_trip: fit_to_path(&stream, local.shared.relay.member().role == Role::Edge).into(),
             stream: stream.into(),
             unsent_max: Pace::NEW.unsent_bytes().into(),
             kernel_bound: Pace::NEW.unsent_bytes().into(),
@@ -122,8 +124,8 @@ impl Sender {
 
     /// Gives the socket the room that a download needs, once the peer has shown that it reads.
     pub fn establish(&self, is_member: bool) -> io::Result<()> {
-        if !self.fits_path {
-            fit_to_path(&*self.stream.borrow(), !is_member);
+        if self.round_trip.get().is_none() {
+            self.round_trip.set(fit_to_path(&*self.stream.borrow(), !is_member));
         }
         if !is_member {
             widen_window(&*self.stream.borrow())?;
@@ -234,14 +236,27 @@ impl Sender {
     }
 
     /// Counts a write. A peer that has yet to show that it reads is left with the least unsent.
-    fn note_written(&self, now: Time, bytes: usize, is_established: bool) {
+    fn note_written(&self, now: Time, bytes: usize, to: &Connection) {
         self.written.update(|written| written + bytes as u64);
         self.last_write.set(now);
         self.pace.borrow_mut().note_written(now, bytes);
-        let unsent = self.pace.borrow().unsent_bytes();
-        if is_established && self.unsent_max.replace(unsent) != unsent {
+        let unsent = match to.is_http.get() && self.should_spare_receiver() {
+            true => UNSENT_BYTES.start,
+            false => self.pace.borrow().unsent_bytes(),
+        };
+        if to.is_established() && self.unsent_max.replace(unsent) != unsent {
             self.follow_pace(0);
         }
+    }
+
+    /// What waits in the kernel is sent by the core that receives the next acknowledgement. In a flood
+    /// that core has no time, and stock TCP is slow to repeat the SYNs and requests that it then loses.
+    /// A far reader is paced by acknowledgements anyway, a slow one costs that core little, and where
+    /// bytes are copied the worker is what is short.
+    fn should_spare_receiver(&self) -> bool {
+        let is_near = self.round_trip.get().is_some_and(|it| it < LONG_PATH);
+        let is_fast = is_near && self.is_plain && !self.pace.borrow().is_slow();
+        is_fast && self.local.shared.filter.is_flooded()
     }
 
     /// Has the kernel hold as much unsent as suits the reader, and `extra` bytes.
@@ -369,7 +384,7 @@ impl AsyncWrite for Wire {
             connection.sender.pace.borrow_mut().note_full(now);
             return Poll::Pending;
         };
-        connection.sender.note_written(now, count, connection.is_established());
+        connection.sender.note_written(now, count, connection);
         Poll::Ready(connection.wrote(now, count).map(|()| count))
     }
 

@@ -47,9 +47,9 @@ pub(crate) fn widen_window(socket: &impl AsFd) -> io::Result<()> {
     set_window_clamp(socket, RECEIVE_BYTES)
 }
 
-/// Suits a connection to the length of its path. False if that is not known yet.
-pub(crate) fn fit_to_path(socket: &impl AsFd, is_edge: bool) -> bool {
-    let Some(round_trip) = round_trip(socket) else { return false };
+/// Suits a connection to the length of its path, and gives its round trip, if that is known yet.
+pub(crate) fn fit_to_path(socket: &impl AsFd, is_edge: bool) -> Option<Duration> {
+    let round_trip = round_trip(socket)?;
     let has_control = !is_edge && congestion::choose_for_child(socket);
     if round_trip >= LONG_PATH {
         if !has_control {
@@ -60,7 +60,7 @@ pub(crate) fn fit_to_path(socket: &impl AsFd, is_edge: bool) -> bool {
             let _ = SockRef::from(socket).set_send_buffer_size(LONG_PATH_SEND_BYTES);
         }
     }
-    true
+    Some(round_trip)
 }
 
 /// Whether setting the send buffer gives more than autotuning would. Setting it turns autotuning off,
