@@ -232,3 +232,17 @@ fn the_origins_of_a_publishers_earlier_group_are_asked_too() {
     overlay.line("publisher set studio --group second").succeeds();
     assert_eq!(may_be_on(), json!(["origin-2"]));
 }
+
+#[test]
+#[should_panic(expected = "known issue: a tree that no name has")]
+fn a_held_release_that_is_published_again_leaves_no_unfinished_upload() {
+    let overlay = start();
+    overlay.build("one");
+    for step in ["publish one /studio/1", "publish one /studio/2 --delta-from /studio/1"] {
+        overlay.line(step).succeeds();
+    }
+    overlay.line("retire /studio/2").succeeds();
+    overlay.line("publish one /studio/2").succeeds();
+    let account = overlay.account();
+    assert_eq!(account["unfinished_bytes"], 0, "known issue: a tree that no name has");
+}
