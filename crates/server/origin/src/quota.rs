@@ -15,7 +15,7 @@ use crate::Replica;
 use crate::limits::{DROPPED_QUOTAS_MAX, REVIEW_BATCH, UNFINISHED_TREES_MAX};
 use crate::store::{Purpose, TreeRow};
 
-/// By publisher, the bytes that have arrived and that the index does not count yet.
+/// By publisher, the bytes that have been admitted and that the index does not count yet.
 pub type Unsynced = Mutex<HashMap<Label, u64>>;
 
 /// Counts bytes against a quota until it is dropped.
@@ -32,21 +32,18 @@ impl Drop for Charge {
 }
 
 impl Replica {
-    /// Counts bytes that are on their way to the disk.
-    pub fn charge(&self, publisher: Label, bytes: u64) -> Charge {
-        *self.unsynced.lock().entry(publisher.clone()).or_default() += bytes;
-        Charge { replica: self.clone(), publisher, bytes }
-    }
-
-    /// Checks that the publisher may add so many trees, with so many bytes that are not here yet.
+    /// Checks that the publisher may add so many trees, with so many bytes that are not here yet. Of those,
+    /// `sent` are on their way, and count from now on.
     pub fn check_quota(
         &self,
         account: &Publisher,
         key: &GrantedKey,
         trees: u64,
-        wanted: u64,
-    ) -> Result<(), Refused> {
-        let unsynced = self.unsynced.lock().get(&account.name).copied().unwrap_or(0);
+        (wanted, sent): (u64, u64),
+    ) -> Result<Charge, Refused> {
+        // Held throughout, so that two uploads cannot take the same room.
+        let mut all = self.unsynced.lock();
+        let unsynced = all.entry(account.name.clone()).or_default();
         let usage = self.store.summary().usage_of(&account.name);
         let Stored { live_bytes, unfinished_bytes, held_bytes: held } = usage.stored();
         let (limits, share) = match key.folder() {
@@ -54,7 +51,7 @@ impl Replica {
             None => (Quota::of(account), 1),
         };
         let quota = limits.live.bytes;
-        let used = limits.counted_bytes(live_bytes + unfinished_bytes + unsynced, held);
+        let used = limits.counted_bytes(live_bytes + unfinished_bytes + *unsynced, held);
         if used.saturating_add(wanted) > quota {
             return Err(Refused::OverQuota { quota, used, wanted });
         }
@@ -64,7 +61,9 @@ impl Replica {
         let fits = trees.saturating_add_signed(usage.unfinished_trees)
             <= UNFINISHED_TREES_MAX / share
             && usage.bytes(Purpose::Dropped) <= quota.saturating_mul(DROPPED_QUOTAS_MAX);
-        fits.then_some(()).ok_or(Refused::TooManyUnfinished)
+        fits.then_some(()).ok_or(Refused::TooManyUnfinished)?;
+        *unsynced += sent;
+        Ok(Charge { replica: self.clone(), publisher: account.name.clone(), bytes: sent })
     }
 
     /// Keeps the gauges of how full the quotas are current.

@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::limits::{REPLIES_PENDING_MAX, REVOKED_LINK_TIME, WORKING_INTERVAL};
 use crate::pins::{may_use, pin_those_here};
+use crate::quota::Charge;
 use crate::store::{Arrival, Flaw, Incoming, Pin, TreeRow};
 use crate::{Replica, questions, seal, transfer};
 
@@ -168,13 +169,14 @@ impl Session<'_> {
     }
 
     async fn weigh(&self, trees: u64, bytes: u64) -> Reply {
-        self.check_quota(trees, bytes).await?;
+        self.check_quota(trees, (bytes, 0)).await?;
         self.replica.store.check_room(bytes).map(|()| Success::Done).map_err(disk)
     }
 
-    async fn check_quota(&self, trees: u64, bytes: u64) -> Result<(), Refused> {
-        if self.replica.check_quota(&self.authorize().await?, &self.key, trees, bytes).is_ok() {
-            return Ok(());
+    async fn check_quota(&self, trees: u64, bytes: (u64, u64)) -> Result<Charge, Refused> {
+        let account = self.authorize().await?;
+        if let Ok(charge) = self.replica.check_quota(&account, &self.key, trees, bytes) {
+            return Ok(charge);
         }
         // The quota may just have been raised, or names retired.
         self.replica.catch_up().await?;
@@ -183,8 +185,8 @@ impl Session<'_> {
 
     async fn put(&mut self, put: Put) -> Result<Pending, LinkError> {
         let (root, bytes) = (put.root, put.sent.ranges.bytes() as usize);
-        let pin = match self.allow_put(&put).await {
-            Ok(pin) => pin,
+        let (pin, charge) = match self.allow_put(&put).await {
+            Ok(allowed) => allowed,
             Err(refused) => {
                 // Closing with bytes unread would reset the link, and the refusal with it.
                 transfer::receive(&mut self.reader, bytes, |_| Ok(())).await?;
@@ -206,7 +208,6 @@ impl Session<'_> {
         };
         transfer::receive(&mut self.reader, bytes, take).await?;
         self.replica.metrics.origin_bytes_uploaded.inc_by(bytes as u64);
-        let charge = self.replica.charge(self.key.publisher().clone(), bytes as u64);
         let written = self.replica.blocking(move |replica| {
             let _room = room;
             let record = replica.assemble(incoming).map_err(disk)?.map_err(|flaw| match flaw {
@@ -224,12 +225,13 @@ impl Session<'_> {
         Ok(async { stored.await.unwrap_or(Err(Refused::Unavailable)) }.boxed())
     }
 
-    async fn allow_put(&self, put: &Put) -> Result<Pin, Refused> {
+    async fn allow_put(&self, put: &Put) -> Result<(Pin, Charge), Refused> {
         if !put.layout.runs().iter().all(|run| self.key.may_sign(&run.name)) {
             return Err(Refused::NotAllowed);
         }
-        self.check_quota(1, put.sent.ranges.bytes().into()).await?;
-        self.pin()
+        let bytes = put.sent.ranges.bytes().into();
+        let charge = self.check_quota(1, (bytes, bytes)).await?;
+        Ok((self.pin()?, charge))
     }
 
     async fn seal(&mut self, bindings: Vec<Binding>) -> Reply {

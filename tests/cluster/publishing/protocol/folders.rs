@@ -5,6 +5,7 @@ use ridgeline_upload::Offered;
 use ridgeline_upload::limits::TREE_BYTES_MAX;
 
 use super::*;
+use crate::common::eventually;
 
 impl Overlay {
     fn add_folder_key(&self, folder: &str) -> PublisherKey {
@@ -14,16 +15,38 @@ impl Overlay {
     }
 }
 
+fn full_tree_in(folder: &str) -> Put {
+    let (name, length) = (name(&format!("{folder}/a")), TREE_BYTES_MAX as u64);
+    let (kind, digest) = (Kind::File, Hash::ZERO);
+    let run = Run { name, kind, length, digest, first: 0, count: segment_count(length) };
+    let layout = Layout::try_from(vec![run]).unwrap();
+    let sketch = Sketch::new(&layout, &layout.hash_payloads(&vec![0; TREE_BYTES_MAX]));
+    Put { root: Hash::ZERO, layout, sent: Need::whole(sketch.bytes()), sketch }
+}
+
+#[test]
+fn a_tree_counts_against_the_quota_for_as_long_as_it_is_on_its_way() {
+    let overlay = start(&[]);
+    overlay.line(&format!("publisher set studio --quota-bytes {}", 3 * TREE_BYTES_MAX)).succeeds();
+    let (key, runtime) =
+        (overlay.add_folder_key("/studio/replays"), tokio::runtime::Runtime::new());
+    let open = || Raw::open_with(&overlay, key.clone(), "origin-0", UploadId(random_bytes()));
+    let runtime = runtime.unwrap();
+    let [mut first, mut second] = [(); 2].map(|()| runtime.block_on(open()));
+    let weigh = Request::Weigh { trees: 1, bytes: TREE_BYTES_MAX as u64 };
+    let mut has_room = || runtime.block_on(second.call(weigh.clone())).is_ok();
+    assert!(has_room());
+    runtime.block_on(first.link.send(&Request::Put(full_tree_in("/studio/replays")))).unwrap();
+    eventually("the room is taken", || !has_room());
+    drop(first);
+    eventually("it is free again", has_room);
+}
+
 #[test]
 fn keys_for_folders_that_send_slowly_hold_up_neither_the_game_nor_another_folder() {
     let overlay = start(&[]);
     let stall = async |folder: &str| {
-        let (key, length) = (overlay.add_folder_key(folder), TREE_BYTES_MAX as u64);
-        let (name, kind, digest) = (name(&format!("{folder}/a")), Kind::File, Hash::ZERO);
-        let run = Run { name, kind, length, digest, first: 0, count: segment_count(length) };
-        let layout = Layout::try_from(vec![run]).unwrap();
-        let sketch = Sketch::new(&layout, &layout.hash_payloads(&vec![0; TREE_BYTES_MAX]));
-        let put = Put { root: Hash::ZERO, layout, sent: Need::whole(sketch.bytes()), sketch };
+        let (key, put) = (overlay.add_folder_key(folder), full_tree_in(folder));
         let mut links = Vec::new();
         for _ in 0..5 {
             let upload = UploadId(random_bytes());

@@ -1,0 +1,15 @@
+# Concurrent uploads passed the quota
+
+**How it showed.** With a quota of 10 MB, a folder's key published twelve replays at once. The account ended at up to 9.8 MB, where that key may fill half,
+and the studio's next publish was refused.
+
+**Cause.** An origin checked a tree against the quota when it was announced, but counted it only once it had arrived.
+
+**Fix.** It counts from the check on, and the two are one step.
+
+**Test.** `a_tree_counts_against_the_quota_for_as_long_as_it_is_on_its_way`.
+
+**Cost.** A tree on a dead link counts until that link times out. Each origin still decides alone, and a commit needs only a majority. So uploads that race for
+the last room can together take up to one and a half times that room in a group of three, and five thirds in one of five.
+
+Found by: a tester of plain use.
