@@ -6,11 +6,13 @@ four runs of six the origins deleted the second publish's bytes, which they shou
 **Cause.** An origin read the purge only after the new upload had pinned the tree, and never read the commit. At a new era it spared
 unfinished uploads, but not trees that it had marked as dropped.
 
-**Fix.** It spares every tree that has a pin and no name.
+**Fix.** It notes in memory the trees that were dropped before its index had been level since their last pin (`store/doubts.rs`), and spares those.
 
-**Tests.** `a_dropped_tree_that_an_upload_pins_is_spared_when_an_era_begins`, and on real processes
-`a_publisher_that_comes_back_to_a_group_keeps_what_it_publishes_again`.
+The first version spared every tree with a pin and no name. A commit releases no pin, so a recovery then undid every purge of its last four seconds.
 
-**Cost.** What was purged in the last few seconds before the registry was lost is kept for the hold.
+**Tests.** `an_end_is_in_doubt_only_if_the_index_was_not_level_since_the_pin`, and on real processes
+`a_publisher_that_comes_back_to_a_group_keeps_what_it_publishes_again` and `a_recovery_undoes_no_purge_that_the_collector_had_yet_to_carry_out`.
+
+**Cost.** What was purged within a second of its upload, seconds before the registry was lost, is kept for the hold. An origin that restarts just then forgets its doubts.
 
 Found by: the test of another fix.

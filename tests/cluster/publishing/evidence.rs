@@ -141,6 +141,22 @@ fn a_restore_does_not_make_an_old_purge_delete_what_was_published_again() {
 }
 
 #[test]
+fn a_recovery_undoes_no_purge_that_the_collector_had_yet_to_carry_out() {
+    let mut overlay = start(&[hold_for(3600)]);
+    overlay.publish("/studio/leak", b"leaked");
+    overlay.settle(&ORIGINS, 1);
+    // Each origin then has a view from after the upload, and has time to index it.
+    overlay.line("publisher list").succeeds();
+    sleep(Duration::from_secs(3));
+    overlay.line("retire /studio/leak --now").succeeds();
+    overlay.kill("registry-0").unwrap();
+    let file = overlay.node("registry-0").unwrap().command[2].clone();
+    overlay.ridgeline(&["registry", "recover", &file, "--force"]).succeeds();
+    overlay.revive("registry-0");
+    overlay.settle(&ORIGINS, 0);
+}
+
+#[test]
 fn an_old_purge_spares_a_tree_whose_commit_an_origin_had_yet_to_read_at_the_restore() {
     let mut overlay = start(&[hold_for(3600)]);
     overlay.publish("/studio/back", b"back");

@@ -30,10 +30,15 @@ pub async fn run(replica: &Replica) -> Infallible {
             salvage(replica).await;
         }
         let view = replica.follower.view();
+        let known = view.as_ref().map(|view| (view.bulletin.catalogue, view.drawn));
         let stepped = match view {
             Some(view) if era != Some(view.bulletin.era) => {
                 let Bulletin { era: new, catalogue, .. } = view.bulletin;
-                let enter = move |edit: &mut Edit| edit.enter_era(new, catalogue.size).map(drop);
+                let doubted = era.map(|_| replica.store.summary().doubts.roots());
+                let enter = move |edit: &mut Edit| {
+                    doubted.into_iter().flatten().try_for_each(|root| edit.spare(root))?;
+                    edit.enter_era(new, catalogue.size).map(drop)
+                };
                 let entered = replica.blocking(move |replica| replica.store.change(enter)).await;
                 entered.inspect(|()| era = Some(new)).map(|()| true)
             }
@@ -43,6 +48,9 @@ pub async fn run(replica: &Replica) -> Infallible {
             }
             _ => Ok(false),
         };
+        if let Some((_, drawn)) = known.filter(|(head, _)| *head == replica.indexed()) {
+            replica.store.summary().doubts.settle(drawn);
+        }
         replica.follower.keep_entries_from(replica.indexed().size);
         replica.update_gauges();
         match stepped {

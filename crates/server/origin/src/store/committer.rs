@@ -91,6 +91,7 @@ fn publish(shared: &Shared, changes: Changes) -> Vec<Extent> {
     summary.generation += u64::from(changes.is_rewound);
     for (root, before, after) in changes.rows {
         summary.missing.change(root, (before.as_ref(), after.as_ref()), indexed);
+        summary.doubts.change(root, (before.as_ref(), after.as_ref()), now.counting_pauses());
         before.iter().for_each(|row| summary.remove(root, row));
         after.iter().for_each(|row| summary.add(root, row, now));
         let extents = |row: Option<TreeRow>| -> Vec<_> {

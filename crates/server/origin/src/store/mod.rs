@@ -14,6 +14,7 @@ mod blocks;
 mod check;
 mod committer;
 mod coverage;
+mod doubts;
 #[cfg(feature = "testing")]
 pub mod fuzzing;
 mod index;

@@ -8,6 +8,7 @@ use ridgeline_proof::{Hash, Label, Time};
 use ridgeline_upload::Stored;
 
 use super::coverage::Coverage;
+use super::doubts::Doubts;
 use super::missing::Missing;
 use super::row::{Purpose, TreeRow};
 
@@ -48,6 +49,8 @@ pub struct Summary {
     pub trees: i64,
     /// Trees that names need, and of which there is no good copy.
     pub missing: Missing,
+    /// Dropped trees that a restore of the registry must spare.
+    pub doubts: Doubts,
     /// Good copies in the first record format.
     pub old: BTreeSet<Hash>,
     /// Trees for the collector to look at, and when each last changed or the store was opened.
@@ -59,8 +62,8 @@ pub struct Summary {
 
 impl Summary {
     pub(super) fn new(cursor: Head) -> Self {
-        let (missing, old, to_review, usage, used) = Default::default();
-        Self { generation: 0, cursor, trees: 0, missing, old, to_review, usage, used }
+        let (missing, doubts, old, to_review, usage, used) = Default::default();
+        Self { generation: 0, cursor, trees: 0, missing, doubts, old, to_review, usage, used }
     }
 
     /// `anew`, as the successor of `old`. An index that has lost nothing stays in its generation.

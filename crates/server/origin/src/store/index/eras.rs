@@ -12,7 +12,7 @@ use ridgeline_proof::Hash;
 use ridgeline_proof::era::FOUNDINGS;
 
 use super::{Edit, Indexed, corrupt};
-use crate::store::row::TreeRow;
+use crate::store::row::{Purpose, TreeRow};
 
 /// The era that the index follows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,16 +46,20 @@ impl Edit<'_> {
                 self.taken_up.insert(&root.0, cursor.size)?;
             }
         } else {
-            // Their commits may be among the entries that were never read, also after an end that was.
-            for root in self.roots_where(|it| !it.is_needed() && !it.pins.is_empty())? {
-                self.taken_up.remove(&root.0)?;
-                self.update(root, |row| row.iter_mut().for_each(TreeRow::spare))?;
-            }
+            let is_upload =
+                |it: &TreeRow| it.purpose() == Purpose::Unfinished && !it.pins.is_empty();
+            self.roots_where(is_upload)?.into_iter().try_for_each(|root| self.spare(root))?;
         }
         let heard_at = if is_first { 0 } else { size };
         self.own_cursor.insert((), &cursor.root.0)?;
         self.era.insert((), (number, heard_at))?;
         Ok(Era { number, heard_at })
+    }
+
+    /// Keeps a tree whose commit may be among the entries of the last era that were never read.
+    pub fn spare(&mut self, root: Hash) -> Indexed<()> {
+        self.taken_up.remove(&root.0)?;
+        self.update(root, |row| row.iter_mut().for_each(TreeRow::spare))
     }
 
     /// Notes that the entry at `place` gave a name this tree, which has a row.
@@ -99,7 +103,7 @@ mod tests {
 
     /// The origin read an old purge only after a new upload had pinned the tree, and never its commit.
     #[test]
-    fn a_dropped_tree_that_an_upload_pins_is_spared_when_an_era_begins() {
+    fn a_dropped_tree_that_is_spared_is_not_ended_again_by_the_old_purge() {
         let (folder, root) = (tempfile::tempdir().unwrap(), Hash::of(b"tree"));
         let index = Index::closed(&folder.path().join("index.redb"));
         index.reopen(None, |_| Ok(())).unwrap();
@@ -109,6 +113,7 @@ mod tests {
             let dropped = TreeRow { dropped: true, pins, ..TreeRow::new(label("a")) };
             edit.update(root, |row| *row = Some(dropped))?;
             edit.take_up(era, &root, 0)?;
+            edit.spare(root)?;
             let era = edit.enter_era(FOUNDINGS.end, 2)?;
             assert!(!edit.is_news(era, &root, 1)?);
             Ok(())
