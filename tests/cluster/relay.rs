@@ -414,7 +414,9 @@ fn what_was_guessed_for_a_player_is_not_fetched_once_it_has_left() {
     let overlay = start(|plan| plan.cores = 1);
     overlay.publish("/studio/patch", &noise(1, 8 * MIB));
     overlay.publish("/studio/later", b"later");
-    assert_eq!(overlay.curl("edge-0", "/studio/later", &["--head"]).0, 200);
+    // On a slow machine a visit that takes no content puts its network in debt, and nothing is guessed for that.
+    let from_elsewhere = ["--head", "--interface", "127.9.0.1"];
+    assert_eq!(overlay.curl("edge-0", "/studio/later", &from_elsewhere).0, 200);
     overlay.pause("core-0").unwrap();
     let mut player = TcpStream::connect(overlay.node("edge-0").unwrap().http.unwrap()).unwrap();
     player.write_all(b"GET /studio/patch HTTP/1.1\r\nHost: edge\r\n\r\n").unwrap();
