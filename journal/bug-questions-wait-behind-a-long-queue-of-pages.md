@@ -16,6 +16,8 @@ not look like a queue. It is the parent that must be upgraded.
 **Cost.** A link's first long page takes up to seven round trips, as TCP's slow start does. A line that has suddenly become much slower
 still gets one page at once. At 400 ms with 2% loss and CUBIC, an edge copied 3,000 long names in 17-38 s, and
 before in 21-37 s (ten times each).
+It also yields to a queue that other traffic keeps full, down to 8-16 KiB a round trip. Behind one of a second at 20 Mbit/s, 18,000 names took 69 and 75 s,
+and before 30 and 60 s. Allowing for that queue would let two such links take each other's for it, and fill the line again.
 
 **Tried.** Opening a relay's own two links beforehand mended only its questions. Smaller pages were not built: only their time would
 tell a slow line from a far and lossy one, which needs large pages, and most of them would be late and be asked of a second parent.
