@@ -32,13 +32,15 @@ fn bench(workers: usize, receive_cores: usize, options: &str) -> Value {
     Outcome::of(Command::new(BINARY).args(line.split_whitespace())).succeeds()
 }
 
-fn may_miss_the_promise(report: &Value) {
+fn assert_the_promise(report: &Value) {
     let kept = report["percent_kept"].as_f64().unwrap();
     let failed = report["flooded"]["failed"].as_u64().unwrap();
-    may_fail("known issue: the flood", || {
-        assert!(kept >= 70.0, "known issue: the flood leaves {kept:.0}%");
-        assert_eq!(failed, 0, "known issue: the flood fails downloads");
-    });
+    assert!(kept >= 70.0, "known issue: the flood leaves {kept:.0}%");
+    assert_eq!(failed, 0, "known issue: the flood fails downloads");
+}
+
+fn may_miss_the_promise(report: &Value) {
+    may_fail("known issue: the flood", || assert_the_promise(report));
 }
 
 /// It has held in every run on an idle machine.
@@ -61,6 +63,22 @@ fn no_download_of_a_crowd_fails() {
     ));
 }
 
+/// Each row runs only if those before it have held.
+#[test]
+fn three_workers_on_four_cores_keep_70_percent() {
+    let real = "--real-players --players 100 --files 128 --skew 0 --cache cold";
+    may_fail("known issue: the flood", || {
+        for players in [WARM, COLD, real] {
+            assert_the_promise(&bench(3, 1, players));
+        }
+    });
+}
+
+#[test]
+fn one_worker_keeps_70_percent_when_bots_arrive_from_16384_networks() {
+    may_miss_the_promise(&bench(1, 1, &format!("{WARM} --attack scattered=20000")));
+}
+
 #[test]
 fn a_flooded_core_keeps_70_percent() {
     may_miss_the_promise(&bench(1, 1, &format!("{WARM} --target core")));
@@ -78,7 +96,10 @@ fn an_edge_keeps_70_percent_under_many_kinds_of_attack_at_once() {
         kinds.split(' ').map(move |kind| format!(" --attack {kind}={rate}"))
     };
     let attacks = String::from_iter(rates.into_iter().flat_map(attack));
-    may_miss_the_promise(&bench(1, 1, &format!("{WARM}{attacks}")));
+    may_fail("known issue: the flood", || {
+        assert_the_promise(&bench(2, 2, &format!("{WARM}{attacks} --as-installed")));
+        assert_the_promise(&bench(1, 1, &format!("{WARM}{attacks}")));
+    });
 }
 
 #[test]
@@ -92,6 +113,11 @@ fn a_cold_edge_keeps_70_percent() {
         );
     });
     may_miss_the_promise(&report);
+}
+
+#[test]
+fn a_cold_edge_keeps_70_percent_by_plain_http() {
+    may_miss_the_promise(&bench(2, 2, &format!("{COLD} --as-installed --via plain-http")));
 }
 
 /// Making the forgers' links is what takes time, and a trial is timed from the flood's start.
