@@ -29,8 +29,41 @@ bursts. A wait for a turn, of up to 3.75 s, counts against the same 5 s. The fil
 **Tried:** an edge cannot make a peer send again, so only less loss helps. In a profile the filter is a fifth of a receive core, with the first touch of each frame, so no
 change to it makes room. Three queues on four cores failed 346 and 699, and halved goodput or worse. Without the rig's pauses of 50 ms, 1,121 failed.
 
-**Fix, in part:** hosts with five cores or more now leave three to receive.
+A second look found two more causes. Honest players' TCP is a third of a receive core, and a part of that is sending what waits in sockets. And the row's first 5,000
+players nearly all connect in one instant, as the flood begins. A capture showed 45% of their SYNs lost, and 42-64% of the repeats, which come in bursts too. The later
+ones, who arrive evenly, lost 15-22%. A queue of 256 frames cannot hold such a burst.
 
-**Open:** `no_download_of_a_crowd_fails`. Left to try: a shorter wait for a turn during a flood, four receive cores, and a real card, whose frames cost far less.
+| Tried, in single runs | MB/s in the flood | Failed |
+|---|--:|--:|
+| Nothing | 12,100; 12,300 | 1,095; 2,011 |
+| A wait for a turn of at most 0.75 s; 0.3 s | 10,700; 8,300 | 2,201; 2,094 |
+| No short floor for the edge's own time-outs | 12,300 | 706 |
+| Acknowledgements thinned to three a window; and no short floor | 14,200; 14,600 | 1,376; 1,709 |
+| [All honest packets handed to the workers' cores](../experiments/helper-cores) | 5,300 | 0 |
+| At most 64 KiB unsent in a socket | 13,700 | 426 |
+| 16 KiB | 12,000; 12,700 | 631; 199 |
+| 4 KiB | 13,600 | 580 |
+
+Shorter turns mean more last acknowledgements to lose. Thinning passed nearly as many as before, since on a short path nearly each is the last.
+
+**Fix, in part:** hosts with five cores or more leave three to receive. And in a flood, a near and fast plain HTTP reader has only 16 KiB unsent, so that its worker does the
+sending. Our own client gained nothing by that, and keeps its allowance. In turn with the commit before, on four cores unless stated:
+
+| Plain HTTP | Before: kept, % | MB/s | Failed | After: kept | MB/s | Failed |
+|---|--:|--:|--:|--:|--:|--:|
+| Crowd | 73; 86; 80 | 10,900-13,800 | 1,266; 2,657; 2,292 | 68; 78; 90 | 10,900-13,000 | 1,233; 852; 647 |
+| Warm | 68; 63; 71 | 11,500-11,600 | 2; 0; 1 | 73; 91; 80 | 11,700-12,700 | 1; 0; 0 |
+| Cold | 74; 41; 37 | 340-380 | 1; 3; 2 | 55; 47; 31 | 310-450 | 0; 1; 1 |
+| Crowd, six cores | 87; 79; 90 | 17,200-19,500 | 5; 3; 0 | 90; 81; 77 | 17,100-17,700 | 1; 4; 5 |
+| Warm, a flood of 100,000 | 93; 87; 90 | 13,600-14,800 | 0 | 80; 69; 86 | 13,300-13,700 | 0 |
+
+Peace, which the change does not touch, moved from 13,900 to 19,200 MB/s in the warm rows, so MB/s says more than the share.
+
+**Test:** `only_in_a_flood_is_little_left_in_the_kernel_for_a_near_http_player`.
+
+**Cost:** where a flood does not overrun the receive cores, the workers take on that sending for nothing. The last two rows' medians are 6% and 1% lower.
+
+**Open:** `no_download_of_a_crowd_fails`. The flood takes about 1.5 of the four cores, and 12 GB/s takes 2.6 more. So on this rig they can lose few packets or keep 70%, and
+not both. Left to try: four receive cores, and a real card, whose frames cost far less.
 
 Found by: the audit of 0.3.0.

@@ -12,8 +12,8 @@ That left 42-76%, with the worker idle: when an ask or an acknowledgement is los
 now nudges a silent parent, under the congestion control that loss does not slow. Six runs then kept 64-83%. With the options of Linux 6.15 turned off, one run each kept 22% without nudges, 24% with nudges
 under BBR, whose window closes, and 68% with both.
 
-**Test:** `a_node_that_refused_its_first_caller_still_answers_a_flood_with_cookies`, and `a_silent_parent_is_nudged_long_before_a_time_out_but_only_while_packets_are_lost`. Neither
-covers the node's own calls.
+**Test:** `a_node_that_refused_its_first_caller_still_answers_a_flood_with_cookies`, and `a_silent_parent_is_nudged_long_before_a_time_out_but_only_while_packets_are_lost`. For a node's
+own calls: `a_core_tries_a_cookie_again_as_soon_as_it_has_refused_the_caller_who_had_one` and `an_edge_whose_packets_are_lost_nudges_its_core_under_a_control_that_loss_does_not_slow`.
 
 **Cost:** up to a small packet each millisecond on a lossy connection that waits.
 
