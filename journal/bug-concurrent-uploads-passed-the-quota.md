@@ -10,6 +10,8 @@ and the studio's next publish was refused.
 **Test.** `a_tree_counts_against_the_quota_for_as_long_as_it_is_on_its_way`.
 
 **Cost.** A tree on a dead link counts until that link times out. Each origin still decides alone, and a commit needs only a majority. So uploads that race for
-the last room can together take up to one and a half times that room in a group of three, and five thirds in one of five.
+the last room can together take up to one and a half times that room in a group of three, and five thirds in one of five
+(`uploads_that_race_for_the_last_room_take_no_more_than_there_is`, expected to fail). An origin also keeps what it admitted of an upload that lost, as unfinished.
+Only the registry could decide for all, and it does not know which bytes trees share. That was not tried.
 
 Found by: a tester of plain use.

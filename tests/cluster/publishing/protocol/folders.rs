@@ -43,6 +43,26 @@ fn a_tree_counts_against_the_quota_for_as_long_as_it_is_on_its_way() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: each origin gives out the last room by itself")]
+fn uploads_that_race_for_the_last_room_take_no_more_than_there_is() {
+    let overlay = start(&[]);
+    overlay.line(&format!("publisher set studio --quota-bytes {}", 4 * BYTES.len())).succeeds();
+    let key = overlay.add_folder_key("/studio/replays");
+    let (mut stored, path) = (0, |number| format!("/studio/replays/{number}"));
+    for (number, left_out) in ORIGINS.iter().enumerate() {
+        let is_stored = async |origin: &&str| {
+            let mut raw =
+                Raw::open_with(&overlay, key.clone(), origin, UploadId(random_bytes())).await;
+            let tree = raw.tree(&path(number), Hash::of(BYTES));
+            raw.put(&tree, BYTES).await.is_ok()
+        };
+        let mut majority = ORIGINS.iter().filter(|id| *id != left_out);
+        stored += usize::from(majority.all(|origin| block_on(is_stored(origin))));
+    }
+    assert!(stored <= 2, "known issue: each origin gives out the last room by itself");
+}
+
+#[test]
 fn keys_for_folders_that_send_slowly_hold_up_neither_the_game_nor_another_folder() {
     let overlay = start(&[]);
     let stall = async |folder: &str| {
