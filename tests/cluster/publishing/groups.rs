@@ -70,8 +70,11 @@ fn a_publisher_that_comes_back_to_a_group_keeps_what_it_publishes_again() {
     overlay.publish("/studio/back", b"back");
     overlay.settle(&ORIGINS, 1);
 
-    // The old binding, made in the other group, says nothing of a publish that the restore has lost.
+    // No binding in the other group, old or new, says anything of a publish that the restore has lost.
     overlay.restore_registry();
+    ORIGINS.iter().for_each(|id| overlay.wait_until_healthy(id).unwrap());
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    overlay.publish("/studio/back", b"back");
     std::thread::sleep(TIME_TO_COLLECT);
     overlay.settle(&ORIGINS, 1);
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use ridgeline_follower::{Catalogue, View};
 use ridgeline_proof::catalogue::{self, Entry, Head};
 use ridgeline_proof::merkle::Frontier;
-use ridgeline_proof::{Binding, Bulletin, Hash, Label, Name, UploadId, codec, lab};
+use ridgeline_proof::{Binding, Bulletin, Hash, Label, Name, UploadId, codec, era, lab};
 use ridgeline_upload::Refused;
 use tokio::time::{sleep, timeout};
 
@@ -154,6 +154,8 @@ struct Tally {
     /// The places of the last entries that ended a binding of it, and that began one where none was.
     ended_at: Option<u64>,
     begun_at: Option<u64>,
+    /// Whether any of those is known to be of this group.
+    is_own: bool,
 }
 
 /// The sum of consecutive entries.
@@ -231,16 +233,18 @@ impl Batch {
     /// A `change` of zero is for a binding that begins and ends here.
     fn count(&mut self, position: u64, binding: &Binding, place: NamePlace, change: i32) {
         for tree in &binding.trees {
-            let (ended_at, begun_at) = Default::default();
+            let (ended_at, begun_at, is_own) = Default::default();
             let new = || Tally {
                 publisher: binding.name.publisher(),
                 names: 0,
                 holds: 0,
                 ended_at,
                 begun_at,
+                is_own,
             };
             let tally = self.trees.entry(tree.root).or_insert_with(new);
             *if place.hold.is_some() { &mut tally.holds } else { &mut tally.names } += change;
+            tally.is_own |= change != 0;
             if change <= 0 {
                 tally.ended_at = Some(position);
             } else if tally.ended_at != Some(position) {
@@ -264,11 +268,17 @@ impl Batch {
         let era = edit.enter_era(bulletin.era, bulletin.catalogue.size)?;
         self.names.iter().try_for_each(|(name, place)| edit.place_name(name, *place, now))?;
         self.aborted.iter().try_for_each(|upload| edit.abort(upload))?;
-        for (root, Tally { publisher, names, holds, ended_at, begun_at }) in self.trees {
+        for (root, Tally { publisher, names, holds, ended_at, begun_at, is_own }) in self.trees {
             // After a restore, an old end is read again without the publish that came after it.
             let is_news = ended_at.map_or(Ok(true), |at| edit.is_news(era, &root, at))?;
             let mut place = None;
             edit.update(root, |slot| {
+                // Another backup may list a tree that a restore has spared, though it is live elsewhere now.
+                let may_be_spared = era::replaces(bulletin.era, 0)
+                    && !slot.as_ref().is_some_and(TreeRow::is_only_an_upload);
+                if !is_own && may_be_spared {
+                    return;
+                }
                 let mut row = slot.take().unwrap_or_else(|| TreeRow::new(publisher));
                 row.names = row.names.saturating_add_signed(names);
                 row.holds = row.holds.saturating_add_signed(holds);
