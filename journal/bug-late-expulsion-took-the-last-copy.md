@@ -7,7 +7,8 @@ acknowledged on their receipts. `overlay sync` then expelled them all and exited
 
 **Fix.** They send origins' expulsions last, so that their successors are admitted and can copy. One that is not in force is then checked as
 `expel` checks it, against the origins that stay. If it fails, it is held back, and the command exits 5. `submit` sends no earlier
-record of such an origin: at first it did, and so could admit a stolen one whose expulsion it then held back.
+record of such an origin: at first it did, and so could admit a stolen one whose expulsion it then held back. Then it sent none at all, which left a
+replaced key in force. An origin that is admitted anyway now gets them (`an_origin_whose_expulsion_is_held_back_still_loses_its_replaced_key`).
 
 Having an expelled origin refuse uploads for good would not do, since it may never hear of its expulsion.
 

@@ -312,7 +312,8 @@ fn deliver(files: &[PathBuf], node: &Path, force: bool, context: &Context) -> Re
     context.block_on(outbox.deliver(|it| it.is_none_or(is_first)).map(Ok))?;
     if let Some(client) = outbox.client().filter(|_| !late.is_empty() && !force) {
         let checked = Held::among(&late, &client, context).and_then(|held| {
-            let is_due = |it: &Member| is_origins_expulsion(it) && !held.contains(&it.id);
+            // One that stays for now must not keep a key that was replaced.
+            let is_due = |it: &Member| is_leaving(it) && it.is_expelled() != held.contains(&it.id);
             context.block_on(outbox.deliver(|it| it.is_some_and(is_due)).map(Ok))?;
             held.check_none("overlay submit FILE --force")
         });

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use ridgeline_client::{Client, Config};
 use ridgeline_config::file;
 
 use super::start;
@@ -100,4 +101,22 @@ fn no_origin_is_admitted_by_an_old_file_if_a_later_one_expels_it() {
     // So no origin could show that it is whole.
     overlay.kill("origin-0").unwrap();
     assert_eq!(submit_all(&overlay).succeeds()["changes"], 1);
+}
+
+#[test]
+fn an_origin_whose_expulsion_is_held_back_still_loses_its_replaced_key() {
+    let overlay = start([1, 1, 1, 1]);
+    let client = Client::new(Config::of(overlay.config()).unwrap()).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let origin = || {
+        let members = runtime.block_on(client.members()).unwrap();
+        members.into_iter().find(|it| it.id.as_str() == "origin-0").unwrap()
+    };
+    let before = origin();
+    overlay.take_the_root_key_offline();
+    overlay.line("overlay rotate origin-0 --force").succeeds();
+    overlay.line("overlay expel origin-0 --force").succeeds();
+    submit_all(&overlay).fails_with(5);
+    let after = origin();
+    assert!(!after.is_expelled() && after.key != before.key, "{after:?}");
 }
