@@ -43,10 +43,23 @@ pub(crate) struct Connection {
     has_asked: Cell<bool>,
     /// When it opened, until it has made a valid request or been counted as silent.
     silent_since: Cell<Option<Time>>,
-    metrics: PortMetrics,
     /// Whether its session may run without a turn.
     may_start: Cell<bool>,
+    /// It comes after `sender`, so that a cut is counted only once the socket is closed.
+    tally: Tally,
+}
+
+struct Tally {
+    port: PortMetrics,
     cut: Cell<Option<Cut>>,
+}
+
+impl Drop for Tally {
+    fn drop(&mut self) {
+        if let Some(reason) = self.cut.get() {
+            self.port.cut(reason);
+        }
+    }
 }
 
 impl Connection {
@@ -71,9 +84,8 @@ impl Connection {
             opened_at: now,
             has_asked: false.into(),
             silent_since: Some(now).into(),
-            metrics,
             may_start: matches!(protocol, Protocol::Asks).into(),
-            cut: Cell::new(None),
+            tally: Tally { port: metrics, cut: Cell::new(None) },
             local,
         }
     }
@@ -176,7 +188,7 @@ impl Connection {
     /// Counts `bytes` that the sender has just written.
     pub fn wrote(&self, now: Time, bytes: usize) -> io::Result<()> {
         let before = self.written() - bytes as u64;
-        self.metrics.sent_bytes.inc_by(bytes as u64);
+        self.tally.port.sent_bytes.inc_by(bytes as u64);
         self.local.turns.uplink.note_sent(now, bytes);
         if before < ESTABLISHED_AFTER_BYTES && self.written() >= ESTABLISHED_AFTER_BYTES {
             self.sender.establish(self.asker.is_member())?;
@@ -199,7 +211,7 @@ impl Connection {
         }
         if self.silent_since.get().is_some_and(|since| now - since >= LAP_TIME) {
             self.silent_since.set(None);
-            self.metrics.silent.inc();
+            self.tally.port.silent.inc();
         }
         let progress = self.activity.progress(now, self.handed());
         // An established reader that pauses has earned what was fetched ahead of it.
@@ -257,13 +269,13 @@ impl Connection {
 
     /// Records why the connection ends. The first reason stands.
     pub fn cut(&self, reason: Cut) {
-        self.cut.set(self.cut.get().or(Some(reason)));
+        self.tally.cut.update(|first| first.or(Some(reason)));
     }
 }
 
 impl Drop for Connection {
     fn drop(&mut self) {
-        let (now, cut) = (Time::now(), self.cut.get());
+        let (now, cut) = (Time::now(), self.tally.cut.get());
         if cut == Some(Cut::Malformed) {
             self.asker.settle(now, Progress::Forfeited);
         } else {
@@ -271,11 +283,8 @@ impl Drop for Connection {
             self.asker.settle(now, Progress::Stalled);
         }
         self.count_served(now);
-        self.metrics.connections.dec();
-        self.metrics.silent.inc_by(self.silent_since.get().is_some().into());
-        if let Some(reason) = cut {
-            self.metrics.cut(reason);
-        }
+        self.tally.port.connections.dec();
+        self.tally.port.silent.inc_by(self.silent_since.get().is_some().into());
         if matches!(cut, None | Some(Cut::TimedOut)) {
             self.sender.close_in_order();
         }
