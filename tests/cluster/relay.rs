@@ -140,6 +140,32 @@ fn no_parent_is_shunned_for_being_ahead_or_behind_when_a_name_gets_other_trees()
     }
 }
 
+/// To the edge, the core that invents roots is just like one that has yet to hear of the retire.
+#[cfg(feature = "planted-bugs")]
+#[test]
+fn other_trees_of_a_name_that_just_came_back_are_no_forgery_even_after_a_restart() {
+    let mut overlay =
+        start(|plan| plan.tweaks.push(Tweak::env("core-0", "RIDGELINE_LAB", "invent-roots")));
+    // A core that was still starting would be passed over.
+    overlay.revive("edge-0");
+    for (seed, restarts) in [(1, false), (2, true)] {
+        let (name, bytes) = (format!("/studio/{seed}"), noise(seed, 12 * MIB));
+        overlay.publish(&name, &bytes);
+        overlay.line(&format!("retire {name} --now")).succeeds();
+        overlay.publish(&name, &bytes);
+        // A denial waits for all entries.
+        assert_eq!(overlay.curl("edge-0", "/studio/absent", &[]).0, 404);
+        if restarts {
+            // A killed edge hears again what it had not synced, which it does every 5 s.
+            std::thread::sleep(Duration::from_secs(6));
+            overlay.revive("edge-0");
+        }
+        assert!(overlay.curl("edge-0", &name, &[]) == (200, bytes));
+        assert!(count(&overlay, "edge-0", "relay_drops") > 0);
+        assert_eq!(count(&overlay, "edge-0", "relay_shuns"), 0, "{restarts}");
+    }
+}
+
 #[cfg(feature = "planted-bugs")]
 #[test]
 fn with_only_a_forger_for_a_parent_nothing_is_cached_or_sent() {

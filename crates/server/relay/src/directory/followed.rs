@@ -10,6 +10,7 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use ridgeline_follower::{Follower, Scope};
+use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{
     BoundFile, GrantedKey, Hash, KeyId, Name, NameId, Role, Row, Table, Tables, Time, codec, lab,
 };
@@ -22,6 +23,7 @@ use super::progress::Progress;
 use super::withdrawn::Withdrawn;
 use super::{Directory, Lag, Listed, Lookup};
 use crate::Metrics;
+use crate::limits::WITHDRAWN_KEPT;
 
 pub(crate) struct Followed {
     pub follower: Follower,
@@ -31,6 +33,7 @@ pub(crate) struct Followed {
     edition: AtomicU64,
     progress: Mutex<Progress>,
     is_edge: bool,
+    started: Time,
 }
 
 impl Followed {
@@ -43,6 +46,7 @@ impl Followed {
             withdrawn: Withdrawn::default(),
             edition: 0.into(),
             progress: Mutex::default(),
+            started: Time::now(),
         }
     }
 
@@ -267,6 +271,15 @@ impl Directory for Followed {
 
     fn was_lately_withdrawn(&self, now: Time, name: NameId) -> bool {
         self.withdrawn.may_have(now, name)
+    }
+
+    fn may_have_just_come_back(&self, now: Time, position: u64) -> Lookup<bool> {
+        match position.checked_sub(1).filter(|_| now - self.started < WITHDRAWN_KEPT) {
+            Some(before) => self.lookups.push(move |this| {
+                Ok(matches!(this.follower.catalogue().entry(before), Ok(Entry::Revive { .. })))
+            }),
+            None => Ok(false).into(),
+        }
     }
 
     fn files_at(&self, positions: Range<u64>) -> Lookup<Vec<Arc<BoundFile>>> {

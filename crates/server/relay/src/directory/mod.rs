@@ -99,6 +99,12 @@ pub trait Directory: Send + Sync + 'static {
         false
     }
 
+    /// Whether the binding at this position may follow such a withdrawal that only the node's last
+    /// process saw.
+    fn may_have_just_come_back(&self, _: Time, _: u64) -> Lookup<bool> {
+        Ok(false).into()
+    }
+
     /// Whether no honest parent can have had the name in other trees under this key, before this call.
     /// One that is ahead has heard of a withdrawal that the next round shows. One that is behind has
     /// missed one that this node saw lately.
@@ -110,7 +116,10 @@ pub trait Directory: Send + Sync + 'static {
                 return false;
             }
             self.foresee().await;
-            self.file(Time::now(), name).await.is_ok_and(|it| *it.file == *file) && is_steady()
+            let Ok(listed) = self.file(Time::now(), name).await else { return false };
+            *listed.file == *file
+                && is_steady()
+                && self.may_have_just_come_back(Time::now(), listed.position).await == Ok(false)
         })
     }
 
