@@ -11,6 +11,6 @@ cache that links it again would fail every publish. Windows has such a time, but
 
 **Tests:** `a_listing_sees_a_rewrite_that_keeps_length_and_time_but_not_a_new_link`, and `a_source_that_is_no_longer_a_regular_file_is_not_opened`.
 
-**Cost:** a `chown` or `chmod` of a source during a publish now fails it, and it must be repeated.
+**Cost:** a `chown`, a `chmod`, or a hard link that is made and removed again, during a publish now fails it, and it must be repeated.
 
 Found by: a tester of plain use.

@@ -144,3 +144,19 @@ fn the_access_log_has_a_line_for_each_request_and_counts_what_it_drops() {
         overlay.metrics("edge-0").unwrap().sum("serve_access_log_dropped") == 1.0
     });
 }
+
+#[test]
+fn one_get_of_a_secret_file_is_one_download() {
+    let overlay = Overlay::start();
+    fs::write(overlay.path("replay"), noise(1, 100_000)).unwrap();
+    overlay.line("secret new one").succeeds();
+    overlay.line("publish replay /studio/replay --secret one").succeeds();
+    overlay.line("get /studio/replay -o copy --secret one").succeeds();
+    let counted = || of(&usage(&overlay, "studio")[0], "/studio/replay");
+    eventually("its blocks, which came last, are counted", || counted().0 >= 100_000.0);
+    // Another edge may report later.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    ridgeline_proof::testing::may_fail("known issue: one download counts as", || {
+        assert!(counted().1 < 1.5, "known issue: one download counts as {}", counted().1);
+    });
+}

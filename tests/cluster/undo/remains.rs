@@ -10,7 +10,7 @@ use serde_json::json;
 
 use super::interruptions::block_on;
 use super::start;
-use crate::common::Overlay;
+use crate::common::{Overlay, eventually};
 
 const ORIGINS: [&str; 3] = ["origin-0", "origin-1", "origin-2"];
 
@@ -245,4 +245,23 @@ fn a_held_release_that_is_published_again_leaves_no_unfinished_upload() {
     overlay.line("publish one /studio/2").succeeds();
     let account = overlay.account();
     assert_eq!(account["unfinished_bytes"], 0, "known issue: a tree that no name has");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the earlier group keeps the upload")]
+fn abort_uploads_reaches_a_publishers_earlier_group() {
+    let mut overlay = start();
+    overlay.add_node("origin-b", "--role origin --region region-0 --group second");
+    ["origin-1", "origin-2"].iter().for_each(|id| overlay.kill(id).unwrap());
+    let bytes = |overlay: &Overlay| overlay.metrics("origin-0").unwrap().sum("origin_bytes");
+    fs::write(overlay.path("leak"), b"leak").unwrap();
+    eventually("one origin has the upload", || {
+        overlay.line("publish leak /studio/leak --timeout 2").fails_with(5);
+        bytes(&overlay) > 0.0
+    });
+    ["origin-1", "origin-2"].iter().for_each(|id| overlay.revive(id));
+    overlay.line("publisher set studio --group second").succeeds();
+    let freed = overlay.line("publisher abort-uploads studio").succeeds();
+    std::thread::sleep(Duration::from_secs(5));
+    assert!(bytes(&overlay) == 0.0, "known issue: the earlier group keeps the upload: {freed}");
 }

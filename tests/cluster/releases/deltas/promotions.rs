@@ -4,7 +4,7 @@ use ridgeline_proof::testing::name;
 use ridgeline_release::delta_name;
 
 use super::{assert_near, program};
-use crate::releases::{MIB, downloaded, make, small};
+use crate::releases::{MIB, downloaded, file, make, small};
 
 #[test]
 fn a_rollback_and_a_promotion_can_be_as_small_as_an_update() {
@@ -124,4 +124,29 @@ fn deltas_that_were_made_by_promotions_form_a_chain() {
     }
     assert!(downloaded(&overlay.update()) < MIB / 8);
     overlay.assert_installed("3");
+}
+
+#[test]
+fn one_build_can_be_published_to_two_channels_at_once() {
+    let overlay = small();
+    let publish = |version: u32, channel: &str| {
+        overlay.line(&format!("publish {version} /studio/{version} --channel /studio/{channel}"))
+    };
+    for version in 0..6 {
+        make(&overlay.path(&version.to_string()), &[("game", file(&version.to_string()))]);
+    }
+    ridgeline_proof::testing::may_fail("known issue: the two disagree", || {
+        for first in [0, 3] {
+            publish(first, "stable").succeeds();
+            publish(first + 1, "beta").succeeds();
+            std::thread::scope(|scope| {
+                let both = ["stable", "beta"].map(|it| scope.spawn(move || publish(first + 2, it)));
+                for outcome in both.map(|it| it.join().unwrap()) {
+                    let conflicts = outcome.stderr.contains("already bound");
+                    assert!(!conflicts, "known issue: the two disagree: {}", outcome.stderr);
+                    outcome.succeeds();
+                }
+            });
+        }
+    });
 }

@@ -1,0 +1,12 @@
+# Two publishes of one release to different channels conflict
+
+**Shows:** two machines publish the same build under one name at once, each to its own channel. In 2 of 10 runs one exits 1, since `.ridgeline/ancestors` is
+bound to other content. A rerun succeeds, and nothing is lost.
+
+**Cause:** each finds the name unbound, and lists the releases of its own channel in it.
+
+**Still open, and no fix was tried.** The loser could go on without its list, as a rerun does.
+
+**Test:** `one_build_can_be_published_to_two_channels_at_once` is expected to fail.
+
+Found by: a tester of plain use.
