@@ -6,6 +6,7 @@ mod browser;
 mod common;
 mod distance;
 mod downloaders;
+mod far_origin;
 mod far_registry;
 mod lag;
 mod link;

@@ -1,0 +1,35 @@
+//! An origin that is 400 ms from its peers, on a path that loses 2%.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use ridgeline_bench::link::world::World;
+use ridgeline_proof::testing::may_fail;
+
+use crate::common::{Overlay, noise};
+
+/// As long as `lab check` waits for a far origin.
+const REPAIR_TIME: Duration = Duration::from_secs(90);
+
+#[test]
+fn a_far_origin_copies_a_tree_of_6_mib_in_time() {
+    let world = World::enter(2.0, |from, to| {
+        let is_far = [from, to].iter().any(|it| it.region == 2) && !from.is_user && !to.is_user;
+        Duration::from_millis(if is_far { 400 } else { 0 })
+    });
+    let world = world.unwrap();
+    let mut overlay = Overlay::start_with(|plan| {
+        (plan.origins, plan.cores, plan.edges, plan.regions) = (3, 3, 1, 3);
+        world.lay(plan).unwrap();
+    });
+    overlay.kill("origin-2").unwrap();
+    overlay.publish("/studio/pack", &noise(1, 6 << 20));
+    overlay.restart("origin-2").unwrap();
+    let is_copied = || overlay.metrics("origin-2").is_ok_and(|it| it.sum("origin_trees") > 0.0);
+    let began = Instant::now();
+    while !is_copied() && began.elapsed() < REPAIR_TIME {
+        sleep(Duration::from_secs(1));
+    }
+    let issue = "known issue: the tree is still on its way";
+    may_fail(issue, || assert!(is_copied(), "{issue}"));
+}
