@@ -14,4 +14,7 @@ the last room can together take up to one and a half times that room in a group 
 (`uploads_that_race_for_the_last_room_take_no_more_than_there_is`, expected to fail). An origin also keeps what it admitted of an upload that lost, as unfinished.
 Only the registry could decide for all, and it does not know which bytes trees share. That was not tried.
 
+**Still open, and caused by this fix.** A tester reset the publisher's links on its side alone. The publish of 15 MiB reconnected, and an empty quota of 20 MiB refused it,
+where it had resumed before. Charging once for each publisher and root would mend that, and was not tried.
+
 Found by: a tester of plain use.
