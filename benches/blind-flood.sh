@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures the brief's flood of forged packets against a node, for
+# Measures the full flood of forged packets against a node, for
 # docs/performance/flood.md, and prints a line for each row.
 # Usage: benches/blind-flood.sh [ROW...] [-- OPTIONS...], as root, with jq and 32 cores.
 #
