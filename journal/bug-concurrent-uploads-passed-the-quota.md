@@ -9,12 +9,13 @@ and the studio's next publish was refused.
 
 **Test.** `a_tree_counts_against_the_quota_for_as_long_as_it_is_on_its_way`.
 
-**Cost.** A tree on a dead link counts until that link times out. Each origin still decides alone, and a commit needs only a majority. So uploads that race for
+**Cost.** A tree on a dead link counts against other content until that link times out. Each origin still decides alone, and a commit needs only a majority. So uploads that race for
 the last room can together take up to one and a half times that room in a group of three, and five thirds in one of five
 (`uploads_that_race_for_the_last_room_take_no_more_than_there_is`, expected to fail). An origin also keeps what it admitted of an upload that lost, as unfinished.
 Only the registry could decide for all, and it does not know which bytes trees share. That was not tried.
 
-**Still open, and caused by this fix.** A tester reset the publisher's links on its side alone. The publish of 15 MiB reconnected, and an empty quota of 20 MiB refused it,
-where it had resumed before. Charging once for each publisher and root would mend that, and was not tried.
+**A bug that this fix caused.** A tester reset the publisher's links on its side alone. The publish of 15 MiB reconnected, and an empty quota of 20 MiB refused it,
+since the tree on the dead link counted twice. A tree now counts once for each publisher and root, on however many links it is, and not at all once one of them has
+stored it. A link's weight leaves out the trees that it has offered (`a_tree_that_is_sent_again_beside_a_dead_link_counts_once`).
 
 Found by: a tester of plain use.

@@ -1,5 +1,6 @@
 //! One publisher's upload link. The steps are those of [`ridgeline_upload`].
 
+use std::collections::HashSet;
 use std::future::ready;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -31,7 +32,8 @@ pub async fn serve(replica: &Replica, mut link: Link, key: GrantedKey) -> Result
     }
     let ((reader, writer), unanswered) = (link.split(), AtomicUsize::new(0));
     let (replies, pending) = mpsc::channel(REPLIES_PENDING_MAX);
-    let mut session = Session { replica, reader, key, upload: None, sealed: None, signed: None };
+    let (upload, resent, sealed, signed) = Default::default();
+    let mut session = Session { replica, reader, key, upload, resent, sealed, signed };
     let reading = async {
         let replies = replies;
         loop {
@@ -122,6 +124,8 @@ struct Session<'a> {
     reader: LinkReader,
     key: GrantedKey,
     upload: Option<UploadId>,
+    /// The offered trees that another link was bringing. A weight includes them.
+    resent: HashSet<Hash>,
     /// The hash of the bindings last sealed, and their trees.
     sealed: Option<(Hash, Vec<Hash>)>,
     /// The bindings of the last receipt.
@@ -159,6 +163,8 @@ impl Session<'_> {
         }
         let roots: Vec<_> = trees.iter().map(|tree| tree.root).collect();
         let here = pin_those_here(self.replica, &self.key, &roots, pin).await?;
+        self.resent.extend(roots);
+        self.replica.retain_admitted(&account.name, &mut self.resent);
         let offer = move |replica: &Replica| {
             let need =
                 |tree: &Offered| replica.store.need(&account.name, &tree.sketch, &tree.sources);
@@ -169,18 +175,18 @@ impl Session<'_> {
     }
 
     async fn weigh(&self, trees: u64, bytes: u64) -> Reply {
-        self.check_quota(trees, (bytes, 0)).await?;
+        self.check_quota(trees, (bytes, 0), &self.resent).await?;
         self.replica.store.check_room(bytes).map(|()| Success::Done).map_err(disk)
     }
 
-    async fn check_quota(&self, trees: u64, bytes: (u64, u64)) -> Result<Charge, Refused> {
+    async fn check_quota(&self, trees: u64, bytes: (u64, u64), roots: &HashSet<Hash>) -> Result<Charge, Refused> {
         let account = self.authorize().await?;
-        if let Ok(charge) = self.replica.check_quota(&account, &self.key, trees, bytes) {
+        if let Ok(charge) = self.replica.check_quota(&account, &self.key, trees, bytes, roots) {
             return Ok(charge);
         }
         // The quota may just have been raised, or names retired.
         self.replica.catch_up().await?;
-        self.replica.check_quota(&self.authorize().await?, &self.key, trees, bytes)
+        self.replica.check_quota(&self.authorize().await?, &self.key, trees, bytes, roots)
     }
 
     async fn put(&mut self, put: Put) -> Result<Pending, LinkError> {
@@ -219,8 +225,9 @@ impl Session<'_> {
         });
         // A task of its own, since the tree is stored even if the link ends first.
         let stored = tokio::spawn(async {
-            let _charge = charge;
-            written.await?.done().await.map(|()| Success::Done).map_err(disk)
+            written.await?.done().await.map_err(disk)?;
+            charge.settle();
+            Ok(Success::Done)
         });
         Ok(async { stored.await.unwrap_or(Err(Refused::Unavailable)) }.boxed())
     }
@@ -230,7 +237,7 @@ impl Session<'_> {
             return Err(Refused::NotAllowed);
         }
         let bytes = put.sent.ranges.bytes().into();
-        let charge = self.check_quota(1, (bytes, bytes)).await?;
+        let charge = self.check_quota(1, (bytes, bytes), &[put.root].into()).await?;
         Ok((self.pin()?, charge))
     }
 

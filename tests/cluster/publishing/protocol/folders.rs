@@ -43,6 +43,43 @@ fn a_tree_counts_against_the_quota_for_as_long_as_it_is_on_its_way() {
 }
 
 #[test]
+fn a_tree_that_is_sent_again_beside_a_dead_link_counts_once() {
+    let overlay = start(&[]);
+    let bytes = BYTES.len() as u64;
+    overlay.line(&format!("publisher set studio --quota-bytes {}", 2 * bytes)).succeeds();
+    let key = overlay.config().find_key(overlay.key).unwrap().unwrap();
+    let open = || Raw::open_with(&overlay, key.clone(), "origin-0", UploadId(random_bytes()));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let [mut dead, mut again, mut other] = [(); 3].map(|()| runtime.block_on(open()));
+    let has_room = |raw: &mut Raw, bytes| {
+        runtime.block_on(raw.call(Request::Weigh { trees: 1, bytes })).is_ok()
+    };
+    let tree = again.tree("/studio/game", Hash::of(BYTES));
+    let (layout, root) = (tree.0.clone(), tree.1.trees[0].root);
+    let sketch = Sketch::new(&layout, &layout.hash_payloads(BYTES));
+    let trees = vec![Offered { root, sketch: sketch.clone(), sources: Vec::new() }];
+    let put = Put { root, layout, sent: Need::whole(sketch.bytes()), sketch };
+    runtime.block_on(dead.link.send(&Request::Put(put.clone()))).unwrap();
+    eventually("the room is taken", || !has_room(&mut other, bytes + 1));
+
+    // A further link that ends does not free what the first may yet bring.
+    let mut ended = runtime.block_on(open());
+    runtime.block_on(ended.link.send(&Request::Put(put))).unwrap();
+    drop(ended);
+    let upload = Some(UploadId(random_bytes()));
+    runtime.block_on(again.call(Request::Offer { upload, serial: 0, trees })).unwrap();
+    assert!(has_room(&mut again, 2 * bytes), "it is weighed twice");
+    assert!(!has_room(&mut other, bytes + 1), "it no longer counts for others");
+
+    overlay.line(&format!("publisher set studio --quota-bytes {bytes}")).succeeds();
+    eventually("the quota is lower", || !has_room(&mut other, 1));
+    runtime.block_on(again.put(&tree, BYTES)).expect("it is admitted twice");
+    overlay.line(&format!("publisher set studio --quota-bytes {}", 2 * bytes)).succeeds();
+    assert!(has_room(&mut other, bytes), "it counts as stored and as on its way");
+    assert!(!has_room(&mut other, bytes + 1));
+}
+
+#[test]
 #[should_panic(expected = "known issue: each origin gives out the last room by itself")]
 fn uploads_that_race_for_the_last_room_take_no_more_than_there_is() {
     let overlay = start(&[]);
