@@ -179,7 +179,12 @@ impl Session<'_> {
         self.replica.store.check_room(bytes).map(|()| Success::Done).map_err(disk)
     }
 
-    async fn check_quota(&self, trees: u64, bytes: (u64, u64), roots: &HashSet<Hash>) -> Result<Charge, Refused> {
+    async fn check_quota(
+        &self,
+        trees: u64,
+        bytes: (u64, u64),
+        roots: &HashSet<Hash>,
+    ) -> Result<Charge, Refused> {
         let account = self.authorize().await?;
         if let Ok(charge) = self.replica.check_quota(&account, &self.key, trees, bytes, roots) {
             return Ok(charge);

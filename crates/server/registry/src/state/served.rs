@@ -105,7 +105,7 @@ impl ServedBook {
     /// Merges old spans into longer ones, and syncs.
     pub(crate) fn tidy(&self, now: u64) -> io::Result<()> {
         self.using(|database| {
-            let write = database.begin_write()?;
+            let write = begin_durable(database)?;
             for (tier, (definition, _, age)) in TIERS.into_iter().enumerate() {
                 let (mut table, end) = (write.open_table(definition)?, now.saturating_sub(age));
                 let mut old = Vec::new();
@@ -189,7 +189,7 @@ impl ServedBook {
             let mut builder = Database::builder();
             let database =
                 builder.set_cache_size(CACHE_BYTES).create_with_backend(CheckedPages(file))?;
-            let write = database.begin_write()?;
+            let write = begin_durable(&database)?;
             TIERS.iter().try_for_each(|tier| write.open_table(tier.0).map(drop))?;
             write.open_table(COUNTED)?;
             write.commit()?;
@@ -197,6 +197,14 @@ impl ServedBook {
         })?;
         Ok(opened.insert(Arc::new(database)).clone())
     }
+}
+
+/// Begins a write whose pages are on disk before the header names them. One that a full disk or a power
+/// cut had left unwritten would otherwise be read, and taken for rot.
+fn begin_durable(database: &Database) -> Result<WriteTransaction, redb::Error> {
+    let mut write = database.begin_write()?;
+    write.set_two_phase_commit(true);
+    Ok(write)
 }
 
 fn add_rows(write: &WriteTransaction, time: u64, rows: &[Served]) -> Result<(), redb::Error> {
@@ -285,6 +293,38 @@ mod tests {
         assert_eq!((since(0).len(), release.unwrap().bytes), (FILE_ROWS_MAX + 2, 1000));
         assert_eq!([0, 90, 99].map(|hour| since(hour)[0].bytes), [1_001_000, 100_100, 10_010]);
         assert!(since(100).is_empty() && book.totals(Some("other"), 0).unwrap().is_empty());
+    }
+
+    /// A limit on the length of files stands in for the disk. It holds for a whole process, so the test
+    /// runs in one of its own.
+    #[test]
+    fn sums_outlast_a_disk_that_fills_during_a_commit() {
+        const ALONE: &str = "RIDGELINE_TEST_ALONE";
+        if std::env::var_os(ALONE).is_none() {
+            let mut alone = std::process::Command::new("sh");
+            alone.args(["-c", r#"trap "" XFSZ; exec "$0" --exact "$1""#]).env(ALONE, "1");
+            alone.arg(std::env::current_exe().unwrap()).arg(std::thread::current().name().unwrap());
+            let output = alone.output().unwrap();
+            let said = String::from_utf8_lossy(&output.stdout);
+            return assert!(said.contains("ok. 1 passed"), "{said}");
+        }
+        let (now, core) = (20_000 * DAY, label("core-0"));
+        let rows = [(label("studio"), Item::Other, Amount { bytes: 10, downloads: 0 })];
+        let (usual, most) = rlimit::Resource::FSIZE.get().unwrap();
+        let mut failures = 0;
+        for room in (2..32).map(|blocks| blocks * 4096) {
+            let folder = tempfile::tempdir().unwrap();
+            let book = ServedBook::in_folder(folder.path());
+            let count = || book.add_unnumbered(now, &core, &rows).and_then(|()| book.tidy(now));
+            count().unwrap();
+            rlimit::Resource::FSIZE.set(room, most).unwrap();
+            failures += (0..3).filter(|_| count().is_err()).count();
+            rlimit::Resource::FSIZE.set(usual, most).unwrap();
+            let totals = book.totals(None, 0);
+            let bytes = totals.iter().flatten().map(|it| it.bytes).sum::<u64>();
+            assert!(bytes >= 10, "with room for {room} bytes: {totals:?}");
+        }
+        assert!(failures > 0);
     }
 
     /// The fixture has 10 bytes in each length of span, from three reports of `core-0`. It is a copy, since

@@ -14,7 +14,7 @@ use ridgeline_durable::{folder_of, if_present, sync_folder};
 use ridgeline_proof::Label;
 use serde::{Deserialize, Serialize};
 
-use super::{COUNTED, ServedBook, TIERS, UNHEARD, Value, amount};
+use super::{COUNTED, ServedBook, TIERS, UNHEARD, Value, amount, begin_durable};
 use crate::limits::SERVED_PAGE_ROWS;
 use crate::state::try_redb;
 
@@ -90,7 +90,7 @@ impl ServedBook {
 
     /// Syncs the sums, and ends their being partial.
     pub(crate) fn mark_whole(&self) -> io::Result<()> {
-        self.using(|database| Ok(database.begin_write()?.commit()?))?;
+        self.using(|database| Ok(begin_durable(database)?.commit()?))?;
         if_present(fs::remove_file(self.marker()))?;
         sync_folder(folder_of(&self.path))
     }
@@ -154,7 +154,7 @@ impl ServedBook {
     /// Puts a finished copy in the place of its own sums. The `cores` tell again what it lacks.
     pub(crate) fn adopt(&self, copy: &Self, cores: &[Label]) -> io::Result<()> {
         copy.using(|database| {
-            let write = database.begin_write()?;
+            let write = begin_durable(database)?;
             let mut unheard = write.open_table(UNHEARD)?;
             cores.iter().try_for_each(|core| unheard.insert(core.as_str(), ()).map(drop))?;
             drop(unheard);

@@ -1,0 +1,15 @@
+# A full disk made a replica throw away its `usage`
+
+**How it showed.** A replica's disk was full for 5 s while players downloaded. It logged that a page fails its checksum, and set `served.redb` aside.
+If that befell every replica, or a lone one, `usage` exited 0 without the earlier sums.
+
+**Cause.** The sums were committed in one phase, so the header could name pages that were never written. redb would fall back to the commit
+before, but our own check of each page comes first, and took them for rot.
+
+**Fix.** Durable commits of that file have two phases, as the index's do.
+
+**Test.** `sums_outlast_a_disk_that_fills_during_a_commit`.
+
+**Cost.** A second sync each time the sums are saved.
+
+Found by: the promise check.
