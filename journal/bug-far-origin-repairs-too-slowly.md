@@ -5,11 +5,16 @@ No answer was wrong. Without the loss, 9207 passed. So did 9201's origins, but t
 "not found" for four absent releases within its time-out of 3 s. The other took 5 to 7 s for the same command. Probably a denial's round trips outlast that time-out, which is not proved.
 
 **Cause:** the origins' gauges show one to three trees of about 6 MB lacking throughout, while small ones come at once. In one run they arrived one after another, just
-after the checker's 90 s. A tree is copied over one connection, and by calculation CUBIC carries about 30 KB/s on that path, so 200 s for such a tree. That was not traced.
-Until then the tree has fewer copies, and the origin rightly says that it is not whole.
+after the checker's 90 s. A tree is copied over one connection. `ss` showed that it had CUBIC, with a window of 8 segments and about 40 KB/s, and no time-out or retry.
+A node asks for BBR before it connects or listens, but a route that names a congestion control overrides that, and the lab's route names CUBIC.
+Until a tree has come it has fewer copies, and the origin rightly says that it is not whole.
 
-**Still open, and no fix was tried.** A copy could use several connections, or a congestion control that does not yield to such loss.
+**Fix.** A link between origins asks for BBR again once it is open. Other links were left as they are, so the registry is still tested under CUBIC.
 
-**Test:** `a_far_origin_copies_a_tree_of_6_mib_in_time` is expected to fail.
+**Test:** `a_far_origin_copies_a_tree_of_6_mib_in_time`.
+
+**Cost:** a route must lock its congestion control to impose it on repair.
+
+**Still open on hosts that do not allow BBR.** `a_far_origin_without_bbr_copies_a_tree_of_6_mib_in_time` is expected to fail. A copy could use several connections. That was not tried.
 
 Found by: the promise check.

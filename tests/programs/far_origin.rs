@@ -6,18 +6,20 @@ use std::time::{Duration, Instant};
 use ridgeline_bench::link::world::World;
 use ridgeline_proof::testing::may_fail;
 
-use crate::common::{Overlay, noise};
+use crate::common::{Overlay, noise, run};
 
 /// As long as `lab check` waits for a far origin.
 const REPAIR_TIME: Duration = Duration::from_secs(90);
 
-#[test]
-fn a_far_origin_copies_a_tree_of_6_mib_in_time() {
+/// `congctl` is what the route to the other hosts says of congestion control.
+fn copies_a_tree_of_6_mib_in_time(congctl: &str) -> bool {
     let world = World::enter(2.0, |from, to| {
         let is_far = [from, to].iter().any(|it| it.region == 2) && !from.is_user && !to.is_user;
         Duration::from_millis(if is_far { 400 } else { 0 })
     });
     let world = world.unwrap();
+    let route = "ip route replace 198.18.0.0/16 dev world src 198.18.0.254 table 100 congctl";
+    run("sh", &["-c", &format!("{route} {congctl}")]);
     let mut overlay = Overlay::start_with(|plan| {
         (plan.origins, plan.cores, plan.edges, plan.regions) = (3, 3, 1, 3);
         world.lay(plan).unwrap();
@@ -30,6 +32,17 @@ fn a_far_origin_copies_a_tree_of_6_mib_in_time() {
     while !is_copied() && began.elapsed() < REPAIR_TIME {
         sleep(Duration::from_secs(1));
     }
+    is_copied()
+}
+
+#[test]
+fn a_far_origin_copies_a_tree_of_6_mib_in_time() {
+    assert!(copies_a_tree_of_6_mib_in_time("cubic"));
+}
+
+#[test]
+fn a_far_origin_without_bbr_copies_a_tree_of_6_mib_in_time() {
+    let is_copied = copies_a_tree_of_6_mib_in_time("lock cubic");
     let issue = "known issue: the tree is still on its way";
-    may_fail(issue, || assert!(is_copied(), "{issue}"));
+    may_fail(issue, || assert!(is_copied, "{issue}"));
 }

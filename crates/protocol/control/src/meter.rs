@@ -122,6 +122,13 @@ impl Stream {
         self.0.lock().brake = Some(Brake::default());
     }
 
+    /// Notes that it carries trees between origins. It asks for BBR again, since a route that names a
+    /// congestion control overrides what a socket chose before it was connected.
+    #[cfg(target_os = "linux")]
+    pub(crate) fn carry_trees(&self) {
+        let _ = socket2::SockRef::from(self.0.lock().tls.get_ref().0).set_tcp_congestion(b"bbr");
+    }
+
     /// Writes and flushes a frame with its length.
     pub(crate) async fn write_frame(&mut self, frame: &[u8]) -> io::Result<()> {
         let length = (frame.len() as u32).to_be_bytes();
