@@ -23,7 +23,9 @@ and `no_parent_is_shunned_for_being_ahead_or_behind_when_a_name_gets_other_trees
 
 **Cost.** A forger's first fetches wait for a round, at most 1.5 s and three round trips. A relay keeps 512 KiB of times, which names
 share, so for five minutes after a very large retire, or a start that reads many old ones, a forger may count as one that refuses.
-An honest parent is still shunned if it is over five minutes behind, if the relay has restarted since it heard of the withdrawal and has no `Revive` entry for it (a registry at level 0 writes none), or if the
-name went to another key and back to the first in other trees while the parent was behind.
+
+**Still open.** An honest parent is still shunned if it is over five minutes behind, if the relay has restarted since it heard of the withdrawal and has no `Revive` entry for it (a registry at level 0 writes none), or if the
+name went to another key and back to the first in other trees while the parent was behind
+(`former_trees_are_no_forgery_when_a_name_has_just_come_back_to_its_first_key`, expected to fail). The first two have no test, and no fix was tried for any.
 
 Found by: reading the relay's code, and a tester for the failed try.

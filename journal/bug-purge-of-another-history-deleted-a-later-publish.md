@@ -23,6 +23,8 @@ and the places are set anew. See `origin/src/store/index/eras.rs`.
 when the purge was made: it was down, or the purge came within seconds. That needs a second restore or recovery, a lost index, or a
 tree that 0.3.0 indexed. `retire --now` names such an origin. An upload that is unfinished at a recovery is kept for the hold too, as one at a restore already was.
 
+**Still open.** That cost breaks the promise that `--now` deletes within seconds. `an_origin_that_missed_a_second_restore_deletes_what_was_purged_since` is expected to fail.
+
 **Not taken.** An entry that marks the start of each era would date every end. Older nodes could not read a new kind of entry, and
 eras that they began would lack it.
 

@@ -9,7 +9,8 @@
 refuses a publisher's key the removal of an expiry if another valid key's, or the root key's, would take over. Logging such changes was the other
 way, but `key undo` could not tell an expiry's retires from those that the owner meant.
 
-**Test.** `a_thief_cannot_have_the_owners_expiry_retire_a_folder_that_is_kept`.
+**Test.** `a_thief_cannot_have_the_owners_expiry_retire_a_folder_that_is_kept`. The removal is refused also if the folder has no expiry yet, since it may
+get one before the change is logged (`a_key_cannot_remove_an_expiry_inside_anothers_even_before_it_is_set`).
 
 **Cost.** A shorter expiry whose key is revoked now keeps its folder too, until it is set again or removed. Such a removal may take the root key.
 

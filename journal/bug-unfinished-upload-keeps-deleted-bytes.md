@@ -15,4 +15,6 @@ An origin of 0.3.0 knows only the total of unfinished bytes, and is named unless
 
 **Cost.** A new request on upload links of level 2. `--now` waits up to 5 s for an origin that hangs, after the names are gone.
 
+**Still open.** The bytes stay until the upload is abandoned, or `publisher abort-uploads` is run. `a_purge_erases_a_file_from_an_unfinished_upload_too` is expected to fail.
+
 Found by: a review of the fix.

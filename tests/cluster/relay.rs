@@ -166,6 +166,27 @@ fn other_trees_of_a_name_that_just_came_back_are_no_forgery_even_after_a_restart
     }
 }
 
+/// The core that invents roots again stands for one that has yet to hear of the changes.
+#[cfg(feature = "planted-bugs")]
+#[test]
+#[should_panic(expected = "known issue: no withdrawal shows that the trees changed")]
+fn former_trees_are_no_forgery_when_a_name_has_just_come_back_to_its_first_key() {
+    let mut overlay =
+        start(|plan| plan.tweaks.push(Tweak::env("core-0", "RIDGELINE_LAB", "invent-roots")));
+    overlay.revive("edge-0");
+    let (name, bytes) = ("/studio/patch", noise(1, 12 * MIB));
+    overlay.publish(name, &bytes);
+    let second = overlay.line("key add studio").succeeds()["key_id"].take();
+    assert_eq!(overlay.line("key resign --all").succeeds()["resigned"], 1);
+    overlay.line(&format!("key revoke {}", second.as_str().unwrap())).succeeds();
+    // With that key revoked, this publish may bring other trees.
+    overlay.publish(name, &bytes);
+    assert_eq!(overlay.curl("edge-0", "/studio/absent", &[]).0, 404);
+    assert!(overlay.curl("edge-0", name, &[]) == (200, bytes));
+    let shuns = count(&overlay, "edge-0", "relay_shuns");
+    assert_eq!(shuns, 0, "known issue: no withdrawal shows that the trees changed");
+}
+
 #[cfg(feature = "planted-bugs")]
 #[test]
 fn with_only_a_forger_for_a_parent_nothing_is_cached_or_sent() {

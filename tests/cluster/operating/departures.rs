@@ -267,6 +267,25 @@ fn an_expulsion_that_is_delivered_late_does_not_take_the_last_copy() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the registry still has its old key")]
+fn a_rotated_origin_serves_while_its_expulsion_is_held_back() {
+    let (mut overlay, bytes) = (start([1, 1, 1, 1]), noise(1, 100_000));
+    overlay.publish("/studio/replay", &bytes);
+    // The folder is ahead of the registry, as it is after a restore.
+    let settings = fs::read(overlay.config_path()).unwrap();
+    overlay.take_the_root_key_offline();
+    overlay.line("overlay rotate origin-0 --force").succeeds();
+    overlay.revive("origin-0");
+    overlay.line("overlay expel origin-0 --force").succeeds();
+    fs::write(overlay.config_path(), settings).unwrap();
+
+    overlay.line("overlay sync").fails_with(5);
+    overlay.wait_until_healthy("origin-0").unwrap();
+    let is_served = overlay.get("/studio/replay", &[]) == Ok(bytes);
+    assert!(is_served, "known issue: the registry still has its old key");
+}
+
+#[test]
 fn a_stolen_origins_expulsion_is_submitted_by_force() {
     let overlay = start([1, 1, 1, 1]);
     overlay.take_the_root_key_offline();

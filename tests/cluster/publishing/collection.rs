@@ -111,12 +111,12 @@ fn unfinished_uploads_show_in_the_quota_and_are_freed_by_command_or_with_their_k
     assert_eq!(overlay.listed("bytes"), 4);
 }
 
-#[test]
-fn a_file_is_not_called_deleted_while_an_unfinished_upload_has_its_bytes() {
-    let (mut overlay, leak) = (start(&[]), noise(1, 100_000));
+/// `/studio/leak` is live with these bytes, which origin-0 also has in an unfinished upload.
+fn with_an_unfinished_copy(leak: &[u8]) -> super::Overlay {
+    let mut overlay = start(&[]);
     // The first try packs it with a neighbour, so the second makes another tree.
     let items = vec![
-        Item::bytes(name("/studio/leak"), leak.clone()),
+        Item::bytes(name("/studio/leak"), leak.to_vec()),
         Item::bytes(name("/studio/other"), noise(2, 100_000)),
     ];
     ORIGINS[1..].iter().for_each(|id| overlay.kill(id).unwrap());
@@ -126,19 +126,41 @@ fn a_file_is_not_called_deleted_while_an_unfinished_upload_has_its_bytes() {
     overlay.settle(&["origin-0"], 1);
     drop(runtime);
     ORIGINS[1..].iter().for_each(|id| overlay.revive(id));
-    overlay.publish("/studio/leak", &leak);
+    overlay.publish("/studio/leak", leak);
     overlay.settle(&["origin-0"], 2);
+    overlay
+}
 
+fn origin_0_stores(overlay: &super::Overlay, leak: &[u8]) -> bool {
+    let has_it = |pack| {
+        fs::read(pack).is_ok_and(|all| all.windows(64).any(|it| *it == leak[50_000..50_064]))
+    };
+    overlay.packs("origin-0").into_iter().any(has_it)
+}
+
+#[test]
+#[should_panic(expected = "known issue: the unfinished upload keeps the bytes")]
+fn a_purge_erases_a_file_from_an_unfinished_upload_too() {
+    let leak = noise(1, 100_000);
+    let overlay = with_an_unfinished_copy(&leak);
+    overlay.line("retire /studio/leak --now").succeeds();
+    eventually("its tree is gone", || overlay.metric("origin-0", "origin_trees") < 2);
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    let is_stored = origin_0_stores(&overlay, &leak);
+    assert!(!is_stored, "known issue: the unfinished upload keeps the bytes");
+}
+
+#[test]
+fn a_file_is_not_called_deleted_while_an_unfinished_upload_has_its_bytes() {
+    let leak = noise(1, 100_000);
+    let overlay = with_an_unfinished_copy(&leak);
     let delete = || {
         let done = overlay.command().args(["retire", "/studio/leak", "--now"]).output().unwrap();
         String::from_utf8(done.stdout).unwrap()
     };
     let said = delete();
     eventually("its tree is gone", || overlay.metric("origin-0", "origin_trees") < 2);
-    let has_it = |pack| {
-        fs::read(pack).is_ok_and(|all| all.windows(64).any(|it| *it == leak[50_000..50_064]))
-    };
-    let is_stored = || overlay.packs("origin-0").into_iter().any(has_it);
+    let is_stored = || origin_0_stores(&overlay, &leak);
     assert!(is_stored() && said.starts_with("withdrew"), "{said}");
     eventually("a rerun names the cure", || delete().contains("abort-uploads"));
     let left = |overlay: &super::Overlay, name: &str| {

@@ -18,6 +18,13 @@ fn await_trees(overlay: &Overlay, count: f64) {
     }
 }
 
+fn await_index(overlay: &Overlay, origin: &str) {
+    let metric = |id, name| overlay.metrics(id).unwrap().sum(name);
+    eventually("the origin has indexed every entry", || {
+        metric(origin, "origin_whole_entries") == metric("registry-0", "registry_catalogue_entries")
+    });
+}
+
 /// An overlay whose registry has `/studio/kept` and `/studio/lost`, and whose origins have only the
 /// first. `before_backup` and `after_backup` are commands.
 fn restored(before_backup: &[&str], after_backup: &[&str]) -> Overlay {
@@ -143,11 +150,7 @@ fn a_purge_spares_a_later_publish(detours: usize, meanwhile: fn(&mut Overlay)) {
     overlay.publish("/studio/marker", b"marker");
     await_trees(&overlay, 3.0);
     // It may have stored that before it has heard of the restore, which would leave it unsure of the purge.
-    let metric = |id, name| overlay.metrics(id).unwrap().sum(name);
-    eventually("origin-0 has indexed it", || {
-        metric("origin-0", "origin_whole_entries")
-            == metric("registry-0", "registry_catalogue_entries")
-    });
+    await_index(&overlay, "origin-0");
     overlay.kill("origin-0").unwrap();
     overlay.line("retire /studio/again --now").succeeds();
     overlay.revive("origin-0");
@@ -175,4 +178,27 @@ fn a_purge_in_one_backup_spares_it_also_on_origins_that_have_lost_their_index() 
             overlay.restart(id).unwrap();
         }
     });
+}
+
+#[test]
+#[should_panic(expected = "known issue: it cannot date the purge")]
+fn an_origin_that_missed_a_second_restore_deletes_what_was_purged_since() {
+    let mut overlay = start();
+    overlay.publish("/studio/kept", b"kept");
+    overlay.line("registry backup monday").succeeds();
+    restore(&mut overlay, "monday");
+    overlay.publish("/studio/leak", b"leak");
+    await_trees(&overlay, 2.0);
+    await_index(&overlay, "origin-0");
+    overlay.line("registry backup tuesday").succeeds();
+
+    overlay.kill("origin-0").unwrap();
+    restore(&mut overlay, "tuesday");
+    overlay.line("retire /studio/leak --now").succeeds();
+    overlay.revive("origin-0");
+    await_index(&overlay, "origin-0");
+    // Time to delete a tree.
+    std::thread::sleep(Duration::from_secs(8));
+    let trees = overlay.metrics("origin-0").unwrap().sum("origin_trees");
+    assert_eq!(trees, 1.0, "known issue: it cannot date the purge");
 }

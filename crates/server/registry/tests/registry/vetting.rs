@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ridgeline_control::{Purpose, dial};
 use ridgeline_proof::limits::NAME_BYTES_MAX;
-use ridgeline_proof::testing::{TestKey, label, name, operator};
+use ridgeline_proof::testing::{TestKey, label, may_fail, name, operator};
 use ridgeline_proof::{Binding, Kind, Member, Name};
 use ridgeline_registry_client::limits::NAMES_MAX;
 use ridgeline_registry_client::{Change, ChangeId, Life, Refusal, Reply, Request, commit_batches};
@@ -183,6 +183,33 @@ async fn a_longer_expiry_holds_inside_a_shorter_one() {
     client.set_expiry(name("/studio/r"), Some(Duration::from_secs(1))).await.unwrap();
     wait_for_expiry(&group, &group.key, "/studio/r").await;
     assert_eq!(life(&group, &kept.name).await, Life::Live);
+}
+
+/// The leader looks before the change is logged, and the folder may get its expiry in between.
+#[tokio::test]
+async fn a_key_cannot_remove_an_expiry_inside_anothers_even_before_it_is_set() {
+    let group = Group::start(1).await;
+    let (client, span) = (group.publisher(&group.key), Some(Duration::from_hours(1)));
+    group.operator().set_expiry(name("/studio/r"), span).await.unwrap();
+    let removal = client.set_expiry(name("/studio/r/finals"), None).await;
+    assert_eq!(refusal(removal), Refusal::Forbidden);
+
+    client.set_expiry(name("/studio/own"), span).await.unwrap();
+    client.set_expiry(name("/studio/own/finals"), None).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_short_expiry_is_at_most_4_percent_late() {
+    let (group, span) = (Group::start(1).await, Duration::from_secs(1));
+    group.publisher(&group.key).set_expiry(name("/studio/r"), Some(span)).await.unwrap();
+    let mut lives = Vec::new();
+    for number in 0..3 {
+        let clip = group.publish(&format!("/studio/r/{number}")).await.name;
+        tokio::time::sleep(span.mul_f64(1.04)).await;
+        lives.push(life(&group, &clip).await);
+    }
+    let issue = "known issue: ages are counted in whole seconds";
+    may_fail(issue, || assert!(!lives.contains(&Life::Live), "{issue}"));
 }
 
 #[tokio::test]
