@@ -120,3 +120,14 @@ fn an_origin_whose_expulsion_is_held_back_still_loses_its_replaced_key() {
     let after = origin();
     assert!(!after.is_expelled() && after.key != before.key, "{after:?}");
 }
+
+#[test]
+fn the_stored_number_of_the_last_file_is_read_and_written_as_it_was() {
+    let overlay = start([1, 1, 1, 1]);
+    overlay.take_the_root_key_offline();
+    let last = overlay.path("cluster/outbox.last");
+    fs::write(&last, "000041\n").unwrap();
+    overlay.line("key add studio").succeeds();
+    assert!(overlay.path("cluster/outbox/000042.toml").exists());
+    assert_eq!(fs::read_to_string(last).unwrap(), "000042\n");
+}

@@ -338,3 +338,26 @@ impl Drop for Site {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_signers_and_the_mark_of_a_download_keep_their_files_and_bytes() {
+        let root = tempfile::tempdir().unwrap();
+        let (site, own) = (Site::view(root.path()), root.path().join(".ridgeline"));
+        let (release, keys): (Name, _) = ("/s/1".parse().unwrap(), [1, 2].map(|n| KeyId([n; 16])));
+        fs::create_dir(&own).unwrap();
+        Record { release: Some(release.clone()), ..Record::default() }.write(root.path()).unwrap();
+        keys.iter().for_each(|key| site.set_signer(&release, *key).unwrap());
+        site.set_passing(true).unwrap();
+
+        for (file, key) in ["signer.previous", "signer"].into_iter().zip(keys) {
+            let after_checksum = fs::read(own.join(file)).unwrap().split_off(32);
+            assert_eq!(after_checksum, [&b"\x01\x01\x04/s/1\x10"[..], &key.0].concat());
+        }
+        assert_eq!(fs::read(own.join("passing")).unwrap(), b"");
+        assert!(site.signers(&release).unwrap() == keys && site.is_passing());
+    }
+}

@@ -86,3 +86,23 @@ async fn give_back(shared: &Shared, kept: &Kept, tables: &Tables) -> bool {
     }
     has_all
 }
+
+#[cfg(test)]
+mod tests {
+    use ridgeline_proof::testing::{operator, secret};
+
+    use super::*;
+
+    #[test]
+    fn the_first_format_is_read_and_written_as_it_was() {
+        let stored = include_bytes!("../../../../tests/fixtures/revocations-1");
+        let (folder, key) = (tempfile::tempdir().unwrap(), secret("stolen").public().id());
+        let kept = Kept::from([(key, operator().sign(&Revocation { key }))]);
+        state_file::write(&folder.path().join(FILE), FORMAT, &kept).unwrap();
+        let path = folder.path().join("revocations");
+        assert_eq!(std::fs::read(&path).unwrap(), stored);
+
+        let read: Kept = state_file::read(&path, FORMAT).unwrap().unwrap();
+        assert_eq!(read[&key].open(&operator().public()).unwrap().key, key);
+    }
+}
