@@ -35,6 +35,8 @@ mod download;
 mod error;
 mod estimate;
 mod fetch;
+#[cfg(feature = "testing")]
+pub mod fuzzing;
 mod inode;
 mod install;
 mod kept;

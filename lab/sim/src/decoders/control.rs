@@ -22,7 +22,7 @@ use ridgeline_wire::follow::{
     BindingsReply, BindingsRequest, CatalogueRequest, PageRequest, ReplicasReply, RoundRequest,
     SparseRequest, WithdrawalsReply,
 };
-use ridgeline_wire::served::{Amount, Item, Served, Tally};
+use ridgeline_wire::served::{Amount, Item, NumberedReport, Report, Stretch, Tally};
 
 use super::{Decoder, encode_each, message};
 use crate::registry::CAST;
@@ -114,13 +114,14 @@ fn catalogue_request(bytes: &[u8]) -> bool {
 
 fn served_reports() -> Vec<Vec<u8>> {
     let items = [Item::Release(name("/a/1")), Item::File(name("/a/b")), Item::Other];
-    encode_each([Vec::from(
-        items.map(|item| (label("a"), item, Amount { bytes: 9, downloads: -1 })),
-    )])
+    let rows = Vec::from(items.map(|item| (label("a"), item, Amount { bytes: 9, downloads: -1 })));
+    let stretch = Stretch { run: 9, counted: 3, until: 4, age_ms: 1000 };
+    vec![codec::encode(&rows), codec::encode(&(&rows, stretch))]
 }
 
 fn served_report(bytes: &[u8]) -> bool {
-    let Some(rows) = message::<Vec<Served>>(bytes) else { return false };
+    let numbered = codec::decode(bytes).map(|NumberedReport(report, _)| report);
+    let Ok(Report(rows)) = numbered.or_else(|_| codec::decode(bytes)) else { return false };
     let mut tally = Tally::default();
     tally.extend(rows.iter().chain(&rows).cloned());
     assert!(tally.take().len() <= rows.len());
@@ -232,6 +233,7 @@ fn registry_requests() -> Vec<Vec<u8>> {
             span: registry::Span::One(name("/a/b")),
             after: None,
         },
+        Query::Voters,
         Query::Expiries { prefix: "/a/".into() },
         Query::LogSince {
             since: 9,
@@ -263,6 +265,8 @@ fn registry_replies() -> Vec<Vec<u8>> {
     encode_each([
         registry::Reply::Answered(Answer::Tables(CAST.tables.all_rows())),
         registry::Reply::Answered(Answer::Names(vec![NameState::Bound(binding())])),
+        registry::Reply::Answered(Answer::Voters(vec![label("registry-0")])),
+        registry::Reply::UnderWay,
         registry::Reply::Refused(registry::Refusal::UnknownPublisher(label("a"))),
         registry::Reply::Elsewhere(Some(CAST.members[0].addresses.control)),
     ])

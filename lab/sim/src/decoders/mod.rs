@@ -11,6 +11,7 @@ mod files;
 mod packets;
 mod proofs;
 mod releases;
+mod state_files;
 mod tickets;
 
 use std::io::Write;
@@ -34,7 +35,8 @@ pub struct Decoder {
 /// The list.
 pub fn all() -> impl Iterator<Item = Decoder> {
     let of_peers = [packets::ALL, proofs::ALL, control::ALL, releases::ALL, tickets::ALL];
-    of_peers.into_iter().chain([files::ALL, edges::ALL, catalogue::ALL]).flatten().copied()
+    let of_disks = [files::ALL, state_files::ALL, edges::ALL, catalogue::ALL];
+    of_peers.into_iter().chain(of_disks).flatten().copied()
 }
 
 /// Decodes a message, and checks that its encoding is then stable.

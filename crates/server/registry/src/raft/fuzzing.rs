@@ -1,19 +1,23 @@
 //! The decoders of what replicas send and store, for fuzzing.
 
+use std::path::Path;
+
 use openraft::EntryPayload;
 use openraft::raft::AppendEntriesRequest;
-use ridgeline_proof::testing::{TestKey, label, member};
-use ridgeline_proof::{Binding, Role, UploadId, codec};
+use ridgeline_proof::testing::{TestKey, label, member, operator};
+use ridgeline_proof::{Binding, Hash, Label, Role, UploadId, codec};
 use ridgeline_registry_client::ChangeId;
 
+use super::ahead::Appended;
 use super::memory::Sender;
 use super::network::{Call, Envelope, FORMAT, Request};
 use super::restarts::{Answer, Incarnations};
 use super::startup::Progress;
 use super::{LogEntry, Vote, seat};
-use crate::state::{Action, Encoded, Ledger, LedgerV1, Proposal, Stored};
+use crate::roster::Roster;
+use crate::state::{Action, Encoded, Ledger, LedgerV1, Page, Proposal, Stored};
 
-/// A valid Raft request, log entry, change and ledger, encoded.
+/// Valid Raft requests and replies, a log entry, a change and a ledger, encoded.
 pub fn samples() -> Vec<Vec<u8>> {
     let (me, mut ledger) =
         (member("registry-0", Role::Registry, ([127, 0, 0, 1], 1).into()), Ledger::default());
@@ -38,10 +42,19 @@ pub fn samples() -> Vec<Vec<u8>> {
     };
     let mut known = Incarnations::new();
     let sender = Sender { incarnation: known.begin(&label("registry-0"), 7), known };
-    let request =
-        Envelope { format: FORMAT, sender, request: Request::Raft(0, Call::Append(append)) };
+    let request = |call| {
+        let (sender, request) = (sender.clone(), Request::Raft(0, call));
+        codec::encode(&Envelope { format: FORMAT, sender, request })
+    };
+    let appended = Appended::from(Ok(Some(entry.log_id.clone())));
     vec![
-        codec::encode(&request),
+        request(Call::AppendShort(append.clone(), vec![Hash::ZERO])),
+        request(Call::Append(append)),
+        request(Call::Ahead(Encoded::new(&proposal))),
+        codec::encode(&(&sender, Some(appended))),
+        codec::encode(&(&sender, vec![label("registry-1")])),
+        codec::encode(&Page::Sums(0, vec![((60, "studio".into(), "/studio/a".into()), (5, 1))])),
+        codec::encode(&Page::Counted(vec![(("core-0".into(), 7), (3, 60))])),
         codec::encode(&entry),
         codec::encode(&proposal),
         codec::encode(&ledger),
@@ -52,8 +65,17 @@ pub fn samples() -> Vec<Vec<u8>> {
 pub fn read(bytes: &[u8]) -> bool {
     codec::decode::<Envelope<Request>>(bytes).is_ok()
         | codec::decode::<(Sender, Answer<Progress>)>(bytes).is_ok()
+        | codec::decode::<(Sender, Option<Appended>)>(bytes).is_ok()
+        | codec::decode::<(Sender, Vec<Label>)>(bytes).is_ok()
+        | codec::decode::<(Sender, Option<i64>)>(bytes).is_ok()
+        | codec::decode::<Page>(bytes).is_ok()
         | codec::decode::<LogEntry>(bytes).is_ok()
         | codec::decode::<Proposal>(bytes).is_ok()
         | codec::decode::<LedgerV1>(bytes).is_ok()
         | codec::decode::<Ledger>(bytes).is_ok()
+}
+
+/// Whether any replicas are noted in the folder.
+pub fn read_roster(folder: &Path) -> bool {
+    !Roster::new(folder.to_owned(), operator().public()).replicas(&Ledger::default()).is_empty()
 }

@@ -1,0 +1,61 @@
+//! Small files of state. An input is a file less its checksum, since the fuzzer cannot hash.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+
+use ridgeline_durable::folder_of;
+use ridgeline_proof::testing::operator;
+use ridgeline_proof::{Hash, KeyId, Revocation, Signed, codec};
+use ridgeline_release::STATE_FOLDER;
+
+use super::{Decoder, message};
+
+pub const ALL: &[Decoder] = &[
+    Decoder { name: "known-replicas", samples: || body(KNOWN), feed: known_replicas },
+    Decoder { name: "learned-replicas", samples: || body(LEARNED), feed: learned_replicas },
+    Decoder { name: "revocations", samples: || body(REVOCATIONS), feed: revocations },
+    Decoder { name: "install-details", samples: details, feed: install_details },
+];
+
+const KNOWN: &[u8] = include_bytes!("../../../../tests/fixtures/known-replicas-1");
+const LEARNED: &[u8] = include_bytes!("../../../../tests/fixtures/learned-replicas-1");
+const REVOCATIONS: &[u8] = include_bytes!("../../../../tests/fixtures/revocations-1");
+
+fn body(file: &[u8]) -> Vec<Vec<u8>> {
+    vec![file[size_of::<Hash>()..].into()]
+}
+
+/// Reads a folder that has only this file.
+fn in_folder(file: &str, body: &[u8], read: impl FnOnce(&Path) -> bool) -> bool {
+    let folder = tempfile::tempdir().expect("a temporary folder");
+    let path = folder.path().join(file);
+    fs::create_dir_all(folder_of(&path)).expect("room for it");
+    fs::write(path, [&Hash::of(body).0[..], body].concat()).expect("room for it");
+    read(folder.path())
+}
+
+fn known_replicas(bytes: &[u8]) -> bool {
+    in_folder("known-replicas", bytes, |folder| {
+        ridgeline_follower::fuzzing::read_replicas(folder, &operator().public())
+    })
+}
+
+fn learned_replicas(bytes: &[u8]) -> bool {
+    in_folder("replicas", bytes, ridgeline_registry::fuzzing::read_roster)
+}
+
+fn revocations(bytes: &[u8]) -> bool {
+    let kept = message::<(u8, BTreeMap<KeyId, Signed<Revocation>>)>(bytes);
+    kept.is_some_and(|(_, kept)| kept.values().all(|it| it.peek_unverified().is_ok()))
+}
+
+/// The format, each file's time of change, the adopted paths, and the written ones.
+fn details() -> Vec<Vec<u8>> {
+    vec![codec::encode(&(1_u8, vec![("game", 7_i128)], vec!["mod"], vec!["game"]))]
+}
+
+fn install_details(bytes: &[u8]) -> bool {
+    let file = format!("{STATE_FOLDER}/install.details");
+    in_folder(&file, bytes, ridgeline_install::fuzzing::read_details)
+}
