@@ -13,4 +13,6 @@ second edge.
 **Cost.** A path that a secret release lacks takes two searches. A liar that denies the release while the honest edges are late
 learns the hash of the path. The player cannot tell that from an honest denial beside a busy liar, so one of the two had to give.
 
+**Still open.** That leak has no test of its own. [A wrong secret](bug-secret-release-hid-names.md) leads to the same ask, and has one.
+
 Found by: a review of the fixes near it.

@@ -11,4 +11,7 @@ reported only if nothing nearer is published.
 
 **Cost.** With a wrong secret, an edge is asked for the hash of the path, as it is with no secret.
 
+**Still open.** That hash confirms a guess at the path. A player cannot tell a wrong secret from a name that is published under another
+secret's release without asking for it. `a_wrong_secret_tells_no_edge_about_a_path` is expected to fail.
+
 Found by: the audit of 0.3.0.

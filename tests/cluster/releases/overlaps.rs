@@ -2,15 +2,19 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::{Arc, Barrier, Once};
+use std::sync::{Arc, Barrier, Mutex, Once};
 use std::task::Poll;
 use std::time::Duration;
 
-use ridgeline_client::{Client, Config, Status};
+use bytes::BytesMut;
+use ridgeline_client::{Client, Config, Status, Via};
 use ridgeline_install::{Error, Install, Outcome, Step};
+use ridgeline_wire::Ask;
+use ridgeline_wire::frame::{Request, decode_hello};
 use tokio::runtime::Runtime;
 use tokio::sync::Notify;
 
+use super::secret_files::tap;
 use super::{CHANNEL, file, small};
 use crate::common::{Overlay, eventually};
 
@@ -65,6 +69,41 @@ fn a_release_that_is_signed_again_after_its_download_is_installed() {
         overlay.line("key resign studio").succeeds();
     };
     update_around(install, replace_key).unwrap();
+    overlay.assert_installed("2");
+}
+
+/// After the download, the key is replaced just before each of the next three full bulletins.
+#[test]
+fn a_release_whose_key_is_replaced_again_and_again_is_installed() {
+    let overlay = Arc::new(behind().0);
+    let state = Arc::new(Mutex::new((0, overlay.key.to_string(), Vec::new())));
+    let (studio, shared) = (Arc::downgrade(&overlay), state.clone());
+    let replace_key = move |nonce| {
+        let (left, key, nonces) = &mut *shared.lock().unwrap();
+        if let Some(studio) = studio.upgrade().filter(|_| *left > 0 && !nonces.contains(&nonce)) {
+            let added = studio.line("key add studio").succeeds();
+            studio.line("key resign --all").succeeds();
+            studio.line(&format!("key revoke {key}")).succeeds();
+            (*left, *key) = (*left - 1, added["key_id"].as_str().unwrap().to_owned());
+            nonces.push(nonce);
+        }
+    };
+    let (mut input, mut has_hello) = (BytesMut::new(), false);
+    let hear = move |bytes: &[u8]| {
+        input.extend_from_slice(bytes);
+        has_hello = has_hello || decode_hello(&mut input).unwrap().is_some();
+        while has_hello && let Some(request) = Request::decode(&mut input).unwrap() {
+            if let Request::Ask(_, Ask::Bulletin { nonce }) = request {
+                replace_key(nonce);
+            }
+        }
+    };
+    let mut config = Config::of(overlay.config()).unwrap();
+    config.edges.iter_mut().for_each(|edge| edge.udp = tap(edge.udp, hear.clone()));
+    (config.via, config.learn_edges) = (Some(Via::Direct), false);
+    let install = Install::new(Client::new(config).unwrap(), overlay.path("game"));
+    update_around(install, || state.lock().unwrap().0 = 3).unwrap();
+    assert_eq!(state.lock().unwrap().0, 0);
     overlay.assert_installed("2");
 }
 

@@ -68,19 +68,20 @@ fn a_secret_release_hides_no_name_that_is_published_under_it() {
     assert_eq!(overlay.get("/studio/1/exe", &["--secret", "two"]), Err(1));
 }
 
-/// Passes connections on to `edge`, and tells what players send, before the edge hears it.
-fn tap(edge: SocketAddr, heard: mpsc::Sender<Vec<u8>>) -> SocketAddr {
+/// Passes connections on to `edge`, and tells what players send, before the edge hears it. Each
+/// has its own clone of `hear`.
+pub fn tap(edge: SocketAddr, hear: impl FnMut(&[u8]) + Clone + Send + 'static) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     std::thread::spawn(move || {
         for player in listener.incoming().flatten() {
             let (player, edge) = (Arc::new(player), Arc::new(TcpStream::connect(edge).unwrap()));
-            let (from, to, heard) = (edge.clone(), player.clone(), heard.clone());
+            let (from, to, mut hear) = (edge.clone(), player.clone(), hear.clone());
             std::thread::spawn(move || io::copy(&mut &*from, &mut &*to));
             std::thread::spawn(move || {
                 let mut bytes = [0; 4096];
                 while let Ok(length @ 1..) = (&*player).read(&mut bytes) {
-                    let _ = heard.send(bytes[..length].to_vec());
+                    hear(&bytes[..length]);
                     let _ = (&*edge).write_all(&bytes[..length]);
                 }
             });
@@ -89,23 +90,24 @@ fn tap(edge: SocketAddr, heard: mpsc::Sender<Vec<u8>>) -> SocketAddr {
     address
 }
 
-#[test]
-fn an_absent_path_tells_no_edge_about_the_secret_folders_above_it() {
+/// Asks in vain for `paths` of a release with the secret "one". Gives which of them an edge hears of.
+fn betrayed<const N: usize>(secret: &str, status: Status, paths: [&str; N]) -> [bool; N] {
     let overlay = small();
     make(&overlay.path(""), &[("game/levels/atlantis/map", file("map"))]);
     overlay.line("secret new one").succeeds();
+    overlay.line("secret new two").succeeds();
     overlay.line("publish game /studio/1 --secret one").succeeds();
 
     let (mut config, (heard, sent)) = (Config::of(overlay.config()).unwrap(), mpsc::channel());
-    config.edges.iter_mut().for_each(|edge| edge.udp = tap(edge.udp, heard.clone()));
+    let hear = move |bytes: &[u8]| _ = heard.send(bytes.to_vec());
+    config.edges.iter_mut().for_each(|edge| edge.udp = tap(edge.udp, hear.clone()));
     (config.via, config.learn_edges) = (Some(Via::Direct), false);
-    let (client, secret) = (Client::new(config).unwrap(), Secret::load(&overlay.path("one")));
+    let (client, secret) = (Client::new(config).unwrap(), Secret::load(&overlay.path(secret)));
     let (runtime, secret) = (Runtime::new().unwrap(), secret.unwrap());
-    let paths = ["/levels", "/levels/atlantis", "/levels/atlantis/map.fr"];
     let name = |path| format!("/studio/1{path}").parse::<Name>().unwrap();
     for path in paths {
         let found = runtime.block_on(SecretFile::find(&client, &name(path), &secret));
-        assert_eq!(found.unwrap_err().status(), Status::NotFound);
+        assert_eq!(found.unwrap_err().status(), status);
     }
     let sent = Vec::from_iter(sent.try_iter().flatten());
     let was_sent = |path| {
@@ -113,7 +115,20 @@ fn an_absent_path_tells_no_edge_about_the_secret_folders_above_it() {
         sent.windows(id.len()).any(|bytes| *bytes == id)
     };
     assert!(was_sent(""));
-    assert_eq!(paths.map(was_sent), [false; 3]);
+    paths.map(was_sent)
+}
+
+#[test]
+fn an_absent_path_tells_no_edge_about_the_secret_folders_above_it() {
+    let paths = ["/levels", "/levels/atlantis", "/levels/atlantis/map.fr"];
+    assert_eq!(betrayed("one", Status::NotFound, paths), [false; 3]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: an edge hears the hash of a secret path")]
+fn a_wrong_secret_tells_no_edge_about_a_path() {
+    let [is_betrayed] = betrayed("two", Status::Error, ["/levels/atlantis/map"]);
+    assert!(!is_betrayed, "known issue: an edge hears the hash of a secret path");
 }
 
 /// The data port of an edge that says "busy" to everybody.

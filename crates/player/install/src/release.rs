@@ -108,17 +108,14 @@ impl Release {
     pub(crate) async fn valid_key(&self) -> Result<KeyId, Error> {
         let (client, mut key) = (self.fetcher.client(), self.key());
         let revoked = || ridgeline_client::Error::Revoked(self.name().clone()).into();
-        if client.is_revoked(key).await? {
-            // The studio may have signed it again.
+        while client.is_revoked(key).await? {
+            // The studio may have signed it again. No name opens under a key that is known to be revoked.
             let now = match client.open(self.name()).await {
                 Ok(now) if now.binding().digest == self.bound.file().binding().digest => now,
                 Ok(_) | Err(ridgeline_client::Error::NotFound(_)) => return Err(revoked()),
                 Err(error) => return Err(error.into()),
             };
             key = now.binding().key;
-            if client.is_revoked(key).await? {
-                return Err(revoked());
-            }
         }
         Ok(key)
     }
