@@ -1,8 +1,7 @@
 # An origin on a far, lossy path takes minutes to copy one tree
 
 **Shows:** `lab check --apart 400 --regions 3 --loss 2` ended with "never said that it is whole" in five runs of five, on seeds 9201, 9204 and 9207.
-No answer was wrong. Without the loss, 9207 passed. So did 9201's origins, but that run failed in another way: one launcher, which is 400 ms from its edge, never got
-"not found" for four absent releases within its time-out of 3 s. The other took 5 to 7 s for the same command. Probably a denial's round trips outlast that time-out, which is not proved.
+No answer was wrong. Without the loss, 9207 passed. So did 9201's origins, but that run failed by [a fault of the checker](bug-checker-hurried-far-launchers.md).
 
 **Cause:** the origins' gauges show one to three trees of about 6 MB lacking throughout, while small ones come at once. In one run they arrived one after another, just
 after the checker's 90 s. A tree is copied over one connection. `ss` showed that it had CUBIC, with a window of 8 segments and about 40 KB/s, and no time-out or retry.

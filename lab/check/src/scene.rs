@@ -43,6 +43,8 @@ pub struct Scene {
     pub launcher: PathBuf,
     /// How long a command may run.
     pub patience: Duration,
+    /// A launcher's time-out.
+    pub launcher_patience: Duration,
     /// How long a witness or an impostor waits for a node.
     pub ask_patience: Duration,
     /// The run's own folder.
@@ -65,6 +67,7 @@ impl Scene {
             binary,
             launcher,
             patience,
+            launcher_patience: READ_PATIENCE,
             ask_patience,
             dir,
             planted,

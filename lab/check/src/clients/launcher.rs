@@ -13,7 +13,6 @@ use tokio::time::sleep;
 use super::command::{self, Exit};
 use crate::game::{SAVE, fingerprint};
 use crate::history::{Ending, Install, What};
-use crate::limits::READ_PATIENCE;
 use crate::scene::Scene;
 
 #[derive(Clone)]
@@ -67,7 +66,7 @@ impl Launcher {
     }
 
     async fn run(&self, arguments: &[&str], patience: Duration) -> Exit {
-        let timeout = READ_PATIENCE.as_secs().to_string();
+        let timeout = self.scene.launcher_patience.as_secs().to_string();
         let mut arguments = [arguments, &["--timeout", &timeout, "--via", self.via]].concat();
         arguments.extend(self.edge.iter().flat_map(|edge| ["--edge", edge]));
         arguments.extend(self.secret.iter().flat_map(|secret| ["--secret", secret]));

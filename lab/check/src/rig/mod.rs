@@ -38,7 +38,7 @@ use crate::clients::witness::Witness;
 use crate::faults::{Fault, Step, Ways};
 use crate::history::{Micros, What};
 use crate::judge::Promise;
-use crate::limits::{FAR_ASK_PATIENCE, FAR_COMMAND_PATIENCE};
+use crate::limits::{FAR_ASK_PATIENCE, FAR_COMMAND_PATIENCE, FAR_LAUNCHER_PATIENCE};
 use crate::scene::Scene;
 use crate::{Aim, Options};
 
@@ -84,6 +84,7 @@ impl Rig {
         scene.launcher = options.launcher.clone().unwrap_or(scene.launcher);
         if options.is_far {
             (scene.patience, scene.ask_patience) = (FAR_COMMAND_PATIENCE, FAR_ASK_PATIENCE);
+            scene.launcher_patience = FAR_LAUNCHER_PATIENCE;
         }
         let (scene, aim) = (Arc::new(scene), options.aim(seed));
         let mount = |&id| Ok((id, SmallDisk::mount(plan.dir.join("data").join(id))?));
