@@ -14,6 +14,8 @@ At first one false name was enough to lose those turns, so an update that looked
 **Tests.** `players_who_share_the_debt_of_bots_at_their_address_all_keep_moving`,
 `a_player_beside_bots_that_asks_for_a_few_absent_names_keeps_moving` and
 `a_player_gets_in_beside_bots_at_its_address_that_keep_connecting`.
+`a_debtor_gains_no_turn_by_more_connections_that_ask_for_false_names` and
+`neither_time_nor_refusals_renew_a_debtor_s_allowance_of_false_names` hold bots to those 8.
 
 **Cost.** A few debtors with many quiet connections can now use all of the debtors' sixteenth. Debtors can open up to 1,250 connections a
 second between them, as addresses in doubt already could.

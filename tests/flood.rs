@@ -207,13 +207,17 @@ mod behind_a_card {
     const BLIND: [Kind; 4] = [Kind::FakeRoots, Kind::Replays, Kind::MissingNames, Kind::Hellos];
     const WORKERS: usize = 2;
 
-    fn start(wrapper: &[&str]) -> (Rig, Overlay, Vec<u8>) {
-        start_behind("edge-0", 1, wrapper)
+    fn start(workers: usize, wrapper: &[&str]) -> (Rig, Overlay, Vec<u8>) {
+        start_behind("edge-0", (1, workers), wrapper)
     }
 
     /// The card has this many receive queues, and the node behind it is run with `wrapper` before its
     /// command. Drop the overlay before the rig.
-    fn start_behind(id: &str, queues: usize, wrapper: &[&str]) -> (Rig, Overlay, Vec<u8>) {
+    fn start_behind(
+        id: &str,
+        (queues, workers): (usize, usize),
+        wrapper: &[&str],
+    ) -> (Rig, Overlay, Vec<u8>) {
         let needs = Needs { server: 1, attackers: 1, cached: true };
         let layout = Options::nic().layout(needs).unwrap();
         // A wire core would poll without pause, and hold up other tests' packets.
@@ -221,7 +225,7 @@ mod behind_a_card {
         let rig = Rig::enter(&layout, &Options::nic()).unwrap();
         let overlay = Overlay::start_with(|plan| {
             (plan.registries, plan.origins, plan.cores, plan.edges) = (1, 1, 1, 1);
-            (plan.host, plan.threads) = (rig::WORLD.into(), WORKERS);
+            (plan.host, plan.threads) = (rig::WORLD.into(), workers);
             let wrapper = rig.wrapper().into_iter().chain(wrapper.iter().map(|&word| word.into()));
             let (host, wrapper) = (Some(rig::SERVER.into()), wrapper.collect());
             plan.tweaks.push(Tweak { target: id.into(), host, wrapper, ..Tweak::default() });
@@ -255,69 +259,83 @@ mod behind_a_card {
 
     #[test]
     fn xdp_counts_each_blind_flood_and_lets_newcomers_and_parents_through() {
-        let (rig, overlay, _) = start(&[]);
-        let metric = |name| overlay.metrics("edge-0").unwrap().sum(name);
-        for kind in BLIND {
-            // The kernel gets the first few thousand SYNs, which might be a crowd's.
-            let cookies =
-                || overlay.metrics("edge-0").unwrap().sum_where("filter_drops", "reason", "syn");
-            let (before, earlier) = (cookies(), Some(flood(&overlay, "edge-0", &[Kind::Hellos])));
-            eventually("the filter answers SYNs", || cookies() > before + 1000.0);
-            let share = share_counted((&rig, &overlay), (earlier, kind), || metric("filter_drops"));
-            assert!((0.9..1.1).contains(&share), "{kind:?}: {share}");
+        for workers in [1, WORKERS] {
+            let (rig, overlay, _) = start(workers, &[]);
+            let metric = |name| overlay.metrics("edge-0").unwrap().sum(name);
+            for kind in BLIND {
+                // The kernel gets the first few thousand SYNs, which might be a crowd's.
+                let cookies = || {
+                    overlay.metrics("edge-0").unwrap().sum_where("filter_drops", "reason", "syn")
+                };
+                let (before, earlier) =
+                    (cookies(), Some(flood(&overlay, "edge-0", &[Kind::Hellos])));
+                eventually("the filter answers SYNs", || cookies() > before + 1000.0);
+                let share =
+                    share_counted((&rig, &overlay), (earlier, kind), || metric("filter_drops"));
+                assert!((0.9..1.1).contains(&share), "{kind:?}: {share}");
+            }
+            let _flood = flood(&overlay, "edge-0", &BLIND);
+            let uncached = noise(2, 8 << 20);
+            overlay.publish("/studio/uncached", &uncached);
+            assert_eq!(overlay.get("/studio/uncached", &EDGE).unwrap(), uncached);
+            assert_eq!(overlay.curl("edge-0", "/studio/uncached", &[]), (200, uncached));
+            assert_eq!(["relay_shuns", "relay_failovers", "relay_drops"].map(metric), [0.0; 3]);
         }
-        let _flood = flood(&overlay, "edge-0", &BLIND);
-        let uncached = noise(2, 8 << 20);
-        overlay.publish("/studio/uncached", &uncached);
-        assert_eq!(overlay.get("/studio/uncached", &EDGE).unwrap(), uncached);
-        assert_eq!(overlay.curl("edge-0", "/studio/uncached", &[]), (200, uncached));
-        assert_eq!(["relay_shuns", "relay_failovers", "relay_drops"].map(metric), [0.0; 3]);
     }
 
     #[test]
     fn the_program_needs_only_what_the_unit_grants_and_ends_with_a_killed_node() {
-        let granted = "--bounding-set=-all,+bpf,+net_admin,+perfmon";
-        let (rig, mut overlay, _) = start(&["setpriv", granted]);
-        let nodes = overlay.line("status").succeeds()["nodes"].as_array().unwrap().clone();
-        let with_xdp = nodes.iter().filter(|node| node["figures"]["xdp"] == true);
-        assert_eq!(with_xdp.map(|node| &node["id"]).collect::<Vec<_>>(), ["edge-0"]);
-        assert!(has_program(&rig));
+        for workers in [1, WORKERS] {
+            let granted = "--bounding-set=-all,+bpf,+net_admin,+perfmon";
+            let (rig, mut overlay, _) = start(workers, &["setpriv", granted]);
+            let nodes = overlay.line("status").succeeds()["nodes"].as_array().unwrap().clone();
+            let with_xdp = nodes.iter().filter(|node| node["figures"]["xdp"] == true);
+            assert_eq!(with_xdp.map(|node| &node["id"]).collect::<Vec<_>>(), ["edge-0"]);
+            assert!(has_program(&rig));
 
-        let threads = format!("/proc/{}/task", overlay.node("edge-0").unwrap().pid);
-        for thread in std::fs::read_dir(threads).unwrap() {
-            let Ok(status) = std::fs::read_to_string(thread.unwrap().path().join("status")) else {
-                continue;
-            };
-            assert!(status.contains("CapPrm:\t0000000000000000"), "{status}");
+            let threads = format!("/proc/{}/task", overlay.node("edge-0").unwrap().pid);
+            for thread in std::fs::read_dir(threads).unwrap() {
+                let Ok(status) = std::fs::read_to_string(thread.unwrap().path().join("status"))
+                else {
+                    continue;
+                };
+                assert!(status.contains("CapPrm:\t0000000000000000"), "{status}");
+            }
+            overlay.kill("edge-0").unwrap();
+            eventually("the program is gone", || !has_program(&rig));
         }
-        overlay.kill("edge-0").unwrap();
-        eventually("the program is gone", || !has_program(&rig));
     }
 
     #[test]
     fn without_capabilities_an_edge_says_why_and_the_kernel_s_counters_show_the_flood() {
-        let (rig, overlay, patch) = start(&["setpriv", "--bounding-set=-all"]);
-        let log = std::fs::read_to_string(overlay.path("cluster/logs/edge-0.log")).unwrap();
-        assert!(log.contains("the node lacks CAP_BPF") && !has_program(&rig), "{log}");
-        let lacks = overlay.metrics("edge-0").unwrap();
-        assert_eq!(lacks.sum_where("host_lacks", "what", "Ridgeline's congestion control"), 1.0);
-        let counted = || {
-            let metrics = overlay.metrics("edge-0").unwrap();
-            metrics.sum("filter_drops") + metrics.sum_where("filter_host_tcp", "event", "segment")
-        };
-        for kind in BLIND {
-            let share = share_counted((&rig, &overlay), (None, kind), counted);
-            assert!((0.9..1.1).contains(&share), "{kind:?}: {share}");
+        for workers in [1, WORKERS] {
+            let (rig, overlay, patch) = start(workers, &["setpriv", "--bounding-set=-all"]);
+            let log = std::fs::read_to_string(overlay.path("cluster/logs/edge-0.log")).unwrap();
+            assert!(log.contains("the node lacks CAP_BPF") && !has_program(&rig), "{log}");
+            let lacks = overlay.metrics("edge-0").unwrap();
+            assert_eq!(
+                lacks.sum_where("host_lacks", "what", "Ridgeline's congestion control"),
+                1.0
+            );
+            let counted = || {
+                let metrics = overlay.metrics("edge-0").unwrap();
+                metrics.sum("filter_drops")
+                    + metrics.sum_where("filter_host_tcp", "event", "segment")
+            };
+            for kind in BLIND {
+                let share = share_counted((&rig, &overlay), (None, kind), counted);
+                assert!((0.9..1.1).contains(&share), "{kind:?}: {share}");
+            }
+            let _flood = flood(&overlay, "edge-0", &BLIND);
+            assert_eq!(overlay.get(PATCH, &EDGE).unwrap(), patch);
         }
-        let _flood = flood(&overlay, "edge-0", &BLIND);
-        assert_eq!(overlay.get(PATCH, &EDGE).unwrap(), patch);
     }
 
     /// Cookies are used in a flood only once one has opened a connection that went on. A trial that
     /// proved nothing is followed by a pause of 4 s, and then of twice as long each time.
     #[test]
     fn a_core_tries_a_cookie_again_as_soon_as_it_has_refused_the_caller_who_had_one() {
-        let (_rig, mut overlay, _) = start_behind("core-0", 1, &[]);
+        let (_rig, mut overlay, _) = start_behind("core-0", (1, WORKERS), &[]);
         overlay.kill("edge-0").unwrap();
         overlay.kill("core-0").unwrap();
         overlay.revive("core-0");
@@ -336,7 +354,7 @@ mod behind_a_card {
 
     #[test]
     fn an_edge_whose_packets_are_lost_nudges_its_core_under_a_control_that_loss_does_not_slow() {
-        let (rig, overlay, _) = start_behind("core-0", 1, &[]);
+        let (rig, overlay, _) = start_behind("core-0", (1, WORKERS), &[]);
         overlay.publish(NEXT, &noise(2, 100_000));
         let (core, mut nudge) = (overlay.node("core-0").unwrap(), Vec::new());
         Request::Cancel(frame::CONNECTION).encode(&mut nudge);
@@ -378,7 +396,7 @@ mod behind_a_card {
         let cores = std::fs::read_to_string("/proc/stat").unwrap().matches("\ncpu").count();
         for queues in [1, 2] {
             let wrapper = ["unshare", "--mount", "sh", "-ec", as_card, "sh"];
-            let (_rig, overlay, _) = start_behind("edge-0", queues, &wrapper);
+            let (_rig, overlay, _) = start_behind("edge-0", (queues, WORKERS), &wrapper);
             let metrics = overlay.metrics("edge-0").unwrap();
             let lacks = metrics.sum_where("host_lacks", "what", "room to receive a flood") == 1.0;
             assert_eq!(lacks, queues == 1 || cores < 2 + WORKERS, "{queues} queues");
@@ -389,7 +407,7 @@ mod behind_a_card {
     #[test]
     fn only_in_a_flood_is_little_left_in_the_kernel_for_a_near_http_player() {
         const LEAST: u32 = 16 << 10;
-        let (_rig, overlay, patch) = start(&[]);
+        let (_rig, overlay, patch) = start(WORKERS, &[]);
         let edge = overlay.node("edge-0").unwrap();
         let process = pidfd_open(Pid::from_raw(edge.pid as i32).unwrap(), PidfdFlags::empty());
         let process = process.unwrap();

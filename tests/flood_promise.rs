@@ -96,10 +96,8 @@ fn an_edge_keeps_70_percent_under_many_kinds_of_attack_at_once() {
         kinds.split(' ').map(move |kind| format!(" --attack {kind}={rate}"))
     };
     let attacks = String::from_iter(rates.into_iter().flat_map(attack));
-    may_fail("known issue: the flood", || {
-        assert_the_promise(&bench(2, 2, &format!("{WARM}{attacks} --as-installed")));
-        assert_the_promise(&bench(1, 1, &format!("{WARM}{attacks}")));
-    });
+    may_miss_the_promise(&bench(2, 2, &format!("{WARM}{attacks} --as-installed")));
+    may_miss_the_promise(&bench(1, 1, &format!("{WARM}{attacks}")));
 }
 
 #[test]

@@ -211,21 +211,50 @@ fn a_debtor_is_not_held_back_while_nothing_is_short() {
     assert!(scheduler.next_turn(due, Load::Idle).is_some());
 }
 
+/// The allowance is written out, so that it cannot grow unnoticed.
 #[test]
 fn a_debtor_gains_no_turn_by_more_connections_that_ask_for_false_names() {
-    let turns = |connections| {
+    let turns = |connections, false_names| {
         let (now, mut scheduler) = (Time::ZERO, Scheduler::new(Time::ZERO, None));
         scheduler.tick(now, true);
         let _crowd: Vec<_> = players(1000).map(|terms| scheduler.open(terms, ())).collect();
         for _ in 0..connections {
             let bot = scheduler.open(Terms { is_debtor: true, ..at(0, 1) }, ());
-            (0..=REFUSALS_ALLOWED).for_each(|_| scheduler.note_waste(bot));
+            (0..false_names).for_each(|_| scheduler.note_waste(bot));
             scheduler.wait(now, bot, 0);
         }
         let later = now + 2 * wait_max(IN_LINE_FOR);
         std::iter::from_fn(|| scheduler.next_turn(later, Load::Idle).map(drop)).count()
     };
-    assert_eq!(turns(100), turns(3));
+    assert_eq!(turns(100, 9), turns(3, 9));
+    for false_names in 1..9 {
+        assert!(turns(100, false_names) <= turns(100, 0), "{false_names}");
+    }
+}
+
+#[test]
+fn neither_time_nor_refusals_renew_a_debtor_s_allowance_of_false_names() {
+    let (mut now, mut scheduler) = (Time::ZERO, Scheduler::new(Time::ZERO, None));
+    let _crowd: Vec<_> = players(1000).map(|terms| scheduler.open(terms, 0)).collect();
+    let debtor = Terms { is_debtor: true, ..at(0, 1) };
+    let bots = Vec::from_iter((0..100).map(|number| scheduler.open(debtor, number)));
+    let (mut served, mut extra_turns) = (Vec::from_iter(0..100), [0; 100]);
+    for _ in 0..100 {
+        scheduler.tick(now, true);
+        for &number in &served {
+            scheduler.note_waste(bots[number]);
+            scheduler.charge(now, bots[number], Cost { sent_bytes: 200, ..Cost::default() });
+            scheduler.wait(now, bots[number], 0);
+        }
+        now += wait_max(IN_LINE_FOR);
+        served.clear();
+        while let Some((&number, bytes)) = scheduler.next_turn(now, Load::Idle) {
+            served.push(number);
+            // Those are shorter than any that their address has earned.
+            extra_turns[number] += u32::from(bytes < TURN_BYTES_MIN);
+        }
+    }
+    assert_eq!(extra_turns.into_iter().max(), Some(8));
 }
 
 /// An update looks for a delta that may not exist, and a browser for an icon.

@@ -110,19 +110,25 @@ fn strangers_who_stay_close_no_download_that_has_come_far() {
     assert_eq!(far.iter().filter(is_open).count(), far.len());
 }
 
+const VIDEO_BYTES: usize = 8 << 20;
+const BEGUN_BYTES: usize = 300_000;
+
 /// Has each of `players` stop in the middle of a response, which it is still to read.
 fn begin_responses(edge: &Edge, players: &mut [Client<TcpStream>]) {
-    edge.publish("/studio/video", 8 << 20);
+    edge.publish("/studio/video", VIDEO_BYTES);
     for player in players {
         SockRef::from(player.0.get_ref()).set_recv_buffer_size(64 << 10).unwrap();
         player.send("GET", "/studio/video", &[]);
         assert_eq!(player.head().status, 200);
-        player.0.read_exact(&mut vec![0; 300_000]).unwrap();
+        player.0.read_exact(&mut vec![0; BEGUN_BYTES]).unwrap();
     }
 }
 
-fn was_reset(player: &Client<TcpStream>) -> bool {
-    player.0.get_ref().take_error().unwrap().is_some()
+/// Whether each gets the rest of the response that it has begun, and keeps its connection.
+fn all_finish(players: &mut [Client<TcpStream>]) -> bool {
+    let mut rest = vec![0; VIDEO_BYTES - BEGUN_BYTES];
+    players.iter().all(|player| player.0.get_ref().take_error().unwrap().is_none())
+        && players.iter_mut().all(|it| it.0.read_exact(&mut rest).is_ok() && is_open(&&*it))
 }
 
 #[test]
@@ -136,7 +142,7 @@ fn strangers_who_stay_cut_no_response_short_while_others_are_between_requests() 
     begin_responses(&edge, reading);
     let _strangers = strangers(&edge, PLACES / 16 + 16);
     assert_eq!(edge.cuts("evicted"), 16);
-    assert!(!reading.iter().any(was_reset));
+    assert!(all_finish(reading));
 }
 
 #[test]
@@ -145,8 +151,7 @@ fn strangers_who_stay_close_no_download() {
     let (edge, mut players) = filled(carriers, "Range: bytes=0-");
     begin_responses(&edge, &mut players);
     let _strangers = strangers(&edge, PLACES / 8);
-    let is_kept = !players.iter().any(was_reset);
-    assert!(is_kept, "known issue: a full edge gives downloads' places away");
+    assert!(all_finish(&mut players), "known issue: a full edge gives downloads' places away");
 }
 
 #[test]
