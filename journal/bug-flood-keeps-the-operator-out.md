@@ -34,6 +34,7 @@ replica on loopback, beside 60,000 addresses on a busy machine:
 The port's core accepts about 30,000 connections a second, nearly all of it the kernel's work. Past that the kernel's queue drops the command's
 connection before any token is read, and 30,000 hosts need only three connections a second each. Reading the tokens also raises the cost of a connection from
 29-35 µs to 36-49 µs, so a smaller flood fills that queue for origins and known publishers too. So it was left out. What is left to try
-must choose before the queue: a filter in the kernel, as a firewall is.
+must choose before the queue: a filter in the kernel, as a firewall is. `a_flood_that_outruns_the_port_leaves_a_new_address_its_turn` keeps that
+queue full, and is expected to fail.
 
 Found by: the audit of 0.3.0.

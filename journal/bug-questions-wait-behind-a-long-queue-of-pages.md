@@ -18,6 +18,7 @@ still gets one page at once. At 400 ms with 2% loss and CUBIC, an edge copied 3,
 before in 21-37 s (ten times each).
 It also yields to a queue that other traffic keeps full, down to 8-16 KiB a round trip. Behind one of a second at 20 Mbit/s, 18,000 names took 69 and 75 s,
 and before 30 and 60 s. Allowing for that queue would let two such links take each other's for it, and fill the line again.
+That is still open. `a_page_keeps_its_pace_behind_other_hosts_queue` shows it on a simulated line, and is expected to fail.
 
 **Tried.** Opening a relay's own two links beforehand mended only its questions. Smaller pages were not built: only their time would
 tell a slow line from a far and lossy one, which needs large pages, and most of them would be late and be asked of a second parent.

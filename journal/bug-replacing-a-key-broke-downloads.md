@@ -16,4 +16,8 @@ bulletin, ahead of those entries, so such bytes are held back for 1 s before the
 **Cost.** What the kernel already holds under a revoked key is cut off 1 s later than before, at most 9.5 s after the revocation.
 An edge that is behind needed [a further fix](bug-replacing-a-key-resets-downloads-at-a-far-edge.md).
 
+**Still open below cores of 0.3.0,** since the parent must say `Stale`. With a `key resign` about every 0.3 s, and 4,096 requests that all missed
+the edge's cache, 1,240 got 503 from an upgraded edge, 1,348 from one of 0.3.0, and none once the cores were upgraded too. No answer was wrong.
+That has no test, since it needs the old program.
+
 Found by: the audit of 0.3.0.

@@ -17,4 +17,7 @@ about 2 s. Nothing more is written meanwhile.
 
 **Tries that failed.** Opening the link on demand: its handshake waited behind the pages until it was too late.
 
+**Still open.** A signature that takes longer than that lease comes too late. Until it has come, the edge cannot tell the download from one
+that the revocation must end. `a_download_outlasts_a_key_whose_new_signature_takes_longer_than_a_lease` is expected to fail.
+
 Found by: a tester of the relays.

@@ -16,4 +16,6 @@ catalogue. A process that has left its folder follows the catalogue in memory (`
 **Cost.** One look-up for each download after each batch of retires. An edge that begins again from a compaction has a cold memory
 cache. The old process keeps 32 MiB of new entries at most, and after more its responses do not finish.
 
+**Still open.** `a_process_that_has_left_its_folder_outlasts_a_large_publish` shows that limit, and is expected to fail.
+
 Found by: the audit of 0.3.0.

@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use ridgeline_overlay::local::Tweak;
 use ridgeline_proof::catalogue::EntryProof;
@@ -11,7 +11,7 @@ use ridgeline_proof::{Attestation, Hash, Name, Nonce, Time, codec};
 use ridgeline_wire::frame::{HEADER_BYTES, Header, Kind, LEVEL, Request, encode_hello};
 use ridgeline_wire::{Ask, Refusal};
 
-use crate::common::{Outcome, Overlay, eventually, noise};
+use crate::common::{BINARY, Outcome, Overlay, eventually, noise};
 
 fn overlay_with(bytes: &[u8]) -> Overlay {
     let overlay = Overlay::start_with(|plan| (plan.registries, plan.origins) = (1, 1));
@@ -154,4 +154,25 @@ fn no_report_follows_the_bytes_when_stdout_is_named_by_its_path() {
         let output = overlay.command().args(["get", "/studio/patch", "-o", path]).output().unwrap();
         assert_eq!((output.status.code(), &output.stdout[..]), (Some(0), &b"only this"[..]));
     }
+}
+
+/// With no file allowed to grow, the kernel kills it at its first write, which is of what it has learned.
+#[test]
+#[should_panic(expected = "known issue: a killed get leaves a temporary file")]
+fn what_a_killed_get_left_beside_the_learned_edges_is_removed_by_the_next() {
+    let overlay = overlay_with(b"patch");
+    overlay.line("overlay export launcher player").succeeds();
+    let get = |limit: &str| {
+        let script = format!(r#"ulimit -c 0; {limit} exec "$@" get /studio/patch -o -"#);
+        let mut get = Command::new("sh");
+        get.args(["-c", &script, "sh", BINARY, "--config", "player/ridgeline.toml"]);
+        get.current_dir(overlay.path("")).env("XDG_CACHE_HOME", overlay.path("cache"));
+        get.output().unwrap().status
+    };
+    eventually("it is killed as it writes", || get("ulimit -f 0;").code().is_none());
+    assert!(get("").success());
+    let names = fs::read_dir(overlay.path("cache/ridgeline")).unwrap();
+    let mut names = names.map(|entry| entry.unwrap().file_name().into_string().unwrap());
+    let stray = names.find(|name| !name.starts_with("edges-"));
+    assert_eq!(stray, None, "known issue: a killed get leaves a temporary file");
 }

@@ -14,6 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpSocket;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 use crate::common::{BINARY, Overlay, eventually, noise};
 
@@ -168,6 +169,31 @@ fn a_process_that_has_left_its_folder_answers_for_new_names_and_outlasts_them() 
     std::thread::sleep(REVOCATION_WINDOW);
     slow.send_replace(false);
     assert!(runtime.block_on(download).unwrap().unwrap() == bytes);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a large publish ends the responses")]
+fn a_process_that_has_left_its_folder_outlasts_a_large_publish() {
+    let bytes = noise(1, 24_000_000);
+    let ((overlay, supervisor, edge), runtime) = (lone_edge(&bytes), Runtime::new().unwrap());
+    // Long names make over 32 MiB of entries out of few files.
+    let folder = overlay.path("build").join(vec!["x".repeat(240); 3].join("/"));
+    std::fs::create_dir_all(&folder).unwrap();
+    for number in 0..32_000 {
+        std::fs::write(folder.join(format!("{number:x>240}")), "").unwrap();
+    }
+    let ((slow, is_slow), (begun, beginning)) = (watch::channel(true), std::sync::mpsc::channel());
+    let download =
+        runtime.spawn(download(edge, "/studio/large", is_slow, move || _ = begun.send(())));
+    beginning.recv().unwrap();
+    supervisor.restart(&overlay, "edge-0", 2);
+    overlay.line("publish build /studio/game").succeeds();
+    eventually("the edge has it", || overlay.curl("edge-0", "/studio/game", &["-r0-0"]).0 == 206);
+    std::thread::sleep(REVOCATION_WINDOW);
+    slow.send_replace(false);
+    let finished = runtime.block_on(async { timeout(REVOCATION_WINDOW, download).await });
+    let is_whole = matches!(finished, Ok(Ok(Ok(got))) if got == bytes);
+    assert!(is_whole, "known issue: a large publish ends the responses of a hand-over");
 }
 
 #[test]

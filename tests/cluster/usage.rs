@@ -160,3 +160,20 @@ fn one_get_of_a_secret_file_is_one_download() {
         assert!(counted().1 < 1.5, "known issue: one download counts as {}", counted().1);
     });
 }
+
+#[test]
+fn usage_counts_what_an_edge_served_just_before_it_died() {
+    let mut overlay =
+        Overlay::start_with(|it| (it.registries, it.origins, it.cores, it.edges) = (1, 1, 1, 1));
+    let names = ["/studio/before", "/studio/after"];
+    names.iter().for_each(|name| overlay.publish(name, &noise(1, 100_000)));
+    assert_eq!(overlay.curl("edge-0", names[0], &[]).0, 200);
+    overlay.kill("edge-0").unwrap();
+    overlay.revive("edge-0");
+    assert_eq!(overlay.curl("edge-0", names[1], &[]).0, 200);
+    let bytes = |name| of(&usage(&overlay, "studio")[0], name).0;
+    eventually("its next process has reported", || bytes(names[1]) > 0.0);
+    ridgeline_proof::testing::may_fail("known issue: counts die with their edge", || {
+        assert_eq!(bytes(names[0]), 100_000.0, "known issue: counts die with their edge");
+    });
+}

@@ -61,9 +61,20 @@ mod tests {
 
     /// Sends a page over a line with an endless queue. Gives how long that took, and the longest queue.
     fn send_page(brake: &mut Brake, rate: u64, round_trip: Duration) -> (Duration, Duration) {
+        send_page_behind(Duration::ZERO, brake, rate, round_trip)
+    }
+
+    /// The same, where each packet also waits so long behind other hosts'.
+    fn send_page_behind(
+        others: Duration,
+        brake: &mut Brake,
+        rate: u64,
+        round_trip: Duration,
+    ) -> (Duration, Duration) {
         let (began, mut taken, mut longest) = (Instant::now(), Duration::ZERO, 0);
         let (mut written, mut crossed, mut delivered) = (0, 0, 0);
-        let mut returning = VecDeque::from(vec![0; round_trip.div_duration_f64(STEP) as usize]);
+        let steps = (round_trip + others).div_duration_f64(STEP) as usize;
+        let mut returning = VecDeque::from(vec![0; steps]);
         brake.begin();
         loop {
             let flow = Flow { outstanding: written - delivered, delivered, round_trip };
@@ -89,6 +100,16 @@ mod tests {
                 assert!(queue < Duration::from_secs(1) + 2 * round_trip, "{queue:?}");
             }
         }
+    }
+
+    /// It is given the time of its share of the line, and seven round trips for TCP's slow start.
+    #[test]
+    #[should_panic(expected = "known issue: the brake yields")]
+    fn a_page_keeps_its_pace_behind_other_hosts_queue() {
+        let (others, round_trip) = (Duration::from_secs(2), Duration::from_millis(20));
+        let (taken, _) = send_page_behind(others, &mut Brake::default(), PAGE / 10, round_trip);
+        let due = Duration::from_secs(10) + 7 * (others + round_trip);
+        assert!(taken < due, "known issue: the brake yields, and a page takes {taken:?}");
     }
 
     #[test]

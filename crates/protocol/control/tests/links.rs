@@ -1,11 +1,12 @@
 //! Who can open a control link, and what it carries.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use ridgeline_control::limits::{
-    FAMILIAR_HANDSHAKES_PER_SECOND, HANDSHAKES_MAX, LONG_REPLY_TURNS, REQUEST_FRAME_BYTES_MAX,
-    SHORT_FRAME_BYTES_MAX, TURNS_PER_KEY,
+    BACKLOG_MAX, FAMILIAR_HANDSHAKES_PER_SECOND, HANDSHAKES_MAX, LONG_REPLY_TURNS,
+    REQUEST_FRAME_BYTES_MAX, SHORT_FRAME_BYTES_MAX, TURNS_PER_KEY,
 };
 use ridgeline_control::{
     Admission, Credential, Identity, IdentityError, LinkError, Listener, Peer, Purpose, dial,
@@ -13,7 +14,7 @@ use ridgeline_control::{
 use ridgeline_metrics::Registry;
 use ridgeline_proof::testing::{TestKey, content, member, operator, secret};
 use ridgeline_proof::{Role, SecretKey, Time};
-use socket2::SockRef;
+use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpSocket, TcpStream};
 
 fn any_port() -> SocketAddr {
@@ -178,6 +179,36 @@ async fn a_flood_of_strangers_leaves_a_new_address_its_turn() {
 async fn a_flood_from_very_many_addresses_leaves_a_new_address_its_turn() {
     let has_passed = operator_passes_a_flood_from(60_000).await;
     assert!(has_passed, "known issue: a flood from very many addresses turns the operator away");
+}
+
+/// One address opens two connections for each that the port accepts, however fast the machine is.
+#[tokio::test]
+#[should_panic(expected = "known issue: a flood that outruns the port")]
+async fn a_flood_that_outruns_the_port_leaves_a_new_address_its_turn() {
+    let knock = |port: SocketAddr| {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.set_linger(Some(Duration::ZERO)).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        socket.bind(&SocketAddr::from(([127, 0, 0, 2], 0)).into()).unwrap();
+        drop(socket.connect(&port.into()));
+    };
+    let port = Arc::new(OnceLock::new());
+    let flooded = port.clone();
+    let on_accept = move |_| {
+        (0..2).for_each(|_| knock(*flooded.get().unwrap()));
+        false
+    };
+    let (listener, _) = listen(Admission::members(on_accept).and_strangers()).await;
+    let port = *port.get_or_init(|| listener.local_addr());
+    (0..2 * BACKLOG_MAX).for_each(|_| knock(port));
+    for host in 1..=20 {
+        let root = Identity::operator(operator()).bound_to(Some([127, 0, 2, host].into()));
+        // The kernel repeats a dropped SYN after a second.
+        let dialled =
+            tokio::time::timeout(Duration::from_secs(1), dial(&root, port, Purpose::Registry));
+        let has_passed = matches!(dialled.await, Ok(Ok(_)));
+        assert!(has_passed, "known issue: a flood that outruns the port holds up the operator");
+    }
 }
 
 #[tokio::test]

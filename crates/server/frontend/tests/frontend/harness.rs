@@ -95,6 +95,23 @@ impl Edge {
         value.map_or(0, |value| value.parse().unwrap())
     }
 
+    /// Runs `work` while no cut with a new reason can be counted: reading the counts locks them. A
+    /// cut must have been counted for the reason `known`.
+    pub fn while_cuts_are_read(&self, known: &str, work: impl FnOnce()) {
+        struct Page<'a, Work>(String, &'a str, Option<Work>);
+        impl<Work: FnOnce()> std::fmt::Write for Page<'_, Work> {
+            fn write_str(&mut self, text: &str) -> std::fmt::Result {
+                self.0.push_str(text);
+                self.2.take_if(|_| self.0.ends_with(self.1)).into_iter().for_each(|work| work());
+                Ok(())
+            }
+        }
+        let line = format!("http_cuts_total{{reason=\"{known}");
+        let mut page = Page(String::new(), &line, Some(work));
+        prometheus_client::encoding::text::encode(&mut page, &self.registry).unwrap();
+        assert!(page.2.is_none(), "no cut was counted as {known}");
+    }
+
     pub fn cuts(&self, reason: &str) -> u64 {
         self.metric(&format!("http_cuts_total{{reason=\"{reason}\"}}"))
     }

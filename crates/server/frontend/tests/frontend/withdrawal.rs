@@ -5,6 +5,7 @@ use std::io::{ErrorKind, Read};
 use std::thread::sleep;
 
 use ridgeline_frontend::limits::{FIRST_ANSWER_WITHIN, NEW_KEY_WAIT, QUIET_MAX, SWEEP_EVERY};
+use ridgeline_proof::limits::REVOCATION_WINDOW;
 use ridgeline_proof::testing::{TestKey, name};
 use ridgeline_wire::Refusal;
 
@@ -30,6 +31,22 @@ fn a_retire_resets_a_slow_reader_wherever_its_bytes_wait_and_no_other() {
         bystander.0.read_exact(&mut body).unwrap();
         assert!(body == other);
     }
+}
+
+#[test]
+fn a_connection_is_reset_before_its_cut_is_counted() {
+    let edge = Edge::start();
+    let [_first, second] = [PATCH, "/studio/other"].map(|path| {
+        edge.publish(path, 8 << 20);
+        slow_reader(&edge, path, &[])
+    });
+    edge.shelf.state().retire(PATCH);
+    eventually(|| edge.cuts("retired") == 1);
+    edge.while_cuts_are_read("retired", || {
+        revoke(&edge, "studio");
+        eventually(|| second.0.get_ref().take_error().unwrap().is_some());
+    });
+    eventually(|| edge.cuts("revoked") == 1);
 }
 
 #[test]
@@ -77,6 +94,21 @@ fn a_download_outlasts_a_key_whose_revocation_arrives_before_the_new_signature()
     let mut body = vec![0; bytes.len()];
     client.0.read_exact(&mut body).unwrap();
     assert!(body == bytes);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a late signature")]
+fn a_download_outlasts_a_key_whose_new_signature_takes_longer_than_a_lease() {
+    let edge = Edge::start();
+    let bytes = edge.publish(PATCH, 8 << 20);
+    let mut client = slow_reader(&edge, PATCH, &[]);
+    edge.shelf.state().is_behind = true;
+    revoke(&edge, "studio");
+    sleep(REVOCATION_WINDOW);
+    edge.shelf.state().publish_at(PATCH, &bytes, 0, Some(1));
+    edge.shelf.state().is_behind = false;
+    let finished = client.0.read_exact(&mut vec![0; bytes.len()]);
+    finished.expect("known issue: a late signature finds its download reset");
 }
 
 #[test]
