@@ -12,4 +12,6 @@ before, but our own check of each page comes first, and took them for rot.
 
 **Cost.** A second sync each time the sums are saved.
 
+**Not covered.** The header's page and its checksum lie in two blocks of the disk. A power cut between their writes would probably still set the file aside. That has not been shown.
+
 Found by: the promise check.
