@@ -9,4 +9,4 @@ would need a name of their own first.
 
 **Test:** `what_a_killed_get_left_beside_the_learned_edges_is_removed_by_the_next` is expected to fail.
 
-Found by: a tester of the clients.
+Found by: a tester.

@@ -9,14 +9,15 @@ use std::time::Duration;
 use bytes::BytesMut;
 use ridgeline_client::{Client, Config, Status, Via};
 use ridgeline_install::{Error, Install, Outcome, Step};
+use ridgeline_proof::Name;
 use ridgeline_wire::Ask;
 use ridgeline_wire::frame::{Request, decode_hello};
 use tokio::runtime::Runtime;
 use tokio::sync::Notify;
 
 use super::secret_files::tap;
-use super::{CHANNEL, file, small};
-use crate::common::{Overlay, eventually};
+use super::{CHANNEL, MIB, Thing, file, small};
+use crate::common::{Overlay, eventually, noise};
 
 /// An install of release 1, whose channel has moved to release 2.
 fn behind() -> (Overlay, Client, Install) {
@@ -31,15 +32,25 @@ fn behind() -> (Overlay, Client, Install) {
 
 /// Updates, and does something once every byte has been downloaded.
 fn update_around(install: Install, act: impl FnOnce()) -> Result<Outcome, Error> {
+    call_around(install, Step::Checking, Install::update, act)
+}
+
+/// Makes a call for the channel, and does something as it comes to `step`.
+fn call_around(
+    install: Install,
+    step: Step,
+    call: impl AsyncFnOnce(&Install, &Name) -> Result<Outcome, Error> + Send + 'static,
+    act: impl FnOnce(),
+) -> Result<Outcome, Error> {
     let (meeting, once) = (Arc::new(Barrier::new(2)), Once::new());
     let theirs = meeting.clone();
     let install = install.with_progress(move |now| {
-        if now.step == Step::Checking {
+        if now.step == step {
             once.call_once(|| _ = [theirs.wait(), theirs.wait()]);
         }
     });
     let update = std::thread::spawn(move || {
-        Runtime::new().unwrap().block_on(install.update(&CHANNEL.parse().unwrap()))
+        Runtime::new().unwrap().block_on(call(&install, &CHANNEL.parse().unwrap()))
     });
     meeting.wait();
     act();
@@ -105,6 +116,32 @@ fn a_release_whose_key_is_replaced_again_and_again_is_installed() {
     update_around(install, || state.lock().unwrap().0 = 3).unwrap();
     assert_eq!(state.lock().unwrap().0, 0);
     overlay.assert_installed("2");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a preload fails with a release that it skips")]
+fn a_preload_outlasts_the_retire_of_a_release_that_it_skips() {
+    let (overlay, mut game) = (small(), noise(0, 8 * MIB));
+    for version in 1..=3 {
+        for at in (version * 5000..game.len() - 1500).step_by(32 << 10) {
+            game[at..at + 1500].copy_from_slice(&noise(at as u64, 1500));
+        }
+        overlay.release(&version.to_string(), &[("game", Thing::File(game.clone()))]);
+        if version == 1 {
+            overlay.update();
+        }
+    }
+    let client = Client::new(Config::of(overlay.config()).unwrap()).unwrap();
+    let install = Install::new(client, overlay.path("game"));
+    let retire = || {
+        overlay.line("retire /studio/2").succeeds();
+        eventually("the edge has heard", || overlay.get("/studio/2/game", &[]) == Err(3));
+    };
+    let outcome = call_around(install, Step::Downloading, Install::preload, retire);
+    if let Err(error) = outcome {
+        assert_eq!(error.status(), Status::NotFound);
+        panic!("known issue: a preload fails with a release that it skips");
+    }
 }
 
 #[test]
