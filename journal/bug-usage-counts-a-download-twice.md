@@ -2,12 +2,18 @@
 
 **Shows:** one update by a delta of 2 kB counts as 2 downloads, one `get` of a secret file as 2, and one of a secret release as 3. The bytes are right.
 
-**Cause:** a download is a manifest's or delta's bytes over its size. The client reads the first segment for its header, and then reads the file, so one
-that fits in a segment comes twice. That is by reading the code, and was not traced.
+**Cause:** a download is a manifest's or delta's bytes over its size. The client read the first segment for its header, and then read the file, so one
+that fits in a segment came twice. A `get` with a secret also read the compressed manifest when it had the plain one, and read a whole release's manifest
+once to look for a single file and once to install.
 
-**Still open, and no fix was tried.** The client could keep the header's segment for the read that follows. Those bytes must then still reach a preload, and
-be released only under a lease. Launchers of 0.3.0 would go on counting twice.
+**Fix:** a call keeps the segments of a header of up to 64 KiB for its later reads, and releases them only under a lease. It does not while it uses a preload, whose bytes are
+unverified and which must get all that is downloaded. `get` hands on the manifest that it has.
 
-**Test:** `one_get_of_a_secret_file_is_one_download` is expected to fail.
+**Tests:** `one_get_of_a_secret_file_is_one_download` and `one_update_by_a_small_delta_or_get_of_a_secret_release_is_one_download`.
+
+**Cost:** up to 64 KiB of memory for each manifest or delta that a call reads.
+
+**What still counts more,** by the code and not by a run: launchers of 0.3.0, calls that use a preload, and a `get` that reads only the header for
+its secret, which adds that header's share of the manifest.
 
 Found by: a tester of plain use.

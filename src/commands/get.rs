@@ -11,7 +11,7 @@ use bytes::Bytes;
 use indicatif::{DecimalBytes, ProgressBar};
 use ridgeline_client::limits::{TIMEOUT, WRITE_BYTES};
 use ridgeline_client::{Client, Config, Error, Reader, Via};
-use ridgeline_install::{Install, Secret, SecretFile};
+use ridgeline_install::{Found, Install, Secret, SecretFile};
 use ridgeline_proof::{Kind, Label, Name};
 use serde_json::{Value, json};
 
@@ -94,29 +94,37 @@ pub fn run(mut args: Args, context: &Context) -> Result<Report> {
     let secret = args.player.secret()?;
     context.block_on(async {
         let found = match &secret {
-            Some(secret) => SecretFile::find(&client, &args.name, secret).await,
-            None => Ok(None),
+            Some(secret) => SecretFile::look_up(&client, &args.name, secret).await,
+            None => Ok(Found::NotSecret),
         };
-        if let Some(file) = unless_channel(found.map_err(update::failed), &client, &args).await? {
-            let (content, bytes) = (file.content(), get_secret(&file, &args).await?);
-            let about =
-                json!({"length": content.length(), "digest": content.digest, "key_id": file.key()});
-            return Ok(report(&args, &client, (bytes, began), about));
-        }
-        let reader = unless_channel(start(&client, &args).await, &client, &args).await?;
-        let (binding, bytes) = (reader.file().binding().clone(), reader.remaining());
         // On stdout or by range, a release is its manifest.
-        if binding.kind == Kind::Release && !to_stdout && args.range.is_none() {
-            let manifest = short_manifest(reader).await?;
+        let is_to_folder = !to_stdout && args.range.is_none();
+        let get_release = async |manifest| {
             let download = async |install: Install| {
                 install
-                    .with_secret(secret)
+                    .with_secret(secret.clone())
                     .with_manifest(manifest)
                     .download(&args.name)
                     .await
                     .map_err(update::failed)
             };
-            return Ok(carry_out(&client, &args.output, download).await?.report("written"));
+            Ok(carry_out(&client, &args.output, download).await?.report("written"))
+        };
+        match unless_channel(found.map_err(update::failed), &client, &args).await? {
+            Found::File(file) => {
+                let (content, bytes) = (file.content(), get_secret(&file, &args).await?);
+                let about = json!({
+                    "length": content.length(), "digest": content.digest, "key_id": file.key(),
+                });
+                return Ok(report(&args, &client, (bytes, began), about));
+            }
+            Found::Release(manifest) if is_to_folder => return get_release(manifest).await,
+            _ => {}
+        }
+        let reader = unless_channel(start(&client, &args).await, &client, &args).await?;
+        let (binding, bytes) = (reader.file().binding().clone(), reader.remaining());
+        if binding.kind == Kind::Release && is_to_folder {
+            return get_release(short_manifest(reader).await?).await;
         }
         if secret.is_none() {
             SecretFile::refuse(&client, reader.file()).await.map_err(update::failed)?;

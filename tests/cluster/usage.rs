@@ -156,9 +156,35 @@ fn one_get_of_a_secret_file_is_one_download() {
     eventually("its blocks, which came last, are counted", || counted().0 >= 100_000.0);
     // Another edge may report later.
     std::thread::sleep(std::time::Duration::from_secs(5));
-    ridgeline_proof::testing::may_fail("known issue: one download counts as", || {
-        assert!(counted().1 < 1.5, "known issue: one download counts as {}", counted().1);
-    });
+    assert!(counted().1 < 1.5, "one download counts as {}", counted().1);
+}
+
+#[test]
+fn one_update_by_a_small_delta_or_get_of_a_secret_release_is_one_download() {
+    let overlay = Overlay::start();
+    overlay.line("secret new one").succeeds();
+    fs::create_dir(overlay.path("build")).unwrap();
+    let mut game = noise(1, 1_000_000);
+    for (folder, secret) in [("public", ""), ("secret", " --secret one")] {
+        for version in [1, 2] {
+            game[500_000] += 1;
+            fs::write(overlay.path("build/game"), &game).unwrap();
+            let channel = format!("/studio/{folder}/stable");
+            let publish = format!("publish build /studio/{folder}/{version} --channel {channel}");
+            overlay.line(&format!("{publish}{secret}")).succeeds();
+            overlay.line(&format!("update {channel} {folder}{secret}")).succeeds();
+        }
+    }
+    overlay.line("publish build /studio/whole --secret one").succeeds();
+    overlay.line("get /studio/whole -o whole --secret one").succeeds();
+    let counted = || {
+        let all = usage(&overlay, "studio");
+        ["/studio/public/2", "/studio/secret/2", "/studio/whole"].map(|name| of(&all[0], name).1)
+    };
+    eventually("all are counted", || counted().iter().all(|it| *it > 0.5));
+    // Another edge may report later.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    assert!(counted().iter().all(|it| *it < 1.5), "one download counts as {:?}", counted());
 }
 
 #[test]

@@ -3,12 +3,12 @@
 use std::collections::VecDeque;
 use std::num::NonZeroU64;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
 use ridgeline_client::{Chunk, Client, File, Reader};
 use ridgeline_proof::limits::SEGMENT_BYTES;
-use ridgeline_proof::{Hash, Name};
+use ridgeline_proof::{Binding, Hash, Name};
 use ridgeline_release::limits::LOOK_UP_BYTES;
 use ridgeline_release::{Header, ManifestError, read_cost};
 use tokio_util::task::AbortOnDropHandle;
@@ -20,6 +20,12 @@ use crate::rate::{Pacer, RateLimit};
 use crate::threads::blocking;
 
 const SEGMENT: u64 = SEGMENT_BYTES as u64;
+
+/// A longer header is not kept. To download its last segment twice adds little to its file.
+const HEAD_BYTES_MAX: usize = 4 * SEGMENT_BYTES;
+
+/// The first segments of a file, as they were downloaded for its header.
+type Head = (Binding, Arc<[u8]>);
 
 /// A published file to read.
 #[derive(Clone, Debug)]
@@ -40,12 +46,15 @@ pub(crate) struct Fetcher {
     /// Whether what is downloaded is added to `preload`.
     pub preloading: bool,
     spent: Arc<AtomicU64>,
+    /// Edges count downloads by the bytes of manifests and deltas, so these are not asked for again.
+    heads: Arc<Mutex<Vec<Head>>>,
 }
 
 impl Fetcher {
     pub fn new(client: Client, limit: RateLimit) -> Self {
         let pacer = Pacer::new(limit);
-        Self { client, pacer, preload: None, preloading: false, spent: Arc::default() }
+        let (spent, heads) = Default::default();
+        Self { client, pacer, preload: None, preloading: false, spent, heads }
     }
 
     /// About how many bytes this call has downloaded, counted as [`read_cost`] does.
@@ -59,7 +68,7 @@ impl Fetcher {
 
     /// The same way, but past the preload: for when its bytes have failed a check.
     pub fn direct(&self) -> Self {
-        Self { preload: None, preloading: false, ..self.clone() }
+        Self { preload: None, preloading: false, heads: Arc::default(), ..self.clone() }
     }
 
     /// Whether all of `range` is preloaded.
@@ -139,7 +148,22 @@ impl Fetcher {
         }
         let end = length.next_multiple_of(SEGMENT).min(file.len());
         bytes.extend(self.read(file, bytes.len() as u64..end).await?);
+        if bytes.len() <= HEAD_BYTES_MAX && !self.uses_preload() && self.head_of(file).is_none() {
+            self.heads.lock().unwrap().push((file.binding().clone(), bytes[..].into()));
+        }
         Ok(bytes)
+    }
+
+    /// If so, no head is kept or used: it might be unverified, or never reach the preload.
+    fn uses_preload(&self) -> bool {
+        self.preloading || self.preload.as_ref().is_some_and(|it| it.existed)
+    }
+
+    /// The first segments of `file`, if this call has downloaded them for its header.
+    pub fn head_of(&self, file: &File) -> Option<Arc<[u8]>> {
+        let heads = self.heads.lock().unwrap();
+        let head = heads.iter().find(|(binding, _)| binding == file.binding());
+        head.filter(|_| !self.uses_preload()).map(|(_, bytes)| bytes.clone())
     }
 
     /// A reader of `ranges`, once the rate limit allows them. `None` if they are a `burst` of so many
@@ -188,6 +212,14 @@ pub(crate) fn optional<T>(result: Result<T, Error>) -> Result<Option<T>, Error> 
         Err(Error::Download(NotFound(_) | Revoked(_)) | Error::Manifest(_)) => Ok(None),
         result => result.map(Some),
     }
+}
+
+/// Takes as much of the first of `ranges` as is `held`, which begins where that does.
+fn take_held(ranges: &mut VecDeque<Range<u64>>, held: &[u8], into: &mut Vec<u8>) {
+    let count = (ranges[0].end - ranges[0].start).min(held.len() as u64);
+    into.extend_from_slice(&held[..count as usize]);
+    ranges[0].start += count;
+    ranges.pop_front_if(|range| range.is_empty());
 }
 
 /// A reader and its first piece, unless its ranges must be cut again.
@@ -251,7 +283,7 @@ impl Stream<'_> {
                 if !self.is_paid_for {
                     self.fetcher.pacer.pay(piece.bytes.len() as u64).await;
                 }
-            } else if !self.take_preloaded(bytes).await {
+            } else if !self.take_from_head(bytes).await? && !self.take_preloaded(bytes).await {
                 match self.origin.clone() {
                     // Its digest may find it in another release's preload.
                     Origin::Name(_) => self.open().await?,
@@ -320,7 +352,7 @@ impl Stream<'_> {
 
     /// Takes the start of the next range from the preload, and says whether that had it.
     async fn take_preloaded(&mut self, into: &mut Vec<u8>) -> bool {
-        let Range { start, end } = self.unasked[0];
+        let start = self.unasked[0].start;
         if !(self.record.0..self.record.0 + self.record.1.len() as u64).contains(&start) {
             let preloaded = self.fetcher.preloaded(&self.origin);
             let Some((preload, key)) =
@@ -334,11 +366,21 @@ impl Stream<'_> {
             self.record = record;
         }
         let held = &self.record.1[(start - self.record.0) as usize..];
-        let count = (end - start).min(held.len() as u64);
-        into.extend_from_slice(&held[..count as usize]);
-        self.unasked[0].start += count;
-        self.unasked.pop_front_if(|range| range.is_empty());
+        take_held(&mut self.unasked, held, into);
         true
+    }
+
+    /// The same from the segments that came with the file's header.
+    async fn take_from_head(&mut self, into: &mut Vec<u8>) -> Result<bool, Error> {
+        let (Origin::Open(file), start) = (&self.origin, self.unasked[0].start) else {
+            return Ok(false);
+        };
+        let Some(head) = self.fetcher.head_of(file).filter(|it| start < it.len() as u64) else {
+            return Ok(false);
+        };
+        file.check_key().await?;
+        take_held(&mut self.unasked, &head[start as usize..], into);
+        Ok(true)
     }
 
     /// The bytes that the rate limit allows at once, if there is one.

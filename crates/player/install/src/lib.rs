@@ -79,4 +79,4 @@ pub use progress::{Progress, Step};
 pub use rate::RateLimit;
 pub use release::Release;
 pub use ridgeline_release::{Secret, SecretError};
-pub use secret_file::{SecretFile, SecretReader};
+pub use secret_file::{Found, SecretFile, SecretReader};

@@ -60,7 +60,8 @@ async fn attempt(
     let is_preloaded = |base| Delta::is_preloaded(fetcher, &release.binding().name, base);
     let mut bases: Vec<_> = kept.bases().map(|it| (Some(&it.name), &it.encoded[..])).collect();
     // The delta from nothing is the manifest, compressed.
-    if kept.installed_manifest().is_empty() || is_preloaded(None) {
+    let has_all = fetcher.head_of(release).is_some_and(|it| it.len() as u64 == release.len());
+    if (kept.installed_manifest().is_empty() && !has_all) || is_preloaded(None) {
         bases.push((None, &[]));
     }
     bases.sort_by_key(|&(base, _)| !is_preloaded(base));

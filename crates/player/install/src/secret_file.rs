@@ -11,7 +11,9 @@ use ridgeline_client::{Client, File, Part, Status};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Hash, KeyId, Kind, Name};
 use ridgeline_release::limits::MANIFEST_BYTES_MAX;
-use ridgeline_release::{Content, Header, Node, Packing, Run, Secret, Slot, route, split};
+use ridgeline_release::{
+    Content, Header, Manifest, Node, Packing, Run, Secret, Slot, route, split,
+};
 
 use crate::download::{Job, Source};
 use crate::error::{Error, at};
@@ -26,10 +28,19 @@ pub struct SecretFile {
     entry: usize,
 }
 
+/// What a name turned out to be.
+#[doc(hidden)]
+pub enum Found {
+    File(Box<SecretFile>),
+    /// A whole secret release, with its manifest as it was published.
+    Release(Vec<u8>),
+    NotSecret,
+}
+
 /// What a published file has to do with a name at or under its own.
 enum Look {
     Unrelated,
-    Holds(Box<SecretFile>),
+    Holds(Found),
     /// It lacks the path, but has a folder that the path is in. Asking on would betray that folder.
     Hides,
 }
@@ -43,6 +54,15 @@ impl SecretFile {
         name: &Name,
         secret: &Secret,
     ) -> Result<Option<Self>, Error> {
+        Ok(match Self::look_up(client, name, secret).await? {
+            Found::File(file) => Some(*file),
+            Found::Release(_) | Found::NotSecret => None,
+        })
+    }
+
+    /// Like [`SecretFile::find`], for a caller that would otherwise download the manifest again.
+    #[doc(hidden)]
+    pub async fn look_up(client: &Client, name: &Name, secret: &Secret) -> Result<Found, Error> {
         let fetcher = Fetcher::new(client.clone(), Default::default());
         let mut candidates: Vec<_> = name.folders().chain([name.clone()]).collect();
         candidates.sort_by_key(|candidate| candidate.as_str().len());
@@ -50,9 +70,9 @@ impl SecretFile {
         for candidate in &candidates {
             let Some(file) = fetcher.open_optional(candidate).await? else { continue };
             match optional(Self::find_in(&fetcher, file, name, secret).await)? {
-                Some(Look::Holds(found)) => return Ok(Some(*found)),
+                Some(Look::Holds(found)) => return Ok(found),
                 Some(Look::Hides) => return Err(NotFound(name.clone()).into()),
-                Some(Look::Unrelated) if candidate == name => return Ok(None),
+                Some(Look::Unrelated) if candidate == name => return Ok(Found::NotSecret),
                 _ => {}
             }
         }
@@ -70,9 +90,9 @@ impl SecretFile {
                 Err(error) => return Err(error),
             };
             match Self::find_in(&fetcher, file, name, secret).await {
-                Ok(Look::Holds(found)) => return Ok(Some(*found)),
+                Ok(Look::Holds(found)) => return Ok(found),
                 Ok(Look::Hides) => return Err(NotFound(name.clone()).into()),
-                Ok(Look::Unrelated) if candidate == *name => return Ok(None),
+                Ok(Look::Unrelated) if candidate == *name => return Ok(Found::NotSecret),
                 Ok(Look::Unrelated) => {}
                 Err(error @ (Error::Manifest(_) | Error::Download(NotFound(_)))) => {
                     failure = Some(error);
@@ -114,15 +134,19 @@ impl SecretFile {
         let path = name.as_str()[file.binding().name.as_str().len()..].strip_prefix('/');
         let release = Release::fetch(fetcher.clone(), file, Some(secret), &Arc::default()).await?;
         let (layout, entries) = (release.manifest().layout(), release.manifest().entries());
-        if !layout.secret || (path.is_none() && !layout.single_file) {
+        if !layout.secret {
             return Ok(Look::Unrelated);
+        } else if path.is_none() && !layout.single_file {
+            return Ok(Look::Holds(Found::Release(Manifest::encrypt(release.encoded(), secret)?)));
         }
         let found = entries.iter().position(|entry| {
             matches!(entry.node, Node::File { .. }) && path.is_none_or(|path| path == entry.path)
         });
         let top = path.and_then(|path| path.split('/').next());
         match found {
-            Some(entry) => Ok(Look::Holds(Box::new(Self { release, name: name.clone(), entry }))),
+            Some(entry) => {
+                Ok(Look::Holds(Found::File(Box::new(Self { release, name: name.clone(), entry }))))
+            }
             None if top.is_some_and(|top| release.manifest().get(top).is_some()) => Ok(Look::Hides),
             None => Err(NotFound(name.clone()).into()),
         }
