@@ -10,6 +10,7 @@ use ridgeline_config::Config;
 use ridgeline_proof::Name;
 use ridgeline_publisher::{Build, Error, Item, Progress, Published, Publisher, Stage, guard_file};
 use ridgeline_registry_client::Refusal;
+use ridgeline_release::is_short_cut;
 use serde_json::json;
 use tempfile::TempDir;
 
@@ -135,6 +136,12 @@ async fn send_or_mend(
     publisher: &Publisher,
 ) -> Result<(Published, Option<Summary>)> {
     let mut sent = send(args, config, build, publisher.clone(), Making::WhatIsNew).await?;
+    // A publish to another channel has just bound its own ancestors, and this one can do without.
+    if let Some(Refusal::Conflict(name)) = sent.as_ref().err().and_then(Error::refusal)
+        && is_short_cut(&args.name, name)
+    {
+        sent = send(args, config, build, publisher.clone(), Making::WhatIsNew).await?;
+    }
     let is_release = build.is_some() || args.release.secret.is_some();
     if is_release && sent.as_ref().is_err_and(Error::is_for_lack_of_bytes) {
         tracing::warn!("origins lack some stored bytes, so all of the release is made again");

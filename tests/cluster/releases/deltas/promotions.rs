@@ -135,18 +135,19 @@ fn one_build_can_be_published_to_two_channels_at_once() {
     for version in 0..6 {
         make(&overlay.path(&version.to_string()), &[("game", file(&version.to_string()))]);
     }
-    ridgeline_proof::testing::may_fail("known issue: the two disagree", || {
-        for first in [0, 3] {
-            publish(first, "stable").succeeds();
-            publish(first + 1, "beta").succeeds();
-            std::thread::scope(|scope| {
-                let both = ["stable", "beta"].map(|it| scope.spawn(move || publish(first + 2, it)));
-                for outcome in both.map(|it| it.join().unwrap()) {
-                    let conflicts = outcome.stderr.contains("already bound");
-                    assert!(!conflicts, "known issue: the two disagree: {}", outcome.stderr);
-                    outcome.succeeds();
-                }
-            });
+    for first in [0, 3] {
+        publish(first, "stable").succeeds();
+        publish(first + 1, "beta").succeeds();
+        // The edge can then give each its base, and neither commits before both have their lists.
+        for channel in ["stable", "beta"] {
+            overlay.line(&format!("update /studio/{channel} {channel}")).succeeds();
         }
-    });
+        overlay.pause("origin-0").unwrap();
+        std::thread::scope(|scope| {
+            let both = ["stable", "beta"].map(|it| scope.spawn(move || publish(first + 2, it)));
+            std::thread::sleep(std::time::Duration::from_secs(1));
+            overlay.resume("origin-0").unwrap();
+            both.into_iter().for_each(|it| _ = it.join().unwrap().succeeds());
+        });
+    }
 }
