@@ -5,8 +5,11 @@ names that origin and advises it. No edge serves the bytes, and they go after a 
 
 **Cause:** the command asks only the origins of the publisher's present group.
 
-**Still open, and no fix was tried.** It could ask every origin, as `retire --now` does.
+**Fix:** with the root key it also asks every other origin if the account has ever changed, as `retire --now` does, and warns of those that do not answer.
+Origins refuse the keys of a publisher that is not in their group, so such a key still reaches only the present one.
 
-**Test:** `abort_uploads_reaches_a_publishers_earlier_group` is expected to fail.
+**Test:** `abort_uploads_reaches_a_publishers_earlier_group`.
+
+**Cost:** it waits for origins of other groups that hang.
 
 Found by: a tester of plain use.

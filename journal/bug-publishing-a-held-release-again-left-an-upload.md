@@ -5,8 +5,11 @@ bytes for a day. `retire --now` says that an upload has the content, and `publis
 
 **Cause.** The small files are packed into another tree than before. The publisher uploads that, and the registry gives held names their old trees back.
 
-**Still open.** No fix was tried. Committing the old trees would need receipts for them, which changes the path that every publish takes, and nothing is lost.
+**Fix.** Such a publish aborts its upload after the last commit. Origins then delete the trees that no name has, within seconds, and keep all that was
+committed. If the abort fails, they stay for a day as before.
 
-**Test.** `a_held_release_that_is_published_again_leaves_no_unfinished_upload` is expected to fail.
+**Test.** `a_held_release_that_is_published_again_leaves_no_unfinished_upload`.
+
+**Cost.** One entry of history, only when a held name was packed otherwise.
 
 Found by: a tester of plain use.

@@ -234,7 +234,6 @@ fn the_origins_of_a_publishers_earlier_group_are_asked_too() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a tree that no name has")]
 fn a_held_release_that_is_published_again_leaves_no_unfinished_upload() {
     let overlay = start();
     overlay.build("one");
@@ -243,12 +242,11 @@ fn a_held_release_that_is_published_again_leaves_no_unfinished_upload() {
     }
     overlay.line("retire /studio/2").succeeds();
     overlay.line("publish one /studio/2").succeeds();
-    let account = overlay.account();
-    assert_eq!(account["unfinished_bytes"], 0, "known issue: a tree that no name has");
+    eventually("the tree that no name has goes", || overlay.account()["unfinished_bytes"] == 0);
+    overlay.line("get /studio/2 -o install").succeeds();
 }
 
 #[test]
-#[should_panic(expected = "known issue: the earlier group keeps the upload")]
 fn abort_uploads_reaches_a_publishers_earlier_group() {
     let mut overlay = start();
     overlay.add_node("origin-b", "--role origin --region region-0 --group second");
@@ -262,6 +260,6 @@ fn abort_uploads_reaches_a_publishers_earlier_group() {
     ["origin-1", "origin-2"].iter().for_each(|id| overlay.revive(id));
     overlay.line("publisher set studio --group second").succeeds();
     let freed = overlay.line("publisher abort-uploads studio").succeeds();
-    std::thread::sleep(Duration::from_secs(5));
-    assert!(bytes(&overlay) == 0.0, "known issue: the earlier group keeps the upload: {freed}");
+    assert_ne!(freed["freed_bytes"], 0);
+    eventually("the earlier group has deleted the upload", || bytes(&overlay) == 0.0);
 }

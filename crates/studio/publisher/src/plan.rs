@@ -52,6 +52,8 @@ pub(crate) struct Plan {
     pub(crate) trees: Vec<PlannedTree>,
     /// The names that are live already, and that a release among `bindings` may need.
     pub(crate) standing: Vec<Name>,
+    /// Whether some names will get their old trees back, so that none may have ours.
+    pub(crate) has_spare_trees: bool,
     /// Held while runs are cut into chunks.
     pub(crate) cutting: Mutex<()>,
 }
@@ -63,7 +65,13 @@ impl Plan {
     }
 
     pub(crate) fn new(bindings: Vec<Binding>, trees: Vec<PlannedTree>) -> Self {
-        Self { bindings, trees, standing: Vec::new(), cutting: Mutex::new(()) }
+        Self {
+            bindings,
+            trees,
+            standing: Vec::new(),
+            has_spare_trees: false,
+            cutting: Mutex::new(()),
+        }
     }
 
     /// The length of all payloads.

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use ridgeline_config::{Config, PublisherKey};
 use ridgeline_control::{Credential, Identity};
 use ridgeline_durable::blocking;
-use ridgeline_proof::{Binding, KeyId, Kind, Label, Name, Publisher as Account, Tables};
+use ridgeline_proof::{Binding, KeyId, Kind, Label, Name, Publisher as Account, Tables, UploadId};
 use ridgeline_registry_client::{NameState, Quota, Refusal, RegistryClient, Usage};
 use tokio::sync::Semaphore;
 
@@ -268,7 +268,7 @@ impl Publisher {
         balance.check_room(&self.quota(&tables)?, added)?;
         let needed = roots_of(&new);
         trees.retain(|tree| needed.contains(&tree.root));
-        let plan = Plan { standing, ..Plan::new(new, trees) };
+        let plan = Plan { standing, has_spare_trees: !held.is_empty(), ..Plan::new(new, trees) };
         let (new_names, new_trees, new_bytes) =
             (plan.bindings.len(), plan.trees.len(), plan.bytes());
 
@@ -365,6 +365,9 @@ impl Publisher {
         }
         upload.commit().await?;
         upload.linger().await;
+        if plan.has_spare_trees {
+            self.abort(upload.id()).await;
+        }
         Ok(())
     }
 
@@ -377,10 +380,17 @@ impl Publisher {
                 error.refusal(),
                 Some(Refusal::Conflict(_) | Refusal::ChannelClash(_) | Refusal::UnknownName(_))
             );
-        if is_hopeless && let Err(error) = self.registry.abort(id).await {
-            tracing::debug!(%error, "cannot abort an upload; origins will collect it later");
+        if is_hopeless {
+            self.abort(id).await;
         }
         error
+    }
+
+    /// Has origins delete those of an upload's trees that no name has. What it has committed stays.
+    async fn abort(&self, upload: UploadId) {
+        if let Err(error) = self.registry.abort(upload).await {
+            tracing::debug!(%error, "cannot abort an upload; origins will collect it later");
+        }
     }
 
     /// The registry's tables, if they still allow our key.

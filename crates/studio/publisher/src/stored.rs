@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use crate::item::Source;
 use crate::limits::QUESTION_TIME_MAX;
 use crate::line::Lines;
-use crate::{Error, Fault, Publisher};
+use crate::{Error, Fault, Origins, Publisher};
 
 /// What a publisher's trees take: for each figure, the most that any origin of its group reports.
 /// `identity` is the operator's or one of that publisher's keys.
@@ -29,14 +29,20 @@ pub async fn stored(
 }
 
 /// Aborts and deletes all of a publisher's unfinished uploads, which frees their quota at once. One
-/// that is still running starts again by itself. Gives what was stored before.
+/// that is still running starts again by itself. Gives what was stored before. Only the operator
+/// reaches the groups that the publisher has left.
 pub async fn free_unfinished(
     identity: &Identity,
     tables: &Tables,
     publisher: &Label,
 ) -> Result<Stored, Error> {
     let origins = origins_of(tables, publisher)?;
-    ask_all(identity, &origins, Request::Abandon(publisher.clone()), origins.len() / 2 + 1).await
+    let abandon = || Request::Abandon(publisher.clone());
+    let mut before = ask_all(identity, &origins, abandon(), origins.len() / 2 + 1).await?;
+    let Origins { members: mut others, key, .. } = Origins::ever_of(identity, tables, publisher)?;
+    others.retain(|it| key.is_none() && !origins.contains(it));
+    before.unfinished_bytes += ask_all(identity, &others, abandon(), 0).await?.unfinished_bytes;
+    Ok(before)
 }
 
 /// The origins of a publisher's group: at least one.
@@ -47,6 +53,7 @@ pub(crate) fn origins_of(tables: &Tables, publisher: &Label) -> Result<Vec<Membe
     if origins.is_empty() { Err(Error::NoOrigins(group.clone())) } else { Ok(origins) }
 }
 
+/// If no answer is `needed`, it warns of each that is missing.
 async fn ask_all(
     identity: &Identity,
     origins: &[Member],
@@ -71,6 +78,9 @@ async fn ask_all(
             }
             Err(fault) => faults.push((origin.id.clone(), fault)),
         }
+    }
+    if needed == 0 {
+        faults.iter().for_each(|(origin, fault)| tracing::warn!("{origin} {fault}"));
     }
     match origins.len() - faults.len() >= needed {
         true => Ok(most),
