@@ -355,7 +355,9 @@ async fn undo(
             let unknown = "cannot learn from the origins whether they still have the content";
             unstored = checked.map_err(publish::failed).context(unknown)?;
         }
-        retiring::restore(client, chosen).await?;
+        // A live release was chosen without its files, so if it is retired meanwhile it must stay so.
+        let held = Vec::from_iter(chosen.iter().filter(|it| it.life != Life::Live).cloned());
+        retiring::restore(client, &held).await?;
         if let Some((_, publisher)) = &signer {
             let unsigned = "the names are back but not served yet; run this again";
             let signed =
@@ -429,6 +431,10 @@ async fn choose(
         }
     })
     .await?;
+    // What is held under a deleted release may be its neighbours.
+    if args.undo && !args.recursive && top.as_ref().is_some_and(|it| it.life == Life::Gone) {
+        return Err(failed(Refusal::NotHeld(args.name.clone())));
+    }
     let (all, mut unsure) = (under.len(), Vec::new());
     let release = top.as_ref().filter(|top| top.binding.kind == Kind::Release);
     let is_release = release.is_some();

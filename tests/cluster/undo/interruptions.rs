@@ -318,3 +318,28 @@ fn a_secret_file_that_grows_during_its_publish_is_not_bound() {
     assert!(outcome.fails_with(1).contains("changed while"));
     assert_eq!(overlay.names("--all"), [""; 0]);
 }
+
+#[test]
+fn an_undo_that_only_has_to_sign_a_release_does_not_revive_it_without_its_files() {
+    let overlay = start();
+    overlay.build("one");
+    overlay.line("publish one /studio/1").succeeds();
+    overlay.revoke_key();
+    overlay.add_key("");
+    // As after a `key resign` that was cut short.
+    for file in ["game", "data/level"] {
+        overlay.line(&format!("retire /studio/1/{file} --undo")).succeeds();
+    }
+    let origins = ["origin-0", "origin-1", "origin-2"];
+    origins.iter().for_each(|id| overlay.pause(id).unwrap());
+    std::thread::scope(|scope| {
+        scope.spawn(|| overlay.line("retire /studio/1 --undo"));
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        let retired = overlay.line("retire /studio/1 --recursive");
+        origins.iter().for_each(|id| overlay.resume(id).unwrap());
+        retired.succeeds();
+    });
+    let live = overlay.names("--all");
+    let has = |name: &str| live.iter().any(|it| it == name);
+    assert!(!has("/studio/1") || has("/studio/1/game"), "{live:?}");
+}
