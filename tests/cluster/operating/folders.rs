@@ -264,3 +264,37 @@ fn a_ticket_key_is_read_with_the_white_space_that_pasting_adds() {
     fs::write(&path, format!("\u{feff}{pasted}\r\n")).unwrap();
     assert_eq!(public_key(), made);
 }
+
+#[test]
+fn a_copy_of_an_old_record_does_not_keep_an_expelled_node_in_use() {
+    let desk = Desk::new();
+    desk.run("overlay add edge-1 --role edge --region eu --host 127.0.0.9").succeeds();
+    for copy in ["a copy", "edge-1 copy", "z copy"] {
+        let copy = desk.path(&format!("net/members/{copy}.toml"));
+        fs::copy(desk.path("net/members/edge-1.toml"), copy).unwrap();
+    }
+    desk.run("overlay expel edge-1 --force").succeeds();
+    let mut members = Config::load(&desk.path("net/ridgeline.toml")).unwrap().members().unwrap();
+    members.retain(|it| it.id.as_str() == "edge-1");
+    assert!(matches!(&members[..], [only] if only.is_expelled()), "{members:?}");
+}
+
+#[test]
+fn a_rerun_of_an_add_says_how_to_finish_it() {
+    let (desk, add) = (Desk::new(), "overlay add edge-1 --role edge --region eu --host 127.0.0.9");
+    desk.run(add).succeeds();
+    assert!(desk.run(add).fails_with(1).contains("`overlay sync`"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the setting is reset")]
+fn exporting_again_keeps_another_folder_for_keys() {
+    let desk = Desk::new();
+    desk.run("publisher add studio").succeeds();
+    desk.run("overlay export publisher studio theirs").succeeds();
+    fs::rename(desk.path("theirs/keys"), desk.path("theirs/safe")).unwrap();
+    desk.edit("theirs/ridgeline.toml", |it| it.replace(r#"keys = "keys""#, r#"keys = "safe""#));
+    desk.run("overlay export publisher studio theirs").succeeds();
+    let settings = fs::read_to_string(desk.path("theirs/ridgeline.toml")).unwrap();
+    assert!(settings.contains(r#"keys = "safe""#), "known issue: the setting is reset");
+}

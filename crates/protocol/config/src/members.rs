@@ -17,6 +17,9 @@ impl Config {
         let is_record = |path: &PathBuf| path.extension().is_some_and(|ending| ending == "toml");
         let files = file::list(&self.members_folder())?.into_iter().filter(is_record);
         let mut members = files.map(open).collect::<Result<Vec<_>, _>>()?;
+        // Someone may have left a copy of an earlier record there.
+        members.sort_by_key(|it| (it.id.clone(), std::cmp::Reverse(it.serial)));
+        members.dedup_by_key(|it| it.id.clone());
         members.sort_by_key(listing_order);
         Ok(members)
     }

@@ -147,6 +147,11 @@ impl Operator {
     pub fn add(&self, spec: &NodeSpec, data_root: &Path) -> Result<Member> {
         let _writing = self.lock_records();
         let mut members = self.members()?;
+        ensure!(
+            members.iter().all(|it| it.id != spec.id || it.is_expelled()),
+            "the id {} is already taken; if adding it was cut short, `overlay sync` finishes that",
+            spec.id
+        );
         spec.check_among(&members)?;
         let key = SecretKey::generate();
         let member = spec.member(key.public());
