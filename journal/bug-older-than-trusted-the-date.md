@@ -12,4 +12,7 @@ names of a publisher who has stopped, so that is just the fallback for a full hi
 
 **Cost.** About 100 bytes of history, in the runs where the publisher's last date does not settle it.
 
+**Still open.** With a full history, ages stand still at the last publish, so it warns and exits 0 with nothing due. A date with no entry needs a new request.
+`a_full_history_does_not_stop_retiring_by_age` is expected to fail.
+
 Found by: the audit of 0.3.0.

@@ -13,4 +13,6 @@ cache that links it again would fail every publish. Windows has such a time, but
 
 **Cost:** a `chown`, a `chmod`, or a hard link that is made and removed again, during a publish now fails it, and it must be repeated.
 
+**Still open** for files with other hard links, and on Windows. `a_listing_sees_a_rewrite_of_a_linked_file_that_keeps_length_and_time` is expected to fail.
+
 Found by: a tester of plain use.

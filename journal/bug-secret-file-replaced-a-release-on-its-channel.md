@@ -12,4 +12,6 @@ For those cases players have a guard of their own.
 
 **Cost.** Nothing.
 
+**Still open** in those cases. `channel_set_does_not_put_a_secret_file_in_the_place_of_a_release` is expected to fail.
+
 Found by: a tester of the clients.

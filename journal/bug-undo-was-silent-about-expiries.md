@@ -10,4 +10,6 @@
 
 **Cost.** Nothing.
 
+**Still open.** The expiry is not put back. `an_expiry_that_the_thief_removed_comes_back` is expected to fail.
+
 Found by: the audit of 0.3.0.

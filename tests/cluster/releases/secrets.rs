@@ -287,3 +287,14 @@ fn a_secret_file_does_not_take_the_place_of_a_release_on_its_channel_nor_the_oth
     publish("file", 3, "").succeeds();
     assert!(publish("2", 4, "").fails_with(1).contains("--allow-kind-change"));
 }
+
+#[test]
+#[should_panic(expected = "known issue: the channel has moved to a single file")]
+fn channel_set_does_not_put_a_secret_file_in_the_place_of_a_release() {
+    let overlay = start();
+    fs::write(overlay.path("file"), "alone").unwrap();
+    overlay.line("publish 1 /studio/1 --channel /studio/stable --secret one").succeeds();
+    overlay.line("publish file /studio/2 --secret one").succeeds();
+    let code = overlay.line("channel set /studio/stable /studio/2").code;
+    assert_ne!(code, 0, "known issue: the channel has moved to a single file");
+}

@@ -275,6 +275,21 @@ fn a_release_that_expired_after_the_thief_moved_its_channel_comes_back() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the expiry is not put back")]
+fn an_expiry_that_the_thief_removed_comes_back() {
+    let overlay = start();
+    overlay.export("thief");
+    overlay.on("thief", "expire /studio/replays --after 30d").succeeds();
+    let since = next_second();
+    overlay.on("thief", "expire /studio/replays --never").succeeds();
+    overlay.revoke_key();
+    overlay.add_key("");
+    overlay.line(&format!("key undo {} --since {since}", overlay.key)).succeeds();
+    let expiries = overlay.line("expire /studio").succeeds().to_string();
+    assert!(expiries.contains("/studio/replays"), "known issue: the expiry is not put back");
+}
+
+#[test]
 fn a_release_that_the_thiefs_move_exposed_comes_back_also_after_a_rollback() {
     let overlay = start();
     ["good", "evil"].into_iter().for_each(|build| overlay.build(build));

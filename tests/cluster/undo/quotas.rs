@@ -52,3 +52,20 @@ fn a_quota_that_is_nearly_full_shows_before_anything_is_refused() {
     let last = overlay.line("publish one/game /studio/4");
     assert!(last.code == 0 && last.stderr.contains("quota of names is 80% full"), "{last:?}");
 }
+
+#[test]
+#[should_panic(expected = "known issue: ages stand still")]
+fn a_full_history_does_not_stop_retiring_by_age() {
+    let overlay = start();
+    overlay.export("builder");
+    let folder = overlay.path("many").join("long".repeat(60)).join("long".repeat(60));
+    fs::create_dir_all(&folder).unwrap();
+    (0..2000).for_each(|at| fs::write(folder.join(at.to_string()), "x").unwrap());
+    overlay.on("builder", "publish many /studio/nightly/1").succeeds();
+    overlay.line("publisher set studio --quota-bytes 1MB").succeeds();
+    let account = overlay.account();
+    assert!(account["history_bytes"].as_u64() > account["quota_history_bytes"].as_u64());
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    let due = overlay.on("builder", "retire /studio/nightly --recursive --older-than 1s");
+    assert_ne!(due.succeeds()["names"], 0, "known issue: ages stand still");
+}

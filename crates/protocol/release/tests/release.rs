@@ -113,3 +113,22 @@ fn a_listing_sees_a_rewrite_that_keeps_length_and_time_but_not_a_new_link() {
     std::fs::hard_link(&path, cache.path().join("a")).unwrap();
     assert_eq!(second.first_change(&list()), None);
 }
+
+#[test]
+#[cfg(unix)]
+#[should_panic(expected = "known issue: the rewrite is not seen")]
+fn a_listing_sees_a_rewrite_of_a_linked_file_that_keeps_length_and_time() {
+    let [folder, cache] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let path = folder.path().join("a");
+    let build = |text: &str| {
+        // A disk's clock ticks coarsely.
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        std::fs::write(&path, text).unwrap();
+        std::fs::File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        ridgeline_release::Listing::read(folder.path(), |_, _| false).unwrap()
+    };
+    build("");
+    std::fs::hard_link(&path, cache.path().join("a")).unwrap();
+    let (old, new) = (build("old"), build("new"));
+    assert_eq!(old.first_change(&new), Some("a"), "known issue: the rewrite is not seen");
+}
