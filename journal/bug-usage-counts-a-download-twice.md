@@ -13,7 +13,8 @@ unverified and which must get all that is downloaded. `get` hands on the manifes
 
 **Cost:** up to 64 KiB of memory for each manifest or delta that a call reads.
 
-**What still counts more,** by the code and not by a run: launchers of 0.3.0, calls that use a preload, and a `get` that reads only the header for
-its secret, which adds that header's share of the manifest.
+**Still open** for launchers of 0.3.0, calls that use a preload, and a `get` that reads only the header for
+its secret, which adds that header's share of the manifest. `one_get_of_a_public_release_with_a_needless_secret_is_one_download` is expected to fail.
+The other cases are by reading the code.
 
 Found by: a tester of plain use.

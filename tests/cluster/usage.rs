@@ -203,3 +203,20 @@ fn usage_counts_what_an_edge_served_just_before_it_died() {
         assert_eq!(bytes(names[0]), 100_000.0, "known issue: counts die with their edge");
     });
 }
+
+#[test]
+fn one_get_of_a_public_release_with_a_needless_secret_is_one_download() {
+    let overlay = Overlay::start();
+    fs::create_dir(overlay.path("build")).unwrap();
+    fs::write(overlay.path("build/game"), noise(1, 100_000)).unwrap();
+    overlay.line("secret new one").succeeds();
+    overlay.line("publish build /studio/1").succeeds();
+    overlay.line("get /studio/1 -o copy --secret one").succeeds();
+    let counted = || of(&usage(&overlay, "studio")[0], "/studio/1");
+    eventually("its blocks, which came last, are counted", || counted().0 >= 100_000.0);
+    // Another edge may report later.
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    ridgeline_proof::testing::may_fail("known issue: one download counts as", || {
+        assert!(counted().1 < 1.5, "known issue: one download counts as {}", counted().1);
+    });
+}
