@@ -18,4 +18,10 @@ Only the registry could decide for all, and it does not know which bytes trees s
 since the tree on the dead link counted twice. A tree now counts once for each publisher and root, on however many links it is, and not at all once one of them has
 stored it. A link's weight leaves out the trees that it has offered (`a_tree_that_is_sent_again_beside_a_dead_link_counts_once`).
 
+That in turn let a stalled link pass the quota, if another had stored its tree, and that copy was then retired or given up. Such a link is now checked again when its bytes
+have come (`a_stalled_tree_that_another_link_stored_needs_room_again_only_once_that_copy_is_gone`).
+
+**Still open.** Of identical publishes at once that nearly fill the quota, one can be refused: in 2 of 20 rounds of three, and 12 of 20 before. A tree that another link stores after this
+one's offer counts as stored and as wanted. A rerun sends nothing. `a_tree_that_another_link_has_just_stored_needs_no_room` is expected to fail.
+
 Found by: a tester of plain use.

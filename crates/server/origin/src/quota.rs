@@ -38,6 +38,17 @@ impl Charge {
         self.update(|tree| tree.bytes = 0);
     }
 
+    /// Whether a tree of which `sent` bytes were admitted counts nowhere: another link has stored it, and
+    /// that copy has been given up or retired since.
+    pub async fn has_lapsed(&self, root: Hash, sent: u64) -> io::Result<bool> {
+        if self.replica.unsynced.lock()[&self.publisher][&root].bytes >= sent {
+            return Ok(false);
+        }
+        let rows = self.replica.blocking(move |it| it.store.rows(&[root])).await?;
+        let counts = |row: &TreeRow| matches!(row.purpose(), Purpose::Live | Purpose::Unfinished);
+        Ok(!rows.iter().flatten().any(counts))
+    }
+
     fn update(&self, change: impl Fn(&mut Admitted)) {
         let mut all = self.replica.unsynced.lock();
         let admitted = all.entry(self.publisher.clone()).or_default();

@@ -219,6 +219,10 @@ impl Session<'_> {
         };
         transfer::receive(&mut self.reader, bytes, take).await?;
         self.replica.metrics.origin_bytes_uploaded.inc_by(bytes as u64);
+        let charge = match self.renew(charge, root, bytes as u64).await {
+            Ok(charge) => charge,
+            Err(refused) => return Ok(ready(Err(refused)).boxed()),
+        };
         let written = self.replica.blocking(move |replica| {
             let _room = room;
             let record = replica.assemble(incoming).map_err(disk)?.map_err(|flaw| match flaw {
@@ -244,6 +248,13 @@ impl Session<'_> {
         let bytes = put.sent.ranges.bytes().into();
         let charge = self.check_quota(1, (bytes, bytes), &[put.root].into()).await?;
         Ok((self.pin()?, charge))
+    }
+
+    async fn renew(&self, charge: Charge, root: Hash, bytes: u64) -> Result<Charge, Refused> {
+        match charge.has_lapsed(root, bytes).await.map_err(disk)? {
+            true => self.check_quota(1, (bytes, bytes), &[root].into()).await,
+            false => Ok(charge),
+        }
     }
 
     async fn seal(&mut self, bindings: Vec<Binding>) -> Reply {

@@ -80,6 +80,55 @@ fn a_tree_that_is_sent_again_beside_a_dead_link_counts_once() {
 }
 
 #[test]
+fn a_stalled_tree_that_another_link_stored_needs_room_again_only_once_that_copy_is_gone() {
+    let overlay = start(&[]);
+    overlay.line(&format!("publisher set studio --quota-bytes {}", BYTES.len())).succeeds();
+    let key = overlay.config().find_key(overlay.key).unwrap().unwrap();
+    let open = || Raw::open_with(&overlay, key.clone(), "origin-0", UploadId(random_bytes()));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let [mut early, mut late, mut other] = [(); 3].map(|()| runtime.block_on(open()));
+    let tree = other.tree("/studio/game", Hash::of(BYTES));
+    let (layout, root) = (tree.0.clone(), tree.1.trees[0].root);
+    let sketch = Sketch::new(&layout, &layout.hash_payloads(BYTES));
+    let put = Request::Put(Put { root, layout, sent: Need::whole(sketch.bytes()), sketch });
+    for raw in [&mut early, &mut late] {
+        runtime.block_on(raw.link.send(&put)).unwrap();
+    }
+    // Nothing shows that the origin has admitted both.
+    std::thread::sleep(Duration::from_secs(2));
+    let finish = |raw: &mut Raw| {
+        runtime.block_on(raw.link.send_bytes(BYTES)).unwrap();
+        runtime.block_on(raw.reply())
+    };
+    runtime.block_on(other.put(&tree, BYTES)).unwrap();
+    finish(&mut early).unwrap();
+
+    overlay.line("publisher abort-uploads studio").succeeds();
+    let next = other.tree("/studio/next", Hash::of(BYTES));
+    eventually("the copy is gone", || overlay.metric("origin-0", "origin_trees") == 0);
+    let mut other = runtime.block_on(open());
+    runtime.block_on(other.put(&next, BYTES)).unwrap();
+    let reply = finish(&mut late);
+    assert!(matches!(reply, Err(Refused::OverQuota { .. })), "{reply:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: it counts as stored and as wanted")]
+fn a_tree_that_another_link_has_just_stored_needs_no_room() {
+    let overlay = start(&[]);
+    overlay.line(&format!("publisher set studio --quota-bytes {}", BYTES.len())).succeeds();
+    let key = overlay.config().find_key(overlay.key).unwrap().unwrap();
+    let open = || Raw::open_with(&overlay, key.clone(), "origin-0", UploadId(random_bytes()));
+    block_on(async {
+        let (mut first, mut second) = (open().await, open().await);
+        let tree = first.tree("/studio/game", Hash::of(BYTES));
+        first.put(&tree, BYTES).await.unwrap();
+        let is_refused = matches!(second.put(&tree, BYTES).await, Err(Refused::OverQuota { .. }));
+        assert!(!is_refused, "known issue: it counts as stored and as wanted");
+    });
+}
+
+#[test]
 #[should_panic(expected = "known issue: each origin gives out the last room by itself")]
 fn uploads_that_race_for_the_last_room_take_no_more_than_there_is() {
     let overlay = start(&[]);
