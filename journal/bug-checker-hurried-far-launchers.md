@@ -17,7 +17,8 @@ These are six gets of an absent name each, in that run's network:
 
 So the launcher is no slower than 0.3.0's, and says truly that it timed out. The default is 20 s, and no promise is shorter.
 
-**Fix.** With `--apart`, launchers get 6 s: the usual 3 s, and the distance. What they must have done within 20 s of healing is unchanged.
+**Fix.** Launchers get ten round trips if that is over 3 s: 4 s at 400 ms, at which none of 80 gets timed out. What they must have done within 20 s
+of healing is unchanged. A first fix gave them 6 s at any distance, which loosened the nearer runs.
 
 **Test.** That seed.
 

@@ -161,7 +161,7 @@ fn local_runs(args: &Args) -> Result<Vec<Run>> {
         binary: current_exe()?,
         launcher: args.launcher.clone(),
         aims: args.aim.as_deref().map(or_all).unwrap_or_default().to_vec(),
-        is_far: args.apart.is_some(),
+        apart: args.apart.map(|ms| Duration::from_millis(ms as u64)),
         faults: or_all(&args.faults).to_vec(),
         scenario: args.scenario,
         registries: args.registries,

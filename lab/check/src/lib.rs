@@ -76,9 +76,9 @@ pub struct Options {
     pub launcher: Option<PathBuf>,
     /// Further stories, which consecutive seeds take in turn.
     pub aims: Vec<Aim>,
-    /// Whether hosts are 198.18.REGION.N, in a network of the caller's that puts distance between
-    /// them. Otherwise they are on loopback.
-    pub is_far: bool,
+    /// The round trip between regions, if hosts are 198.18.REGION.N, in a network of the caller's that
+    /// puts distance between them. Otherwise they are on loopback.
+    pub apart: Option<std::time::Duration>,
     /// The episodes to draw from.
     pub faults: Vec<Episode>,
     /// The revocation scenario, or the one that each seed stands for.

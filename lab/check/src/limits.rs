@@ -5,8 +5,8 @@ use std::time::Duration;
 /// A download or look-up that makes no progress for this long is recorded as unavailable.
 pub const READ_PATIENCE: Duration = Duration::from_secs(3);
 
-/// The same for a launcher when regions are far apart. Its first "not found" takes up to eight round trips.
-pub const FAR_LAUNCHER_PATIENCE: Duration = Duration::from_secs(6);
+/// A launcher is given this many round trips between regions, if that is longer. Its first "not found" takes about eight.
+pub const LAUNCHER_ROUND_TRIPS: u32 = 10;
 
 /// A command that runs this long is killed, so its write may or may not take effect.
 pub const COMMAND_PATIENCE: Duration = Duration::from_secs(6);

@@ -66,7 +66,7 @@ impl Launcher {
     }
 
     async fn run(&self, arguments: &[&str], patience: Duration) -> Exit {
-        let timeout = self.scene.launcher_patience.as_secs().to_string();
+        let timeout = self.scene.launcher_patience.as_secs_f64().ceil().to_string();
         let mut arguments = [arguments, &["--timeout", &timeout, "--via", self.via]].concat();
         arguments.extend(self.edge.iter().flat_map(|edge| ["--edge", edge]));
         arguments.extend(self.secret.iter().flat_map(|secret| ["--secret", secret]));

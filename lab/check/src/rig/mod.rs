@@ -38,7 +38,7 @@ use crate::clients::witness::Witness;
 use crate::faults::{Fault, Step, Ways};
 use crate::history::{Micros, What};
 use crate::judge::Promise;
-use crate::limits::{FAR_ASK_PATIENCE, FAR_COMMAND_PATIENCE, FAR_LAUNCHER_PATIENCE};
+use crate::limits::{FAR_ASK_PATIENCE, FAR_COMMAND_PATIENCE, LAUNCHER_ROUND_TRIPS};
 use crate::scene::Scene;
 use crate::{Aim, Options};
 
@@ -78,13 +78,13 @@ impl Rig {
         (plan.registries, plan.origins) = (shape.count(Role::Registry), shape.count(Role::Origin));
         (plan.cores, plan.edges) = (shape.count(Role::Core), shape.count(Role::Edge));
         plan.regions = shape.regions;
-        let (network, operator) = Network::lay_with(&plan, &DISHONEST, options.is_far)?;
+        let (network, operator) = Network::lay_with(&plan, &DISHONEST, options.apart.is_some())?;
         let (config, planted) = (operator.config().clone(), options.planted());
         let mut scene = Scene::new(config, options.binary.clone(), dir.to_owned(), planted)?;
         scene.launcher = options.launcher.clone().unwrap_or(scene.launcher);
-        if options.is_far {
+        if let Some(apart) = options.apart {
             (scene.patience, scene.ask_patience) = (FAR_COMMAND_PATIENCE, FAR_ASK_PATIENCE);
-            scene.launcher_patience = FAR_LAUNCHER_PATIENCE;
+            scene.launcher_patience = scene.launcher_patience.max(LAUNCHER_ROUND_TRIPS * apart);
         }
         let (scene, aim) = (Arc::new(scene), options.aim(seed));
         let mount = |&id| Ok((id, SmallDisk::mount(plan.dir.join("data").join(id))?));
