@@ -116,12 +116,13 @@ impl Replica {
         let (metrics, summary) = (&self.metrics, self.store.summary());
         let size = self.follower.view().map_or(0, |view| view.bulletin.catalogue.size);
         let behind = size.saturating_sub(summary.cursor.size).max(unsure.into());
-        // A scrape reads these two in the opposite order, so it cannot see both at 0 by chance.
+        // A scrape reads these three in the opposite order. So it cannot see the last two at 0 by
+        // chance, or beside too few trees.
+        metrics.origin_trees.set(summary.trees);
         metrics.under_replicated_trees.set(summary.missing.lacking() as i64);
         metrics.origin_entries_behind.set(behind as i64);
         let whole = if unsure { 0 } else { summary.missing.whole_entries(summary.cursor.size) };
         metrics.origin_whole_entries.set(whole as i64);
-        metrics.origin_trees.set(summary.trees);
         metrics.origin_trees_to_upgrade.set(summary.old.len() as i64);
         let total = |part: fn(Stored) -> u64| {
             summary.usage.values().map(|usage| part(usage.stored())).sum::<u64>() as i64

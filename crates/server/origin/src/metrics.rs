@@ -5,8 +5,6 @@ use ridgeline_metrics::{Counter, Gauge, Labelled, QuotaGauges, count_reason, met
 metrics! {
     /// The origin's counters and gauges.
     pub struct Metrics {
-        /// Trees with a good copy here.
-        origin_trees: Gauge,
         /// Bytes that quotas count, with shared bytes counted once.
         origin_bytes: Gauge,
         /// Those of them that only retired names use.
@@ -25,6 +23,8 @@ metrics! {
         origin_trees_unobtainable: Gauge,
         /// Catalogue entries, from the first on, whose trees all have a good copy here.
         origin_whole_entries: Gauge,
+        /// Trees with a good copy here.
+        origin_trees: Gauge,
         /// Payload bytes from publishers.
         origin_bytes_uploaded: Counter,
         /// Payload bytes that publishers did not have to send.
