@@ -5,8 +5,10 @@ Its own release is live, the install is untouched, and a second run succeeds. 0.
 
 **Cause:** an update takes blocks in place of a delta that has gone. `Preloading::follow` has only its first plan.
 
-**Still open, and no fix was tried.** The call could make a new plan.
+**Fix:** if something that it reads has gone, the preload makes one new plan. If its own release has gone, that fails in the same way.
 
-**Test:** `a_preload_outlasts_the_retire_of_a_release_that_it_skips` is expected to fail.
+**Test:** `a_preload_outlasts_the_retire_of_a_release_that_it_skips`.
+
+**Cost:** a preload of a release that is withdrawn meanwhile fails a few requests later.
 
 Found by: a tester of the clients.

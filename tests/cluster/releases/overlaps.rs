@@ -119,7 +119,6 @@ fn a_release_whose_key_is_replaced_again_and_again_is_installed() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a preload fails with a release that it skips")]
 fn a_preload_outlasts_the_retire_of_a_release_that_it_skips() {
     let (overlay, mut game) = (small(), noise(0, 8 * MIB));
     for version in 1..=3 {
@@ -137,11 +136,10 @@ fn a_preload_outlasts_the_retire_of_a_release_that_it_skips() {
         overlay.line("retire /studio/2").succeeds();
         eventually("the edge has heard", || overlay.get("/studio/2/game", &[]) == Err(3));
     };
-    let outcome = call_around(install, Step::Downloading, Install::preload, retire);
-    if let Err(error) = outcome {
-        assert_eq!(error.status(), Status::NotFound);
-        panic!("known issue: a preload fails with a release that it skips");
-    }
+    call_around(install, Step::Downloading, Install::preload, retire).unwrap();
+    let downloaded = overlay.update()["bytes_downloaded"].as_u64().unwrap();
+    assert!(downloaded < 100_000, "the update downloaded {downloaded} bytes");
+    assert!(std::fs::read(overlay.path("game/game")).unwrap() == game);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use ridgeline_release::{Header, Manifest, ManifestError, Secret};
 use crate::changes::Changes;
 use crate::commit::{self, Committed, Prepared};
 use crate::error::Error;
-use crate::fetch::Fetcher;
+use crate::fetch::{Fetcher, optional};
 use crate::kept::Kept;
 use crate::lenders::Lenders;
 use crate::limits::{PRELOAD_KEPT_ONE_IN, PRELOAD_SPENT_ONE_IN, PRELOADS_MAX};
@@ -228,12 +228,19 @@ impl Call {
             preloading::remove_others(&preload).await?;
             lenders = Lenders::default();
         }
-        let plan = Plan::make(&remote, &kept, &lenders.legs, &gaps, &site.chain_folder()).await?;
-        let bytes_to_download = fetcher.spent() + plan.cost;
-        let bytes_of_room = gaps.room + plan.kept_bytes();
-        let secret = remote.secret().map(Secret::id);
-        preloading.follow(plan, remote.bound.encoded().clone(), secret).await?;
-        Ok(Outcome { bytes_to_download, bytes_of_room, ..work.outcome(&findings.changes) })
+        let (scratch, secret) = (site.chain_folder(), remote.secret().map(Secret::id));
+        let attempt = || async {
+            let plan = Plan::make(&remote, &kept, &lenders.legs, &gaps, &scratch).await?;
+            let bytes_to_download = fetcher.spent() + plan.cost;
+            let bytes_of_room = gaps.room + plan.kept_bytes();
+            preloading.follow(plan, remote.bound.encoded().clone(), secret).await?;
+            Ok(Outcome { bytes_to_download, bytes_of_room, ..work.outcome(&findings.changes) })
+        };
+        // What has gone may be the delta of a release in between, which a new plan does without.
+        match optional(attempt().await)? {
+            Some(outcome) => Ok(outcome),
+            None => attempt().await,
+        }
     }
 
     /// A retired release can be checked, and repaired from what is on the disk.
