@@ -4,8 +4,10 @@
 
 **Cause:** an export writes keys only into its own folder, and points the settings there.
 
-**Still open, and no fix was tried in code.** To keep the setting would hide the new keys, and to follow it could write private keys to a path that is meant for another machine.
+**Fix:** the export keeps the setting, and writes new keys where it points.
 
-**Test:** `exporting_again_keeps_another_folder_for_keys` is expected to fail.
+**Test:** `exporting_again_keeps_another_folder_for_keys`.
+
+**Cost:** a path outside the exported folder may be meant for another machine, so an export of keys is then refused.
 
 Found by: a tester of the operator's commands.

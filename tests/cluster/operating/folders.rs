@@ -287,14 +287,23 @@ fn a_rerun_of_an_add_says_how_to_finish_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the setting is reset")]
 fn exporting_again_keeps_another_folder_for_keys() {
     let desk = Desk::new();
     desk.run("publisher add studio").succeeds();
     desk.run("overlay export publisher studio theirs").succeeds();
     fs::rename(desk.path("theirs/keys"), desk.path("theirs/safe")).unwrap();
     desk.edit("theirs/ridgeline.toml", |it| it.replace(r#"keys = "keys""#, r#"keys = "safe""#));
+    desk.run("key add studio").succeeds();
     desk.run("overlay export publisher studio theirs").succeeds();
+    let theirs = Config::load(&desk.path("theirs/ridgeline.toml")).unwrap();
+    assert_eq!(theirs.keys, Some(desk.path("theirs/safe")));
+    assert_eq!(theirs.key_folder().unwrap().keys(&"studio".parse().unwrap()).unwrap().len(), 2);
+
+    desk.edit("theirs/ridgeline.toml", |it| it.replace(r#""safe""#, r#""../elsewhere""#));
+    let before = desk.files("theirs");
+    let refusal = desk.run("overlay export publisher studio theirs").fails_with(1);
+    assert!(refusal.contains("outside its folder") && desk.files("theirs") == before, "{refusal}");
+    desk.run("overlay export publisher studio theirs --no-keys").succeeds();
     let settings = fs::read_to_string(desk.path("theirs/ridgeline.toml")).unwrap();
-    assert!(settings.contains(r#"keys = "safe""#), "known issue: the setting is reset");
+    assert!(settings.contains("../elsewhere") && !desk.path("elsewhere").exists());
 }

@@ -22,7 +22,7 @@ const KEY_FILE_BYTES_MAX: u64 = 64 << 10;
 impl Operator {
     /// The anchor and the edge list. Nothing in it is secret.
     pub fn export_launcher(&self, folder: &Path, region: Option<Label>) -> Result<PathBuf> {
-        let mut config = self.begin_export(folder, |_| false)?;
+        let mut config = self.begin_keyless_export(folder)?;
         config.region = region.or(config.region);
         if let Some(region) = &config.region {
             const ADVICE: &str = "give another --region, or none in the folder's settings";
@@ -64,7 +64,21 @@ impl Operator {
         publisher: &Label,
         keys: &[PublisherKey],
     ) -> Result<PathBuf> {
-        let theirs = KeyFolder::new(file::beside(config.path(), Path::new(KEYS)));
+        let named = config.keys.get_or_insert(KEYS.into()).clone();
+        config.registries = self.config().registries()?.to_vec();
+        let comment = format!("The settings of the publisher {publisher}.");
+        if keys.is_empty() {
+            return self.finish_export(config, &comment);
+        }
+        // Such a path may be meant for another machine, and the record of what was signed lies there.
+        ensure!(
+            is_inside(&named),
+            "{} sets keys to {}, which is outside its folder: export to a new folder, and copy \
+             the keys from there",
+            config.path().display(),
+            named.display()
+        );
+        let theirs = KeyFolder::new(file::beside(config.path(), &named));
         let is_wide =
             |key: &PublisherKey| key.grant.peek_unverified().is_ok_and(|it| it.folder.is_none());
         let mut in_place = theirs.keys(publisher)?;
@@ -75,15 +89,13 @@ impl Operator {
                 in_place.retain(|it| is_wide(it) != is_wide(key));
             }
         }
-        config.registries = self.config().registries()?.to_vec();
-        config.keys = Some(KEYS.into());
-        self.finish_export(config, &format!("The settings of the publisher {publisher}."))
+        self.finish_export(config, &comment)
     }
 
     /// A launcher's settings and every node's record, which is what `status` reads, and the same
     /// nodes as targets for Prometheus.
     pub fn export_watcher(&self, folder: &Path) -> Result<PathBuf> {
-        let config = self.begin_export(folder, |_| false)?;
+        let config = self.begin_keyless_export(folder)?;
         let members = self.members()?;
         for member in &members {
             config.save_member(&member.id, &self.sign(member))?;
@@ -91,6 +103,12 @@ impl Operator {
         let targets = serde_json::to_vec_pretty(&prometheus_targets(&members))?;
         file::write(&folder.join("targets.json"), &targets, Access::Shared)?;
         self.finish_export(config, "Settings for watching an overlay.")
+    }
+
+    fn begin_keyless_export(&self, folder: &Path) -> Result<Config> {
+        let mut config = self.begin_export(folder, |_| false)?;
+        config.keys = None;
+        Ok(config)
     }
 
     /// Writes nothing. A key that may not stay is not deleted, since it may be the only copy.
@@ -103,7 +121,7 @@ impl Operator {
         let mut config = if path.exists() { file::read_toml(&path)? } else { Config::new(anchor) };
         let replaceable = config.anchor == anchor && config.root_key.is_none();
         ensure!(replaceable, "{} is an operator's, or another overlay's", path.display());
-        let named = config.keys.take().filter(|keys| keys.is_relative() && !keys.starts_with(".."));
+        let named = config.keys.clone().filter(|keys| is_inside(keys));
         for keys in named.into_iter().chain([KEYS.into()]).map(|keys| folder.join(keys)) {
             if let Some(stray) = find_key(&keys, &|key| !may_stay(key))? {
                 bail!(
@@ -125,6 +143,11 @@ impl Operator {
         config.save(config.path(), comment)?;
         Ok(config.path().to_owned())
     }
+}
+
+/// Whether a path in a folder's settings leads to somewhere in that folder.
+fn is_inside(path: &Path) -> bool {
+    path.is_relative() && !path.starts_with("..")
 }
 
 /// Searches a folder and those in it for such a key, whatever its file is called.
