@@ -242,7 +242,8 @@ fn a_held_release_that_is_published_again_leaves_no_unfinished_upload() {
     }
     overlay.line("retire /studio/2").succeeds();
     overlay.line("publish one /studio/2").succeeds();
-    eventually("the tree that no name has goes", || overlay.account()["unfinished_bytes"] == 0);
+    std::thread::sleep(Duration::from_secs(5));
+    assert_eq!(overlay.account()["unfinished_bytes"], 0, "a tree that no name has");
     overlay.line("get /studio/2 -o install").succeeds();
 }
 
@@ -261,5 +262,6 @@ fn abort_uploads_reaches_a_publishers_earlier_group() {
     overlay.line("publisher set studio --group second").succeeds();
     let freed = overlay.line("publisher abort-uploads studio").succeeds();
     assert_ne!(freed["freed_bytes"], 0);
-    eventually("the earlier group has deleted the upload", || bytes(&overlay) == 0.0);
+    std::thread::sleep(Duration::from_secs(5));
+    assert!(bytes(&overlay) == 0.0, "the earlier group keeps the upload: {freed}");
 }
