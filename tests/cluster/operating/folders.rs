@@ -280,6 +280,24 @@ fn a_copy_of_an_old_record_does_not_keep_an_expelled_node_in_use() {
 }
 
 #[test]
+fn a_nodes_own_file_counts_before_another_record_with_its_serial() {
+    let desk = Desk::new();
+    desk.run("overlay add edge-1 --role edge --region eu --host 127.0.0.9").succeeds();
+    let own = desk.path("net/members/edge-1.toml");
+    let first = fs::read(&own).unwrap();
+    desk.run("overlay drain edge-1 --force").succeeds();
+    let config = Config::load(&desk.path("net/ridgeline.toml")).unwrap();
+    let edge = || config.members().unwrap().into_iter().find(|it| it.id.as_str() == "edge-1");
+    let (drained, copy) = (edge().unwrap(), fs::read(&own).unwrap());
+    fs::write(&own, first).unwrap();
+    desk.run("overlay rotate edge-1").succeeds();
+    let rotated = edge().unwrap();
+    assert!(rotated.serial == drained.serial && rotated != drained);
+    fs::write(desk.path("net/members/edge-1 (conflicted copy).toml"), copy).unwrap();
+    assert_eq!(edge(), Some(rotated));
+}
+
+#[test]
 fn a_rerun_of_an_add_says_how_to_finish_it() {
     let (desk, add) = (Desk::new(), "overlay add edge-1 --role edge --region eu --host 127.0.0.9");
     desk.run(add).succeeds();

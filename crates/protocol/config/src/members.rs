@@ -1,5 +1,6 @@
 //! The `members` folder beside an operator's settings: the latest record signed for each node.
 
+use std::cmp::Reverse;
 use std::path::{Path, PathBuf};
 
 use ridgeline_proof::{Label, Member, Role, Signed};
@@ -12,13 +13,17 @@ impl Config {
     pub fn members(&self) -> Result<Vec<Member>, ConfigError> {
         let open = |path: PathBuf| {
             let signed: Signed<Member> = file::read_toml(&path)?;
-            signed.open(&self.anchor).map_err(|_| ConfigError::NotIssued(path))
+            let Ok(member) = signed.open(&self.anchor) else {
+                return Err(ConfigError::NotIssued(path));
+            };
+            Ok((path != self.member_file(&member.id), member))
         };
         let is_record = |path: &PathBuf| path.extension().is_some_and(|ending| ending == "toml");
         let files = file::list(&self.members_folder())?.into_iter().filter(is_record);
-        let mut members = files.map(open).collect::<Result<Vec<_>, _>>()?;
-        // Someone may have left a copy of an earlier record there.
-        members.sort_by_key(|it| (it.id.clone(), std::cmp::Reverse(it.serial)));
+        let mut records = files.map(open).collect::<Result<Vec<_>, _>>()?;
+        // Someone may have left a copy of another record there.
+        records.sort_by_key(|(is_copy, it)| (it.id.clone(), Reverse(it.serial), *is_copy));
+        let mut members = Vec::from_iter(records.into_iter().map(|(_, member)| member));
         members.dedup_by_key(|it| it.id.clone());
         members.sort_by_key(listing_order);
         Ok(members)
