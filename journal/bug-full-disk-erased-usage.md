@@ -6,9 +6,12 @@ If that befell every replica, or a lone one, `usage` exited 0 without the earlie
 **Cause.** The sums were committed in one phase, so the header could name pages that were never written. redb would fall back to the commit
 before, but our own check of each page comes first, and took them for rot.
 
-**Fix.** Durable commits of that file have two phases, as the index's do.
+After that was mended, a tester of the fix saw a sound file set aside in 2 of about 180 power cuts that followed a full disk. Reading found a second way to that:
+once one call has failed, redb answers all others that share the file with `PreviousIo`, and any error but one of I/O was taken for damage. That it caused those two is likely, and not proved.
 
-**Test.** `sums_outlast_a_disk_that_fills_during_a_commit`.
+**Fix.** Durable commits of that file have two phases, as the index's do. An error that only follows another call's leaves the file in place.
+
+**Tests.** `sums_outlast_a_disk_that_fills_during_a_commit` and `sums_outlast_a_call_that_follows_a_failed_write`.
 
 **Cost.** A second sync each time the sums are saved.
 

@@ -162,7 +162,14 @@ impl ServedBook {
 
     /// A damaged file is set aside. The replica's next start copies another's sums.
     fn using<T>(&self, work: impl FnOnce(&Database) -> Result<T, redb::Error>) -> io::Result<T> {
-        let done = self.open().and_then(|database| try_redb(|| work(&database)));
+        // These follow another call's failure, such as on a full disk, and say nothing of the file.
+        let unless_shared = |error| match error {
+            redb::Error::PreviousIo | redb::Error::DatabaseClosed => {
+                redb::Error::Io(io::Error::other(error))
+            }
+            error => error,
+        };
+        let done = self.open().and_then(|it| try_redb(|| work(&it).map_err(unless_shared)));
         if let Err(error) = &done {
             let mut database = self.database.lock();
             *database = None;
@@ -293,6 +300,23 @@ mod tests {
         assert_eq!((since(0).len(), release.unwrap().bytes), (FILE_ROWS_MAX + 2, 1000));
         assert_eq!([0, 90, 99].map(|hour| since(hour)[0].bytes), [1_001_000, 100_100, 10_010]);
         assert!(since(100).is_empty() && book.totals(Some("other"), 0).unwrap().is_empty());
+    }
+
+    /// redb answers so to all who share the file with a call that has met a full disk.
+    #[test]
+    fn sums_outlast_a_call_that_follows_a_failed_write() {
+        let folder = tempfile::tempdir().unwrap();
+        let book = ServedBook::in_folder(folder.path());
+        let rows = [(label("studio"), Item::Other, Amount { bytes: 10, downloads: 0 })];
+        book.add_unnumbered(DAY, &label("core-0"), &rows).unwrap();
+        book.tidy(DAY).unwrap();
+        for error in [redb::Error::PreviousIo, redb::Error::DatabaseClosed] {
+            book.using(|_| Err::<(), _>(error)).unwrap_err();
+            assert_eq!(
+                Vec::from_iter(book.totals(None, 0).unwrap().iter().map(|it| it.bytes)),
+                [10]
+            );
+        }
     }
 
     /// A limit on the length of files stands in for the disk. It holds for a whole process, so the test
