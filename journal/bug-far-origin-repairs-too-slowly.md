@@ -15,5 +15,6 @@ Until a tree has come it has fewer copies, and the origin rightly says that it i
 **Cost:** a route must lock its congestion control to impose it on repair.
 
 **Still open on hosts that do not allow BBR.** `a_far_origin_without_bbr_copies_a_tree_of_6_mib_in_time` is expected to fail. A copy could use several connections. That was not tried.
+The three seeds can still end so: in `lab check` the far leg's sender is the checker's own gate, which has CUBIC, so it always plays such a host.
 
 Found by: the promise check.

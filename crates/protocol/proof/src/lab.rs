@@ -3,7 +3,7 @@
 //! | Planted bug | Is found by `lab check` with | Breaks |
 //! |---|---|---|
 //! | `skip-verification` | `--faults lies` | P1 |
-//! | `ack-one-replica` | `--faults lone-origin` | P2 |
+//! | `ack-one-replica` | `--faults lone-origin`, on a seed that leaves `origin-0` alone, such as 1 | P2 |
 //! | `origin-healthy-early` | `--faults replace-disks` | P2 |
 //! | `free-shared-bytes` | any run; `sim --origins` | P2 |
 //! | `found-again` | `--aim stale-seeds` | P2 |
