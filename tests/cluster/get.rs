@@ -164,7 +164,9 @@ fn what_a_killed_get_left_beside_the_learned_edges_is_removed_by_the_next() {
     overlay.line("overlay export launcher player").succeeds();
     let get = |limit: &str| {
         let script = format!(r#"ulimit -c 0; {limit} exec "$@" get /studio/patch -o -"#);
-        let mut get = Command::new("sh");
+        // Whatever runs the tests may ignore that signal.
+        let mut get = Command::new("env");
+        get.args(["--default-signal=XFSZ", "sh"]);
         get.args(["-c", &script, "sh", BINARY, "--config", "player/ridgeline.toml"]);
         get.current_dir(overlay.path("")).env("XDG_CACHE_HOME", overlay.path("cache"));
         get.output().unwrap().status
