@@ -317,7 +317,7 @@ fn exporting_again_keeps_another_folder_for_keys() {
     assert_eq!(theirs.keys, Some(desk.path("theirs/safe")));
     assert_eq!(theirs.key_folder().unwrap().keys(&"studio".parse().unwrap()).unwrap().len(), 2);
 
-    desk.edit("theirs/ridgeline.toml", |it| it.replace(r#""safe""#, r#""../elsewhere""#));
+    desk.edit("theirs/ridgeline.toml", |it| it.replace(r#""safe""#, r#""./../elsewhere""#));
     let before = desk.files("theirs");
     let refusal = desk.run("overlay export publisher studio theirs").fails_with(1);
     assert!(refusal.contains("outside its folder") && desk.files("theirs") == before, "{refusal}");

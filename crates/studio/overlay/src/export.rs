@@ -1,6 +1,6 @@
 //! Folders for the people who use an overlay. Each holds only what its user needs.
 
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use ridgeline_config::file::{self, Access};
@@ -121,7 +121,8 @@ impl Operator {
         let mut config = if path.exists() { file::read_toml(&path)? } else { Config::new(anchor) };
         let replaceable = config.anchor == anchor && config.root_key.is_none();
         ensure!(replaceable, "{} is an operator's, or another overlay's", path.display());
-        let named = config.keys.clone().filter(|keys| is_inside(keys));
+        let named =
+            config.keys.clone().filter(|keys| keys.is_relative() && !keys.starts_with(".."));
         for keys in named.into_iter().chain([KEYS.into()]).map(|keys| folder.join(keys)) {
             if let Some(stray) = find_key(&keys, &|key| !may_stay(key))? {
                 bail!(
@@ -147,7 +148,7 @@ impl Operator {
 
 /// Whether a path in a folder's settings leads to somewhere in that folder.
 fn is_inside(path: &Path) -> bool {
-    path.is_relative() && !path.starts_with("..")
+    path.components().all(|part| matches!(part, Component::Normal(_) | Component::CurDir))
 }
 
 /// Searches a folder and those in it for such a key, whatever its file is called.
