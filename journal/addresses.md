@@ -19,7 +19,7 @@ released ones had to keep their bytes.
 **Launchers.** The signed list of edges keeps its format: an edge with two addresses has two entries.
 The first plan was to let the client treat those as two edges. But it asks a second edge before it
 believes that a name is missing, and one edge must not count twice. So it keeps one entry, by asking
-the kernel for a route. The other entry is [another way to that edge](bug-dead-ipv4-route.md).
+the kernel for a route. The other entry is [another way to that edge](bugs/dead-ipv4-route.md).
 
 **Host names** are resolved when a node is issued. Resolving them in nodes would make admission depend
 on DNS, which the operator's key does not cover.

@@ -1,6 +1,6 @@
 # A registry is founded once
 
-Overtaken for a lone replica's old disk by [bug-lone-old-disk-acknowledges-writes.md](bug-lone-old-disk-acknowledges-writes.md).
+Overtaken for a lone replica's old disk by [bugs/lone-old-disk-acknowledges-writes.md](bugs/lone-old-disk-acknowledges-writes.md).
 
 ## The problem
 

@@ -46,6 +46,6 @@ otherwise retire every replay.
 
 ## What is left
 
-A replica's disk still grows by 2 MB a nightly, and its memory by 0.2 MB, which [the allocator keeps](bug-replica-memory-grows.md). A new one copies and indexes all of it. A catalogue whose live entries lie in
+A replica's disk still grows by 2 MB a nightly, and its memory by 0.2 MB, which [the allocator keeps](bugs/replica-memory-grows.md). A new one copies and indexes all of it. A catalogue whose live entries lie in
 over 262,144 islands is compacted no further, as when one publisher's lasting replays alternate with another's
 live video for days. Figures are in [the manual](../docs/performance/scale.md#history).

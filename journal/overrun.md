@@ -1,7 +1,7 @@
 # A receive core that a flood overruns
 
-> The cold figures here were [timed too early](bug-flood-was-timed-too-early.md). [A later entry](bug-flood-starves-a-cold-edge.md) has two
-> receive cores, and [another](bug-flood-fails-downloads.md) the leases.
+> The cold figures here were [timed too early](bugs/flood-was-timed-too-early.md). [A later entry](bugs/flood-starves-a-cold-edge.md) has two
+> receive cores, and [another](bugs/flood-fails-downloads.md) the leases.
 
 ## The problem
 

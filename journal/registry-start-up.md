@@ -2,7 +2,7 @@
 
 Overtaken in two places: [founding.md](founding.md) replaces "Seeds", and [distance.md](distance.md) the
 timers under "Slow disks". "All have answered" was not enough either: see
-[bug-former-voters-fork-the-registry.md](bug-former-voters-fork-the-registry.md).
+[bugs/former-voters-fork-the-registry.md](bugs/former-voters-fork-the-registry.md).
 
 ## The problem
 

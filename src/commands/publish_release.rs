@@ -40,7 +40,7 @@ pub struct ReleaseArgs {
     /// Confirm a public release or file that follows a secret one
     // It has no gain to measure. Off, because a forgotten `--secret` would publish the build for
     // good. Turn it on when a secret game is meant to become public. See
-    // journal/bug-forgotten-secret-published-in-the-clear.md.
+    // journal/bugs/forgotten-secret-published-in-the-clear.md.
     #[arg(long, conflicts_with = "secret")]
     pub public: bool,
     /// The secret of a release to make a delta from, if it has another. May be repeated

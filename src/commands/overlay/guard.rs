@@ -36,7 +36,7 @@ pub struct Leaving {
     /// Do it even if that stops delivery or loses content, as for a stolen node
     // It skips a check that takes about 2 s, and its refusal. Off, because the node may have the
     // last copy of some content, or the deciding vote. Turn it on when a node is stolen. See
-    // journal/bug-expelling-the-last-copy.md.
+    // journal/bugs/expelling-the-last-copy.md.
     #[arg(long)]
     force: bool,
 }

@@ -1,20 +1,0 @@
-# An origin on a far, lossy path takes minutes to copy one tree
-
-**Shows:** `lab check --apart 400 --regions 3 --loss 2` ended with "never said that it is whole" in five runs of five, on seeds 9201, 9204 and 9207.
-No answer was wrong. Without the loss, 9207 passed. So did 9201's origins, but that run failed by [a fault of the checker](bug-checker-hurried-far-launchers.md).
-
-**Cause:** the origins' gauges show one to three trees of about 6 MB lacking throughout, while small ones come at once. In one run they arrived one after another, just
-after the checker's 90 s. A tree is copied over one connection. `ss` showed that it had CUBIC, with a window of 8 segments and about 40 KB/s, and no time-out or retry.
-A node asks for BBR before it connects or listens, but a route that names a congestion control overrides that, and the lab's route names CUBIC.
-Until a tree has come it has fewer copies, and the origin rightly says that it is not whole.
-
-**Fix.** A link between origins asks for BBR again once it is open. Other links were left as they are, so the registry is still tested under CUBIC.
-
-**Test:** `a_far_origin_copies_a_tree_of_6_mib_in_time`.
-
-**Cost:** a route must lock its congestion control to impose it on repair.
-
-**Still open on hosts that do not allow BBR.** `a_far_origin_without_bbr_copies_a_tree_of_6_mib_in_time` is expected to fail. A copy could use several connections. That was not tried.
-The three seeds can still end so: in `lab check` the far leg's sender is the checker's own gate, which has CUBIC, so it always plays such a host.
-
-Found by: the promise check.

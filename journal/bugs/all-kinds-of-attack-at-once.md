@@ -1,0 +1,32 @@
+# All kinds of attack at once leave under 70%
+
+**Showed:** the default edge keeps 60-66%. One worker with one receive core kept 53% warm, and 10-33% in 0.3.0 with a third of its bytes cold, which
+has [the cold edge's bound](flood-starves-a-cold-edge.md).
+
+**Cause:** we found no single one. Each part takes something, and the losses multiply. Single runs on the default edge, some on a host that held cores back:
+
+| Attack | Kept |
+|---|--:|
+| Bots that read, most of whom are due a player's share | 84% |
+| Forged packets alone | 71% |
+| Bots that waste, and floods of connections, with no forged packet | 68% |
+| Forged packets with bots that waste; with floods of connections | 68%; 71% |
+| All but the bots that read | 57% |
+
+The edge loses a seventh of all packets, and its workers are a tenth idle. A worker's second sends over 40% less than in peace, and no function stands out in
+its profile. We take part of that to be the machine's: attackers slow [an edge that they do not aim at](../overrun.md) to 63-78%.
+
+**Tried,** in single runs:
+
+| Change | Kept | MB/s |
+|---|--:|--:|
+| None | 62%; 64%; 60% | 6,100-6,700 |
+| Debtors, and those in doubt, get a quarter of their parts | 64% | 6,300 |
+| Those in doubt wait with the debtors | 65% | 6,600 |
+| The workers do [more of the sending](flood-fails-downloads.md), to our client too | 53% | 5,400 |
+
+So it does not seem to be what the scheduler gives to bots that is lost. None was kept.
+
+**Open:** `an_edge_keeps_70_percent_under_many_kinds_of_attack_at_once`. Left to try: attackers on another machine, to tell the edge's loss from the host's.
+
+Found by: the audit of 0.3.0.
