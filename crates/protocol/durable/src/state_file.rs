@@ -28,10 +28,15 @@ pub fn read<T: DeserializeOwned>(path: &Path, format: u8) -> io::Result<Option<T
 
 /// Replaces the file durably: after a crash it has the old value or the new.
 pub fn write<T: Serialize>(path: &Path, format: u8, value: &T) -> io::Result<()> {
-    let body = codec::encode(&(format, value));
     let mut file = tempfile::NamedTempFile::new_in(folder_of(path))?;
-    file.write_all(&[&Hash::of(&body).0[..], &body].concat())?;
+    file.write_all(&encode(format, value))?;
     replace(path, file)
+}
+
+/// The file's bytes, for a caller that writes them in its own way.
+pub fn encode<T: Serialize>(format: u8, value: &T) -> Vec<u8> {
+    let body = codec::encode(&(format, value));
+    [&Hash::of(&body).0[..], &body].concat()
 }
 
 #[cfg(test)]

@@ -106,6 +106,11 @@ pub fn secret_mark_name(release: &Name) -> Result<Name, NameError> {
     release.join(&format!("{STATE_FOLDER}/secret"))
 }
 
+/// The name of the file that says which game `release` is a version of. It holds the game's label.
+pub fn game_name(release: &Name) -> Result<Name, NameError> {
+    release.join(&format!("{STATE_FOLDER}/game"))
+}
+
 /// The name of the list of releases that came before `release`.
 pub fn ancestors_name(release: &Name) -> Result<Name, NameError> {
     release.join(&format!("{STATE_FOLDER}/ancestors"))

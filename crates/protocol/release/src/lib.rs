@@ -28,8 +28,8 @@ pub use chunk::{Chunk, ChunkHash, ChunkId, Content, placed, split, total_length}
 pub use delta::{DeltaHead, DeltaIndex, Patch, PatchEntry, Selection, ancestors};
 pub use encoding::Header;
 pub use layout::{
-    Block, Layout, Part, Slot, ancestors_name, block_name, delta_name, is_delta_name, is_short_cut,
-    secret_mark_name,
+    Block, Layout, Part, Slot, ancestors_name, block_name, delta_name, game_name, is_delta_name,
+    is_short_cut, secret_mark_name,
 };
 pub use listing::{DraftError, Listing};
 pub use manifest::{Entry, Manifest, ManifestError, Node, folded, is_executable, portable};
