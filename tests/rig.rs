@@ -10,6 +10,12 @@ use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
 use common::{BINARY, Outcome, eventually};
+use ridgeline_proof::Role;
+use ridgeline_traffic::attack::{FULL_FLOOD, Flood, Sources};
+use ridgeline_traffic::cores::Needs;
+use ridgeline_traffic::library::Library;
+use ridgeline_traffic::rig::Options;
+use ridgeline_traffic::stage::{Stage, Venue};
 
 fn lab(options: &str) -> Command {
     let mut command = Command::new(BINARY);
@@ -78,4 +84,17 @@ fn a_distant_player_is_sent_many_packets_at_once() {
     let figures = &Outcome::of(&mut lab(options)).succeeds()["quiet"];
     // The kernel's own congestion controls send two at this rate.
     assert!(figures["packets_per_send"].as_f64() > Some(4.0), "{figures}");
+}
+
+/// Making the forgers' links is what takes time, and a trial is timed from the flood's start.
+#[test]
+fn a_flood_has_its_links_before_it_starts() {
+    let venue = Venue::open(&Options::nic(), Needs { server: 1, attackers: 2, cached: true });
+    let stage =
+        Stage::start_shaped(venue.unwrap(), Role::Edge, &[], |plan| plan.binary = BINARY.into());
+    let stage = stage.unwrap();
+    let plan = stage.attack(&FULL_FLOOD, &Library::new("none", 1, &[1], 1.0));
+    let _aimed = Flood::aim(&plan, Sources::Botnet).unwrap();
+    let links = fs::read_to_string("/proc/thread-self/net/dev").unwrap();
+    assert_eq!(links.matches("flood").count(), 2 * plan.threads, "{links}");
 }
