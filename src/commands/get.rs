@@ -11,7 +11,7 @@ use bytes::Bytes;
 use indicatif::{DecimalBytes, ProgressBar};
 use ridgeline_client::limits::{TIMEOUT, WRITE_BYTES};
 use ridgeline_client::{Client, Config, Error, Reader, Via};
-use ridgeline_install::{Found, Install, Secret, SecretFile};
+use ridgeline_install::{Address, Finder, Found, Install, Secret, SecretFile};
 use ridgeline_proof::{Kind, Label, Name};
 use serde_json::{Value, json};
 
@@ -24,6 +24,9 @@ use crate::output::{Report, progress_bar};
 pub struct Args {
     /// Such as /studio/patch-1.4
     name: Name,
+    /// Only this file of the release NAME. No edge hears of it if the release is secret
+    #[arg(long, value_name = "PATH")]
+    path: Option<String>,
     /// Where to put it, or - for stdout
     #[arg(short, long, value_name = "PATH")]
     output: PathBuf,
@@ -93,24 +96,28 @@ pub fn run(mut args: Args, context: &Context) -> Result<Report> {
     let (client, began) = (args.player.client(context)?, Instant::now());
     let secret = args.player.secret()?;
     context.block_on(async {
-        let found = match &secret {
-            Some(secret) => SecretFile::look_up(&client, &args.name, secret).await,
-            None => Ok(Found::NotSecret),
-        };
+        let finder = Finder::new(client.clone(), secret.clone());
+        let address = address(&finder, &args).await?;
+        let found = finder.find(&address).await;
+        let is_about_name = matches!(found, Err(ridgeline_install::Error::Download(_)));
+        let found = found.map_err(update::failed);
+        // A path is never asked about, since it may be secret.
+        let found =
+            if is_about_name { unless_channel(found, &client, &address.name).await } else { found };
         // On stdout or by range, a release is its manifest.
         let is_to_folder = !to_stdout && args.range.is_none();
-        let get_release = async |manifest| {
+        let get_release = async |name: &Name, manifest| {
             let download = async |install: Install| {
                 install
                     .with_secret(secret.clone())
                     .with_manifest(manifest)
-                    .download(&args.name)
+                    .download(name)
                     .await
                     .map_err(update::failed)
             };
             Ok(carry_out(&client, &args.output, download).await?.report("written"))
         };
-        match unless_channel(found.map_err(update::failed), &client, &args).await? {
+        let (name, may_be_secret) = match found? {
             Found::File(file) => {
                 let (content, bytes) = (file.content(), get_secret(&file, &args).await?);
                 let about = json!({
@@ -118,15 +125,18 @@ pub fn run(mut args: Args, context: &Context) -> Result<Report> {
                 });
                 return Ok(report(&args, &client, (bytes, began), about));
             }
-            Found::Release(manifest) if is_to_folder => return get_release(manifest).await,
-            _ => {}
-        }
-        let reader = unless_channel(start(&client, &args).await, &client, &args).await?;
+            Found::Release { name, manifest } if is_to_folder => {
+                return get_release(&name, manifest).await;
+            }
+            Found::Release { name, .. } => (name, false),
+            Found::Name(name) => (name, true),
+        };
+        let reader = unless_channel(start(&client, &name, &args).await, &client, &name).await?;
         let (binding, bytes) = (reader.file().binding().clone(), reader.remaining());
         if binding.kind == Kind::Release && is_to_folder {
-            return get_release(short_manifest(reader).await?).await;
+            return get_release(&name, short_manifest(reader).await?).await;
         }
-        if secret.is_none() {
+        if may_be_secret {
             SecretFile::refuse(&client, reader.file()).await.map_err(update::failed)?;
         }
         let bar = progress_bar(&args.name);
@@ -142,11 +152,26 @@ pub fn run(mut args: Args, context: &Context) -> Result<Report> {
     })
 }
 
+/// What the arguments ask for.
+async fn address(finder: &Finder, args: &Args) -> Result<Address> {
+    if let Some(path) = &args.path {
+        return Ok(Address::new(args.name.clone(), path));
+    }
+    let address = finder.split(&args.name).await.map_err(update::failed)?;
+    if let Address { name, path: Some(path) } = &address {
+        tracing::warn!(
+            "taking this as `{name} --path {path:?}`; write it so, or edges hear of the path \
+             whenever they do not serve that release"
+        );
+    }
+    Ok(address)
+}
+
 /// Says so if a name that was not `found` is a channel's.
-async fn unless_channel<T>(found: Result<T>, client: &Client, args: &Args) -> Result<T> {
+async fn unless_channel<T>(found: Result<T>, client: &Client, name: &Name) -> Result<T> {
     match found {
         Err(error) if Exit::of(&error) == Exit::NotFound => {
-            Err(update::instead_of_channel(client, &args.name).await.unwrap_or(error))
+            Err(update::instead_of_channel(client, name).await.unwrap_or(error))
         }
         found => found,
     }
@@ -174,11 +199,11 @@ fn report(args: &Args, client: &Client, (bytes, began): (u64, Instant), mut json
     Report::new(format!("{path}: {} verified in {seconds:.2} s", DecimalBytes(bytes)), json)
 }
 
-async fn start(client: &Client, args: &Args) -> Result<Reader> {
+async fn start(client: &Client, name: &Name, args: &Args) -> Result<Reader> {
     if args.range.is_none() {
-        return client.get(&args.name).await.map_err(failed);
+        return client.get(name).await.map_err(failed);
     }
-    let file = client.open(&args.name).await.map_err(failed)?;
+    let file = client.open(name).await.map_err(failed)?;
     file.read(range_within(args, file.len())?).map_err(failed)
 }
 

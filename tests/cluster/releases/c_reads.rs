@@ -1,4 +1,4 @@
-//! Reads through one client of the C library, which remembers the secret file that it read last.
+//! Reads through one client of the C library, which keeps the manifests of secret releases.
 
 #![expect(unsafe_code, reason = "the C library takes raw pointers")]
 
@@ -8,7 +8,10 @@ use std::process::Command;
 use std::ptr::{null, null_mut};
 
 use ridgeline_client::{Client, Config, Status};
-use ridgeline_ffi::{ridgeline_close, ridgeline_open, ridgeline_read, ridgeline_set_secret};
+use ridgeline_ffi::{
+    ridgeline_close, ridgeline_get_in, ridgeline_open, ridgeline_read, ridgeline_read_in,
+    ridgeline_set_secret,
+};
 use ridgeline_install::{Error, SecretFile};
 
 use super::{Thing, make, small};
@@ -91,4 +94,38 @@ fn a_secret_file_gives_no_bytes_without_its_secret() {
         );
         ridgeline_close(client);
     }
+}
+
+#[test]
+fn a_release_and_a_path_are_given_apart() {
+    let overlay = small();
+    overlay.line("secret new secret").succeeds();
+    make(&overlay.path("game"), &[("levels/map", Thing::File(noise(1, 1000)))]);
+    overlay.line("publish game /studio/1 --secret secret").succeeds();
+    let config = CString::new(text(overlay.config_path())).unwrap();
+    let secret = CString::new(fs::read(overlay.path("secret")).unwrap()).unwrap();
+    let stored = CString::new(text(&overlay.path("stored"))).unwrap();
+    let (release, path) = (c"/studio/1".as_ptr(), c"levels/map".as_ptr());
+    let mut client = null_mut();
+    let mut bytes = [0; 100];
+    let buffer = bytes.as_mut_ptr();
+    // SAFETY: each pointer is null, a string or room for what is stored there, and the client is open.
+    unsafe {
+        assert_eq!(ridgeline_open(config.as_ptr(), null(), 0, &raw mut client), Status::Ok);
+        let session = client.as_ref();
+        let read =
+            |path| ridgeline_read_in(session, release, path, 7, buffer, 100, None, null_mut());
+        assert_eq!(read(path), Status::Error);
+        assert_eq!(ridgeline_set_secret(session, secret.as_ptr()), Status::Ok);
+        assert_eq!(read(path), Status::Ok);
+        assert_eq!(read(c"absent".as_ptr()), Status::NotFound);
+        let got = ridgeline_get_in(session, release, path, stored.as_ptr(), None, null_mut());
+        assert_eq!(got, Status::Ok);
+        // The manifest that it has kept is of no use without the secret.
+        assert_eq!(ridgeline_set_secret(session, null()), Status::Ok);
+        assert_eq!(read(path), Status::Error);
+        ridgeline_close(client);
+    }
+    assert_eq!(bytes, noise(1, 1000)[7..107]);
+    assert_eq!(fs::read(overlay.path("stored")).unwrap(), noise(1, 1000));
 }

@@ -9,7 +9,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use ridgeline_client::{Client, Config, Edge, Status, Via};
-use ridgeline_install::{Secret, SecretFile};
+use ridgeline_install::{Address, Finder, Secret, SecretFile};
 use ridgeline_proof::{Hash, Name};
 use ridgeline_wire::Refusal;
 use ridgeline_wire::frame::{CONNECTION, Header};
@@ -56,15 +56,18 @@ fn a_secret_release_hides_no_name_that_is_published_under_it() {
     overlay.line("publish add-on /studio/1/other --secret two").succeeds();
     overlay.line("publish add-on/level /studio/1/notes --public").succeeds();
 
-    for (name, secret) in
-        [("notes", "one"), ("notes", "two"), ("same/level", "one"), ("other/level", "two")]
-    {
-        let got = overlay.get(&format!("/studio/1/{name}"), &["--secret", secret]);
+    for (name, path, secret) in [
+        ("notes", ".", "one"),
+        ("notes", ".", "two"),
+        ("same", "level", "one"),
+        ("other", "level", "two"),
+    ] {
+        let got = overlay.get(&format!("/studio/1/{name}"), &["--secret", secret, "--path", path]);
         assert_eq!(got, Ok(b"level".into()), "{name} with {secret}");
     }
-    overlay.line("get /studio/1/other -o whole --secret two").succeeds();
+    overlay.line("get /studio/1/other --path . -o whole --secret two").succeeds();
     assert_eq!(overlay.get("/studio/1/absent", &["--secret", "one"]), Err(3));
-    assert_eq!(overlay.get("/studio/1/other/absent", &["--secret", "two"]), Err(3));
+    assert_eq!(overlay.get("/studio/1/other", &["--secret", "two", "--path", "absent"]), Err(3));
     assert_eq!(overlay.get("/studio/1/exe", &["--secret", "two"]), Err(1));
 }
 
@@ -90,45 +93,135 @@ pub fn tap(edge: SocketAddr, hear: impl FnMut(&[u8]) + Clone + Send + 'static) -
     address
 }
 
-/// Asks in vain for `paths` of a release with the secret "one". Gives which of them an edge hears of.
-fn betrayed<const N: usize>(secret: &str, status: Status, paths: [&str; N]) -> [bool; N] {
+/// An overlay with the secret release /studio/1, and settings whose edges tell what they are sent.
+fn tapped() -> (Overlay, Config, impl Fn(&[&str]) -> Vec<bool>) {
     let overlay = small();
     make(&overlay.path(""), &[("game/levels/atlantis/map", file("map"))]);
     overlay.line("secret new one").succeeds();
     overlay.line("secret new two").succeeds();
     overlay.line("publish game /studio/1 --secret one").succeeds();
 
-    let (mut config, (heard, sent)) = (Config::of(overlay.config()).unwrap(), mpsc::channel());
+    let (heard, sent) = mpsc::channel();
     let hear = move |bytes: &[u8]| _ = heard.send(bytes.to_vec());
+    let mut config = Config::of(overlay.config()).unwrap();
     config.edges.iter_mut().for_each(|edge| edge.udp = tap(edge.udp, hear.clone()));
-    (config.via, config.learn_edges) = (Some(Via::Direct), false);
-    let (client, secret) = (Client::new(config).unwrap(), Secret::load(&overlay.path(secret)));
-    let (runtime, secret) = (Runtime::new().unwrap(), secret.unwrap());
-    let name = |path| format!("/studio/1{path}").parse::<Name>().unwrap();
-    for path in paths {
-        let found = runtime.block_on(SecretFile::find(&client, &name(path), &secret));
+    config.via = Some(Via::Direct);
+    config.learn_edges = false;
+    let were_sent = move |names: &[&str]| {
+        let sent = Vec::from_iter(sent.try_iter().flatten());
+        let was_sent = |name: &&str| {
+            let id = name.parse::<Name>().unwrap().id().0;
+            sent.windows(id.len()).any(|bytes| *bytes == id)
+        };
+        names.iter().map(was_sent).collect()
+    };
+    (overlay, config, were_sent)
+}
+
+/// Asks in vain for `paths` of /studio/1, each as one name. Gives which of them an edge hears of.
+fn betrayed<const N: usize>(secret: &str, status: Status, paths: [&str; N]) -> Vec<bool> {
+    let (overlay, config, were_sent) = tapped();
+    let client = Client::new(config).unwrap();
+    let secret = Secret::load(&overlay.path(secret)).unwrap();
+    let runtime = Runtime::new().unwrap();
+    let names = paths.map(|path| format!("/studio/1{path}"));
+    for name in &names {
+        let found = runtime.block_on(SecretFile::find(&client, &name.parse().unwrap(), &secret));
         assert_eq!(found.unwrap_err().status(), status);
     }
-    let sent = Vec::from_iter(sent.try_iter().flatten());
-    let was_sent = |path| {
-        let id = name(path).id().0;
-        sent.windows(id.len()).any(|bytes| *bytes == id)
-    };
-    assert!(was_sent(""));
-    paths.map(was_sent)
+    let mut sent =
+        were_sent(&Vec::from_iter(names.iter().map(String::as_str).chain(["/studio/1"])));
+    assert_eq!(sent.pop(), Some(true));
+    sent
 }
 
 #[test]
 fn an_absent_path_tells_no_edge_about_the_secret_folders_above_it() {
-    let paths = ["/levels", "/levels/atlantis", "/levels/atlantis/map.fr"];
-    assert_eq!(betrayed("one", Status::NotFound, paths), [false; 3]);
+    let paths = ["/levels", "/levels/atlantis", "/levels/atlantis/map.fr", "/sequel"];
+    assert_eq!(betrayed("one", Status::NotFound, paths), [false; 4]);
 }
 
 #[test]
-#[should_panic(expected = "known issue: an edge hears the hash of a secret path")]
 fn a_wrong_secret_tells_no_edge_about_a_path() {
-    let [is_betrayed] = betrayed("two", Status::Error, ["/levels/atlantis/map"]);
-    assert!(!is_betrayed, "known issue: an edge hears the hash of a secret path");
+    assert_eq!(betrayed("two", Status::Error, ["/levels", "/levels/atlantis/map"]), [false; 2]);
+}
+
+#[test]
+fn a_path_that_is_given_apart_reaches_no_edge_even_if_its_release_is_absent() {
+    let (overlay, config, were_sent) = tapped();
+    let runtime = Runtime::new().unwrap();
+    for (release, secret, status) in [
+        ("/studio/1", Some("one"), Status::Ok),
+        ("/studio/1", Some("two"), Status::Error),
+        ("/studio/1", None, Status::Error),
+        ("/studio/absent", Some("one"), Status::NotFound),
+        ("/studio/absent", None, Status::NotFound),
+    ] {
+        let secret = secret.map(|file| Secret::load(&overlay.path(file)).unwrap());
+        let finder = Finder::new(Client::new(config.clone()).unwrap(), secret);
+        let address = Address::new(release.parse().unwrap(), "levels/atlantis/map");
+        let found = runtime.block_on(finder.find(&address));
+        assert_eq!(found.map_or_else(|error| error.status(), |_| Status::Ok), status);
+        let (folder, whole) =
+            (format!("{release}/levels"), format!("{release}/levels/atlantis/map"));
+        assert_eq!(were_sent(&[release, &folder, &whole]), [true, false, false]);
+    }
+}
+
+#[test]
+fn the_command_asks_no_edge_whether_a_secret_path_is_a_channel() {
+    let (overlay, config, were_sent) = tapped();
+    let mut settings = fs::read_to_string(overlay.config_path()).unwrap();
+    for (edge, tap) in Config::of(overlay.config()).unwrap().edges.iter().zip(&config.edges) {
+        settings = settings.replace(&format!("\"{}\"", edge.udp), &format!("\"{}\"", tap.udp));
+    }
+    fs::write(overlay.config_path(), settings).unwrap();
+    let options = ["--secret", "one", "--edge", "edge-0"];
+    let name = "/studio/1/levels/atlantis/map.fr";
+    assert_eq!(overlay.get(name, &options), Err(3));
+    let apart = [&options[..], &["--path", "levels/atlantis/map.fr"]].concat();
+    assert_eq!(overlay.get("/studio/1", &apart), Err(3));
+    assert_eq!(were_sent(&["/studio/1", name]), [true, false]);
+}
+
+#[test]
+fn a_path_is_taken_from_a_secret_or_a_public_release_alike() {
+    let overlay = small();
+    make(&overlay.path(""), &[("game/levels/map", file("map"))]);
+    overlay.line("secret new one").succeeds();
+    overlay.line("publish game /studio/open").succeeds();
+    overlay.line("publish game /studio/closed --secret one").succeeds();
+    for release in ["/studio/open", "/studio/closed"] {
+        let get = |path| overlay.get(release, &["--secret", "one", "--path", path]);
+        assert_eq!(get("levels/map"), Ok(b"map".into()));
+        assert_eq!(get("./levels/map"), Ok(b"map".into()));
+        assert_eq!(get("levels"), Err(3));
+    }
+    assert_eq!(overlay.get("/studio/open", &["--path", "levels/map"]), Ok(b"map".into()));
+    assert_eq!(overlay.get("/studio/closed", &["--path", "levels/map"]), Err(1));
+    assert_eq!(overlay.get("/studio/open/levels/map", &["--path", "more"]), Err(2));
+}
+
+#[test]
+fn a_finder_downloads_a_manifest_once_for_all_its_files() {
+    let overlay = small();
+    let paths = Vec::from_iter((0..2000).map(|number| format!("levels/{number}")));
+    let files = Vec::from_iter(paths.iter().map(|path| (path.as_str(), file(path))));
+    make(&overlay.path("game"), &files);
+    overlay.line("secret new one").succeeds();
+    overlay.line("publish game /studio/game/1 --secret one").succeeds();
+    let (client, secret) = client_and_secret(&overlay);
+    let finder = Finder::new(client.clone(), Some(secret));
+    let received_after = async |number| {
+        let name = format!("/studio/game/1/levels/{number}").parse().unwrap();
+        finder.find(&finder.split(&name).await.unwrap()).await.unwrap();
+        client.bytes_received()
+    };
+    Runtime::new().unwrap().block_on(async {
+        let first = received_after(1).await;
+        let second = received_after(2).await - first;
+        assert!(first > 50_000 && second < first / 10, "{first} bytes, then {second}");
+    });
 }
 
 /// The data port of an edge that says "busy" to everybody.

@@ -114,6 +114,20 @@ ridgeline_status ridgeline_read(const ridgeline_client *client, const char *name
 ridgeline_status ridgeline_get(const ridgeline_client *client, const char *name, const char *path,
                                ridgeline_progress progress, void *user);
 
+/* The same three for one file of a release, such as "maps/harbor.pak", or with "." for that name
+ * itself. Use these for a secret release: no edge ever hears of the file's path. With a secret set,
+ * the calls above take RELEASE/path too, but while edges do not serve the release they are sent its
+ * hash. A client keeps the manifests of the last four secret releases that it has opened. */
+ridgeline_status ridgeline_stat_in(const ridgeline_client *client, const char *release,
+                                   const char *file, ridgeline_info *info,
+                                   ridgeline_progress progress, void *user);
+ridgeline_status ridgeline_read_in(const ridgeline_client *client, const char *release,
+                                   const char *file, uint64_t offset, uint8_t *buffer,
+                                   size_t length, ridgeline_progress progress, void *user);
+ridgeline_status ridgeline_get_in(const ridgeline_client *client, const char *release,
+                                  const char *file, const char *path,
+                                  ridgeline_progress progress, void *user);
+
 /* Brings a folder to the channel's release, fetching only what the folder lacks. After any failure,
  * the same call carries on. */
 ridgeline_status ridgeline_update(const ridgeline_client *client, const char *channel,

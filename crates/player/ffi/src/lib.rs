@@ -18,9 +18,9 @@ use std::sync::atomic::{AtomicPtr, Ordering};
 use std::time::Duration;
 
 use ridgeline_client::Name;
-use ridgeline_install::Progress;
+use ridgeline_install::{Address, Finder, Progress};
 
-use crate::session::{Action, Listener, Session};
+use crate::session::{Action, Listener, Session, Target};
 use crate::status::{Failure, Status, guard};
 
 /// `ridgeline_progress`. It is safe to call because the caller of each entry point vouches for it.
@@ -92,8 +92,8 @@ pub unsafe extern "C" fn ridgeline_set_secret(
             .map(str::parse)
             .transpose()
             .map_err(|why| Failure::new(Status::BadArgument, why))?;
-        let mut settings = client.ok_or_else(null)?.settings.lock();
-        (settings.secret, settings.last_read) = (secret, None);
+        let session = client.ok_or_else(null)?;
+        session.settings.lock().finder = Finder::new(session.client.clone(), secret);
         Ok(())
     })
 }
@@ -156,14 +156,22 @@ pub unsafe extern "C" fn ridgeline_stat(
     progress: Callback,
     user: *mut c_void,
 ) -> Status {
-    guard(|| {
-        // SAFETY: the caller passes a string.
-        let (name, info) = (unsafe { parse_name(name)? }, given(info)?);
-        let found = client.ok_or_else(null)?.stat(&name, listener(progress, user))?;
-        // SAFETY: the caller passes room for an `Info`.
-        unsafe { info.write(found) };
-        Ok(())
-    })
+    // SAFETY: the caller passes a string, and room for an `Info`.
+    guard(|| unsafe { stat(client, by_name(name)?, info, listener(progress, user)) })
+}
+
+/// Says what a path in a release stands for.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ridgeline_stat_in(
+    client: Option<&Session>,
+    release: *const c_char,
+    file: *const c_char,
+    info: *mut Info,
+    progress: Callback,
+    user: *mut c_void,
+) -> Status {
+    // SAFETY: the caller passes strings, and room for an `Info`.
+    guard(|| unsafe { stat(client, by_path(release, file)?, info, listener(progress, user)) })
 }
 
 /// Reads a channel.
@@ -197,20 +205,26 @@ pub unsafe extern "C" fn ridgeline_read(
     progress: Callback,
     user: *mut c_void,
 ) -> Status {
-    guard(|| {
-        // SAFETY: the caller passes a string.
-        let name = unsafe { parse_name(name)? };
-        // Another thread fills it.
-        let buffer = AtomicPtr::new(if length == 0 { buffer } else { given(buffer)? });
-        let store = |at: usize, bytes: &[u8]| {
-            assert!(at + bytes.len() <= length);
-            let buffer = buffer.load(Ordering::Relaxed);
-            // SAFETY: the caller passes room for `length` bytes.
-            unsafe { buffer.add(at).copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) };
-        };
-        let range = offset..offset.saturating_add(length as u64);
-        client.ok_or_else(null)?.read(&name, range, store, listener(progress, user))
-    })
+    let listener = listener(progress, user);
+    // SAFETY: the caller passes a string, and room for `length` bytes.
+    guard(|| unsafe { read(client, by_name(name)?, offset, buffer, length, listener) })
+}
+
+/// Reads a range of a release's file into memory.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ridgeline_read_in(
+    client: Option<&Session>,
+    release: *const c_char,
+    file: *const c_char,
+    offset: u64,
+    buffer: *mut u8,
+    length: usize,
+    progress: Callback,
+    user: *mut c_void,
+) -> Status {
+    let listener = listener(progress, user);
+    // SAFETY: the caller passes strings, and room for `length` bytes.
+    guard(|| unsafe { read(client, by_path(release, file)?, offset, buffer, length, listener) })
 }
 
 /// Stores a file or a release.
@@ -224,8 +238,25 @@ pub unsafe extern "C" fn ridgeline_get(
 ) -> Status {
     guard(|| {
         // SAFETY: the caller passes strings.
-        let (name, path) = unsafe { (parse_name(name)?, text(path)?) };
-        client.ok_or_else(null)?.get(&name, Path::new(path), listener(progress, user))
+        let (target, path) = unsafe { (by_name(name)?, text(path)?) };
+        client.ok_or_else(null)?.get(&target, Path::new(path), listener(progress, user))
+    })
+}
+
+/// Stores a file of a release.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ridgeline_get_in(
+    client: Option<&Session>,
+    release: *const c_char,
+    file: *const c_char,
+    path: *const c_char,
+    progress: Callback,
+    user: *mut c_void,
+) -> Status {
+    guard(|| {
+        // SAFETY: the caller passes strings.
+        let (target, path) = unsafe { (by_path(release, file)?, text(path)?) };
+        client.ok_or_else(null)?.get(&target, Path::new(path), listener(progress, user))
     })
 }
 
@@ -294,6 +325,53 @@ pub unsafe extern "C" fn ridgeline_repair(
         let folder = unsafe { text(folder)? };
         client.ok_or_else(null)?.repair(Path::new(folder), listener(progress, user))
     })
+}
+
+/// `info` must be null, or room for an [`Info`].
+unsafe fn stat(
+    client: Option<&Session>,
+    target: Target,
+    info: *mut Info,
+    listener: impl Listener,
+) -> Result<(), Failure> {
+    let info = given(info)?;
+    let found = client.ok_or_else(null)?.stat(&target, listener)?;
+    // SAFETY: as above, and `given` refuses null.
+    unsafe { info.write(found) };
+    Ok(())
+}
+
+/// `buffer` must be null, or room for `length` bytes.
+unsafe fn read(
+    client: Option<&Session>,
+    target: Target,
+    offset: u64,
+    buffer: *mut u8,
+    length: usize,
+    listener: impl Listener,
+) -> Result<(), Failure> {
+    // Another thread fills it.
+    let buffer = AtomicPtr::new(if length == 0 { buffer } else { given(buffer)? });
+    let store = |at: usize, bytes: &[u8]| {
+        assert!(at + bytes.len() <= length);
+        let buffer = buffer.load(Ordering::Relaxed);
+        // SAFETY: as above, and `given` refuses null.
+        unsafe { buffer.add(at).copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) };
+    };
+    let range = offset..offset.saturating_add(length as u64);
+    client.ok_or_else(null)?.read(&target, range, store, listener)
+}
+
+/// As for [`text`].
+unsafe fn by_name(name: *const c_char) -> Result<Target, Failure> {
+    // SAFETY: as above.
+    Ok(Target::Name(unsafe { parse_name(name)? }))
+}
+
+/// The two pointers are as for [`text`].
+unsafe fn by_path(release: *const c_char, file: *const c_char) -> Result<Target, Failure> {
+    // SAFETY: as above.
+    Ok(Target::Address(unsafe { Address::new(parse_name(release)?, text(file)?) }))
 }
 
 /// The two pointers are as for [`text`].

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use ridgeline_client::{Client, Config, Kind, Name};
-use ridgeline_install::{Install, Progress, RateLimit, Secret, SecretFile, Step};
+use ridgeline_install::{Address, Finder, Found, Install, Progress, RateLimit, SecretFile, Step};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Notify;
 
@@ -44,15 +44,21 @@ pub struct Session {
     pub(crate) settings: Mutex<Settings>,
 }
 
-#[derive(Clone, Default)]
+/// What a call asks for.
+pub(crate) enum Target {
+    /// With a secret, it may be `RELEASE/path`.
+    Name(Name),
+    Address(Address),
+}
+
+#[derive(Clone)]
 pub(crate) struct Settings {
-    pub secret: Option<Secret>,
+    /// It has the secret, and the manifests that were opened with it.
+    pub finder: Finder,
     /// Calls that are running share it too.
     pub rate_limit: RateLimit,
     pub replacing: bool,
     pub launcher: Vec<PathBuf>,
-    /// The secret file that was read last, so that reading on does not fetch its manifest again.
-    pub last_read: Option<SecretFile>,
 }
 
 /// A call's latest progress. Any thread sets it, and the calling thread reports it.
@@ -84,20 +90,27 @@ impl Session {
         let mut builder = Builder::new_multi_thread();
         let runtime = builder.worker_threads(THREADS).thread_name("ridgeline").enable_all().build();
         let runtime = runtime.map_err(|why| Failure::new(Status::Error, why))?;
-        Ok(Self { client: Client::new(config)?, runtime, settings: Mutex::default() })
+        let client = Client::new(config)?;
+        let settings = Settings {
+            finder: Finder::new(client.clone(), None),
+            rate_limit: RateLimit::default(),
+            replacing: false,
+            launcher: Vec::new(),
+        };
+        Ok(Self { client, runtime, settings: Mutex::new(settings) })
     }
 
-    pub(crate) fn stat(&self, name: &Name, listener: impl Listener) -> Result<Info, Failure> {
+    pub(crate) fn stat(&self, target: &Target, listener: impl Listener) -> Result<Info, Failure> {
         self.run(listener, async |_| {
-            if let Some(file) = self.secret_file(name).await? {
-                let content = file.content();
-                return Ok(Info {
-                    length: content.length(),
-                    digest: content.digest.0,
-                    is_release: 0,
-                });
-            }
-            let found = self.client.open(name).await?.binding().clone();
+            let name = match self.find(target).await? {
+                Found::File(file) => {
+                    let content = file.content();
+                    let length = content.length();
+                    return Ok(Info { length, digest: content.digest.0, is_release: 0 });
+                }
+                Found::Release { name, .. } | Found::Name(name) => name,
+            };
+            let found = self.client.open(&name).await?.binding().clone();
             let is_release = (found.kind == Kind::Release).into();
             Ok(Info { length: found.length, digest: found.digest.0, is_release })
         })
@@ -110,7 +123,7 @@ impl Session {
     /// `store` gets each piece with its place in the range.
     pub(crate) fn read(
         &self,
-        name: &Name,
+        target: &Target,
         range: Range<u64>,
         store: impl Fn(usize, &[u8]) + Sync,
         listener: impl Listener,
@@ -122,33 +135,24 @@ impl Session {
                 done += bytes.len();
                 gauge.downloaded(done as u64, range.end - range.start);
             };
-            let Settings { secret, last_read, .. } = self.settings.lock().clone();
-            let mut file = last_read.filter(|it| it.name() == name);
-            let is_current = match &file {
-                Some(file) => file.is_current().await?,
-                None => false,
-            };
-            if !is_current {
-                file = self.secret_file(name).await?;
-                let mut settings = self.settings.lock();
-                if settings.secret == secret {
-                    settings.last_read = file.clone();
+            let file = match self.find(target).await? {
+                Found::File(file) => {
+                    let mut reader = file.read(range.clone())?;
+                    while let Some(bytes) = reader.next().await? {
+                        take(&bytes);
+                    }
+                    return Ok(());
                 }
-            }
-            if let Some(file) = file {
-                let mut reader = file.read(range.clone())?;
-                while let Some(bytes) = reader.next().await? {
-                    take(&bytes);
-                }
-            } else {
-                let file = self.client.open(name).await?;
-                if secret.is_none() {
+                Found::Release { name, .. } => self.client.open(&name).await?,
+                Found::Name(name) => {
+                    let file = self.client.open(&name).await?;
                     SecretFile::refuse(&self.client, &file).await?;
+                    file
                 }
-                let mut reader = file.read(range.clone())?;
-                while let Some(chunk) = reader.next().await? {
-                    take(&chunk.bytes);
-                }
+            };
+            let mut reader = file.read(range.clone())?;
+            while let Some(chunk) = reader.next().await? {
+                take(&chunk.bytes);
             }
             Ok(())
         })
@@ -156,23 +160,29 @@ impl Session {
 
     pub(crate) fn get(
         &self,
-        name: &Name,
+        target: &Target,
         path: &Path,
         listener: impl Listener,
     ) -> Result<(), Failure> {
         self.run(listener, async |gauge| {
-            if let Some(file) = self.secret_file(name).await? {
-                let whole = 0..file.content().length();
-                return Ok(file
-                    .save(whole, path, |done, total| gauge.downloaded(done, total))
-                    .await?);
-            }
-            let reader = self.client.get(name).await?;
+            let name = match self.find(target).await? {
+                Found::File(file) => {
+                    let whole = 0..file.content().length();
+                    let saved = file.save(whole, path, |done, total| gauge.downloaded(done, total));
+                    return Ok(saved.await?);
+                }
+                Found::Release { name, manifest } => {
+                    let install = self.install(path, gauge).with_manifest(manifest);
+                    return Ok(install.download(&name).await.map(drop)?);
+                }
+                Found::Name(name) => name,
+            };
+            let reader = self.client.get(&name).await?;
             if reader.file().binding().kind == Kind::File {
                 return Ok(reader.save(path, |done, total| gauge.downloaded(done, total)).await?);
             }
             drop(reader);
-            Ok(self.install(path, gauge).download(name).await.map(drop)?)
+            Ok(self.install(path, gauge).download(&name).await.map(drop)?)
         })
     }
 
@@ -202,7 +212,8 @@ impl Session {
     }
 
     fn install(&self, folder: &Path, gauge: Gauge) -> Install {
-        let Settings { secret, rate_limit, replacing, launcher, .. } = self.settings.lock().clone();
+        let Settings { finder, rate_limit, replacing, launcher } = self.settings.lock().clone();
+        let secret = finder.secret().cloned();
         let install = Install::new(self.client.clone(), folder).with_secret(secret);
         let install = install.replacing(replacing).with_launcher(launcher);
         let Gauge { progress, is_committing } = gauge;
@@ -212,9 +223,13 @@ impl Session {
             .with_progress(move |now| *progress.lock() = now)
     }
 
-    async fn secret_file(&self, name: &Name) -> Result<Option<SecretFile>, Failure> {
-        let Some(secret) = self.settings.lock().secret.clone() else { return Ok(None) };
-        Ok(SecretFile::find(&self.client, name, &secret).await?)
+    async fn find(&self, target: &Target) -> Result<Found, Failure> {
+        let finder = self.settings.lock().finder.clone();
+        let address = match target {
+            Target::Name(name) => finder.split(name).await?,
+            Target::Address(address) => address.clone(),
+        };
+        Ok(finder.find(&address).await?)
     }
 
     /// The work has a thread of its own. Calls share bulletins and proofs, so one that stood still

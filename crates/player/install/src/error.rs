@@ -17,6 +17,14 @@ pub enum Error {
     /// The name is a single file.
     #[error("{0} is a single file, not a release")]
     NotARelease(Name),
+    /// The release has no such file.
+    #[error("{release} has no file {path:?}")]
+    NoSuchPath {
+        /// The release.
+        release: Name,
+        /// What was asked for.
+        path: String,
+    },
     /// The manifest is unsound, or does not fit this disk.
     #[error(transparent)]
     Manifest(#[from] ManifestError),
@@ -105,7 +113,7 @@ impl Error {
         match self {
             Self::Download(error) => error.status(),
             Self::NotARelease(_) | Self::NotInstalled(_) | Self::EmptyPath => Status::BadArgument,
-            Self::Retired { .. } => Status::NotFound,
+            Self::Retired { .. } | Self::NoSuchPath { .. } => Status::NotFound,
             Self::NoSpace { .. } => Status::DiskFull,
             Self::Disk { cause, .. } => Status::of_disk(cause),
             Self::Unfinished(error) => error.status(),

@@ -35,6 +35,7 @@ mod download;
 mod error;
 mod estimate;
 mod fetch;
+mod finder;
 #[cfg(feature = "testing")]
 pub mod fuzzing;
 mod inode;
@@ -71,6 +72,7 @@ mod work;
 
 pub use error::Error;
 pub use estimate::Estimate;
+pub use finder::{Address, Finder, Found};
 pub use install::Install;
 pub use outcome::Outcome;
 #[doc(hidden)]
@@ -79,4 +81,4 @@ pub use progress::{Progress, Step};
 pub use rate::RateLimit;
 pub use release::Release;
 pub use ridgeline_release::{Secret, SecretError};
-pub use secret_file::{Found, SecretFile, SecretReader};
+pub use secret_file::{SecretFile, SecretReader};

@@ -6,18 +6,17 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use ridgeline_client::Error::{NotFound, Revoked};
+use ridgeline_client::Error::NotFound;
 use ridgeline_client::{Client, File, Part, Status};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Hash, KeyId, Kind, Name};
 use ridgeline_release::limits::MANIFEST_BYTES_MAX;
-use ridgeline_release::{
-    Content, Header, Manifest, Node, Packing, Run, Secret, Slot, route, split,
-};
+use ridgeline_release::{Content, Header, Node, Packing, Run, Secret, Slot, route, split};
 
 use crate::download::{Job, Source};
 use crate::error::{Error, at};
 use crate::fetch::{Fetcher, Stream, optional};
+use crate::finder::{Finder, Found};
 use crate::release::Release;
 
 /// A file of a secret release, or a single file that was published with a secret.
@@ -28,79 +27,29 @@ pub struct SecretFile {
     entry: usize,
 }
 
-/// What a name turned out to be.
-#[doc(hidden)]
-pub enum Found {
-    File(Box<SecretFile>),
-    /// A whole secret release, with its manifest as it was published.
-    Release(Vec<u8>),
-    NotSecret,
-}
-
-/// What a published file has to do with a name at or under its own.
-enum Look {
-    Unrelated,
-    Holds(Found),
-    /// It lacks the path, but has a folder that the path is in. Asking on would betray that folder.
-    Hides,
-}
-
 impl SecretFile {
-    /// Finds `name` and downloads its release's manifest. `None` if the name is published, and is not
-    /// secret or is a whole release. No edge is asked for a path that begins with a file or folder of
-    /// a release that `secret` opens, unless one edge denies that release and no other answers in time.
+    /// Finds `name`, which may be `RELEASE/path`. `None` if it is published, and is not secret or is
+    /// a whole release. Prefer [`Finder::find`]: [`Finder::split`] says what this can tell an edge.
     pub async fn find(
         client: &Client,
         name: &Name,
         secret: &Secret,
     ) -> Result<Option<Self>, Error> {
-        Ok(match Self::look_up(client, name, secret).await? {
-            Found::File(file) => Some(*file),
-            Found::Release(_) | Found::NotSecret => None,
-        })
+        let finder = Finder::new(client.clone(), Some(secret.clone()));
+        match finder.find(&finder.split(name).await?).await {
+            Ok(Found::File(file)) => Ok(Some(Self { name: name.clone(), ..*file })),
+            Ok(Found::Release { .. } | Found::Name(_)) => Ok(None),
+            Err(Error::NoSuchPath { .. }) => Err(NotFound(name.clone()).into()),
+            Err(error) => Err(error),
+        }
     }
 
-    /// Like [`SecretFile::find`], for a caller that would otherwise download the manifest again.
-    #[doc(hidden)]
-    pub async fn look_up(client: &Client, name: &Name, secret: &Secret) -> Result<Found, Error> {
-        let fetcher = Fetcher::new(client.clone(), Default::default());
-        let mut candidates: Vec<_> = name.folders().chain([name.clone()]).collect();
-        candidates.sort_by_key(|candidate| candidate.as_str().len());
-        // Most candidates are absent, and one busy edge must not hold up a name that is there.
-        for candidate in &candidates {
-            let Some(file) = fetcher.open_optional(candidate).await? else { continue };
-            match optional(Self::find_in(&fetcher, file, name, secret).await)? {
-                Some(Look::Holds(found)) => return Ok(found),
-                Some(Look::Hides) => return Err(NotFound(name.clone()).into()),
-                Some(Look::Unrelated) if candidate == name => return Ok(Found::NotSecret),
-                _ => {}
-            }
-        }
-        // A failure must not rest on one edge's word, so each is asked for again in earnest.
-        // Why the nearest release above the name did not give it. Names may be published under one.
-        let mut failure = None;
-        for candidate in candidates {
-            let file = match fetcher.open(&candidate).await {
-                Ok(file) => file,
-                Err(Error::Download(NotFound(_))) => continue,
-                Err(error @ Error::Download(Revoked(_))) => {
-                    failure = Some(error);
-                    continue;
-                }
-                Err(error) => return Err(error),
-            };
-            match Self::find_in(&fetcher, file, name, secret).await {
-                Ok(Look::Holds(found)) => return Ok(found),
-                Ok(Look::Hides) => return Err(NotFound(name.clone()).into()),
-                Ok(Look::Unrelated) if candidate == *name => return Ok(Found::NotSecret),
-                Ok(Look::Unrelated) => {}
-                Err(error @ (Error::Manifest(_) | Error::Download(NotFound(_)))) => {
-                    failure = Some(error);
-                }
-                Err(error) => return Err(error),
-            }
-        }
-        Err(failure.unwrap_or_else(|| NotFound(name.clone()).into()))
+    /// The file at `path`, or with no path the only file of a release that stands for one.
+    pub(crate) fn in_release(release: Release, path: Option<&str>) -> Option<Self> {
+        let entry = release.manifest().entries().iter().position(|entry| {
+            matches!(entry.node, Node::File { .. }) && path.is_none_or(|path| path == entry.path)
+        })?;
+        Some(Self { name: release.name().clone(), release, entry })
     }
 
     /// Fails if `file` is secret. Call it before reading a name with no secret, since the bytes
@@ -117,42 +66,7 @@ impl SecretFile {
         Ok(())
     }
 
-    /// Looks in `file`, which is published at or above `name`.
-    async fn find_in(
-        fetcher: &Fetcher,
-        file: File,
-        name: &Name,
-        secret: &Secret,
-    ) -> Result<Look, Error> {
-        if file.binding().kind != Kind::Release {
-            return Ok(Look::Unrelated);
-        }
-        let start = fetcher.read_header(&file, file.len().min(MANIFEST_BYTES_MAX)).await?;
-        if Header::decode(&start)?.admit(Some(secret))?.is_none() {
-            return Ok(Look::Unrelated);
-        }
-        let path = name.as_str()[file.binding().name.as_str().len()..].strip_prefix('/');
-        let release = Release::fetch(fetcher.clone(), file, Some(secret), &Arc::default()).await?;
-        let (layout, entries) = (release.manifest().layout(), release.manifest().entries());
-        if !layout.secret {
-            return Ok(Look::Unrelated);
-        } else if path.is_none() && !layout.single_file {
-            return Ok(Look::Holds(Found::Release(Manifest::encrypt(release.encoded(), secret)?)));
-        }
-        let found = entries.iter().position(|entry| {
-            matches!(entry.node, Node::File { .. }) && path.is_none_or(|path| path == entry.path)
-        });
-        let top = path.and_then(|path| path.split('/').next());
-        match found {
-            Some(entry) => {
-                Ok(Look::Holds(Found::File(Box::new(Self { release, name: name.clone(), entry }))))
-            }
-            None if top.is_some_and(|top| release.manifest().get(top).is_some()) => Ok(Look::Hides),
-            None => Err(NotFound(name.clone()).into()),
-        }
-    }
-
-    /// The name that it was found by.
+    /// The name that it was found by. That of an [`crate::Address`] lacks the path.
     pub fn name(&self) -> &Name {
         &self.name
     }
