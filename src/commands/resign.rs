@@ -37,11 +37,13 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         let (mut text, mut total) = (String::new(), Resigned::default());
         for publisher in connect(context.config()?, args.publisher).await? {
             check_replaces(&publisher, scope, &args.trust).await?;
-            let Resigned { names, unvouched, still_needed, unstored } =
+            let Resigned { names, unvouched, still_needed, unstored, expiries } =
                 publisher.resign_trusting(scope, &args.trust).await.map_err(failed)?;
             let (label, key) = (publisher.label(), publisher.key());
             writeln!(text, "{label}: signed {names} names again with key {key}")?;
+            text += &excerpt("That key has also taken over the expiries of:", &expiries);
             total.names += names;
+            total.expiries.extend(expiries);
             total.unvouched.extend(unvouched);
             total.still_needed.extend(still_needed);
             total.unstored.extend(unstored);
@@ -68,7 +70,10 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         );
         text += &excerpt(heading, &total.unvouched);
         ensure!(total.unstored.is_empty(), "{}", text.trim_end());
-        Ok(Report::new(text, json!({"resigned": total.names, "skipped": total.unvouched})))
+        let json = json!({
+            "resigned": total.names, "skipped": total.unvouched, "expiries": total.expiries,
+        });
+        Ok(Report::new(text, json))
     })
 }
 

@@ -9,7 +9,7 @@ use anyhow::{Context as _, Result};
 use indicatif::DecimalBytes;
 use ridgeline_config::Config;
 use ridgeline_proof::{KeyId, Name, Revocation};
-use ridgeline_registry_client::{Error, Life, Refusal, RegistryClient};
+use ridgeline_registry_client::{Error, Life, RegistryClient};
 use serde::Serialize;
 use serde_json::json;
 use tokio::time::timeout;
@@ -31,6 +31,9 @@ struct Served {
     bytes: u64,
     /// The channels whose target needs any of those names.
     channels: Vec<Name>,
+    /// The retired names under it that origins still hold. Only a record can bring them back now.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    held_names: Option<u64>,
     /// The folders whose expiry it set, which stops with it.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     expiries: Vec<Name>,
@@ -90,6 +93,9 @@ impl Served {
         let mut intact: HashSet<_> = tables.channels.rows().map(|row| &row.release).collect();
         let mut served = Self::default();
         listing::visit(client, &path, u64::MAX, |known| {
+            if matches!(known.life, Life::Held { .. }) && known.binding.key == id {
+                *served.held_names.get_or_insert(0) += 1;
+            }
             if known.life == Life::Live && known.binding.key == id {
                 served.names += 1;
                 served.bytes = served.bytes.saturating_add(known.binding.length);
@@ -101,10 +107,7 @@ impl Served {
         let broken = tables.channels.rows().filter(|row| !intact.contains(&row.release));
         served.channels = broken.map(|row| row.channel.clone()).collect();
         served.channels.sort();
-        let expiries = match client.expiries(&format!("/{}", grant.publisher)).await {
-            Err(Error::Refused(Refusal::NotUpgraded)) => Vec::new(),
-            read => read?,
-        };
+        let expiries = client.expiries(&format!("/{}", grant.publisher)).await?;
         served.expiries =
             expiries.into_iter().filter(|it| it.1.key == Some(id)).map(|it| it.0).collect();
         Ok(served)
@@ -115,6 +118,13 @@ impl Display for Served {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let stopped = "The expiries of these folders have stopped. Set again those that are yours:";
         write!(f, "{}", excerpt(stopped, &self.expiries))?;
+        if let Some(held) = self.held_names {
+            writeln!(
+                f,
+                "{held} retired names are under it. `retire --undo` can bring those back only where \
+                 they were published, or where `key resign --trust` ran."
+            )?;
+        }
         if self.names == 0 {
             return write!(f, "No live name was under it, so nothing went offline.");
         }

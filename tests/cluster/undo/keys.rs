@@ -158,3 +158,31 @@ fn undoing_a_theft_lets_no_name_back_in_front_of_a_channel_that_stays() {
     assert!(left.contains("would hide a file"), "{left}");
     assert_eq!(overlay.names("--held"), ["/studio/stable/game"]);
 }
+
+#[test]
+fn a_retire_can_be_undone_after_its_key_was_replaced_on_trust() {
+    let overlay = start();
+    overlay.build("one");
+    overlay.export("server");
+    overlay.on("server", "publish one/game /studio/replay").succeeds();
+    overlay.line("retire /studio/replay").succeeds();
+    overlay.add_key("");
+    overlay.line(&format!("key resign --all --trust {}", overlay.key)).succeeds();
+    let revoked = overlay.line(&format!("key revoke {}", overlay.key)).succeeds();
+    overlay.line("retire /studio/replay --undo").succeeds();
+    assert_eq!(overlay.get("/studio/replay", &[]).unwrap(), b"one");
+    assert_eq!(revoked["offline"]["held_names"], 1);
+}
+
+#[test]
+fn an_expiry_outlasts_the_replacement_of_its_key() {
+    let overlay = start();
+    overlay.export("studio");
+    overlay.on("studio", "expire /studio/clips --after 30d").succeeds();
+    overlay.line("expire /studio/other --after 30d").succeeds();
+    let new = overlay.add_key("");
+    overlay.line("key resign --all").succeeds();
+    overlay.revoke_key();
+    let expiries = overlay.line("expire /studio").succeeds()["expiries"].take();
+    assert_eq!([&expiries[0]["key_id"], &expiries[1]["key_id"]], [&json!(new), &json!(null)]);
+}

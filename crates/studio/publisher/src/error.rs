@@ -31,6 +31,13 @@ pub enum Error {
     Repeated(Name),
     #[error("cannot read {path}: {cause}")]
     Read { path: PathBuf, cause: io::Error },
+    #[error("cannot write {path}: {cause}")]
+    Record { path: PathBuf, cause: io::Error },
+    #[error(
+        "{0} retired names could never be brought back once their key is revoked, since this \
+         machine keeps no record; give its config a `keys` folder"
+    )]
+    NoRecord(usize),
     #[error("{0} holds a Ridgeline private key, which anyone could then download")]
     PrivateKey(PathBuf),
     #[error("cannot keep hashes in a temporary file: {0}")]

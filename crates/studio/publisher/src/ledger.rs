@@ -1,6 +1,7 @@
 //! The publisher's own record of what it has signed, which tells its names from a thief's.
 //!
-//! The file is a row of 16-byte cells: a format tag, then one fingerprint for each binding.
+//! The file is a row of 16-byte cells: a format tag, then one fingerprint for each binding. A
+//! fingerprint also says on what grounds its binding was recorded.
 
 use std::fs::{self, File};
 use std::io::{self, Seek, SeekFrom, Write};
@@ -13,6 +14,17 @@ use ridgeline_proof::{Binding, FileId, Hash, Label, codec};
 type Cell = [u8; 16];
 
 const TAG: Cell = *b"RLsigned/1\0\0\0\0\0\n";
+
+/// Why a machine counts a binding as the owner's, from the weakest grounds to the strongest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Grounds {
+    /// Its key was trusted as a whole. A thief may have had that key already.
+    Trust,
+    /// Version 0.3 or an earlier one recorded it, and did not say which of the other two applies.
+    Unstated,
+    /// This machine had its source, or the owner named it.
+    Own,
+}
 
 /// The file, beside the publisher's keys. A machine with no key folder keeps none.
 #[derive(Clone, Debug)]
@@ -27,13 +39,23 @@ impl Ledger {
         Self(Some(folder.join("signed")))
     }
 
+    /// Whether this machine has nowhere to keep a record.
+    pub(crate) fn is_absent(&self) -> bool {
+        self.0.is_none()
+    }
+
     /// For messages about a failure to read or write.
     pub(crate) fn path(&self) -> &Path {
         self.0.as_deref().unwrap_or(Path::new(""))
     }
 
-    /// Adds bindings durably. Any number of processes may do so at once. Blocks.
+    /// Adds bindings whose sources this machine has. Blocks.
     pub(crate) fn record(&self, bindings: &[Binding]) -> io::Result<()> {
+        self.record_on(Grounds::Own, bindings)
+    }
+
+    /// Adds bindings durably. Any number of processes may do so at once. Blocks.
+    pub(crate) fn record_on(&self, grounds: Grounds, bindings: &[Binding]) -> io::Result<()> {
         let Some(path) = &self.0 else { return Ok(()) };
         // With the key in the environment, nothing else makes the folder.
         fs::create_dir_all(folder_of(path))?;
@@ -44,7 +66,8 @@ impl Ledger {
         let whole = length - length % size_of::<Cell>() as u64;
         file.seek(SeekFrom::Start(whole))?;
         let tag = (whole == 0).then_some(TAG);
-        let cells: Vec<_> = tag.into_iter().chain(bindings.iter().map(fingerprint)).collect();
+        let fingerprints = bindings.iter().map(|binding| fingerprint(binding, grounds));
+        let cells: Vec<_> = tag.into_iter().chain(fingerprints).collect();
         file.write_all(cells.as_flattened())?;
         file.unlock()?;
         file.sync_all()
@@ -70,14 +93,26 @@ pub struct Vouched(Vec<Cell>);
 impl Vouched {
     /// Whether the owner bound this name to this content in these trees, under any key.
     pub fn contains(&self, binding: &Binding) -> bool {
-        self.0.binary_search(&fingerprint(binding)).is_ok()
+        self.grounds(binding).is_some()
+    }
+
+    /// The strongest grounds on which it has such a binding.
+    pub fn grounds(&self, binding: &Binding) -> Option<Grounds> {
+        let has = |grounds: &Grounds| self.0.binary_search(&fingerprint(binding, *grounds)).is_ok();
+        [Grounds::Own, Grounds::Unstated, Grounds::Trust].into_iter().find(has)
     }
 }
 
-fn fingerprint(binding: &Binding) -> Cell {
+fn fingerprint(binding: &Binding, grounds: Grounds) -> Cell {
     let file = FileId::of(binding);
     let trees: Vec<_> = binding.trees.iter().map(|tree| (tree.root, tree.leaves)).collect();
-    let hash = Hash::of(&codec::encode(&(file, binding.first_leaf, trees)));
+    let mut bytes = codec::encode(&(file, binding.first_leaf, trees));
+    bytes.extend_from_slice(match grounds {
+        Grounds::Trust => b"trust",
+        Grounds::Unstated => b"",
+        Grounds::Own => b"own",
+    });
+    let hash = Hash::of(&bytes);
     std::array::from_fn(|at| hash.0[at])
 }
 
@@ -103,6 +138,18 @@ mod tests {
         let forged = binding(0, "/studio/a", b"evil");
         assert!(!vouched.contains(&forged));
         assert!(!vouched.contains(&Binding { trees: forged.trees, ..ours }));
+    }
+
+    #[test]
+    fn it_keeps_the_strongest_grounds_of_each_binding() {
+        let folder = tempfile::tempdir().unwrap();
+        let ledger = Ledger::in_folder(folder.path());
+        let ours = [binding(0, "/studio/a", b"ours")];
+        for grounds in [Grounds::Trust, Grounds::Unstated, Grounds::Own] {
+            ledger.record_on(grounds, &ours).unwrap();
+            ledger.record_on(Grounds::Trust, &ours).unwrap();
+            assert_eq!(ledger.read().unwrap().grounds(&ours[0]), Some(grounds));
+        }
     }
 
     #[test]

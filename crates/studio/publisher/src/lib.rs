@@ -40,7 +40,7 @@ pub use error::{Error, Fault};
 pub use footprint::{Evidence, published_with};
 pub use foresee::Intent;
 pub use item::Item;
-pub use ledger::Vouched;
+pub use ledger::{Grounds, Vouched};
 pub use origins::{Origins, files_in};
 pub use progress::{Progress, Stage};
 pub use publisher::{Published, Publisher};

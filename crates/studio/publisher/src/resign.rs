@@ -1,14 +1,15 @@
 //! Signs stored trees again under a new key, with no upload.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
+use std::time::Duration;
 
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Binding, KeyId, KeyRow, Kind, Name, SignedRoot, Tables};
-use ridgeline_registry_client::{Known, Refusal, Span};
+use ridgeline_registry_client::{Known, Life, Refusal, Span};
 use ridgeline_release::{STATE_FOLDER, is_short_cut};
 
 use crate::item::unreadable;
-use crate::ledger::Vouched;
+use crate::ledger::{Grounds, Vouched};
 use crate::mend::releases_among;
 use crate::plan::{Plan, roots_of};
 use crate::publisher::Mode;
@@ -25,6 +26,16 @@ pub enum Scope {
     Key(KeyId),
 }
 
+impl Scope {
+    fn covers(self, tables: &Tables, key: KeyId) -> bool {
+        match self {
+            Self::Revoked => tables.is_revoked(key),
+            Self::OtherKeys => true,
+            Self::Key(old) => key == old,
+        }
+    }
+}
+
 /// What [`Publisher::resign`] did.
 #[derive(Clone, Debug, Default)]
 pub struct Resigned {
@@ -37,6 +48,8 @@ pub struct Resigned {
     pub still_needed: BTreeSet<KeyId>,
     /// Names left as they were, since too few origins have their bytes.
     pub unstored: Vec<Name>,
+    /// The folders whose expiry is now under our key, so that it outlasts the key that had set it.
+    pub expiries: Vec<Name>,
 }
 
 impl Publisher {
@@ -46,7 +59,8 @@ impl Publisher {
     }
 
     /// Like [`Publisher::resign`], and also takes over every name under the `trusted` keys, record
-    /// or none. A revoked key cannot be trusted, since a thief may have used it.
+    /// or none. Their held names go into the record, so that those retires can still be undone. A
+    /// revoked key cannot be trusted, since a thief may have used it.
     pub async fn resign_trusting(
         &self,
         scope: Scope,
@@ -58,14 +72,10 @@ impl Publisher {
             // Read for each page, so that a revocation ends the trust.
             let tables = self.tables().await?;
             trusted.iter().try_for_each(|&id| check_valid(&tables, id))?;
-            let own = tables.keys.get(&key).and_then(|row| row.open(self.identity.anchor()).ok());
-            let prefix = own.ok_or(Refusal::UnknownKey(key))?.prefix();
-            let is_due = |binding: &Binding| match scope {
-                _ if binding.key == key => false,
-                _ if trusted.contains(&binding.key) => true,
-                Scope::Revoked => tables.is_revoked(binding.key),
-                Scope::OtherKeys => true,
-                Scope::Key(old) => binding.key == old,
+            let prefix = self.prefix(&tables)?;
+            let is_due = |binding: &Binding| {
+                binding.key != key
+                    && (trusted.contains(&binding.key) || scope.covers(&tables, binding.key))
             };
             let is_ours = |binding: &Binding| {
                 tables.outranks(key, binding.key)
@@ -78,7 +88,11 @@ impl Publisher {
                 .still_needed
                 .extend(others.iter().map(|it| it.key).filter(|&it| !tables.is_revoked(it)));
             resigned.unvouched.extend(others.into_iter().map(|binding| binding.name));
-            self.adopt(ours.iter().filter(|it| !vouched.contains(it)).cloned().collect()).await;
+            let unrecorded = ours.iter().filter(|binding| !vouched.contains(binding));
+            if let Err(error) = self.vouch_for(Grounds::Trust, unrecorded.cloned().collect()).await
+            {
+                tracing::warn!("{error}, so these names stay out of the record");
+            }
             // A release is listed before its files, and must not be served before they are.
             releases.extend(ours.extract_if(.., |it| it.kind == Kind::Release));
             self.take_over_counting(ours, &mut resigned).await?;
@@ -91,7 +105,60 @@ impl Publisher {
             left.extend(self.drop_broken(&mut releases, left).await?);
         }
         self.take_over_counting(releases, &mut resigned).await?;
+        self.record_held(trusted, &vouched).await?;
+        resigned.expiries = self.take_over_expiries(scope, trusted).await?;
         Ok(resigned)
+    }
+
+    /// What every name that our key may sign starts with.
+    fn prefix(&self, tables: &Tables) -> Result<String, Refusal> {
+        let row = tables.keys.get(&self.key());
+        let own = row.and_then(|row| row.open(self.identity.anchor()).ok());
+        Ok(own.ok_or(Refusal::UnknownKey(self.key()))?.prefix())
+    }
+
+    /// A held name cannot be signed, so it stays under its key until a `retire --undo`. That needs
+    /// the record once the key is revoked.
+    async fn record_held(&self, trusted: &[KeyId], vouched: &Vouched) -> Result<(), Error> {
+        if trusted.is_empty() {
+            return Ok(());
+        }
+        let mut held = Vec::new();
+        let note = |Known { binding, life, .. }| {
+            // One that is live has been brought back while the others were being signed.
+            if life != Life::Gone && trusted.contains(&binding.key) && !vouched.contains(&binding) {
+                held.push(binding);
+            }
+        };
+        let span = Span::Prefix(self.prefix(&self.tables().await?)?);
+        self.registry().survey_between(u64::MAX..u64::MAX, span, note).await?;
+        let tables = self.tables().await?;
+        trusted.iter().try_for_each(|&id| check_valid(&tables, id))?;
+        if !held.is_empty() && self.ledger.is_absent() {
+            return Err(Error::NoRecord(held.len()));
+        }
+        self.vouch_for(Grounds::Trust, held).await
+    }
+
+    /// An expiry ends with the key that set it. One whose key is revoked already may be a thief's.
+    async fn take_over_expiries(
+        &self,
+        scope: Scope,
+        trusted: &[KeyId],
+    ) -> Result<Vec<Name>, Error> {
+        let tables = self.tables().await?;
+        let prefix = self.prefix(&tables)?;
+        let mut folders = Vec::new();
+        for (folder, expiry) in self.registry().expiries(prefix.trim_end_matches('/')).await? {
+            let Some(old) = expiry.key else { continue };
+            let is_replaced = trusted.contains(&old) || scope.covers(&tables, old);
+            if is_replaced && !tables.is_revoked(old) && tables.outranks(self.key(), old) {
+                let after = Duration::from_secs(expiry.seconds);
+                self.registry().set_expiry(folder.clone(), Some(after)).await?;
+                folders.push(folder);
+            }
+        }
+        Ok(folders)
     }
 
     async fn take_over_counting(
@@ -184,14 +251,22 @@ impl Publisher {
         self.send(plan, [].into(), self.tables().await?, Mode::Real).await.map(drop)
     }
 
-    /// Records names that are bound already, so that they can be signed again after a theft.
-    pub(crate) async fn adopt(&self, bindings: Vec<Binding>) {
+    /// Adds names that are bound already to this machine's record, on the caller's word that they are
+    /// the owner's.
+    pub async fn vouch_for(&self, grounds: Grounds, bindings: Vec<Binding>) -> Result<(), Error> {
+        if bindings.is_empty() {
+            return Ok(());
+        }
         let ledger = self.ledger.clone();
-        if !bindings.is_empty()
-            && let Err(error) = blocking(move || ledger.record(&bindings)).await
-        {
-            let path = self.ledger.path().display();
-            tracing::warn!("cannot write {path} ({error}), so these names stay out of the record");
+        let written = blocking(move || ledger.record_on(grounds, &bindings)).await;
+        written.map_err(|cause| Error::Record { path: self.ledger.path().to_owned(), cause })
+    }
+
+    /// Records names whose sources a publish has found bound already. A read-only key folder does
+    /// not stop it, since the sources can vouch for them too.
+    pub(crate) async fn adopt(&self, bindings: Vec<Binding>) {
+        if let Err(error) = self.vouch_for(Grounds::Own, bindings).await {
+            tracing::warn!("{error}, so these names stay out of the record");
         }
     }
 
