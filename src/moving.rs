@@ -3,7 +3,9 @@
 use anyhow::{Result, bail};
 use ridgeline_proof::Name;
 use ridgeline_proof::catalogue::Entry;
-use ridgeline_registry_client::{Error, Log, Refusal, RegistryClient, Sighting, Span};
+use ridgeline_registry_client::{
+    ChannelStart, Error, Log, Refusal, RegistryClient, Sighting, Span,
+};
 use ridgeline_release::STATE_FOLDER;
 
 use crate::listing;
@@ -110,6 +112,12 @@ impl Announcement {
             Ok(()) | Err(Error::Refused(_)) => Ok(()),
             Err(error) => Err(failed(error)),
         }
+    }
+
+    /// The channel as it was when this run began.
+    pub fn start(&self) -> ChannelStart {
+        let last_move = self.at_start.last_move.as_ref().map(|(position, _)| *position);
+        ChannelStart { channel: self.at_start.channel.clone(), last_move }
     }
 
     /// Fails as [`Announcement::make`] is already bound to.

@@ -9,7 +9,7 @@ use indicatif::{DecimalBytes, ProgressBar};
 use ridgeline_config::Config;
 use ridgeline_proof::Name;
 use ridgeline_publisher::{Build, Error, Item, Progress, Published, Publisher, Stage, guard_file};
-use ridgeline_registry_client::Refusal;
+use ridgeline_registry_client::{Form, Refusal, Secrecy, Statement};
 use ridgeline_release::is_short_cut;
 use serde_json::json;
 use tempfile::TempDir;
@@ -91,7 +91,13 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
     let (traced, build) = tokio::join!(traced, checked);
     let build = build?;
     traced?;
-    let sending = send_or_mend(args, config, build.as_ref(), &publisher);
+    let statement = Statement {
+        secrecy: if release.secret.is_some() { Secrecy::Secret } else { Secrecy::Public },
+        is_confirmed_public: release.public,
+        channel: announcement.as_ref().map(Announcement::start),
+        ..Statement::new(name.clone(), if build.is_some() { Form::Release } else { Form::File })
+    };
+    let sending = send_or_mend(args, config, build.as_ref(), &publisher, &statement);
     let (published, summary) = beside(sending, warn_of_quotas(&publisher)).await?;
     match announcement {
         Some(it) if args.dry_run => it.foresee()?,
@@ -134,18 +140,20 @@ async fn send_or_mend(
     config: &Config,
     build: Option<&Arc<Build>>,
     publisher: &Publisher,
+    statement: &Statement,
 ) -> Result<(Published, Option<Summary>)> {
-    let mut sent = send(args, config, build, publisher.clone(), Making::WhatIsNew).await?;
+    let send = |making| send(args, config, build, publisher.clone(), statement.clone(), making);
+    let mut sent = send(Making::WhatIsNew).await?;
     // A publish to another channel has just bound its own ancestors, and this one can do without.
     if let Some(Refusal::Conflict(name)) = sent.as_ref().err().and_then(Error::refusal)
         && is_short_cut(&args.name, name)
     {
-        sent = send(args, config, build, publisher.clone(), Making::WhatIsNew).await?;
+        sent = send(Making::WhatIsNew).await?;
     }
     let is_release = build.is_some() || args.release.secret.is_some();
     if is_release && sent.as_ref().is_err_and(Error::is_for_lack_of_bytes) {
         tracing::warn!("origins lack some stored bytes, so all of the release is made again");
-        match send(args, config, build, publisher.clone(), Making::Everything).await? {
+        match send(Making::Everything).await? {
             // A delta came out otherwise than the one that has its name.
             Err(error) if matches!(error.refusal(), Some(Refusal::Conflict(_))) => {}
             again => sent = again,
@@ -168,6 +176,7 @@ async fn send(
     config: &Config,
     build: Option<&Arc<Build>>,
     publisher: Publisher,
+    mut statement: Statement,
     making: Making,
 ) -> Result<Result<(Published, Option<Summary>), Error>> {
     let bar = progress_bar("");
@@ -199,13 +208,16 @@ async fn send(
                 Some(build) => build.guard(manifest),
                 None => guard_file(listing, manifest),
             });
+            statement.delta_bases = summary.delta_bases();
             (parts, Some(summary), Some(draft))
         }
         None => (vec![Item::path(args.name.clone(), &args.path)], None, None),
     };
-    let publisher = publisher.with_progress(move |Progress { stage, done, total }| {
-        show(&bar, if stage == Stage::Hashing { "hashing" } else { "uploading" }, done, total);
-    });
+    let publisher = publisher.with_statement(statement).with_progress(
+        move |Progress { stage, done, total }| {
+            show(&bar, if stage == Stage::Hashing { "hashing" } else { "uploading" }, done, total);
+        },
+    );
     let published = match args.dry_run {
         true => publisher.dry_run(items).await,
         false => publisher.publish(items).await,

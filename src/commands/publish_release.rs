@@ -96,6 +96,11 @@ struct Update {
 }
 
 impl Summary {
+    /// The releases that it has a delta from.
+    pub fn delta_bases(&self) -> Vec<Name> {
+        self.updates.iter().map(|update| update.from.clone()).collect()
+    }
+
     /// One line for people.
     pub fn costs(&self) -> String {
         let update =

@@ -31,6 +31,6 @@ pub use meter::Meter;
 pub use slots::{Allowance, Turns};
 pub use warnings::{OUTGOING, Warnings, explain_reset, warn_refused};
 
-/// How much of the control protocol this build knows. Version 0.2 is level 0, and each level only
-/// adds. Send a peer nothing above [`Link::level`]. Version 0.3.0 is level 1.
-pub const LEVEL: u8 = 2;
+/// How much of the control protocol this build knows. Each level only adds, so send a peer nothing
+/// above [`Link::level`]. Version 0.3.1 is level 2, and 0.4 is level 3.
+pub const LEVEL: u8 = 3;

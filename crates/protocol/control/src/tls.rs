@@ -20,7 +20,8 @@ use rustls::{
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 /// The name of each [`crate::LEVEL`], from 0 up. A link is of the highest that both ends know.
-const ALPN: [&[u8]; crate::LEVEL as usize + 1] = [b"ridgeline/2", b"ridgeline/3", b"ridgeline/4"];
+const ALPN: [&[u8]; crate::LEVEL as usize + 1] =
+    [b"ridgeline/2", b"ridgeline/3", b"ridgeline/4", b"ridgeline/5"];
 
 pub(crate) struct Tls {
     pub(crate) connector: TlsConnector,
@@ -32,7 +33,13 @@ impl Tls {
         let provider = Arc::new(aws_lc_rs::default_provider());
         let verifier = Arc::new(KeyHolder(provider.signature_verification_algorithms));
         let key = raw_key(secret);
-        let known = if lab::switch("level-0") { &ALPN[..1] } else { &ALPN[..] };
+        let known = if lab::switch("level-0") {
+            &ALPN[..1]
+        } else if lab::switch("previous-level") {
+            &ALPN[..ALPN.len() - 1]
+        } else {
+            &ALPN[..]
+        };
         let protocols: Vec<_> = known.iter().rev().map(|name| name.to_vec()).collect();
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())

@@ -6,19 +6,25 @@
 mod channels;
 mod claim;
 mod client;
+mod facts;
 pub mod limits;
 mod message;
 mod quota;
+mod records;
 mod refusal;
 mod transport;
 mod upkeep;
 
 pub use channels::Sighting;
 pub use client::RegistryClient;
+pub use facts::{Committed, Event, Fact, Topic};
 pub use limits::commit_batches;
 pub use message::{
     Answer, Change, ChangeId, Commit, Expiry, Known, Life, Listing, Log, Move, NameState, Query,
     Reply, Request, Span, Survey, Total, UploadClaim, dates_log, unmarked_log,
 };
 pub use quota::{Balance, Quota, Usage};
+pub use records::{
+    ChannelStart, Form, Members, Membership, PublishId, PublishRecord, Secrecy, Statement, Terms,
+};
 pub use refusal::{Error, Refusal};

@@ -21,6 +21,9 @@ pub const BINDINGS_BYTES_MAX: usize = 1 << 20;
 /// The most receipts in one commit: more than any origin group has replicas.
 pub const RECEIPTS_MAX: usize = 16;
 
+/// The most releases that one publish can have deltas from.
+pub const DELTA_BASES_MAX: usize = 256;
+
 /// The most channels of one publisher, so that it cannot fill the table.
 pub const CHANNELS_PER_PUBLISHER_MAX: usize = 1024;
 

@@ -12,7 +12,7 @@ use ridgeline_proof::{
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::limits::NAMES_MAX;
-use crate::{Balance, Refusal, Usage};
+use crate::{Balance, Fact, Members, PublishRecord, Refusal, Statement, Terms, Topic, Usage};
 
 fn batch<'de, T: Deserialize<'de>, D: Deserializer<'de>>(from: D) -> Result<Vec<T>, D::Error> {
     codec::list_of_at_most(NAMES_MAX, from)
@@ -40,40 +40,19 @@ impl Request {
         }
     }
 
-    /// The lowest level of a replica that can read it.
-    pub fn level(&self) -> u8 {
+    /// Whether only a replica of version 0.4 can read it. Such a change is also refused until every
+    /// replica is of that version.
+    pub fn needs_level_3(&self) -> bool {
         match self {
-            Self::Change(
-                _,
-                Change::MoveChannelFrom(_) | Change::KeepChannel(_) | Change::SetExpiry(..),
-            )
-            | Self::Query(
-                Query::SurveyBetween { .. }
-                | Query::Served { .. }
-                | Query::LogSince { .. }
-                | Query::Expiries { .. },
-            ) => 1,
-            Self::Query(Query::Voters) => 2,
-            _ => 0,
+            Self::Change(_, change) => ChangeKind::from(change) >= ChangeKind::Publish,
+            Self::Query(query) => QueryKind::from(query) >= QueryKind::Records,
         }
-    }
-
-    /// A request of level 0 whose answer has all of this one's, if this is of a higher level.
-    pub(crate) fn stand_in(&self) -> Option<Self> {
-        let Self::Query(query) = self else { return None };
-        Some(Self::Query(match query.clone() {
-            Query::SurveyBetween { entries: Range { end: u64::MAX, .. }, span, after } => {
-                Query::Survey { span, after }
-            }
-            Query::LogSince { log: Log::Secrets, .. } => return None,
-            Query::LogSince { log, span, after, .. } => Query::Log { log, span, after },
-            _ => return None,
-        }))
     }
 }
 
-/// A change to the registry. It takes effect whole or not at all.
-#[derive(Clone, Debug, Serialize, Deserialize, strum::IntoStaticStr)]
+/// A change to the registry. It takes effect whole or not at all. New variants go at the end.
+#[derive(Clone, Debug, Serialize, Deserialize, strum::IntoStaticStr, strum::EnumDiscriminants)]
+#[strum_discriminants(name(ChangeKind), vis(pub(crate)), derive(PartialOrd))]
 #[strum(serialize_all = "snake_case")]
 pub enum Change {
     /// Opens or replaces a publisher's account.
@@ -130,6 +109,18 @@ pub enum Change {
     KeepChannel(Name),
     /// Has the names under a folder retired once they have been live for so many seconds, or never.
     SetExpiry(Name, Option<u64>),
+    /// Like [`Change::Commit`], with what the publisher says of the publish.
+    Publish(Commit, Terms),
+    /// Records that a release needs names that are bound already.
+    ListFiles {
+        /// The upload that will bind the release.
+        upload: UploadId,
+        /// That of its commits.
+        statement: Statement,
+        /// Names under the release.
+        #[serde(deserialize_with = "batch")]
+        names: Vec<Name>,
+    },
 }
 
 /// When the names under a folder are retired.
@@ -186,8 +177,9 @@ pub struct Commit {
     pub receipts: Vec<Signed<Receipt>>,
 }
 
-/// A question that changes nothing.
-#[derive(Clone, Debug, Serialize, Deserialize, strum::IntoStaticStr)]
+/// A question that changes nothing. New variants go at the end.
+#[derive(Clone, Debug, Serialize, Deserialize, strum::IntoStaticStr, strum::EnumDiscriminants)]
+#[strum_discriminants(name(QueryKind), vis(pub(crate)), derive(PartialOrd))]
 #[strum(serialize_all = "snake_case")]
 pub enum Query {
     /// Asks for [`Answer::Tables`].
@@ -275,6 +267,31 @@ pub enum Query {
     },
     /// Asks for [`Answer::Voters`].
     Voters,
+    /// Asks for [`Answer::Records`].
+    Records(#[serde(deserialize_with = "batch")] Vec<Name>),
+    /// Asks for [`Answer::Members`].
+    Members {
+        /// The release, which need not be bound.
+        release: Name,
+        /// The last name of the page before.
+        after: Option<Name>,
+    },
+    /// Asks for [`Answer::Deltas`].
+    DeltasFrom {
+        /// The release that they are from.
+        base: Name,
+        /// The last position of the page before.
+        after: Option<u64>,
+    },
+    /// Asks for [`Answer::Facts`].
+    Facts {
+        /// Which kind.
+        topic: Topic,
+        /// The names that they are filed under.
+        span: Span,
+        /// The name and the position of the last fact of the page before.
+        after: Option<(Name, u64)>,
+    },
 }
 
 /// What edges say that they have served of one publisher's content.
@@ -391,6 +408,14 @@ pub enum Answer {
     Expiries(Vec<(Name, Expiry)>),
     /// The replicas that vote, or did before a change that is under way.
     Voters(Vec<Label>),
+    /// The records of the first names asked for: as many as fit, and at least one.
+    Records(Vec<Option<PublishRecord>>),
+    /// One page of the names under a release.
+    Members(Members),
+    /// The names of deltas, each with the position of a binding of it. Empty at the end.
+    Deltas(Vec<(u64, Name)>),
+    /// Facts with their positions, by name and then oldest first. Empty at the end.
+    Facts(Vec<(u64, Fact)>),
 }
 
 /// One page of the names that stand for some content, in byte order.

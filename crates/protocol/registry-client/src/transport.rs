@@ -141,12 +141,9 @@ impl Transport {
             Some(link) => link,
             None => self.open(way).await?,
         };
-        let stand_in = (link.level() < request.level()).then(|| request.stand_in());
-        let request = match &stand_in {
-            None => request,
-            Some(Some(older)) => older,
-            Some(None) => return Ok((Reply::Refused(Refusal::NotUpgraded), link)),
-        };
+        if request.needs_level_3() && link.level() < 3 {
+            return Ok((Reply::Refused(Refusal::NotUpgraded), link));
+        }
         let address = link.remote();
         let stall = ridgeline_control::patience(*reply_timeout, link.round_trip());
         match exchange(&mut link, request, stall, deadline).await {

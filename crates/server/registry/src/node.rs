@@ -27,11 +27,13 @@ use crate::raft::{
     usage, voters,
 };
 use crate::serve::Lines;
-use crate::state::{Action, Encoded, LEVEL, Ledger, Outcome, Proposal, ServedBook, State};
+use crate::state::{
+    Action, Encoded, LEVEL, Ledger, Outcome, Proposal, ServedBook, State, link_level_for,
+};
 
 // A link's level says which rules its peer can apply. Level 2 of links brought no rules, so the
 // next rules take the next level of links.
-const _: () = assert!(LEVEL <= ridgeline_control::LEVEL);
+const _: () = assert!(link_level_for(LEVEL) <= ridgeline_control::LEVEL);
 
 pub(crate) struct Node {
     pub(crate) identity: Identity,
@@ -275,8 +277,9 @@ impl Node {
             if let Some(failure) = self.failure() {
                 return io::Error::other(failure);
             }
-            if self.state.catalogue().is_damaged() {
-                return io::Error::new(io::ErrorKind::InvalidData, "the catalogue is damaged");
+            if self.state.is_damaged() {
+                let cause = "the catalogue or the log of facts is damaged";
+                return io::Error::new(io::ErrorKind::InvalidData, cause);
             }
             if let Err(fatal) = report.running_state {
                 return io::Error::other(fatal);
@@ -315,11 +318,16 @@ impl Node {
         }
     }
 
+    /// Whether this replica is about to put this version's rules in force, if it leads.
+    pub(crate) fn is_raise_due(&self, ledger: &Ledger) -> bool {
+        self.joined().is_some_and(|joined| self.all_are_upgraded(&joined.report(), ledger))
+    }
+
     /// After a recovery, only the member table names the others.
     pub(crate) fn all_are_upgraded(&self, report: &Report, ledger: &Ledger) -> bool {
         let listed = report.membership_config.nodes().map(|(_, replica)| replica);
         let mut all = listed.chain(ledger.replicas().filter(|it| !it.is_expelled()));
-        all.all(|it| it.id == self.me.id || self.peers.level(&it.id) >= LEVEL)
+        all.all(|it| it.id == self.me.id || self.peers.level(&it.id) >= link_level_for(LEVEL))
     }
 }
 

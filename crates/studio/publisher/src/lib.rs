@@ -45,5 +45,6 @@ pub use origins::{Origins, files_in};
 pub use progress::{Progress, Stage};
 pub use publisher::{Published, Publisher};
 pub use resign::{Resigned, Scope};
+pub use ridgeline_registry_client::{Form, Secrecy, Statement};
 pub use ridgeline_upload::Stored;
 pub use stored::{free_unfinished, stored};

@@ -9,7 +9,9 @@ use ridgeline_config::{Config, PublisherKey};
 use ridgeline_control::{Credential, Identity};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Binding, KeyId, Kind, Label, Name, Publisher as Account, Tables, UploadId};
-use ridgeline_registry_client::{NameState, Quota, Refusal, RegistryClient, Usage};
+use ridgeline_registry_client::{
+    NameState, Quota, Refusal, RegistryClient, Statement, Terms, Usage,
+};
 use tokio::sync::Semaphore;
 
 use crate::batch::{self, Batcher};
@@ -57,6 +59,7 @@ pub struct Publisher {
     pub(crate) ledger: Ledger,
     pub(crate) patience: Duration,
     packing: Packing,
+    pub(crate) terms: Arc<Terms>,
     pub(crate) listener: Listener,
     pub(crate) lines: Lines,
     /// Shared only by clones with the same settings, since a batch has one set of them.
@@ -130,6 +133,7 @@ impl Publisher {
             ledger: Ledger::of(config, publisher),
             patience: PATIENCE,
             packing: Packing::Shared,
+            terms: Arc::default(),
             listener: Arc::new(|_| {}),
             lines: Lines::default(),
             batcher: Arc::default(),
@@ -151,6 +155,13 @@ impl Publisher {
     /// Reports progress to `listener`, from any thread.
     pub fn with_progress(self, listener: impl Fn(Progress) + Send + Sync + 'static) -> Self {
         Self { listener: Arc::new(listener), batcher: Arc::default(), ..self }
+    }
+
+    /// Says what the next publish is, for the registry's record. The release then owns exactly the
+    /// items of that publish. Without this, every name that is already under it is in doubt.
+    pub fn with_statement(self, statement: Statement) -> Self {
+        let terms = Terms { statement: Some(statement), ..Terms::clone(&self.terms) };
+        Self { terms: Arc::new(terms), batcher: Arc::default(), ..self }
     }
 
     /// Whose names it publishes.

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use ridgeline_proof::{Member, Name, Receipt, Signed, Tables, UploadId, lab, random_bytes};
-use ridgeline_registry_client::{NameState, Refusal, commit_batches};
+use ridgeline_registry_client::{
+    self as registry, Commit, NameState, Refusal, Terms, commit_batches,
+};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
@@ -38,6 +40,9 @@ pub(crate) struct Upload {
     publisher: Publisher,
     id: UploadId,
     plan: Arc<Plan>,
+    /// `None` once a registry that is still being upgraded has refused them. It then derives the
+    /// record, which must not be half stated.
+    terms: Option<Terms>,
     total_bytes: u64,
     origins: Vec<Standing>,
     majority: usize,
@@ -90,6 +95,7 @@ impl Upload {
             _tasks: tasks.collect(),
             publisher: publisher.clone(),
             id,
+            terms: Some(Terms::clone(&publisher.terms)),
             total_bytes: plan.bytes(),
             plan,
             majority: origins.len() / 2 + 1,
@@ -120,6 +126,7 @@ impl Upload {
         if commit_batches(&plan.bindings).nth(1).is_some() && !plan.signs_again() {
             self.publisher.registry().claim(self.id, &plan.bindings).await?;
         }
+        self.list_standing_files().await?;
         for batch in commit_batches(&plan.bindings) {
             self.commit_batch(start..start + batch.len()).await?;
             start += batch.len();
@@ -142,12 +149,8 @@ impl Upload {
             let receipts = self.origins.iter().filter_map(|it| it.receipt_for(&job).cloned());
             let bindings = self.plan.bindings[job.bindings.clone()].to_vec();
             self.check_files_live(&job.bindings).await?;
-            let (registry, receipts) = (self.publisher.registry(), receipts.collect());
-            let committed = match self.plan.signs_again() {
-                true => registry.sign_again(self.id, bindings, receipts).await,
-                false => registry.commit(self.id, bindings, receipts).await,
-            };
-            match committed.map_err(Error::from) {
+            let commit = Commit { upload: self.id, bindings, receipts: receipts.collect() };
+            match self.send_commit(commit).await.map_err(Error::from) {
                 Err(error)
                     if error.refusal() == Some(&Refusal::StaleReceipts)
                         && job.attempt < ATTEMPTS_MAX =>
@@ -157,6 +160,38 @@ impl Upload {
                 outcome => return outcome,
             }
         }
+    }
+
+    async fn send_commit(&mut self, commit: Commit) -> Result<(), registry::Error> {
+        let client = self.publisher.registry();
+        if self.plan.signs_again() {
+            return client.sign_again(commit.upload, commit.bindings, commit.receipts).await;
+        }
+        if let Some(terms) = self.terms.clone() {
+            match client.publish(commit.clone(), terms).await {
+                Err(registry::Error::Refused(Refusal::NotUpgraded)) => self.terms = None,
+                outcome => return outcome,
+            }
+        }
+        client.commit(commit.upload, commit.bindings, commit.receipts).await
+    }
+
+    /// Records the files of a new release that are live already, and so are in no commit.
+    async fn list_standing_files(&mut self) -> Result<(), Error> {
+        let Plan { bindings, standing, .. } = &*self.plan;
+        let statement = self.terms.as_ref().and_then(|terms| terms.statement.as_ref());
+        let Some(statement) = statement else { return Ok(()) };
+        if bindings.iter().all(|binding| binding.name != statement.name) {
+            return Ok(());
+        }
+        match self.publisher.registry().list_files(self.id, statement, standing).await {
+            Err(registry::Error::Refused(Refusal::NotUpgraded)) => self.terms = None,
+            Err(registry::Error::Refused(Refusal::UnknownName(file))) => {
+                return Err(Error::Withdrawn(file));
+            }
+            outcome => outcome?,
+        }
+        Ok(())
     }
 
     /// The registry guards a release's files only from the moment that the release is bound. Until

@@ -22,6 +22,12 @@ impl Catalogue {
         Self::open_with(folder, Some(RwLock::new(Packs::open(folder)?)))
     }
 
+    /// An archive of any byte strings that are no longer than an entry. It decodes none, so read
+    /// them with [`Catalogue::encoded`] or [`Catalogue::page`].
+    pub fn open_opaque_archive(folder: &Path) -> io::Result<Self> {
+        Ok(Self { is_opaque: true, ..Self::open_archive(folder)? })
+    }
+
     /// Packs an archive's entries below `size` that are synced, if there are enough of them. It can
     /// then be truncated among those only to zero, and version 0.2 cannot open it.
     pub fn pack(&self, size: u64) -> io::Result<()> {

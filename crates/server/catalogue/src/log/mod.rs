@@ -86,6 +86,8 @@ pub struct Catalogue {
     at_hand: Files,
     /// Only an archive has these.
     packs: Option<RwLock<Packs>>,
+    /// Whether its entries are any bytes, and not each an [`Entry`].
+    is_opaque: bool,
     /// Checked nodes that were lately needed, by [`Self::truncations`], level and index.
     proof_nodes: Cache<(u64, u32, u64), Hash>,
     truncations: AtomicU64,
@@ -128,6 +130,7 @@ impl Catalogue {
             files,
             at_hand: Files::open(folder, layout.clone(), false)?,
             packs,
+            is_opaque: false,
             compaction,
             compacted_size,
             layout,
@@ -328,13 +331,18 @@ impl Catalogue {
         if growth.frontier.size() > ENTRIES_MAX {
             return Err(io::Error::new(ErrorKind::FileTooLarge, "the catalogue is full"));
         }
-        let entries: Vec<_> =
-            encoded.iter().map(|bytes| decode(bytes)).collect::<Result<_, _>>()?;
+        let entries: Vec<_> = if self.is_opaque {
+            Vec::new()
+        } else {
+            encoded.iter().map(|bytes| decode(bytes)).collect::<Result<_, _>>()?
+        };
         let (first, mut end, mut slots) = (tail.frontier.size(), tail.entries_end, Vec::new());
-        for (bytes, entry) in encoded.iter().zip(&entries) {
+        for (number, bytes) in encoded.iter().enumerate() {
             end += bytes.len() as u64;
-            let name = name_of(entry).map(|name| self.index.fingerprint(&name));
-            slots.push(Slot { end, name, withdraws: name.is_some() && !is_binding(entry) });
+            let entry = entries.get(number);
+            let name = entry.and_then(name_of).map(|name| self.index.fingerprint(&name));
+            let withdraws = name.is_some() && !entry.is_some_and(is_binding);
+            slots.push(Slot { end, name, withdraws });
         }
         let slot_bytes: Vec<u8> = slots.iter().flat_map(|slot| slot.to_bytes()).collect();
         self.files.append(

@@ -30,7 +30,7 @@ use super::{LogId, Types, Vote};
 use crate::directory::Directory;
 use crate::limits::{CALL_TIMEOUT, IDLE_LINKS_MAX, TRANSFER_TIMEOUT, install_timeout};
 use crate::serve::send_image;
-use crate::state::{Encoded, ImageWriter, State};
+use crate::state::{Encoded, ImageWriter, State, link_level_for};
 
 /// A request on a Raft link. Each reply is a [`Sender`] and then the answer. A replica that cannot
 /// answer closes the link.
@@ -273,7 +273,7 @@ impl Peers {
 
     /// An older version could not apply the log, and may have founded a registry of its own.
     pub(crate) fn knows_our_rules(&self, peer: &Label, link: &Link) -> bool {
-        let knows = link.level() >= self.state.ledger().level();
+        let knows = link.level() >= link_level_for(self.state.ledger().level());
         if !knows {
             OUTGOING
                 .warn(format_args!("{peer} runs an older version than the registry: upgrade it"));

@@ -43,11 +43,13 @@ impl Desk {
             };
         };
         let since = match &change {
-            Change::Commit(commit) => self.stopwatch.size_before(&commit.receipts),
+            Change::Commit(commit) | Change::Publish(commit, _) => {
+                self.stopwatch.size_before(&commit.receipts)
+            }
             _ => None,
         };
         let kind = match change {
-            Change::Commit(_) | Change::SignAgain(_) => pace::Kind::Commit,
+            Change::Commit(_) | Change::Publish(..) | Change::SignAgain(_) => pace::Kind::Commit,
             _ => pace::Kind::Other,
         };
         let (desk, asking, seen) = (self.clone(), asker.clone(), ledger.clone());
@@ -90,7 +92,7 @@ impl Desk {
             Step::MoveChannelFrom(it) => {
                 ChannelRow { channel: it.channel.clone(), release: it.release.clone() }
             }
-            Step::Commit(stored) | Step::SignAgain(stored) => {
+            Step::Commit(stored) | Step::Publish(stored, _) | Step::SignAgain(stored) => {
                 let mut stake = since.and_then(|since| Stake::of(stored, since));
                 if let Some(Stake::Files(releases, since)) = &mut stake {
                     *since = self.catch_up(releases, *since).await?;
@@ -200,10 +202,14 @@ pub(super) fn names_in(change: &Change) -> Option<usize> {
         | Change::Revoke(_)
         | Change::Incarnate(_) => return None,
         // Like a move, it may need a search of a folder.
-        Change::Commit(commit) if commit.bindings.iter().any(|it| it.kind == Kind::Release) => {
+        Change::Commit(commit) | Change::Publish(commit, _)
+            if commit.bindings.iter().any(|it| it.kind == Kind::Release) =>
+        {
             commit.bindings.len().max(MOVE_COST_NAMES)
         }
-        Change::Commit(commit) | Change::SignAgain(commit) => commit.bindings.len(),
+        Change::Commit(commit) | Change::Publish(commit, _) | Change::SignAgain(commit) => {
+            commit.bindings.len()
+        }
         Change::Retire(names)
         | Change::Restore(names)
         | Change::Purge(names)
@@ -212,6 +218,7 @@ pub(super) fn names_in(change: &Change) -> Option<usize> {
             // Every folder of a name is looked up.
             names.len().max(names.iter().map(folders).sum::<usize>() / FOLDERS_PER_NAME)
         }
+        Change::ListFiles { names, .. } => names.len(),
         Change::EndHolds(positions) => positions.len(),
         Change::AbortAll(_, uploads) => uploads.len(),
         Change::Abort(_) | Change::Claim(_) | Change::KeepChannel(_) | Change::SetExpiry(..) => 1,

@@ -9,7 +9,9 @@ use ridgeline_proof::{
     Revocation, Role, Signed, Time, VerifiedRoot, random_bytes,
 };
 use ridgeline_registry_client::limits::{NAMES_MAX, RECEIPT_AGE_MAX, RECEIPTS_MAX, name_batches};
-use ridgeline_registry_client::{Change, ChangeId, Commit, Query, Refusal, Span, commit_batches};
+use ridgeline_registry_client::{
+    Change, ChangeId, Commit, Query, Refusal, Span, Statement, commit_batches,
+};
 
 use crate::state::{Action, Ledger, Proposal, Step, Stored};
 
@@ -62,11 +64,15 @@ impl Checker<'_> {
         self.in_good_standing()?;
         match query {
             Query::Tables | Query::Challenge => Ok(()),
-            Query::LookUp(names) => {
+            Query::LookUp(names) | Query::Records(names) => {
                 batch(names)?.iter().try_for_each(|name| self.may_read(name.as_str()))
             }
             Query::List { prefix, .. } | Query::Expiries { prefix } => self.may_read(prefix),
+            Query::Members { release: name, .. } | Query::DeltasFrom { base: name, .. } => {
+                self.may_read(name.as_str())
+            }
             Query::Survey { span, .. }
+            | Query::Facts { span, .. }
             | Query::SurveyBetween { span, .. }
             | Query::LogSince { span, .. }
             | Query::Log { span, .. } => match span {
@@ -119,6 +125,17 @@ impl Checker<'_> {
         };
         match change {
             Change::Commit(commit) => self.commit(commit).map(Step::Commit),
+            Change::Publish(commit, terms) => {
+                if let Some(statement) = &terms.statement {
+                    self.statement(statement, commit.bindings.iter().map(|binding| &binding.name))?;
+                }
+                Ok(Step::Publish(self.commit(commit)?, terms))
+            }
+            Change::ListFiles { upload, statement, names } => {
+                self.may_change_all(&names)?;
+                self.statement(&statement, &names)?;
+                Ok(Step::ListFiles { upload, statement, names })
+            }
             Change::SignAgain(commit) => self.commit(commit).map(Step::SignAgain),
             Change::Claim(claim) => {
                 let key = self.publisher_key()?;
@@ -177,6 +194,20 @@ impl Checker<'_> {
         let id = revocation.peek_unverified().or(Err(Refusal::Malformed))?.key;
         let is_signed = self.ledger.key(id)?.is_ended_by(&revocation, self.anchor);
         is_signed.then_some(Action::Revoke(id, revocation)).ok_or(Refusal::BadSignature)
+    }
+
+    /// The statement is the key's own word. It only has to be about these names.
+    fn statement<'a>(
+        &self,
+        statement: &Statement,
+        names: impl IntoIterator<Item = &'a Name>,
+    ) -> Result<(), Refusal> {
+        self.publisher_key()?;
+        self.may_change(&statement.name)?;
+        if !names.into_iter().all(|name| name.is_within(statement.name.as_str())) {
+            return Err(Refusal::Malformed);
+        }
+        Ok(())
     }
 
     fn commit(&self, commit: Commit) -> Result<Stored, Refusal> {

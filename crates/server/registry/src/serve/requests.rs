@@ -161,6 +161,11 @@ impl Desk {
         if turns.is_none() && is_costly(&request) {
             *turns = Some(asker.allowance.take_turns(1).await.or(Err(NotLeading))?);
         }
+        if matches!(request, Request::Change(..)) && request.needs_level_3() && ledger.level() < 2 {
+            // The new rules are then a moment away, and the client asks again.
+            let is_due = self.node.is_raise_due(&ledger);
+            return Err(if is_due { NotLeading.into() } else { Refusal::NotUpgraded.into() });
+        }
         match request {
             Request::Query(query) => self.query(asker, &ledger, query).await,
             Request::Change(id, change) => {
@@ -277,6 +282,15 @@ fn read(ledger: &Ledger, names: &Names, query: &Query) -> Result<Answer, Failure
             let since = if let Query::LogSince { since, .. } = query { *since } else { 0 };
             let after = after.as_ref().map(|(channel, position)| (channel, *position));
             Answer::Log(names.log(*log, (span, since), after)?)
+        }
+        Query::Records(wanted) => Answer::Records(names.records(wanted)?),
+        Query::Members { release, after } => {
+            Answer::Members(names.members(release, after.as_ref())?)
+        }
+        Query::DeltasFrom { base, after } => Answer::Deltas(names.deltas_from(base, *after)?),
+        Query::Facts { topic, span, after } => {
+            let after = after.as_ref().map(|(name, position)| (name, *position));
+            Answer::Facts(names.facts(*topic, span, after)?)
         }
         Query::CheckNames(wanted) => {
             check_names(ledger, names, wanted)?;

@@ -1,9 +1,9 @@
-//! The index of the catalogue: each name's entries, the logs of channels and retires, and aborted
-//! uploads.
+//! The index of the catalogue and the facts: each name's entries, the logs of channels and retires,
+//! aborted uploads, and the commit that each entry came with.
 //!
-//! Each row stands for one catalogue entry and never changes. So the index may be ahead of the
-//! catalogue after a crash, when readers ignore the rows past its end, and it can be rebuilt from
-//! the catalogue at any time. Every page is checked as it is read from the disk.
+//! Each row stands for one entry or fact and never changes. So the index may be ahead of the two
+//! logs after a crash, when readers ignore the rows past their ends, and it can be rebuilt from
+//! them at any time. Every page is checked as it is read from the disk.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -14,12 +14,13 @@ use redb::{
     Database, Durability, ReadOnlyTable, ReadTransaction, ReadableDatabase, ReadableTable,
     TableDefinition, TableHandle,
 };
-use ridgeline_catalogue::Catalogue;
 use ridgeline_durable::if_present;
 use ridgeline_proof::catalogue::{Entry, Head};
 use ridgeline_proof::{Hash, Name, UploadId, codec};
-use ridgeline_registry_client::{Log, Span};
+use ridgeline_registry_client::{Event, Fact, Log, Span, Topic};
+use ridgeline_release::{STATE_FOLDER, is_delta_name};
 
+use super::logs::{Logs, decode_fact};
 use super::pages::CheckedPages;
 use super::sheets::{self, Effect, Key, Mention, Sheets, Value};
 use crate::limits::INDEX_CACHE_BYTES;
@@ -32,19 +33,59 @@ const LOGS: [TableDefinition<Key, Value>; 3] = [
     TableDefinition::new("secrets/1"),
 ];
 const ABORTS: TableDefinition<[u8; 16], u64> = TableDefinition::new("aborts/1");
-const SIZE: TableDefinition<(), u64> = TableDefinition::new("size/1");
+/// Entries that are filed under something other than their own name: see [`Reference`].
+const REFERENCES: TableDefinition<Key, Value> = TableDefinition::new("references/1");
+/// Facts, by the number of a [`Topic`] followed by a name.
+const FACTS: TableDefinition<Key, Value> = TableDefinition::new("facts/1");
+/// The fact of each commit, by the position of its first entry.
+const COMMITS: TableDefinition<u64, u64> = TableDefinition::new("commits/1");
+/// How many entries are covered. Version 0.3 has another table for this, so its file is gone over
+/// once more, which adds the rows that it lacks.
+const SIZE: TableDefinition<(), u64> = TableDefinition::new("size/2");
+/// How many facts are covered.
+const FACTS_SIZE: TableDefinition<(), u64> = TableDefinition::new("facts-size/1");
 /// The catalogue's head at the last sync, which shows that the index is of this catalogue.
 const HEAD: TableDefinition<(), (u64, [u8; 32])> = TableDefinition::new("head/2");
-/// Where version 0.2 has that. It now holds a head that fits no catalogue, so that 0.2 rebuilds the file.
-const OLD_HEAD: TableDefinition<(), (u64, [u8; 32])> = TableDefinition::new("head/1");
+/// Only the file of version 0.2 has this table.
 const OLD_NAMES: &str = "names/2";
+
+/// What an entry refers to, beside its own name.
+pub(super) enum Reference<'a> {
+    /// It binds a delta from the same release as this delta is.
+    SameBase(&'a Name),
+    /// It moves a channel to this name.
+    Target(&'a Name),
+}
+
+impl<'a> Reference<'a> {
+    fn of(entry: &'a Entry) -> Option<Self> {
+        match entry {
+            Entry::Bind(binding) if is_delta_name(&binding.name) => {
+                Some(Self::SameBase(&binding.name))
+            }
+            Entry::Channel(moved) => moved.to.as_ref().map(Self::Target),
+            _ => None,
+        }
+    }
+
+    fn key(&self) -> Vec<u8> {
+        match self {
+            Self::SameBase(delta) => {
+                let file = delta.as_str().rsplit(STATE_FOLDER).next().unwrap_or_default();
+                format!("{}{file}", delta.publisher()).into_bytes()
+            }
+            Self::Target(name) => bytes(name).to_vec(),
+        }
+    }
+}
 
 pub(super) struct Index(Database);
 
 impl Index {
-    /// Opens the file and brings it level with `catalogue`. Fails with [`ErrorKind::InvalidData`]
+    /// Opens the file and brings it level with `logs`. Fails with [`ErrorKind::InvalidData`]
     /// if it is damaged or of another catalogue.
-    pub(super) fn open(path: &Path, catalogue: &Catalogue) -> io::Result<Self> {
+    pub(super) fn open(path: &Path, logs: &Logs) -> io::Result<Self> {
+        let catalogue = &logs.catalogue;
         let file =
             File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         let mut builder = Database::builder();
@@ -53,7 +94,7 @@ impl Index {
         let is_old = |table: redb::UntypedTableHandle| table.name() == OLD_NAMES;
         if try_redb(|| Ok(index.0.begin_read()?.list_tables()?.any(is_old)))? {
             drop(index);
-            return Self::rebuild(path, catalogue);
+            return Self::rebuild(path, logs);
         }
         index.add(0, &[])?;
         let (mut size, head) = try_redb(|| {
@@ -72,19 +113,38 @@ impl Index {
             index.add(size, &entries.map_err(io::Error::other)?)?;
             size += page.len() as u64;
         }
+        index.catch_up_with_facts(logs)?;
         Ok(index)
     }
 
-    /// Replaces the file by one made from `catalogue`.
-    pub(super) fn rebuild(path: &Path, catalogue: &Catalogue) -> io::Result<Self> {
+    /// Covers the facts that were appended without [`Index::add_facts`].
+    pub(super) fn catch_up_with_facts(&self, logs: &Logs) -> io::Result<()> {
+        self.add_facts(0, &[])?;
+        let mut size = try_redb(|| {
+            let table = self.0.begin_read()?.open_table(FACTS_SIZE)?;
+            Ok(table.get(())?.map_or(0, |size| size.value()))
+        })?;
+        while size < logs.facts.size() {
+            let page = logs.facts.page(size, logs.facts.size())?.entries;
+            let facts: io::Result<Vec<_>> = page.iter().map(|fact| decode_fact(fact)).collect();
+            self.add_facts(size, &facts?)?;
+            size += page.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// Replaces the file by one made from `logs`.
+    pub(super) fn rebuild(path: &Path, logs: &Logs) -> io::Result<Self> {
         if_present(fs::remove_file(path))?;
-        Self::open(path, catalogue)
+        Self::open(path, logs)
     }
 
     /// Covers entries from position `first` on. They are durable only after [`Index::sync`].
     pub(super) fn add(&self, first: u64, entries: &[Entry]) -> io::Result<()> {
         let (mut names, mut logs) = (Vec::new(), LOGS.map(|_| Vec::new()));
+        let mut references = Vec::new();
         for (position, entry) in (first..).zip(entries) {
+            references.extend(Reference::of(entry).map(|reference| (reference.key(), position)));
             let mention = |effect| Mention { position, effect };
             let effect = match entry {
                 Entry::Bind(_) => Effect::Binds,
@@ -104,6 +164,7 @@ impl Index {
             for (table, new) in LOGS.into_iter().zip(logs).chain([(NAMES, names)]) {
                 sheets::insert(&mut write.open_table(table)?, new)?;
             }
+            sheets::insert(&mut write.open_table(REFERENCES)?, lines(&references))?;
             let (mut aborts, mut size) = (write.open_table(ABORTS)?, write.open_table(SIZE)?);
             write.open_table(HEAD)?;
             for (position, entry) in (first..).zip(entries) {
@@ -118,6 +179,30 @@ impl Index {
         })
     }
 
+    /// Covers facts from position `first` on.
+    pub(super) fn add_facts(&self, first: u64, facts: &[Fact]) -> io::Result<()> {
+        try_redb(|| {
+            let mut write = self.0.begin_write()?;
+            write.set_durability(Durability::None)?;
+            let mut commits = write.open_table(COMMITS)?;
+            let mut filed = Vec::new();
+            for (position, fact) in (first..).zip(facts) {
+                if matches!(&fact.event, Event::Committed(commit) if commit.entries > 0) {
+                    commits.insert(fact.catalogue_size, position)?;
+                }
+                for (topic, name) in fact.event.filed_under() {
+                    filed.push((fact_key(topic, name.as_str()), position));
+                }
+            }
+            sheets::insert(&mut write.open_table(FACTS)?, lines(&filed))?;
+            let mut size = write.open_table(FACTS_SIZE)?;
+            let before = size.get(())?.map_or(0, |size| size.value());
+            size.insert((), before.max(first + facts.len() as u64))?;
+            drop((commits, size));
+            Ok(write.commit()?)
+        })
+    }
+
     /// Makes the index durable. The catalogue must be durable as far as `head`.
     pub(super) fn sync(&self, head: &Head) -> io::Result<()> {
         try_redb(|| {
@@ -125,17 +210,17 @@ impl Index {
             // Without this, redb walks the whole file when it is opened after a crash.
             write.set_quick_repair(true);
             write.open_table(HEAD)?.insert((), (head.size, head.root.0))?;
-            write.open_table(OLD_HEAD)?.insert((), (u64::MAX, [0; 32]))?;
             Ok(write.commit()?)
         })
     }
 
-    /// The rows for the catalogue's first `size` entries.
-    pub(super) fn rows(&self, size: u64) -> io::Result<Rows> {
+    /// The rows for what `logs` hold now.
+    pub(super) fn rows(&self, logs: &Logs) -> io::Result<Rows> {
+        let size = logs.catalogue.size();
         try_redb(|| {
             let read = self.0.begin_read()?;
             let (names, aborts) = (Sheets(read.open_table(NAMES)?), read.open_table(ABORTS)?);
-            Ok(Rows { names, aborts, read, size })
+            Ok(Rows { names, aborts, read, size, facts_size: logs.facts.size() })
         })
     }
 }
@@ -146,6 +231,7 @@ pub(super) struct Rows {
     read: ReadTransaction,
     aborts: ReadOnlyTable<[u8; 16], u64>,
     size: u64,
+    facts_size: u64,
 }
 
 impl Rows {
@@ -175,7 +261,63 @@ impl Rows {
     }
 
     fn table(&self, log: Log) -> io::Result<Sheets> {
-        try_redb(|| Ok(Sheets(self.read.open_table(LOGS[log as usize])?)))
+        self.sheets(LOGS[log as usize])
+    }
+
+    fn sheets(&self, table: TableDefinition<Key<'static>, Value>) -> io::Result<Sheets> {
+        try_redb(|| Ok(Sheets(self.read.open_table(table)?)))
+    }
+
+    /// The positions of up to `count` entries with this reference, from the position `from` on.
+    pub(super) fn referring(
+        &self,
+        reference: &Reference,
+        from: u64,
+        count: usize,
+    ) -> io::Result<Vec<u64>> {
+        let key = reference.key();
+        let table = self.sheets(REFERENCES)?;
+        positions_in(&table, (&key, from), |other| other == key, self.size, count)
+    }
+
+    /// The positions of up to `count` facts past `after` that are filed under the names of `span`.
+    pub(super) fn facts(
+        &self,
+        topic: Topic,
+        span: &Span,
+        after: Option<(&Name, u64)>,
+        count: usize,
+    ) -> io::Result<Vec<u64>> {
+        let start = match span {
+            Span::One(name) => fact_key(topic, name.as_str()),
+            Span::Prefix(prefix) => fact_key(topic, prefix),
+        };
+        let within = |key: &[u8]| match span {
+            Span::One(_) => key == start,
+            Span::Prefix(_) => key.starts_with(&start),
+        };
+        let next = after.map(|(name, at)| (fact_key(topic, name.as_str()), at.saturating_add(1)));
+        let (key, position) = next.unwrap_or_default().max((start.clone(), 0));
+        positions_in(&self.sheets(FACTS)?, (&key, position), within, self.facts_size, count)
+    }
+
+    /// The position of the fact of the last commit that began at or before this entry.
+    pub(super) fn commit_before(&self, entry: u64) -> io::Result<Option<u64>> {
+        try_redb(|| {
+            let table = self.read.open_table(COMMITS)?;
+            let last = table.range(..=entry)?.next_back().transpose()?;
+            Ok(last.map(|(_, fact)| fact.value()))
+        })
+    }
+
+    /// The position of the last entry of a channel's log that comes before `end`.
+    pub(super) fn last_move_before(&self, channel: &Name, end: u64) -> io::Result<Option<u64>> {
+        let mut last = None;
+        self.table(Log::Channels)?.visit_back((bytes(channel), end.min(self.size)), |mention| {
+            last = Some(mention.position);
+            ControlFlow::Break(())
+        })?;
+        Ok(last)
     }
 
     pub(super) fn is_aborted(&self, upload: UploadId) -> io::Result<bool> {
@@ -236,6 +378,34 @@ impl Rows {
             go_on_if(position >= self.size || visit(name, position))
         })
     }
+}
+
+/// Up to `count` positions below `end`, from a table of [`lines`].
+fn positions_in(
+    table: &Sheets,
+    from: Key,
+    within: impl Fn(&[u8]) -> bool,
+    end: u64,
+    count: usize,
+) -> io::Result<Vec<u64>> {
+    let mut positions = Vec::new();
+    table.visit_from(from, within, 0, |_, mention| {
+        if mention.position < end {
+            positions.push(mention.position);
+        }
+        go_on_if(positions.len() < count)
+    })?;
+    Ok(positions)
+}
+
+/// Rows that only point to a position.
+fn lines(keyed: &[(Vec<u8>, u64)]) -> Vec<(&[u8], Mention)> {
+    let line = |position| Mention { position, effect: Effect::None };
+    keyed.iter().map(|(key, position)| (&key[..], line(*position))).collect()
+}
+
+fn fact_key(topic: Topic, name: &str) -> Vec<u8> {
+    [&[topic as u8], name.as_bytes()].concat()
 }
 
 fn go_on_if(condition: bool) -> ControlFlow<()> {

@@ -16,10 +16,11 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::LEVEL;
 use super::recent::Recent;
 use super::rules::Reservation;
+use super::sections::Sections;
 use crate::raft::{LogId, StoredMembership};
 
 /// The state after one entry of the log. It is small, so each entry makes a new one, and a reader
-/// never waits for a writer. With the catalogue up to its head, it is a whole snapshot.
+/// never waits for a writer. With the two logs up to their heads, it is a whole snapshot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Ledger {
     pub(crate) era: u64,
@@ -36,6 +37,9 @@ pub(crate) struct Ledger {
     pub(super) recent: Recent,
     #[serde(skip)]
     pub(crate) raised: Raised,
+    /// Stored beside the rest too, from level 2 on.
+    #[serde(skip)]
+    pub(crate) sections: Sections,
 }
 
 /// What version 0.2 does not know. It is stored beside the rest, and only once the level is above 0,
@@ -84,6 +88,7 @@ impl Default for Ledger {
             claims: Arc::default(),
             recent: Recent::default(),
             raised: Raised::default(),
+            sections: Sections::default(),
         }
     }
 }
@@ -96,6 +101,10 @@ impl Ledger {
             return Err(io::Error::other("the registry follows the rules of a later version"));
         }
         Ok(Self { raised, ..self })
+    }
+
+    pub(super) fn with_sections(self, sections: Sections) -> Self {
+        Self { sections, ..self }
     }
 
     pub(crate) fn level(&self) -> u8 {
@@ -117,6 +126,9 @@ impl Ledger {
         let mut bytes = codec::encode(&(tables.head(), catalogue, balances, incarnations, claims));
         if self.level() > 0 {
             bytes.extend(codec::encode(&self.raised));
+        }
+        if self.level() >= 2 {
+            bytes.extend(codec::encode(&self.sections));
         }
         Hash::of(&bytes)
     }

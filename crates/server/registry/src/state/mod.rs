@@ -4,18 +4,22 @@
 //! |---|---|
 //! | `ledger` | The last saved [`Ledger`]. The log is replayed from there. |
 //! | `catalogue/` | The catalogue, synced at least as far as that ledger's head |
-//! | `names.redb` | An index of the catalogue |
+//! | `facts/` | The log of facts, which only replicas hold, synced as far |
+//! | `names.redb` | An index of both |
 //! | `set-aside/` | A state that differed from the other replicas', kept for a post-mortem |
 
 mod image;
 mod index;
 mod ledger;
+mod logs;
 mod names;
 mod pages;
 mod proposal;
 mod quotas;
 mod recent;
+mod records;
 pub(crate) mod rules;
+mod sections;
 mod served;
 mod sheets;
 #[cfg(test)]
@@ -32,8 +36,8 @@ use openraft::EntryPayload;
 use parking_lot::{Mutex, RwLock};
 use ridgeline_catalogue::Catalogue;
 use ridgeline_durable::{if_present, state_file, sync_folder};
+use ridgeline_proof::Hash;
 use ridgeline_proof::catalogue::{Entry, Head};
-use ridgeline_proof::{Hash, codec};
 use ridgeline_registry_client::Refusal;
 use tempfile::TempPath;
 
@@ -42,22 +46,35 @@ use self::index::Index;
 pub(crate) use self::index::try_redb;
 use self::ledger::Raised;
 pub(crate) use self::ledger::{Ledger, LedgerV1};
+use self::logs::Logs;
 pub(crate) use self::names::Names;
 pub(crate) use self::proposal::{Action, Encoded, Proposal, Step, Stored};
 pub(crate) use self::quotas::watch_quotas;
 use self::rules::{Draft, Failure};
+use self::sections::Sections;
 pub(crate) use self::served::{Page, ServedBook};
 use crate::limits::DIGESTS_KEPT;
 use crate::raft::{LogEntry, StoredMembership};
 
-/// The latest rules that this program can apply. Version 0.2 has level 0. A group stays at its
-/// level until an [`Action::Raise`], which is proposed only when every replica knows the next.
-pub(crate) const LEVEL: u8 = 1;
+/// The latest rules that this program can apply. Version 0.2 has level 0, and 0.3 has level 1. A
+/// group stays at its level until an [`Action::Raise`], which is proposed only when every replica
+/// knows the next.
+pub(crate) const LEVEL: u8 = 2;
+
+/// The lowest level of control links at which a replica knows the rules of this level.
+pub(crate) const fn link_level_for(rules: u8) -> u8 {
+    match rules {
+        0 | 1 => rules,
+        _ => 3,
+    }
+}
 
 /// The format of `ledger` at level 0.
 const FORMAT: u8 = 2;
 /// The same, followed by [`Raised`].
 const FORMAT_RAISED: u8 = 4;
+/// The same, followed by [`Sections`].
+const FORMAT_SECTIONS: u8 = 5;
 /// No release wrote this one.
 const FORMAT_UNRELEASED: u8 = 3;
 const INDEX: &str = "names.redb";
@@ -72,7 +89,7 @@ pub(crate) struct State {
     saved: ArcSwap<Ledger>,
     saving: Mutex<()>,
     unsaved_bytes: AtomicUsize,
-    catalogue: Catalogue,
+    logs: Logs,
     index: ArcSwap<Index>,
     /// Where the index is, if not at [`INDEX`].
     trial_index: Option<TempPath>,
@@ -104,15 +121,14 @@ impl State {
     fn open_with_index(folder: &Path, trial_index: Option<TempPath>) -> io::Result<Self> {
         let (ledger, is_current) = read_ledger(&folder.join("ledger"))?;
         let ledger = Arc::new(ledger);
-        let catalogue = Catalogue::open_archive(&folder.join("catalogue"))?;
-        catalogue.truncate(ledger.catalogue.size)?;
-        check_head(&catalogue, &ledger.catalogue)?;
+        let logs = Logs::open(folder)?;
+        logs.cut_back_to(&ledger)?;
         let path = index_path(folder, &trial_index);
         let open_index = if is_current { Index::open } else { Index::rebuild };
-        let (index, rebuilds) = match open_index(&path, &catalogue) {
-            Err(error) if is_index_damage(&error, &catalogue) => {
+        let (index, rebuilds) = match open_index(&path, &logs) {
+            Err(error) if is_index_damage(&error, &logs) => {
                 tracing::warn!(%error, "the index of names is damaged; rebuilding it");
-                (Index::rebuild(&path, &catalogue)?, 1)
+                (Index::rebuild(&path, &logs)?, 1)
             }
             opened => (opened?, 0),
         };
@@ -122,7 +138,7 @@ impl State {
             ledger: ArcSwap::default(),
             saving: Mutex::default(),
             unsaved_bytes: AtomicUsize::new(0),
-            catalogue,
+            logs,
             index: ArcSwap::from_pointee(index),
             trial_index,
             is_rebuilding: AtomicBool::new(false),
@@ -154,7 +170,12 @@ impl State {
     }
 
     pub(crate) fn catalogue(&self) -> &Catalogue {
-        &self.catalogue
+        &self.logs.catalogue
+    }
+
+    /// Whether a read of the catalogue or of the facts has met damage.
+    pub(crate) fn is_damaged(&self) -> bool {
+        self.logs.is_damaged()
     }
 
     /// Whether the index has been found damaged, and is not yet whole again.
@@ -182,7 +203,7 @@ impl State {
     pub(crate) fn read<T>(&self, read: impl Fn(&Ledger, &Names) -> io::Result<T>) -> io::Result<T> {
         self.mending(|| {
             let _between = self.appending.read();
-            read(&self.ledger(), &Names::new(&self.catalogue, &self.index.load())?)
+            read(&self.ledger(), &Names::new(&self.logs, &self.index.load())?)
         })
     }
 
@@ -223,16 +244,20 @@ impl State {
         let _saving = self.saving.lock();
         if ledger.applied > self.saved().applied {
             self.unsaved_bytes.store(0, Ordering::Relaxed);
-            self.catalogue.sync()?;
+            self.logs.sync()?;
             let path = self.folder.join("ledger");
             match ledger.level() {
                 0 => state_file::write(&path, FORMAT, &ledger)?,
-                _ => state_file::write(&path, FORMAT_RAISED, &(&ledger, &ledger.raised))?,
+                1 => state_file::write(&path, FORMAT_RAISED, &(&ledger, &ledger.raised))?,
+                _ => {
+                    let all = (&ledger, &ledger.raised, &ledger.sections);
+                    state_file::write(&path, FORMAT_SECTIONS, &all)?;
+                }
             }
             self.saved.store(ledger.clone());
             self.sync_index(&ledger.catalogue)?;
             if ledger.level() >= 1 {
-                self.catalogue.pack(ledger.catalogue.size)?;
+                self.logs.pack(&ledger)?;
             }
         }
         Ok(())
@@ -240,7 +265,7 @@ impl State {
 
     /// The next piece of an image, or `None` at its end.
     pub(crate) fn image_piece(&self, image: &mut ImageWriter) -> io::Result<Option<Vec<u8>>> {
-        image.next(&self.catalogue)
+        image.next(&self.logs)
     }
 
     /// Appends the entries of an image that the catalogue lacks, and returns the image's ledger.
@@ -257,19 +282,21 @@ impl State {
                 added
             });
             let send = move |first, entries| pages.send((first, entries)).map_err(io::Error::other);
-            let ledger = image::read(image, &self.catalogue, send);
+            let ledger = image::read(image, &self.logs, send);
             (ledger, indexing.join().expect("indexing does not panic"))
         });
         match indexed {
-            Err(error) if is_index_damage(&error, &self.catalogue) => self.rebuild_index(&error)?,
+            Err(error) if is_index_damage(&error, &self.logs) => self.rebuild_index(&error)?,
             indexed => indexed?,
         }
-        ledger
+        let ledger = ledger?;
+        self.mending(|| self.index.load().catch_up_with_facts(&self.logs))?;
+        Ok(ledger)
     }
 
     /// Durably takes a later ledger that did not come from the log.
     pub(crate) fn replace(&self, ledger: Ledger) -> io::Result<()> {
-        check_head(&self.catalogue, &ledger.catalogue)?;
+        self.logs.check_heads(&ledger)?;
         let ledger = Arc::new(ledger);
         self.save(ledger.clone())?;
         self.digests.lock().clear();
@@ -289,15 +316,16 @@ impl State {
     /// Changes nothing unless it succeeds, or the catalogue's disk fails.
     fn change(&self, ledger: Ledger, proposal: Proposal) -> Result<Ledger, Failure> {
         let index = self.index.load();
-        let names = Names::new(&self.catalogue, &index)?;
-        let Draft { mut ledger, entries, .. } = Draft::decide(&names, ledger, proposal)?;
+        let names = Names::new(&self.logs, &index)?;
+        let Draft { mut ledger, entries, facts, .. } = Draft::decide(&names, ledger, proposal)?;
         drop(names);
         if !entries.is_empty() {
-            let encoded: Vec<_> = entries.iter().map(|entry| codec::encode(entry).into()).collect();
-            index.add(self.catalogue.size(), &entries)?;
-            self.catalogue.append(&encoded)?;
-            ledger.catalogue = self.catalogue.head();
+            index.add(self.logs.catalogue.size(), &entries)?;
         }
+        if !facts.is_empty() {
+            index.add_facts(self.logs.facts.size(), &facts)?;
+        }
+        self.logs.append(&entries, &facts, &mut ledger)?;
         Ok(ledger)
     }
 
@@ -309,7 +337,7 @@ impl State {
     fn mending<T>(&self, work: impl Fn() -> io::Result<T>) -> io::Result<T> {
         let rebuilds = self.rebuilds();
         match work() {
-            Err(error) if is_index_damage(&error, &self.catalogue) => {
+            Err(error) if is_index_damage(&error, &self.logs) => {
                 // Another thread may have met the same damage. It then holds `appending` by now.
                 drop(self.appending.read());
                 if self.rebuilds() == rebuilds {
@@ -326,7 +354,7 @@ impl State {
         tracing::error!(%cause, "the index of names is damaged; signing nothing until it is rebuilt");
         self.is_rebuilding.store(true, Ordering::Relaxed);
         let path = index_path(&self.folder, &self.trial_index);
-        self.index.store(Arc::new(Index::rebuild(&path, &self.catalogue)?));
+        self.index.store(Arc::new(Index::rebuild(&path, &self.logs)?));
         self.rebuilds.fetch_add(1, Ordering::Relaxed);
         self.is_rebuilding.store(false, Ordering::Relaxed);
         tracing::info!("the index of names is rebuilt");
@@ -340,7 +368,7 @@ pub(crate) fn set_aside(folder: &Path) -> io::Result<PathBuf> {
     let aside = folder.join("set-aside");
     if_present(std::fs::remove_dir_all(&aside))?;
     std::fs::create_dir(&aside)?;
-    for name in ["log.redb", "ledger", "catalogue", INDEX] {
+    for name in ["log.redb", "ledger"].into_iter().chain(Logs::FOLDERS).chain([INDEX]) {
         if_present(std::fs::rename(folder.join(name), aside.join(name)))?;
         sync_folder(folder)?;
     }
@@ -350,6 +378,13 @@ pub(crate) fn set_aside(folder: &Path) -> io::Result<PathBuf> {
 /// Also says whether an index beside the file is of the current format.
 fn read_ledger(path: &Path) -> io::Result<(Ledger, bool)> {
     let is_other = |error: &io::Error| error.kind() == ErrorKind::Unsupported;
+    match state_file::read::<(Ledger, Raised, Sections)>(path, FORMAT_SECTIONS) {
+        Ok(Some((ledger, raised, sections))) => {
+            return Ok((ledger.with(raised)?.with_sections(sections), true));
+        }
+        Err(error) if !is_other(&error) => return Err(error),
+        _ => {}
+    }
     match state_file::read::<(Ledger, Raised)>(path, FORMAT_RAISED) {
         Ok(Some((ledger, raised))) => return Ok((ledger.with(raised)?, true)),
         Err(error) if !is_other(&error) => return Err(error),
@@ -374,12 +409,6 @@ fn index_path(folder: &Path, trial: &Option<TempPath>) -> PathBuf {
     trial.as_deref().map_or_else(|| folder.join(INDEX), Path::to_owned)
 }
 
-fn is_index_damage(error: &io::Error, catalogue: &Catalogue) -> bool {
-    error.kind() == ErrorKind::InvalidData && !catalogue.is_damaged()
-}
-
-fn check_head(catalogue: &Catalogue, head: &Head) -> io::Result<()> {
-    let mismatch =
-        || io::Error::new(ErrorKind::InvalidData, "the catalogue does not match the ledger");
-    (catalogue.head() == *head).then_some(()).ok_or_else(mismatch)
+fn is_index_damage(error: &io::Error, logs: &Logs) -> bool {
+    error.kind() == ErrorKind::InvalidData && !logs.is_damaged()
 }

@@ -6,22 +6,24 @@ use std::ops::Range;
 use ridgeline_catalogue::{Catalogue, Fate};
 use ridgeline_proof::catalogue::{ChannelMove, Entry};
 use ridgeline_proof::{Binding, KeyId, Name};
-use ridgeline_registry_client::limits::{NAMES_MAX, Room};
-use ridgeline_registry_client::{Known, Life, Listing, Log, NameState, Span, Survey};
+use ridgeline_registry_client::limits::{BINDINGS_BYTES_MAX, NAMES_MAX, Room};
+use ridgeline_registry_client::{Fact, Known, Life, Listing, Log, NameState, Span, Survey, Topic};
 
 use super::index::{Index, Rows};
+use super::logs::{Logs, decode_fact};
 use super::sheets::{Effect, Mention};
 use crate::limits::LOG_PAGE_ENTRIES;
 
-/// The catalogue and its index, while nothing is being appended.
+/// The catalogue, the facts and their index, while nothing is being appended.
 pub(crate) struct Names<'a> {
     pub(super) catalogue: &'a Catalogue,
+    pub(super) logs: &'a Logs,
     pub(super) rows: Rows,
 }
 
 impl<'a> Names<'a> {
-    pub(super) fn new(catalogue: &'a Catalogue, index: &Index) -> io::Result<Self> {
-        Ok(Self { catalogue, rows: index.rows(catalogue.size())? })
+    pub(super) fn new(logs: &'a Logs, index: &Index) -> io::Result<Self> {
+        Ok(Self { catalogue: &logs.catalogue, logs, rows: index.rows(logs)? })
     }
 
     /// The states of the first names: as many as fit one reply.
@@ -87,6 +89,39 @@ impl<'a> Names<'a> {
     ) -> io::Result<Vec<(u64, Entry)>> {
         let read = |position| Ok((position, self.catalogue.entry(position)?));
         self.rows.log(log, (span, since), after, LOG_PAGE_ENTRIES)?.into_iter().map(read).collect()
+    }
+
+    /// One page of the facts that are filed under the names of `span`, and none only at their end.
+    pub(crate) fn facts(
+        &self,
+        topic: Topic,
+        span: &Span,
+        after: Option<(&Name, u64)>,
+    ) -> io::Result<Vec<(u64, Fact)>> {
+        let mut page = Vec::new();
+        let mut bytes = 0;
+        for position in self.rows.facts(topic, span, after, LOG_PAGE_ENTRIES)? {
+            let encoded = self.logs.facts.encoded(position)?;
+            page.push((position, decode_fact(&encoded)?));
+            bytes += encoded.len();
+            if bytes >= BINDINGS_BYTES_MAX {
+                break;
+            }
+        }
+        Ok(page)
+    }
+
+    /// Visits every fact that is filed under a name, oldest first.
+    pub(crate) fn visit_facts(
+        &self,
+        topic: Topic,
+        name: &Name,
+        mut visit: impl FnMut(Fact),
+    ) -> io::Result<()> {
+        for position in self.rows.facts(topic, &Span::One(name.clone()), None, usize::MAX)? {
+            visit(self.logs.fact(position)?);
+        }
+        Ok(())
     }
 
     /// Whether the catalogue has any entry about the name.
@@ -216,7 +251,7 @@ impl<'a> Names<'a> {
         Ok(history)
     }
 
-    fn binding(&self, name: &Name, position: u64) -> io::Result<Binding> {
+    pub(super) fn binding(&self, name: &Name, position: u64) -> io::Result<Binding> {
         match self.entry_of(name, position)? {
             Entry::Bind(binding) => Ok(binding),
             _ => Err(mismatch()),
@@ -233,6 +268,6 @@ fn is_binding(mention: &Mention) -> bool {
     mention.effect == Effect::Binds
 }
 
-fn mismatch() -> io::Error {
+pub(super) fn mismatch() -> io::Error {
     io::Error::new(ErrorKind::InvalidData, "the index does not match the catalogue")
 }

@@ -7,7 +7,7 @@ use ridgeline_proof::{
     Binding, ChannelRow, Hash, KeyId, KeyRow, Label, Member, Name, Publisher, Revocation, Signed,
     UploadId, codec,
 };
-use ridgeline_registry_client::{ChangeId, Expiry, Move, UploadClaim};
+use ridgeline_registry_client::{ChangeId, Expiry, Move, Statement, Terms, UploadClaim};
 use serde::{Deserialize, Serialize};
 
 /// A change on its way through the log. Whatever depends on the order of changes is checked again
@@ -60,6 +60,8 @@ pub(crate) enum Step {
     KeepChannel(Name),
     SetExpiry(Name, Option<u64>),
     Expire { of: (Name, Expiry), before: u64, names: Vec<Name> },
+    Publish(Stored, Terms),
+    ListFiles { upload: UploadId, statement: Statement, names: Vec<Name> },
 }
 
 /// Distinct names of one publisher, and the origins that gave good receipts for them, each with

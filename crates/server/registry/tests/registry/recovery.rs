@@ -103,7 +103,7 @@ async fn a_flipped_bit_in_the_logs_header_drops_no_entry_in_silence() {
 async fn a_ledger_of_a_format_that_was_never_released_is_refused_as_such() {
     let mut group = Group::start(1).await;
     group.crash([0]);
-    for (format, cause) in [(3, "never released"), (5, "a later version")] {
+    for (format, cause) in [(3, "never released"), (6, "a later version")] {
         state_file::write(&group.folder(0).join("ledger"), format, &()).unwrap();
         let error = group.try_start(0).unwrap_err().to_string();
         assert!(error.contains(cause), "{error}");

@@ -193,32 +193,34 @@ pub(super) fn has_files(row: &ChannelRow, kind: Kind) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use ridgeline_catalogue::Catalogue;
     use ridgeline_proof::testing::{TestKey, label, name};
     use ridgeline_proof::{Publisher, codec};
     use ridgeline_registry_client::limits::NAMES_MAX;
 
     use super::*;
     use crate::state::index::Index;
+    use crate::state::logs::Logs;
 
     #[test]
     fn at_level_0_names_that_are_gone_fill_the_page_as_in_version_0_2() {
         let folder = tempfile::tempdir().unwrap();
-        let catalogue = Catalogue::open_archive(&folder.path().join("catalogue")).unwrap();
+        let logs = Logs::open(folder.path()).unwrap();
         let model = TestKey::new("studio", 0).sign_file("/studio/f/stray", b"x").file;
         let gone = (0..NAMES_MAX).map(|at| name(&format!("/studio/f/old/{at:06}")));
         let bind = |name| Entry::Bind(Binding { name, ..Binding::clone(&model) });
         let bound = gone.clone().chain([model.name.clone()]).map(bind);
         let entries = bound.chain(gone.map(Entry::Retire));
-        catalogue.append(&Vec::from_iter(entries.map(|it| codec::encode(&it).into()))).unwrap();
-        let index = Index::open(&folder.path().join("index"), &catalogue).unwrap();
+        logs.catalogue
+            .append(&Vec::from_iter(entries.map(|it| codec::encode(&it).into())))
+            .unwrap();
+        let index = Index::open(&folder.path().join("index"), &logs).unwrap();
 
         let mut ledger = Ledger::default();
         let (studio, group) = (label("studio"), label("main"));
         let account = Publisher { name: studio, group, quota_bytes: 1, quota_names: 1, serial: 1 };
         ledger.set_publisher(account).unwrap();
         let row = ChannelRow { channel: name("/studio/f"), release: name("/studio/game") };
-        let names = Names::new(&catalogue, &index).unwrap();
+        let names = Names::new(&logs, &index).unwrap();
         check_channel(&ledger, &names, &row, Kind::Release, false).unwrap();
     }
 }

@@ -5,7 +5,7 @@ use std::io;
 
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{Binding, KeyId, Kind, Name};
-use ridgeline_registry_client::{Life, Refusal, Span, Usage};
+use ridgeline_registry_client::{Life, Refusal, Usage};
 
 use super::{Draft, Failure, Stage};
 use crate::limits::PLAIN_FOLDERS_KEPT;
@@ -169,7 +169,7 @@ impl Draft<'_> {
             let is_revoked = |key| self.ledger.tables.is_revoked(key);
             let is_part = folder.join(PARTS_FOLDER).is_ok_and(|parts| file.name.is_under(&parts))
                 || self.names.first(&file.name)? < first
-                || self.stage >= Stage::Vetted && self.was_bound(&file.name, first)?;
+                || self.stage >= Stage::Vetted && self.names.was_bound(&file.name, first)?;
             if is_part
                 && (self.stage == Stage::Foreseen || is_revoked(release) || !is_revoked(file.key))
             {
@@ -181,11 +181,6 @@ impl Draft<'_> {
             }
         }
         Ok(())
-    }
-
-    /// Whether a name stood for any content just before this position.
-    fn was_bound(&self, name: &Name, position: u64) -> io::Result<bool> {
-        Ok(!self.names.survey(&Span::One(name.clone()), 0..position, None)?.names.is_empty())
     }
 
     fn folder(&self, name: &Name) -> io::Result<Folder> {

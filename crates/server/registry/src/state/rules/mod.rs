@@ -1,5 +1,5 @@
 //! What each change does. A rule reads the state, edits a copy of the ledger and lists the entries
-//! to append. If it refuses, the copy and the list are dropped.
+//! and facts to append. If it refuses, the copy and the lists are dropped.
 //!
 //! Every replica must decide alike, also when it replays a log after an upgrade. So a rule never
 //! changes what it does with an action that a release has logged: it gets a new action, or the
@@ -13,6 +13,7 @@ mod expiry;
 mod first_version;
 mod holds;
 pub(crate) mod overtaken;
+mod publishes;
 pub(crate) mod unmarked;
 pub(crate) mod vetting;
 
@@ -20,7 +21,7 @@ use std::io;
 
 use ridgeline_proof::catalogue::{Act, Entry};
 use ridgeline_proof::{ChannelRow, KeyId, Label, codec};
-use ridgeline_registry_client::{Quota, Refusal};
+use ridgeline_registry_client::{Event, Fact, Quota, Refusal, Terms};
 
 pub(crate) use self::channels::{check_channel, check_names};
 pub(super) use self::claims::Reservation;
@@ -67,6 +68,7 @@ pub(super) struct Draft<'a> {
     stage: Stage,
     pub(super) ledger: Ledger,
     pub(super) entries: Vec<Entry>,
+    pub(super) facts: Vec<Fact>,
 }
 
 impl<'a> Draft<'a> {
@@ -95,7 +97,7 @@ impl<'a> Draft<'a> {
         stage: Stage,
     ) -> Result<Self, Failure> {
         let by = Act { key, unix_seconds: 0 };
-        let mut draft = Self { names, by, stage, ledger, entries: Vec::new() };
+        let mut draft = Self { names, by, stage, ledger, entries: Vec::new(), facts: Vec::new() };
         if !draft.ledger.has_done(id) {
             key.map_or(Ok(()), |key| draft.ledger.check_unrevoked(key))?;
             draft.act(action)?;
@@ -133,7 +135,11 @@ impl<'a> Draft<'a> {
 
     fn step(&mut self, step: Step) -> Result<(), Failure> {
         match step {
-            Step::Commit(stored) => self.commit(stored, false),
+            Step::Commit(stored) => self.publish(stored, Terms::default()),
+            Step::Publish(stored, terms) => self.publish(stored, terms),
+            Step::ListFiles { upload, statement, names } => {
+                self.list_files(upload, statement, &names)
+            }
             Step::SignAgain(stored) => self.commit(stored, true),
             Step::Claim(publisher, claim) => self.claim(publisher, claim),
             Step::Abort(publisher, uploads) => self.abort(publisher, uploads),
@@ -159,6 +165,14 @@ impl<'a> Draft<'a> {
         let length = codec::encode(&entry).len() as u64;
         self.ledger.balance_mut(publisher).history_bytes += length;
         self.entries.push(entry);
+        length
+    }
+
+    /// Lists a fact, and returns its length. Only the rules of level 2 may call this.
+    fn note(&mut self, event: Event) -> u64 {
+        let fact = Fact { catalogue_size: self.names.catalogue.size(), by: self.by, event };
+        let length = codec::encode(&fact).len() as u64;
+        self.facts.push(fact);
         length
     }
 

@@ -111,7 +111,8 @@ pub(crate) fn vet_withdrawal(
     wanted: &[Name],
 ) -> Result<(), Failure> {
     let (by, ledger) = (Act { key: None, unix_seconds: 0 }, ledger.clone());
-    let mut draft = Draft { names, by, stage: Stage::Vetted, ledger, entries: Vec::new() };
+    let mut draft =
+        Draft { names, by, stage: Stage::Vetted, ledger, entries: Vec::new(), facts: Vec::new() };
     match draft.withdraw(wanted.to_vec(), Withdrawal::Hold) {
         // Every other refusal is the log's to make.
         Err(Failure::Refused(other)) if !matches!(other, Refusal::PartOfRelease { .. }) => Ok(()),

@@ -1,0 +1,91 @@
+//! Facts: what the registry remembers and relays need not know.
+//!
+//! The catalogue goes to every relay, and older relays cannot read a new kind of entry. So whatever
+//! else must be kept for good goes in a second log, which only replicas hold.
+
+use std::ops::Range;
+
+use ridgeline_proof::Name;
+use ridgeline_proof::catalogue::Act;
+use serde::{Deserialize, Serialize};
+
+use crate::{Answer, Error, PublishId, Query, RegistryClient, Span, Statement};
+
+/// One line of the log of facts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fact {
+    /// The size of the catalogue just before the change that it is about.
+    pub catalogue_size: u64,
+    /// Who made that change, and when.
+    pub by: Act,
+    /// What happened.
+    pub event: Event,
+}
+
+/// What a fact says. The log stores a variant by its position, so new ones go at the end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Event {
+    /// A publish bound names, or listed some that were bound before.
+    Committed(Committed),
+}
+
+/// One commit of a publish.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Committed {
+    /// The same in all of the publish's commits.
+    pub publish: PublishId,
+    /// What the publisher said of it, if anything.
+    pub statement: Option<Statement>,
+    /// See [`crate::Terms::machine`].
+    pub machine: Option<u64>,
+    /// How many entries it appended to the catalogue.
+    pub entries: u64,
+    /// The names that it lists but an earlier publish bound, each by the position of its first
+    /// binding, in order.
+    pub listed: Vec<Range<u64>>,
+}
+
+/// A kind of fact that can be looked up by a name. The index stores a variant's number, so new ones
+/// go at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Topic {
+    /// [`Event::Committed`], by the name in its statement.
+    Commits,
+}
+
+impl Event {
+    /// Where the index files it. This must never change for an event that a release has logged.
+    pub fn filed_under(&self) -> Vec<(Topic, &Name)> {
+        match self {
+            Self::Committed(Committed { statement: Some(statement), .. }) => {
+                vec![(Topic::Commits, &statement.name)]
+            }
+            Self::Committed(_) => Vec::new(),
+        }
+    }
+}
+
+impl RegistryClient {
+    /// Visits the facts that are filed under the names of `span`, with their positions in the log of
+    /// facts: by name, and then oldest first.
+    pub async fn facts(
+        &self,
+        topic: Topic,
+        span: Span,
+        mut visit: impl FnMut(u64, Fact),
+    ) -> Result<(), Error> {
+        let mut after = None;
+        loop {
+            let query = Query::Facts { topic, span: span.clone(), after };
+            let Answer::Facts(page) = self.query(query).await? else {
+                return Err(Error::Unexpected);
+            };
+            let Some((position, last)) = page.last() else { return Ok(()) };
+            let filed = last.event.filed_under().into_iter().find(|(other, _)| *other == topic);
+            after = Some((filed.ok_or(Error::Unexpected)?.1.clone(), *position));
+            for (position, fact) in page {
+                visit(position, fact);
+            }
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! The two append-only logs of the state.
+
+use std::io::{self, ErrorKind};
+use std::path::Path;
+
+use ridgeline_catalogue::Catalogue;
+use ridgeline_proof::catalogue::Entry;
+use ridgeline_proof::codec;
+use ridgeline_registry_client::Fact;
+use serde::Serialize;
+
+use super::Ledger;
+
+/// The ledger has the head of each.
+pub(super) struct Logs {
+    /// What every node is sent.
+    pub(super) catalogue: Catalogue,
+    /// What only replicas hold. Each entry is a [`Fact`].
+    pub(super) facts: Catalogue,
+}
+
+impl Logs {
+    pub(super) const FOLDERS: [&str; 2] = ["catalogue", "facts"];
+
+    pub(super) fn open(folder: &Path) -> io::Result<Self> {
+        let [catalogue, facts] = Self::FOLDERS.map(|name| folder.join(name));
+        Ok(Self {
+            catalogue: Catalogue::open_archive(&catalogue)?,
+            facts: Catalogue::open_opaque_archive(&facts)?,
+        })
+    }
+
+    /// Drops what came after `ledger`.
+    pub(super) fn cut_back_to(&self, ledger: &Ledger) -> io::Result<()> {
+        self.catalogue.truncate(ledger.catalogue.size)?;
+        self.facts.truncate(ledger.sections.facts.size)?;
+        self.check_heads(ledger)
+    }
+
+    pub(super) fn check_heads(&self, ledger: &Ledger) -> io::Result<()> {
+        let mismatch = |log| {
+            Err(io::Error::new(ErrorKind::InvalidData, format!("{log} does not match the ledger")))
+        };
+        if self.catalogue.head() != ledger.catalogue {
+            return mismatch("the catalogue");
+        }
+        if self.facts.head() != ledger.sections.facts {
+            return mismatch("the log of facts");
+        }
+        Ok(())
+    }
+
+    /// Appends to both, and gives `ledger` the new heads.
+    pub(super) fn append(
+        &self,
+        entries: &[Entry],
+        facts: &[Fact],
+        ledger: &mut Ledger,
+    ) -> io::Result<()> {
+        if !entries.is_empty() {
+            append(&self.catalogue, entries)?;
+            ledger.catalogue = self.catalogue.head();
+        }
+        if !facts.is_empty() {
+            append(&self.facts, facts)?;
+            ledger.sections.facts = self.facts.head();
+        }
+        Ok(())
+    }
+
+    pub(super) fn sync(&self) -> io::Result<()> {
+        self.catalogue.sync()?;
+        self.facts.sync()
+    }
+
+    /// Compresses what a saved ledger covers.
+    pub(super) fn pack(&self, saved: &Ledger) -> io::Result<()> {
+        self.catalogue.pack(saved.catalogue.size)?;
+        self.facts.pack(saved.sections.facts.size)
+    }
+
+    pub(super) fn is_damaged(&self) -> bool {
+        self.catalogue.is_damaged() || self.facts.is_damaged()
+    }
+
+    pub(super) fn fact(&self, position: u64) -> io::Result<Fact> {
+        decode_fact(&self.facts.encoded(position)?)
+    }
+
+    /// How many of the first `size` facts a replica has for certain, if its catalogue has `entries`.
+    pub(super) fn facts_before(&self, entries: u64, size: u64) -> io::Result<u64> {
+        let mut unknown = 0..size;
+        while !unknown.is_empty() {
+            let middle = unknown.start.midpoint(unknown.end);
+            if self.fact(middle)?.catalogue_size < entries {
+                unknown.start = middle + 1;
+            } else {
+                unknown.end = middle;
+            }
+        }
+        Ok(unknown.start)
+    }
+}
+
+pub(super) fn decode_fact(encoded: &[u8]) -> io::Result<Fact> {
+    codec::decode(encoded).map_err(|_| io::Error::other("a fact is from a later version"))
+}
+
+fn append(log: &Catalogue, values: &[impl Serialize]) -> io::Result<()> {
+    log.append(&Vec::from_iter(values.iter().map(|value| codec::encode(value).into())))
+}

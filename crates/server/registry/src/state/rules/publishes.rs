@@ -1,0 +1,75 @@
+//! Recording what each publish bound, and what it lists.
+
+use std::ops::Range;
+
+use ridgeline_proof::{Name, UploadId};
+use ridgeline_registry_client::{Committed, Event, PublishId, Refusal, Statement, Terms};
+
+use super::{Draft, Failure};
+use crate::state::proposal::Stored;
+use crate::state::records::merged;
+
+impl Draft<'_> {
+    /// Every commit but one that only signs names again comes through here.
+    pub(super) fn publish(&mut self, stored: Stored, terms: Terms) -> Result<(), Failure> {
+        if self.ledger.level() < 2 {
+            return self.commit(stored, false);
+        }
+        let mut listed = Vec::new();
+        if let Some(statement) = &terms.statement {
+            for binding in stored.bindings.iter().filter(|file| file.name != statement.name) {
+                listed.extend(self.first_binding(&binding.name)?);
+            }
+        }
+        let upload = stored.upload;
+        self.commit(stored, false)?;
+        self.record(upload, terms, listed)
+    }
+
+    pub(super) fn list_files(
+        &mut self,
+        upload: UploadId,
+        statement: Statement,
+        names: &[Name],
+    ) -> Result<(), Failure> {
+        let mut listed = Vec::new();
+        for name in names {
+            let unknown = || Refusal::UnknownName(name.clone());
+            listed.push(self.first_binding(name)?.ok_or_else(unknown)?);
+        }
+        self.record(upload, Terms { statement: Some(statement), ..Terms::default() }, listed)
+    }
+
+    fn first_binding(&self, name: &Name) -> Result<Option<Range<u64>>, Failure> {
+        if self.names.find(name)?.is_none() {
+            return Ok(None);
+        }
+        let first = self.names.first(name)?;
+        Ok(Some(first..first + 1))
+    }
+
+    fn record(
+        &mut self,
+        upload: UploadId,
+        terms: Terms,
+        listed: Vec<Range<u64>>,
+    ) -> Result<(), Failure> {
+        let entries = self.entries.len() as u64;
+        if entries == 0 && listed.is_empty() {
+            return Ok(());
+        }
+        let publish = PublishId::new(upload, self.by.key.ok_or(Refusal::Forbidden)?);
+        let Terms { statement, machine, .. } = terms;
+        let publisher = statement.as_ref().map(|statement| statement.name.publisher());
+        let commit = Committed { publish, statement, machine, entries, listed: merged(listed) };
+        let length = self.note(Event::Committed(commit));
+        // A fact with no statement is shorter than any binding, and those are counted.
+        if let Some(publisher) = publisher {
+            if entries == 0 {
+                self.check_history(&publisher)?;
+            }
+            self.ledger.balance_mut(&publisher).history_bytes += length;
+        }
+        Ok(())
+    }
+}
