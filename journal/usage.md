@@ -17,6 +17,8 @@ thread finds each file's release, since that may read the disk.
 
 ## Downloads
 
+This now holds only for plain HTTP and older launchers. Others [report their downloads](data-port-level-2.md).
+
 Bytes over a release's size says little, since an update may fetch a thousandth of it. But every install
 fetches the manifest or exactly one delta, so bytes over the length of those is the number of players.
 This at first counted two for each `get` of a release, which showed that `get` fetched the manifest twice.

@@ -1,5 +1,7 @@
 # An honest core was shunned after a name was purged and published again
 
+Overtaken by [level 2 of the data port](../data-port-level-2.md), where the ask states its binding.
+
 **How it showed.** The same content is then in other trees, under the same key. A core that had yet to hear sent the old tree's proof, or an
 edge that had yet to hear got the new one. The edge closed the link, moved all its other fetches, and shunned the core. `RidgelineParentShunned` then paged the operator
 about a forgery.

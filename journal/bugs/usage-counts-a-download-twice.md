@@ -1,5 +1,7 @@
 # `usage` counts one download as two or three
 
+Overtaken by [level 2 of the data port](../data-port-level-2.md), where players report their downloads.
+
 **Shows:** one update by a delta of 2 kB counts as 2 downloads, one `get` of a secret file as 2, and one of a secret release as 3. The bytes are right.
 
 **Cause:** a download is a manifest's or delta's bytes over its size. The client read the first segment for its header, and then read the file, so one

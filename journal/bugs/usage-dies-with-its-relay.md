@@ -4,8 +4,9 @@
 
 **Cause:** a relay keeps its counts in memory until it has reported them, which takes about 2 s.
 
-**Still open, and no fix was tried.** A relay would have to write each count to its disk before it sends the bytes.
+**A limit, and no longer counted as a bug.** A relay would have to sync each count to its disk before it sends the bytes, which costs
+far more than the figure is worth.
 
-**Test:** `usage_counts_what_an_edge_served_just_before_it_died` is expected to fail, unless a report happens to leave in time.
+**Test:** `a_killed_relay_loses_only_what_it_had_yet_to_pass_on`.
 
 Found by: a review of the manual.

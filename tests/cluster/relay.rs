@@ -140,51 +140,47 @@ fn no_parent_is_shunned_for_being_ahead_or_behind_when_a_name_gets_other_trees()
     }
 }
 
-/// To the edge, the core that invents roots is just like one that has yet to hear of the retire.
+/// A parent that is behind says so, so a name's past gives a forger no cover.
 #[cfg(feature = "planted-bugs")]
 #[test]
-fn other_trees_of_a_name_that_just_came_back_are_no_forgery_even_after_a_restart() {
+fn an_invented_root_is_a_forgery_even_of_a_name_that_just_came_back() {
     let mut overlay =
         start(|plan| plan.tweaks.push(Tweak::env("core-0", "RIDGELINE_LAB", "invent-roots")));
     // A core that was still starting would be passed over.
     overlay.revive("edge-0");
-    for (seed, restarts) in [(1, false), (2, true)] {
-        let (name, bytes) = (format!("/studio/{seed}"), noise(seed, 12 * MIB));
-        overlay.publish(&name, &bytes);
-        overlay.line(&format!("retire {name} --now")).succeeds();
-        overlay.publish(&name, &bytes);
-        // A denial waits for all entries.
-        assert_eq!(overlay.curl("edge-0", "/studio/absent", &[]).0, 404);
-        if restarts {
-            // A killed edge hears again what it had not synced, which it does every 5 s.
-            std::thread::sleep(Duration::from_secs(6));
-            overlay.revive("edge-0");
-        }
-        assert!(overlay.curl("edge-0", &name, &[]) == (200, bytes));
-        assert!(count(&overlay, "edge-0", "relay_drops") > 0);
-        assert_eq!(count(&overlay, "edge-0", "relay_shuns"), 0, "{restarts}");
-    }
-}
-
-/// The core that invents roots again stands for one that has yet to hear of the changes.
-#[cfg(feature = "planted-bugs")]
-#[test]
-#[should_panic(expected = "known issue: no withdrawal shows that the trees changed")]
-fn former_trees_are_no_forgery_when_a_name_has_just_come_back_to_its_first_key() {
-    let mut overlay =
-        start(|plan| plan.tweaks.push(Tweak::env("core-0", "RIDGELINE_LAB", "invent-roots")));
-    overlay.revive("edge-0");
-    let (name, bytes) = ("/studio/patch", noise(1, 12 * MIB));
+    let name = "/studio/patch";
+    let bytes = noise(1, 12 * MIB);
     overlay.publish(name, &bytes);
-    let second = overlay.line("key add studio").succeeds()["key_id"].take();
-    assert_eq!(overlay.line("key resign --all").succeeds()["resigned"], 1);
-    overlay.line(&format!("key revoke {}", second.as_str().unwrap())).succeeds();
-    // With that key revoked, this publish may bring other trees.
+    overlay.line(&format!("retire {name} --now")).succeeds();
     overlay.publish(name, &bytes);
+    // A denial waits for all entries.
     assert_eq!(overlay.curl("edge-0", "/studio/absent", &[]).0, 404);
     assert!(overlay.curl("edge-0", name, &[]) == (200, bytes));
-    let shuns = count(&overlay, "edge-0", "relay_shuns");
-    assert_eq!(shuns, 0, "known issue: no withdrawal shows that the trees changed");
+    assert!(count(&overlay, "edge-0", "relay_shuns") > 0);
+}
+
+/// The second core has more origins than every worker stays connected to.
+#[test]
+fn an_idle_core_says_when_its_origins_are_frozen_and_when_they_are_back() {
+    for origins in [1, 9] {
+        let overlay = start(|plan| (plan.origins, plan.cores) = (origins, 1));
+        let origins = Vec::from_iter((0..origins).map(|number| format!("origin-{number}")));
+        let admin = overlay.node("core-0").unwrap().admin;
+        let says = |words: &str| {
+            let mut stream = TcpStream::connect(admin).unwrap();
+            let mut page = String::new();
+            write!(stream, "GET /healthz HTTP/1.1\r\nHost: core\r\nConnection: close\r\n\r\n")
+                .unwrap();
+            stream.read_to_string(&mut page).unwrap();
+            page.contains(words)
+        };
+        let fault = "a whole group of origins cannot be reached";
+        eventually("it is connected", || count(&overlay, "core-0", "relay_lost_parents") == 0);
+        origins.iter().for_each(|origin| overlay.pause(origin).unwrap());
+        eventually("it says so", || says(fault));
+        origins.iter().for_each(|origin| overlay.resume(origin).unwrap());
+        eventually("it is well again", || !says(fault));
+    }
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -187,36 +187,68 @@ fn one_update_by_a_small_delta_or_get_of_a_secret_release_is_one_download() {
     assert!(counted().iter().all(|it| *it < 1.5), "one download counts as {:?}", counted());
 }
 
+/// A relay that dies takes its last seconds with it, and no more. Nothing is counted twice.
 #[test]
-fn usage_counts_what_an_edge_served_just_before_it_died() {
+fn a_killed_relay_loses_only_what_it_had_yet_to_pass_on() {
     let mut overlay =
         Overlay::start_with(|it| (it.registries, it.origins, it.cores, it.edges) = (1, 1, 1, 1));
-    let names = ["/studio/before", "/studio/after"];
-    names.iter().for_each(|name| overlay.publish(name, &noise(1, 100_000)));
-    assert_eq!(overlay.curl("edge-0", names[0], &[]).0, 200);
-    overlay.kill("edge-0").unwrap();
-    overlay.revive("edge-0");
-    assert_eq!(overlay.curl("edge-0", names[1], &[]).0, 200);
-    let bytes = |name| of(&usage(&overlay, "studio")[0], name).0;
-    eventually("its next process has reported", || bytes(names[1]) > 0.0);
-    ridgeline_proof::testing::may_fail("known issue: counts die with their edge", || {
-        assert_eq!(bytes(names[0]), 100_000.0, "known issue: counts die with their edge");
-    });
+    let bytes = |overlay: &Overlay, name: &str| of(&usage(overlay, "studio")[0], name).0;
+    for relay in ["edge-0", "core-0"] {
+        let [before, last, after] = ["before", "last", "after"].map(|when| {
+            let name = format!("/studio/{relay}/{when}");
+            overlay.publish(&name, &noise(1, 100_000));
+            name
+        });
+        // No later traffic and no orderly stop is needed for these to be passed on.
+        assert_eq!(overlay.curl("edge-0", &before, &[]).0, 200);
+        eventually("it is passed on", || bytes(&overlay, &before) > 0.0);
+        assert_eq!(overlay.curl("edge-0", &last, &[]).0, 200);
+        overlay.kill(relay).unwrap();
+        overlay.revive(relay);
+        eventually("it serves again", || overlay.curl("edge-0", &after, &[]).0 == 200);
+        eventually("later figures have come", || bytes(&overlay, &after) > 0.0);
+        assert_eq!(bytes(&overlay, &before), 100_000.0, "{relay}");
+        assert!(bytes(&overlay, &last) <= 100_000.0, "{relay}");
+        assert_eq!(bytes(&overlay, &after), 100_000.0, "{relay}");
+    }
 }
 
 #[test]
-fn one_get_of_a_public_release_with_a_needless_secret_is_one_download() {
-    let overlay = Overlay::start();
-    fs::create_dir(overlay.path("build")).unwrap();
-    fs::write(overlay.path("build/game"), noise(1, 100_000)).unwrap();
+fn only_a_call_that_brings_a_release_is_a_download_and_it_is_one() {
+    let overlay = Overlay::start_with(|it| (it.registries, it.cores, it.edges) = (1, 1, 1));
     overlay.line("secret new one").succeeds();
-    overlay.line("publish build /studio/1").succeeds();
-    overlay.line("get /studio/1 -o copy --secret one").succeeds();
-    let counted = || of(&usage(&overlay, "studio")[0], "/studio/1");
-    eventually("its blocks, which came last, are counted", || counted().0 >= 100_000.0);
-    // Another edge may report later.
-    std::thread::sleep(std::time::Duration::from_secs(5));
-    ridgeline_proof::testing::may_fail("known issue: one download counts as", || {
-        assert!(counted().1 < 1.5, "known issue: one download counts as {}", counted().1);
-    });
+    fs::create_dir(overlay.path("build")).unwrap();
+    // Enough files for a manifest of which an update fetches only a part.
+    for file in 0..1500 {
+        fs::write(overlay.path(&format!("build/{file}")), noise(file, 100)).unwrap();
+    }
+    let mut marks = 0;
+    let mut downloads = |release: &str, lines: &[&str]| {
+        lines.iter().for_each(|line| drop(overlay.line(line).succeeds()));
+        // The edge reports in order, so this figure comes last.
+        marks += 1;
+        let mark = format!("/studio/mark-{marks}");
+        overlay.publish(&mark, b"mark");
+        overlay.get(&mark, &[]).unwrap();
+        eventually("a later figure has come", || of(&usage(&overlay, "")[0], &mark).0 > 0.0);
+        of(&usage(&overlay, "")[0], release).1
+    };
+    let update = "update /studio/stable game";
+    let dry_run = "update /studio/stable game --dry-run";
+    let publish = "publish build /studio/1 --channel /studio/stable";
+    let looks = [publish, dry_run, dry_run, "get /studio/1 -o start --range 0-99999"];
+    assert_eq!(downloads("/studio/1", &looks), 0.0);
+    assert_eq!(downloads("/studio/1", &[update, update, "verify game"]), 1.0);
+    fs::remove_file(overlay.path("game/7")).unwrap();
+    assert_eq!(downloads("/studio/1", &[update]), 1.0, "a repair is no download");
+    assert_eq!(downloads("/studio/1", &["get /studio/1 -o copy --secret one"]), 2.0);
+
+    fs::write(overlay.path("build/0"), "patched").unwrap();
+    let publish = ["publish build /studio/2", "channel set /studio/stable /studio/2"];
+    assert_eq!(downloads("/studio/2", &publish), 0.0);
+    assert_eq!(downloads("/studio/2", &["update /studio/stable game --download-only"]), 0.0);
+    assert_eq!(downloads("/studio/2", &[update]), 1.0);
+
+    assert_eq!(overlay.curl("edge-0", "/studio/2", &[]).0, 200);
+    assert_eq!(downloads("/studio/2", &[]), 2.0, "plain HTTP counts by the manifest");
 }

@@ -17,7 +17,7 @@ use ridgeline_relay::{
     Cache, Claim, Metrics, Roots, Run, Settings, Store, Unverified, Wait, read_stored,
 };
 use ridgeline_wire::frame::{Header, Kind};
-use ridgeline_wire::{Refusal, Span};
+use ridgeline_wire::{BindingTag, Refusal, Span};
 
 use crate::lies::flip;
 use crate::network::{Event, Network, Process, Request};
@@ -65,6 +65,8 @@ struct Wish {
     waiter: Waiter,
     file: Arc<BoundFile>,
     span: Span,
+    /// The asker has another binding.
+    is_stale: bool,
     run: Weak<Run>,
     /// A run that is in no cache.
     _own: Option<Arc<Run>>,
@@ -113,12 +115,13 @@ impl Content {
         &mut self,
         lease: &Lease,
         registry: &Registry,
-        (name, span): (NameId, Span),
+        (name, span, binding): (NameId, Span, Option<BindingTag>),
         waiter: Waiter,
     ) {
         let sequence = lease.view().map_or(0, |view| view.bulletin.sequence);
         let file = registry.edition(CAST.publisher_of(&name), sequence).file.clone();
-        self.wishes.push(Wish { waiter, file, span, run: Weak::new(), _own: None });
+        let is_stale = binding.is_some_and(|tag| tag != BindingTag::of(&file, span.run()));
+        self.wishes.push(Wish { waiter, file, span, is_stale, run: Weak::new(), _own: None });
     }
 
     pub fn cancel(&mut self, waiter: Waiter) {
@@ -166,8 +169,6 @@ impl Content {
         while let Some(event) = self.fetcher.poll_event() {
             match event {
                 fetch::Event::Fetched(claim, _) => keep(node, &claim, deeds),
-                // No name gets other trees here.
-                fetch::Event::Disputed(dispute) => self.fetcher.settle(node.now, dispute, true),
                 fetch::Event::Output(_) => {}
             }
         }
@@ -191,6 +192,9 @@ impl Content {
     }
 
     fn poll(&mut self, now: Time, wish: &mut Wish) -> Result<Option<Given>, Refusal> {
+        if wish.is_stale {
+            return Err(Refusal::Stale);
+        }
         let (indexes, number) = (wish.span.indexes(), wish.span.run());
         let known = wish.run.upgrade().filter(|run| !run.is_discarded());
         let is_new = known.is_none();

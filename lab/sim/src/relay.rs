@@ -10,7 +10,7 @@ use ridgeline_proof::{KeyId, NameId, Time};
 use ridgeline_relay::limits::TICK;
 use ridgeline_wire::follow::{Elsewhere, Round, RoundRequest};
 use ridgeline_wire::frame::{self, Header};
-use ridgeline_wire::{Ask, Refusal, Span};
+use ridgeline_wire::{Ask, Refusal};
 
 use crate::content::{Content, Given, Node, StoredRuns, Waiter};
 use crate::lies::Liar;
@@ -79,12 +79,12 @@ pub struct Relay {
 }
 
 /// The requests in `bytes`: the id of each, and what it asks for unless it cancels.
-pub fn requests(bytes: &[u8]) -> impl Iterator<Item = (u32, Option<(NameId, Span)>)> + use<> {
+pub fn requests(bytes: &[u8]) -> impl Iterator<Item = (u32, Option<Ask>)> + use<> {
     let mut bytes = BytesMut::from(bytes);
     std::iter::from_fn(move || {
         match frame::Request::decode(&mut bytes).expect("a relay made them")? {
-            frame::Request::Ask(id, Ask::Run { name, span }) => Some((id, Some((name, span)))),
-            frame::Request::Ask(id, _) | frame::Request::Cancel(id) => Some((id, None)),
+            frame::Request::Ask(id, ask) => Some((id, Some(ask))),
+            frame::Request::Cancel(id) => Some((id, None)),
             other => unreachable!("no relay sends {other:?}"),
         }
     })
@@ -136,14 +136,21 @@ impl Relay {
             Request::Asks { connection, is_first, bytes } => {
                 if is_first {
                     self.accepted.insert(connection);
-                    self.frames(network, from, connection, Some(Header::ALIVE.encode().into()));
+                    self.frames(
+                        network,
+                        from,
+                        connection,
+                        Some(Header::greeting().encode().into()),
+                    );
                 } else if !self.accepted.contains(&connection) {
                     return self.frames(network, from, connection, None);
                 }
                 for (id, ask) in requests(&bytes) {
                     let (waiter, liar) =
                         (Waiter::Child(from, connection, id), self.machine.liar.as_ref());
-                    match (ask, ask.and_then(|ask| liar?.answer(id, ask, &mut network.random))) {
+                    let ask = ask.and_then(|ask| ask.as_run());
+                    let lie = |(name, span, _)| liar?.answer(id, (name, span), &mut network.random);
+                    match (ask, ask.and_then(lie)) {
                         (_, Some(lie)) => self.frames(network, from, connection, Some(lie)),
                         (Some(ask), None) => {
                             self.content.want(&self.rounds.lease, registry, ask, waiter)

@@ -114,8 +114,8 @@ impl<'a> World<'a> {
                 Reply::Round(attempt, Some(self.registry.round(node, &request)))
             }
             Request::Asks { connection, bytes, .. } => {
-                let answer = |(id, ask): (u32, Option<(_, Span)>)| {
-                    let (name, span) = ask?;
+                let answer = |(id, ask): (u32, Option<ridgeline_wire::Ask>)| {
+                    let (name, span, _) = ask?.as_run()?;
                     Some(
                         self.registry
                             .edition(CAST.publisher_of(&name), u64::MAX)
@@ -182,7 +182,13 @@ impl<'a> World<'a> {
             relay.rounds.hurry(ridgeline_follower::Scope::Full);
         }
         self.asks.insert(number, Ask { edge, at });
-        relay.content.want(&relay.rounds.lease, &self.registry, ask, Waiter::Player(number));
+        let (name, span) = ask;
+        relay.content.want(
+            &relay.rounds.lease,
+            &self.registry,
+            (name, span, None),
+            Waiter::Player(number),
+        );
         self.drive(edge)
     }
 

@@ -12,7 +12,7 @@ use crate::edges::Edges;
 use crate::effort::Effort;
 use crate::inquiry::{Bulletins, Question, lease_clock};
 use crate::keys::Keys;
-use crate::limits::{HEAD_START_SEGMENTS, SHORTCUT_WAIT_MAX};
+use crate::limits::{HEAD_START_SEGMENTS, NOTICE_WAIT_MAX, SHORTCUT_WAIT_MAX};
 use crate::withdrawals::Withdrawals;
 use crate::{Config, Error, File, Reader};
 
@@ -192,6 +192,18 @@ impl Client {
         let found = found.await;
         self.0.learn_edges().finish().await;
         found
+    }
+
+    /// Tells an edge that `release` has been downloaded, for its publisher's `usage`. Installs call it
+    /// themselves. It is tried once and briefly, since a second try could count twice.
+    pub async fn count_download(&self, release: &Name) {
+        let notify = async {
+            let link = Effort::new(&self.0).link().await.ok()?;
+            link.ask(Ask::Downloaded { release: release.id() }).part().await.ok()
+        };
+        if !matches!(tokio::time::timeout(NOTICE_WAIT_MAX, notify).await, Ok(Some(_))) {
+            tracing::debug!("no edge has confirmed that it counted the download of {release}");
+        }
     }
 
     /// Changes [`Config::region`] for what is asked from now on.

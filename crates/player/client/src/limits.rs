@@ -44,6 +44,9 @@ pub const READER_ASKS_MAX: usize = 256;
 /// How long a delta is waited for at edges that are behind with their catalogues. Past it, the update does without.
 pub const SHORTCUT_WAIT_MAX: Duration = Duration::from_secs(5);
 
+/// How long a finished download waits for an edge to count it. Past it, it may go uncounted.
+pub const NOTICE_WAIT_MAX: Duration = Duration::from_secs(2);
+
 /// Segments asked for beside a binding, before the file's length is known: one run.
 pub const HEAD_START_SEGMENTS: u32 = 64;
 

@@ -67,7 +67,14 @@ impl Request {
                 (release.ok_or_else(|| Error::NotInstalled(options.folder.clone()))?, None)
             }
         };
-        Call { options, site, release, channel, mode }.run(watcher).await
+        let client = options.client.clone();
+        let is_download = matches!(mode, Mode::Update | Mode::Download)
+            && !is_installed(&options.folder, &release).await;
+        let outcome = Call { options, site, release, channel, mode }.run(watcher).await?;
+        if is_download && outcome.changed.len() + outcome.removed.len() > 0 {
+            client.count_download(&outcome.release).await;
+        }
+        Ok(outcome)
     }
 }
 
@@ -93,6 +100,11 @@ async fn say_if_mixed(folder: &Path, error: Error) -> Error {
         (error, Ok(record)) if record.is_unfinished() => Error::Unfinished(Box::new(error)),
         (error, _) => error,
     }
+}
+
+async fn is_installed(folder: &Path, release: &Name) -> bool {
+    let record = read_record(folder).await;
+    record.is_ok_and(|record| !record.is_unfinished() && record.release.as_ref() == Some(release))
 }
 
 async fn read_record(folder: &Path) -> Result<Record, Error> {

@@ -106,6 +106,7 @@ impl SecretFile {
         let runs = route(self.release.manifest(), Packing::Chunks, touched, &|_| false);
         Ok(SecretReader {
             file: self,
+            ends_download: self.release.manifest().layout().single_file && self.is_whole(&range),
             range,
             blocks: self.release.sources(runs)?.into(),
             current: None,
@@ -156,6 +157,7 @@ impl SecretFile {
             range.start = hasher.count();
         }
         let (mut reader, mut file) = (self.read(range)?, part.file());
+        reader.ends_download = is_whole && self.release.manifest().layout().single_file;
         file.set_len(hasher.count())
             .and_then(|()| file.seek(SeekFrom::End(0)))
             .map_err(at(path))?;
@@ -197,6 +199,8 @@ pub struct SecretReader<'a> {
     stored: Vec<u8>,
     /// Bytes have failed their check, and those after them must not be taken for the next.
     is_spoilt: bool,
+    /// Whether its end completes a download of the release, which has yet to be counted.
+    ends_download: bool,
 }
 
 impl SecretReader<'_> {
@@ -220,7 +224,12 @@ impl SecretReader<'_> {
                 jobs.pop_front();
                 return Ok(Some(bytes));
             }
-            let Some(block) = self.blocks.pop_front() else { return Ok(None) };
+            let Some(block) = self.blocks.pop_front() else {
+                if std::mem::take(&mut self.ends_download) {
+                    release.fetcher.client().count_download(release.name()).await;
+                }
+                return Ok(None);
+            };
             let stream = release.fetcher.stream(block.origin.clone(), block.ranges().collect());
             self.current = Some((stream, block.jobs.into()));
         }

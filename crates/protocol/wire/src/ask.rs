@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
-use ridgeline_proof::{Hash, Invalid, KeyId, NameId};
+use ridgeline_proof::{BoundFile, Hash, Invalid, KeyId, NameId};
 
 /// The longest record.
 pub const RECORD_BYTES_MAX: usize = SEGMENT_BYTES;
@@ -56,6 +56,30 @@ impl Span {
     pub fn within(self, segments: u32) -> Option<Self> {
         (self.first < segments)
             .then(|| Self::starting(self.first..self.indexes().end.min(segments)))
+    }
+
+    fn decode(from: &mut impl Buf) -> Result<Self, Invalid> {
+        let first = u32::from_be_bytes(take(from)?);
+        let [count] = take(from)?;
+        let span = Self::starting(first..first.saturating_add(count.into()));
+        if span.count == count { Ok(span) } else { Err(Invalid::Malformed) }
+    }
+}
+
+/// Stands for all that the proof of one run depends on: the file, its key, and the run's place in its
+/// trees. Two bindings of a name that have the same tag for a run have the same proof of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct BindingTag(pub [u8; 16]);
+
+impl BindingTag {
+    /// The tag of run `run` of `file`.
+    pub fn of(file: &BoundFile, run: u32) -> Self {
+        let mut facts = [&file.file_id().0[..], &file.key.0].concat();
+        for stretch in file.stretches(run) {
+            facts.extend(stretch.tree.root.0);
+            facts.extend(stretch.leaves.start.to_be_bytes());
+        }
+        Self(*Hash::of(&facts).0.first_chunk().expect("a hash has 32 bytes"))
     }
 }
 
@@ -132,14 +156,44 @@ pub enum Ask {
         /// The binding's place in the catalogue.
         position: u64,
     },
+    /// [`Ask::Run`], from a child that says which binding it has. A parent with another answers
+    /// [`Refusal::Stale`], so a proof that does not fit is a forgery. From level 2.
+    RunOf {
+        /// The file.
+        name: NameId,
+        /// As for a run.
+        span: Span,
+        /// The child's binding.
+        binding: BindingTag,
+    },
+    /// A player's notice that it has finished downloading a release, for `usage`. The answer is an
+    /// empty record. From level 2.
+    Downloaded {
+        /// The release.
+        release: NameId,
+    },
 }
 
 impl Ask {
     /// The kind of [`Ask::Gap`]. Like all from here on, it has a length before its fields.
-    pub(crate) const GAP: u8 = 6;
+    const GAP: u8 = 6;
+    const RUN_OF: u8 = 7;
+    const DOWNLOADED: u8 = 8;
+
+    /// The first kind that this build does not know.
+    pub(crate) const KINDS: u8 = 9;
 
     /// The longest encoding.
     pub const ENCODED_BYTES_MAX: usize = 65;
+
+    /// The file, the segments and the binding that the asker expects, if it is an ask for a run.
+    pub fn as_run(&self) -> Option<(NameId, Span, Option<BindingTag>)> {
+        match *self {
+            Self::Run { name, span } => Some((name, span, None)),
+            Self::RunOf { name, span, binding } => Some((name, span, Some(binding))),
+            _ => None,
+        }
+    }
 
     /// Whether it is the newer form of another ask. It has that one's encoding, after a mark that
     /// relays of level 0 skip, so it can be sent before the relay's level is known.
@@ -177,21 +231,18 @@ impl Ask {
             Self::Channel { channel, table } => put(4, &[&channel.0, &table.0]),
             Self::Members { table, page } => put(5, &[&table.0, &page.to_be_bytes()]),
             Self::Gap { position } => put(Self::GAP, &[&[8], &position.to_be_bytes()]),
+            Self::RunOf { name, span, binding } => {
+                let first = span.first.to_be_bytes();
+                put(Self::RUN_OF, &[&[53], &name.0, &first, &[span.count], &binding.0]);
+            }
+            Self::Downloaded { release } => put(Self::DOWNLOADED, &[&[32], &release.0]),
         }
     }
 
     /// Takes one ask off the front of `from`.
     pub fn decode(from: &mut impl Buf) -> Result<Self, Invalid> {
         Ok(match take(from)? {
-            [0] => {
-                let (name, first) = (NameId(take(from)?), u32::from_be_bytes(take(from)?));
-                let [count] = take(from)?;
-                let span = Span::starting(first..first.saturating_add(count.into()));
-                if span.count != count {
-                    return Err(Invalid::Malformed);
-                }
-                Self::Run { name, span }
-            }
+            [0] => Self::Run { name: NameId(take(from)?), span: Span::decode(from)? },
             [1] => Self::Binding {
                 name: NameId(take(from)?),
                 catalogue_size: u64::from_be_bytes(take(from)?),
@@ -205,6 +256,14 @@ impl Ask {
             }
             [Self::GAP] if take(from)? == [8] => {
                 Self::Gap { position: u64::from_be_bytes(take(from)?) }
+            }
+            [Self::RUN_OF] if take(from)? == [53] => Self::RunOf {
+                name: NameId(take(from)?),
+                span: Span::decode(from)?,
+                binding: BindingTag(take(from)?),
+            },
+            [Self::DOWNLOADED] if take(from)? == [32] => {
+                Self::Downloaded { release: NameId(take(from)?) }
             }
             _ => return Err(Invalid::Malformed),
         })
@@ -242,7 +301,8 @@ pub enum Refusal {
     /// The file has no such segment, or the binding no such page.
     #[error("past the end")]
     PastEnd = 3,
-    /// The asker's bulletin is too old to prove the answer against: get a new one and ask again.
+    /// The asker's bulletin is too old to prove the answer against: get a new one and ask again. To a
+    /// child, it means that one of the two has yet to hear of the name's latest binding.
     #[error("the bulletin is out of date")]
     Stale = 4,
     /// A table is full or the relay is catching up: ask again shortly.

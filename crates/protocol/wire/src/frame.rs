@@ -6,7 +6,7 @@
 //! refusal with the id [`CONNECTION`], after which it closes.
 //!
 //! The protocol grows by [`LEVEL`]s. An asker states its own after the hello, and a relay answers
-//! with [`Header::greeting`]. Neither sends what the other's level lacks.
+//! with [`Header::greeting`]. Neither relies on what the other's level lacks.
 
 use std::time::Duration;
 
@@ -50,7 +50,14 @@ pub const HEADER_BYTES: usize = 8;
 ///
 /// From level 1 on, a relay refuses an ask of an unknown kind as [`Refusal::Unavailable`]. An asker
 /// reads an unknown refusal as that too, and a frame of an unknown kind as a sign of life.
-pub const LEVEL: u8 = 1;
+pub const LEVEL: u8 = 2;
+
+/// From this level on, a parent takes [`Ask::RunOf`], and sends an idle child a sign of life every
+/// [`HEARTBEAT_EVERY`]. A player sends [`Ask::Downloaded`], so its reads of a manifest are no downloads.
+pub const LEVEL_2: u8 = 2;
+
+/// See [`LEVEL_2`].
+pub const HEARTBEAT_EVERY: Duration = Duration::from_secs(1);
 
 /// Ids from here up are never an ask's. To "cancel" one is to send a note, which level 0 skips.
 pub const NOTES: u32 = 0xffff_fe00;
@@ -62,7 +69,7 @@ const MARK: u32 = NOTES;
 const LEVELS: u32 = 0xffff_ff00;
 
 /// Asks of these kinds are unknown here, and have a length (1) before their fields, so that they can be skipped.
-const LATER_KINDS: std::ops::Range<u8> = Ask::GAP + 1..CANCEL;
+const LATER_KINDS: std::ops::Range<u8> = Ask::KINDS..CANCEL;
 
 const CANCEL: u8 = 0xff;
 const LAST: u8 = 0x80;
@@ -262,7 +269,24 @@ mod tests {
     use ridgeline_proof::NameId;
 
     use super::*;
-    use crate::Span;
+    use crate::{BindingTag, Span};
+
+    const DOWNLOADED: Ask = Ask::Downloaded { release: NameId([7; 32]) };
+
+    fn run_of() -> Ask {
+        let binding = BindingTag([9; 16]);
+        Ask::RunOf { name: NameId([7; 32]), span: Span::starting(3..9), binding }
+    }
+
+    #[test]
+    fn the_asks_of_level_2_state_their_length_so_that_level_1_can_skip_them() {
+        for ask in [run_of(), DOWNLOADED] {
+            let mut bytes = Vec::new();
+            ask.encode(&mut bytes);
+            assert_eq!(usize::from(bytes[1]), bytes.len() - 2, "{ask:?}");
+            assert!(bytes.len() <= Ask::ENCODED_BYTES_MAX);
+        }
+    }
 
     #[test]
     fn requests_survive_being_split_anywhere() {
@@ -274,6 +298,8 @@ mod tests {
             Request::Cancel(1),
             Request::Unknown(2),
             Request::Ask(3, entry),
+            Request::Ask(4, run_of()),
+            Request::Ask(5, DOWNLOADED),
         ];
         let mut bytes = Vec::new();
         encode_hello(b"ticket", &mut bytes);

@@ -11,7 +11,8 @@ mod path;
 pub mod served;
 
 pub use ask::{
-    Ask, BINDING_PAGE_BYTES, MEMBERS_PER_PAGE, RECORD_BYTES_MAX, Refusal, Reply, STRIPE_RUNS, Span,
+    Ask, BINDING_PAGE_BYTES, BindingTag, MEMBERS_PER_PAGE, RECORD_BYTES_MAX, Refusal, Reply,
+    STRIPE_RUNS, Span,
 };
 pub use asker::{Answer, Priority, Waiter};
-pub use path::{ASK_PATH, Splitter};
+pub use path::{ASK_PATH, Splitter, level_in_query, level_query};

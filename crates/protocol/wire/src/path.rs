@@ -12,6 +12,18 @@ use crate::frame::{HEADER_BYTES, Header, Kind, Request};
 /// What such a path starts with. The rest is the request's encoding, in hexadecimal.
 pub const ASK_PATH: &str = "/.ridgeline/ask/";
 
+/// The query by which such a request states its asker's level, since it has no connection of its own
+/// to state it on. A relay of level 1 ignores it.
+pub fn level_query(level: u8) -> String {
+    format!("?level={level}")
+}
+
+/// The level that a request's query states, or else 0.
+pub fn level_in_query(query: Option<&str>) -> u8 {
+    let stated = query.unwrap_or_default().split('&').find_map(|pair| pair.strip_prefix("level="));
+    stated.and_then(|level| level.parse().ok()).unwrap_or(0)
+}
+
 impl Request {
     /// The path that carries it.
     pub fn to_path(&self) -> String {

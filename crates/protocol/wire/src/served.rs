@@ -45,6 +45,26 @@ impl std::ops::AddAssign for Amount {
     }
 }
 
+/// What an edge has counted of one file, before it looks up which release the file is in.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FileCount {
+    /// Bytes of content.
+    pub bytes: i64,
+    /// Those of them that went to askers who send no [`Ask::Downloaded`](crate::Ask::Downloaded):
+    /// plain HTTP clients, and launchers of a level below 2.
+    pub bytes_without_notice: i64,
+    /// How many players have sent that notice for it.
+    pub notices: i64,
+}
+
+impl std::ops::AddAssign for FileCount {
+    fn add_assign(&mut self, more: Self) {
+        self.bytes += more.bytes;
+        self.bytes_without_notice += more.bytes_without_notice;
+        self.notices += more.notices;
+    }
+}
+
 /// One row of a report.
 pub type Served = (Label, Item, Amount);
 

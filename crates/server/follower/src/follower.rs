@@ -20,6 +20,7 @@ use ridgeline_proof::{
     Attestation, Budget, GrantedKey, Hash, KeyId, Label, Member, NameId, Role, Tables, Time,
     random_bytes,
 };
+use ridgeline_wire::served::FileCount;
 use ridgeline_wire::{Answer, Priority, Refusal, Waiter};
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
 use tokio_util::sync::CancellationToken;
@@ -345,8 +346,8 @@ impl Follower {
         self.0.needed_from.store(position, Ordering::Relaxed);
     }
 
-    /// Takes the bytes of each file that an edge has served, to be reported to the registry.
-    pub fn count_served(&self, served: Vec<(Arc<ridgeline_proof::BoundFile>, i64)>) {
+    /// Takes what an edge has served of each file, to be reported to the registry.
+    pub fn count_served(&self, served: Vec<(Arc<ridgeline_proof::BoundFile>, FileCount)>) {
         self.0.unreported.add_files(served);
     }
 

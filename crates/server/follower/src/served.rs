@@ -14,8 +14,10 @@ use ridgeline_control::limits::REPORT_TURNS;
 use ridgeline_control::{Link, LinkError, Purpose, dial, patience, within};
 use ridgeline_durable::blocking;
 use ridgeline_proof::catalogue::Entry;
-use ridgeline_proof::{BoundFile, Kind, Name, Role, codec};
-use ridgeline_wire::served::{Amount, DOWNLOAD_PARTS, Item, NUMBERED_LEVEL, Report, Served, Tally};
+use ridgeline_proof::{BoundFile, FileId, Kind, Name, Role, codec};
+use ridgeline_wire::served::{
+    Amount, DOWNLOAD_PARTS, FileCount, Item, NUMBERED_LEVEL, Report, Served, Tally,
+};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -28,7 +30,7 @@ use crate::limits::{COUNTED_FILES_MAX, REPORT_EVERY, REPORT_RETRY_PAUSE, REPORT_
 #[derive(Default)]
 pub(crate) struct Unreported {
     /// From an edge's workers. Finding their releases may need the disk.
-    files: Mutex<Vec<(Arc<BoundFile>, i64)>>,
+    files: Mutex<HashMap<FileId, (Arc<BoundFile>, FileCount)>>,
     /// An edge's, for whichever core is its parent.
     tally: Mutex<Tally>,
     /// A core's, for every replica.
@@ -42,17 +44,18 @@ enum Receiver {
 }
 
 impl Unreported {
-    /// Takes bytes that were served. Past the bound they count only for their publishers.
-    pub(crate) fn add_files(&self, served: Vec<(Arc<BoundFile>, i64)>) {
+    /// Takes what was served. Past the bound, further files count only for their publishers.
+    pub(crate) fn add_files(&self, served: Vec<(Arc<BoundFile>, FileCount)>) {
         let mut files = self.files.lock();
-        if files.len() < COUNTED_FILES_MAX {
-            return files.extend(served);
+        for (file, count) in served {
+            if files.len() < COUNTED_FILES_MAX || files.contains_key(&file.file_id()) {
+                files.entry(file.file_id()).or_insert((file, FileCount::default())).1 += count;
+            } else {
+                let amount =
+                    Amount { bytes: count.bytes, downloads: count.notices * DOWNLOAD_PARTS };
+                self.tally.lock().extend([(file.name.publisher(), Item::Other, amount)]);
+            }
         }
-        drop(files);
-        let other = |(file, bytes): (Arc<BoundFile>, _)| {
-            (file.name.publisher(), Item::Other, Amount { bytes, downloads: 0 })
-        };
-        self.tally.lock().extend(served.into_iter().map(other));
     }
 
     fn receivers(&self) -> Vec<Receiver> {
@@ -195,7 +198,7 @@ async fn sort_files(shared: &Arc<Shared>) {
     blocking(move || {
         let (mut releases, mut tally) = (Releases::new(), Tally::default());
         tally.extend(
-            files.iter().map(|(it, bytes)| row(&shared.catalogue, &mut releases, it, *bytes)),
+            files.values().map(|(file, count)| row(&shared.catalogue, &mut releases, file, *count)),
         );
         shared.unreported.tally.lock().extend(tally.take());
     })
@@ -205,9 +208,12 @@ async fn sort_files(shared: &Arc<Shared>) {
 /// Whether each folder is a release. One that has just been retired and compacted away is not.
 type Releases = HashMap<Name, bool>;
 
-/// Whoever installs or updates a release fetches either its manifest or one delta, so those count as
-/// its downloads.
-fn row(catalogue: &CatalogueCopy, releases: &mut Releases, file: &BoundFile, bytes: i64) -> Served {
+fn row(
+    catalogue: &CatalogueCopy,
+    releases: &mut Releases,
+    file: &BoundFile,
+    count: FileCount,
+) -> Served {
     let mut is_release = |folder: &Name| {
         let look = || match catalogue.latest(&folder.id(), true) {
             Ok(Some((_, Entry::Bind(binding)))) => binding.kind == Kind::Release,
@@ -217,20 +223,52 @@ fn row(catalogue: &CatalogueCopy, releases: &mut Releases, file: &BoundFile, byt
         };
         *releases.entry(folder.clone()).or_insert_with(look)
     };
-    let (item, is_whole) = match file.kind {
-        Kind::Release => (Item::Release(file.name.clone()), true),
+    let item = match file.kind {
+        Kind::Release => Item::Release(file.name.clone()),
         Kind::File => match file.name.folders().find(|folder| is_release(folder)) {
-            Some(release) => {
-                let path = &file.name.as_str()[release.as_str().len()..];
-                (Item::Release(release), path.starts_with("/.ridgeline/delta-"))
-            }
-            None => (Item::File(file.name.clone()), true),
+            Some(release) => Item::Release(release),
+            None => Item::File(file.name.clone()),
         },
     };
-    let parts = i128::from(bytes) * i128::from(DOWNLOAD_PARTS) / i128::from(file.length.max(1));
-    (
-        file.name.publisher(),
-        item,
-        Amount { bytes, downloads: if is_whole { parts as i64 } else { 0 } },
-    )
+    let amount = Amount { bytes: count.bytes, downloads: downloads(file, &item, count) };
+    (file.name.publisher(), item, amount)
+}
+
+/// How many downloads of `item`, in [`DOWNLOAD_PARTS`], this count of one of its files stands for.
+///
+/// A lone file's are its bytes over its size. A release's are players' notices. An asker that sends
+/// none fetches either the manifest or one delta for each download, so those are counted in its place.
+fn downloads(file: &BoundFile, item: &Item, count: FileCount) -> i64 {
+    let copies = |bytes: i64| {
+        (i128::from(bytes) * i128::from(DOWNLOAD_PARTS) / i128::from(file.length.max(1))) as i64
+    };
+    let Item::Release(release) = item else { return copies(count.bytes) };
+    match &file.name.as_str()[release.as_str().len()..] {
+        "" => count.notices * DOWNLOAD_PARTS + copies(count.bytes_without_notice),
+        path if path.starts_with("/.ridgeline/delta-") => copies(count.bytes_without_notice),
+        _ => 0,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ridgeline_proof::testing::{TestKey, name};
+
+    use super::*;
+
+    #[test]
+    fn a_release_is_counted_by_notices_and_by_what_was_read_without_one() {
+        let count = FileCount { bytes: 700, bytes_without_notice: 200, notices: 10 };
+        let release = Item::Release(name("/studio/1"));
+        let cases = [
+            ("/studio/1", &release, 12),
+            ("/studio/1/.ridgeline/delta-00", &release, 2),
+            ("/studio/1/game.pak", &release, 0),
+            ("/studio/replay", &Item::File(name("/studio/replay")), 7),
+        ];
+        for (path, item, expected) in cases {
+            let file = TestKey::new("studio", 0).sign_file(path, &[0; 100]).file;
+            assert_eq!(downloads(&file, item, count), expected * DOWNLOAD_PARTS, "{path}");
+        }
+    }
 }

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use foldhash::fast::RandomState;
 use ridgeline_proof::{BoundFile, Time};
+use ridgeline_wire::frame::LEVEL_2;
+use ridgeline_wire::served::FileCount;
 
 /// An edge that is killed loses what it has served since then.
 const COUNT_EVERY: Duration = Duration::from_secs(1);
@@ -15,8 +17,7 @@ const COUNT_EVERY: Duration = Duration::from_secs(1);
 /// Stretches of one connection that wait to be acknowledged. The oldest then counts as if it were.
 const STRETCHES_MAX: usize = 256;
 
-/// A file, and its bytes.
-type Counted = (Arc<BoundFile>, i64);
+type Counted = (Arc<BoundFile>, FileCount);
 
 /// A worker's counts since its last sweep, by the address of each file's binding.
 #[derive(Default)]
@@ -27,17 +28,24 @@ impl Counts {
         self.0.borrow_mut().drain().map(|(_, counted)| counted).collect()
     }
 
-    fn add(&self, file: &Arc<BoundFile>, bytes: u64) {
-        if bytes > 0 {
-            let mut counts = self.0.borrow_mut();
-            counts.entry(Arc::as_ptr(file)).or_insert_with(|| (file.clone(), 0)).1 += bytes as i64;
+    fn add(&self, stretch: &Stretch, bytes: u64) {
+        if bytes == 0 {
+            return;
         }
+        let bytes = bytes as i64;
+        let bytes_without_notice = if stretch.sends_notices { 0 } else { bytes };
+        let mut counts = self.0.borrow_mut();
+        let new = || (stretch.file.clone(), FileCount::default());
+        let (_, count) = counts.entry(Arc::as_ptr(&stretch.file)).or_insert_with(new);
+        *count += FileCount { bytes, bytes_without_notice, notices: 0 };
     }
 }
 
 /// Bytes of one file that a connection has been handed in a row, and that are not counted yet.
 struct Stretch {
     file: Arc<BoundFile>,
+    /// Whether their asker says so when it has downloaded a release.
+    sends_notices: bool,
     bytes: u64,
     /// Where they end in the connection's stream, but for headers that were not written by then.
     end: u64,
@@ -50,21 +58,31 @@ pub(crate) struct Meter {
     stretches: RefCell<VecDeque<Stretch>>,
     /// When to count next. `None` while everything is counted.
     due: Cell<Option<Time>>,
+    sends_notices: Cell<bool>,
 }
 
 impl Meter {
+    /// Takes the level of the protocol that the asker has stated. A proxy may put different askers'
+    /// requests on one connection, so it holds only for the files that follow.
+    pub fn set_level(&self, level: u8) {
+        self.sends_notices.set(level >= LEVEL_2);
+    }
+
     /// The bytes that follow are of `file`.
     pub fn turn_to(&self, file: &Arc<BoundFile>, counts: &Counts) {
         let mut stretches = self.stretches.borrow_mut();
+        let sends_notices = self.sends_notices.get();
         let end = match stretches.back() {
-            Some(last) if Arc::ptr_eq(&last.file, file) => return,
+            Some(last) if Arc::ptr_eq(&last.file, file) && last.sends_notices == sends_notices => {
+                return;
+            }
             last => last.map_or(0, |last| last.end),
         };
         let is_full = stretches.len() == STRETCHES_MAX;
         if let Some(oldest) = stretches.pop_front_if(|it| is_full || it.bytes == 0) {
-            counts.add(&oldest.file, oldest.bytes);
+            counts.add(&oldest, oldest.bytes);
         }
-        stretches.push_back(Stretch { file: file.clone(), bytes: 0, end });
+        stretches.push_back(Stretch { file: file.clone(), sends_notices, bytes: 0, end });
     }
 
     /// Takes bytes that will follow the `written` ones in the stream.
@@ -90,7 +108,8 @@ impl Meter {
             let is_last = stretches.len() == 1;
             let Some(first) = stretches.front_mut() else { return };
             let left = first.bytes.min(first.end.saturating_sub(acknowledged));
-            counts.add(&first.file, std::mem::replace(&mut first.bytes, left) - left);
+            counts.add(first, first.bytes - left);
+            first.bytes = left;
             if left > 0 || is_last {
                 return self.due.set((left > 0).then_some(now + COUNT_EVERY));
             }
@@ -142,12 +161,28 @@ mod tests {
         let counted = |acknowledged| {
             meter.count(Time::ZERO, || acknowledged, &counts);
             let taken = counts.take();
-            let of = |file| taken.iter().find(|it| Arc::ptr_eq(&it.0, file)).map_or(0, |it| it.1);
+            let of =
+                |file| taken.iter().find(|it| Arc::ptr_eq(&it.0, file)).map_or(0, |it| it.1.bytes);
             [of(&files[0]), of(&files[1])]
         };
         assert_eq!(counted(1500), [1000, 300]);
         assert_eq!(counted(1500), [0, 0]);
         assert_eq!(counted(3300), [1000, 700]);
         assert!(!meter.is_due(Time::ZERO + 9 * COUNT_EVERY));
+    }
+
+    #[test]
+    fn askers_who_share_a_connection_are_counted_each_by_its_own_level() {
+        let file = Arc::new(TestKey::new("studio", 0).sign_file("/studio/a", b"").file);
+        let meter = Meter::default();
+        let counts = Counts::default();
+        for (level, bytes) in [(LEVEL_2, 1), (1, 10), (0, 100), (LEVEL_2, 1000)] {
+            meter.set_level(level);
+            meter.turn_to(&file, &counts);
+            meter.add(Time::ZERO, bytes, 0);
+        }
+        meter.count(Time::ZERO, || 1111, &counts);
+        let expected = FileCount { bytes: 1111, bytes_without_notice: 110, notices: 0 };
+        assert_eq!(counts.take(), [(file, expected)]);
     }
 }

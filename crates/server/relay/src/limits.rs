@@ -199,7 +199,8 @@ pub const BACKLOG_AGE_MIN: Duration = Duration::from_millis(600);
 /// The time over which the parents' rate is measured for that.
 pub const BACKLOG_MEASURED_OVER: Duration = Duration::from_millis(250);
 
-/// With no more parents of its own than this, a worker stays connected to all of them.
+/// With no more parents of its own than this, every worker stays connected to all of them. With more,
+/// one worker does.
 pub const EAGER_PARENTS_MAX: usize = 8;
 
 /// How long a connection to a parent may take to open: enough for two lost SYNs.
@@ -302,13 +303,6 @@ pub const DISK_HUNG_AFTER: Duration = Duration::from_secs(5);
 
 /// How long a retired name is kept out of memory and erased again from disk, since fetches under way may still bring it.
 pub const RETIRED_WATCHED_FOR: Duration = LEASE.saturating_mul(2);
-
-/// How long after a name's withdrawal a parent may still have its former trees and not be shunned. One
-/// that is further behind has long been reported for that.
-pub const WITHDRAWN_KEPT: Duration = Duration::from_mins(5);
-
-/// Such names share this many times: 512 KiB.
-pub const WITHDRAWN_SLOTS: usize = 1 << 16;
 
 /// How long a catalogue may be behind, or not grow, before the relay's health says so.
 pub const BEHIND_MAX: Duration = LEASE;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use ridgeline_control::{connect, explain_reset};
 use ridgeline_proof::{Member, Time};
 use ridgeline_tcp::{losses, round_trip};
-use ridgeline_wire::frame::{CONNECTION, Request, encode_hello};
+use ridgeline_wire::frame::{CONNECTION, LEVEL, Request, encode_hello};
 use socket2::SockRef;
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
@@ -26,7 +26,7 @@ use crate::{Worker, credential};
 #[derive(Default)]
 pub(crate) struct ParentLink {
     waker: Cell<Option<Waker>>,
-    /// Stay connected while idle, so that a miss waits for no handshake.
+    /// Stay connected while idle, so that a miss waits for no handshake, and a fault shows.
     pub eager: Cell<bool>,
 }
 
@@ -85,6 +85,7 @@ impl ParentLink {
         let _guard = worker.relay.filter.guard(stream.local_addr()?);
         let mut hello = Vec::new();
         encode_hello(&credential(&worker.relay.identity, parent), &mut hello);
+        Request::Level(LEVEL).encode(&mut hello);
         stream.write_all(&hello).await?;
         let greeted = Time::now();
         let (mut nudges, mut timer) = (Nudges::new(round_trip), pin!(sleep(Duration::ZERO)));
@@ -106,10 +107,7 @@ impl ParentLink {
             }
             self.poll_write(cx, worker, id, &stream)?;
             let fetcher = worker.fetcher.borrow();
-            let unanswered = (!fetcher.is_reachable(id)).then_some(greeted);
-            let since = fetcher.silent_since(id).or(unanswered);
-            let silence_max = fetcher.patience(id).before_closing();
-            if reading.is_pending() && since.is_some_and(|since| now - since > silence_max) {
+            if reading.is_pending() && fetcher.is_overdue(now, id, greeted) {
                 return Poll::Ready(Err(io::Error::other("it does not answer")));
             }
             match fetcher.member(id) {

@@ -58,6 +58,8 @@ pub struct Relay {
     pub(crate) congestion_control: Option<&'static str>,
     pub(crate) metrics: Metrics,
     pub(crate) followed: Option<Arc<Followed>>,
+    /// Whether one of its workers watches the parents.
+    pub(crate) has_watcher: AtomicBool,
     is_purging: AtomicBool,
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
@@ -185,6 +187,7 @@ impl Relay {
             congestion_control,
             metrics,
             followed: None,
+            has_watcher: false.into(),
             is_purging: false.into(),
             threads: Mutex::default(),
         })
@@ -206,8 +209,6 @@ impl Relay {
             }
         }
         if entries.iter().any(|entry| entry.withdrawn().is_some()) {
-            let (now, names) = (Time::now(), entries.iter().filter_map(Entry::withdrawn));
-            names.for_each(|name| followed.withdrawn.note(now, name.id()));
             followed.note_withdrawals();
         }
         if !retired.is_empty() {
@@ -298,7 +299,6 @@ impl Observer for Relay {
     fn rewound(&self) {
         if let Some(followed) = &self.followed {
             followed.names.clear();
-            followed.withdrawn.note_all(Time::now());
             followed.note_withdrawals();
         }
         self.cache.clear();

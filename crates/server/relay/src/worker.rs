@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, VecDeque};
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::Waker;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use tokio::sync::{Mutex, Notify};
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 
-use crate::fetch::{Dispute, Event, Fetcher, ParentId};
+use crate::fetch::{Event, Fetcher, ParentId};
 use crate::limits::{
     EAGER_PARENTS_MAX, FULL_PAUSE, IDLE_TICK, MEMORY_WAIT_MAX, SHED_AFTER, TICK, WAKES_WHEN_FULL,
 };
@@ -37,6 +38,11 @@ pub struct Worker {
     pub(crate) hung_reads: Cell<usize>,
     /// Tells [`Worker::tend`] that it has something to watch.
     stirred: Notify,
+    /// Whether it stays connected to its parents however many they are, so that the node's health
+    /// rests on recent answers. One worker of each relay does.
+    watches_parents: bool,
+    /// Whether it also watches other regions' cores, because none of its own can be reached.
+    watches_foreign: Cell<bool>,
     /// Its parts of the gauges of shunned parents, lost parents and lost groups.
     counted: Cell<(i64, i64, i64)>,
 }
@@ -46,6 +52,8 @@ impl Worker {
     pub fn start(relay: Arc<Relay>) -> Rc<Self> {
         let worker = Rc::new(Self {
             fetcher: Fetcher::new(relay.me.clone(), relay.metrics.clone()).into(),
+            watches_parents: !relay.has_watcher.swap(true, Relaxed),
+            watches_foreign: Cell::default(),
             relay,
             links: RefCell::default(),
             waiting_for_memory: RefCell::default(),
@@ -115,17 +123,9 @@ impl Worker {
                     self.stirred.notify_one();
                 }
                 Event::Fetched(claim, roots) => self.go_on(Time::now(), claim, roots),
-                Event::Disputed(dispute) => drop(spawn_local(self.clone().judge(dispute))),
             }
         }
         result
-    }
-
-    async fn judge(self: Rc<Self>, dispute: Dispute) {
-        let is_forged = self.relay.directory.is_beyond_dispute(dispute.file());
-        let is_forged = timeout(dispute.patience(), is_forged).await.unwrap_or(false);
-        self.drive(|fetcher| fetcher.settle(Time::now(), dispute, is_forged));
-        self.count_parents(Time::now());
     }
 
     fn roots(&self, now: Time, claim: &Claim) -> Result<RunRoots, Unverified> {
@@ -194,15 +194,30 @@ impl Worker {
     fn follow_tables(self: &Rc<Self>, now: Time) {
         let Some(tables) = self.relay.directory.tables() else { return };
         if self.drive(|fetcher| fetcher.set_tables(now, &tables)) {
-            let fetcher = self.fetcher.borrow();
-            let own: Vec<_> =
-                fetcher.parents().filter(|(.., own)| *own).map(|(id, ..)| id).collect();
-            self.links.borrow().values().for_each(|link| link.eager.set(false));
-            for id in own.iter().filter(|_| own.len() <= EAGER_PARENTS_MAX) {
-                self.link(*id).eager.set(true);
-            }
-            self.links.borrow().values().for_each(|link| link.wake());
+            self.choose_eager_links();
         }
+    }
+
+    fn watch_foreign_if_cut_off(self: &Rc<Self>) {
+        let fetcher = self.fetcher.borrow();
+        let reaches_own = fetcher.parents().any(|(id, _, own)| own && fetcher.is_reachable(id));
+        let is_needed = self.watches_parents && !reaches_own;
+        if self.watches_foreign.replace(is_needed) != is_needed {
+            self.choose_eager_links();
+        }
+    }
+
+    fn choose_eager_links(self: &Rc<Self>) {
+        let fetcher = self.fetcher.borrow();
+        let chosen = fetcher.parents().filter(|(.., own)| *own || self.watches_foreign.get());
+        let chosen = Vec::from_iter(chosen.map(|(id, ..)| id));
+        self.links.borrow().values().for_each(|link| link.eager.set(false));
+        if self.watches_parents || chosen.len() <= EAGER_PARENTS_MAX {
+            for id in chosen {
+                self.link(id).eager.set(true);
+            }
+        }
+        self.links.borrow().values().for_each(|link| link.wake());
     }
 
     /// Does what depends on time. An idle worker wakes once a second.
@@ -220,6 +235,7 @@ impl Worker {
                 next_tick = now + TICK;
                 self.relay.watch_lag(now);
                 self.follow_tables(now);
+                self.watch_foreign_if_cut_off();
                 self.drive(|fetcher| fetcher.handle_timeout(now));
                 self.links.borrow().values().for_each(|link| link.wake());
                 self.count_parents(now);

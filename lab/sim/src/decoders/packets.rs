@@ -9,7 +9,7 @@ use ridgeline_proof::{Hash, Invalid, KeyId, NameId, Time};
 use ridgeline_relay::fetch::Fetcher;
 use ridgeline_relay::{Cache, Metrics};
 use ridgeline_wire::frame::{self, HEADER_BYTES, Header, Request};
-use ridgeline_wire::{Ask, Refusal, Span, Splitter};
+use ridgeline_wire::{Ask, BindingTag, Refusal, Span, Splitter};
 
 use super::Decoder;
 use crate::registry::CAST;
@@ -49,7 +49,12 @@ fn requests() -> Vec<Vec<u8>> {
     for request in [Request::Level(1), Request::Ask(1, entry), Request::Unknown(2)] {
         request.encode(&mut later);
     }
-    vec![bytes, later]
+    let mut level_2 = Vec::new();
+    let run_of =
+        Ask::RunOf { name: NAME, span: Span::starting(3..9), binding: BindingTag([9; 16]) };
+    Request::Ask(1, run_of).encode(&mut level_2);
+    Request::Ask(2, Ask::Downloaded { release: NAME }).encode(&mut level_2);
+    vec![bytes, later, level_2]
 }
 
 /// A file of one short segment, which the first ask of a connection is for.

@@ -17,7 +17,7 @@ use hyper::header::HOST;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use ridgeline_wire::frame::{ALIVE_EVERY, HEADER_BYTES, Header, LEVEL, Request, decode_hello};
-use ridgeline_wire::{Ask, Splitter};
+use ridgeline_wire::{Ask, Splitter, level_query};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, interval};
@@ -168,7 +168,8 @@ impl Plain {
         request: Request,
     ) -> io::Result<Incoming> {
         let origin = self.proxy.as_ref().map(|_| format!("http://{}", self.target));
-        let get = hyper::Request::get(origin.unwrap_or_default() + &request.to_path());
+        let target = origin.unwrap_or_default() + &request.to_path() + &level_query(LEVEL);
+        let get = hyper::Request::get(target);
         let get = get.header(HOST, &self.target);
         let aborted = |error| io::Error::new(io::ErrorKind::ConnectionAborted, error);
         let mut send = async |get: hyper::http::request::Builder| {

@@ -153,7 +153,8 @@ impl Overlay {
             Ask::Members { table, page } if *table == members.head().root => {
                 codec::encode(&members.page((*page).into(), MEMBERS_PER_PAGE))
             }
-            Ask::Gap { .. } => return Err(Refusal::NotFound),
+            Ask::Downloaded { .. } => Vec::new(),
+            Ask::Gap { .. } | Ask::RunOf { .. } => return Err(Refusal::NotFound),
             Ask::Key { .. } | Ask::Channel { .. } | Ask::Members { .. } => {
                 return Err(Refusal::Stale);
             }

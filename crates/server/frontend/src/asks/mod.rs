@@ -14,12 +14,13 @@ use bytes::{Bytes, BytesMut};
 use futures_util::FutureExt;
 use futures_util::future::LocalBoxFuture;
 use ridgeline_proof::limits::SEGMENT_BYTES;
-use ridgeline_proof::{NameId, Time, payload_bytes};
+use ridgeline_proof::{BoundFile, NameId, Time, payload_bytes};
 use ridgeline_relay::{Lag, Listed, Lookup};
 use ridgeline_wire::frame::{
-    ALIVE_EVERY, ASKS_OPEN_MAX, CONNECTION, Header, IN_LINE_FOR, Kind, Request, decode_hello,
+    ALIVE_EVERY, ASKS_OPEN_MAX, CONNECTION, HEARTBEAT_EVERY, Header, IN_LINE_FOR, Kind, LEVEL_2,
+    Request, decode_hello,
 };
-use ridgeline_wire::{Ask, Refusal, Span};
+use ridgeline_wire::{Ask, BindingTag, Refusal, Span};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep, interval_at, sleep, timeout};
 
@@ -61,7 +62,7 @@ pub(crate) async fn serve(
         long: Readings::default(),
         asked: AskedFiles::default(),
         quiet_max: ALIVE_EVERY,
-        keep_open: connection.asker.is_member().then(keep_open),
+        keep_open: connection.asker.is_member().then(|| every(PATIENCE)),
         level: 0,
         has_begun: false,
         is_stalling: false,
@@ -70,8 +71,8 @@ pub(crate) async fn serve(
     poll_fn(|cx| session.poll(cx, stream, alive.as_mut())).await
 }
 
-fn keep_open() -> Interval {
-    let mut ticks = interval_at(Instant::now() + PATIENCE, PATIENCE);
+fn every(period: Duration) -> Interval {
+    let mut ticks = interval_at(Instant::now() + period, period);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     ticks
 }
@@ -102,6 +103,24 @@ pub(crate) fn note_refusal(to: &Connection, why: Refusal) {
     to.shared().metrics.count_refusal(why.into());
 }
 
+/// What an ask for a run wants of the file that it names.
+#[derive(Clone, Copy)]
+pub(crate) struct Wanted {
+    pub span: Span,
+    /// The binding that the asker has, if it says.
+    pub binding: Option<BindingTag>,
+}
+
+impl Wanted {
+    /// The segments to send, if the asker could verify those of `file`.
+    pub fn span_of(self, file: &BoundFile) -> Result<Span, Refusal> {
+        if self.binding.is_some_and(|tag| tag != BindingTag::of(file, self.span.run())) {
+            return Err(Refusal::Stale);
+        }
+        self.span.within(file.segments()).ok_or(Refusal::PastEnd)
+    }
+}
+
 type Finding<'a> = LocalBoxFuture<'a, Result<Listed, Refusal>>;
 
 struct Session<'a> {
@@ -111,7 +130,7 @@ struct Session<'a> {
     /// Asks for records that were not at hand.
     records: Vec<(u32, Lookup<Bytes>)>,
     /// Asks for runs whose binding was not.
-    files: Vec<(u32, Span, Finding<'a>)>,
+    files: Vec<(u32, Wanted, Finding<'a>)>,
     /// A player's asks for a few segments, which go ahead of its others.
     short: Readings,
     long: Readings,
@@ -192,11 +211,7 @@ impl<'a> Session<'a> {
             self.connection.note_request();
             match request {
                 Request::Ask(id, ask) => self.take_ask(cx, now, id, ask),
-                Request::Level(level) => {
-                    if std::mem::replace(&mut self.level, level) == 0 {
-                        self.output.signal(Header::greeting());
-                    }
-                }
+                Request::Level(level) => self.take_level(level),
                 Request::Unknown(id) => {
                     self.connection.asker.note_refusal();
                     self.connection.shared().metrics.count_refusal("unknown_ask");
@@ -212,10 +227,20 @@ impl<'a> Session<'a> {
         Ok(())
     }
 
+    fn take_level(&mut self, level: u8) {
+        if std::mem::replace(&mut self.level, level) == 0 {
+            self.output.signal(Header::greeting());
+        }
+        self.connection.meter.set_level(level);
+        if level >= LEVEL_2 && self.connection.asker.is_member() {
+            self.keep_open = Some(every(HEARTBEAT_EVERY));
+        }
+    }
+
     fn take_ask(&mut self, cx: &mut Context, now: Time, id: u32, ask: Ask) {
         let (connection, directory) = (self.connection, self.connection.directory());
         connection.shared().metrics.serve.asks.inc();
-        let Ask::Run { name, span } = ask else {
+        let Some((name, span, binding)) = ask.as_run() else {
             let mut record = directory.record(now, ask, connection.asker.priority());
             match record.poll_unpin(cx) {
                 Poll::Ready(record) => self.answer(id, record),
@@ -223,17 +248,18 @@ impl<'a> Session<'a> {
             }
             return;
         };
+        let wanted = Wanted { span, binding };
         match directory.file(now, name) {
             _ if dishonest::stalls() => self.is_stalling = true,
-            _ if dishonest::denies() => self.queue(now, id, span, Err(Refusal::NotFound)),
+            _ if dishonest::denies() => self.queue(now, id, wanted, Err(Refusal::NotFound)),
             Lookup::Ready(Some(found)) if found.is_ok() || !connection.asker.is_member() => {
-                self.queue(now, id, span, found);
+                self.queue(now, id, wanted, found);
             }
             lookup => {
                 let mut file = find(connection, name, lookup).boxed_local();
                 match file.poll_unpin(cx) {
-                    Poll::Ready(found) => self.queue(now, id, span, found),
-                    Poll::Pending => self.files.push((id, span, file)),
+                    Poll::Ready(found) => self.queue(now, id, wanted, found),
+                    Poll::Pending => self.files.push((id, wanted, file)),
                 }
             }
         }
@@ -245,8 +271,8 @@ impl<'a> Session<'a> {
         records.retain_mut(|(id, record)| {
             record.poll_unpin(cx).map(|record| self.answer(*id, record)).is_pending()
         });
-        files.retain_mut(|(id, span, file)| {
-            file.poll_unpin(cx).map(|found| self.queue(now, *id, *span, found)).is_pending()
+        files.retain_mut(|(id, wanted, file)| {
+            file.poll_unpin(cx).map(|found| self.queue(now, *id, *wanted, found)).is_pending()
         });
         (self.records, self.files) = (records, files);
     }
@@ -262,10 +288,15 @@ impl<'a> Session<'a> {
         }
     }
 
-    fn queue(&mut self, now: Time, id: u32, span: Span, found: Result<Listed, Refusal>) {
+    fn queue(&mut self, now: Time, id: u32, wanted: Wanted, found: Result<Listed, Refusal>) {
         let connection = self.connection;
         let admitted = found.and_then(|listed| {
-            let span = span.within(listed.file.segments()).ok_or(Refusal::PastEnd)?;
+            let span = wanted.span_of(&listed.file).inspect_err(|why| {
+                // It may be this node that is behind.
+                if *why == Refusal::Stale && connection.asker.is_member() {
+                    connection.directory().note_disputed(listed.file.name_id());
+                }
+            })?;
             if !self.has_begun {
                 connection.may_begin(now, &listed, span)?;
             }
@@ -318,7 +349,7 @@ impl<'a> Session<'a> {
             && self.input.len() < Request::ENCODED_BYTES_MAX
             && !self.is_stalling
         {
-            // A child's connection must not be closed as quiet: a new one starts with a small window.
+            // This shows a child that its parent is not frozen, and keeps their connection open.
             ready!(
                 self.keep_open
                     .as_mut()

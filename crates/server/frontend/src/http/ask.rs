@@ -9,12 +9,12 @@ use hyper::header::{CACHE_CONTROL, CONTENT_TYPE};
 use ridgeline_proof::limits::SEGMENT_BYTES;
 use ridgeline_proof::{NameId, Time};
 use ridgeline_wire::frame::{CONNECTION, Header, Kind, Request};
-use ridgeline_wire::{Ask, Refusal, Span};
+use ridgeline_wire::{Ask, Refusal};
 use tokio::time::timeout;
 
 use super::body::{Body, Piece};
 use super::routes::{Response, bare, set};
-use crate::asks::note_refusal;
+use crate::asks::{Wanted, note_refusal};
 use crate::connection::Connection;
 use crate::limits::QUIET_MAX;
 
@@ -47,8 +47,8 @@ pub(super) async fn respond(
 
 async fn answer(connection: &Rc<Connection>, id: u32, ask: Ask) -> Result<Body, Refusal> {
     connection.shared().metrics.serve.asks.inc();
-    if let Ask::Run { name, span } = ask {
-        return run(connection, id, name, span).await;
+    if let Some((name, span, binding)) = ask.as_run() {
+        return run(connection, id, name, Wanted { span, binding }).await;
     }
     let record =
         connection.directory().record(Time::now(), ask, connection.asker.priority()).await?;
@@ -60,10 +60,10 @@ async fn run(
     connection: &Rc<Connection>,
     id: u32,
     name: NameId,
-    span: Span,
+    wanted: Wanted,
 ) -> Result<Body, Refusal> {
     let listed = connection.directory().file(Time::now(), name).await?;
-    let span = span.within(listed.file.segments()).ok_or(Refusal::PastEnd)?;
+    let span = wanted.span_of(&listed.file)?;
     let offset = |index| (u64::from(index) * SEGMENT_BYTES as u64).min(listed.file.length);
     let range = offset(span.indexes().start)..offset(span.indexes().end);
     let data =

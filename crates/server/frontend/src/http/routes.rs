@@ -10,7 +10,7 @@ use hyper::{Method, Request, StatusCode, Version};
 use percent_encoding::percent_decode_str;
 use ridgeline_proof::{Name, Time};
 use ridgeline_wire::frame::{ASKS_PATH, ASKS_PROTOCOL};
-use ridgeline_wire::{ASK_PATH, Refusal};
+use ridgeline_wire::{ASK_PATH, Refusal, level_in_query};
 
 use super::body::Body;
 use super::{ask, file, resolve};
@@ -32,7 +32,10 @@ pub(crate) async fn respond(connection: &Rc<Connection>, request: Request<Incomi
     let outcome = match (request.method(), request.uri().path()) {
         _ if !names_one_host(&request) => Err(StatusCode::BAD_REQUEST),
         (&Method::GET, ASKS_PATH) => Ok(upgrade(&request)),
-        (&Method::GET, path) if path.starts_with(ASK_PATH) => ask::respond(connection, path).await,
+        (&Method::GET, path) if path.starts_with(ASK_PATH) => {
+            connection.meter.set_level(level_in_query(request.uri().query()));
+            ask::respond(connection, path).await
+        }
         (&Method::GET | &Method::HEAD, path) => match path.strip_prefix(CHANNELS_PATH) {
             Some(path) => channel(connection, path).await,
             None => named_file(connection, &request).await,
@@ -68,6 +71,7 @@ async fn named_file(
     request: &Request<Incoming>,
 ) -> Result<Response, StatusCode> {
     let name = name_in(request.uri().path())?;
+    connection.meter.set_level(0);
     for _ in 0..2 {
         let found = resolve::file(connection, &name).await?;
         match file::respond(connection, request, &name, found).await {

@@ -10,7 +10,7 @@ use ridgeline_proof::Role;
 use ridgeline_proof::limits::RUN_BYTES;
 use ridgeline_proof::testing::{TestKey, content, name};
 use ridgeline_wire::frame::{CONNECTION, Header, Kind, Request, decode_frame, encode_hello};
-use ridgeline_wire::{Ask, Refusal, Span};
+use ridgeline_wire::{Ask, BindingTag, Refusal, Span};
 
 use crate::harness::{Client, Edge, dial, dial_with_buffer, eventually, identity};
 
@@ -110,6 +110,27 @@ fn both_ports_give_proofs_and_payloads_for_asks_of_every_shape() {
         assert_eq!(answers[5..7], [Err(Refusal::PastEnd), Err(Refusal::NotFound)]);
         assert!(answers[7].as_ref().is_ok_and(|(_, payloads)| payloads.is_empty()));
     }
+}
+
+#[test]
+fn an_asker_that_has_another_binding_is_told_so_and_sent_no_proof() {
+    let edge = Edge::start();
+    let path = "/studio/patch";
+    let bytes = content(1, RUN_BYTES);
+    // The run lies in two trees.
+    edge.shelf.state().publish_at(path, &bytes, 1000, None);
+    let ask = |key, bytes: &[u8], first_leaf| {
+        let file = TestKey::new("studio", key).sign_file_at(path, bytes, first_leaf).file;
+        let binding = BindingTag::of(&file, 0);
+        Ask::RunOf { name: file.name_id(), span: Span::starting(0..64), binding }
+    };
+    let other_key = ask(1, &bytes, 1000);
+    let other_trees = ask(0, &bytes, 0);
+    let other_content = ask(0, b"shorter", 1000);
+    let asks = [other_key, other_trees, other_content, ask(0, &bytes, 1000)];
+    let answers = Asker::of(&edge, &asks).answers(asks.len());
+    assert_eq!(answers[..3], [const { Err(Refusal::Stale) }; 3]);
+    assert!(answers[3].as_ref().is_ok_and(|(_, payloads)| *payloads == bytes));
 }
 
 #[test]

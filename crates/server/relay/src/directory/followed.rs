@@ -10,30 +10,26 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use ridgeline_follower::{Follower, Scope};
-use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{
     BoundFile, GrantedKey, Hash, KeyId, Name, NameId, Role, Row, Table, Tables, Time, codec, lab,
 };
+use ridgeline_wire::served::FileCount;
 use ridgeline_wire::{Answer, Ask, BINDING_PAGE_BYTES, MEMBERS_PER_PAGE, Priority, Refusal};
 use tokio::sync::oneshot;
 
 use super::lookups::Lookups;
 use super::names::{Lack, Latest, Names, Reach};
 use super::progress::Progress;
-use super::withdrawn::Withdrawn;
 use super::{Directory, Lag, Listed, Lookup};
 use crate::Metrics;
-use crate::limits::WITHDRAWN_KEPT;
 
 pub(crate) struct Followed {
     pub follower: Follower,
     pub names: Names,
     pub lookups: Lookups<Self>,
-    pub withdrawn: Withdrawn,
     edition: AtomicU64,
     progress: Mutex<Progress>,
     is_edge: bool,
-    started: Time,
 }
 
 impl Followed {
@@ -43,10 +39,8 @@ impl Followed {
             follower,
             names: Names::new(metrics.lookups.clone()),
             lookups: Lookups::default(),
-            withdrawn: Withdrawn::default(),
             edition: 0.into(),
             progress: Mutex::default(),
-            started: Time::now(),
         }
     }
 
@@ -269,19 +263,6 @@ impl Directory for Followed {
         }
     }
 
-    fn was_lately_withdrawn(&self, now: Time, name: NameId) -> bool {
-        self.withdrawn.may_have(now, name)
-    }
-
-    fn may_have_just_come_back(&self, now: Time, position: u64) -> Lookup<bool> {
-        match position.checked_sub(1).filter(|_| now - self.started < WITHDRAWN_KEPT) {
-            Some(before) => self.lookups.push(move |this| {
-                Ok(matches!(this.follower.catalogue().entry(before), Ok(Entry::Revive { .. })))
-            }),
-            None => Ok(false).into(),
-        }
-    }
-
     fn files_at(&self, positions: Range<u64>) -> Lookup<Vec<Arc<BoundFile>>> {
         self.lookups.push(move |this| {
             let (catalogue, now) = (this.follower.catalogue(), Time::now());
@@ -330,7 +311,15 @@ impl Directory for Followed {
                 let proof = self.follower.prove_gap(position).ok_or(Refusal::NotFound);
                 proof.map(|proof| codec::encode(&proof).into()).into()
             }
-            Ask::Run { .. } => unreachable!("a run is not a record"),
+            Ask::Downloaded { release } => self.consult(now, move |this, now, reach| {
+                let file = this.listed(now, &release, reach)?.file;
+                if this.is_edge {
+                    let notice = FileCount { notices: 1, ..FileCount::default() };
+                    this.count_served(vec![(file, notice)]);
+                }
+                Ok(Bytes::new())
+            }),
+            Ask::Run { .. } | Ask::RunOf { .. } => unreachable!("a run is not a record"),
         }
     }
 
@@ -338,7 +327,7 @@ impl Directory for Followed {
         Some(self.follower.view()?.tables.channels.get(&channel)?.release.clone())
     }
 
-    fn count_served(&self, served: Vec<(Arc<BoundFile>, i64)>) {
+    fn count_served(&self, served: Vec<(Arc<BoundFile>, FileCount)>) {
         self.follower.count_served(served);
     }
 

@@ -4,7 +4,6 @@ mod followed;
 mod lookups;
 mod names;
 mod progress;
-mod withdrawn;
 
 use std::ops::Range;
 use std::pin::Pin;
@@ -15,6 +14,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use ridgeline_proof::{BoundFile, GrantedKey, KeyId, Name, NameId, Tables, Time};
+use ridgeline_wire::served::FileCount;
 use ridgeline_wire::{Ask, Priority, Refusal};
 use tokio::sync::oneshot;
 
@@ -91,37 +91,8 @@ pub trait Directory: Send + Sync + 'static {
         false
     }
 
-    /// Says that a parent has the name under another key, so that its entry is needed soon.
+    /// Says that a parent or a child has another binding of the name, so that its entry is needed soon.
     fn note_disputed(&self, _: NameId) {}
-
-    /// Whether the name may have been withdrawn so lately that a parent has yet to hear.
-    fn was_lately_withdrawn(&self, _: Time, _: NameId) -> bool {
-        false
-    }
-
-    /// Whether the binding at this position may follow such a withdrawal that only the node's last
-    /// process saw.
-    fn may_have_just_come_back(&self, _: Time, _: u64) -> Lookup<bool> {
-        Ok(false).into()
-    }
-
-    /// Whether no honest parent can have had the name in other trees under this key, before this call.
-    /// One that is ahead has heard of a withdrawal that the next round shows. One that is behind has
-    /// missed one that this node saw lately.
-    fn is_beyond_dispute<'a>(&'a self, file: &'a BoundFile) -> BoxFuture<'a, bool> {
-        let name = file.name_id();
-        let is_steady = move || !self.was_lately_withdrawn(Time::now(), name);
-        Box::pin(async move {
-            if !is_steady() {
-                return false;
-            }
-            self.foresee().await;
-            let Ok(listed) = self.file(Time::now(), name).await else { return false };
-            *listed.file == *file
-                && is_steady()
-                && self.may_have_just_come_back(Time::now(), listed.position).await == Ok(false)
-        })
-    }
 
     /// What has become of a binding that is being served. Ask whenever the edition has changed.
     fn fate(&self, now: Time, begun: &BoundFile) -> Fate {
@@ -141,8 +112,8 @@ pub trait Directory: Send + Sync + 'static {
     /// Where the channel pointed at the last round.
     fn channel(&self, channel: NameId) -> Option<Name>;
 
-    /// Takes the bytes of each file that an edge has served, to be reported.
-    fn count_served(&self, _: Vec<(Arc<BoundFile>, i64)>) {}
+    /// Takes what an edge has served of each file, to be reported.
+    fn count_served(&self, _: Vec<(Arc<BoundFile>, FileCount)>) {}
 
     /// Waits until everything acknowledged before this call is known, however long that takes.
     fn catch_up(&self) -> BoxFuture<'_, ()>;

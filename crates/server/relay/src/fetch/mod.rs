@@ -13,7 +13,6 @@
 //! The same inputs give the same outputs in the same order.
 
 mod backlog;
-mod disputes;
 mod parents;
 mod patience;
 mod receive;
@@ -25,11 +24,10 @@ use std::time::Duration;
 
 use ridgeline_proof::{BoundFile, Member, Tables, Time};
 use ridgeline_wire::frame::{ASKS_OPEN_MAX, Request};
-use ridgeline_wire::{Ask, Refusal, Span};
+use ridgeline_wire::{Ask, BindingTag, Refusal, Span};
 use smallvec::SmallVec;
 
 use self::backlog::Backlog;
-pub use self::disputes::Dispute;
 pub use self::parents::ParentId;
 use self::parents::{Parent, Parents};
 pub use self::patience::Patience;
@@ -43,8 +41,6 @@ pub enum Event {
     /// A parent has sent all that it was asked for. If the claim [is in place](Claim::is_in_place),
     /// that was only the proof, and the payloads have yet to be checked.
     Fetched(Claim, RunRoots),
-    /// Find out whether an honest parent could have this name in other trees.
-    Disputed(Dispute),
 }
 
 /// A claim that is with a parent.
@@ -55,6 +51,8 @@ struct Fetch {
     tried: SmallVec<[ParentId; 2]>,
     attempts: u32,
     asked_at: Time,
+    /// The current parent was told which binding is meant.
+    states_binding: bool,
     /// The current parent's proof has verified.
     proven: bool,
     /// A parent has another binding of the name, so one of the two is behind.
@@ -67,6 +65,8 @@ struct Probe {
     number: u32,
     roots: RunRoots,
     asked_at: Time,
+    /// The parent was told which binding is meant.
+    states_binding: bool,
     /// The parent and the ask that it races.
     rival: Option<(ParentId, u32)>,
 }
@@ -146,6 +146,20 @@ impl Fetcher {
         (!parent.asked.is_empty()).then_some(parent.heard_at)
     }
 
+    /// Whether the parent has been quiet for so long that its connection, which opened at `opened`,
+    /// must be closed. It owes a greeting, the answers to open asks, and from level 2 a heartbeat.
+    pub fn is_overdue(&self, now: Time, id: ParentId, opened: Time) -> bool {
+        let parent = &self.parents.all[id.0];
+        let since = if !parent.asked.is_empty() || parent.incoming.has_level_2() {
+            parent.heard_at
+        } else if !parent.incoming.was_admitted() {
+            opened
+        } else {
+            return false;
+        };
+        now - since > parent.patience.before_closing()
+    }
+
     /// Whether [`Fetcher::handle_timeout`] has anything to watch.
     pub fn is_busy(&self) -> bool {
         self.parents.all.iter().any(|parent| !parent.asked.is_empty())
@@ -165,11 +179,17 @@ impl Fetcher {
     /// again.
     pub fn fetch(&mut self, now: Time, claim: Claim, roots: RunRoots) {
         self.backlog.add(claim.bytes_left());
-        let (tried, attempts, proven, is_disputed) = Default::default();
-        self.route(
-            now,
-            Fetch { claim, roots, tried, attempts, asked_at: now, proven, is_disputed },
-        );
+        let fetch = Fetch {
+            claim,
+            roots,
+            tried: SmallVec::new(),
+            attempts: 0,
+            asked_at: now,
+            states_binding: false,
+            proven: false,
+            is_disputed: false,
+        };
+        self.route(now, fetch);
     }
 
     /// The requests to write to a parent. The driver drains what it has written.
@@ -189,12 +209,14 @@ impl Fetcher {
 
     /// The connection has ended, or could not be made. The next one starts afresh.
     pub fn handle_closed(&mut self, now: Time, id: ParentId) {
+        let was_overdue = self.is_overdue(now, id, now);
         let parent = &mut self.parents.all[id.0];
         let worked = std::mem::take(&mut parent.incoming).was_admitted();
         parent.silent |=
             !parent.asked.is_empty() && now - parent.heard_at >= parent.patience.to_connect();
-        // A parent closes connections that are idle.
-        if !(worked && parent.asked.is_empty()) && std::mem::replace(&mut parent.reachable, false) {
+        // A parent may close a connection that is idle.
+        let was_idle = worked && parent.asked.is_empty() && !was_overdue;
+        if !was_idle && std::mem::replace(&mut parent.reachable, false) {
             tracing::warn!("lost the connection to {}", parent.member.id);
             self.metrics.failovers.inc();
         }
@@ -242,7 +264,7 @@ impl Fetcher {
         }
     }
 
-    fn ask(&mut self, now: Time, id: ParentId, asked: Asked) {
+    fn ask(&mut self, now: Time, id: ParentId, mut asked: Asked) {
         let (file, indexes) = match &asked {
             Asked::Fetch(Fetch { claim, .. }) => {
                 let rest = claim.rest();
@@ -257,7 +279,16 @@ impl Fetcher {
             }
         };
         self.last_id = self.last_id.checked_add(1).unwrap_or(1);
-        let ask = Ask::Run { name: file.name_id(), span: Span::starting(indexes) };
+        let name = file.name_id();
+        let span = Span::starting(indexes);
+        let ask = if self.parents.all[id.0].incoming.has_level_2() {
+            Ask::RunOf { name, span, binding: BindingTag::of(file, span.run()) }
+        } else {
+            Ask::Run { name, span }
+        };
+        let (Asked::Fetch(Fetch { states_binding, .. })
+        | Asked::Probe(Probe { states_binding, .. })) = &mut asked;
+        *states_binding = matches!(ask, Ask::RunOf { .. });
         self.request(id, Request::Ask(self.last_id, ask));
         let parent = &mut self.parents.all[id.0];
         if parent.asked.is_empty() {

@@ -6,9 +6,8 @@ use bytes::Bytes;
 use ridgeline_proof::limits::PROOF_BYTES_MAX;
 use ridgeline_proof::{Invalid, ProvenRun, Time};
 use ridgeline_wire::Refusal;
-use ridgeline_wire::frame::{CONNECTION, HEADER_BYTES, Header, Kind};
+use ridgeline_wire::frame::{CONNECTION, HEADER_BYTES, Header, Kind, LEVEL_2};
 
-use super::disputes::fits_other_trees;
 use super::{Asked, Event, Fetch, Fetcher, ParentId, Probe};
 use crate::limits::{LARGE_BYTES_MIN, RECEIVE_BYTES, REFUSALS_MAX};
 
@@ -16,6 +15,8 @@ use crate::limits::{LARGE_BYTES_MIN, RECEIVE_BYTES, REFUSALS_MAX};
 #[derive(Default)]
 pub(super) struct Incoming {
     admitted: bool,
+    /// The level that the parent's greeting gave.
+    level: u32,
     /// The start of a header, or of a frame with a proof.
     partial: Vec<u8>,
     data: Option<Data>,
@@ -34,6 +35,17 @@ impl Incoming {
     pub fn was_admitted(&self) -> bool {
         self.admitted
     }
+
+    pub fn has_level_2(&self) -> bool {
+        self.level >= LEVEL_2.into()
+    }
+}
+
+/// Whether an honest proof of the name under another binding can fail like this. A proof names only
+/// its first root, so in a run across several trees a later one shows as a bad path.
+fn fits_another_binding(invalid: Invalid, trees: usize) -> bool {
+    matches!(invalid, Invalid::OtherKey | Invalid::UnknownRoot)
+        || (invalid == Invalid::BadPath && trees > 1)
 }
 
 /// Why a connection cannot go on.
@@ -96,7 +108,7 @@ impl Fetcher {
         }
     }
 
-    pub(super) fn shun(&mut self, now: Time, id: ParentId, invalid: Invalid) {
+    fn shun(&mut self, now: Time, id: ParentId, invalid: Invalid) {
         self.metrics.count_drop(invalid.into());
         let parent = &mut self.parents.all[id.0];
         if parent.shun(now) {
@@ -151,14 +163,16 @@ impl Fetcher {
         let parent = self.parent(id);
         match (header.kind, parent.asked.get_mut(&header.id)) {
             (Kind::Alive, _) => {
+                parent.incoming.level = parent.incoming.level.max(header.id);
                 (parent.incoming.admitted, parent.reachable, parent.silent) = (true, true, false)
             }
             (Kind::Refused(why), _) if header.id == CONNECTION => return Err(Fault::Refused(why)),
             (Kind::Refused(why), Some(_)) => self.handle_refusal(now, id, header.id, why),
             (Kind::Proof, Some(asked)) => {
-                let (Asked::Fetch(Fetch { roots, .. }) | Asked::Probe(Probe { roots, .. })) =
-                    &*asked;
+                let (Asked::Fetch(Fetch { roots, states_binding, .. })
+                | Asked::Probe(Probe { roots, states_binding, .. })) = &*asked;
                 let trees = roots.len();
+                let was_told_binding = *states_binding;
                 let checked = match asked {
                     Asked::Fetch(fetch) if fetch.proven => Err(Invalid::Malformed),
                     Asked::Fetch(fetch) => {
@@ -173,15 +187,9 @@ impl Fetcher {
                     Ok(()) => {
                         (parent.progress_at, parent.refusals, parent.suspect) = (now, 0, false)
                     }
-                    // One of us has yet to hear that the name was signed again.
-                    Err(Invalid::OtherKey) => {
+                    // It had no way to say that it has another binding.
+                    Err(invalid) if !was_told_binding && fits_another_binding(invalid, trees) => {
                         self.handle_refusal(now, id, header.id, Refusal::Stale)
-                    }
-                    // A known forger gets no benefit of the doubt.
-                    Err(invalid)
-                        if fits_other_trees(invalid, trees) && !parent.forging.holds(now) =>
-                    {
-                        self.dispute(id, header.id, invalid)
                     }
                     Err(invalid) => return Err(invalid.into()),
                 }
@@ -265,12 +273,7 @@ impl Fetcher {
 
     /// A parent's refusal is never passed on: it only means that the next should be tried.
     fn handle_refusal(&mut self, now: Time, id: ParentId, ask: u32, why: Refusal) {
-        if let Some(fetch) = self.cancel(id, ask) {
-            self.go_elsewhere(now, id, fetch, why);
-        }
-    }
-
-    pub(super) fn go_elsewhere(&mut self, now: Time, id: ParentId, mut fetch: Fetch, why: Refusal) {
+        let Some(mut fetch) = self.cancel(id, ask) else { return };
         self.metrics.count_drop("parent_refused");
         let parent = self.parent(id);
         parent.refusals += 1;

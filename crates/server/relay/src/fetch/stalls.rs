@@ -174,6 +174,13 @@ impl Asked {
 impl Fetch {
     fn probe(&self, now: Time) -> Probe {
         let (file, number) = (self.claim.run().file().clone(), self.claim.run().number());
-        Probe { file, number, roots: self.roots.clone(), asked_at: now, rival: None }
+        Probe {
+            file,
+            number,
+            roots: self.roots.clone(),
+            asked_at: now,
+            states_binding: false,
+            rival: None,
+        }
     }
 }

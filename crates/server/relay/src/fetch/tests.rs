@@ -70,7 +70,9 @@ impl Edge {
         for parent in (0..3).map(ParentId) {
             let mut bytes = BytesMut::from(&std::mem::take(self.fetcher.output(parent))[..]);
             while let Some(request) = Request::decode(&mut bytes).unwrap() {
-                if let Request::Ask(id, Ask::Run { span, .. }) = request {
+                if let Request::Ask(id, ask) = request
+                    && let Some((_, span, _)) = ask.as_run()
+                {
                     asks.push((parent, id, span));
                 }
             }
@@ -94,16 +96,11 @@ impl Edge {
         true
     }
 
-    /// Gives every open dispute this verdict, and counts them.
-    fn settle(&mut self, is_forged: bool) -> usize {
-        let mut count = 0;
-        while let Some(event) = self.fetcher.poll_event() {
-            if let Event::Disputed(dispute) = event {
-                self.fetcher.settle(self.now, dispute, is_forged);
-                count += 1;
-            }
-        }
-        count
+    /// Every parent says that it has level 2.
+    fn greeted(mut self) -> Self {
+        (0..3)
+            .for_each(|parent| assert!(self.hear(ParentId(parent), &Header::greeting().encode())));
+        self
     }
 
     fn answer(&mut self, (parent, id, span): (ParentId, u32, Span)) {
@@ -429,7 +426,7 @@ fn a_parent_that_trickles_proofs_loses_all_of_its_asks_within_seconds() {
 
 /// The name was purged, or lost in a restore, and published again. Either the parents or this edge have yet to hear.
 #[test]
-fn parents_that_have_the_name_in_other_trees_are_not_shunned() {
+fn parents_that_were_not_told_the_binding_are_not_shunned_for_other_trees() {
     for (length, first_leaf) in [(16 * MIB, 7), (100, 0)] {
         let mut edge = Edge::new();
         let (run, mut parent, mut id, _) = edge.want(0);
@@ -441,7 +438,6 @@ fn parents_that_have_the_name_in_other_trees_are_not_shunned() {
         for _ in 0..3 {
             let span = Span::starting(other.file.run_indexes(0));
             assert!(edge.hear(parent, &frames(&other, id, span)), "{length}");
-            assert_eq!(edge.settle(false), 1);
             edge.asks().into_iter().for_each(|ask| (parent, id, _) = ask);
         }
         assert_eq!(edge.fetcher.shunned(edge.now), 0);
@@ -451,28 +447,52 @@ fn parents_that_have_the_name_in_other_trees_are_not_shunned() {
 
 /// The proof does not name that tree's root, and ends in that tree's path.
 #[test]
-fn a_run_across_two_trees_of_which_the_second_differs_is_only_disputed() {
-    let signed = TestKey::new("game", 0).sign_file_at("/game/0", &content(0, 2 * MIB), 1000);
-    let mut edge = Edge { sample: signed.into(), ..Edge::new() };
-    let (_run, parent, id, span) = edge.want(0);
-    let mut frames = edge.frames(id, span);
-    frames[HEADER_BYTES + edge.sample.signed.proofs[0].len() - 1] ^= 1;
-    assert!(edge.hear(parent, &frames));
-    assert_eq!((edge.settle(false), edge.fetcher.shunned(edge.now)), (1, 0));
+fn a_run_across_two_trees_of_which_the_second_differs_is_no_forgery_unless_the_binding_was_stated()
+{
+    for (edge, shunned) in [(Edge::new(), 0), (Edge::new().greeted(), 1)] {
+        let signed = TestKey::new("game", 0).sign_file_at("/game/0", &content(0, 2 * MIB), 1000);
+        let mut edge = Edge { sample: signed.into(), ..edge };
+        let (_run, parent, id, span) = edge.want(0);
+        let mut frames = edge.frames(id, span);
+        frames[HEADER_BYTES + edge.sample.signed.proofs[0].len() - 1] ^= 1;
+        edge.hear(parent, &frames);
+        assert_eq!(edge.fetcher.shunned(edge.now), shunned);
+    }
 }
 
 #[test]
-fn a_parent_that_invents_a_root_is_shunned_and_another_is_asked() {
-    let mut edge = Edge::new();
-    let (run, forger, id, span) = edge.want(0);
-    let mut frames = edge.frames(id, span);
-    frames[HEADER_BYTES] ^= 1;
-    assert!(edge.hear(forger, &frames));
-    assert_eq!((edge.settle(true), edge.fetcher.shunned(edge.now)), (1, 1));
-    let ask = edge.asks().pop().unwrap();
-    assert_ne!(ask.0, forger);
-    edge.answer(ask);
-    assert!(edge.is_whole(&run));
+fn a_parent_that_invents_a_root_or_a_key_is_shunned_and_another_is_asked() {
+    for altered in [HEADER_BYTES, HEADER_BYTES + 32] {
+        let mut edge = Edge::new().greeted();
+        let (run, forger, id, span) = edge.want(0);
+        let mut frames = edge.frames(id, span);
+        frames[altered] ^= 1;
+        assert!(!edge.hear(forger, &frames));
+        assert_eq!(edge.fetcher.shunned(edge.now), 1);
+        let ask = edge.asks().pop().unwrap();
+        assert_ne!(ask.0, forger);
+        edge.answer(ask);
+        assert!(edge.is_whole(&run));
+    }
+}
+
+#[test]
+fn an_idle_parent_is_lost_once_it_misses_its_greeting_or_its_heartbeats() {
+    let parent = ParentId(0);
+    let late = Time::ZERO + crate::limits::SILENCE_MAX + TICK;
+    // What it said at first, and whether it is overdue later. Level 1 owes no heartbeat.
+    for (said, is_overdue) in
+        [(None, true), (Some(Header::greeting()), true), (Some(Header::ALIVE), false)]
+    {
+        let mut edge = Edge::new();
+        if let Some(header) = said {
+            edge.hear(parent, &header.encode());
+        }
+        assert!(!edge.fetcher.is_overdue(Time::ZERO + TICK, parent, Time::ZERO));
+        assert_eq!(edge.fetcher.is_overdue(late, parent, Time::ZERO), is_overdue, "{said:?}");
+        edge.fetcher.handle_closed(late, parent);
+        assert_eq!(edge.fetcher.is_reachable(parent), !is_overdue, "{said:?}");
+    }
 }
 
 #[test]
