@@ -9,7 +9,7 @@ use ridgeline_proof::Name;
 use ridgeline_proof::catalogue::Act;
 use serde::{Deserialize, Serialize};
 
-use crate::{Answer, Error, PublishId, Query, RegistryClient, Span, Statement};
+use crate::{Answer, Error, Expiry, PublishId, Query, RegistryClient, Span, Statement};
 
 /// One line of the log of facts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +27,20 @@ pub struct Fact {
 pub enum Event {
     /// A publish bound names, or listed some that were bound before.
     Committed(Committed),
+    /// A folder's expiry was set or removed.
+    ExpiryChanged {
+        /// The folder.
+        folder: Name,
+        /// Its expiry before.
+        was: Option<Expiry>,
+    },
+    /// A release was deleted with no hold, so no delta may be made from it.
+    Purged {
+        /// The release.
+        release: Name,
+        /// A name that stands for every delta from it.
+        delta: Name,
+    },
 }
 
 /// One commit of a publish.
@@ -51,6 +65,10 @@ pub struct Committed {
 pub enum Topic {
     /// [`Event::Committed`], by the name in its statement.
     Commits,
+    /// [`Event::ExpiryChanged`], by its folder.
+    Expiries,
+    /// [`Event::Purged`], by its delta.
+    PurgedBases,
 }
 
 impl Event {
@@ -61,6 +79,8 @@ impl Event {
                 vec![(Topic::Commits, &statement.name)]
             }
             Self::Committed(_) => Vec::new(),
+            Self::ExpiryChanged { folder, .. } => vec![(Topic::Expiries, folder)],
+            Self::Purged { delta, .. } => vec![(Topic::PurgedBases, delta)],
         }
     }
 }

@@ -12,6 +12,7 @@ mod message;
 mod quota;
 mod records;
 mod refusal;
+mod retention;
 mod transport;
 mod upkeep;
 
@@ -28,3 +29,4 @@ pub use records::{
     ChannelStart, Form, Members, Membership, PublishId, PublishRecord, Secrecy, Statement, Terms,
 };
 pub use refusal::{Error, Refusal};
+pub use retention::{AddOnlyGrant, Ages, Restrictions};

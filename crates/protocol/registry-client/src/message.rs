@@ -12,7 +12,10 @@ use ridgeline_proof::{
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::limits::NAMES_MAX;
-use crate::{Balance, Fact, Members, PublishRecord, Refusal, Statement, Terms, Topic, Usage};
+use crate::{
+    AddOnlyGrant, Ages, Balance, Fact, Members, PublishRecord, Refusal, Restrictions, Statement,
+    Terms, Topic, Usage,
+};
 
 fn batch<'de, T: Deserialize<'de>, D: Deserializer<'de>>(from: D) -> Result<Vec<T>, D::Error> {
     codec::list_of_at_most(NAMES_MAX, from)
@@ -121,6 +124,8 @@ pub enum Change {
         #[serde(deserialize_with = "batch")]
         names: Vec<Name>,
     },
+    /// Like [`Change::Grant`], for a key that can only add names.
+    GrantAddOnly(Signed<AddOnlyGrant>),
 }
 
 /// When the names under a folder are retired.
@@ -292,6 +297,10 @@ pub enum Query {
         /// The name and the position of the last fact of the page before.
         after: Option<(Name, u64)>,
     },
+    /// Asks for [`Answer::Ages`], for an age of so many seconds.
+    OlderThan(u64),
+    /// Asks for a publisher's [`Answer::Restrictions`].
+    Restrictions(Label),
 }
 
 /// What edges say that they have served of one publisher's content.
@@ -416,6 +425,10 @@ pub enum Answer {
     Deltas(Vec<(u64, Name)>),
     /// Facts with their positions, by name and then oldest first. Empty at the end.
     Facts(Vec<(u64, Fact)>),
+    /// Which entries are of some age.
+    Ages(Ages),
+    /// What a publisher's keys and expiries may not do.
+    Restrictions(Restrictions),
 }
 
 /// One page of the names that stand for some content, in byte order.

@@ -124,4 +124,6 @@ pub enum Refusal {
     NotUpgraded,
     #[error("{0} has as many folders with an expiry as this key may give it")]
     TooManyExpiries(Label),
+    #[error("key {0} can only add new names")]
+    AddOnly(KeyId),
 }

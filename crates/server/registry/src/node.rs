@@ -49,6 +49,8 @@ pub(crate) struct Node {
     pub(crate) served_changed: Notify,
     /// Orders the changes of each publisher that the leader vets.
     pub(crate) publishers: Lines<Label>,
+    /// How old the catalogue's entries are, in this replica's running time.
+    pub(crate) ages: Mutex<crate::serve::Ages>,
     pub(crate) pace: Pace,
     pub(crate) callers: Callers,
     pub(crate) verdict: watch::Sender<Verdict>,
@@ -111,6 +113,7 @@ impl Node {
             served: ServedBook::in_folder(state.folder()),
             served_changed: Notify::new(),
             publishers: Lines::default(),
+            ages: Mutex::default(),
             pace: Pace::default(),
             callers: Callers::default(),
             state,

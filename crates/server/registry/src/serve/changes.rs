@@ -199,6 +199,7 @@ pub(super) fn names_in(change: &Change) -> Option<usize> {
         Change::SetPublisher(_)
         | Change::SetMember(_)
         | Change::Grant(_)
+        | Change::GrantAddOnly(_)
         | Change::Revoke(_)
         | Change::Incarnate(_) => return None,
         // Like a move, it may need a search of a folder.

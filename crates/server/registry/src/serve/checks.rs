@@ -5,8 +5,8 @@ use std::collections::HashSet;
 use ridgeline_control::Peer;
 use ridgeline_proof::limits::NAME_BYTES_MAX;
 use ridgeline_proof::{
-    Challenge, ChannelRow, GrantedKey, KeyRow, Label, Member, Name, PublicKey, Receipt, Record,
-    Revocation, Role, Signed, Time, VerifiedRoot, random_bytes,
+    Challenge, ChannelRow, Grant, GrantedKey, KeyRow, Label, Member, Name, PublicKey, Receipt,
+    Record, Revocation, Role, Signed, Time, VerifiedRoot, random_bytes,
 };
 use ridgeline_registry_client::limits::{NAMES_MAX, RECEIPT_AGE_MAX, RECEIPTS_MAX, name_batches};
 use ridgeline_registry_client::{
@@ -63,7 +63,7 @@ impl Checker<'_> {
     pub(super) fn query(&self, query: &Query) -> Result<(), Refusal> {
         self.in_good_standing()?;
         match query {
-            Query::Tables | Query::Challenge => Ok(()),
+            Query::Tables | Query::Challenge | Query::OlderThan(_) => Ok(()),
             Query::LookUp(names) | Query::Records(names) => {
                 batch(names)?.iter().try_for_each(|name| self.may_read(name.as_str()))
             }
@@ -81,6 +81,7 @@ impl Checker<'_> {
             },
             Query::Usage(publisher)
             | Query::Balance(publisher)
+            | Query::Restrictions(publisher)
             | Query::Served { publisher: Some(publisher), .. } => {
                 self.may_read(&format!("/{publisher}/"))
             }
@@ -108,10 +109,10 @@ impl Checker<'_> {
         match change {
             Change::SetPublisher(account) => self.open(&account).map(Action::SetPublisher),
             Change::SetMember(member) => self.open(&member).map(Action::SetMember),
-            Change::Grant(grant) => {
-                let opened = self.open(&grant)?;
-                let row = KeyRow { id: opened.key.id(), grant, revocation: None };
-                Ok(Action::Grant(row, opened.publisher))
+            Change::Grant(grant) => self.grant(grant).map(|(row, of)| Action::Grant(row, of)),
+            Change::GrantAddOnly(signed) => {
+                let (row, publisher) = self.grant(self.open(&signed)?.0)?;
+                Ok(Action::GrantAddOnly(row, publisher))
             }
             Change::Revoke(revocation) => self.revocation(revocation),
             other => Ok(Action::Dated(self.unix_seconds, self.step(other)?)),
@@ -186,8 +187,14 @@ impl Checker<'_> {
             Change::SetPublisher(_)
             | Change::SetMember(_)
             | Change::Grant(_)
+            | Change::GrantAddOnly(_)
             | Change::Revoke(_) => Err(Refusal::Malformed),
         }
+    }
+
+    fn grant(&self, grant: Signed<Grant>) -> Result<(KeyRow, Label), Refusal> {
+        let opened = self.open(&grant)?;
+        Ok((KeyRow { id: opened.key.id(), grant, revocation: None }, opened.publisher))
     }
 
     fn revocation(&self, revocation: Signed<Revocation>) -> Result<Action, Refusal> {

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use ridgeline_durable::{blocking, state_file};
 use ridgeline_proof::{Name, Time, random_bytes};
 use ridgeline_registry_client::limits::name_batches;
-use ridgeline_registry_client::{ChangeId, Expiry};
+use ridgeline_registry_client::{Ages as Older, ChangeId, Expiry};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -29,7 +29,7 @@ const FORMAT: u8 = 1;
 
 /// How long ago the catalogue had each size.
 #[derive(Clone, Default, Serialize, Deserialize)]
-struct Ages {
+pub(crate) struct Ages {
     era: u64,
     /// The replica's running time.
     now: Duration,
@@ -68,6 +68,15 @@ impl Ages {
     }
 }
 
+/// Which entries are at least so old. The ages of another era say nothing about this one's.
+pub(super) fn older_than(node: &Node, ledger: &Ledger, age: Duration) -> Older {
+    let ages = node.ages.lock();
+    if ages.era != ledger.era {
+        return Older { position: 0, counted: Duration::ZERO };
+    }
+    Older { position: ages.older_than(age), counted: ages.now }
+}
+
 /// Lets the ages of one era hold in the next, which begins with the catalogue of `last`. Blocks.
 pub(crate) fn carry_ages(folder: &Path, last: &Ledger, era: u64) {
     let path = folder.join(FILE);
@@ -84,11 +93,11 @@ pub(crate) fn carry_ages(folder: &Path, last: &Ledger, era: u64) {
 pub(super) async fn run(node: Arc<Node>) {
     let path = node.state.folder().join(FILE);
     let saved = blocking(move || state_file::read(&path, FORMAT)).await;
-    let ages = Mutex::new(saved.ok().flatten().unwrap_or_default());
+    *node.ages.lock() = saved.ok().flatten().unwrap_or_default();
     tokio::select! {
         biased;
-        () = keep_ages(&node, &ages) => {}
-        Err(error) = expire_all(&node, &ages) => node.fail(error),
+        () = keep_ages(&node, &node.ages) => {}
+        Err(error) = expire_all(&node) => node.fail(error),
     }
 }
 
@@ -125,21 +134,24 @@ impl Schedule {
     }
 }
 
-async fn expire_all(node: &Arc<Node>, ages: &Mutex<Ages>) -> io::Result<()> {
+async fn expire_all(node: &Arc<Node>) -> io::Result<()> {
     let mut due = HashMap::<(Name, Expiry), Schedule>::new();
     loop {
         sleep(*EXPIRY_PAUSE.start()).await;
         let (ledger, earlier) = (node.state.ledger(), std::mem::take(&mut due));
         let leads = node.joined().is_some_and(|it| it.report().state.is_leader());
-        if !leads || node.health().is_err() || ages.lock().era != ledger.era {
+        if !leads || node.health().is_err() || node.ages.lock().era != ledger.era {
             continue;
         }
         for (folder, &expiry) in ledger.raised.expiries.iter() {
+            if ledger.sections.paused_expiries.contains(folder) {
+                continue;
+            }
             let (of, began) = ((folder.clone(), expiry), node.now());
             let mut schedule = earlier.get(&of).copied().unwrap_or(Schedule::AT_ONCE);
             if schedule.next <= began {
                 let age = Duration::from_secs(expiry.seconds);
-                let before = ages.lock().older_than(age);
+                let before = older_than(node, &ledger, age).position;
                 let waited = expire(node, &of, before).await?;
                 let worked = (node.now() - began).saturating_sub(waited);
                 schedule = schedule.after(node.now(), age, worked);

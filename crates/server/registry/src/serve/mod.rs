@@ -19,7 +19,7 @@ use ridgeline_control::{Link, LinkError, Listener, Purpose};
 use ridgeline_durable::blocking;
 use tokio::sync::Semaphore;
 
-pub(crate) use self::expiry::carry_ages;
+pub(crate) use self::expiry::{Ages, carry_ages};
 use self::followers::Followers;
 pub(crate) use self::lines::Lines;
 use self::requests::Desk;

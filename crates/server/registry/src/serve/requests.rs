@@ -1,7 +1,7 @@
 //! The links of publishers, origins and the operator: one request at a time.
 
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use super::changes::names_in;
 use super::checks::{Checker, Stopwatch};
 use super::intake::{self, Received};
-use super::{Lines, send_image, served};
+use super::{Lines, expiry, send_image, served};
 use crate::limits::{BACKLOG_NAMES_MAX, MOVE_COST_NAMES, TRANSFER_TIMEOUT, UNDER_WAY_PAUSE};
 use crate::metrics::DropReason;
 use crate::node::{Node, NotLeading};
@@ -197,6 +197,10 @@ impl Desk {
                 let is_wanted = |(folder, _): &(_, _)| format!("{folder}/").starts_with(&prefix);
                 Answer::Expiries(all.filter(is_wanted).collect())
             }
+            Query::OlderThan(seconds) => {
+                Answer::Ages(expiry::older_than(&self.node, ledger, Duration::from_secs(seconds)))
+            }
+            Query::Restrictions(publisher) => Answer::Restrictions(ledger.restrictions(&publisher)),
             Query::Usage(publisher) => ledger
                 .account(&publisher)
                 .map(|_| Answer::Usage(ledger.balance(&publisher).live))?,

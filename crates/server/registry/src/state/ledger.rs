@@ -10,7 +10,7 @@ use ridgeline_proof::{
     Bulletin, Hash, KeyId, KeyRow, Label, Member, Name, Publisher, Revocation, Role, Row, Signed,
     Standing, Table, Tables, TablesChanges, UploadId, codec,
 };
-use ridgeline_registry_client::{Balance, ChangeId, Expiry, Refusal, Usage};
+use ridgeline_registry_client::{Balance, ChangeId, Expiry, Refusal, Restrictions, Usage};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::LEVEL;
@@ -168,6 +168,31 @@ impl Ledger {
     pub(crate) fn account(&self, publisher: &Label) -> Result<&Publisher, Refusal> {
         let unknown = || Refusal::UnknownPublisher(publisher.clone());
         self.tables.publishers.get(publisher).ok_or_else(unknown)
+    }
+
+    pub(crate) fn restrictions(&self, publisher: &Label) -> Restrictions {
+        let is_own = |id: &&KeyId| {
+            let grant = self.tables.keys.get(id).and_then(|row| row.grant.peek_unverified().ok());
+            grant.is_some_and(|grant| grant.publisher == *publisher)
+        };
+        let paused = self.sections.paused_expiries.iter();
+        Restrictions {
+            add_only_keys: self.sections.add_only_keys.iter().filter(is_own).copied().collect(),
+            paused_expiries: paused
+                .filter(|folder| folder.publisher() == *publisher)
+                .cloned()
+                .collect(),
+        }
+    }
+
+    /// For a state from a backup. An expiry may have been lengthened or removed since that was taken,
+    /// and would then retire what its owner meant to keep.
+    #[expect(dead_code, reason = "a restore is about to call it")]
+    pub(crate) fn pause_expiries(&mut self) {
+        if self.level() >= 2 {
+            self.sections.paused_expiries =
+                Arc::new(self.raised.expiries.keys().cloned().collect());
+        }
     }
 
     /// The registry's replicas, of any standing.

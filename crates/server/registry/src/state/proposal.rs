@@ -39,6 +39,7 @@ pub(crate) enum Action {
     Dated(u64, Step),
     /// Puts the rules of this level in force, unless later ones are.
     Raise(u8),
+    GrantAddOnly(KeyRow, Label),
 }
 
 /// A change to names, channels or uploads. New variants go at the end.

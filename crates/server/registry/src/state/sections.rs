@@ -3,8 +3,12 @@
 //! They are stored as a list of tagged sections, and one that is missing has its default. So a later
 //! version adds a part with a field and a variant, and needs no new format of the ledger or image.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
 use ridgeline_proof::catalogue::Head;
 use ridgeline_proof::merkle::Frontier;
+use ridgeline_proof::{KeyId, Name};
 use serde::{Deserialize, Serialize};
 
 /// Each entry of the log clones this, so put what is large behind an `Arc`.
@@ -13,17 +17,27 @@ use serde::{Deserialize, Serialize};
 pub(crate) struct Sections {
     /// The head of the log of facts.
     pub(crate) facts: Head,
+    /// The keys that can only add names.
+    pub(crate) add_only_keys: Arc<BTreeSet<KeyId>>,
+    /// The folders whose expiry came from a backup, and has not been set since.
+    pub(crate) paused_expiries: Arc<BTreeSet<Name>>,
 }
 
 /// New variants go at the end.
 #[derive(Serialize, Deserialize)]
 enum Section {
     Facts(Head),
+    AddOnlyKeys(Arc<BTreeSet<KeyId>>),
+    PausedExpiries(Arc<BTreeSet<Name>>),
 }
 
 impl Default for Sections {
     fn default() -> Self {
-        Self { facts: Head::of(&Frontier::default()) }
+        Self {
+            facts: Head::of(&Frontier::default()),
+            add_only_keys: Arc::default(),
+            paused_expiries: Arc::default(),
+        }
     }
 }
 
@@ -33,6 +47,8 @@ impl From<Vec<Section>> for Sections {
         for section in stored {
             match section {
                 Section::Facts(head) => sections.facts = head,
+                Section::AddOnlyKeys(keys) => sections.add_only_keys = keys,
+                Section::PausedExpiries(folders) => sections.paused_expiries = folders,
             }
         }
         sections
@@ -42,7 +58,14 @@ impl From<Vec<Section>> for Sections {
 /// Leave out a section that is empty. Replicas compare these bytes, and one that does not know the
 /// section yet must arrive at the same.
 impl From<Sections> for Vec<Section> {
-    fn from(Sections { facts }: Sections) -> Self {
-        vec![Section::Facts(facts)]
+    fn from(sections: Sections) -> Self {
+        let mut stored = vec![Section::Facts(sections.facts)];
+        if !sections.add_only_keys.is_empty() {
+            stored.push(Section::AddOnlyKeys(sections.add_only_keys));
+        }
+        if !sections.paused_expiries.is_empty() {
+            stored.push(Section::PausedExpiries(sections.paused_expiries));
+        }
+        stored
     }
 }

@@ -11,6 +11,7 @@ mod odd_requests;
 mod old_voters;
 mod overtaken;
 mod recovery;
+mod retention;
 mod rot;
 mod rounds;
 mod vetting;

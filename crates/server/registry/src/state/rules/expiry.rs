@@ -5,15 +5,20 @@ use std::sync::Arc;
 
 use ridgeline_proof::Name;
 use ridgeline_registry_client::limits::{EXPIRIES_PER_PUBLISHER_MAX, FOLDER_KEY_SHARE};
-use ridgeline_registry_client::{Expiry, Refusal};
+use ridgeline_registry_client::{Event, Expiry, Refusal};
 
-use super::holds::Folders;
-use super::{Draft, Failure};
+use super::holds::{Folders, Withdrawal};
+use super::{Draft, Failure, is_folder_key};
 
 impl Draft<'_> {
     pub(super) fn set_expiry(&mut self, folder: Name, seconds: Option<u64>) -> Result<(), Failure> {
         let publisher = folder.publisher();
         self.ledger.account(&publisher)?;
+        if self.ledger.level() >= 2 {
+            self.check_within_others(&folder, seconds)?;
+            self.log_change(&folder, seconds)?;
+            Arc::make_mut(&mut self.ledger.sections.paused_expiries).remove(&folder);
+        }
         let share = if self.is_folder_key() { FOLDER_KEY_SHARE as usize } else { 1 };
         let (expiries, key) = (Arc::make_mut(&mut self.ledger.raised.expiries), self.by.key);
         let is_new = expiries.remove(&folder).is_none();
@@ -26,15 +31,59 @@ impl Draft<'_> {
         Ok(())
     }
 
+    /// A key for one folder can neither change another key's expiry, nor undercut it with a shorter
+    /// one further in. It can take over from a revoked key of its own kind.
+    fn check_within_others(&self, folder: &Name, seconds: Option<u64>) -> Result<(), Refusal> {
+        if !self.is_folder_key() {
+            return Ok(());
+        }
+        let is_inherited = |expiry: &Expiry| {
+            let is_revoked = expiry.key.is_some_and(|key| self.ledger.tables.is_revoked(key));
+            is_revoked && is_folder_key(&self.ledger, expiry.key)
+        };
+        let anothers = |folder: &Name| {
+            let expiry = self.ledger.raised.expiries.get(folder);
+            expiry.filter(|expiry| expiry.key != self.by.key && !is_inherited(expiry))
+        };
+        let above = folder.folders().find_map(|above| anothers(&above));
+        let undercuts = above.zip(seconds).is_some_and(|(above, seconds)| seconds < above.seconds);
+        if undercuts || anothers(folder).is_some() {
+            return Err(Refusal::Forbidden);
+        }
+        Ok(())
+    }
+
+    /// Logs the folder's expiry as it was, so that a stolen key's change can be undone.
+    fn log_change(&mut self, folder: &Name, seconds: Option<u64>) -> Result<(), Refusal> {
+        let was = self.ledger.raised.expiries.get(folder).copied();
+        let was_stopped =
+            was.and_then(|was| was.key).is_some_and(|key| self.ledger.tables.is_revoked(key));
+        // A key that takes over a running expiry changes nothing, and so overrules no thief.
+        if !was_stopped && was.map(|was| was.seconds) == seconds {
+            return Ok(());
+        }
+        let publisher = folder.publisher();
+        // A full history stops neither the repair of a theft, nor a removal or a doubling, which keep
+        // names and cannot be repeated for long.
+        let is_longer = was.is_some_and(|was| seconds.is_none_or(|new| new / 2 >= was.seconds));
+        if !was_stopped && !is_longer {
+            self.check_history(&publisher)?;
+        }
+        let length = self.note(Event::ExpiryChanged { folder: folder.clone(), was });
+        self.ledger.balance_mut(&publisher).history_bytes += length;
+        Ok(())
+    }
+
     /// Retires those of `names` that have been live since before the entry at `before`, and that
-    /// nothing live needs. It does nothing if the folder's expiry has changed meanwhile.
+    /// nothing live needs. It does nothing if the folder's expiry is paused, or has changed meanwhile.
     pub(super) fn expire(
         &mut self,
         (folder, expiry): (Name, Expiry),
         before: u64,
         names: Vec<Name>,
     ) -> Result<(), Failure> {
-        if self.ledger.raised.expiries.get(&folder) != Some(&expiry) {
+        let is_paused = self.ledger.sections.paused_expiries.contains(&folder);
+        if is_paused || self.ledger.raised.expiries.get(&folder) != Some(&expiry) {
             return Ok(());
         }
         let channels = self.ledger.tables.channels.clone();
@@ -43,7 +92,8 @@ impl Draft<'_> {
         for name in names.iter().filter(|name| !targets.contains(name)) {
             if self.names.live_since(name)?.is_some_and(|since| since < before)
                 && let Some(binding) = self.names.live(name)?
-                && Failure::split(self.check_unneeded(&binding, &mut folders))?.is_ok()
+                && Failure::split(self.check_unneeded(&binding, Withdrawal::Hold, &mut folders))?
+                    .is_ok()
             {
                 self.hold(&binding);
             }

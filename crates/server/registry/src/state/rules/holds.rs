@@ -2,13 +2,16 @@
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io;
+use std::rc::Rc;
 
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{Binding, KeyId, Kind, Name};
 use ridgeline_registry_client::{Life, Refusal, Usage};
+use ridgeline_release::is_short_cut;
 
 use super::{Draft, Failure, Stage};
 use crate::limits::PLAIN_FOLDERS_KEPT;
+use crate::state::records::Release;
 
 /// The folder in which a release keeps its own parts. It may gain some after it is published.
 pub(super) const PARTS_FOLDER: &str = ".ridgeline";
@@ -25,12 +28,12 @@ pub(super) enum Withdrawal {
 }
 
 /// What the name of a folder stands for.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) enum Folder {
     Plain,
     RetiredRelease,
-    /// With its key, and the position at which it was first bound.
-    LiveRelease(KeyId, u64),
+    /// With its key, the position at which it was first bound, and its record.
+    LiveRelease(KeyId, u64, Rc<Release>),
 }
 
 /// The folders that one change has looked at or retired.
@@ -50,12 +53,17 @@ impl Draft<'_> {
                 if let Some(&channel) = targets.get(&name) {
                     return Err(Refusal::InUse { name, channel: channel.clone() }.into());
                 }
-                self.check_unneeded(&binding, &mut folders)?;
+                self.check_unneeded(&binding, how, &mut folders)?;
             }
             match (how, life) {
                 (Withdrawal::Hold, Life::Live) => self.hold(&binding),
                 (Withdrawal::Hold, _) | (_, Life::Gone) => {}
-                _ => self.purge(&binding, life)?,
+                _ => {
+                    self.purge(&binding, life)?;
+                    if binding.kind == Kind::Release {
+                        self.note_purge(&name);
+                    }
+                }
             }
             if how == Withdrawal::Free {
                 let mut signers = self.names.signers(&name)?.into_iter();
@@ -143,33 +151,46 @@ impl Draft<'_> {
     pub(super) fn check_unneeded(
         &self,
         live: &Binding,
+        how: Withdrawal,
         folders: &mut Folders,
     ) -> Result<(), Failure> {
         match live.kind {
-            Kind::File => self.check_not_in_release(live, folders)?,
+            Kind::File => self.check_not_in_release(live, how, folders)?,
             Kind::Release => _ = folders.insert(live.name.clone(), Folder::RetiredRelease),
         }
         Ok(())
     }
 
-    /// Refuses a file that a release above it may need. The registry reads no manifest, but a
-    /// release's files are bound before it is, and are served under a valid key if it is.
-    fn check_not_in_release(&self, file: &Binding, folders: &mut Folders) -> Result<(), Failure> {
+    /// Refuses a file that a release above it may need. Its files are served under a valid key if it
+    /// is. Its deltas may be purged, since each gives away the release that it is from.
+    fn check_not_in_release(
+        &self,
+        file: &Binding,
+        how: Withdrawal,
+        folders: &mut Folders,
+    ) -> Result<(), Failure> {
         let only_nearest = self.ledger.level() == 0;
         for folder in file.name.folders() {
-            let found = folders.get(&folder).copied().map_or_else(|| self.folder(&folder), Ok)?;
+            let found = folders.get(&folder).cloned().map_or_else(|| self.folder(&folder), Ok)?;
             if folders.len() < PLAIN_FOLDERS_KEPT || !matches!(found, Folder::Plain) {
-                folders.insert(folder.clone(), found);
+                folders.insert(folder.clone(), found.clone());
             }
-            let (release, first) = match found {
+            let (release, first, record) = match found {
                 Folder::RetiredRelease if only_nearest => break,
                 Folder::Plain | Folder::RetiredRelease => continue,
-                Folder::LiveRelease(release, first) => (release, first),
+                Folder::LiveRelease(release, first, record) => (release, first, record),
             };
             let is_revoked = |key| self.ledger.tables.is_revoked(key);
-            let is_part = folder.join(PARTS_FOLDER).is_ok_and(|parts| file.name.is_under(&parts))
-                || self.names.first(&file.name)? < first
-                || self.stage >= Stage::Vetted && self.names.was_bound(&file.name, first)?;
+            let file_first = self.names.first(&file.name)?;
+            let is_part = if self.ledger.level() >= 2 {
+                let can_go = how != Withdrawal::Hold && is_short_cut(&folder, &file.name);
+                !can_go && record.membership(self.names, &file.name, file_first)?.may_be_needed()
+            } else {
+                // Nothing was recorded yet, but a release's files are bound before it is.
+                folder.join(PARTS_FOLDER).is_ok_and(|parts| file.name.is_under(&parts))
+                    || file_first < first
+                    || self.stage >= Stage::Vetted && self.names.was_bound(&file.name, first)?
+            };
             if is_part
                 && (self.stage == Stage::Foreseen || is_revoked(release) || !is_revoked(file.key))
             {
@@ -186,7 +207,8 @@ impl Draft<'_> {
     fn folder(&self, name: &Name) -> io::Result<Folder> {
         Ok(match self.names.find(name)?.filter(|(binding, _)| binding.kind == Kind::Release) {
             Some((binding, Life::Live)) => {
-                Folder::LiveRelease(binding.key, self.names.first(name)?)
+                let record = Rc::new(self.names.release(name)?);
+                Folder::LiveRelease(binding.key, self.names.first(name)?, record)
             }
             Some(_) => Folder::RetiredRelease,
             None => Folder::Plain,

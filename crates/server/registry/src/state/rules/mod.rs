@@ -5,6 +5,7 @@
 //! changes what it does with an action that a release has logged: it gets a new action, or the
 //! change depends on the ledger's level, which the log raises.
 
+mod add_only;
 mod channels;
 mod claims;
 mod commits;
@@ -14,10 +15,12 @@ mod first_version;
 mod holds;
 pub(crate) mod overtaken;
 mod publishes;
+mod purged_bases;
 pub(crate) mod unmarked;
 pub(crate) mod vetting;
 
 use std::io;
+use std::sync::Arc;
 
 use ridgeline_proof::catalogue::{Act, Entry};
 use ridgeline_proof::{ChannelRow, KeyId, Label, codec};
@@ -110,6 +113,10 @@ impl<'a> Draft<'a> {
         match action {
             Action::SetPublisher(account) => Ok(self.ledger.set_publisher(account)?),
             Action::Grant(row, publisher) => Ok(self.ledger.grant(row, &publisher)?),
+            Action::GrantAddOnly(row, publisher) => {
+                Arc::make_mut(&mut self.ledger.sections.add_only_keys).insert(row.id);
+                Ok(self.ledger.grant(row, &publisher)?)
+            }
             Action::Revoke(key, proof) => Ok(self.ledger.revoke(key, proof)?),
             Action::SetMember(member) => Ok(self.ledger.set_member(member)?),
             Action::CommitV1(stored) => self.commit_v1(stored, false),
@@ -134,6 +141,8 @@ impl<'a> Draft<'a> {
     }
 
     fn step(&mut self, step: Step) -> Result<(), Failure> {
+        self.check_only_adds(&step)?;
+        self.check_bases(&step)?;
         match step {
             Step::Commit(stored) => self.publish(stored, Terms::default()),
             Step::Publish(stored, terms) => self.publish(stored, terms),

@@ -104,12 +104,15 @@ pub(crate) fn vet_move(
     vet_shadows(ledger, names, row, target.kind, search)
 }
 
-/// Refuses to take a file from a live release, also one that the log's rule overlooks.
+/// Refuses to take a file from a live release, also one that the log's rule overlooks below level 2.
 pub(crate) fn vet_withdrawal(
     ledger: &Ledger,
     names: &Names,
     wanted: &[Name],
 ) -> Result<(), Failure> {
+    if ledger.level() >= 2 {
+        return Ok(());
+    }
     let (by, ledger) = (Act { key: None, unix_seconds: 0 }, ledger.clone());
     let mut draft =
         Draft { names, by, stage: Stage::Vetted, ledger, entries: Vec::new(), facts: Vec::new() };

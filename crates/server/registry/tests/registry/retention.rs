@@ -1,0 +1,127 @@
+//! What keeps names from being retired, and what a purge takes from a live release.
+
+use std::time::Duration;
+
+use ridgeline_proof::testing::{TestKey, label, name, operator};
+use ridgeline_proof::{Binding, Kind};
+use ridgeline_registry_client::{AddOnlyGrant, Event, Fact, Refusal, Span, Topic};
+use ridgeline_release::delta_name;
+
+use crate::group::{Group, eventually, file, refusal};
+
+const DAY: Duration = Duration::from_hours(24);
+
+async fn release(group: &Group, name: &str) -> Binding {
+    let manifest = Binding { kind: Kind::Release, ..file(&group.key, name, b"manifest") };
+    group.commit(&group.key, std::slice::from_ref(&manifest)).await.unwrap();
+    manifest
+}
+
+#[tokio::test]
+async fn a_key_for_one_folder_shortens_no_other_keys_expiry() {
+    let group = Group::start(1).await;
+    let key = TestKey::limited("/studio/replays", 1);
+    group.operator().grant(key.row.grant.clone()).await.unwrap();
+    group.operator().set_expiry(name("/studio/replays"), Some(365 * DAY)).await.unwrap();
+    let server = group.publisher(&key);
+    for (folder, days, is_allowed) in [
+        ("replays", Some(1), false),
+        ("replays", None, false),
+        // It would then be the key's own.
+        ("replays", Some(400), false),
+        ("replays/finals", Some(1), false),
+        ("replays/finals", Some(400), true),
+        ("replays/finals/a", Some(364), false),
+        ("replays/finals", Some(365), true),
+        ("replays/finals", Some(1), false),
+    ] {
+        let set =
+            server.set_expiry(name(&format!("/studio/{folder}")), days.map(|days| days * DAY));
+        assert_eq!(set.await.is_ok(), is_allowed, "{folder} {days:?}");
+    }
+}
+
+#[tokio::test]
+async fn each_change_of_an_expiry_is_logged_with_what_it_was_but_no_takeover() {
+    let group = Group::start(1).await;
+    let folder = name("/studio/replays");
+    let studio = group.publisher(&group.key);
+    studio.set_expiry(folder.clone(), Some(DAY)).await.unwrap();
+    group.operator().set_expiry(folder.clone(), Some(DAY)).await.unwrap();
+    studio.set_expiry(folder.clone(), None).await.unwrap();
+    let mut log = Vec::new();
+    let note = |_, Fact { by, event, .. }| {
+        let Event::ExpiryChanged { was, .. } = event else { panic!("{event:?}") };
+        log.push((by.key, was.map(|was| (was.seconds, was.key))));
+    };
+    studio.facts(Topic::Expiries, Span::One(folder), note).await.unwrap();
+    let key = Some(group.key.row.id);
+    assert_eq!(log, [(key, None), (key, Some((DAY.as_secs(), None)))]);
+}
+
+#[tokio::test]
+async fn a_key_that_can_only_add_changes_nothing_that_is_there() {
+    let mut group = Group::start(1).await;
+    let older = group.publish("/studio/replays/older").await;
+    let retired = group.publish("/studio/replays/retired").await;
+    group.operator().retire(std::slice::from_ref(&retired.name)).await.unwrap();
+    let key = TestKey::limited("/studio/replays", 1);
+    let grant = operator().sign(&AddOnlyGrant(key.row.grant.clone()));
+    group.operator().grant_add_only(grant).await.unwrap();
+    // Its plain grant is no secret.
+    group.operator().grant(key.row.grant.clone()).await.unwrap();
+    group.crash([0]);
+    group.start_each([0]);
+
+    let new = [file(&key, "/studio/replays/new", b"new")];
+    for _ in 0..2 {
+        group.commit(&key, &new).await.unwrap();
+    }
+    let server = group.publisher(&key);
+    let again = |old: &Binding| [file(&key, old.name.as_str(), old.name.as_str().as_bytes())];
+    for outcome in [
+        server.retire(&[new[0].name.clone()]).await,
+        server.restore(std::slice::from_ref(&retired.name)).await,
+        server.set_expiry(name("/studio/replays"), Some(DAY)).await,
+        server.move_channel(name("/studio/replays/latest"), older.name.clone()).await,
+        group.commit(&key, &again(&older)).await,
+        group.commit(&key, &again(&retired)).await,
+    ] {
+        assert_eq!(refusal(outcome), Refusal::AddOnly(key.row.id));
+    }
+    let restrictions = server.restrictions(&label("studio")).await.unwrap();
+    assert_eq!(restrictions.add_only_keys, [key.row.id]);
+}
+
+#[tokio::test]
+async fn a_delta_can_be_purged_from_a_live_release_and_none_is_bound_from_a_purged_base() {
+    let group = Group::start(1).await;
+    let studio = group.publisher(&group.key);
+    let operator = group.operator();
+    let base = release(&group, "/studio/1").await;
+    let next = release(&group, "/studio/2").await.name;
+    let delta = delta_name(&next, Some(&base.name)).unwrap();
+    let parts = [file(&group.key, delta.as_str(), b"delta")];
+    group.commit(&group.key, &parts).await.unwrap();
+    let block = group.publish("/studio/2/.ridgeline/block-0").await.name;
+
+    let is_needed = |why| matches!(why, Refusal::PartOfRelease { .. });
+    assert!(is_needed(refusal(studio.retire(std::slice::from_ref(&delta)).await)));
+    assert!(is_needed(refusal(operator.purge(&[block]).await)));
+    operator.purge(&[base.name.clone(), delta]).await.unwrap();
+    let refused = refusal(group.commit(&group.key, &parts).await);
+    assert_eq!(refused, Refusal::UnknownName(base.name.clone()));
+    release(&group, "/studio/1").await;
+    group.commit(&group.key, &parts).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_entry_gets_old_by_running_time_alone() {
+    let group = Group::start(1).await;
+    let name = group.publish("/studio/a").await.name;
+    let client = group.publisher(&group.key);
+    let first = client.known(&name).await.unwrap().unwrap().first;
+    let is_older = async |age| client.older_than(age).await.unwrap().position > first;
+    eventually(async || is_older(Duration::from_secs(1)).await.then_some(())).await;
+    assert!(!is_older(DAY).await);
+}
