@@ -205,8 +205,8 @@ async fn send(
             let Prepared { mut parts, manifest, summary, draft } = prepared.await?;
             // The manifest is the last item, so the release appears only once all of its files have.
             parts.push(match build {
-                Some(build) => build.guard(manifest),
-                None => guard_file(listing, manifest),
+                Some(build) => build.guard(manifest, draft.manifest().clone()),
+                None => guard_file(listing, manifest, draft.manifest().clone()),
             });
             statement.delta_bases = summary.delta_bases();
             (parts, Some(summary), Some(draft))

@@ -10,6 +10,7 @@
 mod chunk;
 mod compress;
 mod delta;
+mod digest;
 mod encoding;
 mod layout;
 pub mod limits;
@@ -26,6 +27,7 @@ mod windows;
 use chunk::pieces;
 pub use chunk::{Chunk, ChunkHash, ChunkId, Content, placed, split, total_length};
 pub use delta::{DeltaHead, DeltaIndex, Patch, PatchEntry, Selection, ancestors};
+pub use digest::file_digest;
 pub use encoding::Header;
 pub use layout::{
     Block, Layout, Part, Slot, ancestors_name, block_name, delta_name, game_name, is_delta_name,

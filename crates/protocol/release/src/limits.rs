@@ -60,4 +60,7 @@ pub const MANIFEST_BYTES_MAX: u64 = 512 << 20;
 /// could pass this, and each takes a hundred bytes of memory however short it is.
 pub const ENTRIES_MAX: usize = MANIFEST_BYTES_MAX as usize / 40;
 
+/// A long file is hashed in pieces that fit a core's cache. BLAKE3 needs a power of two.
+pub const HASHED_PIECE_BYTES: u64 = 256 << 10;
+
 const _: () = assert!(CHUNK_BYTES_MAX + crate::TAG_BYTES <= u16::MAX as usize);

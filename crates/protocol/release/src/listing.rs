@@ -4,11 +4,12 @@ use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use rayon::prelude::*;
 use ridgeline_proof::{Hash, NameError};
 use walkdir::WalkDir;
 
 use crate::{
-    Content, Entry, LOCAL_FOLDER, Manifest, ManifestError, Node, STATE_FOLDER, Stamp,
+    Content, Entry, LOCAL_FOLDER, Manifest, ManifestError, Node, STATE_FOLDER, Stamp, file_digest,
     is_executable, portable,
 };
 
@@ -106,6 +107,21 @@ impl Listing {
                 !a.zip(*b).is_some_and(|(then, now)| then.0 == now.0 && then.1.is_like(now.1))
             })?;
         differing.into_iter().flatten().map(|(entry, _)| entry.path.as_str()).min()
+    }
+
+    /// Reads each file again, and gives the first path that no longer has the content that `made`
+    /// lists for it. Blocks.
+    pub fn first_rewritten<'a>(&self, made: &'a Manifest) -> Result<Option<&'a str>, DraftError> {
+        let check = |(path, content): (&'a str, &Content)| {
+            let file = self.folder.join(path);
+            match file_digest(&file, content.length()) {
+                Ok(digest) if digest == content.digest => None,
+                Ok(_) => Some(Ok(path)),
+                Err(cause) if cause.kind() == io::ErrorKind::UnexpectedEof => Some(Ok(path)),
+                Err(cause) => Some(Err(DraftError::Read(file, cause))),
+            }
+        };
+        Vec::from_iter(made.files()).into_par_iter().find_map_first(check).transpose()
     }
 }
 

@@ -1,4 +1,6 @@
 //! Telling, without reading it, that a file was written while it was being published.
+//!
+//! A stamp can show a write, but never that there was none: only hashing the file again can.
 
 use std::fs::Metadata;
 use std::time::SystemTime;

@@ -116,19 +116,21 @@ fn a_listing_sees_a_rewrite_that_keeps_length_and_time_but_not_a_new_link() {
 
 #[test]
 #[cfg(unix)]
-#[should_panic(expected = "known issue: the rewrite is not seen")]
-fn a_listing_sees_a_rewrite_of_a_linked_file_that_keeps_length_and_time() {
+fn a_rewrite_of_a_linked_file_that_keeps_length_and_time_is_seen() {
+    use ridgeline_release::{Content, Entry, Listing, Manifest, Node};
+
     let [folder, cache] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let path = folder.path().join("a");
     let build = |text: &str| {
-        // A disk's clock ticks coarsely.
-        std::thread::sleep(std::time::Duration::from_millis(20));
         std::fs::write(&path, text).unwrap();
         std::fs::File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-        ridgeline_release::Listing::read(folder.path(), |_, _| false).unwrap()
     };
-    build("");
+    build("old");
     std::fs::hard_link(&path, cache.path().join("a")).unwrap();
-    let (old, new) = (build("old"), build("new"));
-    assert_eq!(old.first_change(&new), Some("a"), "known issue: the rewrite is not seen");
+    let listing = Listing::read(folder.path(), |_, _| false).unwrap();
+    let node = Node::File { executable: false, content: Content::of(&b"old"[..]).unwrap() };
+    let made = Manifest::new(vec![Entry { path: "a".into(), node }]).unwrap();
+    assert_eq!(listing.first_rewritten(&made).unwrap(), None);
+    build("new");
+    assert_eq!(listing.first_rewritten(&made).unwrap(), Some("a"));
 }

@@ -116,7 +116,7 @@ pub struct Draft {
     /// For each base, about how many bytes an update from it downloads. One that could not be
     /// downloaded has no delta.
     pub update_bytes: Vec<Result<u64, ridgeline_install::Error>>,
-    manifest: Manifest,
+    manifest: Arc<Manifest>,
     scanned: Arc<Scanned>,
 }
 
@@ -171,7 +171,7 @@ impl Draft {
     }
 
     /// What the release holds.
-    pub fn manifest(&self) -> &Manifest {
+    pub fn manifest(&self) -> &Arc<Manifest> {
         &self.manifest
     }
 
@@ -190,7 +190,7 @@ impl Draft {
         index: DeltaIndex,
         patches: Vec<delta::Made>,
     ) -> Result<u64, DraftError> {
-        let manifests = [base.manifest(), &self.manifest];
+        let manifests = [&**base.manifest(), &self.manifest];
         let (part, delta, rest) =
             self.scanned.write_delta(Some(base.name()), manifests, index, patches)?;
         self.parts.push(part);
@@ -256,6 +256,7 @@ impl Scanned {
             manifest_bytes = compressed;
         }
         let (install_bytes, update_bytes) = (LOOK_UP_BYTES + manifest_bytes + rest, Vec::new());
+        let manifest = Arc::new(manifest);
         let scanned = self;
         Ok((
             Draft { parts, published_manifest, install_bytes, update_bytes, manifest, scanned },

@@ -6,9 +6,6 @@ use ridgeline_proof::limits::SEGMENT_BYTES;
 /// A longer file is hashed first, to see whether the previous release has it.
 pub const LONG_FILE_BYTES: u64 = 4 << 20;
 
-/// Such a file is hashed in pieces that fit a core's cache. BLAKE3 needs a power of two.
-pub const HASHED_PIECE_BYTES: u64 = 256 << 10;
-
 /// The shortest block, but for a release's last.
 pub const BLOCK_BYTES_MIN: u64 = 5 << 20;
 

@@ -1,17 +1,15 @@
 //! Finds each file's digest and chunks.
 
 use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io::{self, Read};
 use std::path::Path;
 
-use blake3::hazmat::HasherExt;
 use foldhash::{HashMap, HashSet};
 use rayon::prelude::*;
-use ridgeline_proof::{Digester, Hash, PayloadHash};
-use ridgeline_release::{Content, DraftError, Entry, Listing, Manifest, Node};
+use ridgeline_release::{Content, DraftError, Entry, Listing, Manifest, Node, file_digest};
 
 use crate::draft::Gauge;
-use crate::limits::{HASHED_PIECE_BYTES, LONG_FILE_BYTES};
+use crate::limits::LONG_FILE_BYTES;
 
 /// The listing's entries with their content. A file that `base` has is only hashed, on every core.
 pub(crate) fn scan(
@@ -24,7 +22,7 @@ pub(crate) fn scan(
     let read = |path: &Path, length| {
         if length > LONG_FILE_BYTES
             && lengths.contains(&length)
-            && let Some(&content) = known.get(&digest(path, length)?)
+            && let Some(&content) = known.get(&file_digest(path, length)?)
         {
             gauge.add(length);
             return Ok(content.clone());
@@ -45,49 +43,10 @@ pub(crate) fn scan(
     Ok(entries)
 }
 
-/// The digest of a file of several pieces. Each is a subtree of BLAKE3's own tree, as a segment is.
-fn digest(path: &Path, length: u64) -> io::Result<Hash> {
-    const _: () = assert!(HASHED_PIECE_BYTES <= LONG_FILE_BYTES);
-    let hash_piece = |(file, buffer): &mut (Option<File>, Vec<u8>), number: usize| {
-        let file = match file {
-            Some(file) => file,
-            None => file.insert(File::open(path)?),
-        };
-        let start = number as u64 * HASHED_PIECE_BYTES;
-        buffer.resize(HASHED_PIECE_BYTES.min(length - start) as usize, 0);
-        file.seek(SeekFrom::Start(start))?;
-        file.read_exact(buffer)?;
-        let hash = blake3::Hasher::new().set_input_offset(start).update(buffer).finalize_non_root();
-        Ok(PayloadHash(hash))
-    };
-    let pieces = (0..length.div_ceil(HASHED_PIECE_BYTES) as usize).into_par_iter();
-    let hashes = pieces.with_min_len(4).map_init(Default::default, hash_piece);
-    let mut digester = Digester::default();
-    hashes.collect::<io::Result<Vec<_>>>()?.into_iter().for_each(|hash| digester.push(hash));
-    Ok(digester.finish())
-}
-
 struct Counted<'a>(File, &'a Gauge<'a>);
 
 impl Read for Counted<'_> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         self.0.read(into).inspect(|&bytes| self.1.add(bytes as u64))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use ridgeline_proof::testing::content;
-
-    use super::*;
-
-    #[test]
-    fn hashing_in_pieces_gives_the_plain_digest() {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        for extra in [1, HASHED_PIECE_BYTES, 3 * HASHED_PIECE_BYTES - 1] {
-            let bytes = content(1, (LONG_FILE_BYTES + extra) as usize);
-            std::fs::write(&file, &bytes).unwrap();
-            assert_eq!(digest(file.path(), bytes.len() as u64).unwrap(), Hash::of(&bytes));
-        }
     }
 }

@@ -1,5 +1,6 @@
 //! A folder that is to be published: what is left out of it, and what is wrong with it.
 
+use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -96,33 +97,53 @@ impl Build {
         &self.listing
     }
 
-    /// Makes the publish of `manifest` fail, with nothing committed, if a path has been added to
-    /// the folder, or removed or changed, since it was listed.
-    pub fn guard(self: &Arc<Self>, manifest: Item) -> Item {
-        let (build, release) = (self.clone(), manifest.name.clone());
-        manifest.provided(move || build.check_unchanged(&release))
-    }
-
-    fn check_unchanged(&self, release: &Name) -> Result<(), Error> {
-        let leave_out = |path: &Path, is_folder| self.excluded.matched(path, is_folder).is_ignore();
-        let changed = match Listing::read(self.listing.folder(), leave_out) {
-            Ok(now) => self.listing.first_change(&now).map(|path| release.join(path).ok()),
-            Err(_) => Some(None),
-        };
-        changed.map_or(Ok(()), |name| Err(Error::Changed(name.unwrap_or(release.clone()))))
+    /// Makes the publish of `item`, which is the manifest `made`, fail with nothing committed if a
+    /// path has been added to the folder, or removed or changed, since it was listed.
+    pub fn guard(self: &Arc<Self>, item: Item, made: Arc<Manifest>) -> Item {
+        let build = self.clone();
+        let release = item.name.clone();
+        item.provided(move || {
+            let leave_out =
+                |path: &Path, is_folder| build.excluded.matched(path, is_folder).is_ignore();
+            let list = || Listing::read(build.listing.folder(), leave_out);
+            check_unchanged(&release, &build.listing, &made, list)
+        })
     }
 }
 
 /// Like [`Build::guard`], for a release of the one file that `listing` has.
-pub fn guard_file(listing: Listing, manifest: Item) -> Item {
-    let release = manifest.name.clone();
-    manifest.provided(move || {
-        let is_same = |(path, _)| {
-            let now = Listing::of_file(&listing.folder().join::<&str>(path));
-            now.is_ok_and(|now| listing.first_change(&now).is_none())
-        };
-        listing.files().all(is_same).then_some(()).ok_or_else(|| Error::Changed(release.clone()))
+pub fn guard_file(listing: Listing, item: Item, made: Arc<Manifest>) -> Item {
+    let release = item.name.clone();
+    item.provided(move || {
+        let file = listing.files().next().map_or("", |(path, _)| path);
+        let list = || Listing::of_file(&listing.folder().join(file));
+        check_unchanged(&release, &listing, &made, list)
     })
+}
+
+/// Times can be put back, so every file is hashed again. The folder is listed first, since a file
+/// that has become a pipe must not be opened.
+fn check_unchanged(
+    release: &Name,
+    listing: &Listing,
+    made: &Manifest,
+    list: impl Fn() -> Result<Listing, DraftError>,
+) -> Result<(), Error> {
+    let changed = |path| Error::Changed(release.join(path).unwrap_or_else(|_| release.clone()));
+    let failed = |error| match error {
+        DraftError::Read(path, cause) if cause.kind() != ErrorKind::NotFound => {
+            Error::Read { path, cause }
+        }
+        _ => Error::Changed(release.clone()),
+    };
+    let now = list().map_err(|_| Error::Changed(release.clone()))?;
+    if let Some(path) = listing.first_change(&now) {
+        return Err(changed(path));
+    }
+    match listing.first_rewritten(made).map_err(failed)? {
+        Some(path) => Err(changed(path)),
+        None => Ok(()),
+    }
 }
 
 /// A pattern as typed in a shell, as a line of a `.gitignore` file.
@@ -146,5 +167,38 @@ fn windows_trouble(outline: &Manifest) -> Option<String> {
             Some(format!("{a:?} and {b:?} differ only in case or in how accents are composed"))
         }
         _ => None,
+    }
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use std::fs::{self, File};
+
+    use ridgeline_release::{Content, Entry};
+
+    use super::*;
+    use crate::item::Source;
+
+    #[test]
+    fn a_release_is_not_committed_after_a_rewrite_that_no_stamp_shows() {
+        let [folder, cache] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let path = folder.path().join("a");
+        let write = |text: &str| {
+            fs::write(&path, text).unwrap();
+            File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        };
+        write("old");
+        fs::hard_link(&path, cache.path().join("a")).unwrap();
+        let node = Node::File { executable: false, content: Content::of(&b"old"[..]).unwrap() };
+        let made = Arc::new(Manifest::new(vec![Entry { path: "a".into(), node }]).unwrap());
+        let item = Item::bytes("/studio/1".parse().unwrap(), "the manifest");
+        let build = Arc::new(Build::list(folder.path(), &Rules::default()).unwrap());
+        let alone = guard_file(Listing::of_file(&path).unwrap(), item.clone(), made.clone());
+        let sources = [build.guard(item, made), alone].map(|item| Source::new(item).unwrap());
+        sources.iter().for_each(|source| source.check_unchanged().unwrap());
+        write("new");
+        for source in sources {
+            assert!(matches!(source.check_unchanged(), Err(Error::Changed(_))));
+        }
     }
 }

@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use ridgeline_proof::limits::FILE_BYTES_MAX;
 use ridgeline_proof::{Binding, Hash, Kind, Name, PayloadHash, segment_count};
-use ridgeline_release::Stamp;
+use ridgeline_release::{Stamp, file_digest};
 
 use crate::Error;
 
@@ -87,6 +87,8 @@ pub(crate) struct Source {
     pub(crate) item: Item,
     pub(crate) length: u64,
     stamp: Stamp,
+    /// Its digest when it was first hashed.
+    hashed: OnceLock<Hash>,
     /// The payload hashes of a copy, once an origin has told them.
     pub(crate) hashes: OnceLock<Vec<PayloadHash>>,
 }
@@ -97,7 +99,7 @@ impl Source {
         if length > FILE_BYTES_MAX {
             return Err(Error::TooLarge { name: item.name, length });
         }
-        Ok(Self { item, length, stamp, hashes: OnceLock::new() })
+        Ok(Self { item, length, stamp, hashed: OnceLock::new(), hashes: OnceLock::new() })
     }
 
     /// What it is a copy of, if it has no bytes of its own.
@@ -114,13 +116,25 @@ impl Source {
     /// of the hashing, which would publish a mix of two versions, and a file that is still growing.
     pub(crate) fn check_unchanged(&self) -> Result<(), Error> {
         self.item.proviso.iter().try_for_each(|Proviso(check)| check())?;
-        let unchanged = self.stamp.is_like(&stamp(&self.item.content)?);
-        unchanged.then_some(()).ok_or_else(|| self.changed())
+        if !self.stamp.is_like(&stamp(&self.item.content)?) || self.is_rewritten()? {
+            return Err(self.changed());
+        }
+        Ok(())
+    }
+
+    /// Times can be put back, so a file is hashed again, unless its digest was known beforehand.
+    fn is_rewritten(&self) -> Result<bool, Error> {
+        match (&self.item.content, self.item.digest, self.hashed.get()) {
+            (Content::Path(path), None, Some(hashed)) => {
+                Ok(file_digest(path, self.length).map_err(unreadable(path))? != *hashed)
+            }
+            _ => Ok(false),
+        }
     }
 
     pub(crate) fn check_digest(&self, digest: Hash) -> Result<(), Error> {
-        let expected = self.item.digest.is_none_or(|expected| expected == digest);
-        expected.then_some(()).ok_or_else(|| self.changed())
+        let expected = self.hashed.get_or_init(|| self.item.digest.unwrap_or(digest));
+        if *expected == digest { Ok(()) } else { Err(self.changed()) }
     }
 
     pub(crate) fn read_from(&self, offset: u64) -> Result<Reader<'_>, Error> {
@@ -186,6 +200,24 @@ pub(crate) fn unreadable(path: &Path) -> impl Fn(io::Error) -> Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    #[cfg(unix)]
+    fn a_rewrite_of_a_linked_source_that_keeps_length_and_time_is_seen() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("replay");
+        let write = |text: &str| {
+            fs::write(&path, text).unwrap();
+            File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        };
+        write("old");
+        fs::hard_link(&path, folder.path().join("link")).unwrap();
+        let source = Source::new(Item::path("/studio/replay".parse().unwrap(), &path)).unwrap();
+        source.check_digest(Hash::of(b"old")).unwrap();
+        source.check_unchanged().unwrap();
+        write("new");
+        assert!(matches!(source.check_unchanged(), Err(Error::Changed(_))));
+    }
 
     /// A pipe would block for ever.
     #[test]
