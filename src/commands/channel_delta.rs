@@ -7,14 +7,14 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, anyhow};
 use indicatif::DecimalBytes;
 use ridgeline_config::Config;
-use ridgeline_draft::LaterDelta;
+use ridgeline_draft::{BaseUse, LaterDelta};
 use ridgeline_install::{Error, Estimate, Release};
 use ridgeline_proof::Name;
 use ridgeline_publisher::{Item, Publisher};
 use ridgeline_registry_client::{NameState, Refusal};
 use ridgeline_release::{ManifestError, Secret, ancestors, ancestors_name, delta_name};
 
-use super::publish_release::is_served;
+use super::publish_release::{draft_failed, is_served};
 use super::published::Releases;
 use super::{publish, update};
 use crate::exit::Exit;
@@ -130,11 +130,10 @@ async fn add_delta(
 ) -> Result<()> {
     let opened = tokio::try_join!(releases.open(base), releases.open(release));
     let (base, release) = opened.map_err(explain)?;
-    // Whoever can read a delta learns from it which of the release's bytes the base has.
-    if base.secret().is_some_and(|secret| Some(secret) != release.secret()) {
+    if BaseUse::between(base.secret(), release.secret()) == BaseUse::CopyOnly {
         return Err(Exit::Usage.because(anyhow!(
-            "it would show parts of that secret build to the players of {}. If that is intended, \
-             publish the latter again with --delta-from and --previous-secret",
+            "it would show the players of {} which parts that secret build shares with theirs. If \
+             that is intended, publish theirs again with --delta-from and --previous-secret",
             release.name()
         )));
     }
@@ -144,7 +143,8 @@ async fn add_delta(
         bar.set_position(done);
     };
     let name = release.name().clone();
-    let delta = LaterDelta::make(base.clone(), release, show).await?.map_err(update::failed)?;
+    let made = LaterDelta::make(base.clone(), release, show).await.map_err(draft_failed)?;
+    let delta = made.map_err(update::failed)?;
     let item = Item::path(delta.name.clone(), &delta.path);
     // The registry refuses it if the release has been retired meanwhile.
     publisher.publish(vec![item]).await.map_err(|error| match error.refusal() {

@@ -14,11 +14,13 @@ use ridgeline_proof::catalogue::ChannelMove;
 use ridgeline_proof::{Kind, Name};
 use ridgeline_publisher::{Item, Publisher};
 use ridgeline_registry_client::{NameState, Refusal, Span};
-use ridgeline_release::{Listing, ManifestError, Secret, ancestors_name, delta_name, is_short_cut};
+use ridgeline_release::{
+    DraftError, Listing, ManifestError, Secret, ancestors_name, delta_name, is_short_cut,
+};
 use serde::Serialize;
 
 use super::published::Releases;
-use super::{publish_secrecy, secret, update};
+use super::{secret, update};
 use crate::exit::Exit;
 use crate::registry;
 
@@ -136,7 +138,7 @@ impl ReleaseArgs {
     ) -> Result<Prepared> {
         let secret = secret::load(self.secret.as_deref())?;
         let mut bases = Bases { job: &job, secrets: self.secrets()?, releases: None };
-        let previous = if self.no_delta { None } else { bases.of_channel(self.public).await? };
+        let previous = if self.no_delta { None } else { bases.of_channel(secret.as_ref()).await? };
         previous.iter().try_for_each(|it| job.check_kind(it))?;
         let mut others = Vec::<Release>::new();
         for name in &self.delta_from {
@@ -166,7 +168,8 @@ impl ReleaseArgs {
                 bases.push(base.clone());
             }
         }
-        let mut draft = Draft::make(listing, name, lender, bases.clone(), options).await?;
+        let made = Draft::make(listing, name, lender, bases.clone(), options).await;
+        let mut draft = made.map_err(draft_failed)?;
 
         if let Some(base) = previous.iter().chain(&others).next()
             && job.is_due(ancestors_name(job.name)?).await?
@@ -318,7 +321,7 @@ impl Bases<'_> {
 
     /// The release that the channel points to. One that cannot be downloaded, such as a thief's
     /// whose key is revoked, must not stop the publish that replaces it.
-    async fn of_channel(&mut self, is_confirmed_public: bool) -> Result<Option<Release>> {
+    async fn of_channel(&mut self, secret: Option<&Secret>) -> Result<Option<Release>> {
         let name = match self.job.making {
             Making::WhatIsNew => self.job.channels_release().await?,
             Making::Everything => self.job.first_base().await?,
@@ -333,15 +336,17 @@ impl Bases<'_> {
             opened = self.open(&base).await;
             name = base;
         }
+        let is_secret = match &opened {
+            Ok(Ok(base)) => base.secret().is_some(),
+            Ok(Err(Error::Manifest(ManifestError::NoSecret | ManifestError::WrongSecret))) => true,
+            _ => false,
+        };
         match opened {
+            _ if is_secret && secret.is_none() => {
+                tracing::warn!("there will be no delta: {}", DraftError::SecretBase(name));
+            }
             Ok(Ok(release)) => return Ok(Some(release)),
             Ok(Err(Error::NotARelease(_))) => {}
-            Ok(Err(Error::Manifest(ManifestError::NoSecret))) if is_confirmed_public => {
-                skip(&name, &"it is secret, so that also needs --previous-secret");
-            }
-            Ok(Err(Error::Manifest(ManifestError::NoSecret))) => {
-                return Err(publish_secrecy::would_disclose(&name));
-            }
             Ok(Err(error @ Error::Manifest(ManifestError::WrongSecret))) => {
                 let what = format!("cannot make a delta from {name} (--no-delta does without)");
                 return Err(explain(error).context(what));
@@ -357,6 +362,14 @@ fn skip(base: &Name, why: &dyn std::fmt::Display) {
     tracing::warn!(
         "there will be no delta from {base}; to add it, publish again with --delta-from: {why}"
     );
+}
+
+/// Gives a draft's error its exit code.
+pub fn draft_failed(error: DraftError) -> anyhow::Error {
+    match error {
+        DraftError::SecretBase(_) => Exit::Usage.because(error),
+        error => error.into(),
+    }
 }
 
 fn explain(error: Error) -> anyhow::Error {

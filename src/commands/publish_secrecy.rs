@@ -216,7 +216,7 @@ async fn newest_in_place(registry: &RegistryClient, channel: &Name) -> Result<Op
 }
 
 /// The refusal, on account of the release `secret`.
-pub fn would_disclose(secret: &Name) -> anyhow::Error {
+fn would_disclose(secret: &Name) -> anyhow::Error {
     anyhow!(
         "{secret} is a secret release, and anyone could read this one; add --secret, or --public \
          if you mean it to be public"

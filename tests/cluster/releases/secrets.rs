@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 
-use ridgeline_release::Secret;
+use ridgeline_release::{Secret, delta_name};
 
 use super::deltas::{program, prose};
 use super::secret_files::part_of;
@@ -179,7 +179,7 @@ fn no_plaintext_of_a_secret_build_has_a_name_while_a_delta_is_made() {
 }
 
 #[test]
-fn a_secret_build_costs_within_a_twentieth_of_a_plain_one_whether_or_not_the_secret_changes() {
+fn a_secret_build_costs_within_a_twentieth_of_a_plain_one_and_a_tenth_if_the_secret_changes() {
     let overlay = start();
     let costs = |game: &str, [first, second]: [&str; 2], previous: &str| {
         let step =
@@ -197,17 +197,36 @@ fn a_secret_build_costs_within_a_twentieth_of_a_plain_one_whether_or_not_the_sec
     assert!(plain[1] < MIB + MIB / 8, "{plain:?}");
     for secret in [
         costs("same", ["--secret one", "--secret one"], ""),
-        costs("changed", ["--secret one", "--secret two"], " --previous-secret one"),
         costs("closed", ["", "--secret two"], ""),
-        costs("opened", ["--secret one", ""], " --previous-secret one --public"),
     ] {
         assert!((0..2).all(|at| secret[at] <= plain[at] + plain[at] / 20), "{secret:?} {plain:?}");
     }
+    // Its patches may only copy.
+    let changed = costs("changed", ["--secret one", "--secret two"], " --previous-secret one");
+    assert!(changed[1] <= plain[1] + plain[1] / 10, "{changed:?} {plain:?}");
     overlay.line("get /studio/changed-2 -o old --secret one").fails_with(1);
     let refusal =
         overlay.line("publish 1 /studio/3 --channel /studio/same --secret two").fails_with(2);
     assert!(refusal.contains("--previous-secret"), "{refusal}");
     overlay.line("publish 1 /studio/3 --channel /studio/same --secret two --no-delta").succeeds();
+}
+
+#[test]
+fn a_public_release_gets_no_delta_from_a_secret_one() {
+    let overlay = start();
+    overlay.line("publish 1 /studio/1 --channel /studio/stable --secret one").succeeds();
+    overlay.line("update /studio/stable game --secret one").succeeds();
+    let publish = "publish 2 /studio/2 --public --previous-secret one";
+    let refusal = overlay.line(&format!("{publish} --delta-from /studio/1")).fails_with(2);
+    assert!(refusal.contains("would show parts of it"), "{refusal}");
+    overlay.line(&format!("{publish} --channel /studio/stable")).succeeds();
+
+    let [old, new] = ["/studio/1", "/studio/2"].map(|name| name.parse().unwrap());
+    let delta = delta_name(&new, Some(&old)).unwrap();
+    assert_eq!(overlay.get(delta.as_str(), &[]), Err(3));
+    // Players still keep the chunks that they have.
+    assert!(downloaded(&overlay.line("update /studio/stable game").succeeds()) < 3 * MIB);
+    overlay.assert_installed("2");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
-use ridgeline_proof::{Hash, NameError};
+use ridgeline_proof::{Hash, Name, NameError};
 use walkdir::WalkDir;
 
 use crate::{
@@ -25,6 +25,9 @@ pub enum DraftError {
     /// A path makes no valid name.
     #[error("a release cannot hold {0:?}: {1}")]
     Name(String, NameError),
+    /// A public release was to have a delta from a secret one.
+    #[error("{0} is secret, and a delta from it to a public release would show parts of it")]
+    SecretBase(Name),
     /// A path or link breaks a manifest's rules.
     #[error(transparent)]
     Manifest(#[from] ManifestError),

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
+use ridgeline_install::Release;
 use ridgeline_release::limits::LOOK_UP_BYTES;
 use ridgeline_release::{
     Chunk, DeltaHead, DeltaIndex, DraftError, Manifest, Packing, Part, Patch, PatchEntry, Run,
@@ -14,6 +15,7 @@ use ridgeline_release::{
 
 use crate::blocks::saves;
 use crate::diff;
+use crate::disclosure::BaseUse;
 use crate::draft::Gauge;
 use crate::material::Material;
 use crate::pairing::{Changes, Target, ids};
@@ -26,12 +28,21 @@ pub(crate) struct Made {
     path: PathBuf,
 }
 
+/// How a delta to a release with this `secret` may use `base`. Fails if there may be none.
+pub(crate) fn allowed_use(base: &Release, secret: Option<&Secret>) -> Result<BaseUse, DraftError> {
+    match BaseUse::between(base.secret(), secret) {
+        BaseUse::Forbidden => Err(DraftError::SecretBase(base.name().clone())),
+        allowed => Ok(allowed),
+    }
+}
+
 /// Makes a patch for each target that may gain by one. `material` has the chunks of the new release,
 /// and the old ones that [`Changes::gone`] names.
 pub(crate) fn patches(
     changes: &Changes,
     material: &Material,
     secret: Option<&Secret>,
+    base_use: BaseUse,
     scratch: &Path,
     gauge: &Gauge,
 ) -> Result<Vec<Made>, DraftError> {
@@ -43,7 +54,8 @@ pub(crate) fn patches(
         let bytes = material.gather(&target.chunks).ok_or_else(changed)?;
         let source = changes.source(target, &bytes, &samples, material);
         let source_bytes = material.gather(&changes.old_chunks(&source)).ok_or_else(changed)?;
-        let best = diff::best(&source_bytes, &bytes, target.bytes + target.files * LOOK_UP_BYTES);
+        let cost = target.bytes + target.files * LOOK_UP_BYTES;
+        let best = diff::best(&source_bytes, &bytes, cost, base_use);
         gauge.add(target.bytes);
         let Some((patch, uses_source)) = best else { return Ok(None) };
         let (patch, source) =

@@ -9,6 +9,7 @@ use ridgeline_release::limits::PATCH_LEVEL;
 use ridgeline_release::patch::{Step, suits_lzma, with_steps, with_zstd};
 
 use crate::blocks::saves;
+use crate::disclosure::BaseUse;
 use crate::limits::{
     BSDIFF_CLEAR_WIN_PERCENT, BSDIFF_LZMA_CLEAR_WIN_PERCENT, CLEARLY_RESEMBLING_PERCENT,
     COMPRESSIBLE_PERCENT_MAX, RESEMBLING_PERCENT_MAX, TAKE_BYTES_MIN, TRIAL_LEVEL,
@@ -16,7 +17,12 @@ use crate::limits::{
 
 /// The patch, and whether it uses the source. `None` if no patch is worth having beside chunks
 /// that `cost` this much.
-pub(crate) fn best(source: &[u8], target: &[u8], cost: u64) -> Option<(Vec<u8>, bool)> {
+pub(crate) fn best(
+    source: &[u8],
+    target: &[u8],
+    cost: u64,
+    base_use: BaseUse,
+) -> Option<(Vec<u8>, bool)> {
     let trial = with_zstd(source, target, TRIAL_LEVEL);
     if !saves(trial.len() as u64, cost) {
         return None;
@@ -36,7 +42,7 @@ pub(crate) fn best(source: &[u8], target: &[u8], cost: u64) -> Option<(Vec<u8>, 
     };
     let resembles = !source.is_empty();
 
-    let steps = resembles.then(|| bsdiff(source, target)).flatten();
+    let steps = if resembles && base_use == BaseUse::Any { bsdiff(source, target) } else { None };
     let stepped = steps.as_ref().and_then(|steps| with_steps(source, target, steps));
     let added: usize = steps.iter().flatten().map(|step| step.add as usize).sum();
     let clear_win = match suits_lzma(added, target.len()) {
@@ -98,7 +104,7 @@ mod tests {
     use super::*;
 
     fn round_trip(source: &[u8], target: &[u8]) -> Option<usize> {
-        let (patch, uses_source) = best(source, target, target.len() as u64)?;
+        let (patch, uses_source) = best(source, target, target.len() as u64, BaseUse::Any)?;
         let source = if uses_source { source } else { &[] };
         assert!(apply(source, &patch, target.len()).unwrap() == target);
         Some(patch.len())
@@ -118,5 +124,27 @@ mod tests {
         assert_eq!(round_trip(&content(1, 100_000), &content(2, 100_000)), None);
         let text: String = (0..20_000).map(|n| format!("line {n}\n")).collect();
         assert!(round_trip(&content(1, 100_000), text.as_bytes()).unwrap() < text.len() / 10);
+    }
+
+    /// Two bases that differ only in a token must give the same patch, or it tells of the token.
+    #[test]
+    fn a_patch_for_readers_with_another_secret_tells_nothing_of_the_bytes_that_were_replaced() {
+        const TOKEN: std::ops::Range<usize> = 50_000..50_016;
+        let mut new = content(1, 100_000);
+        new[TOKEN].fill(0);
+        let old_with = |token: u8| {
+            let mut old = new.clone();
+            // A build moves its addresses.
+            old.iter_mut().step_by(97).for_each(|byte| *byte = byte.wrapping_add(16));
+            old[TOKEN].fill(token);
+            old
+        };
+        let patch = |token, base_use| {
+            let (patch, _) = best(&old_with(token), &new, new.len() as u64, base_use).unwrap();
+            assert!(apply(&old_with(token), &patch, new.len()).unwrap() == new);
+            patch
+        };
+        assert!(patch(b'a', BaseUse::Any) != patch(b'b', BaseUse::Any));
+        assert!(patch(b'a', BaseUse::CopyOnly) == patch(b'b', BaseUse::CopyOnly));
     }
 }

@@ -138,7 +138,7 @@ struct Scanned {
 
 impl Draft {
     /// Reads and compresses what `listing` has, apart from what `previous` has already, and makes a
-    /// delta from each of `bases`.
+    /// delta from each of `bases`. A public release can have none from a secret one.
     pub async fn make(
         listing: Listing,
         name: Name,
@@ -296,6 +296,7 @@ impl Scanned {
         self: &Arc<Self>,
         base: &Release,
     ) -> Result<Result<Vec<delta::Made>, ridgeline_install::Error>, DraftError> {
+        let base_use = delta::allowed_use(base, self.options.secret.as_ref())?;
         let (this, old) = (self.clone(), base.manifest().clone());
         let scratch = TempDir::new_in(self.scratch.path()).map_err(DraftError::Temporary)?.keep();
         let changes = blocking(move || Changes::between(&old, &this.manifest)).await;
@@ -318,7 +319,8 @@ impl Scanned {
             };
             let total = changes.targets.iter().map(|target| target.bytes).sum();
             let gauge = Gauge::new(&report, Stage::Comparing, total);
-            delta::patches(&changes, &material, options.secret.as_ref(), &scratch, &gauge).map(Ok)
+            delta::patches(&changes, &material, options.secret.as_ref(), base_use, &scratch, &gauge)
+                .map(Ok)
         })
         .await
     }

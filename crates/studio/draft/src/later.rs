@@ -33,6 +33,7 @@ impl LaterDelta {
         release: Release,
         progress: impl Fn(u64, u64) + Send + Sync + 'static,
     ) -> Result<Result<Self, ridgeline_install::Error>, DraftError> {
+        let base_use = delta::allowed_use(&base, release.secret())?;
         let name = own(delta_name(release.name(), Some(base.name())))?;
         let scratch = private_folder().map_err(DraftError::Temporary)?;
         let (old, new) = (base.manifest().clone(), release.manifest().clone());
@@ -51,7 +52,8 @@ impl LaterDelta {
             let gauge = Gauge::new(&report, Stage::Comparing, total);
             let material = Material { build: Places::default(), downloaded: &spool };
             let (secret, path) = (release.secret(), scratch.path().join("delta"));
-            let patches = delta::patches(&changes, &material, secret, scratch.path(), &gauge)?;
+            let patches =
+                delta::patches(&changes, &material, secret, base_use, scratch.path(), &gauge)?;
             let index = DeltaIndex::new(base.encoded(), release.encoded(), Vec::new());
             let manifests = [&**base.manifest(), release.manifest()];
             File::create(&path)

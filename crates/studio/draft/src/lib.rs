@@ -10,6 +10,7 @@
 mod blocks;
 mod delta;
 mod diff;
+mod disclosure;
 mod draft;
 mod later;
 mod limits;
@@ -17,5 +18,6 @@ mod material;
 mod pairing;
 mod scan;
 
+pub use disclosure::BaseUse;
 pub use draft::{Bytes, Draft, Options, Part, Stage};
 pub use later::LaterDelta;

@@ -67,7 +67,7 @@ fn no_delta_shows_a_secret_build_to_those_who_lack_its_secret() {
     let before = names();
     for words in ["public --delta", "public --delta-from /studio/old", "new --delta"] {
         let line = format!("channel set /studio/stable /studio/{words} --secret old --secret new");
-        assert!(overlay.line(&line).fails_with(2).contains("--previous-secret"));
+        assert!(overlay.line(&line).fails_with(2).contains("would show"));
     }
     assert_eq!(names(), before);
     assert_eq!(overlay.line("channel show /studio/stable").succeeds()["release"], "/studio/old");
