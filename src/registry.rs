@@ -10,14 +10,18 @@ use crate::exit::Exit;
 
 /// A client that holds the root key.
 pub fn as_operator(config: &Config) -> Result<RegistryClient> {
-    let identity = Identity::operator(config.root_key()?);
-    Ok(RegistryClient::new(identity, config.registries()?.to_vec()))
+    client(config, Identity::operator(config.root_key()?))
 }
 
 /// A client that holds a publisher's key.
 pub fn as_key(config: &Config, key: PublisherKey) -> Result<RegistryClient> {
     let identity = Identity::new(config.anchor, key.secret, Credential::Publisher(key.grant))?;
-    Ok(RegistryClient::new(identity, config.registries()?.to_vec()))
+    client(config, identity)
+}
+
+fn client(config: &Config, identity: Identity) -> Result<RegistryClient> {
+    let client = RegistryClient::new(identity, config.registries()?.to_vec());
+    Ok(client.with_outbox(config.outbox.is_some()))
 }
 
 /// Reads the tables with the root key if there is one, or else with the first key at hand that is

@@ -87,6 +87,7 @@ async fn set(
 ) -> Result<Report> {
     let config = context.config()?;
     let (client, _) = registry::connect_for(config, &channel).await?;
+    client.check_may_change().map_err(failed)?;
     if deltas.any() {
         let seen = client.see_channel(&channel).await.map_err(failed)?;
         if seen.release.as_ref() != Some(&release) {

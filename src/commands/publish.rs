@@ -72,6 +72,9 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
     let (patience, began) = (Duration::from_secs(args.timeout.into()), Instant::now());
     let publisher = Publisher::connect_for(config, &args.name, patience).await;
     let publisher = publisher.map_err(failed)?;
+    if !args.dry_run {
+        publisher.registry().check_may_change().map_err(registry::failed)?;
+    }
     let mut announcement = None;
     if let Some(channel) = &args.channel {
         let (client, if_at) = (publisher.registry(), args.if_at.as_ref());

@@ -33,6 +33,33 @@ fn a_revocation_is_delivered_behind_a_file_whose_replicas_are_gone() {
 }
 
 #[test]
+fn a_change_that_cannot_wait_in_the_outbox_is_refused() {
+    let overlay = start([1, 1, 1, 1]);
+    fs::write(overlay.path("file"), "file").unwrap();
+    overlay.line("publish file /studio/1 --channel /studio/stable").succeeds();
+    overlay.line("publish file /studio/folder/2").succeeds();
+    overlay.line("publish file /studio/3").succeeds();
+    overlay.line("retire /studio/3").succeeds();
+    overlay.take_the_root_key_offline();
+    let state = || ["channel list", "ls /studio"].map(|words| overlay.line(words).succeeds());
+    let before = state();
+    for change in [
+        "channel set /studio/stable /studio/folder/2",
+        "channel delete /studio/stable",
+        "publish file /studio/4 --channel /studio/stable",
+        "retire /studio/folder/2",
+        "retire /studio/folder/2 --now",
+        "retire /studio/3 --undo",
+        "expire /studio/folder --after 1d",
+    ] {
+        let refusal = overlay.line(change).fails_with(1);
+        assert!(refusal.contains("have an `outbox`"), "{change}: {refusal}");
+    }
+    overlay.line("publish file /studio/4 --dry-run").succeeds();
+    assert_eq!(state(), before);
+}
+
+#[test]
 fn changes_that_later_ones_replaced_can_be_submitted_again() {
     let overlay = start([1, 1, 1, 2]);
     overlay.take_the_root_key_offline();

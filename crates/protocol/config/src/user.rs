@@ -28,7 +28,8 @@ pub struct Config {
     /// The root key's file, on the one machine that has it.
     #[serde(default, deserialize_with = "file::path")]
     pub root_key: Option<PathBuf>,
-    /// On a machine with no network: the folder where signed changes wait to be carried out.
+    /// On a machine with no network: the folder where signed changes wait to be carried out. Any
+    /// other change is refused.
     #[serde(default, deserialize_with = "file::path")]
     pub outbox: Option<PathBuf>,
     /// The region whose edges a player tries first.

@@ -20,12 +20,28 @@ use crate::{Answer, Change, ChangeId, Commit, Error, Listing, NameState, Query, 
 pub struct RegistryClient {
     transport: Arc<Transport>,
     patience: Duration,
+    has_outbox: bool,
 }
 
 impl RegistryClient {
     /// Makes a client of the replicas with these `publish` addresses. It connects when first used.
     pub fn new(identity: Identity, replicas: Vec<SocketAddr>) -> Self {
-        Self { transport: Arc::new(Transport::new(identity, replicas)), patience: PATIENCE }
+        Self {
+            transport: Arc::new(Transport::new(identity, replicas)),
+            patience: PATIENCE,
+            has_outbox: false,
+        }
+    }
+
+    /// If so, every change fails with [`Error::Outbox`]. Settings that have an outbox promise that
+    /// nothing takes effect until it is submitted.
+    pub fn with_outbox(self, has_outbox: bool) -> Self {
+        Self { has_outbox, ..self }
+    }
+
+    /// Fails if it sends no changes, so that the work for one need not begin.
+    pub fn check_may_change(&self) -> Result<(), Error> {
+        if self.has_outbox { Err(Error::Outbox) } else { Ok(()) }
     }
 
     /// Whom it speaks for.
@@ -147,6 +163,7 @@ impl RegistryClient {
     }
 
     pub(crate) async fn change(&self, change: Change) -> Result<(), Error> {
+        self.check_may_change()?;
         let request = Request::Change(ChangeId(random_bytes()), change);
         match self.transport.call(&request, self.patience).await? {
             Answer::Done => Ok(()),

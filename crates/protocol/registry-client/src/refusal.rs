@@ -24,6 +24,12 @@ pub enum Error {
     /// The reply does not fit the request.
     #[error("the registry's reply does not fit the request; is it another version?")]
     Unexpected,
+    /// The change was not sent. See [`crate::RegistryClient::with_outbox`].
+    #[error(
+        "nothing was changed: these settings have an `outbox`, and only accounts, keys and nodes \
+         can wait there. To make this change now, use settings without it"
+    )]
+    Outbox,
     /// A backup could not be written.
     #[error("cannot write the backup: {0}")]
     Write(std::io::Error),

@@ -126,9 +126,10 @@ impl Publisher {
 
     fn with_key(config: &Config, publisher: &Label, key: PublisherKey) -> Result<Self, Error> {
         let identity = Identity::new(config.anchor, key.secret, Credential::Publisher(key.grant))?;
+        let registry = RegistryClient::new(identity.clone(), config.registries()?.to_vec());
         Ok(Self {
             label: publisher.clone(),
-            registry: RegistryClient::new(identity.clone(), config.registries()?.to_vec()),
+            registry: registry.with_outbox(config.outbox.is_some()),
             identity,
             ledger: Ledger::of(config, publisher),
             patience: PATIENCE,

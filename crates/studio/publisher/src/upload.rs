@@ -60,6 +60,9 @@ impl Upload {
         tables: &Tables,
         mode: Mode,
     ) -> Result<Self, Error> {
+        if mode == Mode::Real {
+            publisher.registry().check_may_change()?;
+        }
         let serial = publisher.account(tables)?.serial;
         let mut origins = origins_of(tables, publisher.label())?;
         if lab::planted("ack-one-replica") {
