@@ -14,8 +14,22 @@ use super::publish_secrecy;
 use crate::exit::Exit;
 
 /// A file of 64 hex digits that has one of these extensions is a checksum, and not a secret.
-const CHECKSUM_EXTENSIONS: [&str; 7] =
-    ["sha256", "sha256sum", "b3", "blake3", "hash", "checksum", "digest"];
+const CHECKSUM_EXTENSIONS: [&str; 14] = [
+    "sha",
+    "sha2",
+    "sha3",
+    "sha256",
+    "sha256sum",
+    "sha256sums",
+    "b3",
+    "b3sum",
+    "blake2",
+    "blake3",
+    "hash",
+    "sum",
+    "checksum",
+    "digest",
+];
 
 // Each `allow` lets through a build that a check refuses, and has no gain to measure. They are off
 // because such a build is usually a mistake, which reaches every player. Turn one on after reading
@@ -54,7 +68,12 @@ impl CheckArgs {
         is_dry_run: bool,
     ) -> Result<Option<Arc<Build>>> {
         let unreadable = || format!("cannot read {}", path.display());
-        let found = path.metadata().with_context(unreadable)?;
+        let found = match path.metadata() {
+            Err(_) if is_url(path) => {
+                bail!("{}: `publish` takes a local file or folder, not a URL", unreadable())
+            }
+            found => found.with_context(unreadable)?,
+        };
         let (mut files, mut sources) = (Vec::new(), Vec::new());
         let (kind, build) = if found.is_dir() {
             let build = self.list(path).await?;
@@ -133,4 +152,8 @@ impl CheckArgs {
 fn is_checksum(path: &Path) -> bool {
     let extension = path.extension().unwrap_or_default();
     CHECKSUM_EXTENSIONS.iter().any(|known| extension.eq_ignore_ascii_case(known))
+}
+
+fn is_url(path: &Path) -> bool {
+    path.to_string_lossy().contains("://")
 }

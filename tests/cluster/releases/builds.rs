@@ -159,3 +159,9 @@ fn a_file_that_is_added_during_a_publish_fails_it() {
     assert!(output.status.code() == Some(1) && error.contains("data/late changed"), "{output:?}");
     assert_eq!(overlay.get("/studio/1/data/a", &[]), Err(3));
 }
+
+#[test]
+fn a_url_is_refused_as_one() {
+    let refusal = small().line("publish s3://builds/game /studio/1").fails_with(1);
+    assert!(refusal.contains("not a URL"), "{refusal}");
+}

@@ -110,6 +110,7 @@ fn a_file_of_a_secrets_digits_alone_is_not_published_but_a_checksum_is() {
     publish("env", format!("GAME_SECRET={digits}"), " --secret one").fails_with(1);
     publish("game.sha256", digits, " --secret one").fails_with(1);
     publish("game.sha256", "ab".repeat(32), " --secret one").succeeds();
+    publish("game.sha", "ab".repeat(32), " --secret one").succeeds();
     publish("build id", "ab".repeat(32), " --allow-hex-files").succeeds();
 
     let with_mark = format!("\u{feff}{}", fs::read_to_string(overlay.path("two")).unwrap());
