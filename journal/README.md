@@ -1,0 +1,102 @@
+# The journal
+
+Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry that has been
+overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, with its cause and cure. The manual in
+[docs/](../docs) describes the product as it is today.
+
+## Delivery and caching
+
+| Decision | Today |
+|---|---|
+| [Transport: TCP for all bulk data](transport.md) | Stands in part |
+| [Sending to real players](real-players.md) | Stands |
+| [Runs: one pool of memory, one worker, one proof](runs.md) | Stands in part |
+| [Pieces: memory for slow readers](pieces.md) | Stands in part |
+| [Passing pieces: what really stopped the crowd](passing.md) | Stands |
+| [Ten thousand players on one worker](crowds.md) | Stands in part |
+| [A launch on real machines](launch.md) | Stands in part |
+| [Telling a stuck parent from a busy one](stalls.md) | Stands in part |
+| [A region is one cache](a-region-is-one-cache.md) | Stands |
+| [The own region first](own-region-first.md) | Stands |
+| [What five real regions showed](five-regions.md) | Stands |
+| [When a player leaves an edge, and how it learns of others](leaving-an-edge.md) | Overtaken |
+| [Segments of 16 KiB, in trees of 1,024](segment-and-tree-size.md) | Stands |
+| [Revoking bytes that HTTP has already handed on](http-revocation.md) | Stands |
+| [A relay whose disk fails it](failing-disks.md) | Stands |
+| [Caching: what a hit and a miss cost](caching.md) | Overtaken |
+| [The cold path: paying less for fresh memory](cold-path.md) | Overtaken |
+| [The datagram send path: copy, in long turns](send-path.md) | Overtaken |
+| [Congestion control at the receiver](congestion-control.md) | Overtaken |
+| [Links between relays: datagrams or TCP, and what to do with a bad parent](relay-links.md) | Overtaken |
+| [What gives way first](what-gives-way.md) | Overtaken |
+
+## Floods
+
+| Decision | Today |
+|---|---|
+| [Dropping the flood in the driver](flood-filter.md) | Stands in part |
+| [Cookies only where they arrive](proved-paths.md) | Stands |
+| [One account for each payer](one-account.md) | Stands in part |
+| [Long lines, and wide botnets](long-lines.md) | Stands |
+| [Tickets from any login service](tickets.md) | Stands in part |
+| [When the flood overflows the receive queue](lost-packets.md) | Stands in part |
+| [A receive core that a flood overruns](overrun.md) | Stands |
+| [A cold edge in a flood](flooded-links.md) | Stands |
+| [Lanes: seats listed in the filter, instead of a keyed hash](lanes.md) | Overtaken |
+| [Shares for bots that act like players](shares.md) | Overtaken |
+| [Letting players in while bots flood the HTTP port](http-under-floods.md) | Overtaken |
+
+## The registry and the catalogue
+
+| Decision | Today |
+|---|---|
+| [Key validation: one tree of nonces, not a second signature](key-validation.md) | Stands in part |
+| [Replicas that are far apart, and bulletins that stay near](distance.md) | Stands |
+| [The catalogue: every relay knows every name](catalogue.md) | Stands in part |
+| [Compacting the catalogue](compaction.md) | Stands in part |
+| [History that is gone](old-history.md) | Stands |
+| [The registry's log and snapshots](registry-storage.md) | Stands |
+| [The registry's start-up rule and elections](registry-start-up.md) | Stands in part |
+| [A replica that is wrong](registry-rot.md) | Stands |
+| [A registry is founded once](founding.md) | Stands in part |
+
+## Origins and publishing
+
+| Decision | Today |
+|---|---|
+| [The tree store: packs, an index, and the page cache](tree-store.md) | Stands |
+| [Replication: receipts from a majority, then one commit](replication.md) | Stands in part |
+| [What a receipt promises](receipts.md) | Stands |
+| [Shared bytes: borrowed extents, found by a sparse index](shared-bytes.md) | Stands in part |
+| [What an origin may claim after a start, and how it times a hold](origin-start-up.md) | Stands |
+| [Many small publishes: batches that form by themselves](small-publishes.md) | Stands |
+| [Signing again after a theft](signing-again.md) | Stands in part |
+| [Undoing a mistake or a theft](undoing.md) | Stands in part |
+| [Counting what edges serve](usage.md) | Stands |
+
+## Releases and installs
+
+| Decision | Today |
+|---|---|
+| [Release format 2: blocks with two encodings, deltas over chunks, and AES-SIV](deltas-and-secrets.md) | Stands in part |
+| [Releases: 8 KiB chunks, a manifest that patches itself, and zstd in a pack](release-encoding.md) | Stands in part |
+| [What `update` may change, and how it backs out](safe-updates.md) | Stands |
+| [Preloads are kept by content, and believed in nothing](preloads.md) | Stands |
+
+## Operating
+
+| Decision | Today |
+|---|---|
+| [More than one address for a node](addresses.md) | Stands |
+| [What a node's health says](health.md) | Stands in part |
+| [node.toml's second version, and real loss](node-file-2.md) | Stands |
+| [A node's next process takes over](taking-over.md) | Stands |
+
+## Measuring and checking
+
+| Decision | Today |
+|---|---|
+| [The baseline](baseline.md) | A record |
+| [Measuring without flattering ourselves](benchmarks.md) | Stands |
+| [Checking the promises](promise-checker.md) | Stands in part |
+| [Release review](release-review.md) | A record |
