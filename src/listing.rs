@@ -1,11 +1,11 @@
 //! Reading the registry's names as a tree of folders.
 
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use anyhow::Result;
 use ridgeline_proof::Name;
-use ridgeline_proof::catalogue::Act;
 use ridgeline_registry_client::{Known, RegistryClient, Span};
+pub use ridgeline_registry_client::{actor, date};
 use ridgeline_release::STATE_FOLDER;
 
 use crate::registry::failed;
@@ -25,21 +25,9 @@ pub async fn visit(
     Ok(())
 }
 
-/// When a change was made, by the registry's clock, such as `2027-01-05T03:00:00Z`.
-pub fn date(act: Act) -> String {
-    // The format ends with the year 9999, and a clock may show anything.
-    let since_1970 = Duration::from_secs(act.unix_seconds.min(253_402_300_799));
-    humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + since_1970).to_string()
-}
-
 /// Whether `name` is a block, a delta or the like of `release`, and not one of the user's files.
 pub fn is_internal(release: &Name, name: &Name) -> bool {
     release.join(STATE_FOLDER).is_ok_and(|own| name.is_under(&own))
-}
-
-/// Who made a change.
-pub fn actor(act: Act) -> String {
-    act.key.map_or("the root key".to_owned(), |key| format!("key {key}"))
 }
 
 /// Whether a time must say that it is in UTC.

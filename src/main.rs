@@ -8,7 +8,6 @@ mod fleet;
 mod lab;
 mod listing;
 mod logging;
-mod moving;
 mod output;
 mod registry;
 mod remains;

@@ -4,6 +4,7 @@ use anyhow::{Context as _, Result};
 use ridgeline_config::{Config, PublisherKey};
 use ridgeline_control::{Credential, Identity};
 use ridgeline_proof::{Label, Name, Tables};
+use ridgeline_publisher::channel::MoveError;
 use ridgeline_registry_client::{Error, Refusal, RegistryClient};
 
 use crate::exit::Exit;
@@ -68,6 +69,14 @@ async fn connect_if(
 /// A client that holds the root key, for `what` only that may do.
 pub fn as_operator_for(config: &Config, what: &str) -> Result<RegistryClient> {
     as_operator(config).with_context(|| format!("{what} needs the root key"))
+}
+
+/// Gives a failed move of a channel its exit code.
+pub fn move_failed(error: MoveError) -> anyhow::Error {
+    match error {
+        MoveError::Registry(error) => failed(error),
+        error => error.into(),
+    }
 }
 
 /// Gives the registry's error its exit code.

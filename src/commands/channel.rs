@@ -4,6 +4,7 @@ use anyhow::{Result, anyhow};
 use ridgeline_client::Client;
 use ridgeline_proof::catalogue::ChannelMove;
 use ridgeline_proof::{Label, Name, Tables};
+use ridgeline_publisher::channel::{check_at, move_channel};
 use ridgeline_registry_client::{Sighting, Span};
 use serde_json::json;
 
@@ -11,9 +12,9 @@ use super::channel_delta::DeltaArgs;
 use super::get;
 use crate::context::Context;
 use crate::exit::Exit;
+use crate::listing;
 use crate::output::{Report, table};
-use crate::registry::{self, failed};
-use crate::{listing, moving};
+use crate::registry::{self, failed, move_failed};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -91,15 +92,17 @@ async fn set(
     if deltas.any() {
         let seen = client.see_channel(&channel).await.map_err(failed)?;
         if seen.release.as_ref() != Some(&release) {
-            moving::check_at(&seen, if_at.as_ref())?;
+            check_at(&seen, if_at.as_ref())?;
         }
         deltas.publish(config, &release, seen.release.as_ref()).await?;
         // That was slow, and must not overwrite a move that was made meanwhile.
         if_at = seen.release;
     }
-    let check = |seen: &Sighting| moving::check_at(seen, if_at.as_ref());
-    let previous =
-        moving::move_channel(&client, &channel, &release, allow_kind_change, check).await?.release;
+    let check = |seen: &Sighting| check_at(seen, if_at.as_ref());
+    let previous = move_channel(&client, &channel, &release, allow_kind_change, check)
+        .await
+        .map_err(move_failed)?
+        .release;
     let was = previous.as_ref().map(|name| format!(" (it was {name})")).unwrap_or_default();
     let base = previous.iter().chain(&deltas.delta_from).find(|it| **it != release);
     let (bytes, cost) = match base.filter(|_| !deltas.no_estimate) {

@@ -9,7 +9,7 @@ use std::io::{self, Write};
 use anyhow::{Result, anyhow};
 use indicatif::DecimalBytes;
 use ridgeline_proof::{Binding, Hash, KeyId, Kind, Label, Name, Tables};
-use ridgeline_registry_client::{Known, Life, RegistryClient};
+use ridgeline_registry_client::{Known, Life, Membership, RegistryClient, Span};
 use serde::Serialize;
 
 use crate::context::Context;
@@ -37,6 +37,8 @@ struct Row<'a> {
     kind: Kind,
     files: u64,
     bytes: u64,
+    /// How many of those files may be only neighbours. Before version 0.4 nothing recorded that.
+    files_in_doubt: u64,
     digest: Hash,
     /// The catalogue entry that first bound it.
     entry: u64,
@@ -61,9 +63,19 @@ struct Tree<'a> {
     client: RegistryClient,
     tables: Tables,
     channels: HashMap<Name, Vec<Name>>,
-    /// The number of files of each release, and their bytes.
-    releases: HashMap<Name, (u64, u64)>,
+    releases: HashMap<Name, Sum>,
 }
+
+/// What the files of a release add up to.
+#[derive(Clone, Copy, Default)]
+struct Sum {
+    files: u64,
+    bytes: u64,
+    files_in_doubt: u64,
+}
+
+/// The releases above a name, nearest first.
+type Above = [(Name, Membership)];
 
 pub fn run(args: Args, context: &Context) -> Result<Report> {
     let config = context.config()?;
@@ -91,8 +103,8 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
             false => out.write_all(columns.line(&row.cells()).as_bytes()),
         };
         for tree in &trees {
-            listing::visit(&tree.client, &tree.path, u64::MAX, |known| {
-                if written.is_ok() && tree.is_shown(&known) {
+            visit(&tree.client, &tree.path, |known, above| {
+                if written.is_ok() && tree.is_shown(&known, above) {
                     written = print(tree.row(known));
                 }
             })
@@ -129,15 +141,15 @@ impl<'a> Tree<'a> {
             releases: HashMap::new(),
         };
         let mut release_rows = Vec::new();
-        listing::visit(&client, &path, u64::MAX, |known| {
+        visit(&client, &path, |known, above| {
             if !tree.is_wanted(&known) {
                 return;
             }
             exists = true;
-            tree.count(&known.binding);
+            tree.count(&known.binding, above);
             if known.binding.kind == Kind::Release {
                 release_rows.push(known);
-            } else if tree.is_shown(&known) {
+            } else if tree.is_shown(&known, above) {
                 columns.fit(&tree.row(known).cells());
             }
         })
@@ -148,19 +160,24 @@ impl<'a> Tree<'a> {
         exists.then_some(tree).ok_or_else(nothing)
     }
 
-    fn count(&mut self, binding: &Binding) {
+    fn count(&mut self, binding: &Binding, above: &Above) {
         if binding.kind == Kind::Release {
-            self.releases.insert(binding.name.clone(), (0, 0));
-        } else if let Some(release) = self.release_over(&binding.name)
-            && !listing::is_internal(&release, &binding.name)
-        {
-            let (files, bytes) = self.releases.entry(release).or_default();
-            (*files, *bytes) = (*files + 1, bytes.saturating_add(binding.length));
+            self.releases.insert(binding.name.clone(), Sum::default());
+            return;
         }
-    }
-
-    fn release_over(&self, file: &Name) -> Option<Name> {
-        file.folders().find(|folder| self.releases.contains_key(folder))
+        for (release, membership) in above {
+            if let Some(sum) = self.releases.get_mut(release) {
+                match membership {
+                    Membership::Own | Membership::Listed => {}
+                    Membership::InDoubt => sum.files_in_doubt += 1,
+                    // The parts of an inner release are no files of an outer one.
+                    Membership::Part => return,
+                    Membership::Leftover | Membership::Neighbour => continue,
+                }
+                sum.files += 1;
+                sum.bytes = sum.bytes.saturating_add(binding.length);
+            }
+        }
     }
 
     fn is_wanted(&self, known: &Known) -> bool {
@@ -171,19 +188,25 @@ impl<'a> Tree<'a> {
         }
     }
 
-    fn is_shown(&self, known: &Known) -> bool {
-        let name = &known.binding.name;
-        let is_asked_for =
-            |over: Name| over.as_str() == self.path && !listing::is_internal(&over, name);
+    /// A release's line stands for its names, unless it is the release whose files are asked for.
+    fn is_shown(&self, known: &Known, above: &Above) -> bool {
+        let has_line = |(release, membership): &&(Name, Membership)| {
+            membership.may_be_needed() && self.releases.contains_key(release)
+        };
+        let is_asked_for = |(release, membership): &(Name, Membership)| {
+            release.as_str() == self.path && *membership != Membership::Part
+        };
         self.is_wanted(known)
             && (self.args.all
                 || known.binding.kind == Kind::Release
-                || self.release_over(name).is_none_or(is_asked_for))
+                || above.iter().find(has_line).is_none_or(is_asked_for))
     }
 
     fn row(&self, known: Known) -> Row<'_> {
         let Binding { name, kind, length, digest, key, .. } = known.binding;
-        let (files, bytes) = self.releases.get(&name).copied().unwrap_or((1, length));
+        let alone = Sum { files: 1, bytes: length, files_in_doubt: 0 };
+        let Sum { files, bytes, files_in_doubt } =
+            self.releases.get(&name).copied().unwrap_or(alone);
         let retired = match known.life {
             Life::Held { position, by } => {
                 Some(Retired { entry: position, time: listing::date(by), key_id: by.key })
@@ -193,7 +216,19 @@ impl<'a> Tree<'a> {
         let channels = self.channels.get(&name).map_or(&[][..], Vec::as_slice);
         let revoked = self.tables.is_revoked(key);
         let entry = known.first;
-        Row { name, kind, files, bytes, digest, entry, key_id: key, revoked, channels, retired }
+        Row {
+            name,
+            kind,
+            files,
+            bytes,
+            files_in_doubt,
+            digest,
+            entry,
+            key_id: key,
+            revoked,
+            channels,
+            retired,
+        }
     }
 }
 
@@ -209,12 +244,29 @@ impl Row<'_> {
         [
             self.name.to_string(),
             (if self.kind == Kind::File { "file" } else { "release" }).to_owned(),
-            self.files.to_string(),
+            match self.files_in_doubt {
+                0 => self.files.to_string(),
+                _ => format!("up to {}", self.files),
+            },
             DecimalBytes(self.bytes).to_string(),
             format!("{:.8}{}", self.key_id, if self.revoked { " (revoked)" } else { "" }),
             last,
         ]
     }
+}
+
+/// Visits, in byte order, `path` and the live and held names under it.
+async fn visit(
+    client: &RegistryClient,
+    path: &str,
+    mut visit: impl FnMut(Known, &Above),
+) -> Result<()> {
+    let spans = path.parse().map(Span::One).into_iter().chain([Span::Prefix(format!("{path}/"))]);
+    for span in spans {
+        let visited = client.placements(span, |known, above| visit(known, &above));
+        visited.await.map_err(registry::failed)?;
+    }
+    Ok(())
 }
 
 pub(super) fn publisher_of(path: &str) -> Result<Label> {

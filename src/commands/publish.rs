@@ -7,10 +7,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Context as _, Result, anyhow};
 use indicatif::{DecimalBytes, ProgressBar};
 use ridgeline_config::Config;
-use ridgeline_proof::Name;
+use ridgeline_proof::{Label, Name};
+use ridgeline_publisher::channel::{Announcement, MoveError};
 use ridgeline_publisher::{Build, Error, Item, Progress, Published, Publisher, Stage, guard_file};
 use ridgeline_registry_client::{Form, Refusal, Secrecy, Statement};
-use ridgeline_release::is_short_cut;
+use ridgeline_release::{game_name, is_short_cut};
 use serde_json::json;
 use tempfile::TempDir;
 
@@ -18,7 +19,6 @@ use super::publish_checks::CheckArgs;
 use super::publish_release::{Job, Making, Prepared, ReleaseArgs, Summary};
 use crate::context::Context;
 use crate::exit::Exit;
-use crate::moving::Announcement;
 use crate::output::{Report, progress_bar};
 use crate::registry;
 
@@ -31,9 +31,17 @@ pub struct Args {
     /// Then point this channel at it, such as /studio/stable
     #[arg(long)]
     channel: Option<Name>,
-    /// Move the channel only if it points to this, even if this publish has run before
+    /// Move the channel only if it points to this
     #[arg(long, value_name = "RELEASE", requires = "channel")]
     if_at: Option<Name>,
+    /// The game that this release is a build of. By default, that of the channel's release
+    #[arg(long, value_name = "LABEL")]
+    game: Option<Label>,
+    /// Publish it even if `retire --now` has deleted it
+    // It has no gain to measure. Off, because a job that is run again would serve a deleted build.
+    // Turn it on to take back a deletion. See journal/reruns.md.
+    #[arg(long)]
+    revive: bool,
     /// Read and check everything, but send and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -53,6 +61,9 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         return Err(
             Exit::Usage.because(anyhow!("the channel must be another name under /{label}/"))
         );
+    }
+    if args.game.is_some() && args.path.is_file() {
+        return Err(Exit::Usage.because(anyhow!("--game needs a folder to publish")));
     }
     let interrupted = context.catch_interrupts()?;
     // A release's blocks can be gigabytes, so they go in a folder that an interrupt removes too.
@@ -75,18 +86,18 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
     if !args.dry_run {
         publisher.registry().check_may_change().map_err(registry::failed)?;
     }
+    let publisher = if args.revive { publisher.with_revival() } else { publisher };
     let mut announcement = None;
     if let Some(channel) = &args.channel {
-        let (client, if_at) = (publisher.registry(), args.if_at.as_ref());
-        let has_file = |path: &str| args.path.join(path).is_file();
-        announcement =
-            Some(Announcement::begin(client, channel, &args.name, if_at, has_file).await?);
+        let begun =
+            Announcement::begin(publisher.registry(), channel, &args.name, args.if_at.as_ref());
+        announcement = Some(begun.await.map_err(registry::move_failed)?);
     }
     let Args { path, name, channel, release, dry_run, .. } = args;
     // The checks of a large build take seconds, in which this may be killed.
     let traced = async {
         match announcement.as_ref().filter(|_| !dry_run) {
-            Some(it) => it.leave_trace(publisher.registry()).await,
+            Some(announcement) => announcement.record().await.map_err(registry::move_failed),
             None => Ok(()),
         }
     };
@@ -94,21 +105,42 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
     let (traced, build) = tokio::join!(traced, checked);
     let build = build?;
     traced?;
+    let start = announcement.as_ref().map(Announcement::start);
+    let game = match &args.game {
+        None if build.is_some() => {
+            let previous = start.as_ref().and_then(|start| start.target.clone());
+            let bases = Vec::from_iter(previous.into_iter().chain(release.delta_from.clone()));
+            publisher.inherited_game(name, &bases).await.map_err(failed)?
+        }
+        game => game.clone(),
+    };
     let statement = Statement {
+        game,
         secrecy: if release.secret.is_some() { Secrecy::Secret } else { Secrecy::Public },
         is_confirmed_public: release.public,
-        channel: announcement.as_ref().map(Announcement::start),
+        channel: start,
         ..Statement::new(name.clone(), if build.is_some() { Form::Release } else { Form::File })
     };
     let sending = send_or_mend(args, config, build.as_ref(), &publisher, &statement);
     let (published, summary) = beside(sending, warn_of_quotas(&publisher)).await?;
     match announcement {
         Some(it) if args.dry_run => it.foresee()?,
-        Some(it) => it.make(publisher.registry(), args.checks.allow_kind_change).await?,
+        Some(announcement) => announce(args, &announcement).await?,
         None => {}
     }
     let left_out = build.as_ref().map_or(&[][..], |it| &it.left_out);
     Ok(report(args, (&published, summary), left_out, began.elapsed()))
+}
+
+async fn announce(args: &Args, announcement: &Announcement) -> Result<()> {
+    announcement.make(args.checks.allow_kind_change).await.map_err(|error| match error {
+        MoveError::Registry(error) => {
+            let channel = announcement.start().channel;
+            let context = format!("{} is published, but {channel} may not have moved", args.name);
+            registry::failed(error).context(context)
+        }
+        error => error.into(),
+    })
 }
 
 /// Does `extra` too. It may outlast `work`, but only by a moment.
@@ -166,7 +198,7 @@ async fn send_or_mend(
         Error::Unstored { is_lost: true, .. } => anyhow!(
             "{error}, and this publish cannot make the same trees again. Give the --channel and \
              --delta-from with which {name} got its deltas, and mend their bases first. Or use \
-             another name, or run `retire {name} --now` and publish it afresh",
+             another name, or run `retire {name} --now` and publish it with --revive",
             name = args.name
         ),
         error => failed(error),
@@ -206,6 +238,9 @@ async fn send(
             let prepared =
                 args.release.prepare(job, move |label, done, total| show(&bar, label, done, total));
             let Prepared { mut parts, manifest, summary, draft } = prepared.await?;
+            if let Some(game) = &statement.game {
+                parts.push(Item::bytes(game_name(name)?, game.to_string()));
+            }
             // The manifest is the last item, so the release appears only once all of its files have.
             parts.push(match build {
                 Some(build) => build.guard(manifest, draft.manifest().clone()),

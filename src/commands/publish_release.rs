@@ -28,7 +28,7 @@ use crate::registry;
 pub struct ReleaseArgs {
     /// Also publish a delta from this release, besides the channel's. May be repeated
     #[arg(long, value_name = "RELEASE")]
-    delta_from: Vec<Name>,
+    pub delta_from: Vec<Name>,
     /// Publish no delta from the channel's release, and do not read that release
     #[arg(long)]
     no_delta: bool,

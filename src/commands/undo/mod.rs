@@ -13,9 +13,10 @@ mod since;
 
 use std::collections::HashSet;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use ridgeline_config::Config;
 use ridgeline_proof::{Binding, GrantedKey, KeyId, Name, Tables};
+use ridgeline_publisher::channel::move_channel;
 use ridgeline_publisher::{Error, Evidence, Publisher};
 use ridgeline_registry_client::{
     Error as RegistryError, Known, Life, Refusal, RegistryClient, Sighting,
@@ -30,7 +31,7 @@ use crate::exit::Exit;
 use crate::output::Report;
 use crate::registry::{self, failed};
 use crate::remains::Remains;
-use crate::{moving, retiring};
+use crate::retiring;
 
 /// One step can clear the way for an earlier one, as when a freed name lets a channel go back.
 const PASSES_MAX: usize = 3;
@@ -202,9 +203,10 @@ impl Repair<'_> {
     async fn move_back(&self, tables: &Tables, channel: &Name, release: &Name) -> Result<()> {
         let is_still_thiefs = |seen: &Sighting| match &seen.last_move {
             Some((_, last)) if last.by.key.is_some_and(|key| tables.is_revoked(key)) => Ok(()),
-            _ => bail!("someone else has just moved it"),
+            _ => Err(RegistryError::from(Refusal::ChannelMoved(channel.clone())).into()),
         };
-        moving::move_channel(&self.client, channel, release, true, is_still_thiefs).await.map(drop)
+        let moved = move_channel(&self.client, channel, release, true, is_still_thiefs).await;
+        moved.map(drop).map_err(registry::move_failed)
     }
 
     async fn withdraw(&mut self, mut names: Vec<Known>, fate: Fate) -> Result<()> {

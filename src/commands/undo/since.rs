@@ -6,10 +6,9 @@ use anyhow::{Result, ensure};
 use ridgeline_proof::catalogue::{Act, ChannelMove, Entry};
 use ridgeline_proof::{KeyId, Name};
 use ridgeline_publisher::Evidence;
-use ridgeline_registry_client::{Known, RegistryClient, Span};
+use ridgeline_registry_client::{Known, RegistryClient, Span, starts_log};
 
 use crate::listing::{self, Zone};
-use crate::moving::starts_log;
 use crate::registry::failed;
 use crate::retiring::{Part, Parts};
 
@@ -180,7 +179,9 @@ impl OpeningPublish {
         let is_slow = date.is_some_and(|(_, it)| age(it) > MOVE_SECONDS_MAX);
         // A publish that was to end in a move may have waited for an origin, or been run again.
         let log = starts_log(release);
-        let was_to_move = dates.iter().any(|(_, it)| Some(&it.channel) == log.as_ref());
+        let runs = client.earlier_runs(release).await.map_err(failed)?;
+        let was_to_move = runs.iter().any(|run| run.start.is_some())
+            || dates.iter().any(|(_, it)| Some(&it.channel) == log.as_ref());
         if earlier().any(|(_, it)| [&it.from, &it.to].contains(&&Some(release.clone())))
             || (is_slow && !was_to_move)
         {

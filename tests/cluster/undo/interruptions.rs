@@ -7,7 +7,7 @@ use ridgeline_control::Identity;
 use ridgeline_proof::limits::SEGMENT_BYTES;
 use ridgeline_proof::testing::{label, name};
 use ridgeline_proof::{Kind, UploadId};
-use ridgeline_publisher::{Item, Publisher};
+use ridgeline_publisher::{Form, Item, Publisher, Statement};
 use ridgeline_registry_client::limits::NAMES_MAX;
 use ridgeline_registry_client::{Known, Life, Log, RegistryClient, Span};
 
@@ -162,7 +162,11 @@ fn the_rerun_of_a_publish_that_bound_only_a_file_leaves_a_rollback_alone() {
     overlay.publish("/studio/4/notes", b"no file of the build");
     overlay.line("publish one /studio/1 --channel /studio/stable").succeeds();
     overlay.line("publish one /studio/2 --channel /studio/stable").succeeds();
-    overlay.line("publish two/game /studio/3/game").succeeds();
+    block_on(async {
+        let statement = Statement::new(name("/studio/3"), Form::Release);
+        let first_commit = vec![Item::path(name("/studio/3/game"), overlay.path("two/game"))];
+        overlay.studio().await.with_statement(statement).publish(first_commit).await.unwrap();
+    });
     overlay.line("channel set /studio/stable /studio/1").succeeds();
     let refused = overlay.line("publish two /studio/3 --channel /studio/stable").fails_with(1);
     assert!(refused.contains("moved it to /studio/1"), "{refused}");
@@ -241,19 +245,22 @@ fn an_undo_that_a_retire_overtook_brings_every_file_back_when_it_is_tried_again(
 }
 
 #[test]
-fn a_publish_that_says_where_its_channel_is_logs_no_start() {
+fn a_publish_logs_its_start_once_and_sends_that_to_no_relay() {
     let overlay = start();
     overlay.build("one");
-    overlay.line("publish one/game /studio/1 --channel /studio/now").succeeds();
-    overlay.line("publish one/game /studio/2 --channel /studio/now --if-at /studio/1").succeeds();
-    for (release, expected) in [("/studio/1", 1), ("/studio/2", 0)] {
-        let (logs, mut count) = (Span::Prefix(format!("{release}/")), 0);
-        block_on(async {
-            let publisher = overlay.studio().await;
-            publisher.registry().log(Log::Channels, logs, 0, |_, _| count += 1).await.unwrap();
-        });
-        assert_eq!(count, expected, "{release}");
+    for _ in 0..2 {
+        overlay.line("publish one /studio/1 --channel /studio/now --exclude *").fails_with(1);
     }
+    block_on(async {
+        let publisher = overlay.studio().await;
+        assert_eq!(publisher.registry().earlier_runs(&name("/studio/1")).await.unwrap().len(), 1);
+        let all = Span::Prefix("/studio/".to_owned());
+        publisher
+            .registry()
+            .log(Log::Channels, all, 0, |_, entry| panic!("{entry:?}"))
+            .await
+            .unwrap();
+    });
 }
 
 #[test]

@@ -21,16 +21,75 @@ fn a_rerun_of_a_publish_does_not_overwrite_a_rollback() {
         overlay.line(publish).succeeds();
     }
     overlay.line("channel set /studio/stable /studio/1").succeeds();
-    for rerun in [publish, &format!("{publish} --dry-run")] {
-        let refused = overlay.line(rerun).fails_with(1);
+    for options in ["", " --dry-run", " --if-at /studio/1"] {
+        let refused = overlay.line(&format!("{publish}{options}")).fails_with(1);
         assert!(refused.contains("the root key moved it to /studio/1"), "{refused}");
     }
     assert_eq!(overlay.stable(), "/studio/1");
 
-    // Promotion to a channel that has not moved meanwhile is no rerun, and --if-at overrides.
+    // Promotion to a channel that has not moved meanwhile is no rerun. Nor is one with --if-at.
     overlay.line("publish two /studio/2 --channel /studio/beta").succeeds();
-    overlay.line(&format!("{publish} --if-at /studio/1")).succeeds();
-    assert_eq!(overlay.stable(), "/studio/2");
+    overlay.line("channel set /studio/next /studio/1").succeeds();
+    overlay.line("publish two /studio/2 --channel /studio/next").fails_with(1);
+    overlay.line("publish two /studio/2 --channel /studio/next --if-at /studio/1").succeeds();
+}
+
+#[test]
+fn a_rerun_of_a_publish_serves_no_build_that_was_withdrawn() {
+    let overlay = start();
+    ["one", "two"].into_iter().for_each(|build| overlay.build(build));
+    overlay.line("publish one /studio/1 --channel /studio/stable").succeeds();
+    let publish = "publish two /studio/2 --channel /studio/stable";
+    overlay.line(publish).succeeds();
+    overlay.line("channel set /studio/stable /studio/1").succeeds();
+    overlay.line("retire /studio/2").succeeds();
+    assert!(overlay.line(publish).fails_with(1).contains("/studio/2 stays retired"));
+    assert_eq!(overlay.names(""), ["/studio/1"]);
+
+    overlay.line("retire /studio/2 --now").succeeds();
+    let uploaded = overlay.uploaded();
+    overlay.line(publish).fails_with(1);
+    for rerun in ["two /studio/2", "two /studio/2 --dry-run", "two/game /studio/2/game"] {
+        assert!(overlay.line(&format!("publish {rerun}")).fails_with(1).contains("--revive"));
+    }
+    assert_eq!(overlay.names(""), ["/studio/1"]);
+    assert_eq!(overlay.uploaded(), uploaded);
+    overlay.line("publish two /studio/2 --revive").succeeds();
+    assert_eq!(overlay.get("/studio/2/game", &[]).unwrap(), b"two");
+}
+
+#[test]
+fn a_live_stream_that_is_deleted_gives_its_history_back() {
+    let overlay = start();
+    let history = || overlay.account()["history_bytes"].as_u64().unwrap();
+    for version in 0..3 {
+        fs::write(overlay.path("list"), format!("{version}")).unwrap();
+        overlay
+            .line(&format!("publish list /studio/live/{version} --channel /studio/live/now"))
+            .succeeds();
+    }
+    assert!(history() > 1000);
+    overlay.line("channel delete /studio/live/now").succeeds();
+    overlay.line("retire /studio/live --recursive --now").succeeds();
+    // Origins may abort the uploads, which takes 17 bytes each.
+    assert!(history() <= 3 * 17, "{}", history());
+}
+
+#[test]
+fn a_release_has_the_game_of_the_one_before_it_on_its_channel() {
+    let overlay = start();
+    overlay.build("one");
+    let game = |release| overlay.get(&format!("/studio/{release}/.ridgeline/game"), &[]);
+    overlay.line("publish one /studio/0").succeeds();
+    overlay.line("publish one /studio/1 --channel /studio/stable --game chess").succeeds();
+    overlay.line("publish one /studio/2 --channel /studio/stable --no-delta").succeeds();
+    overlay.line("publish one /studio/3 --delta-from /studio/2").succeeds();
+    for release in 1..=3 {
+        assert_eq!(game(release).unwrap(), b"chess");
+    }
+    overlay.line("publish one /studio/2 --game go").fails_with(1);
+    overlay.line("publish one /studio/0 --channel /studio/stable --if-at /studio/2").succeeds();
+    assert_eq!(game(0), Err(3));
 }
 
 #[test]

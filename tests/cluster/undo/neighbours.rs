@@ -143,9 +143,11 @@ fn a_file_that_was_freed_alone_and_published_again_still_goes_and_comes_with_its
     overlay.line("publish one /studio/1").succeeds();
     overlay.revoke_key();
     overlay.add_key("");
-    for step in
-        ["retire /studio/1 --now", "retire /studio/1/game --now --free", "publish one /studio/1"]
-    {
+    for step in [
+        "retire /studio/1 --now",
+        "retire /studio/1/game --now --free",
+        "publish one /studio/1 --revive",
+    ] {
         overlay.line(step).succeeds();
     }
     let all = overlay.names("--all");
@@ -271,7 +273,6 @@ fn an_undo_of_a_deleted_release_fails_and_brings_back_no_neighbour() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a neighbour counts as a file")]
 fn ls_counts_only_the_files_that_a_release_lists() {
     let overlay = start();
     overlay.build("one");
@@ -279,5 +280,8 @@ fn ls_counts_only_the_files_that_a_release_lists() {
     overlay.line("publish one /studio/1").succeeds();
     let listed = overlay.line("ls").succeeds();
     assert_eq!(listed["names"][0]["name"], "/studio/1");
-    assert_eq!(listed["names"][0]["files"], 2, "known issue: a neighbour counts as a file");
+    assert_eq!(listed["names"][0]["files"], 2);
+    overlay.publish("/studio/1/later", b"later");
+    assert_eq!(overlay.line("ls").succeeds()["names"][0]["files"], 2);
+    assert_eq!(overlay.names(""), ["/studio/1", "/studio/1/later", "/studio/1/notes"]);
 }

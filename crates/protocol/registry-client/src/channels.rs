@@ -4,7 +4,7 @@ use ridgeline_proof::catalogue::{ChannelMove, Entry};
 use ridgeline_proof::{Kind, Name};
 
 use crate::limits::name_batches;
-use crate::{Change, Error, Log, Move, Query, Refusal, RegistryClient, Span};
+use crate::{Change, Error, Log, Move, Query, Refusal, RegistryClient, Span, actor, date};
 
 /// A channel as its mover saw it.
 #[derive(Clone, Debug)]
@@ -20,6 +20,18 @@ pub struct Sighting {
 }
 
 impl Sighting {
+    /// Says who moved the channel last, when, and where to.
+    pub fn describe(&self) -> String {
+        let Some((entry, moved)) = &self.last_move else {
+            return match &self.release {
+                Some(release) => format!("it is at {release}"),
+                None => "it does not exist".to_owned(),
+            };
+        };
+        let what = moved.to.as_ref().map_or("deleted it".into(), |to| format!("moved it to {to}"));
+        format!("{} {what} at {} (entry {entry})", actor(moved.by), date(moved.by))
+    }
+
     /// Whether the channel has moved between `earlier` and this, even if only away and back.
     pub fn has_moved_since(&self, earlier: &Self) -> bool {
         let entry = |seen: &Self| seen.last_move.as_ref().map(|(entry, _)| *entry);

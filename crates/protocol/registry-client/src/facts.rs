@@ -9,7 +9,9 @@ use ridgeline_proof::Name;
 use ridgeline_proof::catalogue::Act;
 use serde::{Deserialize, Serialize};
 
-use crate::{Answer, Error, Expiry, PublishId, Query, RegistryClient, Span, Statement};
+use crate::{
+    Answer, ChannelStart, Error, Expiry, PublishId, Query, RegistryClient, Span, Statement,
+};
 
 /// One line of the log of facts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +43,12 @@ pub enum Event {
         /// A name that stands for every delta from it.
         delta: Name,
     },
+    /// A publish of this name began, which is to end in a move of the channel.
+    Begun(Name, ChannelStart),
+    /// So many entries ended holds that had run their time. Any other [`Entry::Retire`] is a purge.
+    ///
+    /// [`Entry::Retire`]: ridgeline_proof::catalogue::Entry::Retire
+    HoldsEnded(u64),
 }
 
 /// One commit of a publish.
@@ -69,6 +77,8 @@ pub enum Topic {
     Expiries,
     /// [`Event::Purged`], by its delta.
     PurgedBases,
+    /// [`Event::Begun`], by the name that was being published.
+    Starts,
 }
 
 impl Event {
@@ -78,9 +88,18 @@ impl Event {
             Self::Committed(Committed { statement: Some(statement), .. }) => {
                 vec![(Topic::Commits, &statement.name)]
             }
-            Self::Committed(_) => Vec::new(),
             Self::ExpiryChanged { folder, .. } => vec![(Topic::Expiries, folder)],
             Self::Purged { delta, .. } => vec![(Topic::PurgedBases, delta)],
+            Self::Begun(name, _) => vec![(Topic::Starts, name)],
+            Self::Committed(_) | Self::HoldsEnded(_) => Vec::new(),
+        }
+    }
+
+    /// How many entries of the catalogue it accounts for, from [`Fact::catalogue_size`] on.
+    pub fn entries(&self) -> u64 {
+        match self {
+            Self::Committed(Committed { entries, .. }) | Self::HoldsEnded(entries) => *entries,
+            _ => 0,
         }
     }
 }

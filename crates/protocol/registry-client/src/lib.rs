@@ -3,6 +3,7 @@
 //! The client trusts any peer that holds a registry credential: replicas fail, but do not lie.
 //! Every change carries an id that the registry remembers, so a retry never applies it twice.
 
+mod acts;
 mod channels;
 mod claim;
 mod client;
@@ -16,17 +17,19 @@ mod retention;
 mod transport;
 mod upkeep;
 
+pub use acts::{actor, date};
 pub use channels::Sighting;
 pub use client::RegistryClient;
 pub use facts::{Committed, Event, Fact, Topic};
 pub use limits::commit_batches;
 pub use message::{
     Answer, Change, ChangeId, Commit, Expiry, Known, Life, Listing, Log, Move, NameState, Query,
-    Reply, Request, Span, Survey, Total, UploadClaim, dates_log, unmarked_log,
+    Reply, Request, Span, Survey, Total, UploadClaim, dates_log, starts_log, unmarked_log,
 };
 pub use quota::{Balance, Quota, Usage};
 pub use records::{
-    ChannelStart, Form, Members, Membership, PublishId, PublishRecord, Secrecy, Statement, Terms,
+    ChannelStart, Form, Members, Membership, Placements, PublishId, PublishRecord, Run, Secrecy,
+    Statement, Terms,
 };
 pub use refusal::{Error, Refusal};
 pub use retention::{AddOnlyGrant, Ages, Restrictions};

@@ -13,8 +13,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::limits::NAMES_MAX;
 use crate::{
-    AddOnlyGrant, Ages, Balance, Fact, Members, PublishRecord, Refusal, Restrictions, Statement,
-    Terms, Topic, Usage,
+    AddOnlyGrant, Ages, Balance, ChannelStart, Fact, Members, Placements, PublishRecord, Refusal,
+    Restrictions, Run, Statement, Terms, Topic, Usage,
 };
 
 fn batch<'de, T: Deserialize<'de>, D: Deserializer<'de>>(from: D) -> Result<Vec<T>, D::Error> {
@@ -126,6 +126,8 @@ pub enum Change {
     },
     /// Like [`Change::Grant`], for a key that can only add names.
     GrantAddOnly(Signed<AddOnlyGrant>),
+    /// Records that a publish of this name has begun, for its rerun to find.
+    Begin(Name, ChannelStart),
 }
 
 /// When the names under a folder are retired.
@@ -301,6 +303,17 @@ pub enum Query {
     OlderThan(u64),
     /// Asks for a publisher's [`Answer::Restrictions`].
     Restrictions(Label),
+    /// Asks for [`Answer::Runs`].
+    EarlierRuns(Name),
+    /// Asks for [`Answer::Done`] if none of these names has been purged.
+    CheckUnpurged(#[serde(deserialize_with = "batch")] Vec<Name>),
+    /// Asks for [`Answer::Placements`].
+    Placements {
+        /// The names to cover.
+        span: Span,
+        /// The last name of the page before.
+        after: Option<Name>,
+    },
 }
 
 /// What edges say that they have served of one publisher's content.
@@ -320,6 +333,12 @@ pub struct Total {
 /// at the time of the last entry before it. Version 0.2 wrote none.
 pub fn dates_log(publisher: &Label) -> Name {
     format!("/{publisher}/.ridgeline/dates").parse().expect("a label can begin a name")
+}
+
+/// The name under which [`Log::Channels`] has the starts of the publishes of `name` that could log
+/// no fact, because the publisher or the registry was of version 0.3.
+pub fn starts_log(name: &Name) -> Option<Name> {
+    name.join(".ridgeline/begun").ok()
 }
 
 /// The name under which [`Log::Channels`] has an entry if the leader has seen a secret release with
@@ -429,6 +448,10 @@ pub enum Answer {
     Ages(Ages),
     /// What a publisher's keys and expiries may not do.
     Restrictions(Restrictions),
+    /// The first runs of a publish.
+    Runs(Vec<Run>),
+    /// One page of live and held names, each with the releases above it.
+    Placements(Placements),
 }
 
 /// One page of the names that stand for some content, in byte order.

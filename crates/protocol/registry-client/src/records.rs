@@ -4,7 +4,9 @@ use ridgeline_proof::{Hash, KeyId, Label, Name, UploadId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{DELTA_BASES_MAX, NAMES_MAX, name_batches};
-use crate::{Answer, Change, Commit, Error, Known, Query, RegistryClient};
+use crate::{
+    Answer, Change, Commit, Error, Known, Query, Refusal, RegistryClient, Span, starts_log,
+};
 
 /// Tells one publish from another. A rerun is another publish.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -44,6 +46,8 @@ pub struct Terms {
     pub statement: Option<Statement>,
     /// Tells apart the machines that use one key. It is the publisher's own word.
     pub machine: Option<u64>,
+    /// Whether it may bring back names that the operator has purged.
+    pub may_revive_purged: bool,
 }
 
 /// What a publisher says of a publish, in each of its commits.
@@ -86,8 +90,19 @@ impl Statement {
 pub struct ChannelStart {
     /// The channel.
     pub channel: Name,
+    /// What it pointed to, if it existed.
+    pub target: Option<Name>,
     /// The catalogue position of its last move.
     pub last_move: Option<u64>,
+}
+
+/// A trace that one run of a publish has left.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    /// The size of the catalogue then.
+    pub catalogue_size: u64,
+    /// The channel that it was for, if it said so.
+    pub start: Option<ChannelStart>,
 }
 
 /// The publish that first bound a name to its content. Signing the name again, retiring it and
@@ -146,6 +161,16 @@ pub struct Members {
     pub next: Option<Name>,
 }
 
+/// One page of live and held names, in byte order.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Placements {
+    /// Each name has the releases above it, nearest first, each by the length of its name. A page
+    /// may be empty and still not the last.
+    pub names: Vec<(Known, Vec<(usize, Membership)>)>,
+    /// What to pass as `after` for the next page. `None` on the last.
+    pub next: Option<Name>,
+}
+
 impl RegistryClient {
     /// Like [`RegistryClient::commit`], with terms for the record.
     pub async fn publish(&self, commit: Commit, terms: Terms) -> Result<(), Error> {
@@ -162,6 +187,31 @@ impl RegistryClient {
     ) -> Result<(), Error> {
         let change = |names| Change::ListFiles { upload, statement: statement.clone(), names };
         self.in_batches(name_batches(names), change).await
+    }
+
+    /// Records that a publish of `name` has begun, and where its channel was.
+    pub async fn begin(&self, name: &Name, start: ChannelStart) -> Result<(), Error> {
+        match (self.change(Change::Begin(name.clone(), start)).await, starts_log(name)) {
+            (Err(Error::Refused(Refusal::NotUpgraded)), Some(log)) => self.keep_channel(log).await,
+            (outcome, _) => outcome,
+        }
+    }
+
+    /// The first runs of the publish of `name`, finished or not. A thief's whose name has been freed
+    /// are left out.
+    pub async fn earlier_runs(&self, name: &Name) -> Result<Vec<Run>, Error> {
+        match self.query(Query::EarlierRuns(name.clone())).await? {
+            Answer::Runs(runs) => Ok(runs),
+            _ => Err(Error::Unexpected),
+        }
+    }
+
+    /// Fails with [`Refusal::Purged`] if the operator has purged one of these names.
+    pub async fn check_unpurged(&self, names: &[Name]) -> Result<(), Error> {
+        for batch in name_batches(names) {
+            self.query(Query::CheckUnpurged(batch.to_vec())).await?;
+        }
+        Ok(())
     }
 
     /// The record of each of any number of names, retired or not. `None` for one that was never
@@ -200,6 +250,35 @@ impl RegistryClient {
             };
             for (known, membership) in page.names {
                 visit(known, membership);
+            }
+            after = page.next;
+            if after.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Visits the live and held names of `span` in byte order. With each come the releases above it,
+    /// nearest first, and what it has to do with them.
+    pub async fn placements(
+        &self,
+        span: Span,
+        mut visit: impl FnMut(Known, Vec<(Name, Membership)>),
+    ) -> Result<(), Error> {
+        let mut after = None;
+        loop {
+            let query = Query::Placements { span: span.clone(), after };
+            let Answer::Placements(page) = self.query(query).await? else {
+                return Err(Error::Unexpected);
+            };
+            for (known, above) in page.names {
+                let mut releases = Vec::new();
+                for (length, membership) in above {
+                    let release = known.binding.name.as_str().get(..length);
+                    let release = release.and_then(|text| text.parse().ok());
+                    releases.push((release.ok_or(Error::Unexpected)?, membership));
+                }
+                visit(known, releases);
             }
             after = page.next;
             if after.is_none() {

@@ -132,4 +132,6 @@ pub enum Refusal {
     TooManyExpiries(Label),
     #[error("key {0} can only add new names")]
     AddOnly(KeyId),
+    #[error("{0} was deleted by `retire --now`; to serve it again all the same, pass --revive")]
+    Purged(Name),
 }

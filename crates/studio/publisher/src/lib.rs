@@ -16,9 +16,11 @@
 mod batch;
 mod build;
 mod census;
+pub mod channel;
 mod error;
 mod footprint;
 mod foresee;
+mod game;
 mod item;
 mod ledger;
 mod limits;

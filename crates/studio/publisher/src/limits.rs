@@ -72,3 +72,6 @@ pub const UNWEIGHED_BYTES_MAX: u64 = 1 << 20;
 
 /// How long an origin may take to say what a publisher stores.
 pub const QUESTION_TIME_MAX: Duration = Duration::from_secs(5);
+
+/// Tries to move a channel. Each further one follows someone else's entry in the channel's log.
+pub(crate) const MOVE_TRIES_MAX: usize = 8;

@@ -165,6 +165,13 @@ impl Publisher {
         Self { terms: Arc::new(terms), batcher: Arc::default(), ..self }
     }
 
+    /// Lets it publish names again that the operator has purged. Otherwise it refuses them, since a
+    /// job that is run again must not undo that.
+    pub fn with_revival(self) -> Self {
+        let terms = Terms { may_revive_purged: true, ..Terms::clone(&self.terms) };
+        Self { terms: Arc::new(terms), batcher: Arc::default(), ..self }
+    }
+
     /// Whose names it publishes.
     pub fn label(&self) -> &Label {
         &self.label
@@ -253,6 +260,7 @@ impl Publisher {
         let balance = async { Ok(self.registry.balance(self.label.clone()).await?) };
         let states = async { Ok(self.registry.look_up(&names).await?) };
         let (tables, balance, states) = tokio::try_join!(biased; self.tables(), balance, states)?;
+        self.check_unpurged(&states).await?;
 
         // The registry gives a held name its old trees back, unless their key is revoked.
         let repacked = ours.iter().zip(&states).filter(|(ours, state)| {
@@ -296,6 +304,18 @@ impl Publisher {
         let published =
             Published { bindings, new_names, new_trees, new_bytes, bytes_to_send, bytes_sent };
         Ok((published, is_new))
+    }
+
+    /// The commit would be refused too, but only after origins had been sent the bytes again.
+    async fn check_unpurged(&self, states: &[NameState]) -> Result<(), Error> {
+        if self.terms.may_revive_purged {
+            return Ok(());
+        }
+        let retired = states.iter().filter_map(|state| match state {
+            NameState::Retired(binding) => Some(binding.name.clone()),
+            _ => None,
+        });
+        Ok(self.registry.check_unpurged(&Vec::from_iter(retired)).await?)
     }
 
     /// Uploads and commits a plan, or in a dry run weighs it. Gives the bytes for each origin.
@@ -390,7 +410,12 @@ impl Publisher {
         let is_hopeless = matches!(error, Error::Changed(_) | Error::Withdrawn(_))
             || matches!(
                 error.refusal(),
-                Some(Refusal::Conflict(_) | Refusal::ChannelClash(_) | Refusal::UnknownName(_))
+                Some(
+                    Refusal::Conflict(_)
+                        | Refusal::Purged(_)
+                        | Refusal::ChannelClash(_)
+                        | Refusal::UnknownName(_)
+                )
             );
         if is_hopeless {
             self.abort(id).await;

@@ -219,6 +219,7 @@ pub(super) fn names_in(change: &Change) -> Option<usize> {
             // Every folder of a name is looked up.
             names.len().max(names.iter().map(folders).sum::<usize>() / FOLDERS_PER_NAME)
         }
+        Change::Begin(..) => 1,
         Change::ListFiles { names, .. } => names.len(),
         Change::EndHolds(positions) => positions.len(),
         Change::AbortAll(_, uploads) => uploads.len(),

@@ -64,15 +64,16 @@ impl Checker<'_> {
         self.in_good_standing()?;
         match query {
             Query::Tables | Query::Challenge | Query::OlderThan(_) => Ok(()),
-            Query::LookUp(names) | Query::Records(names) => {
+            Query::LookUp(names) | Query::Records(names) | Query::CheckUnpurged(names) => {
                 batch(names)?.iter().try_for_each(|name| self.may_read(name.as_str()))
             }
             Query::List { prefix, .. } | Query::Expiries { prefix } => self.may_read(prefix),
-            Query::Members { release: name, .. } | Query::DeltasFrom { base: name, .. } => {
-                self.may_read(name.as_str())
-            }
+            Query::Members { release: name, .. }
+            | Query::EarlierRuns(name)
+            | Query::DeltasFrom { base: name, .. } => self.may_read(name.as_str()),
             Query::Survey { span, .. }
             | Query::Facts { span, .. }
+            | Query::Placements { span, .. }
             | Query::SurveyBetween { span, .. }
             | Query::LogSince { span, .. }
             | Query::Log { span, .. } => match span {
@@ -131,6 +132,11 @@ impl Checker<'_> {
                     self.statement(statement, commit.bindings.iter().map(|binding| &binding.name))?;
                 }
                 Ok(Step::Publish(self.commit(commit)?, terms))
+            }
+            Change::Begin(name, start) => {
+                self.publisher_key()?;
+                self.may_point(&start.channel, &name)?;
+                Ok(Step::Begin(name, start))
             }
             Change::ListFiles { upload, statement, names } => {
                 self.may_change_all(&names)?;

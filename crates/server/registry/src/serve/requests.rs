@@ -19,7 +19,7 @@ use super::{Lines, expiry, send_image, served};
 use crate::limits::{BACKLOG_NAMES_MAX, MOVE_COST_NAMES, TRANSFER_TIMEOUT, UNDER_WAY_PAUSE};
 use crate::metrics::DropReason;
 use crate::node::{Node, NotLeading};
-use crate::state::rules::{Failure, check_channel, check_names, vetting};
+use crate::state::rules::{Failure, check_channel, check_names, check_unpurged, vetting};
 use crate::state::{ImageWriter, Ledger, Names};
 
 /// Why a request has no answer.
@@ -286,6 +286,14 @@ fn read(ledger: &Ledger, names: &Names, query: &Query) -> Result<Answer, Failure
             let since = if let Query::LogSince { since, .. } = query { *since } else { 0 };
             let after = after.as_ref().map(|(channel, position)| (channel, *position));
             Answer::Log(names.log(*log, (span, since), after)?)
+        }
+        Query::EarlierRuns(name) => Answer::Runs(names.earlier_runs(ledger, name)?),
+        Query::CheckUnpurged(wanted) => {
+            check_unpurged(names, wanted)?;
+            Answer::Done
+        }
+        Query::Placements { span, after } => {
+            Answer::Placements(names.placements(span, after.as_ref())?)
         }
         Query::Records(wanted) => Answer::Records(names.records(wanted)?),
         Query::Members { release, after } => {

@@ -1,5 +1,5 @@
 //! The index of the catalogue and the facts: each name's entries, the logs of channels and retires,
-//! aborted uploads, and the commit that each entry came with.
+//! aborted uploads, and the fact that each entry came with.
 //!
 //! Each row stands for one entry or fact and never changes. So the index may be ahead of the two
 //! logs after a crash, when readers ignore the rows past their ends, and it can be rebuilt from
@@ -17,7 +17,7 @@ use redb::{
 use ridgeline_durable::if_present;
 use ridgeline_proof::catalogue::{Entry, Head};
 use ridgeline_proof::{Hash, Name, UploadId, codec};
-use ridgeline_registry_client::{Event, Fact, Log, Span, Topic};
+use ridgeline_registry_client::{Fact, Log, Span, Topic};
 use ridgeline_release::{STATE_FOLDER, is_delta_name};
 
 use super::logs::{Logs, decode_fact};
@@ -37,8 +37,8 @@ const ABORTS: TableDefinition<[u8; 16], u64> = TableDefinition::new("aborts/1");
 const REFERENCES: TableDefinition<Key, Value> = TableDefinition::new("references/1");
 /// Facts, by the number of a [`Topic`] followed by a name.
 const FACTS: TableDefinition<Key, Value> = TableDefinition::new("facts/1");
-/// The fact of each commit, by the position of its first entry.
-const COMMITS: TableDefinition<u64, u64> = TableDefinition::new("commits/1");
+/// The facts that account for entries, by the position of the first.
+const CAUSES: TableDefinition<u64, u64> = TableDefinition::new("causes/1");
 /// How many entries are covered. Version 0.3 has another table for this, so its file is gone over
 /// once more, which adds the rows that it lacks.
 const SIZE: TableDefinition<(), u64> = TableDefinition::new("size/2");
@@ -53,7 +53,7 @@ const OLD_NAMES: &str = "names/2";
 pub(super) enum Reference<'a> {
     /// It binds a delta from the same release as this delta is.
     SameBase(&'a Name),
-    /// It moves a channel to this name.
+    /// It moves a channel to this name, or deletes one that was there.
     Target(&'a Name),
 }
 
@@ -63,7 +63,7 @@ impl<'a> Reference<'a> {
             Entry::Bind(binding) if is_delta_name(&binding.name) => {
                 Some(Self::SameBase(&binding.name))
             }
-            Entry::Channel(moved) => moved.to.as_ref().map(Self::Target),
+            Entry::Channel(moved) => moved.to.as_ref().or(moved.from.as_ref()).map(Self::Target),
             _ => None,
         }
     }
@@ -184,11 +184,11 @@ impl Index {
         try_redb(|| {
             let mut write = self.0.begin_write()?;
             write.set_durability(Durability::None)?;
-            let mut commits = write.open_table(COMMITS)?;
+            let mut causes = write.open_table(CAUSES)?;
             let mut filed = Vec::new();
             for (position, fact) in (first..).zip(facts) {
-                if matches!(&fact.event, Event::Committed(commit) if commit.entries > 0) {
-                    commits.insert(fact.catalogue_size, position)?;
+                if fact.event.entries() > 0 {
+                    causes.insert(fact.catalogue_size, position)?;
                 }
                 for (topic, name) in fact.event.filed_under() {
                     filed.push((fact_key(topic, name.as_str()), position));
@@ -198,7 +198,7 @@ impl Index {
             let mut size = write.open_table(FACTS_SIZE)?;
             let before = size.get(())?.map_or(0, |size| size.value());
             size.insert((), before.max(first + facts.len() as u64))?;
-            drop((commits, size));
+            drop((causes, size));
             Ok(write.commit()?)
         })
     }
@@ -301,10 +301,10 @@ impl Rows {
         positions_in(&self.sheets(FACTS)?, (&key, position), within, self.facts_size, count)
     }
 
-    /// The position of the fact of the last commit that began at or before this entry.
-    pub(super) fn commit_before(&self, entry: u64) -> io::Result<Option<u64>> {
+    /// The position of the last fact whose entries begin at or before this one.
+    pub(super) fn cause_before(&self, entry: u64) -> io::Result<Option<u64>> {
         try_redb(|| {
-            let table = self.read.open_table(COMMITS)?;
+            let table = self.read.open_table(CAUSES)?;
             let last = table.range(..=entry)?.next_back().transpose()?;
             Ok(last.map(|(_, fact)| fact.value()))
         })

@@ -19,6 +19,7 @@ mod quotas;
 mod recent;
 mod records;
 pub(crate) mod rules;
+mod runs;
 mod sections;
 mod served;
 mod sheets;

@@ -7,7 +7,9 @@ use ridgeline_proof::{
     Binding, ChannelRow, Hash, KeyId, KeyRow, Label, Member, Name, Publisher, Revocation, Signed,
     UploadId, codec,
 };
-use ridgeline_registry_client::{ChangeId, Expiry, Move, Statement, Terms, UploadClaim};
+use ridgeline_registry_client::{
+    ChangeId, ChannelStart, Expiry, Move, Statement, Terms, UploadClaim,
+};
 use serde::{Deserialize, Serialize};
 
 /// A change on its way through the log. Whatever depends on the order of changes is checked again
@@ -63,6 +65,7 @@ pub(crate) enum Step {
     Expire { of: (Name, Expiry), before: u64, names: Vec<Name> },
     Publish(Stored, Terms),
     ListFiles { upload: UploadId, statement: Statement, names: Vec<Name> },
+    Begin(Name, ChannelStart),
 }
 
 /// Distinct names of one publisher, and the origins that gave good receipts for them, each with

@@ -5,15 +5,16 @@
 //! derives the same, and an upgrade or a restore rewrites nothing.
 
 use std::cell::RefCell;
+use std::collections::{HashMap, hash_map};
 use std::io;
 use std::ops::Range;
 
 use ridgeline_proof::catalogue::{Act, Entry};
 use ridgeline_proof::{Binding, Kind, Name, UploadId, codec};
-use ridgeline_registry_client::limits::{BINDINGS_BYTES_MAX, NAMES_MAX};
+use ridgeline_registry_client::limits::{BINDINGS_BYTES_MAX, FOLDERS_PER_NAME, NAMES_MAX};
 use ridgeline_registry_client::{
-    Committed, Event, Fact, Members, Membership, PublishId, PublishRecord, Secrecy, Span,
-    Statement, Topic, dates_log,
+    Committed, Event, Fact, Members, Membership, Placements, PublishId, PublishRecord, Secrecy,
+    Span, Statement, Topic, dates_log,
 };
 use ridgeline_release::{STATE_FOLDER, delta_name, secret_mark_name};
 
@@ -176,6 +177,38 @@ impl Names<'_> {
         Ok(Members { names, next: page.next })
     }
 
+    /// One page of live and held names, each with the releases above it.
+    pub(crate) fn placements(&self, span: &Span, after: Option<&Name>) -> io::Result<Placements> {
+        let survey = self.survey(span, u64::MAX..u64::MAX, after)?;
+        let mut page = Placements { names: Vec::new(), next: survey.next };
+        let mut folders = HashMap::new();
+        let mut looks = 0;
+        for known in survey.names {
+            if looks > NAMES_MAX * FOLDERS_PER_NAME {
+                page.next = page.names.last().map(|(last, _)| last.binding.name.clone());
+                break;
+            }
+            let name = &known.binding.name;
+            let mut above = Vec::new();
+            for folder in name.folders() {
+                looks += 1;
+                let release = match folders.entry(folder) {
+                    hash_map::Entry::Occupied(seen) => seen.into_mut(),
+                    hash_map::Entry::Vacant(new) => {
+                        let release = self.release(new.key())?;
+                        new.insert(release)
+                    }
+                };
+                if release.bound.is_some() {
+                    let membership = release.membership(self, name, known.first)?;
+                    above.push((release.name.as_str().len(), membership));
+                }
+            }
+            page.names.push((known, above));
+        }
+        Ok(page)
+    }
+
     /// One page of the bindings of deltas from `base`, and none only at their end.
     pub(crate) fn deltas_from(
         &self,
@@ -200,14 +233,19 @@ impl Names<'_> {
         Ok(!self.survey(&Span::One(name.clone()), 0..position, None)?.names.is_empty())
     }
 
+    /// The fact that accounts for the entry at `position`.
+    pub(super) fn cause(&self, position: u64) -> io::Result<Option<Fact>> {
+        let fact = self.rows.cause_before(position)?.map(|at| self.logs.fact(at)).transpose()?;
+        Ok(fact.filter(|fact| position < fact.catalogue_size + fact.event.entries()))
+    }
+
     fn binder(&self, name: &Name, position: u64) -> io::Result<Binder> {
-        let fact = self.rows.commit_before(position)?.map(|at| self.logs.fact(at)).transpose()?;
-        if let Some(Fact { catalogue_size, by, event: Event::Committed(commit) }) = fact {
+        if let Some(Fact { catalogue_size, by, event: Event::Committed(commit) }) =
+            self.cause(position)?
+        {
             let entries = catalogue_size..catalogue_size + commit.entries;
-            if entries.contains(&position) {
-                let Committed { publish: id, statement, machine, .. } = commit;
-                return Ok(Binder { entries, id, by: Some(by), statement, machine });
-            }
+            let Committed { publish: id, statement, machine, .. } = commit;
+            return Ok(Binder { entries, id, by: Some(by), statement, machine });
         }
         // The catalogue does not show where a commit begins. Only a shared tree proves that two
         // names came together.

@@ -10,6 +10,7 @@ mod names;
 mod odd_requests;
 mod old_voters;
 mod overtaken;
+mod records;
 mod recovery;
 mod retention;
 mod rot;

@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{Binding, KeyId, Kind, Name};
-use ridgeline_registry_client::{Life, Refusal, Usage};
+use ridgeline_registry_client::{Event, Life, Refusal, Usage};
 use ridgeline_release::is_short_cut;
 
 use super::{Draft, Failure, Stage};
@@ -123,6 +123,9 @@ impl Draft<'_> {
                 self.purge(&binding, life)?;
             }
         }
+        if self.ledger.level() >= 2 && !self.entries.is_empty() {
+            self.note(Event::HoldsEnded(self.entries.len() as u64));
+        }
         Ok(())
     }
 
@@ -143,6 +146,9 @@ impl Draft<'_> {
         // days, nobody can go through the allowance faster than that.
         if self.ledger.level() >= 1 {
             self.refund(&publisher, length + self.names.history_bytes(&binding.name)?);
+        }
+        if self.ledger.level() >= 2 {
+            self.refund(&publisher, self.names.history_bytes_about(&binding.name)?);
         }
         Ok(())
     }

@@ -29,6 +29,7 @@ use ridgeline_registry_client::{Event, Fact, Quota, Refusal, Terms};
 pub(crate) use self::channels::{check_channel, check_names};
 pub(super) use self::claims::Reservation;
 use self::holds::Withdrawal;
+pub(crate) use self::publishes::check_unpurged;
 use super::ledger::{Ledger, Raised};
 use super::names::Names;
 use super::proposal::{Action, Proposal, Step};
@@ -144,7 +145,10 @@ impl<'a> Draft<'a> {
         self.check_only_adds(&step)?;
         self.check_bases(&step)?;
         match step {
-            Step::Commit(stored) => self.publish(stored, Terms::default()),
+            Step::Commit(stored) => {
+                self.publish(stored, Terms { may_revive_purged: true, ..Terms::default() })
+            }
+            Step::Begin(name, start) => self.begin(name, start),
             Step::Publish(stored, terms) => self.publish(stored, terms),
             Step::ListFiles { upload, statement, names } => {
                 self.list_files(upload, statement, &names)

@@ -1,11 +1,14 @@
-//! Recording what each publish bound, and what it lists.
+//! Recording when each publish began, what it bound, and what it lists.
 
 use std::ops::Range;
 
-use ridgeline_proof::{Name, UploadId};
-use ridgeline_registry_client::{Committed, Event, PublishId, Refusal, Statement, Terms};
+use ridgeline_proof::{Binding, Name, UploadId};
+use ridgeline_registry_client::{
+    ChannelStart, Committed, Event, PublishId, Refusal, Statement, Terms,
+};
 
 use super::{Draft, Failure};
+use crate::state::Names;
 use crate::state::proposal::Stored;
 use crate::state::records::merged;
 
@@ -16,14 +19,29 @@ impl Draft<'_> {
             return self.commit(stored, false);
         }
         let mut listed = Vec::new();
-        if let Some(statement) = &terms.statement {
-            for binding in stored.bindings.iter().filter(|file| file.name != statement.name) {
-                listed.extend(self.first_binding(&binding.name)?);
+        for Binding { name, .. } in &stored.bindings {
+            // Nearly every name is new, and then costs only this look-up.
+            if !self.names.mentions(name)? {
+                continue;
+            }
+            if !terms.may_revive_purged {
+                check_unpurged(self.names, [name])?;
+            }
+            if terms.statement.as_ref().is_some_and(|statement| statement.name != *name) {
+                listed.extend(self.first_binding(name)?);
             }
         }
         let upload = stored.upload;
         self.commit(stored, false)?;
         self.record(upload, terms, listed)
+    }
+
+    pub(super) fn begin(&mut self, name: Name, start: ChannelStart) -> Result<(), Failure> {
+        let publisher = name.publisher();
+        self.check_history(&publisher)?;
+        let length = self.note(Event::Begun(name, start));
+        self.ledger.balance_mut(&publisher).history_bytes += length;
+        Ok(())
     }
 
     pub(super) fn list_files(
@@ -72,4 +90,17 @@ impl Draft<'_> {
         }
         Ok(())
     }
+}
+
+/// A rerun of a publish must not serve again what the operator has deleted.
+pub(crate) fn check_unpurged<'a>(
+    names: &Names,
+    wanted: impl IntoIterator<Item = &'a Name>,
+) -> Result<(), Failure> {
+    for name in wanted {
+        if names.is_purged(name)? {
+            return Err(Refusal::Purged(name.clone()).into());
+        }
+    }
+    Ok(())
 }

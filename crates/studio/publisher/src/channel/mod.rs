@@ -1,0 +1,208 @@
+//! Moving a channel only from where its mover saw it.
+//!
+//! ```no_run
+//! # use ridgeline_publisher::channel::Announcement;
+//! # use ridgeline_publisher::{Item, Publisher};
+//! # async fn example(publisher: Publisher) -> Result<(), Box<dyn std::error::Error>> {
+//! let channel = "/studio/live/now.m3u8".parse()?;
+//! let name = "/studio/live/41.m3u8".parse()?;
+//! let announcement = Announcement::begin(publisher.registry(), &channel, &name, None).await?;
+//! announcement.record().await?;
+//! publisher.publish(vec![Item::path(name, "playlist.m3u8")]).await?;
+//! announcement.make(false).await?;
+//! # Ok(())
+//! # }
+//! ```
+
+mod rerun;
+
+use ridgeline_proof::Name;
+use ridgeline_registry_client::{
+    ChannelStart, Error as RegistryError, Life, Refusal, RegistryClient, Run, Sighting, Span,
+};
+
+use self::rerun::{Situation, Verdict, judge};
+use crate::limits::MOVE_TRIES_MAX;
+
+/// Why a channel did not move.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message describes it")]
+pub enum MoveError {
+    #[error("{} is not at {expected}: {}", .seen.channel, .seen.describe())]
+    NotAt { seen: Box<Sighting>, expected: Name },
+    #[error(
+        "{release} is published, but {channel} stays where it is: since that publish began, {}. To \
+         move it all the same, run `channel set {channel} {release}`",
+        .seen.describe(),
+        channel = .seen.channel
+    )]
+    Overtaken { seen: Box<Sighting>, release: Name },
+    #[error(
+        "{release} stays retired, and {} stays where it is: since that publish began, {}. To serve \
+         it again, publish it with no channel",
+        .seen.channel,
+        .seen.describe()
+    )]
+    Retired { seen: Box<Sighting>, release: Name },
+    #[error(transparent)]
+    Registry(#[from] RegistryError),
+}
+
+/// Points the channel at `release`, and returns where it was just before. Whenever it finds the
+/// channel elsewhere, `may_move` decides.
+pub async fn move_channel(
+    client: &RegistryClient,
+    channel: &Name,
+    release: &Name,
+    allow_kind_change: bool,
+    may_move: impl Fn(&Sighting) -> Result<(), MoveError>,
+) -> Result<Sighting, MoveError> {
+    for _ in 0..MOVE_TRIES_MAX {
+        let seen = client.see_channel(channel).await?;
+        // A repeat of a move that was made succeeds.
+        if seen.release.as_ref() != Some(release) {
+            may_move(&seen)?;
+        }
+        match client.move_channel_from(&seen, release, allow_kind_change).await {
+            Err(RegistryError::Refused(Refusal::ChannelMoved(_))) => {}
+            moved => return Ok(moved.map(|()| seen)?),
+        }
+    }
+    Err(RegistryError::from(Refusal::ChannelMoved(channel.clone())).into())
+}
+
+/// Fails unless the channel points to `expected`, if that is given.
+pub fn check_at(seen: &Sighting, expected: Option<&Name>) -> Result<(), MoveError> {
+    match expected {
+        Some(expected) if seen.release.as_ref() != Some(expected) => {
+            Err(MoveError::NotAt { seen: seen.clone().into(), expected: expected.clone() })
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The move that ends a publish. It is made only if nobody has moved the channel since the publish
+/// began, and a rerun began with the first run. So running a publish again overwrites no rollback.
+pub struct Announcement {
+    client: RegistryClient,
+    release: Name,
+    at_start: Sighting,
+    verdict: Verdict,
+    /// Whether an earlier run has recorded all that this one would.
+    is_recorded: bool,
+}
+
+impl Announcement {
+    /// Looks at the channel. Call it before anything is read or sent. With `if_at`, the channel must
+    /// point to that, and moves from before it came there do not count.
+    pub async fn begin(
+        client: &RegistryClient,
+        channel: &Name,
+        release: &Name,
+        if_at: Option<&Name>,
+    ) -> Result<Self, MoveError> {
+        let (at_start, runs) =
+            tokio::try_join!(client.see_channel(channel), earlier_runs(client, release))?;
+        let known = if runs.is_empty() { None } else { client.known(release).await? };
+        let has_been_there = match &known {
+            Some(known) if if_at.is_some() => {
+                has_pointed(client, channel, release, known.first).await?
+            }
+            _ => false,
+        };
+        let start = start_of(&at_start);
+        let verdict = judge(&Situation {
+            release,
+            channel: &start,
+            last_entry: at_start.last_entry,
+            has_been_there,
+            if_at,
+            earlier_runs: &runs,
+        });
+        if verdict == Verdict::NotAt {
+            check_at(&at_start, if_at)?;
+        }
+        if verdict == Verdict::Overtaken && known.is_some_and(|known| known.life != Life::Live) {
+            return Err(MoveError::Retired { seen: at_start.into(), release: release.clone() });
+        }
+        let is_recorded = verdict == Verdict::Overtaken
+            || start.target.as_ref() == Some(release)
+            || runs.iter().any(|run| run.start.as_ref() == Some(&start));
+        Ok(Self {
+            client: client.clone(),
+            release: release.clone(),
+            at_start,
+            verdict,
+            is_recorded,
+        })
+    }
+
+    /// The channel as it was when this run began.
+    pub fn start(&self) -> ChannelStart {
+        start_of(&self.at_start)
+    }
+
+    /// Records that the publish has begun, for its rerun to find if it dies before its first commit.
+    pub async fn record(&self) -> Result<(), MoveError> {
+        if self.is_recorded {
+            return Ok(());
+        }
+        match self.client.begin(&self.release, self.start()).await {
+            // A full history and the like are for the publish to report.
+            Ok(()) | Err(RegistryError::Refused(_)) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Fails as [`Announcement::make`] is already bound to.
+    pub fn foresee(&self) -> Result<(), MoveError> {
+        self.check(&self.at_start)
+    }
+
+    /// Moves the channel, once the release is published.
+    pub async fn make(&self, allow_kind_change: bool) -> Result<(), MoveError> {
+        let check = |now: &Sighting| self.check(now);
+        let channel = &self.at_start.channel;
+        move_channel(&self.client, channel, &self.release, allow_kind_change, check).await.map(drop)
+    }
+
+    fn check(&self, now: &Sighting) -> Result<(), MoveError> {
+        if self.verdict == Verdict::Overtaken || now.has_moved_since(&self.at_start) {
+            return Err(MoveError::Overtaken {
+                seen: now.clone().into(),
+                release: self.release.clone(),
+            });
+        }
+        Ok(())
+    }
+}
+
+fn start_of(seen: &Sighting) -> ChannelStart {
+    let last_move = seen.last_move.as_ref().map(|(position, _)| *position);
+    ChannelStart { channel: seen.channel.clone(), target: seen.release.clone(), last_move }
+}
+
+/// A leader that has yet to be upgraded can only say when the name was bound.
+async fn earlier_runs(client: &RegistryClient, release: &Name) -> Result<Vec<Run>, RegistryError> {
+    match client.earlier_runs(release).await {
+        Err(RegistryError::Refused(Refusal::NotUpgraded)) => {
+            let known = client.known(release).await?;
+            Ok(Vec::from_iter(known.map(|known| Run { catalogue_size: known.first, start: None })))
+        }
+        runs => runs,
+    }
+}
+
+/// Whether the channel has been moved to `release` since the entry at `first` bound it.
+async fn has_pointed(
+    client: &RegistryClient,
+    channel: &Name,
+    release: &Name,
+    first: u64,
+) -> Result<bool, RegistryError> {
+    let mut has_pointed = false;
+    let log = client.channel_log(Span::One(channel.clone()), |position, moved| {
+        has_pointed |= position > first && moved.to.as_ref() == Some(release);
+    });
+    log.await.map(|()| has_pointed)
+}
