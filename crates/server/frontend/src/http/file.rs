@@ -9,11 +9,10 @@ use ridgeline_proof::{BoundFile, Kind, Name};
 use ridgeline_relay::Listed;
 
 use super::body::{Body, Piece};
+use super::content_type::{self, OCTETS};
 use super::range;
 use super::routes::{Response, bare, failure, set, status_of};
 use crate::connection::Connection;
-
-const OCTETS: &str = "application/octet-stream";
 
 /// Room for every header of a response, so that the map is allocated once.
 const HEADERS: usize = 12;
@@ -47,7 +46,10 @@ pub(crate) async fn respond<B>(
 
     let status = if ranges.is_some() { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK };
     let mut response = cacheable(status, etag);
-    let content_type = content_type(asked, &file);
+    let content_type = match file.kind {
+        Kind::File => content_type::of(asked, &file.name),
+        Kind::Release => OCTETS,
+    };
     describe(&mut response, content_type);
     let pieces = match ranges.as_deref() {
         None => vec![Piece::File(0..file.length)],
@@ -90,21 +92,6 @@ fn describe(response: &mut Response, content_type: &'static str) {
     let inert = ["video/", "audio/", OCTETS].iter().any(|kind| content_type.starts_with(kind));
     if !inert {
         set(response, header::CONTENT_SECURITY_POLICY, "sandbox");
-    }
-}
-
-/// Goes by the file's own extension, and failing that by the one that it was asked for under.
-fn content_type(asked: &Name, file: &BoundFile) -> &'static str {
-    let guess = |name: &Name| match name.as_str().rsplit_once('.')?.1 {
-        // The types that streaming players expect, where the general table has others.
-        "m3u8" => Some("application/vnd.apple.mpegurl"),
-        "ts" => Some("video/mp2t"),
-        "m4s" => Some("video/iso.segment"),
-        extension => mime_guess::from_ext(extension).first_raw(),
-    };
-    match file.kind {
-        Kind::File => guess(&file.name).or_else(|| guess(asked)).unwrap_or(OCTETS),
-        Kind::Release => OCTETS,
     }
 }
 

@@ -3,6 +3,7 @@
 
 mod ask;
 mod body;
+mod content_type;
 mod file;
 mod range;
 mod resolve;
