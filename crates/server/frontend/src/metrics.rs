@@ -33,7 +33,7 @@ pub(crate) enum Cut {
     NoContent,
     /// It sent something that is not a hello or an ask.
     Malformed,
-    /// An HTTP request did not parse, or the socket failed.
+    /// The socket failed, or the body of an HTTP request did not parse.
     Broken,
 }
 

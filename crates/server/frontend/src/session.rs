@@ -27,7 +27,12 @@ pub(crate) async fn serve(connection: Rc<Connection>, protocol: Protocol) {
         }
     };
     match ending {
-        Ok(()) => linger(connection).await,
+        Ok(()) => {
+            linger(connection).await;
+            if connection.is_http.get() && connection.sender.has_input() {
+                discard_input(Wire(connection.clone())).await;
+            }
+        }
         Err(reason) => connection.cut(reason),
     }
 }
@@ -52,15 +57,17 @@ async fn speak_asks(
 ) -> Result<(), Cut> {
     connection.set_http(false);
     asks::serve(connection, stream, early).await?;
-    // Closing with asks unread would reset the connection, and could take a refusal with it.
     if stream.shutdown().await.is_ok() {
-        let _ = tokio::time::timeout(
-            SWEEP_EVERY * 5,
-            stream.take(1 << 16).read_to_end(&mut Vec::new()),
-        )
-        .await;
+        discard_input(stream).await;
     }
     Ok(())
+}
+
+/// Closing with requests unread would reset the connection, and the peer could lose its last answers.
+async fn discard_input(stream: impl AsyncRead + Unpin) {
+    let mut unread = Vec::new();
+    let _ =
+        tokio::time::timeout(SWEEP_EVERY * 5, stream.take(1 << 16).read_to_end(&mut unread)).await;
 }
 
 /// A closed socket's bytes could no longer be taken back, so it stays open, and in the worker's

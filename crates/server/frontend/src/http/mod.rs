@@ -60,7 +60,19 @@ pub(crate) async fn serve<S: AsyncRead + AsyncWrite + Unpin>(
         }
         http.poll_without_shutdown(cx)
     });
-    served.await.map_err(|_| Cut::Broken)?;
+    match served.await {
+        Ok(()) => {}
+        // The responses before a bad request must still arrive (RFC 9112, section 9.6).
+        Err(error) if is_bad_request(&error) && !connection.activity.is_responding.get() => {
+            connection.asker.note_refusal();
+            connection.shared().metrics.responded(StatusCode::BAD_REQUEST);
+        }
+        Err(_) => return Err(Cut::Broken),
+    }
     let parts = http.into_parts();
     Ok((parts.io.into_inner(), upgraded.get().then(|| parts.read_buf.into())))
+}
+
+fn is_bad_request(error: &hyper::Error) -> bool {
+    error.is_parse() || error.is_incomplete_message()
 }

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use hyper::body::{Body as _, Incoming};
 use hyper::header::{self, HeaderName, HeaderValue};
+use hyper::http::uri::Authority;
 use hyper::{Method, Request, StatusCode, Version};
 use percent_encoding::percent_decode_str;
 use ridgeline_proof::{Name, Time};
@@ -62,8 +63,20 @@ pub(crate) async fn respond(connection: &Rc<Connection>, request: Request<Incomi
 
 /// RFC 9112, section 3.2. Which host it is does not matter.
 fn names_one_host(request: &Request<Incoming>) -> bool {
-    let hosts = request.headers().get_all(header::HOST).iter().count();
-    hosts == 1 || (hosts == 0 && request.version() == Version::HTTP_10)
+    let mut hosts = request.headers().get_all(header::HOST).iter();
+    match (hosts.next(), hosts.next()) {
+        (Some(host), None) => host.is_empty() || is_host_and_port(host),
+        (None, _) => request.version() == Version::HTTP_10,
+        (Some(_), Some(_)) => false,
+    }
+}
+
+/// An authority may also have a user, and the parser takes any text for a port.
+fn is_host_and_port(value: &HeaderValue) -> bool {
+    let Ok(authority) = Authority::try_from(value.as_bytes()) else { return false };
+    let Some(rest) = authority.as_str().strip_prefix(authority.host()) else { return false };
+    let is_port = |port: &str| port.bytes().all(|byte| byte.is_ascii_digit());
+    rest.is_empty() || rest.strip_prefix(':').is_some_and(is_port)
 }
 
 async fn named_file(
@@ -130,7 +143,7 @@ pub(crate) fn status_of(refusal: Refusal) -> StatusCode {
 /// Says why in a fixed line. Nothing of the request is echoed.
 pub(crate) fn failure(status: StatusCode) -> Response {
     let why = match status {
-        StatusCode::BAD_REQUEST => "a request needs exactly one Host header\n",
+        StatusCode::BAD_REQUEST => "a request needs exactly one Host header, with a valid host\n",
         StatusCode::NOT_FOUND => "nothing is published under this name\n",
         StatusCode::GONE => "the key that signed this name is revoked\n",
         StatusCode::RANGE_NOT_SATISFIABLE => "the range is malformed or past the end\n",

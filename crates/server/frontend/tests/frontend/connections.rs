@@ -84,6 +84,43 @@ fn bad_requests_are_refused_with_a_status() {
 }
 
 #[test]
+fn a_host_header_must_hold_a_host() {
+    let edge = Edge::start();
+    edge.publish("/studio/a", 10);
+    let good = ["", "edge", "edge.example:7403", "edge:", "192.0.2.1", "[2001:db8::1]:80"];
+    let bad = ["a b", "a/b", "user@edge", "edge:port", "edge:1:2", "[2001:db8::1"];
+    for (hosts, status) in [(good, 200), (bad, 400)] {
+        for host in hosts {
+            let mut client = edge.connect();
+            client.write(format!("GET /studio/a HTTP/1.1\r\nHost: {host}\r\n\r\n").as_bytes());
+            assert_eq!(client.head().status, status, "{host}");
+        }
+    }
+}
+
+#[test]
+fn a_bad_request_does_not_cut_the_response_before_it() {
+    let edge = Edge::start();
+    let bytes = edge.publish("/studio/patch", 200_000);
+    let too_long = format!("GET /studio/patch HTTP/1.1\r\nPadding: {}\r\n\r\n", "x".repeat(20_000));
+    for bad in ["GET /no such HTTP/1.1\r\n\r\n", "GET /unfinished HTT", &too_long] {
+        let mut client = Client::over(dial_with_buffer(edge.http(), 4096));
+        client.send("GET", "/studio/patch", &[]);
+        client.write(bad.as_bytes());
+        client.0.get_ref().shutdown(std::net::Shutdown::Write).unwrap();
+        assert_eq!(client.head().status, 200);
+        // A slow reader leaves the end of the body in the edge's socket.
+        let mut body = vec![0; bytes.len()];
+        for piece in body.chunks_mut(4096) {
+            std::thread::sleep(std::time::Duration::from_millis(2));
+            client.0.read_exact(piece).unwrap();
+        }
+        assert!(body == bytes);
+        client.0.read_to_end(&mut Vec::new()).expect("it is closed in order");
+    }
+}
+
+#[test]
 fn idle_connections_make_way_for_players() {
     let settings = ServeSettings { connections_max: 64, ..ServeSettings::default() };
     let edge = Edge::start_with("127.0.0.1:0", &settings);
@@ -102,7 +139,7 @@ fn a_request_that_never_ends_is_closed() {
     let mut client = edge.connect();
     client.write(b"GET /studio/a HTTP/1.1\r\nX-Slow: ");
     assert_eq!(client.0.read(&mut [0]).unwrap(), 0);
-    assert_eq!(edge.cuts("timed_out"), 1);
+    eventually(|| edge.cuts("timed_out") == 1);
 }
 
 #[test]
