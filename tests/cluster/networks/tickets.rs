@@ -84,6 +84,17 @@ fn the_claims_and_algorithms_of_common_login_services_are_understood() {
 }
 
 #[test]
+fn a_key_checks_only_the_algorithm_that_its_set_gives_it() {
+    let mut login = Login::new(Algorithm::PS256);
+    let keys = load(&json!({"keys": [login.jwk("only")]}).to_string()).unwrap();
+    for algorithm in [Algorithm::PS256, Algorithm::PS512, Algorithm::RS256] {
+        login.header.alg = algorithm;
+        let holds = check(login.mint(json!({})).as_bytes(), &keys, 0).is_ok();
+        assert_eq!(holds, algorithm == Algorithm::PS256, "{algorithm:?}");
+    }
+}
+
+#[test]
 fn a_ticket_is_checked_against_one_key_of_a_set() {
     let (older, mut login) = (Login::new(Algorithm::RS256), Login::new(Algorithm::RS256));
     let keys = load(&json!({"keys": [older.jwk("older"), login.jwk("new")]}).to_string()).unwrap();

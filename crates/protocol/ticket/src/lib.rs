@@ -53,7 +53,7 @@ pub enum TicketError {
     #[error("the ticket is signed with a shared secret, and edges take only public keys")]
     SharedSecret,
     /// None of the keys signed it.
-    #[error("the ticket is not signed by a listed key")]
+    #[error("the ticket is not signed by a listed key, with an algorithm that the key allows")]
     BadSignature,
 }
 
@@ -121,22 +121,26 @@ pub fn check(ticket: &[u8], keys: &Keys, now: u64) -> Result<String, TicketError
     }
 }
 
-/// Checks the signature and the audience. The library's own decoder knows no `Ed25519` (RFC 9864).
+/// The library does not know the name `Ed25519` (RFC 9864).
+fn algorithm_named(name: &str) -> Option<Algorithm> {
+    if name == "Ed25519" { Some(Algorithm::EdDSA) } else { name.parse().ok() }
+}
+
+/// Checks the signature and the audience.
 fn verify(ticket: &[u8], keys: &Keys) -> Result<Claims, TicketError> {
     let parts = str::from_utf8(ticket).ok().and_then(|ticket| ticket.rsplit_once('.'));
     let (signed, signature) = parts.ok_or(TicketError::Malformed)?;
     let (header, claims) = signed.split_once('.').ok_or(TicketError::Malformed)?;
     let Header { alg, kid, crit } = decode(header)?;
-    let algorithm = match &*alg {
-        _ if crit.is_some() => return Err(TicketError::Malformed),
-        "Ed25519" => Algorithm::EdDSA,
-        other => other.parse().or(Err(TicketError::UnknownAlgorithm))?,
-    };
+    if crit.is_some() {
+        return Err(TicketError::Malformed);
+    }
+    let algorithm = algorithm_named(&alg).ok_or(TicketError::UnknownAlgorithm)?;
     if algorithm.family() == AlgorithmFamily::Hmac {
         return Err(TicketError::SharedSecret);
     }
     let has_signed = |key| crypto::verify(signature, signed.as_bytes(), key, algorithm) == Ok(true);
-    if !keys.candidates(algorithm.family(), kid.as_deref()).any(has_signed) {
+    if !keys.candidates(algorithm, kid.as_deref()).any(has_signed) {
         return Err(TicketError::BadSignature);
     }
     let claims: Claims = decode(claims)?;
