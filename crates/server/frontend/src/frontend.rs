@@ -45,6 +45,11 @@ pub enum StartError {
     /// The certificate or key file is missing or is not PEM.
     #[error("cannot read {0}: {1}")]
     Pem(PathBuf, pem::Error),
+    /// The certificate or key file has no block of the kind that it should.
+    #[error(
+        "{0} has no PEM block of the right kind. It must not be DER or UTF-16, nor a key encrypted"
+    )]
+    NotPem(PathBuf),
     /// The certificate and key do not make a usable pair.
     #[error("cannot use the HTTPS certificate: {0}")]
     Tls(#[from] rustls::Error),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use ridgeline_metrics::Gauge;
 use rustls::crypto::aws_lc_rs::default_provider;
-use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
@@ -65,14 +65,57 @@ pub(crate) fn read(settings: &HttpSettings) -> Result<(CertifiedKey, i64), Start
     let (Some(certificate), Some(key)) = (&settings.certificate, &settings.private_key) else {
         return Err(StartError::NoCertificate);
     };
-    let unreadable = |path: &Path, error| StartError::Pem(path.to_owned(), error);
-    let chain = CertificateDer::pem_file_iter(certificate)
-        .and_then(Iterator::collect)
-        .map_err(|error| unreadable(certificate, error))?;
-    let key = PrivateKeyDer::from_pem_file(key).map_err(|error| unreadable(key, error))?;
+    let unreadable = |path: &Path, error| match error {
+        pem::Error::NoItemsFound => StartError::NotPem(path.to_owned()),
+        error => StartError::Pem(path.to_owned(), error),
+    };
+    let read_chain = |pem: Vec<u8>| {
+        let chain = CertificateDer::pem_slice_iter(&pem).collect::<Result<Vec<_>, _>>()?;
+        if chain.is_empty() { Err(pem::Error::NoItemsFound) } else { Ok(chain) }
+    };
+    let chain = read_pem(certificate).and_then(read_chain);
+    let chain = chain.map_err(|error| unreadable(certificate, error))?;
+    let secret = read_pem(key).and_then(|pem| PrivateKeyDer::from_pem_slice(&pem));
+    let key = secret.map_err(|error| unreadable(key, error))?;
     let key = CertifiedKey::from_der(chain, key, &default_provider())?;
     let (_, own) = x509_parser::parse_x509_certificate(key.end_entity_cert()?)
         .or(Err(Error::from(CertificateError::BadEncoding)))?;
     let expires = own.validity().not_after.timestamp();
     Ok((key, expires))
+}
+
+/// The parser skips a block in silence if a byte order mark comes before it. A chain that was joined
+/// from several files can have one before each.
+fn read_pem(path: &Path) -> Result<Vec<u8>, pem::Error> {
+    let bytes = std::fs::read(path).map_err(pem::Error::Io)?;
+    Ok(String::from_utf8_lossy(&bytes).replace('\u{feff}', "").into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read_files(chain: &[u8], key: &str) -> Result<usize, StartError> {
+        let folder = tempfile::tempdir().unwrap();
+        let write = |name: &str, bytes: &[u8]| {
+            std::fs::write(folder.path().join(name), bytes).unwrap();
+            Some(folder.path().join(name))
+        };
+        let certificate = write("chain.pem", chain);
+        let private_key = write("key.pem", key.as_bytes());
+        read(&HttpSettings { certificate, private_key }).map(|(key, _)| key.cert.len())
+    }
+
+    #[test]
+    fn files_from_a_windows_editor_are_read_whole_or_named() {
+        let made = rcgen::generate_simple_self_signed(["edge".into()]).unwrap();
+        let saved = |pem: String| format!("\u{feff}{}", pem.replace('\n', "\r\n"));
+        let chain = saved(made.cert.pem()).repeat(2);
+        let key = saved(made.signing_key.serialize_pem());
+        assert_eq!(read_files(chain.as_bytes(), &key).unwrap(), 2);
+
+        let utf16 = Vec::from_iter(chain.encode_utf16().flat_map(u16::to_le_bytes));
+        let error = read_files(&utf16, &key).unwrap_err().to_string();
+        assert!(error.contains("chain.pem") && error.contains("UTF-16"), "{error}");
+    }
 }
