@@ -183,6 +183,43 @@ fn the_sample_layout_gives_nodes_whose_mistakes_name_their_line() {
 }
 
 #[test]
+fn a_check_fails_for_what_would_stop_a_start_and_makes_no_file() {
+    let mut overlay =
+        Overlay::start_with(|it| (it.registries, it.origins, it.cores, it.edges) = (1, 1, 1, 1));
+    let file = overlay.path("cluster/nodes/edge-0/node.toml");
+    let issued: toml::Table = fs::read_to_string(&file).unwrap().parse().unwrap();
+    let set = |section: &str, key: &str, value: toml::Value| {
+        let mut changed = issued.clone();
+        let section = changed.entry(section).or_insert(toml::Table::new().into());
+        section.as_table_mut().unwrap().insert(key.into(), value);
+        fs::write(&file, changed.to_string()).unwrap();
+    };
+    let check = format!("node {} --check", file.display());
+    set("serve", "access_log", "access.log".into());
+    overlay.line(&check).succeeds();
+    assert!(!file.with_file_name("access.log").exists());
+
+    overlay.kill("edge-0").unwrap();
+    overlay.kill("core-0").unwrap();
+    let anothers = overlay.node("core-0").unwrap().data_dir.to_str().unwrap().to_owned();
+    for (section, key, value, cause) in [
+        ("serve", "access_log", "logs/access.log".into(), "cannot write the access log"),
+        ("serve", "access_log", ".".into(), "cannot write the access log"),
+        ("node", "data_dir", "node.toml/data".into(), "cannot write in"),
+        ("node", "data_dir", anothers.into(), "holds the state of core-0"),
+        ("node", "admin_bind", "192.0.2.1".into(), "cannot listen on 192.0.2.1"),
+        ("node", "bind", "192.0.2.1".into(), "cannot listen on 192.0.2.1"),
+        ("relay", "memory_mib", (1_i64 << 40).into(), "cannot reserve"),
+    ] {
+        set(section, key, value);
+        for line in [&check, &format!("node {}", file.display())] {
+            let error = overlay.line(line).fails_with(1);
+            assert!(error.contains(cause), "{line} with {key}: {error}");
+        }
+    }
+}
+
+#[test]
 fn a_layout_that_cannot_lose_a_node_draws_a_warning() {
     let folder = tempfile::tempdir().unwrap();
     let warnings = |name: &str, roles: &[&str]| {

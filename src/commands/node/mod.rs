@@ -21,7 +21,7 @@ use crate::output::Report;
 pub struct Args {
     /// The node's node.toml
     file: PathBuf,
-    /// Check the file and all that it names, and start nothing
+    /// Try the file and all that it names on this host, as this user, and start nothing
     #[arg(long)]
     check: bool,
     /// Take the place of this node's running process. An edge refuses no connection meanwhile
@@ -47,7 +47,7 @@ pub struct Args {
 pub fn run(args: Args, _: &Context) -> Result<Report> {
     let file = NodeFile::load(&args.file)?;
     if args.check {
-        let member = file.check()?;
+        let member = file.try_on_this_host()?;
         return Ok(Report::new(format!("The files of {} are in order.", member.id), member));
     }
     if args.supervise {

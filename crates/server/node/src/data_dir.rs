@@ -11,6 +11,11 @@ use ridgeline_proof::{Label, PublicKey};
 
 use crate::limits::TAKE_OVER_POLL;
 
+const OWNER: &str = "owner";
+
+/// One flipped bit can name another node, so the line is kept twice.
+const OWNER_COPY: &str = "owner.copy";
+
 #[derive(Debug, thiserror::Error)]
 #[error("another process is using {0}")]
 pub struct InUse(PathBuf);
@@ -37,7 +42,7 @@ impl DataDir {
     /// another process to let go.
     pub fn claim(path: &Path, anchor: &PublicKey, id: &Label, patience: Duration) -> Result<Self> {
         let folder = path.display();
-        let (mut lock, deadline) = (open_private(path, "owner")?, Instant::now() + patience);
+        let (mut lock, deadline) = (open_private(path, OWNER)?, Instant::now() + patience);
         while let Err(refusal) = lock.try_lock() {
             if let TryLockError::Error(cause) = refusal {
                 return Err(cause).with_context(|| format!("cannot lock {folder}"));
@@ -45,27 +50,44 @@ impl DataDir {
             ensure!(Instant::now() < deadline, InUse(path.to_owned()));
             std::thread::sleep(TAKE_OVER_POLL);
         }
-        let (ours, mut found) = (format!("{id} of the overlay {anchor}\n"), Vec::new());
+        let ours = owner_line(anchor, id);
+        let mut found = Vec::new();
         lock.read_to_end(&mut found)?;
-        // One flipped bit can name another node, so the line is kept twice.
-        let copy = path.join("owner.copy");
-        let is_copy_ours = fs::read(&copy).is_ok_and(|line| line == ours.as_bytes());
+        let is_copy_ours = check_line(path, &found, &ours)?;
         if found != ours.as_bytes() {
-            // A crash may have cut the line short or filled it with zeros. It then names nobody.
-            let owner = String::from_utf8_lossy(found.trim_ascii());
-            ensure!(is_copy_ours || !found.ends_with(b"\n"), "{folder} holds the state of {owner}");
             lock.set_len(0)?;
             // A full disk must not stop a node that can still serve what it has.
             let _ = lock.write_all_at(ours.as_bytes(), 0);
         }
         if !is_copy_ours {
-            let _ = fs::write(copy, ours);
+            let _ = fs::write(path.join(OWNER_COPY), ours);
         }
         if let Err(error) = close_to_others(path) {
             tracing::warn!("any user may be able to lock the files in {folder}: {error}");
         }
         Ok(Self { _lock: lock })
     }
+}
+
+/// Fails if [`DataDir::claim`] would find that the folder is another node's. It changes nothing.
+pub fn check_owner(path: &Path, anchor: &PublicKey, id: &Label) -> Result<()> {
+    let found = ridgeline_durable::if_present(fs::read(path.join(OWNER)));
+    let found = found.with_context(|| format!("cannot read in {}", path.display()))?;
+    check_line(path, &found.unwrap_or_default(), &owner_line(anchor, id)).map(drop)
+}
+
+fn owner_line(anchor: &PublicKey, id: &Label) -> String {
+    format!("{id} of the overlay {anchor}\n")
+}
+
+/// Fails if the line that was `found` names another node. Says whether its copy is `ours`.
+fn check_line(folder: &Path, found: &[u8], ours: &str) -> Result<bool> {
+    let is_copy_ours = fs::read(folder.join(OWNER_COPY)).is_ok_and(|line| line == ours.as_bytes());
+    // A crash may have cut the line short or filled it with zeros. It then names nobody.
+    let is_anothers = found != ours.as_bytes() && found.ends_with(b"\n") && !is_copy_ours;
+    let owner = String::from_utf8_lossy(found.trim_ascii());
+    ensure!(!is_anothers, "{} holds the state of {owner}", folder.display());
+    Ok(is_copy_ours)
 }
 
 /// Whoever could read a database in the folder could lock it, and so keep the node from starting.

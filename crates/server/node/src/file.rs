@@ -119,6 +119,11 @@ impl NodeFile {
         Ok(member.clone())
     }
 
+    /// Whether the file gives `relay.memory_mib`.
+    pub(crate) fn sets_memory(&self) -> bool {
+        self.chosen.relay.contains_key("memory_mib")
+    }
+
     /// Where the node keeps its state.
     pub fn data_dir(&self) -> &Path {
         &self.node.data_dir

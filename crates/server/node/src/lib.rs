@@ -22,6 +22,7 @@ mod running;
 mod server;
 mod succession;
 mod supply;
+mod trial;
 
 use std::pin::pin;
 use std::thread;
