@@ -7,14 +7,17 @@ mod common;
 
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::net::UdpSocket;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use common::{BINARY, Outcome, eventually};
+use nix::sys::socket::{setsockopt, sockopt};
 use ridgeline_proof::Role;
 use ridgeline_traffic::attack::{FULL_FLOOD, Flood, Sources};
-use ridgeline_traffic::cores::Needs;
+use ridgeline_traffic::cores::{Layout, Needs};
 use ridgeline_traffic::library::Library;
-use ridgeline_traffic::rig::Options;
+use ridgeline_traffic::rig::{self, Kind, LastMile, Lines, Options, Rig};
 use ridgeline_traffic::stage::{Stage, Venue};
 
 fn lab(options: &str) -> Command {
@@ -97,4 +100,94 @@ fn a_flood_has_its_links_before_it_starts() {
     let _aimed = Flood::aim(&plan, Sources::Botnet).unwrap();
     let links = fs::read_to_string("/proc/thread-self/net/dev").unwrap();
     assert_eq!(links.matches("flood").count(), 2 * plan.threads, "{links}");
+}
+
+/// A rig with one receiving core and no wire core, which would poll without pause.
+fn enter(options: &Options) -> (Rig, Layout) {
+    let layout = options.layout(Needs { server: 1, attackers: 1, cached: true }).unwrap();
+    let layout = Layout { wire: Vec::new(), ..layout };
+    (Rig::enter(&layout, options).unwrap(), layout)
+}
+
+fn udp(address: impl Into<std::net::IpAddr>, port: u16) -> UdpSocket {
+    let socket = UdpSocket::bind((address.into(), port)).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    socket
+}
+
+#[test]
+fn a_burst_of_datagrams_crosses_a_line_whole_with_and_without_segmentation_offload() {
+    const DATAGRAM: usize = 1400;
+    let burst = common::noise(1, 10 * DATAGRAM + 77);
+    for (no_udp_offload, sends) in [(false, 1), (true, 11)] {
+        let (rig, layout) = enter(&Options { no_udp_offload, ..Options::nic() });
+        let lines = Lines {
+            line_rate: "10".parse().unwrap(),
+            line_round_trip: "20".parse().unwrap(),
+            line_queue: 50,
+            line_loss: 0.0,
+            line_players: 1,
+        };
+        let last_mile = LastMile::open(&rig, lines, 1, &layout.players[..1]).unwrap();
+        let server = rig.inside(|| udp(rig::SERVER, 7000)).unwrap();
+        setsockopt(&server, sockopt::UdpGsoSegment, &(DATAGRAM as i32)).unwrap();
+        let player = udp(rig::player_address(rig::SERVER.into(), 0), 0);
+        player.send_to(b"ask", (rig::SERVER, 7000)).unwrap();
+        let mut buffer = [0; 1 << 16];
+        let (_, asker) = server.recv_from(&mut buffer).unwrap();
+        server.send_to(&burst, asker).unwrap();
+        for datagram in burst.chunks(DATAGRAM) {
+            let length = player.recv(&mut buffer).unwrap();
+            assert_eq!(&buffer[..length], datagram);
+        }
+        let carried = last_mile.take_carried();
+        assert_eq!((carried.sends, carried.tally.packets()), (sends, 11));
+    }
+}
+
+#[test]
+fn a_card_gives_the_frames_that_match_its_rule_a_queue_of_their_own() {
+    let steer = Some("src-ip=10.20.0.1,word@42=30000".parse().unwrap());
+    let (rig, _) = enter(&Options { rig: Kind::Card, steer, ..Options::default() });
+    let server = rig.inside(|| udp(rig::SERVER, 7000)).unwrap();
+    let parent = udp(rig::WORLD, 0);
+    let stranger = udp(rig::player_address(rig::SERVER.into(), 0), 0);
+    for (sender, word, queue) in [(&parent, 30_000, 1), (&parent, 1, 0), (&stranger, 30_000, 0)] {
+        let mut expected = rig.arrivals_by_queue().unwrap();
+        expected[queue] += 1;
+        sender.send_to(&u16::to_be_bytes(word), (rig::SERVER, 7000)).unwrap();
+        server.recv(&mut [0; 2]).unwrap();
+        eventually("it is counted there", || rig.arrivals_by_queue().unwrap() == expected);
+    }
+}
+
+#[test]
+fn a_flood_that_falls_short_voids_its_trial_and_each_trial_has_a_cluster_of_its_own() {
+    let options = "bench --rig card --files 1 --file-size 1MiB --players 2 --seconds 1 \
+        --attack hellos=100000000 --attack-cores 1 --copies 1 --via plain-http --json";
+    let output = lab(options).output().unwrap();
+    let steps = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(steps.matches("starting a cluster").count(), 2, "{steps}");
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    let reasons = |trial: &str| report[trial]["invalid_because"].to_string();
+    assert_eq!(report["flooded"]["valid"], false, "{report}");
+    assert!(reasons("flooded").contains("of 100000000 packets a second"), "{report}");
+    assert!(report["quiet"]["valid"].is_boolean() && !reasons("quiet").contains("flood"));
+}
+
+#[test]
+fn players_start_anywhere_in_a_patch_and_a_tenth_of_them_read_what_is_cold() {
+    let options = "bench --rig nic --real-players --no-flood --line-rate 4 --files 1 \
+        --file-size 8MiB --random-offsets --cold-tenth --players 10 --seconds 1";
+    let figures = &Outcome::of(&mut lab(options)).succeeds()["quiet"];
+    let fetched = figures["fetched_percent"].as_f64().unwrap();
+    assert!(fetched > 0.0 && fetched < 100.0, "{figures}");
+    assert_eq!(figures["failed"], 0, "{figures}");
+}
+
+#[test]
+fn a_row_that_is_not_met_ends_with_code_1() {
+    let outcome = lab("rows flood/warm --repeats 1 -- --no-such-option").output().unwrap();
+    assert_eq!(outcome.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&outcome.stdout).contains("flood/warm BROKEN"));
 }

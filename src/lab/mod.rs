@@ -11,7 +11,7 @@ mod sim;
 use std::fmt::Display;
 
 use ridgeline_bench::scale::{deployed, local};
-use ridgeline_bench::{link, main_job, overload, peers, registry, relays};
+use ridgeline_bench::{link, main_job, overload, peers, registry, relays, rows};
 use serde::Serialize;
 
 use crate::context::Context;
@@ -24,6 +24,8 @@ pub enum Command {
     Attack(attack::Args),
     /// Measure downloads through one saturated relay, with and without a flood
     Bench(main_job::Args),
+    /// Measure named rows with fixed workloads, and fail if one is below its floors
+    Rows(rows::Args),
     /// Measure a crowd that arrives faster than it can be served
     Overload(overload::Args),
     /// Measure one player behind an emulated link, beside curl
@@ -50,6 +52,7 @@ impl Command {
         match self {
             Self::Attack(args) => attack::run(args, context),
             Self::Bench(args) => report(main_job::run(&args, &context.steps()?)),
+            Self::Rows(args) => hold_to_floors(&args, context),
             Self::Overload(args) => report(overload::run(&args, &context.steps()?)),
             Self::Scale(args) => report(local::run(&args, &context.steps()?)),
             Self::Load(args) => report(deployed::run(&args, context.config()?)),
@@ -61,6 +64,14 @@ impl Command {
             Self::Relay(args) => report(relays::run(&args, &context.steps()?)),
         }
     }
+}
+
+fn hold_to_floors(args: &rows::Args, context: &Context) -> anyhow::Result<Report> {
+    let runs = rows::run(args, &context.steps()?)?;
+    context.output().report(&Report::new(&runs, &runs))?;
+    let unmet = runs.unmet();
+    anyhow::ensure!(unmet.is_empty(), "these rows were not met: {}", unmet.join(", "));
+    Ok(Report::silent())
 }
 
 fn report(figures: anyhow::Result<impl Display + Serialize>) -> anyhow::Result<Report> {

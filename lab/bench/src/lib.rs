@@ -9,4 +9,5 @@ pub mod overload;
 pub mod peers;
 pub mod registry;
 pub mod relays;
+pub mod rows;
 pub mod scale;

@@ -1,4 +1,6 @@
 //! The main job: players download through one saturated relay, without a flood and then with one.
+//!
+//! Each trial has a network and a cluster of its own, so that none meets what another left behind.
 
 use std::fmt;
 use std::path::PathBuf;
@@ -8,17 +10,19 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use ridgeline_overlay::local::Tweak;
 use ridgeline_proof::Role;
+use ridgeline_proof::limits::SEGMENT_BYTES;
 use ridgeline_traffic::attack::{self, Kind, Sources, Stream};
-use ridgeline_traffic::cores::{Layout, Needs};
+use ridgeline_traffic::cores::{self, Layout, Needs};
 use ridgeline_traffic::library::Library;
+use ridgeline_traffic::limits::COPIES_MAX;
 use ridgeline_traffic::load::{Player, Players};
 use ridgeline_traffic::options::{Steps, within};
 use ridgeline_traffic::stage::{Stage, Venue};
-use ridgeline_traffic::trial::{Comparison, Trial};
+use ridgeline_traffic::trial::{Comparison, Figures, Trial};
 use ridgeline_traffic::{http, native, rig};
 use serde::Serialize;
 
-use crate::peers::Defended;
+use crate::peers::{Defended, Traffic};
 
 /// Old and new commits are compared with these options, so none may change its meaning.
 #[derive(Debug, clap::Args)]
@@ -52,6 +56,10 @@ pub struct Args {
     /// The most cores for attackers [default: enough for the rates, up to two thirds of the rest]
     #[arg(long, value_name = "N", value_parser = within(1, 1024))]
     attack_cores: Option<usize>,
+    /// Send each forged frame this often, which spares the attackers and costs the relay a little
+    /// more [default: as often as the rates and their cores call for]
+    #[arg(long, value_name = "N", value_parser = within(1, COPIES_MAX as u64))]
+    copies: Option<usize>,
     /// Measure only without a flood
     #[arg(long, conflicts_with_all = ["streams", "attack_cores"])]
     no_flood: bool,
@@ -93,6 +101,12 @@ pub struct Args {
     #[arg(long, value_name = "SIZE", value_delimiter = ',', default_value = "16MiB")]
     #[arg(value_parser = |text: &str| parse_size::parse_size(text))]
     file_size: Vec<u64>,
+    /// Have each download start at a random offset of its file
+    #[arg(long)]
+    random_offsets: bool,
+    /// Have every tenth real player read bytes that no relay has seen
+    #[arg(long, requires = "real_players", conflicts_with_all = ["turnover", "nginx"])]
+    cold_tenth: bool,
     /// File n is asked for in proportion to 1/n^SKEW; 0 is even
     #[arg(long, default_value_t = 1.0)]
     skew: f64,
@@ -137,6 +151,7 @@ enum Via {
 /// The figures, and who ran where.
 #[derive(Debug, Serialize)]
 pub struct Report {
+    processor: String,
     cores: Layout,
     #[serde(flatten)]
     comparison: Comparison,
@@ -145,6 +160,7 @@ pub struct Report {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Layout { server, receive, wire, players, attackers, .. } = &self.cores;
+        writeln!(f, "{}", self.processor)?;
         write!(f, "cores: relay {server:?}, receive {receive:?}, wire {wire:?}, ")?;
         writeln!(f, "players {players:?}, attackers {attackers:?}")?;
         self.comparison.fmt(f)
@@ -158,17 +174,59 @@ pub fn run(args: &Args, step: Steps<'_>) -> Result<Report> {
     let is_upper = matches!(args.target, Target::Core | Target::Origin);
     ensure!(!plain || !is_upper, "only an edge serves ordinary HTTP");
     ensure!(plain || !args.nginx, "--nginx needs --via plain-http or plain-https");
-    let needed = if args.no_flood { 0 } else { attack::cores_for(&args.streams) };
-    let attackers = args.attack_cores.unwrap_or(needed);
-    let needs = Needs { server: args.workers, attackers, cached: args.cache == Cache::Warm };
-    ensure!(
-        !args.real_players || args.network.rig == rig::Kind::Nic,
-        "--real-players needs --rig nic"
-    );
+    ensure!(!args.real_players || args.network.has_rig(), "--real-players needs --rig nic");
+    let cores = args.network.layout(args.needs())?;
+    let quiet = run_trial(args, Weather::Quiet, step)?;
+    let flooded = if args.no_flood { None } else { Some(run_trial(args, Weather::Flood, step)?) };
+    let comparison = Comparison::new(quiet, flooded);
+    Ok(Report { processor: cores::processor()?, cores, comparison })
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Weather {
+    Quiet,
+    Flood,
+}
+
+impl Args {
+    /// Both trials leave the attackers their cores, so that the players have the same in each.
+    fn needs(&self) -> Needs {
+        let needed = if self.no_flood { 0 } else { attack::cores_for(&self.streams) };
+        let attackers = self.attack_cores.unwrap_or(needed);
+        Needs { server: self.workers, attackers, cached: self.cache == Cache::Warm }
+    }
+
+    fn library(&self) -> Library {
+        let mut library = Library::new("first", self.files, &self.file_size, self.skew);
+        if self.random_offsets {
+            library = library.entered_anywhere();
+        }
+        if self.cold_tenth {
+            // Enough to last from the first arrival to the end of the measurement.
+            let ramp = self.ramp.unwrap_or(0).max(4 + self.players / 2000);
+            let stretch = |player| {
+                let rate = self.lines.capacity(player / self.lines.line_players);
+                (player, (rate * (ramp + self.seconds) as f64) as u64)
+            };
+            library = library.with_cold_file((0..self.players).step_by(10).map(stretch));
+        }
+        library
+    }
+
+    fn habits(&self, via: native::Via) -> native::Habits {
+        native::Habits {
+            via,
+            per_address: self.players_per_address,
+            tickets: self.tickets,
+            spare_last_edge: self.streams.iter().any(|stream| stream.kind == Kind::DishonestChild),
+            ..native::Habits::default()
+        }
+    }
+}
+
+fn start_stage(args: &Args) -> Result<Stage> {
     let relay_program = args.relay_program.clone();
-    let venue = Venue { relay_program, ..Venue::open(&args.network, needs)? };
-    let cores = venue.layout.clone();
-    step("starting a cluster")?;
+    let venue = Venue { relay_program, ..Venue::open(&args.network, args.needs())? };
     let role = match args.target {
         Target::Edge => Role::Edge,
         Target::Core => Role::Core,
@@ -177,85 +235,98 @@ pub fn run(args: &Args, step: Steps<'_>) -> Result<Report> {
     };
     let ticket_keys = format!("serve.ticket_keys = [\"{}\"]", native::login_key().public());
     let settings = [&[ticket_keys], &args.settings[..]].concat();
-    let mut stage = Stage::start_shaped(venue, role, &settings, |plan| {
+    Stage::start_shaped(venue, role, &settings, |plan| {
         let parent = if role == Role::Edge { "core" } else { "origin" };
         let limit = |rate| Tweak::settings(parent, &format!("serve.uplink_mbit = {rate}"));
         plan.tweaks.extend(args.parent_uplink.map(limit));
-    })?;
-    let share_address = args.players_per_address > 1;
-    let nginx = args.nginx.then(|| Defended::start(&mut stage, &cores.server, share_address));
-    let nginx = nginx.transpose()?;
-    let server = nginx.as_ref().map_or(Ok(vec![stage.target().pid]), Defended::pids)?;
-    let sharing = |players: Players<http::HttpPlayer>| -> Players<_> {
-        let per_address = args.players_per_address;
-        Arc::new(move |number| players(number / per_address))
-    };
-    let (edge, tls) = (stage.target(), Some(&stage.certificate));
-    let client = |via| native::players(&stage, habits(args, via));
-    let measured = (&stage, &server[..]);
-    let comparison = match args.via {
-        Via::Direct => compare(args, measured, &client(native::Via::Direct)?, step),
-        Via::Http => compare(args, measured, &client(native::Via::Http)?, step),
-        Via::PlainHttp => compare(
-            args,
-            measured,
-            &sharing(http::players(edge.http.context("no HTTP")?, None)),
-            step,
-        ),
-        Via::PlainHttps => compare(
-            args,
-            measured,
-            &sharing(http::players(edge.https.context("no HTTPS")?, tls)),
-            step,
-        ),
-    }?;
-    Ok(Report { cores, comparison })
+    })
 }
 
-fn habits(args: &Args, via: native::Via) -> native::Habits {
-    native::Habits {
-        via,
-        per_address: args.players_per_address,
-        tickets: args.tickets,
-        spare_last_edge: args.streams.iter().any(|stream| stream.kind == Kind::DishonestChild),
-        ..native::Habits::default()
+fn run_trial(args: &Args, weather: Weather, step: Steps<'_>) -> Result<Figures> {
+    step("starting a cluster")?;
+    let mut stage = start_stage(args)?;
+    step("publishing")?;
+    let window = Duration::from_secs(args.seconds as u64);
+    let mut trial = if args.nginx {
+        stage.trial(args.library(), args.players, window)
+    } else {
+        stage.publish(args.library(), args.players, window)?
+    };
+    let mut nginx = None;
+    if args.nginx {
+        let traffic = Traffic {
+            is_flooded: !args.no_flood,
+            shares_addresses: args.players_per_address > 1,
+            is_distant: args.real_players,
+        };
+        trial.server =
+            nginx.insert(Defended::start(&mut stage, &trial.library, traffic)?).pids()?;
+    }
+    let client = |via| native::players(&stage, args.habits(via));
+    let plain = |address: Option<_>, certificate| -> Result<Players<_>> {
+        let players = http::players(address.context("no HTTP")?, certificate);
+        let per_address = args.players_per_address;
+        Ok(Arc::new(move |number| players(number / per_address)))
+    };
+    let edge = stage.target();
+    let setting = Setting { args, stage: &stage, weather, step };
+    match args.via {
+        Via::Direct => setting.measure(trial, &client(native::Via::Direct)?),
+        Via::Http => setting.measure(trial, &client(native::Via::Http)?),
+        Via::PlainHttp => setting.measure(trial, &plain(edge.http, None)?),
+        Via::PlainHttps => setting.measure(trial, &plain(edge.https, Some(&stage.certificate))?),
     }
 }
 
-fn compare<P: Player>(
-    args: &Args,
-    (stage, server): (&Stage, &[u32]),
-    players: &Players<P>,
-    step: Steps<'_>,
-) -> Result<Comparison> {
-    let sources = if args.attack_from_players { Sources::FirstPlayer } else { Sources::Botnet };
-    let prepare = |label| {
-        step("publishing")?;
-        let library = Library::new(label, args.files, &args.file_size, args.skew);
-        let window = Duration::from_secs(args.seconds as u64);
-        let trial =
-            Trial { server: server.into(), ..stage.publish(library, args.players, window)? };
+/// All that one trial needs but its players.
+struct Setting<'a> {
+    args: &'a Args,
+    stage: &'a Stage,
+    weather: Weather,
+    step: Steps<'a>,
+}
+
+impl Setting<'_> {
+    fn measure<P: Player>(&self, mut trial: Trial, players: &Players<P>) -> Result<Figures> {
+        let Self { args, stage, step, .. } = self;
         if args.cache == Cache::Warm {
             trial.warm(players)?;
         }
-        let trial = Trial { late_percent: args.late, turnover: args.turnover, sources, ..trial };
-        anyhow::Ok(if args.real_players { trial.behind(args.lines) } else { trial })
-    };
-    let measure = |trial: &Trial, attack| match args.cache {
-        Cache::Cold if !args.real_players => trial.each_once(players, attack),
-        _ => trial.steady(players, attack),
-    };
-    let mut trial = prepare("first")?;
-    step("measuring without a flood")?;
-    let quiet = measure(&trial, None)?;
-    if args.no_flood {
-        return Ok(Comparison::new(quiet, None));
+        trial.late_percent = args.late;
+        trial.turnover = args.turnover;
+        trial.copies = args.copies;
+        if args.attack_from_players {
+            trial.sources = Sources::FirstPlayer;
+        }
+        if args.real_players {
+            trial = trial.behind(args.lines);
+        }
+        let mut attack = None;
+        if self.weather == Weather::Flood {
+            trial.ramp =
+                args.ramp.map_or(trial.ramp, |seconds| Duration::from_secs(seconds as u64));
+            attack = Some(stage.attack(&args.streams, &trial.library));
+            step("measuring under the flood")?;
+        } else {
+            step("measuring without a flood")?;
+        }
+        if args.cache == Cache::Cold && !args.real_players {
+            return trial.each_once(players, attack.as_ref());
+        }
+        if !args.cold_tenth {
+            return trial.steady(players, attack.as_ref());
+        }
+        let before = self.fetched_and_delivered()?;
+        let figures = trial.steady(players, attack.as_ref())?;
+        let after = self.fetched_and_delivered()?;
+        let fetched_percent = Some(100.0 * (after[0] - before[0]) / (after[1] - before[1]));
+        Ok(Figures { fetched_percent, ..figures })
     }
-    if args.cache == Cache::Cold {
-        trial = prepare("second")?;
+
+    /// In bytes, by the measured relay's own count.
+    fn fetched_and_delivered(&self) -> Result<[f64; 2]> {
+        let metrics = self.stage.cluster.metrics(self.stage.target().id.as_str())?;
+        let fetched = metrics.sum("relay_upstream_segments") * SEGMENT_BYTES as f64;
+        Ok([fetched, metrics.sum("serve_content_bytes")])
     }
-    trial.ramp = args.ramp.map_or(trial.ramp, |seconds| Duration::from_secs(seconds as u64));
-    step("measuring under the flood")?;
-    let flooded = measure(&trial, Some(&stage.attack(&args.streams, &trial.library)))?;
-    Ok(Comparison::new(quiet, Some(flooded)))
 }

@@ -28,6 +28,8 @@ pub struct Layout {
     pub receive: Vec<usize>,
     /// On a rig, cores that only receive everyone else's packets. With none, the players' do.
     pub wire: Vec<usize>,
+    /// On `--rig card`, the core that fills each of the server's receive queues.
+    pub card: Vec<usize>,
     /// The tier above the server.
     pub parent: Vec<usize>,
     /// Origins and the registry.
@@ -80,7 +82,7 @@ impl Layout {
         let taken = [server, take(attackers, 1), take(parent, 2), take(backend, 2)];
         let [server, attackers, parent, backend] =
             taken.map(|cores| if cores.is_empty() { rest.clone() } else { cores });
-        Self { server, receive, wire, parent, backend, attackers, players: rest }
+        Self { server, receive, wire, card: Vec::new(), parent, backend, attackers, players: rest }
     }
 }
 
@@ -91,16 +93,41 @@ pub fn time_used(pid: u32) -> anyhow::Result<Duration> {
     Ok(time_of(sum_of_two(stat.rsplit(')').next().unwrap_or_default(), 11)?))
 }
 
-/// How long these cores have been idle, in total. Unlike a process's time, what is left counts the
-/// kernel's timers and interrupts too.
-pub fn time_idle(cores: &[usize]) -> anyhow::Result<Duration> {
-    let (stat, mut ticks) = (fs::read_to_string("/proc/stat")?, 0);
+/// What `/proc/stat` has counted on some cores, in total.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Times {
+    pub idle: Duration,
+    /// What a virtual machine's host took from them.
+    pub stolen: Duration,
+}
+
+pub(crate) fn times(cores: &[usize]) -> anyhow::Result<Times> {
+    let stat = fs::read_to_string("/proc/stat")?;
+    let mut times = Times::default();
     for core in cores {
         let row = stat.split_once(&format!("\ncpu{core} ")).context("a core is offline")?.1;
-        // The columns `idle` and `iowait` of proc_stat(5).
-        ticks += sum_of_two(row, 3)?;
+        // The columns `idle`, `iowait` and `steal` of proc_stat(5).
+        times.idle += time_of(sum_of_two(row, 3)?);
+        times.stolen += time_of(row.split_whitespace().nth(7).unwrap_or_default().parse()?);
     }
-    Ok(time_of(ticks))
+    Ok(times)
+}
+
+/// The processor, and how many of its cores this process may use. A virtual machine may hide the
+/// model's name, so this has its numbers too.
+pub fn processor() -> anyhow::Result<String> {
+    let facts = fs::read_to_string("/proc/cpuinfo")?;
+    let fact = |name: &str| {
+        let mut pairs = facts.lines().filter_map(|line| line.split_once(": "));
+        pairs.find(|(key, _)| key.trim() == name).map_or("unknown", |(_, value)| value)
+    };
+    Ok(format!(
+        "{} cores of {} (family {}, model {})",
+        std::thread::available_parallelism()?,
+        fact("model name"),
+        fact("cpu family"),
+        fact("model")
+    ))
 }
 
 fn sum_of_two(fields: &str, first: usize) -> Result<u64, std::num::ParseIntError> {

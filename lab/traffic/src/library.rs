@@ -1,5 +1,6 @@
 //! The files that players ask for: their bytes, and how popular each is.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -23,6 +24,8 @@ pub struct Library {
     /// Running totals of the files' popularity.
     popularity: Vec<f64>,
     is_entered_anywhere: bool,
+    /// For each player who keeps to the last file, where its own stretch of that begins.
+    stretches: BTreeMap<usize, u64>,
 }
 
 impl Library {
@@ -47,6 +50,7 @@ impl Library {
             lengths,
             popularity: popularity.collect(),
             is_entered_anywhere: false,
+            stretches: BTreeMap::new(),
         }
     }
 
@@ -58,6 +62,32 @@ impl Library {
     /// Draws where a player who has picked `file` starts.
     pub fn pick_offset(&self, file: usize, rng: &mut fastrand::Rng) -> u64 {
         if self.is_entered_anywhere { rng.u64(..self.length(file)) } else { 0 }
+    }
+
+    /// Adds a file that is never warmed or picked. Each of these players reads a stretch of it that
+    /// has the given length and that nobody else has read, so all of its bytes are cold.
+    pub fn with_cold_file(mut self, players: impl Iterator<Item = (usize, u64)>) -> Self {
+        let mut length = 0;
+        for (player, bytes) in players {
+            self.stretches.insert(player, length);
+            length += bytes;
+        }
+        if !self.stretches.is_empty() {
+            self.names.push(format!("{}-cold", self.names[0]).parse().expect("a plain name"));
+            self.lengths.push(length);
+        }
+        self
+    }
+
+    /// The cold file and the place in it, for a player of that file who has got `bytes` so far.
+    pub fn cold_place(&self, player: usize, bytes: u64) -> Option<(usize, u64)> {
+        let file = self.popular_files();
+        self.stretches.get(&player).map(|start| (file, (start + bytes) % self.length(file)))
+    }
+
+    /// The number of files, without the cold one.
+    pub fn popular_files(&self) -> usize {
+        self.popularity.len()
     }
 
     /// Deals the files out over `publishers`, in turn.

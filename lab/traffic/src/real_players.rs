@@ -50,10 +50,6 @@ impl fmt::Display for LineFigures {
         write!(f, "{:.1}% of line rate (p5 {:.0}%), ", self.line_percent, self.line_percent_p5)?;
         write!(f, "queue p50 {} and p99 {} ms, ", self.queue_p50_ms, self.queue_p99_ms)?;
         write!(f, "{:.2}% overflowed, ", self.queue_overflow_percent)?;
-        write!(f, "{:.1} packets a send", self.packets_per_send)?;
-        if self.rig_late_ms > 1.0 {
-            write!(f, "; the rig ran {:.1} ms late", self.rig_late_ms)?;
-        }
-        Ok(())
+        write!(f, "{:.1} packets a send", self.packets_per_send)
     }
 }

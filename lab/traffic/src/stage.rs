@@ -33,6 +33,7 @@ pub struct Stage {
     /// What edges present on their HTTPS ports.
     pub certificate: Certificate,
     layout: Layout,
+    server_cores: Vec<usize>,
     target: ClusterNode,
     /// The id of the node that attacks are aimed at.
     attacked: String,
@@ -59,8 +60,11 @@ impl Venue {
     /// Shares out the cores, and enters a rig if `network` asks for one.
     pub fn open(network: &rig::Options, needs: Needs) -> Result<Self> {
         let layout = network.layout(needs)?;
-        let rig = (network.rig == rig::Kind::Nic).then(|| Rig::enter(&layout, network));
-        let rig = rig.transpose().context("cannot build the rig")?.map(Arc::new);
+        let rig = if network.has_rig() {
+            Some(Arc::new(Rig::enter(&layout, network).context("cannot build the rig")?))
+        } else {
+            None
+        };
         Ok(Self { rig, is_pinned: !network.as_installed, ..Self::from(&layout) })
     }
 }
@@ -114,11 +118,13 @@ impl Stage {
             .then(|| layout.players.remove(0));
         let pin = |target: &str, cores: &[usize]| Tweak::cpus(target, cores.iter().copied());
         let (workers, origin_workers) = (layout.server.len(), layout.backend.len().min(4));
+        let server_cores =
+            [&layout.server[..], if is_pinned { &[] } else { &layout.receive }].concat();
         plan.tweaks = vec![
             pin("", &layout.backend),
             pin("core", &layout.parent),
             pin("edge", &layout.players),
-            pin(id, &[&layout.server[..], if is_pinned { &[] } else { &layout.receive }].concat()),
+            pin(id, &server_cores),
             Tweak::settings("origin", &format!("serve.workers = {origin_workers}")),
             Tweak::settings(
                 "core",
@@ -164,7 +170,7 @@ impl Stage {
         let cluster = Cluster::start(plan).context("cannot start the cluster")?;
         rig.as_deref().map(Rig::pin).transpose()?;
         let (key, target) = (cluster.add_publisher(PUBLISHER)?, cluster.node(measured)?.clone());
-        Ok(Self { cluster, key, certificate, layout, target, attacked, scratch, rig })
+        Ok(Self { cluster, key, certificate, layout, server_cores, target, attacked, scratch, rig })
     }
 
     /// A folder that goes when the stage does.
@@ -185,6 +191,16 @@ impl Stage {
     /// The measured relay.
     pub fn target(&self) -> &ClusterNode {
         &self.target
+    }
+
+    /// The cores that it may run on. A server that takes its place gets the same.
+    pub fn server_cores(&self) -> &[usize] {
+        &self.server_cores
+    }
+
+    /// The number of its workers.
+    pub fn workers(&self) -> usize {
+        self.layout.server.len()
     }
 
     /// Stops the measured relay, so that another server can take its place.
@@ -215,7 +231,8 @@ impl Stage {
         Ok(self.trial(library, players, window))
     }
 
-    fn trial(&self, library: Library, players: usize, window: Duration) -> Trial {
+    /// A trial with a library that is served in some other way than by publishing it.
+    pub fn trial(&self, library: Library, players: usize, window: Duration) -> Trial {
         Trial {
             library: Arc::new(library),
             layout: self.layout.clone(),
@@ -223,6 +240,7 @@ impl Stage {
             late_percent: 50,
             turnover: false,
             sources: attack::Sources::Botnet,
+            copies: None,
             ramp: Duration::from_millis(500 + players as u64 / 4),
             window,
             server: vec![self.target.pid],

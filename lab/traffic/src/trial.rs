@@ -13,8 +13,10 @@ use crate::cores::{self, Layout};
 use crate::library::Library;
 use crate::limits::WARMING_PLAYERS_MAX;
 use crate::load::{Load, Order, Player, Players, Tally, percentile};
+use crate::meter::{self, Meter};
 use crate::real_players::LineFigures;
-use crate::rig::{Arrivals, Carried, LastMile, Lines, Rig};
+use crate::rig::{Arrivals, Carried, Departures, LastMile, Lines, Rig};
+use crate::verdict::{LineStrain, Strain, Verdict};
 
 /// The time between the early players, the flood, and the late players.
 const STAGGER: Duration = Duration::from_millis(250);
@@ -34,6 +36,8 @@ pub struct Trial {
     pub turnover: bool,
     /// Where attackers are.
     pub sources: attack::Sources,
+    /// How often each forged frame is sent, unless that is left to the flood.
+    pub copies: Option<usize>,
     /// How long the players get to settle once the late ones start to arrive.
     pub ramp: Duration,
     /// How long goodput is measured for.
@@ -49,11 +53,18 @@ pub struct Trial {
 /// What a trial measured. MB is a million bytes.
 #[derive(Clone, Debug, Serialize)]
 pub struct Figures {
+    /// Whether the rest says anything about the server.
+    #[serde(flatten)]
+    pub verdict: Verdict,
+    /// What that verdict rests on.
+    #[serde(flatten)]
+    pub strain: Strain,
     /// Checked bytes that reached players.
     pub megabytes_per_second: f64,
     /// The same for each core that the server was given, receive cores included.
     pub megabytes_per_second_per_core: f64,
-    /// All the time that those cores were busy, receiving and timers included, for each GB.
+    /// All the time that those cores were busy, receiving and timers included, for each GB. On
+    /// loopback it is rough, and leaves out the kernel's work that senders do for the server.
     pub cpu_seconds_per_gb: f64,
     /// How real players fared.
     #[serde(flatten)]
@@ -92,6 +103,9 @@ pub struct Figures {
     pub disk_megabytes_per_second: f64,
     /// The server's resident memory at the end.
     pub server_megabytes: f64,
+    /// If some players asked for cold bytes, what the server fetched, against what it delivered.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fetched_percent: Option<f64>,
 }
 
 /// Running totals at one moment.
@@ -101,12 +115,16 @@ struct Reading {
     shares: Vec<u64>,
     downloads: u64,
     attack: u64,
+    forged: u64,
     disk_bytes: u64,
     server_time: Duration,
     receive_time: Duration,
     load_time: Duration,
-    idle_time: Duration,
+    charged: meter::Reading,
+    players: meter::Reading,
+    parents: meter::Reading,
     arrivals: Arrivals,
+    departures: Departures,
 }
 
 impl Trial {
@@ -137,24 +155,25 @@ impl Trial {
             Some(late) => 2 * STAGGER + spread(late),
         };
         let arrivals: Vec<_> = (0..self.players).map(arrival).collect();
-        let attack = attack.map(|plan| Flood::aim(plan, self.sources)).transpose()?;
+        let aimed = self.aim(attack)?;
         let order = if self.turnover { Order::Turnover } else { Order::Popular };
         let last_mile = self.last_mile()?;
         let (players, sharing) = (players.clone(), self.lines.map_or(1, |it| it.line_players));
         let players: &Players<P> = &(Arc::new(move |number| players(number / sharing)) as _);
+        let meter = self.meter()?;
         let load = self.load(order, players, &arrivals)?;
         sleep(STAGGER);
-        let (flood, flooded_from) = (self.flood(attack)?, Instant::now());
+        let (flood, flooded_from) = (self.flood(aimed)?, Instant::now());
         sleep(STAGGER + self.ramp);
-        let before = self.read(Some(&load), flood.as_ref())?;
+        let before = self.read(&meter, Some(&load), flood.as_ref())?;
         last_mile.as_ref().map(LastMile::take_carried);
         sleep(self.window);
-        let after = self.read(Some(&load), flood.as_ref())?;
+        let after = self.read(&meter, Some(&load), flood.as_ref())?;
         let carried = last_mile.as_ref().map(LastMile::take_carried);
         let mut tally = load.stop()?;
         tally.visits.retain(|visit| visit.arrived >= flooded_from);
         flood.map(Flood::stop).transpose()?;
-        self.figures(&before, &after, tally, carried)
+        self.figures(&before, &after, tally, carried, attack)
     }
 
     /// Players fetch each file once, timed from the first request to the last byte. They arrive
@@ -164,17 +183,18 @@ impl Trial {
         players: &Players<P>,
         attack: Option<&attack::Plan>,
     ) -> anyhow::Result<Figures> {
-        let flood = self.flood(attack.map(|plan| Flood::aim(plan, self.sources)).transpose()?)?;
+        let flood = self.flood(self.aim(attack)?)?;
         if flood.is_some() {
             sleep(STAGGER + self.ramp);
         }
-        let before = self.read(None, flood.as_ref())?;
-        let arrivals = vec![Duration::ZERO; self.players.min(self.library.files())];
+        let meter = self.meter()?;
+        let before = self.read(&meter, None, flood.as_ref())?;
+        let arrivals = vec![Duration::ZERO; self.players.min(self.library.popular_files())];
         let tally = self.load(Order::EachOnce, players, &arrivals)?.wait()?;
-        let mut after = self.read(None, flood.as_ref())?;
+        let mut after = self.read(&meter, None, flood.as_ref())?;
         (after.bytes, after.downloads) = (tally.shares.iter().sum(), tally.finished.len() as u64);
         flood.map(Flood::stop).transpose()?;
-        self.figures(&before, &after, tally, None)
+        self.figures(&before, &after, tally, None, attack)
     }
 
     /// Starts players on their cores, each after its time in `arrivals`.
@@ -185,7 +205,13 @@ impl Trial {
         arrivals: &[Duration],
     ) -> anyhow::Result<Load> {
         let cores = &self.layout.players;
-        cores::on(cores, || Load::start(&self.library, order, players, arrivals, cores.len()))?
+        let Some(lines) = self.lines else {
+            let start = || Load::start(&self.library, order, players, arrivals, cores.len());
+            return cores::on(cores, start)?;
+        };
+        let threads = Vec::from_iter(cores.chunks(1));
+        let thread_of = |number| LastMile::core_of(number / lines.line_players, cores.len());
+        Load::start_on(&self.library, order, players, arrivals, &threads, thread_of)
     }
 
     /// Puts the players behind their lines, if they have any, until the result is dropped.
@@ -196,11 +222,26 @@ impl Trial {
             .map(Some)
     }
 
+    /// A meter of the cores that the server is charged for.
+    fn meter(&self) -> anyhow::Result<Meter> {
+        let cores = [&self.layout.server[..], &self.layout.receive].concat();
+        if self.rig.is_some() { Meter::exact(&cores) } else { Ok(Meter::rough(&cores)) }
+    }
+
+    fn aim(&self, attack: Option<&attack::Plan>) -> anyhow::Result<Option<attack::Aimed>> {
+        attack.map(|plan| Flood::aim_with_copies(plan, self.sources, self.copies)).transpose()
+    }
+
     fn flood(&self, attack: Option<attack::Aimed>) -> std::io::Result<Option<Flood>> {
         attack.map(|aimed| cores::on(&self.layout.attackers, || aimed.start())?).transpose()
     }
 
-    fn read(&self, load: Option<&Load>, flood: Option<&Flood>) -> anyhow::Result<Reading> {
+    fn read(
+        &self,
+        meter: &Meter,
+        load: Option<&Load>,
+        flood: Option<&Flood>,
+    ) -> anyhow::Result<Reading> {
         let used =
             |ids: &[u32]| ids.iter().map(|&id| cores::time_used(id)).sum::<anyhow::Result<_>>();
         let rig = self.rig.as_deref();
@@ -214,13 +255,49 @@ impl Trial {
                 .iter()
                 .map(|&pid| cores::disk_read(pid))
                 .sum::<anyhow::Result<_>>()?,
-            idle_time: cores::time_idle(&[&self.layout.server[..], &self.layout.receive].concat())?,
+            departures: rig.map(Rig::departures).transpose()?.unwrap_or_default(),
+            players: Meter::rough(&self.layout.players).read()?,
+            parents: Meter::rough(&self.parents_own_cores()).read()?,
+            charged: meter.read()?,
             at: Instant::now(),
             shares: load.map(Load::shares).unwrap_or_default(),
             bytes: load.map_or(0, Load::bytes),
             downloads: load.map_or(0, Load::downloads),
             attack: flood.map_or(0, Flood::sent),
+            forged: flood.map_or(0, Flood::forged),
         })
+    }
+
+    fn parents_own_cores(&self) -> Vec<usize> {
+        let cores = self.layout.parent.iter().copied();
+        cores.filter(|core| !self.layout.players.contains(core)).collect()
+    }
+
+    fn strain(
+        &self,
+        before: &Reading,
+        after: &Reading,
+        tally: &Tally,
+        attack: Option<&attack::Plan>,
+    ) -> Strain {
+        let count = |total: fn(&Reading) -> u64| (total(after) - total(before)) as f64;
+        let mut forged = count(|reading| reading.forged);
+        if self.rig.is_some() {
+            // A frame that the rig itself lost was no part of the flood.
+            let offered = count(|reading| reading.arrivals.delivered + reading.arrivals.dropped);
+            forged = forged.min(offered);
+        }
+        let sends = count(|reading| reading.departures.sends).max(1.0);
+        let no_descriptor = std::io::Error::from(rustix::io::Errno::MFILE).to_string();
+        Strain {
+            forged_wanted_per_second: attack.map_or(0, attack::Plan::forged_rate) as f64,
+            forged_per_second: forged / (after.at - before.at).as_secs_f64(),
+            players_busy_percent: 100.0 * after.players.fullness_since(&before.players),
+            parents_busy_percent: 100.0 * after.parents.fullness_since(&before.parents),
+            stolen_percent: 100.0 * after.charged.stolen_share_since(&before.charged),
+            rig_lost_percent: 100.0 * count(|reading| reading.departures.lost) / sends,
+            out_of_descriptors: tally.failures.keys().any(|cause| cause.contains(&no_descriptor)),
+        }
     }
 
     fn figures(
@@ -229,6 +306,7 @@ impl Trial {
         after: &Reading,
         tally: Tally,
         carried: Option<Carried>,
+        attack: Option<&attack::Plan>,
     ) -> anyhow::Result<Figures> {
         let seconds = (after.at - before.at).as_secs_f64();
         let millis = |share| tally.percentile(share).map(|time| time.as_secs_f64() * 1e3);
@@ -241,13 +319,22 @@ impl Trial {
         let cores =
             |time: fn(&Reading) -> Duration| (time(after) - time(before)).as_secs_f64() / seconds;
         let megabytes_per_second = rate(|reading| reading.bytes) / 1e6;
-        let busy_cores = self.layout.charged() as f64 - cores(|reading| reading.idle_time);
+        let busy_cores = after.charged.busy_since(&before.charged);
         let shares = after.shares.iter().zip(&before.shares);
         let rates = Vec::from_iter(shares.map(|(after, before)| (after - before) as f64 / seconds));
         let lines = self.lines.zip(carried);
+        let lines = lines.map(|(lines, carried)| LineFigures::new(&lines, &rates, &carried));
+        let strain = self.strain(before, after, &tally, attack);
+        let line_strain = lines.as_ref().map(|lines| LineStrain {
+            filled_percent: lines.line_percent,
+            late_ms: lines.rig_late_ms,
+        });
         Ok(Figures {
+            verdict: Verdict::of(&strain, line_strain),
+            strain,
+            fetched_percent: None,
             cpu_seconds_per_gb: busy_cores / (megabytes_per_second / 1e3),
-            lines: lines.map(|(lines, carried)| LineFigures::new(&lines, &rates, &carried)),
+            lines,
             megabytes_per_second,
             megabytes_per_second_per_core: megabytes_per_second / self.layout.charged() as f64,
             downloads_per_second: rate(|reading| reading.downloads),
@@ -262,7 +349,9 @@ impl Trial {
             attack_per_second: rate(|reading| reading.attack),
             server_cores: cores(|reading| reading.server_time),
             receive_cores: cores(|reading| reading.receive_time),
-            load_cores: cores(|reading| reading.load_time),
+            load_cores: (cores(|reading| reading.load_time)
+                - cores(|reading| reading.charged.spun))
+            .max(0.0),
             arrived_per_second: rate(|reading| reading.arrivals.delivered),
             overflowed_per_second: rate(|reading| reading.arrivals.dropped),
             disk_megabytes_per_second: rate(|reading| reading.disk_bytes) / 1e6,
@@ -325,6 +414,9 @@ impl std::fmt::Display for Comparison {
             write!(f, "\n  {:.3} processor seconds a GB", row.cpu_seconds_per_gb)?;
             if let Some(lines) = &row.lines {
                 write!(f, "; {lines}")?;
+            }
+            for reason in &row.verdict.invalid_because {
+                write!(f, "\n  not valid: {reason}")?;
             }
             for (cause, count) in row.failures.iter().take(3) {
                 write!(f, "\n  {count} failed: {cause}")?;

@@ -20,7 +20,7 @@ use ridgeline_proof::Role;
 use ridgeline_traffic::cores::Layout;
 use ridgeline_traffic::library::Library;
 use ridgeline_traffic::options::Steps;
-use ridgeline_traffic::stage::Stage;
+use ridgeline_traffic::stage::{Stage, Venue};
 use serde::Serialize;
 
 use self::small::SmallFiles;
@@ -76,6 +76,9 @@ pub struct Args {
     /// The edges at the near end
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = 1..=32)]
     edges: i64,
+    /// Another build of ridgeline, for the relays to run
+    #[arg(long, value_name = "FILE")]
+    relay_program: Option<std::path::PathBuf>,
     /// Set on the copy of this command that runs in namespaces of its own
     #[arg(long, hide = true)]
     inside: bool,
@@ -191,7 +194,8 @@ pub fn run(args: &Args, step: Steps<'_>) -> Result<Report> {
     step("starting a cluster")?;
     let roomy = format!("relay.memory_mib = {}", 256 + (file_bytes >> 20) * 5 / 4);
     let layout = Layout::new(1, 0, true)?;
-    let stage = Stage::start_shaped(&layout, Role::Edge, &[roomy], |plan| {
+    let venue = Venue { relay_program: args.relay_program.clone(), ..Venue::from(&layout) };
+    let stage = Stage::start_shaped(venue, Role::Edge, &[roomy], |plan| {
         (plan.host, plan.edges) = (NEAR.into(), args.edges as usize)
     })?;
     let library = Library::new(

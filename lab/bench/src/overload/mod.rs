@@ -126,7 +126,7 @@ impl FromStr for Bottleneck {
 pub fn run(args: &Args, step: Steps<'_>) -> Result<Report> {
     ensure!((TRICKLE..=100.0).contains(&args.load), "--load must be from {TRICKLE} to 100");
     ensure!(args.file_size > 0, "--file-size must not be 0");
-    ensure!(args.links.is_empty() || args.network.rig == rig::Kind::Nic, "--link needs --rig nic");
+    ensure!(args.links.is_empty() || args.network.has_rig(), "--link needs --rig nic");
     let attackers = attack::cores_for(&args.streams);
     let needs = Needs { server: 1, attackers, cached: args.small_cache.is_empty() };
     step("starting a cluster")?;

@@ -29,6 +29,7 @@ pub(super) fn find(program: &str) -> Result<PathBuf> {
 #[derive(Clone, Debug)]
 pub(super) struct Place {
     pub cores: Vec<usize>,
+    pub workers: usize,
     pub address: SocketAddr,
     /// Words to put before its command.
     pub wrapper: Vec<String>,
@@ -36,17 +37,22 @@ pub(super) struct Place {
 
 impl Place {
     /// In the place of the stage's measured relay, on the port that floods are aimed at.
-    pub fn measured(stage: &Stage, cores: &[usize]) -> Result<Self> {
+    pub fn measured(stage: &Stage) -> Result<Self> {
         let address = stage.target().udp.context("the relay has no data port")?;
         let wrapper = stage.rig().map(Rig::wrapper).unwrap_or_default();
-        Ok(Self { cores: cores.to_vec(), address, wrapper })
+        Ok(Self {
+            cores: stage.server_cores().to_vec(),
+            workers: stage.workers(),
+            address,
+            wrapper,
+        })
     }
 
     /// With the stage's other nodes.
     pub fn upstream(stage: &Stage, cores: &[usize]) -> Result<Self> {
         let host = stage.rig().map_or(Ipv4Addr::LOCALHOST, |_| rig::WORLD);
         let address = TcpListener::bind((host, 0))?.local_addr()?;
-        Ok(Self { cores: cores.to_vec(), address, wrapper: Vec::new() })
+        Ok(Self { cores: cores.to_vec(), workers: cores.len(), address, wrapper: Vec::new() })
     }
 }
 

@@ -20,7 +20,7 @@ use super::daemon::{self, Daemon, Place};
 pub(super) fn start(stage: &Stage, trial: &Trial) -> Result<(Daemon, Players<Fetcher>)> {
     let (program, library) = (daemon::find("iroh-peer")?, &trial.library);
     let mut command = Command::new(&program);
-    let place = Place::measured(stage, &trial.layout.server)?;
+    let place = Place::measured(stage)?;
     let players_host = Place::upstream(stage, &[])?.address.ip().to_string();
     command
         .args([&place.address.ip().to_string(), "serve"])

@@ -17,7 +17,7 @@ use anyhow::{Result, bail, ensure};
 use ridgeline_traffic::options::{Steps, or_all, within};
 use ridgeline_traffic::rig;
 
-pub(crate) use self::defended::Defended;
+pub(crate) use self::defended::{Defended, Traffic};
 pub use self::results::Results;
 use self::round::Round;
 use self::work::{Server, Work};
@@ -66,12 +66,11 @@ pub struct Args {
 
 /// Runs `ridgeline lab peers`.
 pub fn run(args: &Args, step: Steps<'_>) -> Result<Results> {
-    let allowed = |server: &Server| args.network.rig == rig::Kind::Nic || !server.needs_rig();
+    let allowed = |server: &Server| args.network.has_rig() || !server.needs_rig();
     if let Some(server) = args.servers.iter().find(|server| !allowed(server)) {
         bail!("\"{server}\" needs --rig nic");
     }
-    let is_possible =
-        |work: &Work| args.network.rig == rig::Kind::Nic || *work != Work::RealPlayers;
+    let is_possible = |work: &Work| args.network.has_rig() || *work != Work::RealPlayers;
     ensure!(args.work.iter().all(is_possible), "real players need --rig nic");
     let servers: Vec<_> = or_all(&args.servers).iter().copied().filter(allowed).collect();
     let mut programs = servers.iter().flat_map(|server| server.programs());

@@ -97,7 +97,7 @@ pub(super) fn start(stage: &Stage, place: &Place, site: &str) -> Result<(Daemon,
     let user = if rustix::process::geteuid().is_root() { "user root;" } else { "" };
     let temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
     let temporary = temporary.map(|kind| format!("{kind}_temp_path {kind};")).join(" ");
-    let workers = place.cores.len();
+    let workers = place.workers;
     let settings = format!(
         "{user} daemon off; pid pid; worker_processes {workers}; worker_rlimit_nofile 65536;
         events {{ worker_connections 32768; }}

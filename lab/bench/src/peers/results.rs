@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 use std::{fmt, fs};
 
 use anyhow::{Context, Result};
-use ridgeline_traffic::rig;
 use ridgeline_traffic::trial::Figures;
+use ridgeline_traffic::{cores, rig};
 use serde::Serialize;
 
 use super::chart::Chart;
@@ -64,12 +64,8 @@ fn speed(work: Work, Run { figures, .. }: &Run) -> f64 {
 
 impl Results {
     pub(super) fn new(rig: rig::Kind) -> Result<Self> {
-        let processors = fs::read_to_string("/proc/cpuinfo")?;
-        let model = processors.lines().find_map(|line| line.strip_prefix("model name\t: "));
-        let cores = std::thread::available_parallelism()?;
-        let network = if rig == rig::Kind::Nic { "on the rig" } else { "over loopback" };
-        let model = model.unwrap_or(std::env::consts::ARCH);
-        let machine = format!("{cores} cores of {model}, {network}");
+        let network = if rig == rig::Kind::Loopback { "over loopback" } else { "on the rig" };
+        let machine = format!("{}, {network}", cores::processor()?);
         Ok(Self { machine, rows: Vec::new() })
     }
 

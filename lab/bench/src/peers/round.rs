@@ -15,7 +15,7 @@ use ridgeline_traffic::load::{Player, Players};
 use ridgeline_traffic::native::{self, Habits};
 use ridgeline_traffic::stage::{Stage, Venue};
 use ridgeline_traffic::trial::{Figures, Trial};
-use ridgeline_traffic::{http, pipelined, rig};
+use ridgeline_traffic::{http, pipelined};
 
 use super::daemon::{Daemon, Place};
 use super::results::Run;
@@ -41,7 +41,7 @@ impl Round {
     pub fn start(work: Work, machine: Machine, args: &Args) -> Result<Self> {
         let (mut network, workers, shrink) = (args.network, machine.workers(), args.shrink);
         let flooded = machine == Machine::Flooded;
-        if network.rig == rig::Kind::Nic {
+        if network.has_rig() {
             network.receive_cores = network.receive_cores.max(flooded.into());
         }
         let attackers = if flooded { attack::cores_for(&FULL_FLOOD) } else { 0 };
@@ -172,7 +172,7 @@ impl Round {
         let tier = tier.transpose()?;
         let upstream = tier.as_ref().map_or(origin, |&(_, address)| address);
         let tls = (server == Server::NginxHttps).then_some(&stage.certificate);
-        let place = Place::measured(stage, &layout.server)?;
+        let place = Place::measured(stage)?;
         let (edge, address) = match server {
             Server::Varnish => varnish::cache(stage, &place, upstream)?,
             _ => nginx::cache(stage, &place, upstream, nginx::Tuning { tls, ..tuning })?,

@@ -191,12 +191,9 @@ impl Server {
 
     /// The settings of its kernel. Ridgeline needs none.
     pub fn tuning(self, work: Work) -> Tuning {
-        let bbr = Tuning { congestion_control: "bbr", ..Tuning::STOCK };
         match (work, self) {
-            (Work::RealPlayers, Self::Nginx | Self::NginxHttps) => {
-                Tuning { tso_rtt_log: 16, ..bbr }
-            }
-            (_, Self::NginxBbr) => bbr,
+            (Work::RealPlayers, Self::Nginx | Self::NginxHttps) => Tuning::FOR_DISTANCE,
+            (_, Self::NginxBbr) => Tuning { congestion_control: "bbr", ..Tuning::STOCK },
             _ => Tuning::STOCK,
         }
     }

@@ -68,9 +68,10 @@ impl Blind {
     }
 
     /// One thread's way in, if frames are forged. Those of a flood take a second or so to make.
-    pub fn injector(&self, plan: &Plan) -> Result<Option<Injector>> {
+    pub fn injector(&self, plan: &Plan, copies: Option<usize>) -> Result<Option<Injector>> {
         // A copy is quicker to make than a new frame, but costs the server more to free.
-        let copies = cores_for(&self.streams).div_ceil(plan.threads).clamp(1, COPIES_MAX);
+        let needed = cores_for(&self.streams).div_ceil(plan.threads);
+        let copies = copies.unwrap_or(needed).clamp(1, COPIES_MAX);
         self.spoofs.then(|| Injector::new(copies)).transpose()
     }
 
@@ -112,6 +113,7 @@ impl Blind {
             };
             sent[at] += count as u64;
             progress.sent.fetch_add(count as u64, Ordering::Relaxed);
+            progress.forged.fetch_add(count as u64, Ordering::Relaxed);
         }
         Ok(())
     }

@@ -72,7 +72,7 @@ impl Redirect {
     }
 }
 
-fn load<'a>(programs: &'a mut Ebpf, name: &str) -> Result<&'a mut Xdp> {
+pub(crate) fn load<'a>(programs: &'a mut Ebpf, name: &str) -> Result<&'a mut Xdp> {
     let program: &mut Xdp = programs.program_mut(name).context("no such program")?.try_into()?;
     program.load()?;
     Ok(program)
@@ -103,8 +103,7 @@ impl Injector {
         ))?;
         world.set(&format!("{name}x"), "gro_flush_timeout", GATHERING_TIME)?;
         world.set(&format!("{name}x"), "napi_defer_hard_irqs", 2)?;
-        let redirect =
-            Redirect::with_copies(&format!("{name}x"), rig::WORLD_INTERFACE, copies as u32)?;
+        let redirect = Redirect::with_copies(&format!("{name}x"), rig::ENTRANCE, copies as u32)?;
         let mut entries = getifaddrs()?.filter(|entry| entry.interface_name == name);
         let link = entries.find_map(|entry| entry.address?.as_link_addr().copied());
         let socket = Socket::new(Domain::PACKET, Type::RAW, None)?;

@@ -95,6 +95,11 @@ impl Kind {
         matches!(self, Connections | Handshakes | Scattered | SlowReaders | MissingUrls)
     }
 
+    /// Whether its senders need no answer, so that the target cannot slow them.
+    fn is_blind(self) -> bool {
+        !self.is_tcp() && !self.has_bots()
+    }
+
     /// Whether its senders hold real connections.
     fn has_bots(self) -> bool {
         self == Self::Nonces || self.needs_content() && self != Self::Replays
@@ -184,6 +189,13 @@ pub struct Plan {
     pub duration: Duration,
 }
 
+impl Plan {
+    /// The packets a second of its kinds that need no answer.
+    pub fn forged_rate(&self) -> u64 {
+        self.streams.iter().filter(|stream| stream.kind.is_blind()).map(|stream| stream.rate).sum()
+    }
+}
+
 /// An attack that is ready to start.
 #[derive(Debug)]
 pub struct Aimed {
@@ -239,6 +251,8 @@ type Shared = (Plan, Intel, Progress);
 #[derive(Debug, Default)]
 struct Progress {
     sent: AtomicU64,
+    /// The part of that which needed no answer.
+    forged: AtomicU64,
     junk_asks: AtomicU64,
     /// Open TCP connections.
     held: AtomicUsize,
@@ -260,6 +274,15 @@ impl Flood {
     /// Does all that comes before the first packet, which can take seconds: bots connect, and
     /// forgers get their links. So the flood has its rate from the moment that it starts.
     pub fn aim(plan: &Plan, sources: Sources) -> anyhow::Result<Aimed> {
+        Self::aim_with_copies(plan, sources, None)
+    }
+
+    /// The same, with each forged frame sent `copies` times, or else as often as its rate calls for.
+    pub fn aim_with_copies(
+        plan: &Plan,
+        sources: Sources,
+        copies: Option<usize>,
+    ) -> anyhow::Result<Aimed> {
         ensure!(
             plan.duration.as_secs() <= ATTACK_SECONDS_MAX,
             "an attack lasts at most {ATTACK_SECONDS_MAX} seconds"
@@ -301,7 +324,7 @@ impl Flood {
                     _ => vec![data_port()?],
                 };
                 let blind = Blind::aim(blind, &cluster, node.pid, ports);
-                let injectors = (0..plan.threads).map(|_| blind.injector(plan));
+                let injectors = (0..plan.threads).map(|_| blind.injector(plan, copies));
                 let injectors = injectors.collect::<Result<_, _>>()?;
                 Some((blind, injectors))
             };
@@ -323,6 +346,11 @@ impl Flood {
     /// Packets and connections that the kernel has taken so far.
     pub fn sent(&self) -> u64 {
         self.shared.2.sent.load(Ordering::Relaxed)
+    }
+
+    /// The packets among those that needed no answer.
+    pub fn forged(&self) -> u64 {
+        self.shared.2.forged.load(Ordering::Relaxed)
     }
 
     /// The false names and nonces in those packets that went over real connections.

@@ -14,6 +14,7 @@ use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{sleep, sleep_until};
 
 pub use self::tally::{Ending, Tally, Visit, percentile};
+use crate::cores;
 use crate::library::Library;
 use crate::limits::{FAILURE_PAUSE, FINISH_WITHIN};
 
@@ -154,6 +155,20 @@ impl Load {
         arrivals: &[Duration],
         threads: usize,
     ) -> anyhow::Result<Self> {
+        let unpinned = vec![&[][..]; threads];
+        Self::start_on(library, order, players, arrivals, &unpinned, |number| number % threads)
+    }
+
+    /// The same with a thread for each of `threads`, on the cores that it lists, if any.
+    /// `thread_of` says which of them runs the player with a number.
+    pub fn start_on<P: Player>(
+        library: &Arc<Library>,
+        order: Order,
+        players: &Players<P>,
+        arrivals: &[Duration],
+        threads: &[&[usize]],
+        thread_of: impl Fn(usize) -> usize,
+    ) -> anyhow::Result<Self> {
         let shared = Arc::new(Shared {
             library: library.clone(),
             order,
@@ -163,13 +178,14 @@ impl Load {
             counters: arrivals.iter().map(|_| Counters::default()).collect(),
         });
         let mut load = Self { shared, threads: Vec::new() };
-        for thread in 0..threads {
-            let own = arrivals.iter().copied().enumerate().skip(thread).step_by(threads).collect();
+        for (index, cores) in threads.iter().enumerate() {
+            let all = arrivals.iter().copied().enumerate();
+            let own = all.filter(|&(number, _)| thread_of(number) == index).collect();
             let (shared, players) = (load.shared.clone(), players.clone());
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            load.threads.push(thread::Builder::new().name("players".into()).spawn(move || {
-                LocalSet::new().block_on(&runtime, run_thread(shared, players, own))
-            })?);
+            let run = move || LocalSet::new().block_on(&runtime, run_thread(shared, players, own));
+            let thread = thread::Builder::new().name("players".into());
+            load.threads.push(cores::on(cores, || thread.spawn(run))??);
         }
         Ok(load)
     }
@@ -260,8 +276,11 @@ async fn play<P: Player>(
             player = players(number + tally.visits.len() * shared.counters.len());
             arrived = Some(started);
         }
-        let is_picked = shared.order != Order::EachOnce;
-        let from = if is_picked { shared.library.pick_offset(file, &mut rng) } else { 0 };
+        let (file, from) = match shared.library.cold_place(number, tally.shares[0]) {
+            _ if shared.order == Order::EachOnce => (file, 0),
+            Some(place) => place,
+            None => (file, shared.library.pick_offset(file, &mut rng)),
+        };
         let mut check = Check { offset: from, ..shared.check(counters, file) };
         let outcome = match &mut player {
             Err(error) => Some(Err(anyhow!("{error:#}"))),
@@ -315,7 +334,7 @@ impl Shared {
             Order::Popular | Order::OnePopular(_) | Order::Turnover => self.library.pick(rng),
             Order::EachOnce => self.next_file.fetch_add(1, Ordering::Relaxed),
         };
-        (file < self.library.files() && !self.stop.load(Ordering::Relaxed)).then_some(file)
+        (file < self.library.popular_files() && !self.stop.load(Ordering::Relaxed)).then_some(file)
     }
 
     fn check<'a>(&'a self, counters: &'a Counters, file: usize) -> Check<'a> {

@@ -2,10 +2,14 @@
 //!
 //! What the server sends to players is turned aside into TUN devices. A thread for each device cuts
 //! it into packets, and hands those to the players' kernel when they are due. The whole round trip
-//! is spent in that direction, so acknowledgements and asks take the rig's usual way.
+//! is spent in that direction, so acknowledgements and asks go straight to the server.
+//!
+//! A line and its player share a core. Waking another core for each packet would cost more than all
+//! the rest of a player's work.
 
 use std::collections::BTreeMap;
 use std::io;
+use std::net::IpAddr;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -19,15 +23,21 @@ use ridgeline_proof::Time;
 use tun_rs::{DeviceBuilder, SyncDevice};
 
 use super::segments::Send;
-use super::{Lines, Rig, SERVER, WORLD, WORLD_INTERFACE, outlet, player_number};
+use super::{Lines, Rig, SERVER, SERVER_MAC, WORLD, WORLD_INTERFACE};
+use super::{mac, outlet, player_address, player_number};
+use crate::attack::inject::Redirect;
 use crate::cores;
 use crate::line::{Line, Tally};
 
-/// The most threads. One carries about 300 MB/s.
-const THREADS_MAX: usize = 16;
+/// The outlet of players who are behind lines.
+const OUTLET: &str = "out1";
 
-/// How often a thread looks at its device. The server never has to wake it.
-const TICK: Duration = Duration::from_micros(150);
+/// How the name of each thread's device begins.
+pub(super) const DEVICE: &str = "lines";
+
+/// How often a thread looks at its device. The server never has to wake it. Each sleep costs up to
+/// 30 µs in a virtual machine, and a packet is half of this late on average.
+const TICK: Duration = Duration::from_micros(400);
 
 /// Sends that are read, or parts that are delivered, before the other direction has a turn.
 const BATCH: usize = 64;
@@ -42,6 +52,7 @@ pub struct LastMile<'a> {
     rig: &'a Rig,
     shared: Arc<Shared>,
     threads: Vec<JoinHandle<()>>,
+    _outlet: Redirect,
 }
 
 /// What the lines have carried.
@@ -70,22 +81,23 @@ impl<'a> LastMile<'a> {
     /// Players whose numbers are `players` apart get lines that are alike. This thread must be in
     /// the rig's world.
     pub fn open(rig: &'a Rig, lines: Lines, players: usize, cores: &[usize]) -> Result<Self> {
-        let count = 1 << cores.len().min(THREADS_MAX).ilog2();
-        let carried = (0..count).map(|_| Mutex::default()).collect();
+        let carried = cores.iter().map(|_| Mutex::default()).collect();
         let shared = Arc::new(Shared { lines, players, stop: false.into(), carried });
-        let mut last_mile = Self { rig, shared, threads: Vec::new() };
+        let _outlet = outlet::open_for_pinned(&rig.world, OUTLET, cores)?;
+        let mut last_mile = Self { rig, shared, threads: Vec::new(), _outlet };
         // A route's floor outranks a socket's, so players wait as long as on a stock system. The
         // rule has to come before that of the local table.
-        let outlet = outlet::NAME;
+        let server_mac = mac(SERVER_MAC);
         rig.world.run(&format!(
             "tc qdisc add dev {WORLD_INTERFACE} ingress
-            ip route replace {SERVER} dev {outlet} table 80 src {WORLD} rto_min 200ms congctl cubic
+            ip neighbour add {SERVER} lladdr {server_mac} dev {OUTLET}
+            ip route replace {SERVER} dev {OUTLET} table 80 src {WORLD} rto_min 200ms congctl cubic
             ip rule add preference 1 from 10.80.0.0/12 table 80
             ip rule add preference 2 table local
             ip rule delete preference 0"
         ))?;
-        for (index, &core) in cores.iter().enumerate().take(count) {
-            let device = last_mile.divert(index, count)?;
+        for (index, &core) in cores.iter().enumerate() {
+            let device = last_mile.add_device(index)?;
             let shared = last_mile.shared.clone();
             let (sender, started) = std::sync::mpsc::channel();
             let thread = thread::Builder::new().name("lines".into());
@@ -96,6 +108,7 @@ impl<'a> LastMile<'a> {
             last_mile.threads.push(cores::on(&[core], || thread.spawn(carry))??);
             rig.home.run(&format!("chrt --fifo -p 1 {}", started.recv()?))?;
         }
+        last_mile.divert(cores.len())?;
         // What TCP learnt of these addresses without the lines would mislead it.
         for side in [&rig.world, &rig.server] {
             side.run("ip tcp_metrics flush")?;
@@ -103,20 +116,37 @@ impl<'a> LastMile<'a> {
         Ok(last_mile)
     }
 
-    /// Makes the device for the players whose address is `index` modulo `count`.
-    fn divert(&self, index: usize, count: usize) -> Result<SyncDevice> {
-        let name = format!("lines{index}");
+    /// Which of a number of `cores` carries the line with this number. Its player should run there.
+    pub fn core_of(line: usize, cores: usize) -> usize {
+        match player_address(SERVER.into(), line) {
+            IpAddr::V4(address) => usize::from(address.octets()[3]) % cores,
+            IpAddr::V6(_) => 0,
+        }
+    }
+
+    fn add_device(&self, index: usize) -> Result<SyncDevice> {
+        let name = format!("{DEVICE}{index}");
         let device = DeviceBuilder::new().name(&name).offload(true).build_sync()?;
         device.set_nonblocking(true)?;
-        let (address, mask) = (0x0a50_0000 | index, 0xfff0_0000 | (count - 1));
         self.rig.world.configure(&format!("ipv4/conf/{name}/rp_filter"), 0)?;
         self.rig.world.run(&format!(
             "ip link set {name} txqueuelen 10000 up
-            tc qdisc replace dev {name} root noqueue
-            tc filter add dev {WORLD_INTERFACE} ingress protocol ip preference 1 u32 \
-                match u32 {address:#x} {mask:#x} at 16 action mirred egress redirect dev {name}"
+            tc qdisc replace dev {name} root noqueue"
         ))?;
         Ok(device)
+    }
+
+    /// Turns each packet for a player aside, into the device that the last byte of its address picks.
+    fn divert(&self, devices: usize) -> Result<()> {
+        let filter = format!("filter add dev {WORLD_INTERFACE} ingress protocol ip preference 1");
+        let mut lines = format!("{filter} handle 1: u32 divisor 256\n");
+        for byte in 0..256 {
+            let action = format!("action mirred egress redirect dev {DEVICE}{}", byte % devices);
+            lines += &format!("{filter} u32 ht 1:{byte:x}: match u32 0 0 {action}\n");
+        }
+        lines +=
+            &format!("{filter} u32 match ip dst 10.80.0.0/12 hashkey mask 0xff at 16 link 1:\n");
+        self.rig.world.tc(&lines)
     }
 
     /// What has been carried since the last call.
@@ -140,7 +170,8 @@ impl Drop for LastMile<'_> {
             "tc qdisc delete dev {WORLD_INTERFACE} ingress
             ip rule add preference 0 table local
             ip rule delete preference 1
-            ip rule delete preference 2"
+            ip rule delete preference 2
+            ip link delete {OUTLET}"
         ));
         self.shared.stop.store(true, Ordering::Relaxed);
         for thread in self.threads.drain(..) {

@@ -10,6 +10,7 @@
 //! It needs root, `ip`, `tc`, `ethtool`, `nsenter` and `chrt`. It changes nothing outside its own
 //! namespaces, and they end with the process however that ends.
 
+mod card;
 mod last_mile;
 mod lines;
 mod namespace;
@@ -18,18 +19,21 @@ mod polling;
 mod private;
 mod segments;
 mod shaping;
+mod steering;
 
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::{fs, io};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 
+use self::card::Card;
 pub use self::last_mile::{Carried, LastMile};
 pub use self::lines::Lines;
 pub(crate) use self::namespace::Namespace;
 use self::namespace::core_mask;
+pub use self::steering::Rule;
 use crate::attack::inject::Redirect;
 use crate::cores::{Layout, Needs};
 use crate::options::within;
@@ -43,12 +47,15 @@ pub const WORLD: Ipv4Addr = Ipv4Addr::new(10, 20, 0, 1);
 pub const SERVER_MAC: [u8; 6] = [2, 0, 0, 0, 0, 2];
 /// The hardware address of the world's end.
 pub const WORLD_MAC: [u8; 6] = [2, 0, 0, 0, 0, 1];
-/// A name of the world's end. Only forged frames are put into it directly.
+/// A name of the world's end.
 pub const WORLD_INTERFACE: &str = "wan0";
 
-/// A busy card interrupts no more often than this, in nanoseconds. Without it every
+/// Where bare frames for the server go in: the world's end, or the part of a card that steers.
+pub(crate) const ENTRANCE: &str = "way0";
+
+/// A busy card interrupts no more often than this, in microseconds. Without it every
 /// acknowledgement would cost the server a switch of threads.
-const INTERRUPT_INTERVAL: u32 = 50_000;
+const INTERRUPT_INTERVAL: usize = 50;
 
 /// The world of every rig that this process has now.
 static WORLDS: Mutex<Vec<u64>> = Mutex::new(Vec::new());
@@ -61,6 +68,8 @@ pub enum Kind {
     Loopback,
     /// A stand-in for a network card, which needs root
     Nic,
+    /// The same, with frames dealt to its queues by a hash of their flow, or by --steer
+    Card,
 }
 
 /// The choice of network, as every benchmark offers it.
@@ -73,6 +82,16 @@ pub struct Options {
     /// Cores that only receive the server's packets; with none, its workers' cores do
     #[arg(long, value_name = "N", value_parser = within(0, 64), default_value_t = 0)]
     pub receive_cores: usize,
+    /// The most cores that only receive what the server sends [default: two for each worker]
+    #[arg(long, value_name = "N", value_parser = within(1, 64))]
+    pub wire_cores: Option<usize>,
+    /// The least time between the server's interrupts, whichever server it is [default: 50]
+    #[arg(long, value_name = "MICROSECONDS", value_parser = within(1, 10_000))]
+    pub interrupt_interval: Option<usize>,
+    /// On --rig card, give queues of their own to the frames that have all these: any of src-ip,
+    /// dst-ip, src-port, dst-port, tos, l4proto, and word@OFFSET for two bytes of the frame
+    #[arg(long, value_name = "FIELD=VALUE,...")]
+    pub steer: Option<Rule>,
     /// Set the server up as the operator's guide does: with ridgeline.sysctl, and free to run on
     /// its receive cores too
     #[arg(long)]
@@ -97,20 +116,42 @@ impl Options {
         Self { rig: Kind::Nic, ..Self::default() }
     }
 
+    /// Whether there is a rig, of either kind.
+    pub fn has_rig(&self) -> bool {
+        self.rig != Kind::Loopback
+    }
+
     /// Shares out the cores that this thread may use.
     pub fn layout(&self, needs: Needs) -> Result<Layout> {
         let plain = self.receive_cores == 0
             && !self.as_installed
             && !self.no_udp_offload
             && !self.private_link
-            && self.uplink.is_none();
+            && self.uplink.is_none()
+            && self.wire_cores.is_none()
+            && self.interrupt_interval.is_none();
         ensure!(
-            self.rig == Kind::Nic || plain,
-            "--receive-cores, --as-installed, --no-udp-offload, --private-link and --uplink need \
-             --rig nic"
+            self.has_rig() || plain,
+            "--receive-cores, --wire-cores, --interrupt-interval, --as-installed, \
+             --no-udp-offload, --private-link and --uplink need --rig nic"
         );
-        Layout::of(needs, (self.rig == Kind::Nic).then_some(self.receive_cores))
+        ensure!(self.rig == Kind::Card || self.steer.is_none(), "--steer needs --rig card");
+        let mut layout = Layout::of(needs, self.has_rig().then_some(self.receive_cores))?;
+        if let Some(most) = self.wire_cores.filter(|&most| most < layout.wire.len()) {
+            let spare = layout.wire.split_off(most);
+            layout.players.extend(spare);
+        }
+        if self.rig == Kind::Card {
+            let queues = 2 * receivers(&layout).len();
+            card::take_cores(&mut layout, queues)?;
+        }
+        Ok(layout)
     }
+}
+
+/// The cores that receive the server's packets.
+fn receivers(layout: &Layout) -> &[usize] {
+    if layout.receive.is_empty() { &layout.server } else { &layout.receive }
 }
 
 /// The settings of the server's kernel that an operator would tune for distant players.
@@ -125,6 +166,9 @@ pub struct Tuning {
 impl Tuning {
     /// As Linux comes.
     pub const STOCK: Self = Self { congestion_control: "cubic", tso_rtt_log: 9 };
+
+    /// The best that was found for a server with no congestion control of its own.
+    pub const FOR_DISTANCE: Self = Self { congestion_control: "bbr", tso_rtt_log: 16 };
 }
 
 /// The link and its two namespaces. Drop it on the thread that made it, which then goes back to
@@ -136,6 +180,9 @@ pub struct Rig {
     server: Namespace,
     _polling: Namespace,
     outlet: Option<Redirect>,
+    card: Option<Card>,
+    /// The cores that receive what the server sends.
+    wire: Vec<usize>,
     nic: End,
     wan: End,
     /// The far end of the outlet.
@@ -155,11 +202,25 @@ impl End {
     /// The ids of the kernel's threads that receive for it.
     fn threads(&self) -> io::Result<Vec<u32>> {
         let prefix = format!("napi/{}-", self.name);
-        let ids = fs::read_dir("/proc")?.flatten();
-        let ids = ids.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
-        let name = |id: &u32| fs::read_to_string(format!("/proc/{id}/comm")).unwrap_or_default();
-        Ok(ids.filter(|id| name(id).starts_with(&prefix)).collect())
+        kernel_threads(|name| name.starts_with(&prefix))
     }
+}
+
+/// The ids of the kernel's threads that have such a name, from the oldest.
+fn kernel_threads(is_wanted: impl Fn(&str) -> bool) -> io::Result<Vec<u32>> {
+    let ids = fs::read_dir("/proc")?.flatten();
+    let ids = ids.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    let name = |id: &u32| fs::read_to_string(format!("/proc/{id}/comm")).unwrap_or_default();
+    Ok(ids.filter(|id| is_wanted(name(id).trim_end())).collect())
+}
+
+/// Running totals of what the server has sent.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Departures {
+    /// Its sends, each of one packet or more.
+    pub sends: u64,
+    /// Those that the rig lost, because a core of its own did not take them in time.
+    pub lost: u64,
 }
 
 /// Running totals of the packets that were sent to the server.
@@ -176,14 +237,16 @@ impl Rig {
     pub fn enter(layout: &Layout, options: &Options) -> Result<Self> {
         static MADE: AtomicU8 = AtomicU8::new(0);
         let unique = format!("{:x}x{:x}", std::process::id(), MADE.fetch_add(1, Ordering::Relaxed));
-        let receivers = if layout.receive.is_empty() { &layout.server } else { &layout.receive };
-        let nic = End { name: format!("nic{unique}"), cores: receivers.clone() };
+        let receivers = receivers(layout);
+        // A card has a second set of queues, for its rule.
+        let queues = receivers.repeat(if options.rig == Kind::Card { 2 } else { 1 });
+        let nic = End { name: format!("nic{unique}"), cores: queues };
         // Its threads get only what the server's XDP program sends back, which answers attackers.
         let wan = End { name: format!("wan{unique}"), cores: layout.attackers.clone() };
         let out = End { name: format!("out{unique}"), cores: layout.players.clone() };
         let (home, world, server) = (Namespace::current()?, Namespace::new()?, Namespace::new()?);
         let [nic_end, wan_end] = [(&nic, SERVER_MAC), (&wan, WORLD_MAC)].map(|(end, address)| {
-            let (name, address, queues) = (&end.name, mac(address), receivers.len());
+            let (name, address, queues) = (&end.name, mac(address), nic.cores.len());
             format!(
                 "name {name} address {address} mtu 1500 numtxqueues {queues} numrxqueues {queues}"
             )
@@ -196,9 +259,11 @@ impl Rig {
         ))?;
         outlet::add(&world, &out.name)?;
         let _polling = polling::start(&layout.wire)?;
-        let mut rig = Self { home, world, server, _polling, outlet: None, nic, wan, out };
+        let wire = if layout.wire.is_empty() { &layout.players } else { &layout.wire }.clone();
+        let mut rig =
+            Self { home, world, server, _polling, outlet: None, card: None, wire, nic, wan, out };
         rig.route()?;
-        rig.imitate_card(if layout.wire.is_empty() { &layout.players } else { &layout.wire })?;
+        rig.imitate_card(options.interrupt_interval.unwrap_or(INTERRUPT_INTERVAL))?;
         if options.as_installed {
             rig.install_settings()?;
         }
@@ -207,7 +272,7 @@ impl Rig {
             rig.server.run(&format!("ethtool -K {nic} tx-udp-segmentation off"))?;
         }
         if options.private_link {
-            let end = End { name: format!("own{unique}"), cores: receivers.clone() };
+            let end = End { name: format!("own{unique}"), cores: receivers.to_vec() };
             rig.add_private_link(&end)?;
             if options.joined_frames {
                 rig.join_private_frames(&end, &layout.parent)?;
@@ -218,6 +283,13 @@ impl Rig {
         }
         rig.world.enter()?;
         WORLDS.lock().push(rig.world.id()?);
+        if options.rig == Kind::Card {
+            let rule = options.steer.unwrap_or_default();
+            rig.card = Some(Card::start(&rig.world, &layout.card, rule)?);
+        } else {
+            let wan = &rig.wan.name;
+            rig.world.run(&format!("ip link property add dev {wan} altname {ENTRANCE}"))?;
+        }
         rig.outlet = Some(outlet::open(&rig.out.name)?);
         rig.pin()?;
         Ok(rig)
@@ -278,19 +350,22 @@ impl Rig {
         Ok(self.server.configure("ipv4/tcp_tso_rtt_log", tso_rtt_log)?)
     }
 
-    fn imitate_card(&self, wire: &[usize]) -> Result<()> {
+    fn imitate_card(&self, interrupt_interval: usize) -> Result<()> {
         let wan = &self.wan.name;
         // Each end joins frames itself. A veth uses its receive queues only if GRO is on at that end
         // and TSO is off at the other, so what the server sends goes straight to the wire cores.
         self.world.run(&format!("ethtool -K {wan} tso off tx-udp-segmentation off"))?;
-        for (side, End { name, .. }) in [(&self.server, &self.nic), (&self.world, &self.wan)] {
+        for (side, name, micros) in [
+            (&self.server, &self.nic.name, interrupt_interval),
+            (&self.world, wan, INTERRUPT_INTERVAL),
+        ] {
             side.run(&format!("ethtool -K {name} gro on"))?;
             side.set(name, "threaded", 1)?;
-            side.set(name, "gro_flush_timeout", INTERRUPT_INTERVAL)?;
+            side.set(name, "gro_flush_timeout", 1000 * micros)?;
             side.set(name, "napi_defer_hard_irqs", 1)?;
         }
         for queue in 0..self.nic.cores.len() {
-            self.world.set(wan, &format!("queues/rx-{queue}/rps_cpus"), core_mask(wire))?;
+            self.world.set(wan, &format!("queues/rx-{queue}/rps_cpus"), core_mask(&self.wire))?;
         }
         // Packets come in by the link and go out by the outlet, which a strict check would refuse.
         for name in ["all", wan] {
@@ -310,9 +385,16 @@ impl Rig {
                 threads.len() == queues,
                 "the kernel's threads are not in /proc, so this may be a container"
             );
-            for (thread, core) in threads.iter().zip(end.cores.iter().cycle()) {
-                self.home
-                    .run(&format!("taskset -pc {core} {thread}\nchrt --fifo -p 1 {thread}"))?;
+            for (queue, (thread, core)) in threads.iter().zip(end.cores.iter().cycle()).enumerate()
+            {
+                // A card's queues take turns. A thread of equal priority would never get one in a
+                // flood, so the queues of its rule come first.
+                let is_steered = self.card.is_some() && queue >= queues / 2;
+                let priority = if is_steered && end.name == self.nic.name { 2 } else { 1 };
+                self.home.run(&format!(
+                    "taskset -pc {core} {thread}
+                    chrt --fifo -p {priority} {thread}"
+                ))?;
             }
         }
         Ok(())
@@ -351,11 +433,32 @@ impl Rig {
 
     /// What has been sent to the server so far.
     pub fn arrivals(&self) -> Result<Arrivals> {
-        let table = self.world.inside(|| fs::read_to_string("/proc/thread-self/net/dev"))??;
-        let row = table.split_once(&format!("{}:", self.wan.name)).context("the link is gone")?.1;
-        // Eight columns for what was received come first.
-        let column = |at| anyhow::Ok(row.split_whitespace().nth(at).unwrap_or_default().parse()?);
-        Ok(Arrivals { delivered: column(9)?, dropped: column(11)? })
+        let sent = self.world.sent_by(|name| name == self.wan.name)?;
+        Ok(Arrivals { delivered: sent.packets, dropped: sent.dropped })
+    }
+
+    /// How many of those frames each of its queues has had.
+    pub fn arrivals_by_queue(&self) -> Result<Vec<u64>> {
+        let mut ethtool = std::process::Command::new("ethtool");
+        let output = self.inside(|| ethtool.args(["-S", &self.nic.name]).output())??;
+        let counters = String::from_utf8(output.stdout)?;
+        let counters = counters.lines().filter(|line| line.contains("rx_queue_"));
+        let counts = counters.filter_map(|line| line.split_once("_xdp_packets: "));
+        Ok(counts.map(|(_, count)| count.parse()).collect::<Result<_, _>>()?)
+    }
+
+    /// What the server has sent so far. Losses on lines count only while those lines last.
+    pub fn departures(&self) -> Result<Departures> {
+        let mut lost = self.world.sent_by(|name| name.starts_with(last_mile::DEVICE))?.dropped;
+        // A row for each core, in hexadecimal. The second column is what overflowed its backlog.
+        for row in fs::read_to_string("/proc/net/softnet_stat")?.lines() {
+            let column = |at| u64::from_str_radix(row.split(' ').nth(at).unwrap_or_default(), 16);
+            if self.wire.contains(&(column(12)? as usize)) {
+                lost += column(1)?;
+            }
+        }
+        let sends = self.server.sent_by(|name| name == self.nic.name)?.packets;
+        Ok(Departures { sends, lost })
     }
 }
 

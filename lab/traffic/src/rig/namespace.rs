@@ -15,6 +15,13 @@ use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, 
 #[derive(Debug)]
 pub(crate) struct Namespace(File);
 
+/// Running totals of what interfaces were given to send.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Sent {
+    pub packets: u64,
+    pub dropped: u64,
+}
+
 impl Namespace {
     /// The one that this thread is in.
     pub fn current() -> io::Result<Self> {
@@ -70,6 +77,27 @@ impl Namespace {
             ensure!(output.status.success(), "`{line}` failed: {}", complaint.trim());
         }
         Ok(())
+    }
+
+    /// Runs each line in it as the arguments of `tc`, all in one process.
+    pub fn tc(&self, lines: &str) -> Result<()> {
+        let mut batch = tempfile::NamedTempFile::new()?;
+        batch.write_all(lines.as_bytes())?;
+        self.run(&format!("tc -batch {}", batch.path().display()))
+    }
+
+    /// The totals of its interfaces that have such a name.
+    pub fn sent_by(&self, is_wanted: impl Fn(&str) -> bool) -> Result<Sent> {
+        let table = self.inside(|| std::fs::read_to_string("/proc/thread-self/net/dev"))??;
+        let rows = table.lines().filter_map(|line| line.trim_start().split_once(':'));
+        let mut sent = Sent::default();
+        for (_, row) in rows.filter(|(name, _)| is_wanted(name)) {
+            // Eight columns for what was received come first.
+            let column = |at| row.split_whitespace().nth(at).unwrap_or_default().parse::<u64>();
+            sent.packets += column(9)?;
+            sent.dropped += column(11)?;
+        }
+        Ok(sent)
     }
 
     /// Writes one of its own settings under `/proc/sys/net`.

@@ -6,8 +6,8 @@
 
 use anyhow::Result;
 
-use super::namespace::Namespace;
-use super::{WORLD_INTERFACE, WORLD_MAC, mac};
+use super::namespace::{Namespace, core_mask};
+use super::{ENTRANCE, WORLD_INTERFACE, WORLD_MAC, mac};
 use crate::attack::inject::Redirect;
 
 /// The interface that the world's route to the server leads into.
@@ -18,26 +18,45 @@ pub(super) const QUEUES: usize = 16;
 
 /// Makes the veth, with `far` as the name of its other end.
 pub(super) fn add(world: &Namespace, far: &str) -> Result<()> {
-    // Frames leave whole and with their checksums. The queues make a burst wait, not overflow.
-    let queues = format!("numtxqueues {QUEUES} numrxqueues {QUEUES}");
-    // XDP sends a SYN-ACK back to the hardware address that its SYN came from.
-    let address = mac(WORLD_MAC);
-    world.run(&format!(
-        "ip link add {NAME} address {address} {queues} txqueuelen 10000 type veth peer {far} {queues}
-        ethtool -K {NAME} tx off tso off tx-udp-segmentation off
-        ip link set {NAME} addrgenmode none
-        ip link set {far} addrgenmode none
-        ip link set {NAME} up
-        ip link set {far} up
-        tc qdisc add dev {NAME} root mq
-        ethtool -K {far} gro on"
-    ))?;
+    add_veth(world, NAME, far, QUEUES)?;
+    // The queues make a burst wait, not overflow.
+    world.run(&format!("tc qdisc add dev {NAME} root mq"))?;
     world.set(far, "threaded", 1)
 }
 
 /// Passes frames on until the result is dropped. This thread must be in the world.
 pub(super) fn open(far: &str) -> Result<Redirect> {
-    let mut redirect = Redirect::attach(far, WORLD_INTERFACE)?;
+    let mut redirect = Redirect::attach(far, ENTRANCE)?;
     redirect.discard_answers(WORLD_INTERFACE)?;
     Ok(redirect)
+}
+
+/// Opens another outlet, for players who each keep to one of `cores`. The core that sends a frame
+/// also copies it, so no thread has to be woken. A sender that changed cores would be reordered.
+pub(super) fn open_for_pinned(world: &Namespace, name: &str, cores: &[usize]) -> Result<Redirect> {
+    let far = format!("{name}x");
+    add_veth(world, name, &far, cores.len())?;
+    // A device with one queue has no such file.
+    if cores.len() > 1 {
+        for (queue, &core) in cores.iter().enumerate() {
+            world.set(name, &format!("queues/tx-{queue}/xps_cpus"), core_mask(&[core]))?;
+        }
+    }
+    Redirect::attach(&far, ENTRANCE)
+}
+
+/// Frames leave it whole and with their checksums.
+fn add_veth(world: &Namespace, name: &str, far: &str, queues: usize) -> Result<()> {
+    let queues = format!("numtxqueues {queues} numrxqueues {queues}");
+    // XDP sends a SYN-ACK back to the hardware address that its SYN came from.
+    let address = mac(WORLD_MAC);
+    world.run(&format!(
+        "ip link add {name} address {address} {queues} txqueuelen 10000 type veth peer {far} {queues}
+        ethtool -K {name} tx off tso off tx-udp-segmentation off
+        ip link set {name} addrgenmode none
+        ip link set {far} addrgenmode none
+        ip link set {name} up
+        ip link set {far} up
+        ethtool -K {far} gro on"
+    ))
 }

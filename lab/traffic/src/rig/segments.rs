@@ -1,4 +1,4 @@
-//! Cuts a TCP send of up to 64 KiB into packets, as the server's card would.
+//! Cuts a TCP or UDP send of up to 64 KiB into packets, as the server's card would.
 //!
 //! A TUN device with offloads puts `struct virtio_net_hdr` before each IP packet, which says how
 //! large its segments are. A packet whose checksum is marked as unfinished is taken unchecked.
@@ -9,9 +9,14 @@ use etherparse::Ipv4HeaderSlice;
 
 /// Where things are, from the start of the virtio header. The server sends no IP options.
 const GSO_TYPE: usize = 1;
+const HEADERS_LENGTH: usize = 2;
 const GSO_SIZE: usize = 4;
 const IP: usize = 10;
-const TCP: usize = IP + 20;
+const PROTOCOL: usize = IP + 9;
+const TRANSPORT: usize = IP + 20;
+
+const UDP: u8 = 17;
+const UDP_HEADER_BYTES: usize = 8;
 
 const FIN_AND_PUSH: u8 = 0x09;
 
@@ -31,7 +36,10 @@ impl Send {
         if bytes[GSO_TYPE] == 0 {
             return Some(Self { bytes: bytes.into(), content: bytes.len(), segment_bytes: 1 });
         }
-        let content = TCP + 4 * usize::from(bytes.get(TCP + 12)? >> 4);
+        let content = match bytes[PROTOCOL] {
+            UDP => TRANSPORT + UDP_HEADER_BYTES,
+            _ => TRANSPORT + 4 * usize::from(bytes.get(TRANSPORT + 12)? >> 4),
+        };
         let segment_bytes = u16::from_ne_bytes([bytes[GSO_SIZE], bytes[GSO_SIZE + 1]]).into();
         Some(Self { bytes: bytes.into(), content, segment_bytes })
     }
@@ -60,11 +68,19 @@ impl Send {
         if packets.len() == 1 {
             out[GSO_TYPE] = 0;
         }
-        if packets.end < self.packets() {
-            out[TCP + 13] &= !FIN_AND_PUSH;
+        // The kernel refuses a packet that is shorter than this says.
+        out[HEADERS_LENGTH..][..2].copy_from_slice(&((self.content - IP) as u16).to_ne_bytes());
+        if self.bytes[PROTOCOL] == UDP {
+            let length = (out.len() - TRANSPORT) as u16;
+            out[TRANSPORT + 4..][..2].copy_from_slice(&length.to_be_bytes());
+        } else {
+            if packets.end < self.packets() {
+                out[TRANSPORT + 13] &= !FIN_AND_PUSH;
+            }
+            let skipped = (packets.start * self.segment_bytes) as u32;
+            let sequence = self.word(TRANSPORT + 4).wrapping_add(skipped);
+            out[TRANSPORT + 4..][..4].copy_from_slice(&sequence.to_be_bytes());
         }
-        let sequence = self.word(TCP + 4).wrapping_add((packets.start * self.segment_bytes) as u32);
-        out[TCP + 4..][..4].copy_from_slice(&sequence.to_be_bytes());
         let length = (out.len() - IP) as u16;
         out[IP + 2..][..2].copy_from_slice(&length.to_be_bytes());
         let header = Ipv4HeaderSlice::from_slice(&out[IP..]).expect("it was parsed before");

@@ -1,7 +1,5 @@
 //! Links of a limited rate, each behind a first-in, first-out queue of 20 ms.
 
-use std::io::Write;
-
 use anyhow::Result;
 
 use super::namespace::Namespace;
@@ -9,7 +7,7 @@ use super::namespace::Namespace;
 /// Limits everything that an interface sends.
 pub(super) fn limit_all(within: &Namespace, interface: &str, megabits: usize) -> Result<()> {
     let root = format!("qdisc add dev {interface} root handle 1: htb default 1\n");
-    tc(within, &(root + &class(interface, 1, megabits)))
+    within.tc(&(root + &class(interface, 1, megabits)))
 }
 
 /// Limits what an interface sends from each list of ports. All else passes freely.
@@ -27,7 +25,7 @@ pub(super) fn limit(
             lines += &format!("{filter} match ip sport {port} 0xffff flowid 1:{number:x}\n");
         }
     }
-    tc(within, &lines)
+    within.tc(&lines)
 }
 
 fn class(interface: &str, number: u16, megabits: usize) -> String {
@@ -39,11 +37,4 @@ fn class(interface: &str, number: u16, megabits: usize) -> String {
         "class add dev {interface} parent 1: classid 1:{number:x} htb {rate}
         qdisc add dev {interface} parent 1:{number:x} bfifo limit {queue_bytes}\n"
     )
-}
-
-fn tc(within: &Namespace, lines: &str) -> Result<()> {
-    let mut batch = tempfile::NamedTempFile::new()?;
-    batch.write_all(lines.as_bytes())?;
-    let path = batch.path().display();
-    within.run(&format!("tc -batch {path}"))
 }

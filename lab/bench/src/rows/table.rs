@@ -1,0 +1,213 @@
+//! The rows. A workload here is never changed to meet a floor: add a row beside it.
+//!
+//! A floor on the share kept always has a floor on Gbit/s with it, so that a slow peace cannot pass.
+//! Where the goal names no rate, that floor is the share of what 0.3.1 gave in peace on a Zen 3.
+
+use super::figures::*;
+use super::row::Bound::{self, AtLeast, AtMost, Free};
+use super::row::Row;
+
+/// Real players who arrive one by one, each at a random offset of one patch.
+const PATCH: &str = "--real-players --late 100 --files 1 --file-size 2GB --random-offsets";
+
+/// Six cores can send the whole flood, if each frame is sent eight times.
+const FORGERS: &str = "--attack-cores 6 --copies 8";
+
+const FOUR_CORES: &str = "--as-installed --workers 2 --receive-cores 2";
+const TWO_CORES: &str = "--as-installed --workers 1 --receive-cores 1";
+const WARM: &str = "--turnover --players 256 --files 16";
+const COLD: &str = "--cache cold --files 128 --players 16";
+const HTTP: &str = "--via plain-http";
+
+/// Every row, in the order in which they run.
+pub(super) fn rows() -> Vec<Row> {
+    let whole = Scale { group: "target", divisor: 1, cores: FOUR_CORES };
+    let half = Scale { group: "half", divisor: 2, cores: TWO_CORES };
+    let groups = [whole.rows(), half.rows(), cost(), flood()];
+    groups.into_iter().flatten().collect()
+}
+
+fn row(name: &str, commands: &[&str], figures: &[(Figure, Bound)]) -> Row {
+    let commands = commands.iter().map(|&command| command.to_owned()).collect();
+    Row { name: name.into(), commands, figures: figures.to_vec() }
+}
+
+/// A row of `lab bench` in peace and under attack, in which no download may fail.
+fn attacked(name: &str, options: &str, figures: &[(Figure, Bound)]) -> Row {
+    let mut figures = figures.to_vec();
+    for always in [PEACE_GBIT, FLOOD_GBIT, KEPT] {
+        if figures.iter().all(|(figure, _)| figure.name != always.name) {
+            figures.push((always, Free));
+        }
+    }
+    figures.extend([(PEACE_FAILED, AtMost(0.0)), (FLOOD_FAILED, AtMost(0.0))]);
+    row(name, &[&format!("bench {options}")], &figures)
+}
+
+/// The target, or an exact part of it: of the cores, the players, the flood and the rates.
+struct Scale {
+    group: &'static str,
+    divisor: u32,
+    cores: &'static str,
+}
+
+impl Scale {
+    fn rows(&self) -> Vec<Row> {
+        let gbit = |whole: f64| AtLeast(whole / f64::from(self.divisor));
+        let slow = [
+            (PEACE_LINES, AtLeast(95.0)),
+            (PEACE_FIRST_BYTE, AtMost(1.0)),
+            (FLOOD_LINES, AtLeast(90.0)),
+            (KEPT, AtLeast(70.0)),
+            (FIRST_BYTE_GROWTH, AtMost(2.0)),
+        ];
+        let partly_cold = [&slow[2..], &[(FETCHED, Free)]].concat();
+        let fast = [(FLOOD_GBIT, gbit(20.0)), (KEPT, AtLeast(90.0))];
+        let megabits = 25_000 / self.divisor;
+        let uplink = format!("--uplink {megabits} --set serve.uplink_mbit={megabits}");
+        let full_uplink = [(PEACE_GBIT, gbit(22.5)), (FLOOD_GBIT, gbit(22.5))];
+        let slow_http = [(PEACE_GBIT, gbit(20.0)), (FLOOD_GBIT, gbit(17.5))];
+        let fast_http = [(FLOOD_GBIT, gbit(19.0)), (KEPT, AtLeast(90.0))];
+        vec![
+            self.row(10_000, "", "--line-rate 1-5", &slow),
+            self.row(10_000, "-tenth-cold", "--line-rate 1-5 --cold-tenth", &partly_cold),
+            self.row(800, "", "--line-rate 5-100", &fast),
+            self.row(2500, "-uplink", &format!("--line-rate 5-100 {uplink}"), &full_uplink),
+            self.row(10_000, "-http", &format!("--line-rate 1-5 {HTTP}"), &slow_http),
+            self.row(800, "-http", &format!("--line-rate 5-100 {HTTP}"), &fast_http),
+        ]
+    }
+
+    fn row(&self, players: u32, suffix: &str, options: &str, figures: &[(Figure, Bound)]) -> Row {
+        let Self { group, divisor, cores } = self;
+        let players = players / divisor;
+        let flood = format!(
+            "{FORGERS} --attack fake-roots={} --attack missing-names={}",
+            2_000_000 / divisor,
+            1_000_000 / divisor
+        );
+        let options = format!(
+            "--rig nic {cores} --wire-cores 2 {PATCH} --players {players} {options} {flood}"
+        );
+        attacked(&format!("{group}/{players}{suffix}"), &options, figures)
+    }
+}
+
+/// What a byte costs, in peace.
+fn cost() -> Vec<Row> {
+    let beside_nginx = |name: &str, options: &str, times: f64| {
+        let common = format!(
+            "bench --rig nic --as-installed --interrupt-interval 500 --no-flood {PATCH} {options}"
+        );
+        let figures = [
+            (TIMES_NGINX, AtLeast(times)),
+            (PEACE_COST, Free),
+            (PEACE_LINES, AtLeast(95.0)),
+            (PEACE_FAILED, AtMost(0.0)),
+        ];
+        row(name, &[&common, &format!("{common} {HTTP} --nginx")], &figures)
+    };
+    let fast = "--players 240 --line-rate 5-100";
+    let slow = "--players 2500 --line-rate 1-5";
+    let edges = "peers --rig nic --work real-players --servers ridgeline --repeats 1 --seconds 5";
+    let small = "link --round-trip 80 --seconds 10 --small-files 4096";
+    let large = "peers --rig nic --work beyond-memory --servers ridgeline,nginx --repeats 1";
+    vec![
+        beside_nginx("cost/240", fast, 3.5),
+        beside_nginx("cost/2500", slow, 3.0),
+        beside_nginx("cost/240-no-offload", &format!("{fast} --no-udp-offload"), 1.5),
+        beside_nginx("cost/2500-no-offload", &format!("{slow} --no-udp-offload"), 1.5),
+        row(
+            "cost/three-edges",
+            &[&format!("{edges} --edges 3"), edges],
+            &[
+                (COST_TIMES_ONE_EDGE, AtMost(1.2)),
+                (PEERS_LINES, AtLeast(95.0)),
+                (PEERS_FAILED, AtMost(0.0)),
+            ],
+        ),
+        row(
+            "cost/small-files-with-loss",
+            &[&format!("{small} --loss 2"), small],
+            &[(SMALL_FILES_KEPT, AtLeast(85.0)), (SMALL_FILES, AtLeast(670.0))],
+        ),
+        row(
+            "cost/cold",
+            &[&format!("bench --rig nic {FOUR_CORES} {COLD} --no-flood")],
+            &[(WORKER_COST, AtMost(1.0)), (PEACE_GBIT, Free), (PEACE_FAILED, AtMost(0.0))],
+        ),
+        row(
+            "cost/beyond-memory",
+            &[large],
+            &[(GOODPUT_TIMES_NGINX, AtLeast(0.85)), (PEERS_FAILED, AtMost(0.0))],
+        ),
+    ]
+}
+
+/// Players at no distance, under attack.
+fn flood() -> Vec<Row> {
+    let keeps = |name: &str, options: String, percent: f64, gbit: f64| {
+        let figures = [(KEPT, AtLeast(percent)), (FLOOD_GBIT, AtLeast(gbit))];
+        attacked(&format!("flood/{name}"), &options, &figures)
+    };
+    let edge = format!("--rig nic {FOUR_CORES} {FORGERS}");
+    let small = format!("--rig nic {TWO_CORES} {FORGERS}");
+    let three = format!("--rig nic --workers 3 --receive-cores 1 {FORGERS}");
+    // The attackers know the parents' address, so they match this rule too.
+    let card = format!("--rig card --steer src-ip=10.20.0.1 {FOUR_CORES} {FORGERS}");
+    let crowd = "--players 10000 --file-size 1MiB --files 512";
+    let all = format!("--attack-cores 10 --copies 8 {WARM}{}", all_kinds());
+    vec![
+        keeps("warm", format!("{edge} {WARM}"), 70.0, 52.0),
+        keeps("warm-http", format!("{edge} {WARM} {HTTP}"), 70.0, 77.0),
+        keeps("crowd-http", format!("{edge} {crowd} {HTTP}"), 80.0, 96.0),
+        keeps("cold", format!("{edge} {COLD}"), 70.0, 5.0),
+        keeps("cold-http", format!("{edge} {COLD} {HTTP}"), 70.0, 4.6),
+        keeps("cold-card", format!("{card} {COLD}"), 80.0, 6.4),
+        keeps("all-kinds", format!("--rig nic {FOUR_CORES} {all}"), 80.0, 61.0),
+        keeps("all-kinds-two-cores", format!("--rig nic {TWO_CORES} {all}"), 70.0, 30.0),
+        keeps("core", format!("{small} {WARM} --target core"), 80.0, 32.0),
+        keeps("scattered", format!("{small} {WARM} --attack scattered=20000"), 70.0, 30.0),
+        keeps("three-workers", format!("{three} {WARM}"), 70.0, 44.0),
+        keeps("three-workers-cold", format!("{three} {COLD}"), 70.0, 3.7),
+    ]
+}
+
+fn all_kinds() -> String {
+    let rates = [
+        ("fake-roots missing-names replays hellos", 680_000),
+        ("bots turncoats nonces unread", 50_000),
+        ("connections handshakes slow-readers missing-urls", 5000),
+        ("mimics spread-mimics one-prefix sweep refetch drops tiny-ranges", 7500),
+    ];
+    let mut options = String::new();
+    for (kinds, rate) in rates {
+        options.extend(kinds.split(' ').map(|kind| format!(" --attack {kind}={rate}")));
+    }
+    options
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command};
+
+    use super::*;
+    use crate::{link, main_job, peers};
+
+    #[test]
+    fn every_row_has_its_own_name_and_commands_that_parse_with_an_older_program_too() {
+        let lab = Command::new("lab").no_binary_name(true).subcommands([
+            main_job::Args::augment_args(Command::new("bench")),
+            peers::Args::augment_args(Command::new("peers")),
+            link::Args::augment_args(Command::new("link")),
+        ]);
+        let rows = rows();
+        for row in &rows {
+            assert_eq!(rows.iter().filter(|other| other.name == row.name).count(), 1, "{row}");
+            for command in &row.commands {
+                let words = command.split_whitespace().chain(["--relay-program", "older"]);
+                lab.clone().try_get_matches_from(words).unwrap();
+            }
+        }
+    }
+}

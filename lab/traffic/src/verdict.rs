@@ -1,0 +1,122 @@
+//! Whether a trial measured the server, or only the limits of the machine around it.
+
+use serde::Serialize;
+
+/// The share of its rate that a flood of forged packets must reach.
+const FLOOD_SHARE_MIN: f64 = 0.95;
+
+/// Cores that are busier than this, on average, hold up what runs on them.
+const BUSY_PERCENT_MAX: f64 = 90.0;
+
+/// Players who get this much of their lines were not held up, however busy their cores were.
+const FULL_LINE_PERCENT: f64 = 95.0;
+
+/// How late the lines may deliver on average: a twentieth of the shortest usual round trip.
+const LATE_MS_MAX: f64 = 1.0;
+
+/// What the rig may lose by accident: as much as a usual line loses on purpose.
+const LOST_PERCENT_MAX: f64 = 0.1;
+
+/// The share of the server's cores that a virtual machine's host may take.
+const STOLEN_PERCENT_MAX: f64 = 10.0;
+
+/// How hard everything but the server had to work.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Strain {
+    /// Forged packets a second that the flood was to have.
+    pub forged_wanted_per_second: f64,
+    /// Those that it had.
+    pub forged_per_second: f64,
+    /// How busy the players' cores were.
+    pub players_busy_percent: f64,
+    /// The same for the tier above the server.
+    pub parents_busy_percent: f64,
+    /// The share of the server's cores that the host took.
+    pub stolen_percent: f64,
+    /// The share of the server's sends that the rig lost for want of time.
+    pub rig_lost_percent: f64,
+    /// Whether the players ran out of file descriptors.
+    pub out_of_descriptors: bool,
+}
+
+/// What real players' lines add to that.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct LineStrain {
+    pub filled_percent: f64,
+    pub late_ms: f64,
+}
+
+/// A trial's verdict on itself.
+#[derive(Clone, Debug, Serialize)]
+pub struct Verdict {
+    /// False if the rig was the limit, or the flood fell short.
+    pub valid: bool,
+    /// Each reason why it is false.
+    pub invalid_because: Vec<String>,
+}
+
+impl Verdict {
+    pub(crate) fn of(strain: &Strain, lines: Option<LineStrain>) -> Self {
+        let mut reasons = Vec::new();
+        if strain.forged_per_second < FLOOD_SHARE_MIN * strain.forged_wanted_per_second {
+            reasons.push(format!(
+                "the flood reached {:.0} of {:.0} packets a second",
+                strain.forged_per_second, strain.forged_wanted_per_second
+            ));
+        }
+        if lines.is_none_or(|lines| lines.filled_percent < FULL_LINE_PERCENT) {
+            for (whose, percent) in
+                [("players", strain.players_busy_percent), ("parents", strain.parents_busy_percent)]
+            {
+                if percent > BUSY_PERCENT_MAX {
+                    reasons.push(format!("the {whose}' cores were {percent:.0}% busy"));
+                }
+            }
+        }
+        if let Some(lines) = lines.filter(|lines| lines.late_ms > LATE_MS_MAX) {
+            reasons.push(format!("the lines ran {:.1} ms late", lines.late_ms));
+        }
+        if strain.rig_lost_percent > LOST_PERCENT_MAX {
+            reasons.push(format!("the rig lost {:.1}% of the sends", strain.rig_lost_percent));
+        }
+        if strain.stolen_percent > STOLEN_PERCENT_MAX {
+            let percent = strain.stolen_percent;
+            reasons.push(format!("the host took {percent:.0}% of the server's cores"));
+        }
+        if strain.out_of_descriptors {
+            reasons.push("the players ran out of file descriptors".into());
+        }
+        Self { valid: reasons.is_empty(), invalid_because: reasons }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_limit_of_the_rig_voids_a_trial_and_is_named() {
+        let easy =
+            Strain { forged_wanted_per_second: 3e6, forged_per_second: 2.9e6, ..Strain::default() };
+        let full = Strain { players_busy_percent: 96.0, ..easy };
+        let lines = |filled_percent, late_ms| Some(LineStrain { filled_percent, late_ms });
+        for (strain, lines, reason) in [
+            (easy, None, None),
+            // A server that leaves the lines empty is slow, and the trial shows that.
+            (easy, lines(20.0, 0.3), None),
+            (full, lines(97.0, 0.3), None),
+            (full, lines(80.0, 0.3), Some("players' cores were 96% busy")),
+            (full, None, Some("players' cores were 96% busy")),
+            (easy, lines(97.0, 2.0), Some("2.0 ms late")),
+            (Strain { forged_per_second: 2.8e6, ..easy }, None, Some("reached 2800000 of")),
+            (Strain { parents_busy_percent: 99.0, ..easy }, None, Some("parents' cores")),
+            (Strain { rig_lost_percent: 0.5, ..easy }, None, Some("lost 0.5%")),
+            (Strain { stolen_percent: 19.0, ..easy }, None, Some("host took 19%")),
+            (Strain { out_of_descriptors: true, ..easy }, None, Some("descriptors")),
+        ] {
+            let verdict = Verdict::of(&strain, lines);
+            assert_eq!(verdict.valid, reason.is_none(), "{verdict:?}");
+            assert!(verdict.invalid_because.concat().contains(reason.unwrap_or_default()));
+        }
+    }
+}
