@@ -23,15 +23,15 @@ pub enum Command {
     /// Flood one node of a local cluster
     Attack(attack::Args),
     /// Measure downloads through one saturated relay, with and without a flood
-    Bench(main_job::Args),
+    Bench(Box<main_job::Args>),
     /// Measure named rows with fixed workloads, and fail if one is below its floors
     Rows(rows::Args),
     /// Measure a crowd that arrives faster than it can be served
-    Overload(overload::Args),
+    Overload(Box<overload::Args>),
     /// Measure one player behind an emulated link, beside curl
     Link(link::Args),
     /// Measure Ridgeline beside nginx, Varnish and iroh-blobs
-    Peers(peers::Args),
+    Peers(Box<peers::Args>),
     /// Measure an overlay of hundreds of relays on this machine
     Scale(local::Args),
     /// Have players download from an overlay that is already running

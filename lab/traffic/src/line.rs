@@ -1,6 +1,5 @@
 //! One direction of a line: a rate limit behind a queue, with random loss.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ridgeline_proof::Time;
@@ -34,7 +33,7 @@ impl Line {
             tally.overflowed += 1;
             return None;
         }
-        *tally.waits.entry(wait.as_millis() as u64).or_default() += 1;
+        tally.count_wait(wait.as_millis() as usize, 1);
         self.free_at = now + wait + time_on_line(bytes, self.megabits);
         // As on a radio link, a packet that is lost has used its share of the rate.
         if strikes(random, self.loss_percent) {
@@ -63,31 +62,38 @@ pub struct Tally {
     /// Packets dropped at a full queue.
     pub overflowed: u64,
     /// How many packets waited in a queue for each whole number of milliseconds.
-    waits: BTreeMap<u64, u64>,
+    waits: Vec<u64>,
 }
 
 impl Tally {
     /// The packets that were offered.
     pub fn packets(&self) -> u64 {
-        self.overflowed + self.waits.values().sum::<u64>()
+        self.overflowed + self.waits.iter().sum::<u64>()
     }
 
     /// The wait in the queue that this share of packets stayed within, to the millisecond.
     pub fn queue_wait(&self, share: f64) -> Duration {
-        let mut left = share * self.waits.values().sum::<u64>() as f64;
-        let reached = self.waits.iter().find(|&(_, &packets)| {
+        let mut left = share * self.waits.iter().sum::<u64>() as f64;
+        let reached = self.waits.iter().position(|&packets| {
             left -= packets as f64;
             left <= 0.0
         });
-        Duration::from_millis(reached.map_or(0, |(&millis, _)| millis))
+        Duration::from_millis(reached.unwrap_or(0) as u64)
     }
 
     /// Adds another to it.
     pub fn absorb(&mut self, other: Self) {
         self.lost += other.lost;
         self.overflowed += other.overflowed;
-        for (millis, packets) in other.waits {
-            *self.waits.entry(millis).or_default() += packets;
+        for (millis, packets) in other.waits.into_iter().enumerate() {
+            self.count_wait(millis, packets);
         }
+    }
+
+    fn count_wait(&mut self, millis: usize, packets: u64) {
+        if self.waits.len() <= millis {
+            self.waits.resize(millis + 1, 0);
+        }
+        self.waits[millis] += packets;
     }
 }

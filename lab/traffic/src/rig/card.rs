@@ -59,8 +59,7 @@ impl Card {
             ip link set {ENTRANCE} up
             ip link set steering up"
         ))?;
-        let settings =
-            [cores.len() as u32 / 2, rule.tests().len() as u32, if_nametoindex(WORLD_INTERFACE)?];
+        let settings = [cores.len() as u32 / 2, if_nametoindex(WORLD_INTERFACE)?];
         let mut programs = EbpfLoader::new()
             .btf(None)
             .map_max_entries("RINGS", all as u32)

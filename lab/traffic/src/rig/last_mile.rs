@@ -7,11 +7,7 @@
 //! A line and its player share a core. Waking another core for each packet would cost more than all
 //! the rest of a player's work.
 
-use std::collections::BTreeMap;
-use std::io;
 use std::net::IpAddr;
-use std::ops::Range;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
@@ -19,32 +15,20 @@ use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::Mutex;
-use ridgeline_proof::Time;
 use tun_rs::{DeviceBuilder, SyncDevice};
 
-use super::segments::Send;
+use super::carrier::Carrier;
 use super::{Lines, Rig, SERVER, SERVER_MAC, WORLD, WORLD_INTERFACE};
-use super::{mac, outlet, player_address, player_number};
+use super::{mac, outlet, player_address};
 use crate::attack::inject::Redirect;
 use crate::cores;
-use crate::line::{Line, Tally};
+use crate::line::Tally;
 
 /// The outlet of players who are behind lines.
 const OUTLET: &str = "out1";
 
 /// How the name of each thread's device begins.
 pub(super) const DEVICE: &str = "lines";
-
-/// How often a thread looks at its device. The server never has to wake it. Each sleep costs up to
-/// 30 µs in a virtual machine, and a packet is half of this late on average.
-const TICK: Duration = Duration::from_micros(400);
-
-/// Sends that are read, or parts that are delivered, before the other direction has a turn.
-const BATCH: usize = 64;
-
-/// Packets that reach a player together, and so share an acknowledgement: every second one gets
-/// its own, as RFC 5681 asks.
-const PACKETS_JOINED: usize = 2;
 
 /// The lines last until it is dropped.
 #[derive(Debug)]
@@ -70,8 +54,6 @@ pub struct Carried {
 
 #[derive(Debug)]
 struct Shared {
-    lines: Lines,
-    players: usize,
     stop: AtomicBool,
     /// One for each thread.
     carried: Vec<Mutex<Carried>>,
@@ -82,7 +64,7 @@ impl<'a> LastMile<'a> {
     /// the rig's world.
     pub fn open(rig: &'a Rig, lines: Lines, players: usize, cores: &[usize]) -> Result<Self> {
         let carried = cores.iter().map(|_| Mutex::default()).collect();
-        let shared = Arc::new(Shared { lines, players, stop: false.into(), carried });
+        let shared = Arc::new(Shared { stop: false.into(), carried });
         let _outlet = outlet::open_for_pinned(&rig.world, OUTLET, cores)?;
         let mut last_mile = Self { rig, shared, threads: Vec::new(), _outlet };
         // A route's floor outranks a socket's, so players wait as long as on a stock system. The
@@ -103,7 +85,7 @@ impl<'a> LastMile<'a> {
             let thread = thread::Builder::new().name("lines".into());
             let carry = move || {
                 let _ = sender.send(rustix::thread::gettid().as_raw_pid());
-                Carrier::new(&shared, index, device).run();
+                Carrier::new(lines, players, device).run(&shared.carried[index], &shared.stop);
             };
             last_mile.threads.push(cores::on(&[core], || thread.spawn(carry))??);
             rig.home.run(&format!("chrt --fifo -p 1 {}", started.recv()?))?;
@@ -177,86 +159,5 @@ impl Drop for LastMile<'_> {
         for thread in self.threads.drain(..) {
             let _ = thread.join();
         }
-    }
-}
-
-/// One thread's lines.
-struct Carrier<'a> {
-    shared: &'a Shared,
-    carried: &'a Mutex<Carried>,
-    device: SyncDevice,
-    random: fastrand::Rng,
-    /// By address, each with its round trip. There are at most a million addresses.
-    lines: BTreeMap<u32, (Line, Duration)>,
-    /// By when they are due, and then in order. The lines' queues bound how many there are.
-    on_the_way: BTreeMap<(Time, u64), (Rc<Send>, Range<usize>)>,
-    parts: u64,
-}
-
-impl<'a> Carrier<'a> {
-    fn new(shared: &'a Shared, index: usize, device: SyncDevice) -> Self {
-        let (carried, random) = (&shared.carried[index], fastrand::Rng::new());
-        let (lines, on_the_way) = Default::default();
-        Self { shared, carried, device, random, lines, on_the_way, parts: 0 }
-    }
-
-    fn run(mut self) {
-        let (mut input, mut output) = (vec![0; 1 << 17], Vec::new());
-        while !self.shared.stop.load(Ordering::Relaxed) {
-            let read = (0..BATCH).take_while(|_| self.read(&mut input).is_ok()).count();
-            let delivered = (0..BATCH).take_while(|_| self.deliver(&mut output)).count();
-            if read.max(delivered) < BATCH {
-                thread::sleep(TICK);
-            }
-        }
-    }
-
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<()> {
-        let length = self.device.recv(buffer)?;
-        if let Some(send) = Send::parse(&buffer[..length]) {
-            self.put_on_line(Time::now(), Rc::new(send));
-        }
-        Ok(())
-    }
-
-    fn put_on_line(&mut self, now: Time, send: Rc<Send>) {
-        let (address, Shared { lines, players, .. }) = (send.destination(), self.shared);
-        let (line, round_trip) = self.lines.entry(address).or_insert_with(|| {
-            let player = player_number(address) % players;
-            (lines.line(player), lines.round_trip(player))
-        });
-        let mut carried = self.carried.lock();
-        carried.sends += 1;
-        let mut parts: Vec<(Time, Range<usize>)> = Vec::new();
-        for packet in 0..send.packets() {
-            let bytes = send.packet_bytes(packet);
-            let Some(crossed) = line.cross(now, bytes, &mut self.random, &mut carried.tally) else {
-                continue;
-            };
-            let has_room = |part: &Range<usize>| part.end == packet && part.len() < PACKETS_JOINED;
-            let first =
-                parts.pop_if(|(_, part)| has_room(part)).map_or(packet, |(_, part)| part.start);
-            parts.push((crossed + *round_trip, first..packet + 1));
-        }
-        for (due, packets) in parts {
-            self.parts += 1;
-            self.on_the_way.insert((due, self.parts), (send.clone(), packets));
-        }
-    }
-
-    /// Hands over the next part, if it is due.
-    fn deliver(&mut self, buffer: &mut Vec<u8>) -> bool {
-        let now = Time::now();
-        let Some(first) = self.on_the_way.first_entry().filter(|first| first.key().0 <= now) else {
-            return false;
-        };
-        let ((due, _), (send, packets)) = first.remove_entry();
-        send.cut(packets, buffer);
-        // A packet that the kernel will not take is one more loss.
-        let _ = self.device.send(buffer);
-        let mut carried = self.carried.lock();
-        carried.lateness += now - due;
-        carried.parts += 1;
-        true
     }
 }

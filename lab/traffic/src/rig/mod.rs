@@ -11,6 +11,7 @@
 //! namespaces, and they end with the process however that ends.
 
 mod card;
+mod carrier;
 mod last_mile;
 mod lines;
 mod namespace;

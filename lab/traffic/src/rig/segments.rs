@@ -22,26 +22,26 @@ const FIN_AND_PUSH: u8 = 0x09;
 
 /// What was read from the device.
 #[derive(Debug)]
-pub(super) struct Send {
-    bytes: Box<[u8]>,
+pub(super) struct Send<'a> {
+    bytes: &'a [u8],
     /// Where the content starts. For a send that is one packet, it counts as all headers.
     content: usize,
     segment_bytes: usize,
 }
 
-impl Send {
+impl<'a> Send<'a> {
     /// `None` unless it is IPv4.
-    pub fn parse(bytes: &[u8]) -> Option<Self> {
+    pub fn parse(bytes: &'a [u8]) -> Option<Self> {
         Ipv4HeaderSlice::from_slice(bytes.get(IP..)?).ok()?;
         if bytes[GSO_TYPE] == 0 {
-            return Some(Self { bytes: bytes.into(), content: bytes.len(), segment_bytes: 1 });
+            return Some(Self { bytes, content: bytes.len(), segment_bytes: 1 });
         }
         let content = match bytes[PROTOCOL] {
             UDP => TRANSPORT + UDP_HEADER_BYTES,
             _ => TRANSPORT + 4 * usize::from(bytes.get(TRANSPORT + 12)? >> 4),
         };
         let segment_bytes = u16::from_ne_bytes([bytes[GSO_SIZE], bytes[GSO_SIZE + 1]]).into();
-        Some(Self { bytes: bytes.into(), content, segment_bytes })
+        Some(Self { bytes, content, segment_bytes })
     }
 
     pub fn destination(&self) -> u32 {
@@ -57,21 +57,22 @@ impl Send {
         self.content - IP + self.content_of(packet..packet + 1).len()
     }
 
-    /// Writes neighbouring packets into `out`, joined as a player's card would join them.
-    pub fn cut(&self, packets: Range<usize>, out: &mut Vec<u8>) {
+    /// Joins neighbouring packets as a player's card would. Their headers are written into `out`,
+    /// and what is returned follows those.
+    pub fn cut(&self, packets: Range<usize>, out: &mut Vec<u8>) -> &'a [u8] {
         out.clear();
         if packets.len() == self.packets() {
-            return out.extend_from_slice(&self.bytes);
+            return self.bytes;
         }
         out.extend_from_slice(&self.bytes[..self.content]);
-        out.extend_from_slice(self.content_of(packets.clone()));
+        let content = self.content_of(packets.clone());
         if packets.len() == 1 {
             out[GSO_TYPE] = 0;
         }
         // The kernel refuses a packet that is shorter than this says.
         out[HEADERS_LENGTH..][..2].copy_from_slice(&((self.content - IP) as u16).to_ne_bytes());
         if self.bytes[PROTOCOL] == UDP {
-            let length = (out.len() - TRANSPORT) as u16;
+            let length = (out.len() - TRANSPORT + content.len()) as u16;
             out[TRANSPORT + 4..][..2].copy_from_slice(&length.to_be_bytes());
         } else {
             if packets.end < self.packets() {
@@ -81,14 +82,15 @@ impl Send {
             let sequence = self.word(TRANSPORT + 4).wrapping_add(skipped);
             out[TRANSPORT + 4..][..4].copy_from_slice(&sequence.to_be_bytes());
         }
-        let length = (out.len() - IP) as u16;
+        let length = (out.len() - IP + content.len()) as u16;
         out[IP + 2..][..2].copy_from_slice(&length.to_be_bytes());
         let header = Ipv4HeaderSlice::from_slice(&out[IP..]).expect("it was parsed before");
         let checksum = header.to_header().calc_header_checksum();
         out[IP + 10..][..2].copy_from_slice(&checksum.to_be_bytes());
+        content
     }
 
-    fn content_of(&self, packets: Range<usize>) -> &[u8] {
+    fn content_of(&self, packets: Range<usize>) -> &'a [u8] {
         let content = &self.bytes[self.content..];
         let end = content.len().min(packets.end * self.segment_bytes);
         &content[packets.start * self.segment_bytes..end]
@@ -114,7 +116,8 @@ mod tests {
         let (send, mut out) = (Send::parse(&bytes).unwrap(), Vec::new());
         assert_eq!((send.packets(), send.packet_bytes(0), send.packet_bytes(2)), (3, 140, 90));
         for (packets, sequence, part) in [(0..2, u32::MAX - 99, 0..200), (2..3, 100, 200..250)] {
-            send.cut(packets, &mut out);
+            let rest = send.cut(packets, &mut out);
+            out.extend(rest);
             let packet = SlicedPacket::from_ip(&out[IP..]).unwrap();
             let Some(TransportSlice::Tcp(tcp)) = packet.transport else { panic!("{packet:?}") };
             assert_eq!((tcp.sequence_number(), tcp.fin()), (sequence, part.end == 250));

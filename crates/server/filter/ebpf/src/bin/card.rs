@@ -24,15 +24,16 @@ static RINGS: CpuMap = CpuMap::with_max_entries(1, 0);
 static QUEUES: Array<u32> = Array::with_max_entries(128, 0);
 
 /// The rule's tests: an offset in the frame, a mask, and the value of those two bytes under it.
+/// A mask of 0 ends them.
 #[map]
 static TESTS: Array<[u32; 3]> = Array::with_max_entries(TESTS_MAX, 0);
 
-/// The queues of each kind, the rule's tests, and the index of the link to the server.
+/// The queues of each kind, and the index of the link to the server.
 #[unsafe(no_mangle)]
-static SETTINGS: [u32; 3] = [0; 3];
+static SETTINGS: [u32; 2] = [0; 2];
 
 #[inline(always)]
-fn settings() -> [u32; 3] {
+fn settings() -> [u32; 2] {
     // SAFETY: the loader sets the constant.
     unsafe { (&raw const SETTINGS).read_volatile() }
 }
@@ -47,33 +48,36 @@ fn bytes<const N: usize>(context: &XdpContext, offset: u32) -> [u8; N] {
 }
 
 #[inline(always)]
-fn matches_rule(context: &XdpContext, tests: u32) -> bool {
-    for index in 0..tests.min(TESTS_MAX) {
+fn matches_rule(context: &XdpContext) -> bool {
+    for index in 0..TESTS_MAX {
         let Some(&[offset, mask, value]) = TESTS.get(index) else { return false };
+        if mask == 0 {
+            return index > 0;
+        }
         if u32::from(u16::from_be_bytes(bytes(context, offset))) & mask != value {
             return false;
         }
     }
-    tests > 0
+    true
 }
 
 #[xdp]
 fn steer(context: XdpContext) -> u32 {
     const SOURCE: u32 = 26;
     const PORTS: u32 = 34;
-    let [queues, tests, _] = settings();
+    let [queues, _] = settings();
     let source = u32::from_be_bytes(bytes(&context, SOURCE));
     let ports = u32::from_be_bytes(bytes(&context, PORTS));
     let hash = (u64::from(source) << 32 | u64::from(ports)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     let among = (((hash >> 32) * u64::from(queues)) >> 32) as u32;
-    let first = if matches_rule(&context, tests) { queues } else { 0 };
+    let first = if matches_rule(&context) { queues } else { 0 };
     let Some(&core) = QUEUES.get(first + among) else { return XDP_DROP };
     RINGS.redirect(core, 0).unwrap_or(XDP_DROP)
 }
 
 #[xdp(map = "cpumap")]
 fn deliver(_: XdpContext) -> u32 {
-    let [_, _, link] = settings();
+    let [_, link] = settings();
     // SAFETY: the helper takes only numbers.
     unsafe { bpf_redirect(link, 0) as u32 }
 }
