@@ -195,7 +195,8 @@ fn report(args: &Args, client: &Client, (bytes, began): (u64, Instant), mut json
     }
     let (seconds, path) = (began.elapsed().as_secs_f64(), args.output.to_string_lossy());
     (json["name"], json["path"], json["bytes"]) = (json!(args.name), json!(path), json!(bytes));
-    (json["seconds"], json["bytes_downloaded"]) = (json!(seconds), json!(client.bytes_received()));
+    (json["seconds"], json["bytes_downloaded"]) =
+        (json!(seconds), json!(client.bytes_downloaded()));
     Report::new(format!("{path}: {} verified in {seconds:.2} s", DecimalBytes(bytes)), json)
 }
 

@@ -21,6 +21,7 @@ mod published;
 mod publisher;
 mod registry;
 mod resign;
+mod restore;
 mod retire;
 mod revoke;
 mod secret;
@@ -49,6 +50,8 @@ pub enum Command {
     Update(update::Args),
     /// Check an install, and repair what is damaged
     Verify(verify::Args),
+    /// List or bring back files of an install that an update replaced, and that may have been yours
+    Restore(restore::Args),
     /// Publish a file, or a folder as a release
     Publish(publish::Args),
     /// Move, read or delete a channel, or list its moves
@@ -100,6 +103,7 @@ impl Command {
             Self::Get(args) => get::run(args, context),
             Self::Update(args) => update::run(args, context),
             Self::Verify(args) => verify::run(args, context),
+            Self::Restore(args) => restore::run(args, context),
             Self::Publish(args) => publish::run(args, context),
             Self::Channel(args) => channel::run(args, context),
             Self::Ls(args) => ls::run(args, context),

@@ -100,20 +100,25 @@ pub async fn carry_out(
     folder: &Path,
     call: impl AsyncFnOnce(Install) -> Result<Outcome>,
 ) -> Result<Done> {
-    let (bar, began) = (progress_bar(""), Instant::now());
+    let began = Instant::now();
+    let bar = progress_bar("");
     let show = move |Progress { step, done, total }| {
-        if done == 0 {
-            bar.reset();
-            bar.set_length(total);
-            bar.set_message(format!("{step:?}"));
+        let label = format!("{step:?}");
+        let is_new_step = bar.message() != label;
+        bar.update(|state| {
+            state.set_len(total);
+            state.set_pos(done);
+        });
+        if is_new_step {
+            bar.set_message(label);
+            bar.reset_eta();
         }
-        bar.set_position(done);
     };
     let outcome = call(Install::new(client.clone(), folder).with_progress(show)).await?;
     outcome.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
     Ok(Done {
         outcome,
-        bytes_downloaded: client.bytes_received(),
+        bytes_downloaded: client.bytes_downloaded(),
         seconds: began.elapsed().as_secs_f64(),
     })
 }
@@ -168,6 +173,13 @@ impl Done {
                 .iter()
                 .map(|to| format!("\na file that was yours, or had been changed, is kept as {to}")),
         );
+        if !outcome.restorable.is_empty() {
+            text += &format!(
+                "\n{} replaced files were installed by an earlier version, and may have been yours: \
+                 `ridgeline restore` can bring them back",
+                outcome.restorable.len()
+            );
+        }
         Report::new(text, self.json())
     }
 
@@ -180,6 +192,7 @@ impl Done {
             "removed": removed, "displaced": displaced, "bytes_to_download": bytes_to_download,
             "bytes_downloaded": self.bytes_downloaded, "seconds": self.seconds,
             "bytes_of_room": bytes_of_room, "warnings": warnings,
+            "restorable": self.outcome.restorable,
         })
     }
 }

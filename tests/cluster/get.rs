@@ -158,7 +158,6 @@ fn no_report_follows_the_bytes_when_stdout_is_named_by_its_path() {
 
 /// With no file allowed to grow, the kernel kills it at its first write, which is of what it has learned.
 #[test]
-#[should_panic(expected = "known issue: a killed get leaves a temporary file")]
 fn what_a_killed_get_left_beside_the_learned_edges_is_removed_by_the_next() {
     let overlay = overlay_with(b"patch");
     overlay.line("overlay export launcher player").succeeds();
@@ -175,6 +174,6 @@ fn what_a_killed_get_left_beside_the_learned_edges_is_removed_by_the_next() {
     assert!(get("").success());
     let names = fs::read_dir(overlay.path("cache/ridgeline")).unwrap();
     let mut names = names.map(|entry| entry.unwrap().file_name().into_string().unwrap());
-    let stray = names.find(|name| !name.starts_with("edges-"));
-    assert_eq!(stray, None, "known issue: a killed get leaves a temporary file");
+    let stray = names.find(|name| !name.starts_with("edges-") || name.ends_with(".tmp"));
+    assert_eq!(stray, None);
 }

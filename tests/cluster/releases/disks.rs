@@ -1,12 +1,13 @@
 //! Installs on real mounts. These tests need root, FUSE and ntfs-3g.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::process::Command;
 
+use ridgeline_install::Error;
 use serde_json::json;
 
-use super::player::kept;
+use super::player::{kept, update_meanwhile};
 use super::{CHANNEL, MIB, Thing, downloaded, file, listing, make, small, versions};
 use crate::common::{BINARY, Mount, Outcome, Overlay, noise, run, text};
 
@@ -197,4 +198,65 @@ fn a_disk_that_has_no_room_for_more_files_is_not_blamed_on_their_names() {
     overlay.release("1", &Vec::from_iter(names.iter().map(|it| (it.as_str(), file("1")))));
     let error = overlay.line("update /studio/stable game").fails_with(1);
     assert!(error.contains("No space left") && !error.contains("does not allow"), "{error}");
+}
+
+#[test]
+fn a_disk_that_reports_no_size_takes_an_install() {
+    let overlay = small();
+    let _game = Mount::new(overlay.path("game"), &["-t", "ramfs", "none"]);
+    overlay.release("1", &[("a", file("1"))]);
+    overlay.update();
+    overlay.assert_installed("1");
+}
+
+#[test]
+fn an_update_in_a_container_needs_room_for_one_copy_and_can_be_taken_back() {
+    let overlay = small();
+    let pack = noise(1, 8 * MIB);
+    overlay.release("1", &[("maps/a", file("1")), ("pack", Thing::File(pack.clone()))]);
+    overlay.line("update /studio/stable image").succeeds();
+    make(&overlay.path("image"), &[("maps/deep/mod", file("mine"))]);
+    let _layer = Mount::tmpfs(overlay.path("layer"), 12);
+    make(&overlay.path("layer"), &[("upper", Thing::Folder), ("work", Thing::Folder)]);
+    let root = overlay.path("");
+    let layers =
+        format!("lowerdir={0}/image,upperdir={0}/layer/upper,workdir={0}/layer/work", text(&root));
+    let _game = Mount::new(overlay.path("game"), &["-t", "overlay", "-o", &layers, "none"]);
+    let patched = Thing::File([&pack[..], b"more"].concat());
+    overlay.release("2", &[("maps", file("packed")), ("pack", patched)]);
+
+    let report = overlay.update();
+    overlay.assert_installed("2");
+    let folder = overlay.path(report["displaced"][0].as_str().unwrap());
+    assert_eq!(fs::read(folder.join("deep/mod")).unwrap(), b"mine");
+
+    // With no manifest to rename, the commit fails at its very end.
+    overlay.release("3", &[("maps", file("packed")), ("pack", Thing::File(noise(2, 2 * MIB)))]);
+    let manifest = overlay.path("game/.ridgeline/manifest.new");
+    let failed = update_meanwhile(&overlay, move || _ = fs::remove_file(&manifest));
+    assert!(matches!(failed, Err(Error::Disk { .. })), "{failed:?}");
+    overlay.assert_installed("2");
+}
+
+#[test]
+fn what_root_writes_in_a_players_install_is_the_players() {
+    let overlay = small();
+    overlay.release("1", &[("data/a", file("1")), ("game", Thing::Program("1".into()))]);
+    overlay.update();
+    fs::remove_dir_all(overlay.path("game/data")).unwrap();
+    fs::write(overlay.path("game/game"), "edited").unwrap();
+    run("chown", &["-R", "61001:61000", text(&overlay.path("game"))]);
+
+    overlay.line("verify game").succeeds();
+    for found in walkdir::WalkDir::new(overlay.path("game")) {
+        let found = found.unwrap();
+        assert_eq!(
+            found.path().symlink_metadata().unwrap().uid(),
+            61001,
+            "{}",
+            found.path().display()
+        );
+    }
+    let mode = |path| overlay.path(path).metadata().unwrap().mode();
+    assert_eq!(mode("game/.ridgeline/record"), mode("game/data/a"), "the umask decides");
 }

@@ -10,6 +10,7 @@ use ridgeline_install::{Install, Step};
 use serde_json::json;
 
 use super::player::kept;
+use super::replaced::restored;
 use super::{CHANNEL, MIB, Thing, file, make, rot, small};
 use crate::common::Overlay;
 
@@ -76,7 +77,7 @@ fn bundle_without_details(the_mod: &str, add: impl FnOnce(&Overlay, &Path)) -> O
         if version == "2" {
             std::thread::sleep(Duration::from_millis(50));
             renew("game/rules");
-            fs::remove_file(overlay.path("game/.ridgeline/install.details")).unwrap();
+            overlay.record_as_0_3_0();
         }
     }
     overlay
@@ -123,12 +124,12 @@ fn a_mod_that_was_moved_in_before_an_earlier_version_adopted_it_outlives_the_rol
 }
 
 #[test]
-#[should_panic(expected = "known issue: a moved mod is overwritten")]
 fn a_mod_that_was_moved_in_before_an_earlier_version_adopted_it_outlives_its_patch() {
     let overlay = bundle_without_details("my mod", move_in);
     overlay.release("4", &[("game", file(GAME)), ("mod", file("patched")), ("rules", file("3"))]);
-    let kept = kept(&overlay, &overlay.update());
-    assert_eq!(kept, ["my mod"], "known issue: a moved mod is overwritten");
+    assert_eq!(overlay.update()["restorable"], json!(["mod"]));
+    assert_eq!(restored(&overlay, "mod"), b"my mod");
+    overlay.assert_installed("4");
 }
 
 #[test]
@@ -137,7 +138,7 @@ fn an_update_after_a_damaged_record_displaces_what_the_release_dropped() {
     overlay.release("1", &[("game", file("same")), ("plugins/old", file("1"))]);
     overlay.update();
     make(&overlay.path("game"), &[("plugins/mine", file("mine"))]);
-    fs::write(overlay.path("game/.ridgeline/install"), "").unwrap();
+    fs::write(overlay.path("game/.ridgeline/record"), "").unwrap();
     overlay.release("2", &[("game", file("same")), ("new", file("2"))]);
 
     assert_eq!(kept(&overlay, &overlay.update()), ["1"]);
@@ -152,7 +153,7 @@ fn an_update_after_a_damaged_record_keeps_a_folder_that_was_moved_and_linked() {
     overlay.update();
     fs::rename(overlay.path("game/data"), overlay.path("moved")).unwrap();
     std::os::unix::fs::symlink(overlay.path("moved"), overlay.path("game/data")).unwrap();
-    fs::write(overlay.path("game/.ridgeline/install"), "").unwrap();
+    fs::write(overlay.path("game/.ridgeline/record"), "").unwrap();
     overlay.release("2", &[("game", file("2")), pack, ("data/new", file("new"))]);
     overlay.update();
     assert!(overlay.path("game/data").is_symlink());
@@ -162,7 +163,7 @@ fn an_update_after_a_damaged_record_keeps_a_folder_that_was_moved_and_linked() {
 }
 
 #[test]
-fn a_mod_outlives_the_rollback_though_the_list_of_adopted_files_is_damaged() {
+fn a_mod_outlives_the_rollback_though_the_record_is_damaged() {
     let (overlay, the_mod) = (small(), ("mod", Thing::Program("my mod".into())));
     overlay.release("1", &[("game", file("1"))]);
     overlay.update();
@@ -170,7 +171,7 @@ fn a_mod_outlives_the_rollback_though_the_list_of_adopted_files_is_damaged() {
     overlay.release("2", &[("game", file("1")), the_mod.clone()]);
     std::thread::sleep(Duration::from_millis(50));
     overlay.update();
-    fs::write(overlay.path("game/.ridgeline/install.details"), "").unwrap();
+    fs::write(overlay.path("game/.ridgeline/record"), "").unwrap();
     overlay.release("3", &[("game", file("1")), the_mod, ("new", file("3"))]);
     overlay.update();
 
@@ -208,8 +209,7 @@ fn an_install_of_an_earlier_version_is_read_once_and_an_untouched_one_not_at_all
     let (overlay, (totals, scanned)) = (small(), mpsc::channel());
     overlay.release("1", &[("a", file("111")), ("b", Thing::Program("111".into()))]);
     overlay.update();
-    // Version 0.3.0 kept the same record, and no details.
-    fs::remove_file(overlay.path("game/.ridgeline/install.details")).unwrap();
+    overlay.record_as_0_3_0();
     let client = Client::new(Config::of(overlay.config()).unwrap()).unwrap();
     let install = Install::new(client, overlay.path("game")).with_progress(move |now| {
         if now.step == Step::Scanning && now.done == 0 {
@@ -218,7 +218,7 @@ fn an_install_of_an_earlier_version_is_read_once_and_an_untouched_one_not_at_all
     });
     let runtime = tokio::runtime::Runtime::new().unwrap();
     for bytes in [6, 0] {
-        // What changed in the same tick of the disk's clock as the details is read again.
+        // What changed in the same tick of the disk's clock as the record is read again.
         std::thread::sleep(Duration::from_millis(50));
         let outcome = runtime.block_on(install.update(&CHANNEL.parse().unwrap())).unwrap();
         assert!(outcome.changed.is_empty() && outcome.displaced.is_empty(), "{outcome:?}");

@@ -54,3 +54,15 @@ int statx(int folder, const char *path, int flags, unsigned mask, struct statx *
     }
     return result;
 }
+
+/* A file whose path holds the text in NO_LOCKS_ON is on a disk that has no locks. */
+int flock(int file, int how) {
+    char link[32], path[4096] = "";
+    const char *text = getenv("NO_LOCKS_ON");
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    if (text && readlink(link, path, sizeof path - 1) > 0 && strstr(path, text)) {
+        errno = ENOSYS;
+        return -1;
+    }
+    return syscall(SYS_flock, file, how);
+}

@@ -27,7 +27,7 @@ impl Overlay {
         command
     }
 
-    fn kill_update_at(&self, path: &str) {
+    pub(super) fn kill_update_at(&self, path: &str) {
         let status = self.faulty_update("KILL_AT", path).status().unwrap();
         assert_eq!(status.signal(), Some(9), "{status}");
     }
@@ -82,9 +82,9 @@ fn on_a_disk_with_one_time_edits_that_keep_it_are_seen_and_kept() {
     let on_fat = || overlay.faulty_update("FAT_TIMES", "1");
     overlay.release("1", &["a", "b", "stays"].map(|path| (path, file("1111"))));
     Outcome::of(&mut on_fat()).succeeds();
-    // Times from the tick in which the details were written would not be believed on any disk.
-    let details = fs::File::open(overlay.path("game/.ridgeline/install.details"));
-    let _ = details.and_then(|it| it.set_modified(std::time::UNIX_EPOCH));
+    // Times from the tick in which the record was written would not be believed on any disk.
+    let record = fs::File::open(overlay.path("game/.ridgeline/record")).unwrap();
+    record.set_modified(std::time::UNIX_EPOCH).unwrap();
     rot(&overlay.path("game/stays"), 0);
     overlay.release("2", &[("a", file("2")), ("b", file("2")), ("stays", file("1111"))]);
 
@@ -243,4 +243,23 @@ fn verify_does_not_pass_a_thiefs_retired_release_after_a_kill_at_its_updates_end
     assert_eq!(status.signal(), Some(9), "{status}");
     overlay.revoke_key();
     verify_says_revoked(&overlay, "/studio/evil");
+}
+
+#[test]
+fn a_disk_without_locks_is_updated_by_one_call_at_a_time() {
+    let overlay = small();
+    overlay.release("1", &[("a", file("1"))]);
+    let without_locks = || {
+        let mut update = overlay.faulty_update("NO_LOCKS_ON", "install.lock");
+        update.env("TMPDIR", overlay.path(""));
+        update
+    };
+    let mut first = without_locks();
+    let mut second = without_locks();
+    first.env("PAUSE_AT", "game/a");
+    let outcome = overlay.while_paused(first, || {
+        assert!(Outcome::of(&mut second).fails_with(1).contains("another update"));
+    });
+    outcome.succeeds();
+    overlay.assert_installed("1");
 }

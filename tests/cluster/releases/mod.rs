@@ -9,11 +9,13 @@ mod deltas;
 mod disks;
 mod edits;
 mod faults;
+mod games;
 mod overlaps;
 mod pauses;
 mod player;
 #[cfg(feature = "program-tests")]
 mod power_cut;
+mod replaced;
 mod secret_files;
 mod secrets;
 mod spare_preloads;

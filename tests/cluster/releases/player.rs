@@ -8,7 +8,7 @@ use ridgeline_install::{Error, Install, Outcome, RateLimit, Step};
 use serde_json::{Value, json};
 
 use super::{CHANNEL, MIB, Thing, downloaded, file, listing, make, rot, small, versions};
-use crate::common::{Overlay, noise};
+use crate::common::{Overlay, eventually, noise};
 
 /// The text of each file that a report says was kept, or the target of each link, sorted.
 pub fn kept(overlay: &Overlay, report: &Value) -> Vec<String> {
@@ -23,7 +23,7 @@ pub fn kept(overlay: &Overlay, report: &Value) -> Vec<String> {
 }
 
 /// Updates through the library, and does something once the download is over.
-fn update_meanwhile(
+pub fn update_meanwhile(
     overlay: &Overlay,
     act: impl Fn() + Send + Sync + 'static,
 ) -> Result<Outcome, Error> {
@@ -93,47 +93,6 @@ fn a_shipped_file_that_the_player_changed_is_kept_whatever_the_release_does_with
     fs::write(overlay.path("game/same"), "again").unwrap();
     assert_eq!(kept(&overlay, &overlay.line("verify game").succeeds()), ["again"]);
     assert_eq!(kept(&overlay, &report), expected, "an earlier copy is never overwritten");
-}
-
-#[test]
-fn another_game_replaces_the_install_only_when_asked_and_a_beta_needs_no_flag() {
-    let overlay = small();
-    overlay.line("publisher add rival").succeeds();
-    let pak = |seed| Thing::File(noise(seed, 50_000));
-    let publish = |folder: &str, publisher: &str, things: &[(&str, Thing)]| {
-        make(&overlay.path(folder), things);
-        let names = format!("/{publisher}/{folder}-1 --channel /{publisher}/{folder}");
-        overlay.line(&format!("publish {folder} {names}")).succeeds();
-    };
-    let shared = |more: [(&'static str, Thing); 2]| {
-        [&[("readme", file("1")), ("engine.dll", file("1")), ("crash.exe", file("1"))], &more[..]]
-            .concat()
-    };
-    let game = shared([("fern.exe", file("1")), ("1.pak", pak(1))]);
-    overlay.release("1", &game);
-    publish("beta", "studio", &shared([("fern.exe", file("2")), ("2.pak", pak(2))]));
-    publish("sequel", "studio", &shared([("moss.exe", file("1")), ("3.pak", pak(3))]));
-    publish("addon", "studio", &[("readme", file("2")), ("addon.pak", pak(4))]);
-    publish("copy", "rival", &game);
-    overlay.update();
-
-    for channel in ["/studio/addon", "/studio/sequel", "/rival/copy"] {
-        for line in [format!("update {channel} game"), format!("get {channel}-1 -o game")] {
-            let error = overlay.line(&line).fails_with(1);
-            assert!(error.contains("another game") && error.contains("--replace"), "{error}");
-            overlay.assert_installed("1");
-        }
-    }
-    overlay.line("update /studio/beta game").succeeds();
-    overlay.assert_installed("beta");
-    // A channel that the install has followed may change everything.
-    overlay.release("2", &[("rewritten.exe", pak(5))]);
-    overlay.update();
-    overlay.assert_installed("2");
-
-    overlay.line("update /studio/sequel game --replace").succeeds();
-    overlay.assert_installed("sequel");
-    overlay.line("update /studio/stable game").fails_with(1);
 }
 
 #[test]
@@ -221,6 +180,7 @@ fn a_stored_list_of_channels_is_still_read() {
     overlay.line("publish 2 /studio/2 --channel /studio/beta").succeeds();
     overlay.line("update /studio/beta game").fails_with(1);
     let stored = include_bytes!("../../fixtures/install-channels-0.2.0");
+    overlay.record_as_0_3_0();
     fs::write(overlay.path("game/.ridgeline/channels"), stored).unwrap();
     overlay.line("update /studio/beta game").succeeds();
     overlay.assert_installed("2");
@@ -272,7 +232,7 @@ fn progress_goes_on_from_where_a_pause_left_it() {
             })
         };
         let (paused, resumed) = (download(12 * MIB as u64), download(0));
-        assert!(resumed.done > 0 && resumed.done < resumed.total, "{resumed:?}");
+        assert!(resumed.done >= paused.done && resumed.done < resumed.total, "{resumed:?}");
         assert!(
             resumed.total.abs_diff(paused.total) < paused.total / 100,
             "{paused:?} {resumed:?}"
@@ -287,4 +247,31 @@ fn an_empty_path_is_not_taken_for_the_current_folder() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let error = runtime.block_on(install.preload(&CHANNEL.parse().unwrap())).unwrap_err();
     assert_eq!(error.status(), ridgeline_client::Status::BadArgument, "{error}");
+}
+
+#[test]
+fn an_update_follows_a_rollback_that_retires_its_release() {
+    let overlay = small();
+    overlay.release("1", &[("game", file("1"))]);
+    overlay.release("2", &[("game", file("2")), ("pack", Thing::File(noise(1, 8 * MIB)))]);
+    let (begun, has_begun) = std::sync::mpsc::channel();
+    let limit = RateLimit::default();
+    limit.set(100_000);
+    let client = Client::new(Config::of(overlay.config()).unwrap()).unwrap();
+    let install =
+        Install::new(client, overlay.path("game")).with_changing_rate_limit(limit.clone());
+    let install = install.with_progress(move |now| {
+        if now.step == Step::Downloading {
+            let _ = begun.send(());
+        }
+    });
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let update = runtime.spawn(async move { install.update(&CHANNEL.parse().unwrap()).await });
+    has_begun.recv().unwrap();
+    overlay.line("channel set /studio/stable /studio/1").succeeds();
+    overlay.line("retire /studio/2").succeeds();
+    eventually("edges have heard", || overlay.get("/studio/2/pack", &["--range", "0-0"]) == Err(3));
+    limit.set(0);
+    assert_eq!(runtime.block_on(update).unwrap().unwrap().release.as_str(), "/studio/1");
+    overlay.assert_installed("1");
 }

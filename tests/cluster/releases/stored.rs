@@ -1,17 +1,15 @@
 //! Releases that earlier versions published must install, and their installs must update.
 //! `fixtures/make-release.sh` and `fixtures/make-install.sh` say what each archive holds.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use ridgeline_durable::state_file;
 use ridgeline_proof::{Kind, Name};
 use ridgeline_publisher::{Item, Publisher};
 use serde_json::json;
 
 use super::player::kept;
+use super::replaced::restored;
 use super::{downloaded, listing, small};
 use crate::common::{Overlay, run, text};
 
@@ -30,36 +28,29 @@ fn unpacked(folder: &str) -> impl Iterator<Item = (PathBuf, Overlay)> {
 #[test]
 fn every_stored_install_knows_its_release_and_whose_its_files_are() {
     for (archive, overlay) in unpacked("installs") {
-        let has_details = !archive.ends_with("0.3.0.tar.gz");
-        if has_details {
-            let (changed, adopted, written) = details(&overlay);
-            assert!(changed.keys().eq(["data/dropped", "data/numbers", "game", "mod"]));
-            assert!(adopted.iter().eq(["mod"]));
-            assert!(written.iter().eq(["data/dropped", "data/numbers", "game"]));
-        }
+        // Versions up to 0.3.0 did not record who had put each file there.
+        let unrecorded = ["0.1.0.tar.gz", "0.2.0.tar.gz", "0.3.0.tar.gz"];
+        let knows_owners = !unrecorded.iter().any(|name| archive.ends_with(name));
         overlay.line("publish 1 /studio/1").succeeds();
         overlay.line("publish 2 /studio/2 --channel /studio/stable").succeeds();
         assert_eq!(overlay.line("verify game --dry-run").succeeds()["release"], "/studio/2");
         assert_eq!(overlay.update()["changed"], json!([]));
 
-        // What this build writes has the stored form too.
-        let (changed, ..) = details(&overlay);
-        let found = overlay.path("game/game").metadata().unwrap();
-        let nanos = i128::from(found.ctime()) * 1_000_000_000 + i128::from(found.ctime_nsec());
-        assert!(changed.get("game").is_none_or(|changed| *changed == nanos), "{changed:?}");
+        assert!(!overlay.path("game/.ridgeline/install").exists());
 
         overlay.line("channel set /studio/stable /studio/1").succeeds();
         let report = overlay.update();
         overlay.assert_installed("1");
         assert_eq!(report["removed"], json!(["mod", "data/dropped"]));
         let kept = kept(&overlay, &report);
-        assert_eq!(kept, ["my mod", "shipped\n"][..if has_details { 1 } else { 2 }]);
+        if knows_owners {
+            assert_eq!(kept, ["my mod"]);
+            assert_eq!(report["restorable"], json!([]));
+        } else {
+            assert_eq!(kept, ["my mod", "shipped\n"]);
+            assert_eq!(restored(&overlay, "game"), b"2\n");
+        }
     }
-}
-
-/// Each file's time of change in nanoseconds, the adopted paths, and the written ones.
-fn details(overlay: &Overlay) -> (BTreeMap<String, i128>, BTreeSet<String>, BTreeSet<String>) {
-    state_file::read(&overlay.path("game/.ridgeline/install.details"), 1).unwrap().unwrap()
 }
 
 #[test]

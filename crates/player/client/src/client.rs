@@ -71,13 +71,18 @@ impl Shared {
     }
 }
 
+/// A launcher that learns its edges may be told of a region that was added after it was shipped.
+fn check_region(config: &Config, region: &Label) -> Result<(), Error> {
+    if config.learns() { Ok(()) } else { config.check_region(region) }
+}
+
 impl Client {
     /// Makes a client. It connects when it is first used.
     pub fn new(mut config: Config) -> Result<Self, Error> {
         if config.edges.is_empty() && config.spares() == (&[], &[]) {
             return Err(Error::NoEdges);
         }
-        config.region.iter().try_for_each(|region| config.check_region(region))?;
+        config.region.iter().try_for_each(|region| check_region(&config, region))?;
         // No edge would read it, and a bad ticket counts as none.
         if config.ticket.len() > CREDENTIAL_BYTES_MAX {
             tracing::warn!("{}; going on without it", Error::TicketTooLong(config.ticket.len()));
@@ -208,7 +213,7 @@ impl Client {
 
     /// Changes [`Config::region`] for what is asked from now on.
     pub fn set_region(&self, region: &Label) -> Result<(), Error> {
-        self.0.config.check_region(region)?;
+        check_region(&self.0.config, region)?;
         self.0.edges.hint(region);
         Ok(())
     }
@@ -234,6 +239,12 @@ impl Client {
         let sent: u64 = by_edge.iter().map(|(_, bytes)| bytes).sum();
         let fetched_twice = sent.saturating_sub(self.0.payload_verified.load(Ordering::Relaxed));
         Usage { by_edge, fetched_twice, connections }
+    }
+
+    /// The same as [`Client::bytes_received`], and the segments that came twice, were false, or were
+    /// not needed after all.
+    pub fn bytes_downloaded(&self) -> u64 {
+        self.bytes_received() + self.usage().fetched_twice
     }
 
     /// The verified bytes received so far: segments, the proofs of their runs, and bindings.

@@ -15,7 +15,9 @@ use crate::Error;
 use crate::choice::{Claim, Want};
 use crate::client::Shared;
 use crate::error::Fault;
-use crate::limits::{PAUSE_FIRST, PAUSE_MAX, REVIEW_EVERY, STALE_ANSWERS_MAX, TIMEOUTS_IN_A_CROWD};
+use crate::limits::{
+    PAUSE_FIRST, PAUSE_MAX, RECOVERED_AFTER, REVIEW_EVERY, STALE_ANSWERS_MAX, TIMEOUTS_IN_A_CROWD,
+};
 use crate::link::{Asked, EdgeLink};
 
 #[derive(Debug)]
@@ -36,7 +38,8 @@ pub(crate) struct Effort<'a> {
     pub awaits_content: bool,
     stale_answers: u32,
     pause: Pause,
-    first_setback: Option<Time>,
+    /// When its present series of setbacks began, and when the latest was.
+    setbacks: Option<(Time, Time)>,
     /// It has been told "busy".
     is_crowded: bool,
     /// An ask that was sent before it was needed, to save a round trip.
@@ -78,7 +81,7 @@ impl<'a> Effort<'a> {
             awaits_content: false,
             stale_answers: 0,
             pause: Pause::default(),
-            first_setback: None,
+            setbacks: None,
             is_crowded: false,
             early: None,
         }
@@ -174,7 +177,7 @@ impl<'a> Effort<'a> {
 
     /// Takes note of a fault, and waits as long as is polite before the next try.
     pub async fn setback(&mut self, link: &Arc<EdgeLink>, fault: Fault) -> Result<(), Error> {
-        let troubled_since = *self.first_setback.get_or_insert_with(Time::now);
+        let troubled_since = self.note_setback(Time::now(), fault);
         if fault == Fault::Refused(Refusal::Stale) && self.stale_answers < STALE_ANSWERS_MAX {
             self.stale_answers += 1;
             self.shared.edges.note(link, fault);
@@ -190,6 +193,19 @@ impl<'a> Effort<'a> {
             return Err(self.timed_out());
         }
         self.time_left(now).map(drop)
+    }
+
+    /// Gives the start of the series that this setback belongs to. A lost link begins a new one if
+    /// it had been delivering to the asks ahead of this one, since it says nothing of this ask.
+    fn note_setback(&mut self, now: Time, fault: Fault) -> Time {
+        let is_link_lost = matches!(fault, Fault::Closed | Fault::Broken(_) | Fault::Left);
+        let has_delivered = |latest: Time| self.shared.progressed() >= latest + RECOVERED_AFTER;
+        let first = match self.setbacks {
+            Some((first, latest)) if !(is_link_lost && has_delivered(latest)) => first,
+            _ => now,
+        };
+        self.setbacks = Some((first, now));
+        first
     }
 
     fn timed_out(&self) -> Error {

@@ -145,6 +145,10 @@ pub const PAUSE_FIRST: Duration = Duration::from_millis(2);
 /// See [`PAUSE_FIRST`].
 pub const PAUSE_MAX: Duration = Duration::from_millis(250);
 
+/// If verified bytes still come this long after a setback, the line had recovered from it. An ask that
+/// breaks every link fails again sooner, and so still times out.
+pub const RECOVERED_AFTER: Duration = PAUSE_MAX.saturating_mul(4);
+
 /// "Stale" answers in a row before a call tries another edge.
 pub const STALE_ANSWERS_MAX: u32 = 10;
 
@@ -272,7 +276,13 @@ pub const PASSWORD_TRIAL_MAX: Duration = Duration::from_secs(1);
 /// Runs that one link has under way as ordinary requests, each on a connection. Others wait.
 pub const PLAIN_RUNS_MAX: usize = 3;
 
-/// The same for records.
+/// The segments that its first requests for runs ask for. Three cross 1 Mbit/s in [`PLAIN_HELD_MAX`].
+pub const PLAIN_SEGMENTS_FIRST: u32 = 4;
+
+/// How much longer than a greeting a response may be held on its way. Past that, less is asked for.
+pub const PLAIN_HELD_MAX: Duration = Duration::from_secs(2);
+
+/// As [`PLAIN_RUNS_MAX`], for records.
 pub const PLAIN_RECORDS_MAX: usize = 3;
 
 /// How long such requests may all be quiet before the edge is asked for a greeting.

@@ -48,7 +48,9 @@ enum {
  * The work goes on while it runs, and a cancel that comes too late leaves the call's own result.
  * Every call takes NULL in its place.
  *
- * To pause, cancel and later make the same call. Downloading goes on from about where it was:
+ * Within a step, done never falls, and reaches total only when the step has ended.
+ *
+ * To pause, cancel and later make the same call. Downloading is shown from where it was, though
  * it repeats what comes in a few seconds at the line's recent best, or a block of up to 16 MiB. */
 typedef int32_t (*ridgeline_progress)(void *user, ridgeline_step step, uint64_t done,
                                       uint64_t total);
@@ -147,6 +149,12 @@ ridgeline_status ridgeline_preload(const ridgeline_client *client, const char *c
 /* Reads every file of an installed release, and fetches what is damaged or missing. */
 ridgeline_status ridgeline_repair(const ridgeline_client *client, const char *folder,
                                   ridgeline_progress progress, void *user);
+
+/* Makes again the file at path, relative to the install, if an update replaced it while it may have
+ * been the player's. It goes under .ridgeline/displaced in the folder. With path NULL, that is done
+ * for every such file, which can take as much room as the game. It needs no network. */
+ridgeline_status ridgeline_restore(const ridgeline_client *client, const char *folder,
+                                   const char *path);
 
 #ifdef __cplusplus
 }

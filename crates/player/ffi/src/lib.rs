@@ -374,6 +374,21 @@ unsafe fn by_path(release: *const c_char, file: *const c_char) -> Result<Target,
     Ok(Target::Address(unsafe { Address::new(parse_name(release)?, text(file)?) }))
 }
 
+/// Makes replaced files again.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ridgeline_restore(
+    client: Option<&Session>,
+    folder: *const c_char,
+    path: *const c_char,
+) -> Status {
+    guard(|| {
+        // SAFETY: the caller passes strings.
+        let (folder, path) =
+            unsafe { (text(folder)?, if path.is_null() { None } else { Some(text(path)?) }) };
+        client.ok_or_else(null)?.restore(Path::new(folder), path)
+    })
+}
+
 /// The two pointers are as for [`text`].
 unsafe fn follow(
     client: Option<&Session>,

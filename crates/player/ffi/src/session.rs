@@ -1,5 +1,6 @@
 //! Blocking calls over the asynchronous library, with progress and cancelling by one callback.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
@@ -11,7 +12,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use ridgeline_client::{Client, Config, Kind, Name};
-use ridgeline_install::{Address, Finder, Found, Install, Progress, RateLimit, SecretFile, Step};
+use ridgeline_install::{
+    Address, Finder, Found, Install, Progress, RateLimit, SecretFile, Step, replaced_files, restore,
+};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Notify;
 
@@ -194,7 +197,7 @@ impl Session {
         folder: &Path,
         listener: impl Listener,
     ) -> Result<u64, Failure> {
-        self.run(listener, async |gauge| {
+        self.run_from(Step::Scanning, listener, async |gauge| {
             let install = self.install(folder, gauge);
             let outcome = match action {
                 Action::Update => install.update(channel).await,
@@ -206,9 +209,20 @@ impl Session {
     }
 
     pub(crate) fn repair(&self, folder: &Path, listener: impl Listener) -> Result<(), Failure> {
-        self.run(listener, async |gauge| {
+        self.run_from(Step::Scanning, listener, async |gauge| {
             Ok(self.install(folder, gauge).repair().await.map(drop)?)
         })
+    }
+
+    pub(crate) fn restore(&self, folder: &Path, path: Option<&str>) -> Result<(), Failure> {
+        let paths: BTreeSet<String> = match path {
+            Some(path) => [path.to_owned()].into(),
+            None => replaced_files(folder)?.into_iter().map(|file| file.path).collect(),
+        };
+        for path in paths {
+            self.runtime.block_on(restore(folder, &path))?;
+        }
+        Ok(())
     }
 
     fn install(&self, folder: &Path, gauge: Gauge) -> Install {
@@ -232,15 +246,24 @@ impl Session {
         Ok(finder.find(&address).await?)
     }
 
-    /// The work has a thread of its own. Calls share bulletins and proofs, so one that stood still
-    /// while its listener ran would hold up the others, and would run out of time itself.
+    /// [`Session::run_from`] for work that only downloads.
     fn run<T: Send>(
         &self,
         listener: impl Listener,
         work: impl AsyncFnOnce(Gauge) -> Result<T, Failure> + Send,
     ) -> Result<T, Failure> {
-        let progress =
-            Arc::new(Mutex::new(Progress { step: Step::Downloading, done: 0, total: 0 }));
+        self.run_from(Step::Downloading, listener, work)
+    }
+
+    /// The work has a thread of its own. Calls share bulletins and proofs, so one that stood still
+    /// while its listener ran would hold up the others, and would run out of time itself.
+    fn run_from<T: Send>(
+        &self,
+        step: Step,
+        listener: impl Listener,
+        work: impl AsyncFnOnce(Gauge) -> Result<T, Failure> + Send,
+    ) -> Result<T, Failure> {
+        let progress = Arc::new(Mutex::new(Progress { step, done: 0, total: 0 }));
         let (gauge, cancel) = (Gauge { progress, is_committing: Arc::default() }, Notify::new());
         let is_committing = || gauge.is_committing.load(Ordering::Relaxed);
         let cancelled = || Failure::new(Status::Cancelled, "cancelled");

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use futures_util::future::join;
+use futures_util::future::{join, try_join};
 use ridgeline_client::{Client, File, Status};
 use ridgeline_proof::{KeyId, Kind, Name};
 use ridgeline_release::{Header, Manifest, ManifestError, Secret};
@@ -12,6 +12,8 @@ use crate::changes::Changes;
 use crate::commit::{self, Committed, Prepared};
 use crate::error::Error;
 use crate::fetch::{Fetcher, optional};
+use crate::found::{Disk, Found};
+use crate::game::{Game, Kinship};
 use crate::kept::Kept;
 use crate::lenders::Lenders;
 use crate::limits::{PRELOAD_KEPT_ONE_IN, PRELOAD_SPENT_ONE_IN, PRELOADS_MAX};
@@ -23,12 +25,12 @@ use crate::progress::{Progress, Watcher};
 use crate::rate::RateLimit;
 use crate::record::{Record, Shipped};
 use crate::release::Release;
+use crate::replaced::Store;
 use crate::site::Site;
 use crate::stage::{self, Gaps, Sound};
-use crate::survey::Survey;
 use crate::threads::{Ask, blocking};
 use crate::work::Work;
-use crate::{preflight, request, running, same_game, supply};
+use crate::{layers, preflight, request, running, supply};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Mode {
@@ -83,8 +85,9 @@ struct Findings {
     changes: Changes,
     /// What the disk could not lend. An inspection does not ask.
     gaps: Option<Gaps>,
-    was_install: bool,
-    other_game: bool,
+    /// What the install is once they are made.
+    game: Game,
+    is_passing: bool,
 }
 
 /// The bytes of a call's manifests.
@@ -137,11 +140,17 @@ impl Call {
     ) -> Result<Outcome, Error> {
         let State { kept, preload, lenders } = self.read_state(&file).await?;
         fetcher.preload = Some(preload.clone());
-        let remote = Release::fetch(fetcher.clone(), file, self.secret(), &kept).await?;
+        let direct = fetcher.direct();
+        let installed = kept.installed.as_ref().map(|base| &base.name);
+        let (remote, kinship) = try_join(
+            Release::fetch(fetcher.clone(), file, self.secret(), &kept),
+            kept.game.kinship(&direct, installed, &self.release, self.channel.as_ref()),
+        )
+        .await?;
         // The folder is not touched until the secret is known to be right.
         let site = self.open_site(&watcher).await?;
         let (work, mut findings) =
-            match self.look(site.clone(), Some(&remote), &kept, watcher.clone()).await {
+            match self.look(site.clone(), Some(&remote), &kept, kinship, watcher.clone()).await {
                 // It is better to download again than to refuse a game that fits.
                 Err(Error::NoSpace { needed, free })
                     if site.own_disk_is_full()
@@ -214,8 +223,9 @@ impl Call {
             let bytes_to_download = fetcher.spent();
             return Ok(Outcome { bytes_to_download, ..Outcome::empty(self.release.clone()) });
         };
+        // A preload deletes no game, so only the update asks whose version it is.
         let (work, findings) =
-            self.look(site.clone(), Some(&remote), &kept, watcher.clone()).await?;
+            self.look(site.clone(), Some(&remote), &kept, Kinship::SAME, watcher.clone()).await?;
         let gaps = findings.gaps.expect("only an inspection has none");
         if gaps.first.is_none() && remote.encoded() == kept.installed_manifest() {
             preloading.remove_earlier().await?;
@@ -248,7 +258,7 @@ impl Call {
         let site = self.open_site(&watcher).await?;
         self.check_signer(&site).await?;
         let kept = Arc::new(blocking(&site, |site| Site::read_kept(&site.root)).await?);
-        let (work, mut findings) = self.look(site, None, &kept, watcher).await?;
+        let (work, mut findings) = self.look(site, None, &kept, Kinship::SAME, watcher).await?;
         let outcome = work.outcome(&findings.changes);
         let Some(gaps) = findings.gaps.take() else { return Ok(outcome) };
         let staged = findings.changes.staged(&work.manifest);
@@ -267,8 +277,7 @@ impl Call {
 
     /// A thief's release is retired too, once the studio has undone the theft.
     async fn check_signer(&self, site: &Arc<Site>) -> Result<(), Error> {
-        let release = self.release.clone();
-        for key in blocking(site, move |site| site.signers(&release)).await? {
+        for key in blocking(site, |site| Record::read(&site.root)).await?.signers {
             if self.options.client.is_revoked(key).await? {
                 return Err(ridgeline_client::Error::Revoked(self.release.clone()).into());
             }
@@ -338,6 +347,7 @@ impl Call {
         site: Arc<Site>,
         remote: Option<&Release>,
         kept: &Arc<Kept>,
+        kinship: Kinship,
         watcher: Watcher,
     ) -> Result<(Arc<Work>, Findings), Error> {
         let (call, fetched, kept) = (self.clone(), remote.cloned(), kept.clone());
@@ -346,7 +356,7 @@ impl Call {
         let (release, launcher) = (self.release.clone(), self.options.launcher.clone());
         let work = Arc::new(Work { site, release, manifest, watcher, launcher });
         let call = self.clone();
-        let examine = move |work: &Work| call.examine(work, old.as_ref(), &encoded);
+        let examine = move |work: &Work| call.examine(work, old.as_ref(), &encoded, kinship);
         let findings = blocking(&work, examine).await?;
         Ok((work, findings))
     }
@@ -374,13 +384,13 @@ impl Call {
     /// checksum, so the manifest is believed if the two list the same files.
     fn installed_manifest(&self, site: &Site, kept: &Kept) -> Result<Manifest, Error> {
         let record = Record::read(&site.root)?;
-        let recorded = record.placed.iter().filter_map(|(path, shipped)| match shipped {
+        let recorded = record.rows.iter().filter_map(|(path, row)| match row.shipped()? {
             Shipped::File(digest, _) => Some((path.as_str(), *digest)),
             _ => None,
         });
         let manifest = Manifest::decode(kept.installed_manifest()).ok().filter(|manifest| {
             let listed: Vec<_> = manifest.files().map(|(path, it)| (path, it.digest)).collect();
-            !record.is_unfinished() && listed == recorded.collect::<Vec<_>>()
+            !record.is_unfinished && listed == recorded.collect::<Vec<_>>()
         });
         Ok(manifest.ok_or_else(|| ridgeline_client::Error::NotFound(self.release.clone()))?)
     }
@@ -391,41 +401,69 @@ impl Call {
         work: &Work,
         old: Option<&Manifest>,
         encoded: &Encoded,
+        kinship: Kinship,
     ) -> Result<Findings, Error> {
-        let Work { site, manifest, release, watcher, .. } = work;
+        let Work { site, manifest, watcher, .. } = work;
         let store = || site.store_manifests(encoded.wanted(), old.and(encoded.previous()));
         // Before the survey, so that a pause during it loses no download.
         let stored = self.mode.commits().then(store);
-        let (record, manifests) = (Record::read(&site.root)?, [manifest, old.unwrap_or(manifest)]);
-        let survey = Survey::take(site, &record, manifests, !self.mode.verifies(), watcher)?;
-        let followed = site.channels()?.iter().any(|known| Some(known) == self.channel.as_ref());
-        let other_game = record.release.as_ref().filter(|installed| {
-            // The registry keeps a channel from moving to a single file, but not to a secret one.
-            let [is_single, was_single] = manifests.map(|it| it.layout().single_file);
-            (is_single && !was_single)
-                || !(followed || same_game::resembles([release, installed], manifests, &survey))
-        });
-        if let Some(installed) = other_game.filter(|_| !self.options.replacing).cloned() {
-            let (folder, release) = (site.root.clone(), release.clone());
-            return Err(Error::OtherGame { folder, installed, release });
+        let record = Record::read(&site.root)?;
+        let manifests = [manifest, old.unwrap_or(manifest)];
+        let disk = Disk::survey(site, &record, manifests, !self.mode.verifies(), watcher)?;
+        let game = self.game_after(&record, &disk, manifests, kinship)?;
+        let changes = Changes::plan(&record.rows, &disk, manifest);
+
+        let mut replaced = Store::read(&site.root)?;
+        let is_abandoned = record.is_unfinished && record.release.as_ref() != Some(&self.release);
+        if is_abandoned && self.mode.commits() {
+            site.tidy();
+            replaced.rescue_staged(site, &disk)?;
         }
-        let changes = survey.changes(site, manifest);
-        let check = |()| preflight::check(work, &survey, &changes);
+        let check = |()| preflight::check(work, &disk, &changes);
         match stored.map_or(Ok(()), |stored| stored.and_then(check)) {
             // What earlier calls have left may be all that is in the way.
             Err(error) if error.status() == Status::DiskFull => {
                 site.tidy();
-                stage::make_room(work, &survey).and_then(|()| store()).and_then(check)?
+                stage::make_room(work, &disk).and_then(|()| store()).and_then(check)?
             }
             checked => checked?,
         }
-        let copy = || stage::copy(work, &survey, self.mode.commits());
-        let gaps = (self.mode != Mode::Inspect).then(copy).transpose()?;
-        // A launcher of 0.3.0 that has updated it since leaves the mark, but notes its channel.
-        let was_install =
-            record.release.is_some() && !(site.is_passing() && site.channels()?.is_empty());
-        let other_game = other_game.is_some();
-        Ok(Findings { changes, gaps, was_install, other_game })
+        let mut gaps = None;
+        if self.mode != Mode::Inspect {
+            let batch = replaced.plan(&changes, &disk, manifest);
+            let mut copied = stage::copy(work, &disk, batch.bytes(), self.mode.commits())?;
+            if self.mode.commits() && batch.bytes() > 0 {
+                replaced.save(batch, &disk.places(&site.root))?;
+            }
+            copied.room += layers::bytes_copied(work, &changes, &disk);
+            gaps = Some(copied);
+        }
+        let was_install = record.release.is_some() && !record.is_passing;
+        let is_passing = self.mode == Mode::Download && !was_install;
+        Ok(Findings { changes, gaps, game, is_passing })
+    }
+
+    /// Which game the install is with the new release. Fails if that would delete another unasked.
+    fn game_after(
+        &self,
+        record: &Record,
+        disk: &Disk,
+        [new, old]: [&Manifest; 2],
+        kinship: Kinship,
+    ) -> Result<Game, Error> {
+        // A channel of an earlier overlay may have moved to a secret single file.
+        let becomes_a_file = new.layout().single_file && !old.layout().single_file;
+        if kinship.is_same_game && !becomes_a_file {
+            return Ok(record.game.clone().after(kinship.id, self.channel.as_ref()));
+        }
+        let is_file = |path| matches!(disk.found.get(path), Some(Found::File { .. }));
+        match record.release.clone() {
+            Some(installed) if !self.options.replacing && record.rows.keys().any(is_file) => {
+                let folder = self.options.folder.clone();
+                Err(Error::OtherGame { folder, installed, release: self.release.clone() })
+            }
+            _ => Ok(Game::default().after(kinship.id, self.channel.as_ref())),
+        }
     }
 
     /// Installs the staged files, and then deletes the `spent` preloads.
@@ -438,24 +476,14 @@ impl Call {
         signer: Option<KeyId>,
         spent: impl Iterator<Item = &'a Log>,
     ) -> Result<Committed, Error> {
-        let Findings { changes, was_install, other_game, .. } = findings;
+        let Findings { changes, game, is_passing, .. } = findings;
         // The game may have been started during the download.
         running::check(work, &changes)?;
-        signer.map(|key| work.site.set_signer(&self.release, key)).transpose()?;
-        let is_passing = self.mode == Mode::Download && !was_install;
-        work.site.set_passing(is_passing)?;
-        let followed = work.site.channels()?;
-        work.site.follow(self.channel.as_ref(), other_game || !was_install)?;
-        let mut committed =
-            commit::apply(work, changes, prepared, confirm).inspect_err(|error| {
-                // The old game is still there, so the channel has not earned the right to replace it.
-                if !matches!(error, Error::Unfinished(_)) {
-                    let _ = work.site.set_channels(&followed);
-                }
-            })?;
-        if signer.is_some() {
-            committed.warnings.extend(work.site.forget_previous_signer().err());
-        }
+        let before = Record::read(&work.site.root)?;
+        let signers = signer.map_or_else(|| before.signers.clone(), |key| vec![key]);
+        let release = Some(self.release.clone());
+        let next = Record { release, signers, game, is_passing, ..Record::default() };
+        let mut committed = commit::apply(work, changes, [before, next], prepared, confirm)?;
         committed.warnings.extend(spent.filter_map(|log| log.remove().err()));
         if is_passing {
             committed.warnings.extend(work.site.leave().err());

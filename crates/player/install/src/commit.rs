@@ -5,7 +5,7 @@
 //! replay after a crash: the record says which paths may be ours, and the next survey finds out how far
 //! the commit came.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -13,9 +13,10 @@ use std::path::{Path, PathBuf};
 use ridgeline_durable::{folder_of, if_present};
 use ridgeline_release::{Entry, Manifest, Node, portable};
 
-use crate::changes::{Changes, is_program, parent};
+use crate::changes::{Action, Changes, Fate, parent};
 use crate::error::{Error, at};
-use crate::record::{Record, Shipped, Stamp};
+use crate::ownership;
+use crate::record::{Owner, Placed, Record, Row, Shipped, Stamp};
 use crate::site::Site;
 use crate::spelling::{self, ShortNames};
 use crate::stage::Sound;
@@ -42,24 +43,19 @@ pub(crate) fn prepare(work: &Work, staged: &[usize], _: Sound) -> Result<Prepare
     sync(&work.site, staged.collect()).map(Prepared)
 }
 
-/// `confirm` is asked once every file is in place, and its error takes them back.
-/// An error other than [`Error::Unfinished`] leaves the old release, and the record of it.
+/// Takes the install from the record `before` to `next`, whose rows come from `changes`. `confirm` is
+/// asked once every file is in place, and its error takes them back. An error other than
+/// [`Error::Unfinished`] leaves the old release, and the record of it.
 pub(crate) fn apply(
     work: &Work,
-    changes: Changes,
+    mut changes: Changes,
+    [before, next]: [Record; 2],
     _: Prepared,
     confirm: Ask,
 ) -> Result<Committed, Error> {
-    let Work { site, manifest, release, .. } = work;
-    let before = Record::read(&site.root)?;
-    let record = Record {
-        release: Some(release.clone()),
-        placed: changes.ours.clone(),
-        incoming: incoming(&changes, manifest),
-        adopted: changes.adopted.clone(),
-        written: changes.written.clone(),
-        lacks_details: false,
-    };
+    let site = &work.site;
+    let rows = std::mem::take(&mut changes.rows);
+    let record = Record { rows, is_unfinished: !changes.actions.is_empty(), ..next };
     let begun = record.write(&site.root);
 
     let (undo, displaced, short_names) = Default::default();
@@ -75,25 +71,10 @@ pub(crate) fn apply(
         });
     }
     let Commit { mut record, displaced, .. } = commit;
-    record.incoming.clear();
+    record.is_unfinished = false;
     let warnings = Vec::from_iter(record.write(&site.root).err());
     site.tidy();
     Ok(Committed { displaced, warnings })
-}
-
-/// Every path that is to change, so that a kill at any of them is seen.
-fn incoming(changes: &Changes, manifest: &Manifest) -> BTreeMap<String, Shipped> {
-    let entry = |&at: &usize| &manifest.entries()[at];
-    let to_place = changes.place.iter().map(entry).map(Shipped::unstamped);
-    let to_set = changes.set_mode.iter().map(|at| (entry(at).path.clone(), Shipped::NOTHING));
-    let to_remove = changes.remove.iter().map(|path| match changes.ours[path] {
-        // Version 0.3.0 would delete any link that is listed as one, whatever its target.
-        ours if ours == Shipped::Link || changes.precious.contains(path) => {
-            (path.clone(), Shipped::NOTHING)
-        }
-        ours => (path.clone(), ours),
-    });
-    to_place.chain(to_set).chain(to_remove).collect()
 }
 
 struct Commit<'a> {
@@ -107,31 +88,22 @@ struct Commit<'a> {
 impl Commit<'_> {
     fn carry_out(&mut self, changes: &Changes, confirm: Ask) -> Result<(), Error> {
         let Work { site, manifest, .. } = self.work;
-        for path in &changes.remove {
-            let cleared = self.clear(path, changes, None);
-            cleared.map_err(at(&site.root.join(path)))?;
+        for action in &changes.actions {
+            let path = action.path(manifest);
+            let done = match action {
+                Action::Remove { old, .. } => {
+                    self.record.rows.remove(path);
+                    self.clear(path, old, None)
+                }
+                Action::Place { entry, old } => {
+                    let entry = &manifest.entries()[*entry];
+                    self.clear(path, old, Some(&entry.node)).and_then(|()| self.put(entry))
+                }
+                Action::SetMode { entry } => self.set_mode(&manifest.entries()[*entry]),
+            };
+            done.map_err(at(&site.root.join(path)))?;
         }
-        for entry in changes.place.iter().map(|&at| &manifest.entries()[at]) {
-            self.clear(&entry.path, changes, Some(&entry.node))
-                .and_then(|()| self.put(entry))
-                .map_err(at(&site.root.join(&entry.path)))?;
-        }
-        for Entry { path, node } in changes.set_mode.iter().map(|&at| &manifest.entries()[at]) {
-            let (full, run) = (site.root.join(path), is_program(node));
-            let found = check_way(site, path).and_then(|()| full.symlink_metadata());
-            let found = found.and_then(|found| match found.is_file() {
-                true => Ok(found),
-                false => Err(io::Error::other("it is no longer a file; update again")),
-            });
-            let before = Stamp::of(&full, &found.map_err(at(&full))?);
-            self.undo.set_executable(&full, run).map_err(at(&full))?;
-            if let Some(Shipped::File(_, Some(stamp))) = self.record.placed.get_mut(path)
-                && *stamp == before
-            {
-                *stamp = stamp.renewed(&full);
-            }
-        }
-        if !changes.is_empty() {
+        if !changes.actions.is_empty() {
             self.check_all_are_there()?;
         }
 
@@ -157,20 +129,20 @@ impl Commit<'_> {
     }
 
     /// Frees `path` for `next`. With no `next`, a folder that holds the player's files stays.
-    fn clear(&mut self, path: &str, changes: &Changes, next: Option<&Node>) -> io::Result<()> {
+    fn clear(&mut self, path: &str, fate: &Fate, next: Option<&Node>) -> io::Result<()> {
         let site = &self.work.site;
         check_way(site, path)?;
         let (full, volume) = (site.root.join(path), site.volume(path));
-        let shipped = self.record.placed.remove(path);
-        self.record.adopted.remove(path);
-        self.record.written.remove(path);
         let Some(found) = if_present(full.symlink_metadata())? else { return Ok(()) };
         if next.is_some() {
             self.short_names.check(&full)?;
         }
         // The game may have saved since the survey, while the update was downloading.
-        let (precious, target) = (changes.precious.contains(path), changes.targets.get(path));
-        let shipped = shipped.filter(|it| !precious && is_still(it, target, &full, &found));
+        let shipped = match fate {
+            Fate::Displace => None,
+            Fate::Delete(shipped) | Fate::KeepDifference(shipped) => Some(shipped),
+        };
+        let shipped = shipped.filter(|shipped| is_still(shipped, &full, &found));
         match (shipped, next) {
             (_, Some(Node::Folder)) if found.is_dir() => return Ok(()),
             (Some(Shipped::Folder), _) => {
@@ -188,7 +160,7 @@ impl Commit<'_> {
         }
         let home = site.home_for(path)?;
         // With FUSE, a file that has gone under one spelling may still be found under another.
-        if if_present(self.undo.rename(&full, &home))?.is_some() {
+        if if_present(self.undo.move_all(&full, &home))?.is_some() {
             self.displaced.push(home);
         }
         Ok(())
@@ -196,7 +168,9 @@ impl Commit<'_> {
 
     fn put(&mut self, Entry { path, node }: &Entry) -> io::Result<()> {
         let Work { site, manifest, .. } = self.work;
-        let (full, volume, mut stamp) = (site.root.join(path), site.volume(path), None);
+        let full = site.root.join(path);
+        let volume = site.volume(path);
+        let mut stamp = None;
         match node {
             Node::Folder if full.is_dir() => {}
             Node::Folder => self.undo.make_folder(&full)?,
@@ -210,13 +184,32 @@ impl Commit<'_> {
                 if volume.holds_modes() {
                     set_executable(&staged, *executable)?;
                 }
-                let before = Stamp::of(&staged, &staged.symlink_metadata()?);
+                stamp = Some(Stamp::of(&staged, &staged.symlink_metadata()?));
                 self.undo.rename(&staged, &full)?;
-                stamp = Some(before.renewed(&full));
-                self.record.written.insert(path.clone());
             }
         }
-        self.record.placed.insert(path.clone(), Shipped::of(node, stamp));
+        ownership::inherit(&full);
+        let shipped = Shipped::of(node, stamp.map(|stamp| stamp.renewed(&full)));
+        let row = self.record.rows.get_mut(path).expect("each action's path has a row");
+        row.placed = Some(Placed { owner: Owner::Install, shipped });
+        row.incoming = None;
+        Ok(())
+    }
+
+    fn set_mode(&mut self, Entry { path, node }: &Entry) -> io::Result<()> {
+        let full = self.work.site.root.join(path);
+        check_way(&self.work.site, path)?;
+        let found = full.symlink_metadata()?;
+        if !found.is_file() {
+            return Err(io::Error::other("it is no longer a file; update again"));
+        }
+        let before = Stamp::of(&full, &found);
+        self.undo.set_executable(&full, matches!(node, Node::File { executable: true, .. }))?;
+        if let Some(stamp) = self.record.rows.get_mut(path).and_then(Row::stamp_mut)
+            && *stamp == before
+        {
+            *stamp = stamp.renewed(&full);
+        }
         Ok(())
     }
 }
@@ -230,8 +223,8 @@ fn check_way(site: &Site, path: &str) -> io::Result<()> {
     }
 }
 
-/// Whether what was `found` at `path` is what the survey saw. A link had this `target`.
-fn is_still(shipped: &Shipped, target: Option<&String>, path: &Path, found: &Metadata) -> bool {
+/// Whether what was `found` at `path` is what the survey saw.
+fn is_still(shipped: &Shipped, path: &Path, found: &Metadata) -> bool {
     match shipped {
         Shipped::File(_, None) => false,
         // A backup or a hard link changes a stamp too.
@@ -241,9 +234,9 @@ fn is_still(shipped: &Shipped, target: Option<&String>, path: &Path, found: &Met
                 && found.len() == stamp.length
                 && (stamp.vouches_for(&Stamp::of(path, found)) || has_digest())
         }
-        Shipped::Link => path
-            .read_link()
-            .is_ok_and(|now| target.is_some_and(|it| portable(&now).as_ref() == Some(it))),
+        Shipped::Link(target) => {
+            path.read_link().is_ok_and(|now| portable(&now).as_ref() == Some(target))
+        }
         Shipped::Folder => true,
     }
 }

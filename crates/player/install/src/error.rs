@@ -40,9 +40,10 @@ pub enum Error {
     /// Another process is working on the folder.
     #[error("another update is running in {0}")]
     Busy(PathBuf),
-    /// The release would delete most of what is installed. See [`crate::Install::replacing`].
+    /// Nothing says that the release is a version of the installed game, which it would delete.
+    /// See [`crate::Install::replacing`].
     #[error(
-        "{folder} holds {installed}, and {release} looks like another game, which would delete it"
+        "{folder} holds {installed}, and {release} was published as another game, which would delete it"
     )]
     OtherGame {
         /// The install's folder.
@@ -89,6 +90,14 @@ pub enum Error {
     /// an update was killed and this call could not finish it.
     #[error("{0}; the update is half done, so run it again before starting the game")]
     Unfinished(Box<Error>),
+    /// [`crate::restore`] was given a path that [`crate::replaced_files`] does not list.
+    #[error("no earlier version of {0} is kept")]
+    NotKept(String),
+    /// Some of a replaced file's bytes are neither in the install nor kept beside it.
+    #[error(
+        "{0} cannot be restored, since the install is damaged or half updated; repair it first"
+    )]
+    CannotRestore(String),
     /// The changed files do not fit beside the old ones.
     #[error("the update needs {needed} bytes of free space, and the disk has {free}")]
     NoSpace {
@@ -108,12 +117,17 @@ pub enum Error {
 }
 
 impl Error {
+    /// The failure itself, whether or not it has left an update half done.
+    pub(crate) fn cause(&self) -> &Self {
+        if let Self::Unfinished(cause) = self { cause } else { self }
+    }
+
     /// The kind of failure, as an exit code or a C status gives it.
     pub fn status(&self) -> Status {
         match self {
             Self::Download(error) => error.status(),
             Self::NotARelease(_) | Self::NotInstalled(_) | Self::EmptyPath => Status::BadArgument,
-            Self::Retired { .. } | Self::NoSuchPath { .. } => Status::NotFound,
+            Self::Retired { .. } | Self::NoSuchPath { .. } | Self::NotKept(_) => Status::NotFound,
             Self::NoSpace { .. } => Status::DiskFull,
             Self::Disk { cause, .. } => Status::of_disk(cause),
             Self::Unfinished(error) => error.status(),

@@ -1,10 +1,20 @@
-//! The decoders of an install's record, for fuzzing.
+//! The decoders of an install's state files, for fuzzing.
 
 use std::path::Path;
 
 use crate::record::Record;
 
-/// Whether the install at `root` has details that can be read.
+/// Whether the install at `root` has a record that can be read, of either format.
+pub fn read_record(root: &Path) -> bool {
+    Record::read(root).is_ok_and(|record| record.release.is_some())
+}
+
+/// Whether the install at `root` has details of version 0.3.1 that can be read.
 pub fn read_details(root: &Path) -> bool {
-    Record::read(root).is_ok_and(|record| !record.lacks_details)
+    crate::record::has_details(root)
+}
+
+/// Whether the install at `root` has a list of replaced files that can be read.
+pub fn read_replaced(root: &Path) -> bool {
+    crate::replaced::Store::read(root).is_ok_and(|store| !store.is_empty())
 }

@@ -4,6 +4,8 @@ use std::path::PathBuf;
 
 use ridgeline_proof::Name;
 
+use crate::game::Game;
+
 /// A release that a delta can start from, or that the disk says so of.
 #[derive(Debug)]
 pub(crate) struct Base {
@@ -15,6 +17,7 @@ pub(crate) struct Base {
 #[derive(Debug, Default)]
 pub(crate) struct Kept {
     pub installed: Option<Base>,
+    pub game: Game,
     /// The other release that was preloaded last.
     pub preloaded: Option<Base>,
     /// Where the manifests of an unfinished update and of the release before would be. They are

@@ -19,13 +19,12 @@
 //!
 //! A `request` locks the folder and finds out which release is meant.
 //! `call` takes the steps, one module each: fetch the `manifest` and check that it is the `bound`
-//! one, `survey` the folder, look for obstacles (`same_game`, `preflight`), `stage` each changed
-//! file from local chunks, `plan` how to get the rest (from `lenders`, `deltas` or the `release`'s
-//! blocks), `supply` it, then `commit`. Every download goes through `fetch`, which knows the
-//! `preload` and the rate limit. `site` is the install's own folder, and `record` says which paths
-//! are ours.
+//! one, `survey` the folder, decide the `changes`, look for obstacles (`game`, `preflight`), `stage`
+//! each changed file from local chunks, `plan` how to get the rest (from `lenders`, `deltas` or the
+//! `release`'s blocks), `supply` it, then `commit`. Every download goes through `fetch`, which knows
+//! the `preload` and the rate limit. `site` is the install's own folder, the `record` says whose each
+//! path is, and `replaced` keeps the files of which that is unknown.
 
-mod adoption;
 mod bound;
 mod call;
 mod changes;
@@ -36,15 +35,20 @@ mod error;
 mod estimate;
 mod fetch;
 mod finder;
+mod found;
 #[cfg(feature = "testing")]
 pub mod fuzzing;
+mod game;
 mod inode;
 mod install;
 mod kept;
+mod layers;
 mod lenders;
 mod limits;
+mod lock;
 mod manifest;
 mod outcome;
+mod ownership;
 mod piece;
 mod plan;
 mod preflight;
@@ -54,9 +58,9 @@ mod progress;
 mod rate;
 mod record;
 mod release;
+mod replaced;
 mod request;
 mod running;
-mod same_game;
 mod secret_file;
 mod site;
 mod spelling;
@@ -80,5 +84,6 @@ pub use preload::{Blob, Note, RecordHeader, Subject};
 pub use progress::{Progress, Step};
 pub use rate::RateLimit;
 pub use release::Release;
+pub use replaced::{ReplacedFile, replaced_files, restore};
 pub use ridgeline_release::{Secret, SecretError};
 pub use secret_file::{SecretFile, SecretReader};

@@ -81,3 +81,15 @@ pub const LINKS_FOLLOWED_MAX: usize = 40;
 
 /// The channels that an install remembers having followed. The oldest is forgotten first.
 pub const CHANNELS_REMEMBERED_MAX: usize = 16;
+
+/// How many releases one call tries, if each is withdrawn under it and the channel moves on.
+pub const MOVES_FOLLOWED_MAX: usize = 4;
+
+/// How often a download notes how far it is shown to be. After a kill its progress falls by so much.
+pub const BOOKMARK_EVERY: Duration = Duration::from_millis(500);
+
+/// In a container, replaced files of this length are kept open until the commit ends, and not copied.
+pub const HELD_FILE_BYTES_MIN: u64 = 1 << 20;
+
+/// At most so many are, which leaves most of the usual 1,024 descriptors to the launcher.
+pub const HELD_FILES_MAX: usize = 256;

@@ -21,6 +21,9 @@ pub struct Outcome {
     /// Where files went that were kept out of the release's way: the player's own, and shipped
     /// ones that had been changed.
     pub displaced: Vec<PathBuf>,
+    /// The replaced files that may have been the player's, since the version that installed them did
+    /// not record that. [`crate::restore`] makes them again.
+    pub restorable: Vec<String>,
     /// About how many bytes the update downloads, with its manifest and without what is preloaded.
     pub bytes_to_download: u64,
     /// The free disk space that the update needs while it runs: changed files are built whole,
@@ -41,6 +44,7 @@ impl Outcome {
             changed,
             removed,
             displaced,
+            restorable: Vec::new(),
             bytes_to_download,
             bytes_of_room,
             warnings,

@@ -10,22 +10,24 @@ use ridgeline_release::{Entry, Node};
 use crate::changes::{Changes, parent};
 use crate::commit::make_link;
 use crate::error::{Error, at, of_trial};
-use crate::record::Shipped;
+use crate::found::Disk;
+use crate::record::{Row, Shipped};
 use crate::running;
 use crate::spelling::{self, ShortNames};
-use crate::survey::Survey;
 use crate::volume::mount_of;
 use crate::work::Work;
 
 /// Fails if the commit of `changes` can be seen to fail.
-pub(crate) fn check(work: &Work, survey: &Survey, changes: &Changes) -> Result<(), Error> {
+pub(crate) fn check(work: &Work, disk: &Disk, changes: &Changes) -> Result<(), Error> {
     let Work { site, manifest, .. } = work;
     running::check(work, changes)?;
     // A killed commit leaves the files that it replaced, and their space may be needed.
     site.tidy();
     for folder in changes.paths(manifest).map(parent).collect::<BTreeSet<_>>() {
         // Where something else has the path, the commit makes the folder.
-        if folder.is_empty() || changes.ours.get(folder) == Some(&Shipped::Folder) {
+        if folder.is_empty()
+            || changes.rows.get(folder).and_then(Row::shipped) == Some(&Shipped::Folder)
+        {
             let full = site.root.join(folder);
             check_writable(&full).map_err(at(&full))?;
         }
@@ -33,12 +35,13 @@ pub(crate) fn check(work: &Work, survey: &Survey, changes: &Changes) -> Result<(
     spelling::check(work, changes)?;
     let (mut links_tried, mut short_names) = (BTreeSet::new(), ShortNames::default());
     for Entry { path, .. } in manifest.entries() {
-        if survey.found.contains_key(path) {
+        if disk.found.contains_key(path) && !disk.aliases.contains(path) {
             let full = site.root.join(path);
             short_names.check(&full).map_err(|cause| Error::NameRefused { path: full, cause })?;
         }
     }
-    for Entry { path, node } in changes.place.iter().map(|&at| &manifest.entries()[at]) {
+    let placed = Vec::from_iter(changes.placed().map(|entry| &manifest.entries()[entry]));
+    for Entry { path, node } in &placed {
         let (full, volume) = (site.root.join(path), site.volume(path));
         if matches!(node, Node::Link(_)) && links_tried.insert(volume.own()) {
             let made = volume.scratch().and_then(|it| make_link("none", &it.join("link"), false));
@@ -47,7 +50,7 @@ pub(crate) fn check(work: &Work, survey: &Survey, changes: &Changes) -> Result<(
             })?;
         }
     }
-    let placed = changes.place.par_iter().map(|&at| site.root.join(&manifest.entries()[at].path));
+    let placed = placed.par_iter().map(|entry| site.root.join(&entry.path));
     placed.find_first(|full| is_mount_point(full)).map_or(Ok(()), |full| {
         Err(at(&full)(io::Error::other("it is a mount point, and must be replaced")))
     })

@@ -15,7 +15,7 @@ use crate::fetch::{Fetcher, Origin, optional};
 use crate::limits::{DOWNLOADS_MAX, PRELOAD_RECORD_BYTES_MAX};
 use crate::plan::Plan;
 use crate::preload::{Log, Preload};
-use crate::progress::{Step, Watcher};
+use crate::progress::Watcher;
 use crate::site::Site;
 use crate::threads::blocking;
 
@@ -151,9 +151,12 @@ impl Preloading<'_> {
         };
         let sources: Vec<_> = parts.into_iter().map(source).collect();
         let left = sources.iter().map(Source::bytes).sum();
-        let meter = watcher.resume(Step::Downloading, in_all.saturating_sub(left), left);
+        let bookmark = site.bookmark("preload", &self.release.binding().name);
+        let meter = watcher.resume(bookmark, in_all.saturating_sub(left), left);
         download::run(fetcher, sources, &meter, |(), _| Ok(())).await?;
-        blocking(preload, Preload::finish).await
+        blocking(preload, Preload::finish).await?;
+        meter.finish();
+        Ok(())
     }
 }
 

@@ -1,12 +1,22 @@
 //! Reporting progress, which is also where work on other threads learns that it was cancelled.
 
-use std::io::{self, Read};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::fs;
+use std::io::{self, Read, Write};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Instant;
 
+use ridgeline_durable::state_file;
+use ridgeline_proof::Hash;
 use tokio_util::sync::CancellationToken;
 
-/// What an install is doing. The steps come in this order.
+use crate::limits::{BOOKMARK_EVERY, WORKING_BYTES_MAX};
+use crate::site::create_anew;
+
+const BOOKMARK_FORMAT: u8 = 1;
+
+/// What an install is doing. The steps come in this order. They begin again if the channel is rolled
+/// back meanwhile, and the last two do if a file fails its check.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
     /// Reading installed files that may have changed.
@@ -24,9 +34,10 @@ pub enum Step {
 pub struct Progress {
     /// The step.
     pub step: Step,
-    /// Bytes done. After a pause, `Downloading` goes on from about where it was.
+    /// Bytes done. It never falls, and is `total` only once the step has ended. After a pause,
+    /// `Downloading` goes on from where it was.
     pub done: u64,
-    /// Bytes in the step.
+    /// Bytes in the step. It grows if some must be read or fetched again.
     pub total: u64,
 }
 
@@ -44,22 +55,91 @@ impl Default for Watcher {
 
 impl Watcher {
     pub fn begin(&self, step: Step, total: u64) -> Meter {
-        self.resume(step, 0, total)
+        self.meter(step, Count::new(0, total, total), None)
     }
 
-    /// Begins a step of which an earlier call has `done` a part.
-    pub fn resume(&self, step: Step, done: u64, left: u64) -> Meter {
-        let total = done.saturating_add(left);
-        (self.listener)(Progress { step, done, total });
-        Meter { watcher: self.clone(), step, total, done: AtomicU64::new(done) }
+    /// Begins to download the bytes that are `left`, after earlier calls have stored about `done`.
+    pub fn resume(&self, bookmark: Bookmark, done: u64, left: u64) -> Meter {
+        let shown = bookmark.read().and_then(|(shown, total)| Count::resumed(shown, total, left));
+        let count = shown.unwrap_or(Count::new(done, done.saturating_add(left), left));
+        self.meter(Step::Downloading, count, Some(bookmark))
+    }
+
+    fn meter(&self, step: Step, count: Count, bookmark: Option<Bookmark>) -> Meter {
+        (self.listener)(Progress { step, done: count.done, total: count.total });
+        let state = Mutex::new(State { count, bookmark, marked: Instant::now() });
+        Meter { watcher: self.clone(), step, state }
+    }
+}
+
+/// A file that says how far a download was shown to be. That is further than what it has stored.
+pub(crate) struct Bookmark {
+    pub path: PathBuf,
+    /// Tells this download from others.
+    pub subject: Hash,
+}
+
+impl Bookmark {
+    fn read(&self) -> Option<(u64, u64)> {
+        let (subject, done, total): (Hash, u64, u64) =
+            state_file::read(&self.path, BOOKMARK_FORMAT).ok()??;
+        (subject == self.subject).then_some((done, total))
+    }
+
+    /// It is only a hint, so it is not synced, and a failure does no harm.
+    fn write(&self, count: &Count) {
+        let bytes = state_file::encode(BOOKMARK_FORMAT, &(self.subject, count.done, count.total));
+        let _ = create_anew(&self.path).and_then(|mut file| file.write_all(&bytes));
+    }
+}
+
+/// Spreads the bytes that are `left` evenly over the way from `done` to `total`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Count {
+    done: u64,
+    total: u64,
+    left: u64,
+}
+
+impl Count {
+    fn new(done: u64, total: u64, left: u64) -> Self {
+        Self { done: done.min(total.saturating_sub(1)), total, left }
+    }
+
+    /// `None` if more is `left` than a pause explains, as when the staged files were deleted.
+    fn resumed(shown: u64, total: u64, left: u64) -> Option<Self> {
+        let stored = total.checked_sub(left)?;
+        let lost = shown.saturating_sub(stored);
+        (lost <= WORKING_BYTES_MAX).then_some(Self::new(shown.max(stored), total, left))
+    }
+
+    fn add(&mut self, bytes: u64) {
+        let bytes = bytes.min(self.left);
+        let way = u128::from(self.total - self.done);
+        let step = way * u128::from(bytes) / u128::from(self.left.max(1));
+        *self = Self::new(self.done + step as u64, self.total, self.left - bytes);
     }
 }
 
 pub(crate) struct Meter {
     watcher: Watcher,
     step: Step,
-    total: u64,
-    done: AtomicU64,
+    /// It is held while the listener runs, so that reports from several threads come in order.
+    state: Mutex<State>,
+}
+
+struct State {
+    count: Count,
+    bookmark: Option<Bookmark>,
+    marked: Instant,
+}
+
+impl Drop for State {
+    fn drop(&mut self) {
+        if let Some(bookmark) = &self.bookmark {
+            bookmark.write(&self.count);
+        }
+    }
 }
 
 impl Meter {
@@ -77,8 +157,42 @@ impl Meter {
         if bytes == 0 {
             return;
         }
-        let done = (self.done.fetch_add(bytes, Ordering::Relaxed) + bytes).min(self.total);
-        (self.watcher.listener)(Progress { step: self.step, done, total: self.total });
+        let state = &mut *self.state();
+        state.count.add(bytes);
+        // A kill drops nothing.
+        if let Some(bookmark) = &state.bookmark
+            && state.marked.elapsed() >= BOOKMARK_EVERY
+        {
+            bookmark.write(&state.count);
+            state.marked = Instant::now();
+        }
+        self.report(state.count.done, state.count.total);
+    }
+
+    /// Adds bytes to the step that were not foreseen.
+    pub fn extend(&self, bytes: u64) {
+        let count = &mut self.state().count;
+        count.total = count.total.saturating_add(bytes);
+        count.left = count.left.saturating_add(bytes);
+    }
+
+    /// Reports that the step has ended.
+    pub fn finish(self) {
+        let state = &mut *self.state();
+        if let Some(bookmark) = state.bookmark.take() {
+            let _ = fs::remove_file(bookmark.path);
+        }
+        if state.count.total > 0 {
+            self.report(state.count.total, state.count.total);
+        }
+    }
+
+    fn report(&self, done: u64, total: u64) {
+        (self.watcher.listener)(Progress { step: self.step, done, total });
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Counts what is read.
@@ -96,5 +210,45 @@ impl<R: Read> Read for Metered<'_, R> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         let bytes = self.from.read(into)?;
         self.meter.add(bytes as u64).map(|()| bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Gives each `done` and `total` that `work` reports.
+    fn heard(work: impl FnOnce(&Watcher)) -> Vec<(u64, u64)> {
+        let (reports, heard) = std::sync::mpsc::channel();
+        let listener = Arc::new(move |now: Progress| reports.send((now.done, now.total)).unwrap());
+        work(&Watcher { listener, ..Watcher::default() });
+        heard.try_iter().collect()
+    }
+
+    #[test]
+    fn a_step_is_complete_only_once_it_has_ended_though_bytes_come_twice() {
+        let reports = heard(|watcher| {
+            let meter = watcher.begin(Step::Downloading, 100);
+            meter.count(100);
+            meter.extend(50);
+            meter.count(25);
+            meter.count(500);
+            meter.finish();
+        });
+        assert_eq!(reports, [(0, 100), (99, 100), (124, 150), (149, 150), (150, 150)]);
+    }
+
+    #[test]
+    fn a_download_goes_on_from_what_was_shown_though_less_was_stored() {
+        let folder = tempfile::tempdir().unwrap();
+        let bookmark =
+            |subject: &[u8]| Bookmark { path: folder.path().join("b"), subject: Hash::of(subject) };
+        let reports = heard(|watcher| {
+            watcher.resume(bookmark(b"a"), 0, 100).count(60);
+            watcher.resume(bookmark(b"a"), 20, 80).count(40);
+            watcher.resume(bookmark(b"another"), 0, 80).finish();
+        });
+        assert_eq!(reports, [(0, 100), (60, 100), (60, 100), (80, 100), (0, 80), (80, 80)]);
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
     }
 }

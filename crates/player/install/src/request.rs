@@ -5,6 +5,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Instant;
 
 use ridgeline_client::Turn;
 use ridgeline_durable::blocking;
@@ -13,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::call::{Call, Mode, Options};
 use crate::error::Error;
+use crate::limits::MOVES_FOLLOWED_MAX;
 use crate::outcome::Outcome;
 use crate::progress::Watcher;
 use crate::record::Record;
@@ -33,49 +35,107 @@ pub(crate) struct Request {
 }
 
 impl Request {
+    /// If a channel's release is withdrawn during the call and the channel has moved, follows it.
     pub async fn run(self) -> Result<Outcome, Error> {
-        let (folder, mode) = (self.options.folder.clone(), self.mode);
-        if folder.as_os_str().is_empty() {
+        use ridgeline_client::Error::{NotFound, Revoked, Unavailable};
+
+        if self.options.folder.as_os_str().is_empty() {
             return Err(Error::EmptyPath);
         }
+        let began = Instant::now();
+        for _ in 0..MOVES_FOLLOWED_MAX {
+            let mut release = None;
+            let outcome = self.attempt(&mut release).await;
+            if let (Err(Error::Download(NotFound(_) | Revoked(_))), Some(release)) =
+                (outcome.as_ref().map_err(Error::cause), release)
+                && let Target::Channel(channel) = &self.target
+            {
+                match self.options.client.channel(channel).await {
+                    Ok(now) if now != release => continue,
+                    Err(error @ Unavailable { .. }) => {
+                        return Err(self.say_if_mixed(error.into()).await);
+                    }
+                    _ => {}
+                }
+            }
+            return outcome;
+        }
+        let cause = "the channel keeps moving away from releases that are withdrawn".to_owned();
+        Err(self.say_if_mixed(Unavailable { waited: began.elapsed(), cause }.into()).await)
+    }
+
+    /// Notes in `release` which one it went for.
+    async fn attempt(&self, release: &mut Option<Name>) -> Result<Outcome, Error> {
+        let folder = &self.options.folder;
         let listener = self.options.listener.clone();
         let watcher = Watcher { listener, cancelled: CancellationToken::new() };
         let _cancel_when_dropped = watcher.cancelled.clone().drop_guard();
         let root = folder.clone();
-        let site = if mode == Mode::DryRun {
-            Some(Arc::new(Site::view(&folder)))
+        let site = if self.mode == Mode::DryRun {
+            Some(Arc::new(Site::view(folder)))
         } else if blocking(move || Site::exists(&root)).await {
-            Some(lock(&folder, &watcher).await?)
+            Some(lock(folder, &watcher).await?)
         } else {
             None
         };
-        match self.carry_out(site.clone(), watcher).await {
-            Err(error) if mode.commits() && site.is_some() => {
-                Err(say_if_mixed(&folder, error).await)
+        let carry_out = async {
+            let (found, channel) = self.find_release().await?;
+            *release = Some(found.clone());
+            let is_download = matches!(self.mode, Mode::Update | Mode::Download)
+                && !is_installed(folder, &found).await;
+            let options = self.options.clone();
+            let call =
+                Call { options, site: site.clone(), release: found, channel, mode: self.mode };
+            let outcome = call.run(watcher).await?;
+            if is_download && outcome.changed.len() + outcome.removed.len() > 0 {
+                self.options.client.count_download(&outcome.release).await;
             }
+            Ok(outcome)
+        };
+        match carry_out.await {
+            Err(error) if site.is_some() => Err(self.say_if_mixed(error).await),
             outcome => outcome,
         }
     }
 
-    async fn carry_out(self, site: Option<Arc<Site>>, watcher: Watcher) -> Result<Outcome, Error> {
-        let Self { options, target, mode } = self;
-        let (release, channel) = match target {
-            Target::Channel(channel) => (options.client.channel(&channel).await?, Some(channel)),
-            Target::Release(release) => (release, None),
+    /// The release, and the channel that led to it.
+    async fn find_release(&self) -> Result<(Name, Option<Name>), Error> {
+        let Options { client, folder, .. } = &self.options;
+        Ok(match &self.target {
+            Target::Channel(channel) => (client.channel(channel).await?, Some(channel.clone())),
+            Target::Release(release) => (release.clone(), None),
             Target::Installed => {
-                let release = read_record(&options.folder).await?.release;
-                (release.ok_or_else(|| Error::NotInstalled(options.folder.clone()))?, None)
+                let release = read_record(folder).await?.release;
+                (release.ok_or_else(|| Error::NotInstalled(folder.clone()))?, None)
             }
-        };
-        let client = options.client.clone();
-        let is_download = matches!(mode, Mode::Update | Mode::Download)
-            && !is_installed(&options.folder, &release).await;
-        let outcome = Call { options, site, release, channel, mode }.run(watcher).await?;
-        if is_download && outcome.changed.len() + outcome.removed.len() > 0 {
-            client.count_download(&outcome.release).await;
-        }
-        Ok(outcome)
+        })
     }
+
+    /// Any other error means that the old release is whole, which after a kill it may not be.
+    async fn say_if_mixed(&self, error: Error) -> Error {
+        if !self.mode.commits() || matches!(error, Error::Unfinished(_)) {
+            return error;
+        }
+        match read_record(&self.options.folder).await {
+            Ok(record) if record.is_unfinished => Error::Unfinished(Box::new(error)),
+            _ => error,
+        }
+    }
+}
+
+/// Locks an install, and does `work` on it on another thread.
+pub(crate) async fn on_install<T: Send + 'static>(
+    folder: &Path,
+    work: impl FnOnce(&Site) -> Result<T, Error> + Send + 'static,
+) -> Result<T, Error> {
+    let root = folder.to_owned();
+    if !blocking(move || Site::exists(&root)).await {
+        return Err(Error::NotInstalled(folder.to_owned()));
+    }
+    let watcher = Watcher::default();
+    let _cancel_when_dropped = watcher.cancelled.clone().drop_guard();
+    let site = lock(folder, &watcher).await?;
+    blocking(move || work(&site)).await
 }
 
 /// Makes and locks a folder that was no install when the call began.
@@ -93,18 +153,9 @@ async fn lock(folder: &Path, watcher: &Watcher) -> Result<Arc<Site>, Error> {
     blocking(move || Site::open(&folder, turn).map(Arc::new)).await
 }
 
-/// Any other error means that the old release is whole, which after a kill it may not be.
-async fn say_if_mixed(folder: &Path, error: Error) -> Error {
-    match (error, read_record(folder).await) {
-        (error @ Error::Unfinished(_), _) => error,
-        (error, Ok(record)) if record.is_unfinished() => Error::Unfinished(Box::new(error)),
-        (error, _) => error,
-    }
-}
-
 async fn is_installed(folder: &Path, release: &Name) -> bool {
     let record = read_record(folder).await;
-    record.is_ok_and(|record| !record.is_unfinished() && record.release.as_ref() == Some(release))
+    record.is_ok_and(|record| !record.is_unfinished && record.release.as_ref() == Some(release))
 }
 
 async fn read_record(folder: &Path) -> Result<Record, Error> {

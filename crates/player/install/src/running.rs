@@ -14,7 +14,7 @@ pub(crate) fn check(work: &Work, changes: &Changes) -> Result<(), Error> {
     if !cfg!(windows) || changes.paths(&work.manifest).next().is_none() {
         return Ok(());
     }
-    let programs = changes.ours.keys().map(String::as_str).filter(|path| is_exe(path));
+    let programs = changes.rows.keys().map(String::as_str).filter(|path| is_exe(path));
     for path in programs.chain(changes.paths(&work.manifest)) {
         let full = work.site.root.join(path);
         let lower = |path: &Path| Path::new(&path.to_string_lossy().to_lowercase()).to_owned();
@@ -32,7 +32,7 @@ pub(crate) fn check(work: &Work, changes: &Changes) -> Result<(), Error> {
 }
 
 /// Whether `path` is a Windows program.
-pub(crate) fn is_exe(path: &str) -> bool {
+fn is_exe(path: &str) -> bool {
     Path::new(path).extension().is_some_and(|it| it.eq_ignore_ascii_case("exe"))
 }
 

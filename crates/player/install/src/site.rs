@@ -1,51 +1,39 @@
-//! An install's own folder, `.ridgeline`: the lock, the record of which paths are ours, the
-//! channels followed, the last manifest and its signer, staged files, and files of the player's that were moved.
+//! An install's own folder, `.ridgeline`: the lock, the record, the last manifests, staged files, and
+//! what is kept of the player's files.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::fs::{self, File, Metadata, TryLockError};
+use std::fs::{self, File, Metadata};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use ridgeline_client::Turn;
-use ridgeline_durable::{folder_of, if_present, state_file};
-use ridgeline_proof::{Hash, KeyId, Name};
+use ridgeline_durable::{folder_of, if_present, sync_folder};
+use ridgeline_proof::{Hash, Name};
 use ridgeline_release::{LOCAL_FOLDER, STATE_FOLDER};
 
 use crate::error::{Error, at};
 use crate::inode::identity;
 use crate::kept::{Base, Kept};
-use crate::limits::CHANNELS_REMEMBERED_MAX;
-use crate::preload;
-use crate::record::{Record, read_or_default};
+use crate::lock::Lock;
+use crate::progress::Bookmark;
+use crate::record::{FIRST_FORMAT_FILES, Record};
 use crate::volume::{Volume, clear_unless, keep_only_files};
+use crate::{ownership, preload};
 
-pub(crate) const FORMAT: u8 = 1;
-pub(crate) const RECORD: &str = "install";
-pub(crate) const DETAILS: &str = "install.details";
+pub(crate) const RECORD: &str = "record";
 pub(crate) const MANIFEST: &str = "manifest";
-const LOCK: &str = "install.lock";
-const NEW_MANIFEST: &str = "manifest.new";
+pub(crate) const NEW_MANIFEST: &str = "manifest.new";
+pub(crate) const REPLACED: &str = "replaced";
 const PREVIOUS_MANIFEST: &str = "manifest.previous";
-const CHANNELS: &str = "channels";
-const SIGNER: &str = "signer";
-const PREVIOUS_SIGNER: &str = "signer.previous";
-/// An empty file, which says that the record is only that of an unfinished download.
-const PASSING: &str = "passing";
+const BOOKMARK: &str = "progress";
+const LOCK: &str = "install.lock";
+/// Where [`replace_file`] writes first. What a kill leaves there, the next write replaces.
+const UNFINISHED: &str = "unfinished.tmp";
 /// In the order to delete them.
-const FILES: [&str; 10] = [
-    MANIFEST,
-    RECORD,
-    DETAILS,
-    CHANNELS,
-    SIGNER,
-    PREVIOUS_SIGNER,
-    NEW_MANIFEST,
-    PREVIOUS_MANIFEST,
-    PASSING,
-    LOCK,
-];
+const FILES: [&str; 7] =
+    [MANIFEST, RECORD, NEW_MANIFEST, PREVIOUS_MANIFEST, UNFINISHED, BOOKMARK, LOCK];
 
 /// An install's folder, locked for as long as this lives.
 #[derive(Debug)]
@@ -58,22 +46,20 @@ pub(crate) struct Site {
     /// Whether the disk that [`Site::make_room`] last found too full is that of our own folder.
     own_disk_is_full: AtomicBool,
     /// A view has none, and changes nothing.
-    lock: Option<(File, Turn)>,
+    lock: Option<(Lock, Turn)>,
 }
 
 impl Site {
     pub fn open(root: &Path, turn: Turn) -> Result<Self, Error> {
         let mut site = Self::view(root);
         let own = site.own.clone();
-        let lock = fs::create_dir_all(&own)
-            .and_then(|()| clear_unless(&own.join(LOCK), Metadata::is_file))
-            .and_then(|()| File::create(own.join(LOCK)))
-            .map_err(at(&own))?;
-        match lock.try_lock() {
-            Ok(()) => site.lock = Some((lock, turn)),
-            Err(TryLockError::WouldBlock) => return Err(Error::Busy(root.to_owned())),
-            Err(TryLockError::Error(cause)) => return Err(at(&own)(cause)),
+        if !own.exists() {
+            fs::create_dir_all(&own).map_err(at(&own))?;
+            ownership::inherit(&own);
         }
+        clear_unless(&own.join(LOCK), Metadata::is_file).map_err(at(&own))?;
+        let lock = Lock::take(&own.join(LOCK))?.ok_or_else(|| Error::Busy(root.to_owned()))?;
+        site.lock = Some((lock, turn));
         site.clear_strays()
             .and_then(|()| fs::create_dir_all(site.first.stage()))
             .map_err(at(&own))?;
@@ -82,7 +68,7 @@ impl Site {
 
     /// Whether a call has worked on the folder before.
     pub fn exists(root: &Path) -> bool {
-        [LOCK, RECORD].iter().any(|name| root.join(STATE_FOLDER).join(name).exists())
+        root.join(STATE_FOLDER).join(LOCK).exists() || Record::exists(root)
     }
 
     /// As [`Volume::clear_strays`]. What has none of our names stays, since it may be a cluster's.
@@ -90,13 +76,14 @@ impl Site {
         for found in fs::read_dir(&self.own)? {
             let (path, name) = found.map(|it| (it.path(), it.file_name()))?;
             let name = name.to_string_lossy();
-            if FILES.contains(&&*name) {
+            if FILES.contains(&&*name) || FIRST_FORMAT_FILES.contains(&&*name) {
                 clear_unless(&path, Metadata::is_file)?;
             } else if name.starts_with(preload::PREFIX) {
                 clear_unless(&path, |found| !found.is_symlink())?;
             }
         }
         keep_only_files(&self.chain_folder())?;
+        keep_only_files(&self.own.join(REPLACED))?;
         self.first.clear_strays()
     }
 
@@ -112,81 +99,14 @@ impl Site {
     pub fn read_kept(root: &Path) -> Result<Kept, Error> {
         let site = Self::view(root);
         let base = |name| Base { name, encoded: fs::read(site.old_manifest()).unwrap_or_default() };
+        let Record { release, game, .. } = Record::read(root)?;
         Ok(Kept {
-            installed: Record::read(root)?.release.map(base),
+            installed: release.map(base),
+            game,
             preloaded: None,
             others: vec![site.new_manifest(), site.previous_manifest()],
             given: None,
         })
-    }
-
-    /// The channels that this install has followed since it last became another game.
-    pub fn channels(&self) -> Result<Vec<Name>, Error> {
-        read_or_default(&self.own.join(CHANNELS))
-    }
-
-    /// Adds `channel` to [`Site::channels`]. If the game is `new`, forgets the others.
-    pub fn follow(&self, channel: Option<&Name>, new: bool) -> Result<(), Error> {
-        let before = self.channels()?;
-        let others = before.iter().filter(|known| !new && Some(*known) != channel);
-        let after = channel.into_iter().chain(others).take(CHANNELS_REMEMBERED_MAX);
-        self.set_channels(&Vec::from_iter(after.cloned()))
-    }
-
-    pub fn set_channels(&self, channels: &[Name]) -> Result<(), Error> {
-        let path = self.own.join(CHANNELS);
-        if self.channels()? != channels {
-            state_file::write(&path, FORMAT, &channels).map_err(at(&path))?;
-        }
-        Ok(())
-    }
-
-    /// The key that had signed `release` when it was last installed. Version 0.2.0 did not record it.
-    /// A commit that did not end may have left two, of which the earlier comes first.
-    pub fn signers(&self, release: &Name) -> Result<Vec<KeyId>, Error> {
-        let recorded = [self.signer(PREVIOUS_SIGNER)?, self.signer(SIGNER)?].into_iter().flatten();
-        Ok(recorded.filter(|(name, _)| name == release).map(|(_, key)| key).collect())
-    }
-
-    fn signer(&self, file: &str) -> Result<Option<(Name, KeyId)>, Error> {
-        read_or_default(&self.own.join(file))
-    }
-
-    /// Records the key of a release that is about to be committed, and keeps the installed one's
-    /// until [`Site::forget_previous_signer`].
-    pub fn set_signer(&self, release: &Name, key: KeyId) -> Result<(), Error> {
-        let write = |file, signer: (&Name, KeyId)| {
-            let path = self.own.join(file);
-            state_file::write(&path, FORMAT, &Some(signer)).map_err(at(&path))
-        };
-        if self.signer(SIGNER)? == Some((release.clone(), key)) {
-            return Ok(());
-        }
-        if let Some(installed) = Record::read(&self.root)?.release
-            && let Some(&key) = self.signers(&installed)?.first()
-        {
-            write(PREVIOUS_SIGNER, (&installed, key))?;
-        }
-        write(SIGNER, (release, key))
-    }
-
-    pub fn forget_previous_signer(&self) -> Result<(), Error> {
-        let path = self.own.join(PREVIOUS_SIGNER);
-        if_present(fs::remove_file(&path)).map(drop).map_err(at(&path))
-    }
-
-    /// Whether the last commit was that of a download, which meant to [leave](Site::leave).
-    pub fn is_passing(&self) -> bool {
-        self.own.join(PASSING).exists()
-    }
-
-    pub fn set_passing(&self, is_passing: bool) -> Result<(), Error> {
-        let path = self.own.join(PASSING);
-        let set = match is_passing {
-            true => File::create(&path).map(drop),
-            false => if_present(fs::remove_file(&path)).map(drop),
-        };
-        set.map_err(at(&path))
     }
 
     /// Says which folders begin another volume. The install's top, `""`, is one if our own
@@ -218,6 +138,11 @@ impl Site {
         [&self.first].into_iter().chain(self.others.get().into_iter().flat_map(BTreeMap::values))
     }
 
+    /// The volume of our own folder.
+    pub fn first_volume(&self) -> &Volume {
+        &self.first
+    }
+
     /// The volume of the folder that holds `path`.
     pub fn volume(&self, path: &str) -> &Volume {
         let mut folders = path.rmatch_indices('/').map(|(at, _)| &path[..at]).chain([""]);
@@ -245,12 +170,15 @@ impl Site {
 
     /// Stores the manifest for the commit, and the one that it will replace.
     pub fn store_manifests(&self, new: &[u8], previous: Option<&[u8]>) -> Result<(), Error> {
-        let write = |path: PathBuf, bytes| {
-            let synced = |mut file: File| file.write_all(bytes).and_then(|()| file.sync_all());
-            File::create(&path).and_then(synced).map_err(at(&path))
-        };
+        let write = |path: PathBuf, bytes| write_synced(&path, bytes).map_err(at(&path));
         write(self.new_manifest(), new)?;
         previous.map_or(Ok(()), |bytes| write(self.previous_manifest(), bytes))
+    }
+
+    /// The bookmark of a download, which a `purpose` and a release tell from others.
+    pub fn bookmark(&self, purpose: &str, release: &Name) -> Bookmark {
+        let subject = Hash::of(format!("{purpose} {release}").as_bytes());
+        Bookmark { path: self.own.join(BOOKMARK), subject }
     }
 
     /// Where a chain of deltas keeps what one makes for the next.
@@ -280,8 +208,10 @@ impl Site {
         let mut stages = HashMap::<_, u64>::new();
         files.for_each(|(staged, bytes)| *stages.entry(folder_of(staged)).or_default() += bytes);
         for (stage, needed) in stages {
-            let free = fs::create_dir_all(stage).and_then(|()| fs4::available_space(stage));
-            let free = free.map_err(at(stage))?;
+            fs::create_dir_all(stage).map_err(at(stage))?;
+            // Some disks cannot say, or say that they have no size. A write will tell if one is full.
+            let space = fs4::statvfs(stage).ok().filter(|space| space.total_space() > 0);
+            let free = space.map_or(u64::MAX, |space| space.available_space());
             if needed > free {
                 let disk = |path: &Path| identity(path).map(|(disk, _)| disk);
                 let is_own = disk(stage) == disk(&self.first.stage());
@@ -309,7 +239,10 @@ impl Site {
             !parents.any(blocked) && to.symlink_metadata().is_err()
         };
         let to = homes.find(is_free).expect("the numbers never end").join(path);
-        fs::create_dir_all(folder_of(&to)).map(|()| to)
+        let missing = Vec::from_iter(to.ancestors().skip(1).take_while(|folder| !folder.exists()));
+        fs::create_dir_all(folder_of(&to))?;
+        missing.into_iter().rev().for_each(ownership::inherit);
+        Ok(to)
     }
 
     /// Deletes replaced files, and what trials have left.
@@ -317,7 +250,20 @@ impl Site {
         self.volumes().for_each(Volume::tidy);
     }
 
-    /// Removes our own files, apart from displaced ones.
+    /// Runs [`ownership::inherit`] on all that a later call may write to.
+    fn give_to_owner(&self) {
+        for found in fs::read_dir(&self.own).into_iter().flatten().flatten() {
+            if found.file_name().to_string_lossy().starts_with(preload::PREFIX) {
+                ownership::inherit_with_files(&found.path());
+            }
+        }
+        ownership::inherit(&self.own.join(LOCK));
+        ownership::inherit_with_files(&self.chain_folder());
+        self.volumes().skip(1).map(Volume::own).for_each(ownership::inherit);
+        self.volumes().for_each(|volume| ownership::inherit_with_files(&volume.stage()));
+    }
+
+    /// Removes our own files, apart from what is kept of the player's.
     pub fn leave(&self) -> Result<(), Error> {
         for name in FILES {
             if_present(fs::remove_file(self.own.join(name))).map_err(at(&self.own))?;
@@ -331,33 +277,33 @@ impl Site {
 
 impl Drop for Site {
     fn drop(&mut self) {
-        if let Some((lock, _)) = &self.lock {
+        if self.lock.is_some() {
             self.tidy();
-            // A process that the launcher is just starting has a copy of the descriptor.
-            let _ = lock.unlock();
+            self.give_to_owner();
         }
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+/// Makes an empty file with the umask's mode. One that is there may be another user's, so it goes.
+pub(crate) fn create_anew(path: &Path) -> io::Result<File> {
+    if_present(fs::remove_file(path))?;
+    let file = File::create_new(path)?;
+    ownership::inherit(path);
+    Ok(file)
+}
 
-    #[test]
-    fn the_signers_and_the_mark_of_a_download_keep_their_files_and_bytes() {
-        let root = tempfile::tempdir().unwrap();
-        let (site, own) = (Site::view(root.path()), root.path().join(".ridgeline"));
-        let (release, keys): (Name, _) = ("/s/1".parse().unwrap(), [1, 2].map(|n| KeyId([n; 16])));
-        fs::create_dir(&own).unwrap();
-        Record { release: Some(release.clone()), ..Record::default() }.write(root.path()).unwrap();
-        keys.iter().for_each(|key| site.set_signer(&release, *key).unwrap());
-        site.set_passing(true).unwrap();
+fn write_synced(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = create_anew(path)?;
+    file.write_all(bytes)?;
+    file.sync_all()
+}
 
-        for (file, key) in ["signer.previous", "signer"].into_iter().zip(keys) {
-            let after_checksum = fs::read(own.join(file)).unwrap().split_off(32);
-            assert_eq!(after_checksum, [&b"\x01\x01\x04/s/1\x10"[..], &key.0].concat());
-        }
-        assert_eq!(fs::read(own.join("passing")).unwrap(), b"");
-        assert!(site.signers(&release).unwrap() == keys && site.is_passing());
+/// After a crash, `path` has the old bytes or the new. The caller must hold the install's lock.
+pub(crate) fn replace_file(path: &Path, bytes: &[u8]) -> Result<(), Error> {
+    let unfinished = path.with_file_name(UNFINISHED);
+    let replaced = write_synced(&unfinished, bytes).and_then(|()| fs::rename(&unfinished, path));
+    if replaced.is_err() {
+        let _ = fs::remove_file(&unfinished);
     }
+    replaced.and_then(|()| sync_folder(folder_of(path))).map_err(at(path))
 }

@@ -22,7 +22,8 @@ use crate::work::Work;
 /// Tries all the names of each folder that gains one, unless every disk takes such names.
 pub(crate) fn check(work: &Work, changes: &Changes) -> Result<(), Error> {
     let entries = work.manifest.entries();
-    let gained = changes.place.iter().chain(&changes.adopt).map(|&at| parent(&entries[at].path));
+    let gained = changes.placed().chain(changes.adopted.iter().copied());
+    let gained = gained.map(|entry| parent(&entries[entry].path));
     let mut folders: BTreeMap<_, _> = gained.map(|folder| (folder, Vec::new())).collect();
     for entry in entries {
         if let Some(paths) = folders.get_mut(parent(&entry.path)) {

@@ -8,9 +8,10 @@ use ridgeline_durable::if_present;
 use ridgeline_release::{Chunk, ChunkReader, Content, Node, Places, placed};
 
 use crate::error::{Error, at};
+use crate::found::Disk;
 use crate::limits::BLOCK_BYTES;
 use crate::progress::{Meter, Step};
-use crate::survey::{Survey, digest};
+use crate::survey::digest;
 use crate::wanted::{Sink, Wanted, open_to_write};
 use crate::work::Work;
 
@@ -39,23 +40,29 @@ pub(crate) struct Gaps {
 }
 
 /// Finds what the changed files lack. If it may `write`, it fills them as far as the disk allows.
-pub(crate) fn copy(work: &Work, survey: &Survey, write: bool) -> Result<Gaps, Error> {
-    let jobs = plan(work, survey, write)?;
+/// The update needs `other_bytes` of room besides.
+pub(crate) fn copy(work: &Work, disk: &Disk, other_bytes: u64, write: bool) -> Result<Gaps, Error> {
+    let jobs = plan(work, disk, write)?;
     if jobs.is_empty() {
         let (wanted, local) = (Wanted::new(Places::default()), Places::default());
-        return Ok(Gaps { wanted, local, first: None, room: 0, fetched_per_missing: 0.0 });
+        return Ok(Gaps {
+            wanted,
+            local,
+            first: None,
+            room: other_bytes,
+            fetched_per_missing: 0.0,
+        });
     }
-    let room = jobs.iter().map(Job::space_needed).sum();
+    let room = other_bytes + jobs.iter().map(Job::space_needed).sum::<u64>();
     if write {
-        check_room(work, &jobs)?;
+        check_room(work, &jobs, other_bytes)?;
     }
-    let local = Places::new(survey.found.iter().filter_map(|(path, found)| {
-        Some((work.site.root.join(path), placed(&found.content()?.chunks)))
-    }));
+    let local = disk.places(&work.site.root);
     let meter =
         work.watcher.begin(Step::Copying, jobs.iter().map(|job| job.content.length()).sum());
     let filled = jobs.par_iter().map(|job| job.fill(&local, write, &meter));
     let (missing, fetched): (Vec<_>, Vec<u64>) = filled.collect::<Result<_, _>>()?;
+    meter.finish();
     let missing_bytes: u64 = missing.iter().flatten().map(|(_, it)| u64::from(it.length)).sum();
     let fetched_per_missing = fetched.iter().sum::<u64>() as f64 / missing_bytes.max(1) as f64;
     let first = jobs.iter().zip(&missing).find(|(_, it)| !it.is_empty()).map(|(job, _)| job.entry);
@@ -64,12 +71,14 @@ pub(crate) fn copy(work: &Work, survey: &Survey, write: bool) -> Result<Gaps, Er
 }
 
 /// Deletes the staged files that nobody wants, and fails if the wanted ones have no room even so.
-pub(crate) fn make_room(work: &Work, survey: &Survey) -> Result<(), Error> {
-    check_room(work, &plan(work, survey, true)?)
+pub(crate) fn make_room(work: &Work, disk: &Disk) -> Result<(), Error> {
+    check_room(work, &plan(work, disk, true)?, 0)
 }
 
-fn check_room(work: &Work, jobs: &[Job]) -> Result<(), Error> {
-    work.site.make_room(jobs.iter().map(|job| (job.staged.as_path(), job.space_needed())))
+fn check_room(work: &Work, jobs: &[Job], other_bytes: u64) -> Result<(), Error> {
+    let beside_our_own = work.site.first_volume().stage().join("other");
+    let staged = jobs.iter().map(|job| (job.staged.as_path(), job.space_needed()));
+    work.site.make_room(staged.chain([(beside_our_own.as_path(), other_bytes)]))
 }
 
 /// Says that [`check`] found each staged file to have its digest. A commit needs one.
@@ -89,15 +98,19 @@ pub(crate) fn check(work: &Work, entries: &[usize]) -> Result<Result<Sound, Vec<
         File::create(&staged).map(|_| Some(entry)).map_err(at(&staged))
     });
     let wrong: Vec<_> = wrong.filter_map(Result::transpose).collect::<Result<_, _>>()?;
-    Ok(if wrong.is_empty() { Ok(Sound(())) } else { Err(wrong) })
+    if !wrong.is_empty() {
+        return Ok(Err(wrong));
+    }
+    meter.finish();
+    Ok(Ok(Sound(())))
 }
 
 /// The files that the folder lacks. If it may `write`, deletes staged files that nobody wants.
-fn plan<'a>(work: &'a Work, survey: &Survey, write: bool) -> Result<Vec<Job<'a>>, Error> {
+fn plan<'a>(work: &'a Work, disk: &Disk, write: bool) -> Result<Vec<Job<'a>>, Error> {
     let (mut leftovers, mut jobs) = (work.site.staged_files()?, Vec::new());
     for (index, entry) in work.manifest.entries().iter().enumerate() {
         if let Node::File { content, .. } = &entry.node
-            && !survey.has(entry)
+            && !disk.has(entry)
         {
             let staged = work.site.staged(&entry.path);
             let resumed = leftovers.remove(&staged);

@@ -31,14 +31,16 @@ pub(crate) async fn complete(
 ) -> Result<Sound, Error> {
     let wanted = Arc::new(gaps.wanted);
     let fetched = (plan.bytes() as f64 * gaps.fetched_per_missing) as u64;
-    let meter = work.watcher.resume(Step::Downloading, fetched, plan.bytes());
+    let meter =
+        work.watcher.resume(work.site.bookmark("update", &work.release), fetched, plan.bytes());
     follow(release, work, plan, gaps.local, &wanted, &meter).await?;
     let release = &release.direct();
     if !wanted.is_complete() {
         let sources = release.sources(release.route(&wanted, Packing::Chunks, Vec::new()))?;
-        let meter = work.watcher.begin(Step::Downloading, sources.iter().map(Source::bytes).sum());
+        meter.extend(sources.iter().map(Source::bytes).sum());
         release.download(sources, &meter, writer(&wanted, work)).await?;
     }
+    meter.finish();
     drop(wanted);
     let wrong = match blocking(work, move |work| stage::check(work, &entries)).await? {
         Ok(sound) => return Ok(sound),
@@ -125,5 +127,7 @@ async fn fetch_whole(release: &Release, work: &Arc<Work>, entries: &[usize]) -> 
         sink.write(&staged, run.start.1, &run.unpack(stored, secret.as_ref()).unwrap_or_default())?;
         sink.flush()
     };
-    download::run(&release.fetcher, sources, &meter, write).await
+    download::run(&release.fetcher, sources, &meter, write).await?;
+    meter.finish();
+    Ok(())
 }

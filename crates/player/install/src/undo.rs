@@ -3,11 +3,12 @@
 //! The list is kept in memory only. After a kill, the next update goes forward instead.
 
 use std::collections::HashMap;
-use std::fs::{self, Permissions};
-use std::io::{self, ErrorKind};
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind, Seek};
 use std::path::{Path, PathBuf};
 
 use crate::error::{Error, at};
+use crate::layers;
 use crate::volume::{Volume, set_executable};
 
 enum Done {
@@ -20,6 +21,13 @@ enum Done {
         path: PathBuf,
         old: PathBuf,
     },
+    /// `old` is what `path` was. To take that back it is copied to `spare`, perhaps in the room of `stage`.
+    Held {
+        path: PathBuf,
+        old: File,
+        spare: PathBuf,
+        stage: PathBuf,
+    },
     MadeFolder(PathBuf),
     RemovedFolder(PathBuf),
     SetMode(PathBuf, Permissions),
@@ -29,6 +37,8 @@ enum Done {
 #[derive(Default)]
 pub(crate) struct Undo {
     done: Vec<Done>,
+    /// How many of those are [`Done::Held`].
+    held: usize,
     /// The scratch folder of each volume, by its own folder.
     scratch: HashMap<PathBuf, PathBuf>,
 }
@@ -40,9 +50,46 @@ impl Undo {
         Ok(())
     }
 
+    /// Renames a folder entry by entry where it cannot be whole, as one of a container's image cannot.
+    pub fn move_all(&mut self, from: &Path, to: &Path) -> io::Result<()> {
+        match self.rename(from, to) {
+            Err(error)
+                if error.kind() == ErrorKind::CrossesDevices
+                    && from.symlink_metadata()?.is_dir() => {}
+            renamed => return renamed,
+        }
+        self.make_folder(to)?;
+        for entry in fs::read_dir(from)?.collect::<io::Result<Vec<_>>>()? {
+            self.move_all(&entry.path(), &to.join(entry.file_name()))?;
+        }
+        fs::set_permissions(to, from.metadata()?.permissions())?;
+        fs::remove_dir(from)?;
+        self.done.push(Done::RemovedFolder(from.into()));
+        Ok(())
+    }
+
+    /// Keeps a file open in place of giving it another name, if [`layers`] calls for that.
+    fn hold(&mut self, path: &Path, volume: &Volume) -> io::Result<bool> {
+        if !layers::is_layered(volume.own()) {
+            return Ok(false);
+        }
+        let found = path.symlink_metadata()?;
+        if !found.is_file() || !layers::is_held(found.len(), self.held) {
+            return Ok(false);
+        }
+        let old = File::open(path)?;
+        let spare = self.spare_name(volume)?;
+        self.done.push(Done::Held { path: path.into(), old, spare, stage: volume.stage() });
+        self.held += 1;
+        Ok(true)
+    }
+
     /// Takes a file or a link away. It is deleted when the volume is tidied. Windows allows this
     /// for a running program, which it would not let us delete or replace.
     pub fn remove(&mut self, path: &Path, volume: &Volume) -> io::Result<()> {
+        if self.hold(path, volume)? {
+            return fs::remove_file(path);
+        }
         let aside = self.spare_name(volume)?;
         self.rename(path, &aside)
     }
@@ -50,6 +97,9 @@ impl Undo {
     /// Prepares for a rename over `path`. With hard links the path never goes missing, so a kill
     /// cannot leave the player without a launcher.
     pub fn will_replace(&mut self, path: &Path, volume: &Volume) -> io::Result<()> {
+        if self.hold(path, volume)? {
+            return Ok(());
+        }
         let old = self.spare_name(volume)?;
         if cfg!(unix) && fs::hard_link(path, &old).is_ok() {
             self.done.push(Done::Linked { path: path.into(), old });
@@ -90,13 +140,35 @@ impl Undo {
 
     /// Takes every change back, the latest first. New files return to the stage.
     pub fn take_back(self) -> Result<(), Error> {
-        self.done.iter().rev().try_for_each(|done| match done {
+        self.done.into_iter().rev().try_for_each(|done| match done {
             Done::Renamed { from: path, to: moved } | Done::Linked { path, old: moved } => {
-                fs::rename(moved, path).map_err(at(path))
+                fs::rename(moved, &path).map_err(at(&path))
             }
-            Done::MadeFolder(path) => fs::remove_dir(path).map_err(at(path)),
-            Done::RemovedFolder(path) => fs::create_dir(path).map_err(at(path)),
-            Done::SetMode(path, mode) => fs::set_permissions(path, mode.clone()).map_err(at(path)),
+            // The change that it was held for has not been made.
+            Done::Held { path, .. } if path.exists() => Ok(()),
+            Done::Held { path, old, spare, stage } => {
+                let copied = copy(&old, &spare).or_else(|error| {
+                    if error.kind() != ErrorKind::StorageFull {
+                        return Err(error);
+                    }
+                    for staged in fs::read_dir(stage)? {
+                        fs::remove_file(staged?.path())?;
+                    }
+                    copy(&old, &spare)
+                });
+                copied.and_then(|()| fs::rename(spare, &path)).map_err(at(&path))
+            }
+            Done::MadeFolder(path) => fs::remove_dir(&path).map_err(at(&path)),
+            Done::RemovedFolder(path) => fs::create_dir(&path).map_err(at(&path)),
+            Done::SetMode(path, mode) => fs::set_permissions(&path, mode).map_err(at(&path)),
         })
     }
+}
+
+fn copy(mut from: &File, to: &Path) -> io::Result<()> {
+    let mut file = File::create(to)?;
+    from.rewind()?;
+    io::copy(&mut from, &mut file)?;
+    file.set_permissions(from.metadata()?.permissions())?;
+    file.sync_all()
 }

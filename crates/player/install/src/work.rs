@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ridgeline_proof::Name;
 use ridgeline_release::{Content, Entry, Manifest, ManifestError, Node};
 
-use crate::changes::Changes;
+use crate::changes::{Action, Changes, Fate};
 use crate::outcome::Outcome;
 use crate::progress::Watcher;
 use crate::site::Site;
@@ -34,14 +34,21 @@ impl Work {
     }
 
     pub fn outcome(&self, changes: &Changes) -> Outcome {
-        let changed = changes.place.iter().chain(&changes.set_mode);
-        Outcome {
-            release: self.release.clone(),
+        let mut outcome = Outcome {
             files: self.manifest.files().count(),
             bytes: self.manifest.files().map(|(_, content)| content.length()).sum(),
-            changed: changed.map(|&at| self.manifest.entries()[at].path.clone()).collect(),
-            removed: changes.remove.clone(),
             ..Outcome::empty(self.release.clone())
+        };
+        for action in &changes.actions {
+            let path = action.path(&self.manifest).to_owned();
+            if let Action::Place { old: Fate::KeepDifference(_), .. } = action {
+                outcome.restorable.push(path.clone());
+            }
+            match action {
+                Action::Remove { .. } => outcome.removed.push(path),
+                Action::Place { .. } | Action::SetMode { .. } => outcome.changed.push(path),
+            }
         }
+        outcome
     }
 }

@@ -1,16 +1,16 @@
 //! How a player learns where the edges are.
 
 use std::collections::{BTreeMap, HashSet};
-use std::io::{self, Write};
 use std::net::{Ipv6Addr, SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
-use std::{env, fmt, fs};
+use std::{env, fmt, io};
 
+use ridgeline_durable::{Syncing, replace_cached};
 use ridgeline_proof::{Hash, Label, Member, PublicKey, Record, Signed, Standing, Table};
 use serde::{Deserialize, Serialize};
 
-use crate::file::{Access, Version};
+use crate::file::Version;
 use crate::{Config, ConfigError, file};
 
 /// Where a player reaches one edge.
@@ -182,7 +182,7 @@ impl LearnedEdges {
     /// Replaces the file at `path`.
     pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
         let comment = "The edges that Ridgeline last heard of. It is safe to delete this file.";
-        file::write_toml(path, comment, self, Access::Shared)
+        save_cached(path, &format!("# {comment}\n"), self, Syncing::Wait)
     }
 }
 
@@ -206,15 +206,21 @@ impl Measurements {
 
     /// Replaces it, without waiting for the disk. A crash may leave a file that does not load.
     pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
-        let replace = || -> io::Result<()> {
-            let folder = ridgeline_durable::folder_of(path);
-            fs::create_dir_all(folder)?;
-            let mut file = tempfile::NamedTempFile::new_in(folder)?;
-            file.write_all(toml::to_string(self).map_err(io::Error::other)?.as_bytes())?;
-            Ok(file.persist(path).map(drop)?)
-        };
-        replace().map_err(file::failed("write", path))
+        save_cached(path, "", self, Syncing::Skip)
     }
+}
+
+fn save_cached(
+    path: &Path,
+    heading: &str,
+    value: &impl Serialize,
+    syncing: Syncing,
+) -> Result<(), ConfigError> {
+    let replace = || {
+        let text = toml::to_string(value).map_err(io::Error::other)?;
+        replace_cached(path, format!("{heading}{text}").as_bytes(), syncing)
+    };
+    replace().map_err(file::failed("write", path))
 }
 
 /// All the edges that a player knows of when it starts.
@@ -286,6 +292,7 @@ mod tests {
     use ridgeline_proof::SecretKey;
 
     use super::*;
+    use crate::file::Access;
 
     #[test]
     fn a_host_has_default_ports_unless_it_names_one() {

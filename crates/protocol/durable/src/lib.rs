@@ -11,8 +11,8 @@ mod reads;
 mod space;
 pub mod state_file;
 
-use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
 use tempfile::NamedTempFile;
@@ -30,6 +30,40 @@ pub fn replace(path: &Path, file: NamedTempFile) -> io::Result<()> {
     file.as_file().sync_all()?;
     file.persist(path)?;
     sync_folder(folder_of(path))
+}
+
+/// Whether a write waits for the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Syncing {
+    /// After a crash, the file has the old bytes or the new.
+    Wait,
+    /// After a crash, it may be damaged.
+    Skip,
+}
+
+/// Replaces a file that can be made again, and that many processes may write. It writes under one
+/// fixed name, so what a kill leaves is replaced by the next write. If another process is writing
+/// the file, that one's bytes stand.
+pub fn replace_cached(path: &Path, bytes: &[u8], syncing: Syncing) -> io::Result<()> {
+    fs::create_dir_all(folder_of(path))?;
+    let lock = path.with_added_extension("lock");
+    // Another user may have made it.
+    let lock =
+        File::options().append(true).create(true).open(&lock).or_else(|_| File::open(&lock))?;
+    if matches!(lock.try_lock(), Err(TryLockError::WouldBlock)) {
+        return Ok(());
+    }
+    let unfinished = path.with_added_extension("tmp");
+    if_present(fs::remove_file(&unfinished))?;
+    let mut file = File::create_new(&unfinished)?;
+    file.write_all(bytes)?;
+    if syncing == Syncing::Wait {
+        file.sync_all()?;
+    }
+    let renamed = fs::rename(unfinished, path);
+    // A process that is just being started has a copy of the descriptor.
+    let _ = lock.unlock();
+    renamed
 }
 
 /// The folder that holds `path`: `.` for a bare name.

@@ -7,7 +7,7 @@ use std::path::Path;
 use ridgeline_durable::folder_of;
 use ridgeline_proof::testing::operator;
 use ridgeline_proof::{Hash, KeyId, Revocation, Signed, codec};
-use ridgeline_release::STATE_FOLDER;
+use ridgeline_release::{Content, STATE_FOLDER};
 
 use super::{Decoder, message};
 
@@ -16,6 +16,8 @@ pub const ALL: &[Decoder] = &[
     Decoder { name: "learned-replicas", samples: || body(LEARNED), feed: learned_replicas },
     Decoder { name: "revocations", samples: || body(REVOCATIONS), feed: revocations },
     Decoder { name: "install-details", samples: details, feed: install_details },
+    Decoder { name: "install-record", samples: record, feed: install_record },
+    Decoder { name: "install-replaced", samples: replaced, feed: install_replaced },
 ];
 
 const KNOWN: &[u8] = include_bytes!("../../../../tests/fixtures/known-replicas-1");
@@ -58,4 +60,28 @@ fn details() -> Vec<Vec<u8>> {
 fn install_details(bytes: &[u8]) -> bool {
     let file = format!("{STATE_FOLDER}/install.details");
     in_folder(&file, bytes, ridgeline_install::fuzzing::read_details)
+}
+
+/// The format, the release, its signers, the game, two flags, and one row. That has a link of the
+/// player's, an incoming folder and a part.
+fn record() -> Vec<Vec<u8>> {
+    let game = (Some(Hash::of(b"fern")), vec!["/studio/stable"]);
+    let row = (Some((1_u8, 1_u8, "target")), Some(0_u8), Some("hd"));
+    let signers = vec![KeyId([1; 16])];
+    vec![codec::encode(&(2_u8, Some("/studio/1"), signers, game, true, false, vec![("a", row)]))]
+}
+
+fn install_record(bytes: &[u8]) -> bool {
+    in_folder(&format!("{STATE_FOLDER}/record"), bytes, ridgeline_install::fuzzing::read_record)
+}
+
+/// The format, one file with its mode and content, and the chunks that are stored.
+fn replaced() -> Vec<Vec<u8>> {
+    let content = Content::of(&b"my mod"[..]).expect("it is in memory");
+    vec![codec::encode(&(1_u8, vec![("mod", false, &content)], &content.chunks))]
+}
+
+fn install_replaced(bytes: &[u8]) -> bool {
+    let file = format!("{STATE_FOLDER}/replaced/1.list");
+    in_folder(&file, bytes, ridgeline_install::fuzzing::read_replaced)
 }

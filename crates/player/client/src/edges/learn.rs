@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ridgeline_config::LearnedEdges;
-use ridgeline_durable::{blocking, state_file};
+use ridgeline_durable::{Syncing, blocking, replace_cached, state_file};
 use ridgeline_proof::{Invalid, Member, Table, TableChanges, TableHead, Time, codec};
 use ridgeline_wire::{Ask, MEMBERS_PER_PAGE};
 use tokio::task::JoinHandle;
@@ -71,11 +71,17 @@ impl Shared {
             state.members = Some(learned.members);
             state.roster.update(self.config.pinned(), &learned.edges);
             state.choice.set_edges(&state.roster.candidates(&self.config));
+            if let Some(region) = state.unknown_region.take() {
+                state.hint(&region);
+                if state.unknown_region.is_some() {
+                    tracing::warn!("no edge is in the region {region}; the nearest are used");
+                }
+            }
         }
         let Some(path) = self.config.edge_cache.clone() else { return };
         let save = move || {
-            path.parent().map_or(Ok(()), std::fs::create_dir_all)?;
-            state_file::write(&table_beside(&path), FORMAT, &table.changes_since(0))?;
+            let rows = state_file::encode(FORMAT, &table.changes_since(0));
+            replace_cached(&table_beside(&path), &rows, Syncing::Skip)?;
             learned.save(&path).map_err(std::io::Error::other)
         };
         if let Err(error) = blocking(save).await {

@@ -50,6 +50,8 @@ struct State {
     /// When the table may next be fetched. `None` if edges are not to be learned.
     next_lesson: Option<Time>,
     trouble: Option<(Time, String)>,
+    /// The region that was asked for, while no edge is known in it. One may be learned.
+    unknown_region: Option<Label>,
 }
 
 #[derive(Debug)]
@@ -63,6 +65,7 @@ impl Edges {
     pub fn new(config: Arc<Config>) -> Result<Self, Error> {
         let (mut roster, news) = (Roster::new(&config)?, Arc::<Notify>::default());
         let state = State {
+            unknown_region: config.region.clone().filter(|region| roster.region(region).is_none()),
             choice: config.memory.recall(&config, &mut roster),
             roster,
             links: Vec::new(),
@@ -92,9 +95,7 @@ impl Edges {
 
     /// Takes a region as home, unless another is known to be clearly nearer.
     pub fn hint(&self, region: &Label) {
-        let state = &mut *self.state.lock();
-        let (_, expiry, _) = state.choice.measurements();
-        state.choice.recall(state.roster.region(region), &[], expiry);
+        self.state.lock().hint(region);
     }
 
     /// The payload bytes from each edge, and how many links were opened.
@@ -241,6 +242,13 @@ impl Edges {
 }
 
 impl State {
+    fn hint(&mut self, region: &Label) {
+        let (_, expiry, _) = self.choice.measurements();
+        let known = self.roster.region(region);
+        self.choice.recall(known, &[], expiry);
+        self.unknown_region = if known.is_none() { Some(region.clone()) } else { None };
+    }
+
     fn observe(&mut self, now: Time) {
         self.observed = now;
         self.drop_ended(now);

@@ -124,6 +124,11 @@ pub(super) fn http() -> http1::Builder {
     settings
 }
 
+/// The error for a first answer that no edge would give.
+pub(super) fn not_an_edge() -> io::Error {
+    io::Error::other("something else answers in its place, such as this network's login page")
+}
+
 /// The error for an unwelcome status.
 pub(super) fn refused(status: StatusCode) -> io::Error {
     io::Error::other(Refusal { status, is_passed_on: false })

@@ -36,6 +36,8 @@ pub(super) struct Exchange {
     pub ended: Option<Fault>,
     /// Whether that was a loss. An edge may close a link that is idle.
     pub was_needed: bool,
+    /// How long a scanner on the way may hold an answer, which is then not counted as a stall.
+    pub held_for: Duration,
     /// By id, which is also the order of asking.
     answers: BTreeMap<u32, Answer>,
     next_id: u32,
@@ -91,6 +93,7 @@ impl Exchange {
             tally,
             flowed: Time::ZERO,
             was_needed: false,
+            held_for: Duration::ZERO,
             ended: None,
             answers: BTreeMap::new(),
             // A forger who guesses TCP's sequence number must guess this too to refuse an ask.
@@ -334,7 +337,8 @@ impl Exchange {
         }
         let announced = if self.is_in_line { IN_LINE_FOR } else { Duration::ZERO };
         self.traffic.silent = self.silent_for.saturating_sub(announced);
-        self.traffic.stalled = longest.unwrap_or_default().saturating_sub(announced);
+        self.traffic.stalled =
+            longest.unwrap_or_default().saturating_sub(announced + self.held_for);
         longest.is_some()
     }
 }

@@ -5,6 +5,7 @@ mod carry;
 mod dial;
 mod exchange;
 mod opening;
+mod pieces;
 mod plain;
 mod proxy;
 mod throttle;

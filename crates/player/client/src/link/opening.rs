@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use futures_util::FutureExt;
 use parking_lot::Mutex;
+use ridgeline_wire::frame::{HEADER_BYTES, Header};
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -18,7 +19,7 @@ use super::exchange::Exchange;
 use super::proxy::Proxy;
 use super::{plain, tls};
 use crate::error::Fault;
-use crate::limits::{CONNECT_WITHIN, RECONNECT_AFTER};
+use crate::limits::{CONNECT_WITHIN, PLAIN_HELD_MAX, RECONNECT_AFTER};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Transport {
@@ -93,7 +94,9 @@ impl Opening<'_> {
 
     async fn attempt(&self, way: &Way) -> io::Result<Opened> {
         let unanswered = |_| io::Error::new(io::ErrorKind::TimedOut, Fault::Silent);
-        let connected = timeout(CONNECT_WITHIN, self.connect(way)).await.map_err(unanswered)?;
+        let mut held_for = Duration::ZERO;
+        let connected =
+            timeout(CONNECT_WITHIN, self.connect(way, &mut held_for)).await.map_err(unanswered)?;
         let (mut stream, mut input) = connected?;
         let mut written = 0;
         poll_fn(|context| {
@@ -104,9 +107,15 @@ impl Opening<'_> {
                 written += ready!(Pin::new(&mut stream).poll_write(context, unwritten))?;
             }
             ready!(Pin::new(&mut stream).poll_flush(context))?;
-            if input.is_empty() && ready!(pin!(stream.read_buf(&mut input)).poll(context))? == 0 {
-                return Poll::Ready(Err(io::Error::other(Fault::Closed)));
+            while input.len() < HEADER_BYTES {
+                if ready!(pin!(stream.read_buf(&mut input)).poll(context))? == 0 {
+                    return Poll::Ready(Err(io::Error::other(Fault::Closed)));
+                }
             }
+            if input.first_chunk().is_some_and(|&first| Header::decode(first).is_err()) {
+                return Poll::Ready(Err(dial::not_an_edge()));
+            }
+            exchange.held_for = held_for;
             exchange.output.clear();
             Poll::Ready(Ok(()))
         })
@@ -114,7 +123,12 @@ impl Opening<'_> {
         Ok((way.transport, stream, input))
     }
 
-    async fn connect(&self, way: &Way) -> io::Result<(Box<dyn Stream>, BytesMut)> {
+    /// Sets `held_for` if something on this way may hold answers back.
+    async fn connect(
+        &self,
+        way: &Way,
+        held_for: &mut Duration,
+    ) -> io::Result<(Box<dyn Stream>, BytesMut)> {
         fn boxed(dialled: Dialled<impl Stream>) -> (Box<dyn Stream>, BytesMut) {
             (Box::new(dialled.stream), dialled.input)
         }
@@ -130,7 +144,9 @@ impl Opening<'_> {
                 boxed(dial::upgrade(stream, target).await?)
             }
             Transport::Plain => {
-                boxed(self.timed(Box::pin(plain::open(self.dialler, target, proxy)).await?))
+                let dialled = Box::pin(plain::open(self.dialler, target, proxy)).await?;
+                *held_for = dialled.round_trip + PLAIN_HELD_MAX;
+                boxed(self.timed(dialled))
             }
         })
     }

@@ -4,25 +4,30 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures_util::future::{AbortHandle, abortable};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use http_body_util::{BodyExt, Empty};
+use http_body_util::{BodyExt, Empty, LengthLimitError};
 use hyper::StatusCode;
 use hyper::body::Incoming;
 use hyper::client::conn::http1::SendRequest;
 use hyper::header::HOST;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
-use ridgeline_wire::frame::{ALIVE_EVERY, HEADER_BYTES, Header, LEVEL, Request, decode_hello};
-use ridgeline_wire::{Ask, Splitter, level_query};
+use ridgeline_proof::limits::SEGMENT_BYTES;
+use ridgeline_wire::frame::{
+    ALIVE_EVERY, HEADER_BYTES, Header, Kind, LEVEL, Request, decode_hello,
+};
+use ridgeline_wire::{Ask, Refusal, Span, Splitter, level_query};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, interval};
 
 use super::dial::{self, Dialled, Dialler};
+use super::pieces::PieceSize;
 use super::proxy::Proxy;
 use crate::limits::{
     BLOCK_BYTES, PLAIN_GREETING_AFTER, PLAIN_RECORDS_MAX, PLAIN_RUNS_MAX, PLAIN_SILENCE,
@@ -33,6 +38,17 @@ struct Plain {
     target: String,
     proxy: Option<Proxy>,
     idle: Mutex<Vec<SendRequest<Empty<Bytes>>>>,
+    /// How long the first greeting took, with any scanner's delay.
+    round_trip: Duration,
+    piece_size: Mutex<PieceSize>,
+}
+
+/// Where one request stands among those that answer an ask for a run.
+#[derive(Clone, Copy)]
+struct Piece {
+    segments: u32,
+    is_first: bool,
+    is_last: bool,
 }
 
 /// Greets the edge, which shows that such requests reach it and how far away it is.
@@ -42,19 +58,48 @@ pub(super) async fn open(
     proxy: Option<&Proxy>,
 ) -> io::Result<Dialled<DuplexStream>> {
     let (target, proxy) = (target.to_owned(), proxy.cloned());
-    let plain = Arc::new(Plain { dialler, target, proxy, idle: Mutex::default() });
+    let mut plain = Plain {
+        dialler,
+        target,
+        proxy,
+        idle: Mutex::default(),
+        round_trip: Duration::ZERO,
+        piece_size: Mutex::default(),
+    };
     let mut sender = plain.connect().await?;
     let began = Instant::now();
     let body = plain.get(&mut sender, Request::Level(LEVEL)).await?;
     let body = http_body_util::Limited::new(body, HEADER_BYTES).collect().await;
-    let input = body.map_err(io::Error::other)?.to_bytes().into();
+    let too_long = |error: Box<dyn std::error::Error + Send + Sync>| {
+        if error.is::<LengthLimitError>() { dial::not_an_edge() } else { io::Error::other(error) }
+    };
+    let input = body.map_err(too_long)?.to_bytes().into();
     plain.idle.lock().push(sender);
+    plain.round_trip = began.elapsed();
+    let plain = Arc::new(plain);
     let (stream, ours) = duplex(BLOCK_BYTES);
     // It ends when the link drops its end.
     tokio::spawn(
         async move { plain.serve(ours).await.inspect_err(|why| tracing::debug!("{why}")) },
     );
     Ok(Dialled { stream, round_trip: began.elapsed(), input })
+}
+
+impl Piece {
+    /// The frame as a part of the whole ask's answer, if it is one.
+    fn join(self, header: Header, frame: Bytes, goes_on: bool) -> Option<Bytes> {
+        let header = match header.kind {
+            // One proof covers the whole run.
+            Kind::Proof if !self.is_first => return None,
+            // The file ended with the piece before.
+            Kind::Refused(Refusal::PastEnd) if !self.is_first => {
+                Header { kind: Kind::Data, length: 0, last: true, ..header }
+            }
+            Kind::Data if goes_on => Header { last: false, ..header },
+            _ => return Some(frame),
+        };
+        Some([&header.encode()[..], &frame[HEADER_BYTES..]].concat().into())
+    }
 }
 
 impl Plain {
@@ -78,7 +123,7 @@ impl Plain {
                     if heard.elapsed() >= PLAIN_GREETING_AFTER && greetings.is_empty() {
                         greetings.push(self.answer(Request::Level(LEVEL), &frames));
                     }
-                    if heard.elapsed() < PLAIN_SILENCE {
+                    if heard.elapsed() < PLAIN_SILENCE + self.round_trip {
                         link.write_all(&Header::ALIVE.encode()).await?;
                     }
                 }
@@ -119,20 +164,67 @@ impl Plain {
         }
     }
 
-    /// Passes on the answer's frames. Data goes by whole segments, so that others can pass between.
+    /// Passes on the answer's frames. A run may take several requests, which the link sees as one.
     async fn answer(&self, request: Request, frames: &mpsc::Sender<Bytes>) -> io::Result<()> {
+        let Request::Ask(id, Ask::Run { name, span }) = request else {
+            return self.pass_on(request, None, frames).await.map(drop);
+        };
+        let mut rest = span.indexes();
+        loop {
+            let segments = self.piece_size.lock().segments().min(rest.len() as u32);
+            let end = rest.start + segments;
+            let is_first = rest.start == span.indexes().start;
+            let piece = Piece { segments, is_first, is_last: end == rest.end };
+            let ask = Ask::Run { name, span: Span::starting(rest.start..end) };
+            if !self.pass_on(Request::Ask(id, ask), Some(piece), frames).await? {
+                return Ok(());
+            }
+            rest.start = end;
+        }
+    }
+
+    /// Makes one request, and says whether the next piece is due. Data goes by whole segments, so
+    /// that others can pass between.
+    async fn pass_on(
+        &self,
+        request: Request,
+        piece: Option<Piece>,
+        frames: &mpsc::Sender<Bytes>,
+    ) -> io::Result<bool> {
+        let began = Instant::now();
         let (sender, mut body) = self.send(request).await?;
-        let (mut input, mut splitter) = (BytesMut::new(), Splitter::default());
+        let mut input = BytesMut::new();
+        let mut splitter = Splitter::default();
+        let mut received = 0;
+        let mut first_data = None;
+        let mut goes_on = false;
         while let Some(part) = body.frame().await {
             input.extend_from_slice(
                 &part.map_err(io::Error::other)?.into_data().unwrap_or_default(),
             );
-            while let Some(frame) = splitter.next_frame(&mut input).map_err(io::Error::other)? {
+            while let Some(mut frame) = splitter.next_frame(&mut input).map_err(io::Error::other)? {
+                if let Some(piece) = piece {
+                    let first = *frame.first_chunk().expect("a frame has a header");
+                    let header = Header::decode(first).map_err(io::Error::other)?;
+                    if header.kind == Kind::Data {
+                        received += header.length;
+                        first_data.get_or_insert_with(|| began.elapsed());
+                    }
+                    let is_full = received == piece.segments as usize * SEGMENT_BYTES;
+                    goes_on |=
+                        header.kind == Kind::Data && header.last && is_full && !piece.is_last;
+                    let Some(joined) = piece.join(header, frame, goes_on) else { continue };
+                    frame = joined;
+                }
                 frames.send(frame).await.map_err(io::Error::other)?;
             }
         }
         self.idle.lock().push(sender);
-        Ok(())
+        if let (Some(waited), Some(piece)) = (first_data, piece) {
+            let segments = received.div_ceil(SEGMENT_BYTES).min(piece.segments as usize) as u32;
+            self.piece_size.lock().note(segments, waited.saturating_sub(self.round_trip));
+        }
+        Ok(goes_on)
     }
 
     /// An idle connection may be closed at any moment, so a request that fails with one is repeated

@@ -192,3 +192,17 @@ async fn an_edge_is_reached_at_its_second_address_when_the_first_is_silent() {
     launcher.run().await;
     assert_eq!(second.take_segments()[0], 0);
 }
+
+#[tokio::test]
+async fn a_region_that_the_shipped_list_lacks_is_used_once_it_is_learned() {
+    let launcher = Launcher::new();
+    let first = launcher.add_edge("a");
+    launcher.ship(&[&first], "region = 'b'");
+    let second = launcher.add_edge("b");
+    let client = launcher.run().await;
+    launcher.comes_to_know(&["a", "b"]).await;
+    first.take_asks();
+    let (name, bytes) = launcher.overlay.publish("/studio/later", 100_000);
+    assert!(fetch(&client, &name).await.unwrap() == bytes);
+    assert!(!second.take_segments().is_empty() && first.take_segments().is_empty());
+}

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use ridgeline_client::{Client, Error, Via};
 use ridgeline_proof::testing::name;
 use ridgeline_wire::Refusal;
 
 use crate::edge::{TestEdge, block, client, config, fetch, honestly, impatient, until};
-use crate::overlay::{End, Overlay, SEGMENT};
+use crate::overlay::{Answer, End, Overlay, SEGMENT};
 
 #[tokio::test]
 async fn a_download_outlives_its_edge_and_keeps_what_it_verified() {
@@ -127,4 +128,71 @@ async fn one_live_edge_is_found_among_many_dead_ones() {
     config.edges.extend(std::iter::repeat_n(dead.edge.clone(), 30));
     drop(dead);
     assert_eq!(fetch(&Client::new(config).unwrap(), &name).await.unwrap(), bytes);
+}
+
+#[tokio::test]
+async fn a_login_page_is_not_called_a_false_edge() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let overlay = Overlay::default();
+    let (name, _) = overlay.publish("/studio/f", 100);
+    let portal = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = portal.local_addr().unwrap();
+    let edge = TestEdge::start(&overlay, "a");
+    let mut config = config(&[&edge]);
+    config.edges[0].udp = address;
+    config.timeout = Duration::from_secs(2);
+    tokio::spawn(async move {
+        while let Ok((mut stream, _)) = portal.accept().await {
+            let _ = stream.read(&mut [0; 4096]).await;
+            let _ = stream.write_all(b"HTTP/1.1 302 Found\r\nLocation: /login\r\n\r\n").await;
+        }
+    });
+    config.via = Some(Via::Direct);
+    let error = fetch(&Client::new(config).unwrap(), &name).await.unwrap_err().to_string();
+    assert!(error.contains("login page") && !error.contains("false"), "{error}");
+}
+
+#[tokio::test]
+async fn a_download_that_is_queued_behind_another_outlasts_two_resets() {
+    let overlay = Overlay::default();
+    let edge = TestEdge::start(&overlay, "a");
+    let (long, _) = overlay.publish("/studio/long", 64 * SEGMENT);
+    let (short, bytes) = overlay.publish("/studio/short", 100);
+    let mut config = config(&[&edge]);
+    config.timeout = Duration::from_secs(3);
+    let client = Client::new(config).unwrap();
+    let mut ahead = client.open(&long).await.unwrap().read(..).unwrap();
+    let queued = client.open(&short).await.unwrap().read(..).unwrap();
+    edge.state().pause = Duration::from_millis(100);
+    let mut queued = std::pin::pin!(queued.to_vec());
+    for segment in 0..64 {
+        // The long download always asks first, since it is polled alone until a segment has come.
+        ahead.next().await.unwrap();
+        for _ in 0..2 {
+            assert!(segment > 45 || queued.as_mut().now_or_never().is_none());
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        if [2, 45].contains(&segment) {
+            edge.state().inject = Some(Vec::new());
+        }
+    }
+    assert_eq!(queued.await.unwrap(), bytes);
+}
+
+#[tokio::test]
+async fn bytes_that_came_twice_count_as_downloaded() {
+    let overlay = Overlay::default();
+    let edge = TestEdge::start(&overlay, "a");
+    let (name, bytes) = overlay.publish("/studio/f", 8 * SEGMENT);
+    let mut is_first = true;
+    edge.behave(move |overlay, ask| match honestly(overlay, ask) {
+        Some(Ok(Answer::Run { proof, payloads, end })) if std::mem::take(&mut is_first) => {
+            Some(Ok(Answer::Run { proof, payloads: vec![0; payloads.len()].into(), end }))
+        }
+        reply => reply,
+    });
+    let client = client(&[&edge]);
+    assert!(fetch(&client, &name).await.unwrap() == bytes);
+    assert!(client.bytes_downloaded() >= client.bytes_received() + SEGMENT as u64);
 }

@@ -1,0 +1,149 @@
+//! Tells another version of the installed game from another game, which would delete it.
+//!
+//! It goes only by what the studio has said: where a channel points, which game a release names,
+//! and which releases it follows. Two games can have the same paths and most of the same bytes.
+
+use std::collections::BTreeSet;
+
+use futures_util::future::{try_join, try_join_all};
+use ridgeline_proof::{Hash, Name};
+use ridgeline_release::game_name;
+use serde::{Deserialize, Serialize};
+
+use crate::deltas;
+use crate::error::Error;
+use crate::fetch::{Fetcher, optional};
+use crate::limits::CHANNELS_REMEMBERED_MAX;
+
+/// Which game an install is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Game {
+    /// The digest of the label, from the latest of its releases that had one.
+    pub id: Option<Hash>,
+    /// The channels that it has followed, the latest first.
+    pub channels: Vec<Name>,
+}
+
+/// How a release stands to an install.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Kinship {
+    /// The release's own [`Game::id`].
+    pub id: Option<Hash>,
+    pub is_same_game: bool,
+}
+
+impl Kinship {
+    pub const SAME: Self = Self { id: None, is_same_game: true };
+}
+
+/// Releases that are known to be of one game, and the ids that those have.
+#[derive(Debug, Default)]
+struct Family {
+    ids: BTreeSet<Hash>,
+    releases: BTreeSet<Name>,
+}
+
+impl Game {
+    /// What to record once a release with this `id` is installed, perhaps through a `channel`.
+    pub fn after(self, id: Option<Hash>, channel: Option<&Name>) -> Self {
+        let others = self.channels.iter().filter(|known| Some(*known) != channel);
+        let channels = channel.into_iter().chain(others).take(CHANNELS_REMEMBERED_MAX);
+        Self { id: id.or(self.id), channels: channels.cloned().collect() }
+    }
+
+    /// How `release`, which was reached through `channel`, stands to this install of `installed`.
+    pub async fn kinship(
+        &self,
+        fetcher: &Fetcher,
+        installed: Option<&Name>,
+        release: &Name,
+        channel: Option<&Name>,
+    ) -> Result<Kinship, Error> {
+        if installed == Some(release) {
+            return Ok(Kinship::SAME);
+        }
+        let id = id_of(fetcher, release).await?;
+        let is_same_game = match installed {
+            None => true,
+            Some(_) if channel.is_some_and(|channel| self.channels.contains(channel)) => true,
+            // Anyone can name another publisher's game or releases.
+            Some(installed) if installed.publisher() != release.publisher() => false,
+            Some(installed) => {
+                let ours = self.family(fetcher, installed);
+                let (ours, theirs) = try_join(ours, Family::of(fetcher, release)).await?;
+                ours.is_same_as(&theirs)
+            }
+        };
+        Ok(Kinship { id, is_same_game })
+    }
+
+    /// The families of `installed`, and of what the followed channels point to now.
+    async fn family(&self, fetcher: &Fetcher, installed: &Name) -> Result<Family, Error> {
+        let of_channel = async |channel| match optional(
+            fetcher.client().channel(channel).await.map_err(Error::from),
+        )? {
+            Some(release) => Family::of(fetcher, &release).await,
+            None => Ok(Family::default()),
+        };
+        let of_channels = try_join_all(self.channels.iter().map(of_channel));
+        let (mut family, others) = try_join(Family::of(fetcher, installed), of_channels).await?;
+        family.ids.extend(self.id);
+        for other in others {
+            family.ids.extend(other.ids);
+            family.releases.extend(other.releases);
+        }
+        Ok(family)
+    }
+}
+
+impl Family {
+    async fn of(fetcher: &Fetcher, release: &Name) -> Result<Self, Error> {
+        let (id, ancestors) =
+            try_join(id_of(fetcher, release), deltas::ancestors(fetcher, release)).await?;
+        let releases = ancestors.into_iter().chain([release.clone()]).collect();
+        Ok(Self { ids: id.into_iter().collect(), releases })
+    }
+
+    /// Labels decide where both have one, since a sequel may be published as a delta from its game.
+    fn is_same_as(&self, other: &Self) -> bool {
+        if self.ids.is_empty() || other.ids.is_empty() {
+            !self.releases.is_disjoint(&other.releases)
+        } else {
+            !self.ids.is_disjoint(&other.ids)
+        }
+    }
+}
+
+/// The binding has the digest, so none of the file is downloaded.
+async fn id_of(fetcher: &Fetcher, release: &Name) -> Result<Option<Hash>, Error> {
+    let Ok(name) = game_name(release) else { return Ok(None) };
+    Ok(fetcher.open_shortcut(&name).await?.map(|file| file.binding().digest))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn family(label: Option<&str>, versions: &[u8]) -> Family {
+        Family {
+            ids: label.iter().map(|label| Hash::of(label.as_bytes())).collect(),
+            releases: versions.iter().map(|n| format!("/studio/{n}").parse().unwrap()).collect(),
+        }
+    }
+
+    #[test]
+    fn labels_decide_and_without_them_a_common_release_does() {
+        let cases = [
+            (family(Some("fern"), &[1]), family(Some("fern"), &[2]), true),
+            (family(Some("fern"), &[1]), family(Some("moss"), &[2, 1]), false),
+            (family(None, &[1]), family(Some("fern"), &[2, 1]), true),
+            (family(None, &[3, 1]), family(None, &[2, 1]), true),
+            (family(Some("fern"), &[1]), family(None, &[2]), false),
+            (family(None, &[1]), family(None, &[2]), false),
+        ];
+        for (ours, theirs, expected) in cases {
+            assert_eq!(ours.is_same_as(&theirs), expected, "{ours:?} and {theirs:?}");
+            assert_eq!(theirs.is_same_as(&ours), expected, "{theirs:?} and {ours:?}");
+        }
+    }
+}

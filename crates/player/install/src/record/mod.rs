@@ -1,0 +1,200 @@
+//! The record of an install: which release and game it is, and one row for each of its paths.
+
+mod adoption;
+mod first_format;
+
+use std::collections::BTreeMap;
+use std::fs::{self, Metadata};
+use std::io::ErrorKind;
+use std::path::Path;
+use std::time::UNIX_EPOCH;
+
+use ridgeline_durable::state_file;
+use ridgeline_proof::{Hash, KeyId, Label, Name};
+use ridgeline_release::{Manifest, Node, STATE_FOLDER};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::first_format::FILES as FIRST_FORMAT_FILES;
+#[cfg(feature = "testing")]
+pub(crate) use self::first_format::has_details;
+use crate::error::{Error, at};
+use crate::game::Game;
+use crate::inode;
+use crate::site::{MANIFEST, RECORD, replace_file};
+
+const FORMAT: u8 = 2;
+
+/// A file with the stamp that it had when it was last checked is not read again, if it is to stay.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    pub length: u64,
+    modified_nanos: u128,
+    /// See [`inode::changed`].
+    changed: Option<i128>,
+}
+
+impl Stamp {
+    pub fn of(path: &Path, file: &Metadata) -> Self {
+        let since = file.modified().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let modified_nanos = since.unwrap_or_default().as_nanos();
+        Self { length: file.len(), modified_nanos, changed: inode::changed(path, file) }
+    }
+
+    /// Whether a file that has the stamp `now` cannot have changed since it had this one.
+    pub fn vouches_for(&self, now: &Self) -> bool {
+        self == now && self.changed.is_some()
+    }
+
+    /// The stamp once we have moved the file to `path`, or changed its mode there.
+    pub fn renewed(self, path: &Path) -> Self {
+        Self { changed: time_of_change(path), ..self }
+    }
+}
+
+/// What a release has at a path.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Shipped {
+    Folder,
+    /// A link with this target.
+    Link(String),
+    /// A file with this digest, and its stamp when it was last seen to have it.
+    File(Hash, Option<Stamp>),
+}
+
+impl Shipped {
+    pub fn of(node: &Node, stamp: Option<Stamp>) -> Self {
+        match node {
+            Node::Folder => Self::Folder,
+            Node::Link(target) => Self::Link(target.clone()),
+            Node::File { content, .. } => Self::File(content.digest, stamp),
+        }
+    }
+}
+
+/// Who put a release's bytes at a path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Owner {
+    /// An update did. Nothing else is ever deleted without a copy.
+    Install,
+    /// They were there before a release had them, as when a mod is bundled.
+    Player,
+    /// Version 0.3.0 and earlier did not record it, or the record was damaged.
+    Unknown,
+}
+
+/// What is at a path, unless it has been changed since.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Placed {
+    pub owner: Owner,
+    pub shipped: Shipped,
+}
+
+/// All that is known of one path.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Row {
+    pub placed: Option<Placed>,
+    /// What an unfinished commit meant to put there.
+    pub incoming: Option<Shipped>,
+    /// The optional part of the release that has the path. No release has parts yet.
+    pub part: Option<Label>,
+}
+
+impl Row {
+    pub fn placed(owner: Owner, shipped: Shipped) -> Self {
+        Self { placed: Some(Placed { owner, shipped }), ..Self::default() }
+    }
+
+    pub fn shipped(&self) -> Option<&Shipped> {
+        self.placed.as_ref().map(|placed| &placed.shipped)
+    }
+
+    pub fn stamp_mut(&mut self) -> Option<&mut Stamp> {
+        match &mut self.placed.as_mut()?.shipped {
+            Shipped::File(_, stamp) => stamp.as_mut(),
+            _ => None,
+        }
+    }
+}
+
+/// A path that has no row is the player's.
+pub(crate) type Rows = BTreeMap<String, Row>;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Record {
+    /// The release of the latest commit that began.
+    pub release: Option<Name>,
+    /// The key that had signed it then. Version 0.2.0 recorded none, and 0.3 may have left two.
+    pub signers: Vec<KeyId>,
+    pub game: Game,
+    /// That commit has not ended, so the files may be of two releases.
+    pub is_unfinished: bool,
+    /// That commit was a download's, which deletes the record when it ends.
+    pub is_passing: bool,
+    pub rows: Rows,
+}
+
+impl Record {
+    /// The record of the install at `root`. If that is damaged, it has no release, and the paths of
+    /// the last manifest.
+    pub fn read(root: &Path) -> Result<Self, Error> {
+        let own = root.join(STATE_FOLDER);
+        // Writing deletes those files, so any that exist are the later ones.
+        let mut record = if first_format::exists(&own) {
+            first_format::read(root)?
+        } else {
+            let mut record: Self = read_or_default(&own.join(RECORD), FORMAT)?;
+            record.forget_times_of(&own.join(RECORD));
+            record
+        };
+        if record.release.is_none() {
+            let manifest = read_manifest(&own.join(MANIFEST));
+            for entry in manifest.into_entries() {
+                let row = Row::placed(Owner::Unknown, Shipped::of(&entry.node, None));
+                record.rows.insert(entry.path, row);
+            }
+        }
+        Ok(record)
+    }
+
+    pub fn write(&self, root: &Path) -> Result<(), Error> {
+        let own = root.join(STATE_FOLDER);
+        replace_file(&own.join(RECORD), &state_file::encode(FORMAT, self))?;
+        first_format::remove(&own)
+    }
+
+    /// Whether the folder at `root` has a record, though perhaps a damaged one.
+    pub fn exists(root: &Path) -> bool {
+        let own = root.join(STATE_FOLDER);
+        own.join(RECORD).exists() || first_format::exists(&own)
+    }
+
+    /// A disk's clock ticks coarsely, so a file that changed in the tick in which its stamp was written
+    /// to `path` could change again and keep its time. Such times are left out.
+    fn forget_times_of(&mut self, path: &Path) {
+        let written = time_of_change(path);
+        for stamp in self.rows.values_mut().filter_map(Row::stamp_mut) {
+            stamp.changed.take_if(|changed| Some(*changed) == written);
+        }
+    }
+}
+
+fn time_of_change(path: &Path) -> Option<i128> {
+    inode::changed(path, &path.symlink_metadata().ok()?)
+}
+
+/// A manifest that the install has kept. One that is missing or damaged counts as empty.
+pub(crate) fn read_manifest(path: &Path) -> Manifest {
+    Manifest::decode(&fs::read(path).unwrap_or_default()).unwrap_or_default()
+}
+
+/// Reads one of an install's state files. A damaged one counts as none.
+pub(crate) fn read_or_default<T>(path: &Path, format: u8) -> Result<T, Error>
+where
+    T: DeserializeOwned + Default,
+{
+    match state_file::read(path, format) {
+        Err(error) if error.kind() == ErrorKind::InvalidData => Ok(T::default()),
+        value => Ok(value.map_err(at(path))?.unwrap_or_default()),
+    }
+}

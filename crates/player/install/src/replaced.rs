@@ -1,0 +1,242 @@
+//! Keeps replaced files whose owner is unknown, in about the room of the patches since.
+//!
+//! Of such a file, only its list of chunks is stored, and those chunks that the installed release
+//! lacks. So before any later release takes away a chunk that a list needs, that chunk is stored too.
+//! `replaced/N.list` has what one update added, and `replaced/N.chunks` its chunks, end to end.
+
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Write};
+use std::path::{Component, Path, PathBuf};
+
+use ridgeline_durable::{folder_of, if_present, state_file, sync_folder};
+use ridgeline_proof::Hash;
+use ridgeline_release::{
+    Chunk, ChunkReader, Content, Manifest, Places, STATE_FOLDER, placed, total_length,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::changes::{Changes, Fate};
+use crate::error::{Error, at};
+use crate::found::{Disk, Found};
+use crate::record::{read_manifest, read_or_default};
+use crate::site::{REPLACED, Site, create_anew, replace_file};
+use crate::volume::set_executable;
+use crate::{ownership, request};
+
+const FORMAT: u8 = 1;
+
+/// A file that an update has replaced, and that may have been the player's. See [`restore`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ReplacedFile {
+    /// Where it was in the install.
+    pub path: String,
+    /// Its length.
+    pub length: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Recipe {
+    path: String,
+    executable: bool,
+    content: Content,
+}
+
+/// What one update adds.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Batch {
+    recipes: Vec<Recipe>,
+    chunks: Vec<Chunk>,
+}
+
+impl Batch {
+    /// The room that it takes.
+    pub fn bytes(&self) -> u64 {
+        let listed = self.recipes.iter().map(|recipe| {
+            size_of::<Recipe>() + recipe.path.len() + size_of_val(&recipe.content.chunks[..])
+        });
+        total_length(&self.chunks) + (listed.sum::<usize>() + size_of_val(&self.chunks[..])) as u64
+    }
+}
+
+/// All that is kept.
+pub(crate) struct Store {
+    folder: PathBuf,
+    recipes: Vec<Recipe>,
+    chunks: Places,
+    /// The number of the latest batch.
+    latest: u64,
+}
+
+impl Store {
+    pub fn read(root: &Path) -> Result<Self, Error> {
+        let folder = root.join(STATE_FOLDER).join(REPLACED);
+        let mut numbers = Vec::new();
+        for file in if_present(fs::read_dir(&folder)).map_err(at(&folder))?.into_iter().flatten() {
+            let name = file.map_err(at(&folder))?.file_name();
+            let number = name.to_str().and_then(|name| name.strip_suffix(".list"));
+            numbers.extend(number.and_then(|number| number.parse::<u32>().ok()));
+        }
+        numbers.sort_unstable();
+        let mut store = Self { folder, recipes: Vec::new(), chunks: Places::default(), latest: 0 };
+        for number in numbers {
+            store.latest = number.into();
+            store.add(read_or_default(&store.path("list"), FORMAT)?);
+        }
+        Ok(store)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.recipes.is_empty()
+    }
+
+    /// What must be stored before `changes` bring the `disk` to `wanted`.
+    pub fn plan(&self, changes: &Changes, disk: &Disk, wanted: &Manifest) -> Batch {
+        let known: HashSet<(&str, Hash)> =
+            self.recipes.iter().map(|recipe| (&*recipe.path, recipe.content.digest)).collect();
+        let mut recipes = Vec::new();
+        for (path, fate) in changes.fates(wanted) {
+            if let Fate::KeepDifference(_) = fate
+                && let Found::File { executable, content: Some(content), .. } = &disk.found[path]
+                && !known.contains(&(path, content.digest))
+            {
+                let executable = *executable == Some(true);
+                let content = Content::clone(content);
+                recipes.push(Recipe { path: path.into(), executable, content });
+            }
+        }
+        if changes.actions.is_empty() || (recipes.is_empty() && self.is_empty()) {
+            return Batch::default();
+        }
+        let leaving = changes.paths(wanted).filter_map(|path| disk.found.get(path)?.content());
+        let staying = wanted.files().map(|(_, content)| content);
+        Batch { chunks: self.needed(&recipes, leaving, staying), recipes }
+    }
+
+    /// A killed commit may have left a chunk only in a staged file, which another release deletes.
+    pub fn rescue_staged(&mut self, site: &Site, disk: &Disk) -> Result<(), Error> {
+        if self.is_empty() {
+            return Ok(());
+        }
+        let mut staged = Vec::new();
+        for path in site.staged_files()? {
+            let content = File::open(&path).and_then(Content::of).map_err(at(&path))?;
+            staged.push((path, content));
+        }
+        let leaving = staged.iter().map(|(_, content)| content);
+        let chunks = self.needed(&[], leaving, disk.found.values().filter_map(Found::content));
+        let sources = staged.iter().map(|(path, content)| (path.clone(), placed(&content.chunks)));
+        self.save(Batch { recipes: Vec::new(), chunks }, &Places::new(sources))
+    }
+
+    /// The chunks of `leaving` that a recipe needs, and that are neither `staying` nor stored.
+    fn needed<'a>(
+        &self,
+        more: &[Recipe],
+        leaving: impl Iterator<Item = &'a Content>,
+        staying: impl Iterator<Item = &'a Content>,
+    ) -> Vec<Chunk> {
+        let listed = self.recipes.iter().chain(more).flat_map(|recipe| &recipe.content.chunks);
+        let mut needed: HashSet<_> =
+            listed.filter(|chunk| !self.chunks.has(chunk)).map(Chunk::id).collect();
+        for chunk in staying.flat_map(|content| &content.chunks) {
+            needed.remove(&chunk.id());
+        }
+        let leaving = leaving.flat_map(|content| &content.chunks);
+        leaving.filter(|chunk| needed.remove(&chunk.id())).copied().collect()
+    }
+
+    /// Stores the batch for good, with its chunks from `sources`.
+    pub fn save(&mut self, batch: Batch, sources: &Places) -> Result<(), Error> {
+        if batch.recipes.is_empty() && batch.chunks.is_empty() {
+            return Ok(());
+        }
+        self.latest += 1;
+        let path = self.path("chunks");
+        let write = || {
+            fs::create_dir_all(&self.folder)?;
+            ownership::inherit(&self.folder);
+            sync_folder(folder_of(&self.folder))?;
+            let changed = "a file changed while it was being copied; update again";
+            write_chunks(&path, &batch.chunks, sources)?.ok_or_else(|| io::Error::other(changed))
+        };
+        if let Err(cause) = write() {
+            let _ = fs::remove_file(&path);
+            return Err(at(&path)(cause));
+        }
+        replace_file(&self.path("list"), &state_file::encode(FORMAT, &batch))?;
+        self.add(batch);
+        Ok(())
+    }
+
+    fn add(&mut self, batch: Batch) {
+        self.chunks.extend([(self.path("chunks"), placed(&batch.chunks))]);
+        self.recipes.extend(batch.recipes);
+    }
+
+    /// One of the latest batch's two files.
+    fn path(&self, extension: &str) -> PathBuf {
+        self.folder.join(format!("{}.{extension}", self.latest))
+    }
+}
+
+/// Writes and syncs a file, and gives its digest. `None` if a chunk is in none of its places.
+fn write_chunks(path: &Path, chunks: &[Chunk], sources: &Places) -> io::Result<Option<Hash>> {
+    let mut file = BufWriter::new(create_anew(path)?);
+    let mut reader = ChunkReader::default();
+    let mut hasher = blake3::Hasher::new();
+    for chunk in chunks {
+        let Some(bytes) = reader.find(sources, chunk) else { return Ok(None) };
+        hasher.update(bytes);
+        file.write_all(bytes)?;
+    }
+    file.into_inner()?.sync_all()?;
+    Ok(Some(hasher.finalize().into()))
+}
+
+/// The files that [`restore`] can make again in the install at `folder`.
+pub fn replaced_files(folder: &Path) -> Result<Vec<ReplacedFile>, Error> {
+    if !Site::exists(folder) {
+        return Err(Error::NotInstalled(folder.to_owned()));
+    }
+    let recipes = Store::read(folder)?.recipes.into_iter();
+    Ok(recipes
+        .map(|Recipe { path, content, .. }| ReplacedFile { path, length: content.length() })
+        .collect())
+}
+
+/// Makes again what was at `path` before an update replaced it, and says where under
+/// `.ridgeline/displaced` that is now. It needs no network, and changes no installed file.
+pub async fn restore(folder: &Path, path: &str) -> Result<Vec<PathBuf>, Error> {
+    let path = path.replace(std::path::MAIN_SEPARATOR, "/");
+    request::on_install(folder, move |site| restore_in(site, &path)).await
+}
+
+fn restore_in(site: &Site, path: &str) -> Result<Vec<PathBuf>, Error> {
+    let Store { mut recipes, chunks: mut sources, .. } = Store::read(&site.root)?;
+    // A list is only a file on the disk, so its path must not lead out of `displaced`.
+    let is_inside = Path::new(path).components().all(|part| matches!(part, Component::Normal(_)));
+    recipes.retain(|recipe| recipe.path == path && is_inside);
+    if recipes.is_empty() {
+        return Err(Error::NotKept(path.into()));
+    }
+    let manifest = read_manifest(&site.old_manifest());
+    let files = manifest.files();
+    sources.extend(files.map(|(path, content)| (site.root.join(path), placed(&content.chunks))));
+    let scratch = site.volume(path).scratch().map_err(at(&site.root))?.join("restored");
+    let mut restored = Vec::new();
+    for Recipe { executable, content, .. } in recipes {
+        let digest = write_chunks(&scratch, &content.chunks, &sources).map_err(at(&scratch))?;
+        if digest != Some(content.digest) {
+            return Err(Error::CannotRestore(path.into()));
+        }
+        if site.volume(path).holds_modes() {
+            set_executable(&scratch, executable).map_err(at(&scratch))?;
+        }
+        let home = site.home_for(path).map_err(at(&site.root))?;
+        fs::rename(&scratch, &home).map_err(at(&home))?;
+        ownership::inherit(&home);
+        restored.push(home);
+    }
+    Ok(restored)
+}

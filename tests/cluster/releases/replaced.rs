@@ -1,0 +1,121 @@
+//! Files whose owner the record does not give are kept when they are replaced, in a patch's room.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::time::UNIX_EPOCH;
+
+use ridgeline_durable::state_file;
+use ridgeline_proof::Hash;
+use serde::Serialize;
+use serde_json::json;
+
+use super::{CHANNEL, MIB, Thing, file, listing, small};
+use crate::common::{Overlay, noise};
+
+/// A path in the record of versions up to 0.3.1.
+#[derive(Serialize)]
+enum Claim {
+    Folder,
+    Link,
+    File(Hash, Option<(u64, u128)>),
+}
+
+impl Overlay {
+    /// Leaves the install as version 0.3.0 would, which did not record who had put each file there.
+    pub(super) fn record_as_0_3_0(&self) {
+        let release = self.line("verify game --dry-run").succeeds()["release"].clone();
+        let mut placed = BTreeMap::new();
+        for (path, thing) in listing(&self.path("game")) {
+            let found = self.path("game").join(&path).symlink_metadata().unwrap();
+            let modified = found.modified().unwrap().duration_since(UNIX_EPOCH).unwrap();
+            let claim = match thing {
+                Thing::Folder => Claim::Folder,
+                Thing::Link(_) => Claim::Link,
+                Thing::File(digest) | Thing::Program(digest) => {
+                    Claim::File(digest, Some((found.len(), modified.as_nanos())))
+                }
+            };
+            placed.insert(path, claim);
+        }
+        let own = self.path("game/.ridgeline");
+        let record = (release.as_str(), placed, BTreeMap::<String, Claim>::new());
+        state_file::write(&own.join("install"), 1, &record).unwrap();
+        state_file::write(&own.join("channels"), 1, &vec![CHANNEL]).unwrap();
+        fs::remove_file(own.join("record")).unwrap();
+    }
+
+    /// Installs a first release, and loses the record of whose its files are.
+    fn install_unrecorded(&self, things: &[(&str, Thing)]) {
+        self.release("1", things);
+        self.update();
+        fs::write(self.path("game/.ridgeline/record"), "").unwrap();
+    }
+
+    fn bytes_kept(&self) -> usize {
+        let files = fs::read_dir(self.path("game/.ridgeline/replaced")).unwrap();
+        files.map(|file| file.unwrap().metadata().unwrap().len() as usize).sum()
+    }
+}
+
+/// The bytes that `restore` gives for `path`.
+pub fn restored(overlay: &Overlay, path: &str) -> Vec<u8> {
+    let report = overlay.ridgeline(&["restore", "game", path]).succeeds();
+    fs::read(overlay.path(report["displaced"][0].as_str().unwrap())).unwrap()
+}
+
+#[test]
+fn a_replaced_file_takes_the_room_of_its_patches_and_outlives_them_all() {
+    let overlay = small();
+    let original = noise(1, 16 * MIB);
+    overlay.install_unrecorded(&[("pack", Thing::Program(original.clone())), ("same", file("1"))]);
+    let mut pack = original.clone();
+    for (patches, version) in [(1, "2"), (2, "3")] {
+        pack.splice(
+            patches * 5 * MIB..patches * 5 * MIB + MIB / 4,
+            noise(patches as u64 + 1, 1000),
+        );
+        overlay.release(version, &[("pack", Thing::File(pack.clone())), ("same", file("1"))]);
+        assert_eq!(overlay.update()["displaced"], json!([]));
+        let kept = overlay.bytes_kept();
+        assert!((patches * MIB / 4..patches * MIB / 3).contains(&kept), "{kept}");
+        assert!(restored(&overlay, "pack") == original);
+    }
+    overlay.release("4", &[("same", file("1"))]);
+    overlay.update();
+    overlay.assert_installed("4");
+
+    let listed = overlay.line("restore game").succeeds();
+    assert_eq!(listed["restorable"], json!([{ "path": "pack", "length": 16 * MIB }]));
+    assert!(restored(&overlay, "pack") == original);
+    assert!(matches!(
+        listing(&overlay.path("game/.ridgeline/displaced/1"))["pack"],
+        Thing::Program(_)
+    ));
+    assert!(overlay.line("restore game same").fails_with(3).contains("no earlier version"));
+}
+
+#[test]
+fn bytes_that_a_killed_update_was_moving_to_another_file_outlive_a_change_of_release() {
+    let overlay = small();
+    let original = noise(1, MIB);
+    overlay.install_unrecorded(&[("a", Thing::File(original.clone()))]);
+    overlay.release("2", &[("a", file("2")), ("b", Thing::File(original.clone()))]);
+    overlay.kill_update_at("game/b");
+    overlay.release("3", &[("a", file("3"))]);
+    overlay.update();
+    overlay.assert_installed("3");
+    assert!(restored(&overlay, "a") == original);
+}
+
+#[test]
+fn a_damaged_install_gives_no_wrong_file_and_gives_the_right_one_once_it_is_repaired() {
+    let overlay = small();
+    let original = noise(1, MIB);
+    overlay.install_unrecorded(&[("pack", Thing::File(original.clone()))]);
+    overlay.release("2", &[("pack", Thing::File([&original[..], b"more"].concat()))]);
+    overlay.update();
+    super::rot(&overlay.path("game/pack"), 1000);
+    assert!(overlay.line("restore game pack").fails_with(1).contains("repair it first"));
+    overlay.line("verify game").succeeds();
+    assert!(restored(&overlay, "pack") == original);
+}
