@@ -37,6 +37,8 @@ the link's path moves the link away, and the replaced files were then never dele
 
 ## Telling one game from another
 
+**Overtaken** by [the record of the game](install-record.md#which-game-an-install-is).
+
 | Option | Why it lost or won |
 |---|---|
 | Refuse every change of channel | Switching between stable and beta must keep working |

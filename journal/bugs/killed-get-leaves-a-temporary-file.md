@@ -4,9 +4,9 @@
 
 **Cause:** each of those files is written under a random name, and then renamed.
 
-**Still open, and no fix was tried.** The folder may be one of the user's own, so a sweep could not tell these files from others of such a name. They
-would need a name of their own first.
+**Fix:** each is written as `NAME.tmp`, under a lock on `NAME.lock`, so the next save replaces what a kill left. A sweep was no option:
+the folder may be one of the user's own, whose other files have such names too. Files that earlier versions left stay.
 
-**Test:** `what_a_killed_get_left_beside_the_learned_edges_is_removed_by_the_next` is expected to fail.
+**Test:** `what_a_killed_get_left_beside_the_learned_edges_is_removed_by_the_next`.
 
 Found by: a tester.

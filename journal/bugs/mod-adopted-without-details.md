@@ -1,5 +1,7 @@
 # A rollback deleted a mod that 0.3.0 had adopted
 
+**Overtaken:** the part that was open is fixed by [keeping the difference](../install-record.md#files-whose-owner-is-unknown).
+
 **Showed:** a release bundled the player's mod under 0.3.0. After the upgrade, going back removed it with no copy.
 
 **Cause:** 0.3.0 recorded it like any shipped file. An install whose `install.details` is lost is in the same state.

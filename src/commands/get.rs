@@ -202,7 +202,7 @@ fn report(args: &Args, client: &Client, (bytes, began): (u64, Instant), mut json
 
 async fn start(client: &Client, name: &Name, args: &Args) -> Result<Reader> {
     if args.range.is_none() {
-        return client.get(name).await.map_err(failed);
+        return client.get_to_save(name, &args.output).await.map_err(failed);
     }
     let file = client.open(name).await.map_err(failed)?;
     file.read(range_within(args, file.len())?).map_err(failed)

@@ -213,7 +213,9 @@ fn a_disk_that_reports_no_size_takes_an_install() {
 fn an_update_in_a_container_needs_room_for_one_copy_and_can_be_taken_back() {
     let overlay = small();
     let pack = noise(1, 8 * MIB);
-    overlay.release("1", &[("maps/a", file("1")), ("pack", Thing::File(pack.clone()))]);
+    let other = ("other", Thing::File(noise(3, 2 * MIB)));
+    overlay
+        .release("1", &[other.clone(), ("maps/a", file("1")), ("pack", Thing::File(pack.clone()))]);
     overlay.line("update /studio/stable image").succeeds();
     make(&overlay.path("image"), &[("maps/deep/mod", file("mine"))]);
     let _layer = Mount::tmpfs(overlay.path("layer"), 12);
@@ -223,18 +225,23 @@ fn an_update_in_a_container_needs_room_for_one_copy_and_can_be_taken_back() {
         format!("lowerdir={0}/image,upperdir={0}/layer/upper,workdir={0}/layer/work", text(&root));
     let _game = Mount::new(overlay.path("game"), &["-t", "overlay", "-o", &layers, "none"]);
     let patched = Thing::File([&pack[..], b"more"].concat());
-    overlay.release("2", &[("maps", file("packed")), ("pack", patched)]);
+    overlay.release("2", &[("maps", file("packed")), other, ("pack", patched)]);
 
+    // With no manifest to rename, the commit fails at its very end.
+    let fail_to_update = || {
+        let manifest = overlay.path("game/.ridgeline/manifest.new");
+        let failed = update_meanwhile(&overlay, move || _ = fs::remove_file(&manifest));
+        assert!(matches!(failed, Err(Error::Disk { .. })), "{failed:?}");
+    };
     let report = overlay.update();
     overlay.assert_installed("2");
     let folder = overlay.path(report["displaced"][0].as_str().unwrap());
     assert_eq!(fs::read(folder.join("deep/mod")).unwrap(), b"mine");
 
-    // With no manifest to rename, the commit fails at its very end.
-    overlay.release("3", &[("maps", file("packed")), ("pack", Thing::File(noise(2, 2 * MIB)))]);
-    let manifest = overlay.path("game/.ridgeline/manifest.new");
-    let failed = update_meanwhile(&overlay, move || _ = fs::remove_file(&manifest));
-    assert!(matches!(failed, Err(Error::Disk { .. })), "{failed:?}");
+    // Now the pack is in the writable layer, and the other is still in the image.
+    let small = || Thing::File(noise(2, 1000));
+    overlay.release("3", &[("maps", file("packed")), ("other", small()), ("pack", small())]);
+    fail_to_update();
     overlay.assert_installed("2");
 }
 

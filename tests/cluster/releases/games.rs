@@ -60,14 +60,9 @@ fn a_beta_that_follows_the_game_needs_no_flag_and_a_followed_channel_may_change_
 #[test]
 fn an_install_remembers_the_game_that_its_release_named() {
     let overlay = small();
-    for (name, game, options) in [
-        ("early", "fern", ""),
-        ("final", "fern", ""),
-        ("sequel", "moss", " --delta-from /studio/final-1"),
-    ] {
-        overlay.publish(&format!("/studio/{name}-1/.ridgeline/game"), game.as_bytes());
-        overlay.publish_alike(name, options);
-    }
+    overlay.publish_alike("early", " --game fern");
+    overlay.publish_alike("final", " --game fern");
+    overlay.publish_alike("sequel", " --game moss --delta-from /studio/final-1");
     overlay.line("update /studio/early game").succeeds();
     overlay.line("channel delete /studio/early").succeeds();
     overlay.line("retire /studio/early-1").succeeds();

@@ -1,5 +1,6 @@
 //! The hidden file in which a download gathers, and which takes the real name only when complete.
 
+use std::ffi::OsStr;
 use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -39,6 +40,13 @@ impl Part {
         Ok((Arc::new(blocking(move || Self::lock(&target, &turn)).await?), call))
     }
 
+    /// Whether an earlier attempt has left bytes for `target`.
+    pub(crate) fn is_begun(target: &Path) -> bool {
+        let Ok(target) = follow(target) else { return false };
+        let hidden = target.file_name().map(|name| target.with_file_name(hidden_name(name)));
+        hidden.is_some_and(|path| path.metadata().is_ok_and(|found| found.len() > 0))
+    }
+
     fn lock(target: &Path, turn: &Arc<Turn>) -> io::Result<Self> {
         let target = follow(target)?;
         if target.to_string_lossy().ends_with(std::path::is_separator) || target.is_dir() {
@@ -46,9 +54,7 @@ impl Part {
         }
         let name = target.file_name().filter(|_| !target.exists() || target.is_file());
         let name = name.ok_or_else(|| io::Error::other("it is not a regular file"))?;
-        // A hash, because the name itself may be as long as the disk allows.
-        let path = target
-            .with_file_name(format!(".ridgeline-{:.16}.part", Hash::of(name.as_encoded_bytes())));
+        let path = target.with_file_name(hidden_name(name));
         if path.is_symlink() {
             fs::remove_file(&path)?;
         }
@@ -136,6 +142,11 @@ impl Part {
     fn inherit(&self, _: Stage) -> io::Result<()> {
         Ok(())
     }
+}
+
+/// A hash, because the name itself may be as long as the disk allows.
+fn hidden_name(name: &OsStr) -> String {
+    format!(".ridgeline-{:.16}.part", Hash::of(name.as_encoded_bytes()))
 }
 
 /// Where a link leads, though nothing may be there yet. A circle of links fails in `try_exists`.

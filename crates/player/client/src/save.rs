@@ -12,7 +12,19 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use crate::effort::Effort;
 use crate::limits::{WRITE_AFTER, WRITE_BYTES};
 use crate::resume::{self, Kept};
-use crate::{Chunk, Error, File, Part, Reader};
+use crate::{Chunk, Client, Error, File, Name, Part, Reader};
+
+impl Client {
+    /// [`Client::get`] for a reader that will [save](Reader::save) to `path`. If an earlier attempt
+    /// has left a part of the file there, the file's start is not fetched again.
+    pub async fn get_to_save(&self, name: &Name, path: &Path) -> Result<Reader, Error> {
+        let path = path.to_owned();
+        if blocking(move || Part::is_begun(&path)).await {
+            return self.open(name).await?.read(..);
+        }
+        self.get(name).await
+    }
+}
 
 impl Reader {
     /// Stores all that remains at `path`, replacing what is there. `progress` hears the bytes done

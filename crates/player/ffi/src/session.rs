@@ -180,7 +180,7 @@ impl Session {
                 }
                 Found::Name(name) => name,
             };
-            let reader = self.client.get(&name).await?;
+            let reader = self.client.get_to_save(&name, path).await?;
             if reader.file().binding().kind == Kind::File {
                 return Ok(reader.save(path, |done, total| gauge.downloaded(done, total)).await?);
             }

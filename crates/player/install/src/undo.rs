@@ -68,7 +68,7 @@ impl Undo {
         Ok(())
     }
 
-    /// Keeps a file open in place of giving it another name, if [`layers`] calls for that.
+    /// Keeps the way back to a file that [`layers`] would copy, and says whether it is one.
     fn hold(&mut self, path: &Path, volume: &Volume) -> io::Result<bool> {
         if !layers::is_layered(volume.own()) {
             return Ok(false);
@@ -77,8 +77,14 @@ impl Undo {
         if !found.is_file() || !layers::is_held(found.len(), self.held) {
             return Ok(false);
         }
-        let old = File::open(path)?;
         let spare = self.spare_name(volume)?;
+        // Undoing would have no room for a copy. A file of the writable layer is linked without one.
+        if found.len() > fs4::available_space(volume.own())? && fs::hard_link(path, &spare).is_ok()
+        {
+            self.done.push(Done::Linked { path: path.into(), old: spare });
+            return Ok(true);
+        }
+        let old = File::open(path)?;
         self.done.push(Done::Held { path: path.into(), old, spare, stage: volume.stage() });
         self.held += 1;
         Ok(true)
