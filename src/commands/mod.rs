@@ -16,7 +16,6 @@ mod overlay;
 mod publish;
 mod publish_checks;
 mod publish_release;
-mod publish_secrecy;
 mod published;
 mod publisher;
 mod registry;

@@ -10,7 +10,7 @@ use ridgeline_config::Config;
 use ridgeline_proof::{Label, Name};
 use ridgeline_publisher::channel::{Announcement, MoveError};
 use ridgeline_publisher::{Build, Error, Item, Progress, Published, Publisher, Stage, guard_file};
-use ridgeline_registry_client::{Form, Refusal, Secrecy, Statement};
+use ridgeline_registry_client::{Form, Refusal, Statement};
 use ridgeline_release::{game_name, is_short_cut};
 use serde_json::json;
 use tempfile::TempDir;
@@ -101,7 +101,7 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
             None => Ok(()),
         }
     };
-    let checked = args.checks.check(&publisher, path, name, channel.as_ref(), release, *dry_run);
+    let checked = args.checks.check(&publisher, path, name, channel.as_ref(), release);
     let (traced, build) = tokio::join!(traced, checked);
     let build = build?;
     traced?;
@@ -116,10 +116,8 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
     };
     let statement = Statement {
         game,
-        secrecy: if release.secret.is_some() { Secrecy::Secret } else { Secrecy::Public },
-        is_confirmed_public: release.public,
         channel: start,
-        ..Statement::new(name.clone(), if build.is_some() { Form::Release } else { Form::File })
+        ..release.statement(name, if build.is_some() { Form::Release } else { Form::File })
     };
     let sending = send_or_mend(args, config, build.as_ref(), &publisher, &statement);
     let (published, summary) = beside(sending, warn_of_quotas(&publisher)).await?;

@@ -7,10 +7,10 @@ use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Kind, Name};
 use ridgeline_publisher::{Build, BuildError, Error, Intent, Publisher, Rules};
+use ridgeline_registry_client::Form;
 
 use super::publish::failed;
 use super::publish_release::ReleaseArgs;
-use super::publish_secrecy;
 use crate::exit::Exit;
 
 /// A file of 64 hex digits that has one of these extensions is a checksum, and not a secret.
@@ -48,10 +48,7 @@ pub struct CheckArgs {
     /// Allow files that hold only 64 hex digits, as a secret's file may
     #[arg(long)]
     allow_hex_files: bool,
-    /// Allow files that are already public under the name of a secret release
-    #[arg(long, requires = "secret")]
-    allow_public_files: bool,
-    /// Allow the channel to go from a release to a single file, or the other way
+    /// Allow the channel to go from a release to a single file or the other way, or from public to secret
     #[arg(long, requires = "channel")]
     pub allow_kind_change: bool,
 }
@@ -65,7 +62,6 @@ impl CheckArgs {
         name: &Name,
         channel: Option<&Name>,
         release: &ReleaseArgs,
-        is_dry_run: bool,
     ) -> Result<Option<Arc<Build>>> {
         let unreadable = || format!("cannot read {}", path.display());
         let found = match path.metadata() {
@@ -94,16 +90,13 @@ impl CheckArgs {
         };
         // A secret release's files get no names, and the registry must not hear of their paths.
         let is_secret = release.secret.is_some();
-        let registry = publisher.registry();
-        if is_secret {
-            publish_secrecy::check_not_served(registry, name, &files, self.allow_public_files)
-                .await?;
-        }
+        let form = if build.is_some() { Form::Release } else { Form::File };
+        let statement = release.statement(name, form);
         let (kind, files) = if is_secret { (Kind::Release, Vec::new()) } else { (kind, files) };
         let (name, channel) = (name.clone(), channel.cloned());
         let intent =
             Intent { name, kind, files, channel, allow_kind_change: self.allow_kind_change };
-        publisher.foresee(&intent).await.map_err(failed)?;
+        publisher.clone().with_statement(statement).foresee(&intent).await.map_err(failed)?;
         let (checker, secrets) = (publisher.clone(), release.secrets()?);
         let hex_files = match blocking(move || checker.check_no_keys(sources, &secrets)).await {
             Err(error @ Error::PrivateKey(_)) if build.is_some() => {
@@ -117,16 +110,6 @@ impl CheckArgs {
                  no secret, give --allow-hex-files",
                 path.display()
             );
-        }
-        match intent.kind {
-            _ if is_secret || release.public => {}
-            Kind::Release => {
-                publish_secrecy::check(registry, &intent.name, intent.channel.as_ref()).await?
-            }
-            Kind::File => {
-                let channel = intent.channel.as_ref();
-                publish_secrecy::check_file(registry, &intent.name, channel, is_dry_run).await?
-            }
         }
         Ok(build)
     }

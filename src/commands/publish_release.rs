@@ -13,7 +13,7 @@ use ridgeline_install::{Error, Release};
 use ridgeline_proof::catalogue::ChannelMove;
 use ridgeline_proof::{Kind, Name};
 use ridgeline_publisher::{Item, Publisher};
-use ridgeline_registry_client::{NameState, Refusal, Span};
+use ridgeline_registry_client::{Form, NameState, Refusal, Secrecy, Span, Statement};
 use ridgeline_release::{
     DraftError, Listing, ManifestError, Secret, ancestors_name, delta_name, is_short_cut,
 };
@@ -44,7 +44,7 @@ pub struct ReleaseArgs {
     // good. Turn it on when a secret game is meant to become public. See
     // journal/bugs/forgotten-secret-published-in-the-clear.md.
     #[arg(long, conflicts_with = "secret")]
-    pub public: bool,
+    public: bool,
     /// The secret of a release to make a delta from, if it has another. May be repeated
     #[arg(long, value_name = "FILE")]
     previous_secret: Vec<PathBuf>,
@@ -122,6 +122,15 @@ impl ReleaseArgs {
             return Err(Exit::Usage.because(anyhow!("--delta-from needs a folder to publish")));
         }
         Ok(self.secret.as_ref().map(|_| Listing::of_file(path)).transpose()?)
+    }
+
+    /// What these options say of a publish.
+    pub fn statement(&self, name: &Name, form: Form) -> Statement {
+        Statement {
+            secrecy: if self.secret.is_some() { Secrecy::Secret } else { Secrecy::Public },
+            is_confirmed_public: self.public,
+            ..Statement::new(name.clone(), form)
+        }
     }
 
     /// Every secret that was given, the release's own first.
@@ -204,7 +213,7 @@ impl ReleaseArgs {
 }
 
 impl Job<'_> {
-    /// To the registry a secret file is a release, so only the channel's manifest shows such a change.
+    /// The registry cannot tell whether a secret from before version 0.4 is a file. Its manifest can.
     fn check_kind(&self, previous: &Release) -> Result<()> {
         let is_change = previous.manifest().layout().single_file != self.single_file;
         match self.channel.cloned().filter(|_| self.making == Making::WhatIsNew) {

@@ -9,8 +9,11 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use ridgeline_client::{Client, Config, Edge, Status, Via};
+use ridgeline_draft::{Bytes, Draft, Options, Part};
 use ridgeline_install::{Address, Finder, Secret, SecretFile};
-use ridgeline_proof::{Hash, Name};
+use ridgeline_proof::{Hash, Kind, Name};
+use ridgeline_publisher::{Item, Publisher};
+use ridgeline_release::Listing;
 use ridgeline_wire::Refusal;
 use ridgeline_wire::frame::{CONNECTION, Header};
 use tokio::runtime::Runtime;
@@ -45,16 +48,17 @@ fn a_secret_file_is_stored_under_the_lock_and_through_a_link() {
     assert_eq!(fs::read(overlay.path("target")).unwrap(), b"new");
 }
 
+/// Earlier versions allowed such names.
 #[test]
-fn a_secret_release_hides_no_name_that_is_published_under_it() {
+fn names_under_a_secret_releases_are_read_by_giving_the_path_apart() {
     let overlay = small();
     make(&overlay.path(""), &[("game/exe", file("game")), ("add-on/level", file("level"))]);
     overlay.line("secret new one").succeeds();
     overlay.line("secret new two").succeeds();
-    overlay.line("publish game /studio/1 --secret one").succeeds();
     overlay.line("publish add-on /studio/1/same --secret one").succeeds();
     overlay.line("publish add-on /studio/1/other --secret two").succeeds();
     overlay.line("publish add-on/level /studio/1/notes --public").succeeds();
+    publish_unstated(&overlay, "game", "/studio/1", "one");
 
     for (name, path, secret) in [
         ("notes", ".", "one"),
@@ -66,9 +70,30 @@ fn a_secret_release_hides_no_name_that_is_published_under_it() {
         assert_eq!(got, Ok(b"level".into()), "{name} with {secret}");
     }
     overlay.line("get /studio/1/other --path . -o whole --secret two").succeeds();
+    assert_eq!(overlay.get("/studio/1/exe", &["--secret", "one"]), Ok(b"game".into()));
     assert_eq!(overlay.get("/studio/1/absent", &["--secret", "one"]), Err(3));
     assert_eq!(overlay.get("/studio/1/other", &["--secret", "two", "--path", "absent"]), Err(3));
     assert_eq!(overlay.get("/studio/1/exe", &["--secret", "two"]), Err(1));
+}
+
+/// Publishes a secret release with no statement, as version 0.3.1 does.
+fn publish_unstated(overlay: &Overlay, folder: &str, release: &str, secret: &str) {
+    let release: Name = release.parse().unwrap();
+    let listing = Listing::read(&overlay.path(folder), |_, _| false).unwrap();
+    let secret = Some(Secret::load(&overlay.path(secret)).unwrap());
+    Runtime::new().unwrap().block_on(async {
+        let options = Options { secret, ..Options::default() };
+        let draft = Draft::make(listing, release.clone(), None, Vec::new(), options).await.unwrap();
+        let item = |part: &Part| match &part.bytes {
+            Bytes::Temporary(path) => Item::path(part.name.clone(), path),
+            Bytes::Memory(bytes) => Item::bytes(part.name.clone(), bytes.clone()),
+            other => unreachable!("a first secret release has no part like {other:?}"),
+        };
+        let mut items = Vec::from_iter(draft.parts.iter().map(item));
+        let publisher = Publisher::connect(overlay.config(), &release.publisher()).await.unwrap();
+        items.push(Item::bytes(release, draft.published_manifest.clone()).of_kind(Kind::Release));
+        publisher.publish(items).await.unwrap();
+    });
 }
 
 /// Passes connections on to `edge`, and tells what players send, before the edge hears it. Each
@@ -317,7 +342,7 @@ fn a_secret_single_file_on_a_games_channel_does_not_delete_the_game() {
     overlay.line("publish 1 /studio/1 --channel /studio/stable --secret one").succeeds();
     overlay.line("update /studio/stable game --secret one").succeeds();
     overlay.line("publish 1/exe /studio/2 --secret one").succeeds();
-    overlay.line("channel set /studio/stable /studio/2").succeeds();
+    overlay.line("channel set /studio/stable /studio/2 --allow-kind-change").succeeds();
 
     let error = overlay.line("update /studio/stable game --secret one").fails_with(1);
     assert!(error.contains("another game"), "{error}");

@@ -122,11 +122,7 @@ fn a_file_of_a_secrets_digits_alone_is_not_published_but_a_checksum_is() {
 fn a_publisher_who_has_a_secret_build_must_confirm_a_public_one() {
     let mut overlay = start();
     overlay.line("publish 1 /studio/demo-1 --channel /studio/demo").succeeds();
-    overlay.publish("/studio/1/before", b"a plain file under the secret release's name");
-    overlay
-        .line("publish 1 /studio/1 --channel /studio/stable --secret one --allow-public-files")
-        .succeeds();
-    overlay.publish("/studio/1/after", b"and another");
+    overlay.line("publish 1 /studio/1 --channel /studio/stable --secret one").succeeds();
     let assert_refused = |overlay: &Overlay, options: &str| {
         let error =
             overlay.line(&format!("publish 2 /studio/2 --timeout 2{options}")).fails_with(1);
@@ -140,7 +136,9 @@ fn a_publisher_who_has_a_secret_build_must_confirm_a_public_one() {
     }
     overlay.line("publish 2 /studio/demo-2 --channel /studio/demo").succeeds();
     for release in ["/studio/1", "/studio/demo-2", "/studio/demo-1"] {
-        overlay.line(&format!("channel set /studio/demo {release} --no-estimate")).succeeds();
+        overlay
+            .line(&format!("channel set /studio/demo {release} --no-estimate --allow-kind-change"))
+            .succeeds();
         assert_refused(&overlay, " --channel /studio/demo");
     }
     overlay.line("publish 2 /studio/other --public").succeeds();
@@ -150,7 +148,7 @@ fn a_publisher_who_has_a_secret_build_must_confirm_a_public_one() {
     overlay.line("retire /studio/1").succeeds();
     overlay.kill("edge-0").unwrap();
     assert_refused(&overlay, "");
-    overlay.line("retire /studio/1 --recursive --now").succeeds();
+    overlay.line("retire /studio/1 --now").succeeds();
     assert_refused(&overlay, "");
 }
 
@@ -198,7 +196,7 @@ fn a_secret_build_costs_within_a_twentieth_of_a_plain_one_and_a_tenth_if_the_sec
     assert!(plain[1] < MIB + MIB / 8, "{plain:?}");
     for secret in [
         costs("same", ["--secret one", "--secret one"], ""),
-        costs("closed", ["", "--secret two"], ""),
+        costs("closed", ["", "--secret two"], " --allow-kind-change"),
     ] {
         assert!((0..2).all(|at| secret[at] <= plain[at] + plain[at] / 20), "{secret:?} {plain:?}");
     }
@@ -257,7 +255,7 @@ fn an_install_that_has_no_delta_is_preloaded_without_the_secret_too() {
     let overlay = start();
     overlay.line("publish 1 /studio/1 --channel /studio/stable").succeeds();
     overlay.update();
-    overlay.line("publish 2 /studio/2 --channel /studio/stable --secret two --no-delta").succeeds();
+    overlay.line("publish 2 /studio/2 --channel /studio/stable --secret two --no-delta --allow-kind-change").succeeds();
     overlay.line("update /studio/stable game --download-only").succeeds();
     let update = overlay.line("update /studio/stable game --secret two").succeeds();
     assert!(downloaded(&update) < NO_CONTENT, "{update}");
@@ -309,12 +307,21 @@ fn a_secret_file_does_not_take_the_place_of_a_release_on_its_channel_nor_the_oth
 }
 
 #[test]
-#[should_panic(expected = "known issue: the channel has moved to a single file")]
 fn channel_set_does_not_put_a_secret_file_in_the_place_of_a_release() {
     let overlay = start();
     fs::write(overlay.path("file"), "alone").unwrap();
     overlay.line("publish 1 /studio/1 --channel /studio/stable --secret one").succeeds();
     overlay.line("publish file /studio/2 --secret one").succeeds();
-    let code = overlay.line("channel set /studio/stable /studio/2").code;
-    assert_ne!(code, 0, "known issue: the channel has moved to a single file");
+    let refusal = overlay.line("channel set /studio/stable /studio/2").fails_with(1);
+    assert!(refusal.contains("--allow-kind-change"), "{refusal}");
+}
+
+#[test]
+fn a_secret_release_is_not_sent_for_a_public_channel_unasked() {
+    let overlay = start();
+    overlay.line("publish 1 /studio/1 --channel /studio/stable").succeeds();
+    let refusal =
+        overlay.line("publish 2 /studio/2 --channel /studio/stable --secret one").fails_with(1);
+    assert!(refusal.contains("--allow-kind-change"), "{refusal}");
+    overlay.line("ls /studio/2 --all").fails_with(3);
 }

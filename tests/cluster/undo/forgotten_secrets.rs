@@ -3,7 +3,6 @@
 use ridgeline_proof::Kind;
 use ridgeline_proof::testing::name;
 use ridgeline_publisher::Item;
-use ridgeline_registry_client::{Log, Span};
 use ridgeline_release::delta_name;
 
 use super::interruptions::block_on;
@@ -50,8 +49,9 @@ fn for_a_single_file_in_the_folder_or_on_the_channel_of_a_secret_one() {
     assert_refused(&overlay, &format!("{on_channel} --allow-kind-change"));
     overlay.line("channel set /studio/zip /studio/demos/0 --allow-kind-change").succeeds();
     assert_refused(&overlay, on_channel);
+    assert_refused(&overlay, "publish one/game /studio/zips/replays/1");
     for allowed in
-        ["/studio/replay", "/studio/zips/replays/1", "/studio/zips/2 --public", "/studio/zips/2"]
+        ["/studio/replay", "/studio/demos/1", "/studio/zips/2 --public", "/studio/zips/2"]
     {
         overlay.line(&format!("publish one/game {allowed}")).succeeds();
     }
@@ -61,6 +61,12 @@ fn for_a_single_file_in_the_folder_or_on_the_channel_of_a_secret_one() {
 fn publish_unmarked_secret(overlay: &Overlay, release: &str) {
     let delta = Item::bytes(delta_name(&name(release), None).unwrap(), "delta");
     let items = vec![delta, Item::bytes(name(release), "manifest").of_kind(Kind::Release)];
+    block_on(async { overlay.studio().await.publish(items).await.unwrap() });
+}
+
+/// Binds one name, as a publish that then dies does.
+fn bind(overlay: &Overlay, part: &str, bytes: Vec<u8>) {
+    let items = vec![Item::bytes(name(part), bytes)];
     block_on(async { overlay.studio().await.publish(items).await.unwrap() });
 }
 
@@ -89,21 +95,13 @@ fn for_a_single_file_in_the_folder_of_a_secret_one_with_no_mark() {
     for _ in 0..2 {
         assert_refused(&overlay, "publish one/game /studio/2");
     }
+    overlay.line("publish one/game /studio/0/a").succeeds();
+}
 
-    // A large folder with no secret is searched once, and a dry run leaves no word of that.
-    let searches = || {
-        let (log, mut count) = (Span::One(name("/studio/0/.ridgeline/searched")), 0);
-        let note = |_, _| count += 1;
-        block_on(async {
-            overlay.studio().await.registry().log(Log::Channels, log, 0, note).await
-        })
-        .unwrap();
-        count
-    };
-    for (words, expected) in [("a --dry-run", 0), ("a", 1), ("b", 1)] {
-        overlay.line(&format!("publish one/game /studio/0/{words}")).succeeds();
-        assert_eq!(searches(), expected, "{words}");
-    }
+#[test]
+fn for_an_add_on_under_a_secret_release() {
+    let overlay = after(&["publish one /studio/game --secret secret"]);
+    assert_refused(&overlay, "publish one/game /studio/game/add-on");
 }
 
 #[test]
@@ -123,13 +121,13 @@ fn a_secret_build_is_refused_while_a_publish_that_was_cut_short_serves_its_files
     overlay.line("publish one/game /studio/1/game").succeeds();
     overlay.publish("/studio/1/trailer", b"public");
     std::fs::write(overlay.path("one/game"), "built again").unwrap();
-    let refused = overlay.line("publish one /studio/1 --secret secret").fails_with(1);
-    let (own, others) = refused.split_once("may be left").unwrap();
-    assert!(own.contains("/studio/1/game") && others.contains("/studio/1/trailer"), "{refused}");
-    let beside_others = "publish one /studio/1 --secret secret --allow-public-files";
-    overlay.line(beside_others).fails_with(1);
-    overlay.line("retire /studio/1/game").succeeds();
-    overlay.line(beside_others).succeeds();
+    let publish = "publish one /studio/1 --secret secret";
+    for served in ["/studio/1/game", "/studio/1/trailer"] {
+        let refused = overlay.line(publish).fails_with(1);
+        assert!(refused.contains(served), "{refused}");
+        overlay.line(&format!("retire {served}")).succeeds();
+    }
+    overlay.line(publish).succeeds();
 }
 
 #[test]
@@ -140,8 +138,6 @@ fn a_secret_build_is_refused_while_files_that_it_has_since_renamed_are_served() 
         assert!(refused.fails_with(1).contains("/studio/1/bin/game"));
     }
     overlay.line("retire /studio/1 --recursive").succeeds();
-    // A secret release inside it shows nothing.
-    overlay.line("publish one /studio/1/add-on --secret secret").succeeds();
     overlay.line("publish one /studio/1 --secret secret").succeeds();
 }
 
@@ -153,7 +149,7 @@ fn a_secret_build_is_refused_while_a_public_delta_or_block_of_its_name_is_served
             format!("{release}/.ridgeline/{part}"),
             format!("publish one {release} --secret secret"),
         );
-        overlay.publish(&part, b"some of the build");
+        bind(&overlay, &part, b"some of the build".into());
         assert!(overlay.line(&publish).fails_with(1).contains(&part));
         overlay.line(&format!("retire {part}")).succeeds();
         overlay.line(&publish).succeeds();
@@ -167,7 +163,7 @@ fn the_parts_that_a_secret_publish_left_do_not_stop_its_rerun() {
     for (release, count) in [("/studio/2", 1), ("/studio/3", parts.len())] {
         for part in parts.iter().take(count).filter(|it| !it.as_str().contains("delta")) {
             let bytes = overlay.curl("edge-0", part.as_str(), &[]).1;
-            overlay.publish(&part.as_str().replace("/studio/1", release), &bytes);
+            bind(&overlay, &part.as_str().replace("/studio/1", release), bytes);
         }
         overlay.line(&format!("publish one {release} --secret secret")).succeeds();
     }

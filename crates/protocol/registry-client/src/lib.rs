@@ -14,6 +14,7 @@ mod quota;
 mod records;
 mod refusal;
 mod retention;
+mod secrecy;
 mod transport;
 mod upkeep;
 
@@ -24,7 +25,7 @@ pub use facts::{Committed, Event, Fact, Topic};
 pub use limits::commit_batches;
 pub use message::{
     Answer, Change, ChangeId, Commit, Expiry, Known, Life, Listing, Log, Move, NameState, Query,
-    Reply, Request, Span, Survey, Total, UploadClaim, dates_log, starts_log, unmarked_log,
+    Reply, Request, Span, Survey, Total, UploadClaim, dates_log, starts_log,
 };
 pub use quota::{Balance, Quota, Usage};
 pub use records::{
@@ -33,3 +34,4 @@ pub use records::{
 };
 pub use refusal::{Error, Refusal};
 pub use retention::{AddOnlyGrant, Ages, Restrictions};
+pub use secrecy::Declaration;

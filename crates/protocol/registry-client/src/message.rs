@@ -13,8 +13,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::limits::NAMES_MAX;
 use crate::{
-    AddOnlyGrant, Ages, Balance, ChannelStart, Fact, Members, Placements, PublishRecord, Refusal,
-    Restrictions, Run, Statement, Terms, Topic, Usage,
+    AddOnlyGrant, Ages, Balance, ChannelStart, Declaration, Fact, Members, Placements,
+    PublishRecord, Refusal, Restrictions, Run, Statement, Terms, Topic, Usage,
 };
 
 fn batch<'de, T: Deserialize<'de>, D: Deserializer<'de>>(from: D) -> Result<Vec<T>, D::Error> {
@@ -146,7 +146,7 @@ pub struct Move {
     pub channel: Name,
     /// Its target.
     pub release: Name,
-    /// Whether it may go from a release to a file, or the other way.
+    /// Whether it may go from a release to a file or the other way, or from public to secret.
     pub allow_kind_change: bool,
     /// The last entry of the channel's log that the mover saw.
     pub last_entry: Option<u64>,
@@ -314,6 +314,13 @@ pub enum Query {
         /// The last name of the page before.
         after: Option<Name>,
     },
+    /// Asks for [`Answer::Done`] if no rule on secrecy bars this publish, or its channel's move.
+    CheckSecrecy {
+        /// The publish.
+        declared: Declaration,
+        /// As in [`Move`].
+        allow_kind_change: bool,
+    },
 }
 
 /// What edges say that they have served of one publisher's content.
@@ -339,12 +346,6 @@ pub fn dates_log(publisher: &Label) -> Name {
 /// no fact, because the publisher or the registry was of version 0.3.
 pub fn starts_log(name: &Name) -> Option<Name> {
     name.join(".ridgeline/begun").ok()
-}
-
-/// The name under which [`Log::Channels`] has an entry if the leader has seen a secret release with
-/// no mark, as version 0.2.0 makes them, in the same folder as `name`.
-pub fn unmarked_log(name: &Name) -> Option<Name> {
-    format!("{}/.ridgeline/unmarked", name.as_str().rsplit_once('/')?.0).parse().ok()
 }
 
 /// Entries of the catalogue that can be listed without going through every name.

@@ -107,8 +107,8 @@ pub enum Refusal {
     #[error("{name} would hide a file of the channel {channel}")]
     ShadowsChannel { name: Name, channel: Name },
     #[error(
-        "{channel} points to {from}, and only one of that and {to} is a release; if you mean it, \
-         pass --allow-kind-change"
+        "{channel} points to {from}, and its players may be unable to use {to}, which is of another \
+         kind (release or single file) or needs a secret; if you mean it, pass --allow-kind-change"
     )]
     KindChange { channel: Name, from: Name, to: Name },
     #[error("this key is limited to names under {0}/")]
@@ -134,4 +134,18 @@ pub enum Refusal {
     AddOnly(KeyId),
     #[error("{0} was deleted by `retire --now`; to serve it again all the same, pass --revive")]
     Purged(Name),
+    #[error(
+        "{0} is secret, and anyone could read this; add --secret, or --public if you mean it to be \
+         public"
+    )]
+    FollowsSecret(Name),
+    #[error(
+        "{name} is under the secret release {release}, which would hide it; publish it beside that"
+    )]
+    UnderSecret { name: Name, release: Name },
+    #[error(
+        "{name} is served under the name of the secret release {release}, and may be left from a \
+         publish without --secret; use another name, or first run `retire {release} --recursive`"
+    )]
+    NotAlone { name: Name, release: Name },
 }

@@ -167,6 +167,13 @@ pub const COMPARE_PAUSE: Duration = Duration::from_millis(250);
 /// Entries in one page of the log of channels or of retires.
 pub const LOG_PAGE_ENTRIES: usize = 512;
 
+/// How many of a folder's names are read in search of a public one. If none of them is, the folder
+/// counts as unused, and a public file in it may need `--public`.
+pub const PUBLIC_SEARCH_NAMES_MAX: usize = 256;
+
+/// How many of a channel's latest entries are read to tell whether it was rolled back from a secret.
+pub const SECRECY_MOVES_MAX: usize = 256;
+
 /// One publisher's claims. A further large publish waits.
 pub const CLAIMS_PER_PUBLISHER_MAX: usize = 16;
 

@@ -2,7 +2,7 @@
 
 use ridgeline_proof::limits::FILE_BYTES_MAX;
 use ridgeline_proof::{Kind, Name};
-use ridgeline_registry_client::{NameState, Refusal, Usage};
+use ridgeline_registry_client::{Declaration, NameState, Refusal, Usage};
 
 use crate::{Error, Publisher};
 
@@ -17,16 +17,21 @@ pub struct Intent {
     pub files: Vec<(Name, u64)>,
     /// The channel that is then to point to `name`.
     pub channel: Option<Name>,
-    /// Whether that channel may go from a release to a file, or the other way.
+    /// Whether that channel may go from a release to a file or the other way, or from public to secret.
     pub allow_kind_change: bool,
 }
 
 impl Publisher {
-    /// Fails as the publish, or the channel's move after it, is bound to fail.
+    /// Fails as the publish, or the channel's move after it, is bound to fail. Given a statement, it
+    /// first checks that, so that a forgotten secret sends the registry no name of a file.
     pub async fn foresee(&self, intent: &Intent) -> Result<(), Error> {
         let Intent { name, kind, files, channel, allow_kind_change } = intent;
         if let Some((name, length)) = files.iter().find(|(_, length)| *length > FILE_BYTES_MAX) {
             return Err(Error::TooLarge { name: name.clone(), length: *length });
+        }
+        if let Some(statement) = &self.terms.statement {
+            let declared = Declaration { channel: channel.clone(), ..statement.into() };
+            self.registry().check_secrecy(&declared, *allow_kind_change).await?;
         }
         let release = (*kind == Kind::Release).then_some(name);
         let names: Vec<_> =

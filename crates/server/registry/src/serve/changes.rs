@@ -4,22 +4,22 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ridgeline_durable::blocking;
-use ridgeline_proof::{ChannelRow, KeyId, Kind, Label, Name, random_bytes};
+use ridgeline_proof::{ChannelRow, Kind, Label, Name};
 use ridgeline_registry_client::limits::{BINDINGS_BYTES_MAX, FOLDERS_PER_NAME, NAMES_MAX, folders};
 use ridgeline_registry_client::{Change, ChangeId};
 use tokio::time::timeout;
 
 use super::lines::Place;
 use super::requests::{Asker, Desk, Unanswered};
+use super::secrecy::secret_bound_by;
 use crate::limits::{
     CHANGE_COST_NAMES, IMPATIENT_TURN_WAIT, MOVE_COST_NAMES, OVERTAKING_ENTRIES_MAX,
 };
 use crate::raft::ahead::{Holders, is_long, make_way};
 use crate::raft::pace::{self, Flow, Turn, take_turn};
 use crate::state::rules::overtaken::{Stake, vet_files};
-use crate::state::rules::unmarked::Suspect;
 use crate::state::rules::vetting::{self, Search};
-use crate::state::{Action, Encoded, Proposal, Step, Stored};
+use crate::state::{Action, Encoded, Proposal, Step};
 
 impl Desk {
     pub(super) async fn change(
@@ -65,6 +65,7 @@ impl Desk {
         };
         drop(early);
         let _in_line = self.vet(asker, &mut proposal, since).await?;
+        self.vet_secrecy(&proposal.action).await?;
         let change = blocking(move || Encoded::new(&proposal)).await;
         // A binding of many trees weighs as much as the names that would fill its bytes.
         let names = names.max(change.len() * NAMES_MAX / BINDINGS_BYTES_MAX);
@@ -85,8 +86,9 @@ impl Desk {
         Proposal { key, action, .. }: &mut Proposal,
         since: Option<u64>,
     ) -> Result<Vec<Place>, Unanswered> {
-        let Action::Dated(date, step) = action else { return Ok(Vec::new()) };
+        let Action::Dated(_, step) = action else { return Ok(Vec::new()) };
         let (key, lines) = (*key, &self.node.publishers);
+        let binds_secret = secret_bound_by(step).is_some();
         let row = match step {
             Step::MoveChannel { row, .. } => row.clone(),
             Step::MoveChannelFrom(it) => {
@@ -96,9 +98,11 @@ impl Desk {
                 let mut stake = since.and_then(|since| Stake::of(stored, since));
                 if let Some(Stake::Files(releases, since)) = &mut stake {
                     *since = self.catch_up(releases, *since).await?;
-                    self.log_if_unmarked(key, *date, stored).await?;
                 }
-                let place = asker.wait(lines.beside_others(stored.publisher.clone())).await?;
+                let place = match binds_secret {
+                    true => asker.wait(lines.alone(stored.publisher.clone())).await?,
+                    false => asker.wait(lines.beside_others(stored.publisher.clone())).await?,
+                };
                 while let Some(left) = stake {
                     stake = self.read(move |it, names| left.vet(it, names)).await?;
                 }
@@ -160,26 +164,6 @@ impl Desk {
             }
         }
         Ok(size)
-    }
-
-    /// A commit whose entry is refused is refused too, so that no such release goes unnoticed.
-    async fn log_if_unmarked(
-        &self,
-        key: Option<KeyId>,
-        date: u64,
-        stored: &Stored,
-    ) -> Result<(), Unanswered> {
-        let seen = self.node.state.ledger();
-        if seen.level() >= 1
-            && let Some(suspect) = Suspect::of(stored)
-            && let Some(log) =
-                self.read(move |_, names| Ok(suspect.clone().log_due(names)?)).await?
-        {
-            let (id, action) =
-                (ChangeId(random_bytes()), Action::Dated(date, Step::KeepChannel(log)));
-            self.node.propose(&seen, Encoded::new(&Proposal { id, key, action })).await??;
-        }
-        Ok(())
     }
 
     /// It may take long, so other work comes between its pages.

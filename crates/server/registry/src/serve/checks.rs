@@ -91,6 +91,10 @@ impl Checker<'_> {
             }
             Query::Incarnation => self.origin().map(drop),
             Query::CheckNames(names) => self.may_change_all(names),
+            Query::CheckSecrecy { declared, .. } => match &declared.channel {
+                Some(channel) => self.may_point(channel, &declared.name),
+                None => self.may_change(&declared.name),
+            },
             Query::CheckChannel { channel, release, .. } => self.may_point(channel, release),
         }
     }

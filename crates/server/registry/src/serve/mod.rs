@@ -10,6 +10,7 @@ mod intake;
 mod lines;
 mod requests;
 mod rounds;
+mod secrecy;
 mod served;
 
 use std::sync::Arc;

@@ -15,6 +15,7 @@ use tokio::time::sleep;
 use super::changes::names_in;
 use super::checks::{Checker, Stopwatch};
 use super::intake::{self, Received};
+use super::secrecy::UnmarkedSecrets;
 use super::{Lines, expiry, send_image, served};
 use crate::limits::{BACKLOG_NAMES_MAX, MOVE_COST_NAMES, TRANSFER_TIMEOUT, UNDER_WAY_PAUSE};
 use crate::metrics::DropReason;
@@ -63,6 +64,7 @@ pub(super) struct Desk {
     pub(super) backlog: Semaphore,
     /// The copies of one change, by its id.
     pub(super) copies: Lines<[u8; 16]>,
+    pub(super) unmarked: UnmarkedSecrets,
     /// The last answer about the tables, which all who ask share. It may be many megabytes.
     tables: Mutex<Option<(TablesHead, Bytes)>>,
 }
@@ -70,7 +72,14 @@ pub(super) struct Desk {
 impl Desk {
     pub(super) fn new(node: Arc<Node>) -> Self {
         let (stopwatch, backlog) = (Stopwatch::new(), Semaphore::new(BACKLOG_NAMES_MAX));
-        Self { node, stopwatch, backlog, copies: Lines::default(), tables: Mutex::default() }
+        Self {
+            node,
+            stopwatch,
+            backlog,
+            copies: Lines::default(),
+            unmarked: Mutex::default(),
+            tables: Mutex::default(),
+        }
     }
 
     pub(super) async fn serve(self: Arc<Self>, mut link: Link) -> Result<(), DropReason> {
@@ -222,6 +231,9 @@ impl Desk {
                     vetting::vet_shadows(ledger, names, &row, kind, &search)
                 };
                 self.read(check).await.map(|()| Answer::Done)?
+            }
+            Query::CheckSecrecy { declared, allow_kind_change } => {
+                self.foresee_secrecy(declared, allow_kind_change).await.map(|()| Answer::Done)?
             }
             query => return self.read(move |it, names| read(it, names, &query).map(encode)).await,
         }))

@@ -359,6 +359,16 @@ impl Rows {
         Ok(positions)
     }
 
+    /// Every name of `span` that has an entry in a log.
+    pub(super) fn filed_in(&self, log: Log, span: &Span) -> io::Result<Vec<Name>> {
+        let mut names = Vec::new();
+        self.scan(&self.table(log)?, (span, 0), None, |name, _| {
+            names.extend(String::from_utf8_lossy(name).parse());
+            true
+        })?;
+        Ok(names)
+    }
+
     /// Visits rows in order for as long as `visit` returns true, as [`Sheets::visit_from`] does.
     fn scan(
         &self,

@@ -10,7 +10,7 @@ use std::io;
 use std::ops::Range;
 
 use ridgeline_proof::catalogue::{Act, Entry};
-use ridgeline_proof::{Binding, Kind, Name, UploadId, codec};
+use ridgeline_proof::{Binding, Kind, Label, Name, UploadId, codec};
 use ridgeline_registry_client::limits::{BINDINGS_BYTES_MAX, FOLDERS_PER_NAME, NAMES_MAX};
 use ridgeline_registry_client::{
     Committed, Event, Fact, Members, Membership, Placements, PublishId, PublishRecord, Secrecy,
@@ -215,8 +215,26 @@ impl Names<'_> {
         base: &Name,
         after: Option<u64>,
     ) -> io::Result<Vec<(u64, Name)>> {
-        let shortest = format!("/{}/r", base.publisher()).parse();
-        let delta = shortest.and_then(|release| delta_name(&release, Some(base)));
+        self.deltas(&base.publisher(), Some(base), after)
+    }
+
+    /// The same for a publisher's deltas from nothing.
+    pub(super) fn deltas_from_nothing(
+        &self,
+        publisher: &Label,
+        after: Option<u64>,
+    ) -> io::Result<Vec<(u64, Name)>> {
+        self.deltas(publisher, None, after)
+    }
+
+    fn deltas(
+        &self,
+        publisher: &Label,
+        base: Option<&Name>,
+        after: Option<u64>,
+    ) -> io::Result<Vec<(u64, Name)>> {
+        let shortest = format!("/{publisher}/r").parse();
+        let delta = shortest.and_then(|release| delta_name(&release, base));
         let delta = delta.expect("a label can begin a name");
         let from = after.map_or(0, |position| position.saturating_add(1));
         let read = |position| match self.catalogue.entry(position)? {
@@ -294,7 +312,7 @@ impl Names<'_> {
     }
 }
 
-fn is_part(release: &Name, name: &Name) -> bool {
+pub(super) fn is_part(release: &Name, name: &Name) -> bool {
     release.join(STATE_FOLDER).is_ok_and(|parts| name.is_under(&parts))
 }
 

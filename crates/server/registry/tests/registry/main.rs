@@ -15,4 +15,5 @@ mod recovery;
 mod retention;
 mod rot;
 mod rounds;
+mod secrecy;
 mod vetting;

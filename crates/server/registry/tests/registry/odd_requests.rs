@@ -5,7 +5,8 @@ use ridgeline_control::{Identity, Link, Purpose, dial};
 use ridgeline_proof::testing::{TestKey, label, name, operator};
 use ridgeline_proof::{Binding, Hash, Kind, Label, Member, Name, Standing, UploadId};
 use ridgeline_registry_client::{
-    Change, ChangeId, Commit, Log, Move, Query, Reply, Request, Span, UploadClaim, Usage,
+    Change, ChangeId, Commit, Declaration, Form, Log, Move, Query, Reply, Request, Secrecy, Span,
+    UploadClaim, Usage,
 };
 
 use crate::group::{Group, UPLOAD, account, eventually, file, identity, key_identity, receipt};
@@ -78,6 +79,16 @@ impl Odd {
                 channel,
                 release: self.name(),
                 kind: self.kind(),
+                allow_kind_change: self.0.bool(),
+            },
+            Query::CheckSecrecy {
+                declared: Declaration {
+                    name: self.name(),
+                    form: self.of(&[Form::File, Form::Release]),
+                    secrecy: self.of(&[Secrecy::Public, Secrecy::Secret]),
+                    is_confirmed_public: self.0.bool(),
+                    channel: self.maybe(Self::name),
+                },
                 allow_kind_change: self.0.bool(),
             },
             Query::LogSince {

@@ -16,7 +16,7 @@ mod holds;
 pub(crate) mod overtaken;
 mod publishes;
 mod purged_bases;
-pub(crate) mod unmarked;
+pub(crate) mod secrecy;
 pub(crate) mod vetting;
 
 use std::io;

@@ -50,8 +50,8 @@ impl Search {
     }
 }
 
-/// Refuses a move that would give a channel files which a live name hides. The logged rule looks
-/// only at one page of names, and how far that reaches differs between replicas.
+/// Refuses a move after which a live name or a channel would hide a file of a channel. The logged
+/// rule looks only at one page of names, and how far that reaches differs between replicas.
 pub(crate) fn vet_shadows(
     ledger: &Ledger,
     names: &Names,
@@ -60,13 +60,19 @@ pub(crate) fn vet_shadows(
     search: &Search,
 ) -> Result<(), Failure> {
     let had_files = match ledger.tables.channels.get(&row.channel.id()) {
-        Some(old) => names.live(&old.release)?.is_some_and(|target| has_files(old, target.kind)),
-        None => false,
+        Some(old) => serves_files(names, old)?,
+        None => vet_new_channel(ledger, names, &row.channel).map(|()| false)?,
     };
     if had_files || !has_files(row, kind) {
         return Ok(());
     }
     let shadows = |name| Refusal::ShadowsChannel { name, channel: row.channel.clone() }.into();
+    for inner in ledger.tables.channels.rows().filter(|other| other.channel.is_under(&row.channel))
+    {
+        if !is_dead(ledger, names, inner)? {
+            return Err(shadows(inner.channel.clone()));
+        }
+    }
     if let Some(name) = &search.found {
         return Err(shadows(name.clone()));
     }
@@ -79,6 +85,27 @@ pub(crate) fn vet_shadows(
         }
     }
     Ok(())
+}
+
+/// Over HTTP, a channel under another would stand in for the files of that one's release.
+fn vet_new_channel(ledger: &Ledger, names: &Names, channel: &Name) -> Result<(), Failure> {
+    for outer in channel.folders().filter_map(|folder| ledger.tables.channels.get(&folder.id())) {
+        if serves_files(names, outer)? && !is_dead(ledger, names, outer)? {
+            let name = channel.clone();
+            return Err(Refusal::ShadowsChannel { name, channel: outer.channel.clone() }.into());
+        }
+    }
+    Ok(())
+}
+
+fn serves_files(names: &Names, row: &ChannelRow) -> io::Result<bool> {
+    Ok(names.live(&row.release)?.is_some_and(|target| has_files(row, target.kind)))
+}
+
+/// Whether a channel leads to nothing that is served. It may be a thief's, which must not keep the
+/// owner's from being put back.
+fn is_dead(ledger: &Ledger, names: &Names, row: &ChannelRow) -> io::Result<bool> {
+    Ok(names.live(&row.release)?.is_none_or(|target| ledger.tables.is_revoked(target.key)))
 }
 
 /// [`vet_shadows`], and a ceiling for a folder key. No allowance stops a rollback, so such a key

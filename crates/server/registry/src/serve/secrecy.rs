@@ -1,0 +1,145 @@
+//! Holds changes, and publishes that are about to begin, to the rules of [`secrecy`].
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use ridgeline_proof::{Label, Name};
+use ridgeline_registry_client::limits::name_batches;
+use ridgeline_registry_client::{Declaration, Refusal, Secrecy};
+
+use super::requests::{Desk, Unanswered};
+use crate::state::rules::secrecy::{self, Unmarked};
+use crate::state::{Action, Step, Stored};
+
+/// What has been found of each publisher's unmarked secrets since this replica started.
+pub(super) type UnmarkedSecrets = Mutex<HashMap<Label, Arc<Unmarked>>>;
+
+/// The secret release whose manifest a step binds. No other commit of its publisher may be vetted
+/// beside that one, since it could put a name under the release.
+pub(super) fn secret_bound_by(step: &Step) -> Option<&Name> {
+    let Step::Publish(stored, terms) = step else { return None };
+    let statement = terms.statement.as_ref()?;
+    let binds_it = stored.bindings.iter().any(|binding| binding.name == statement.name);
+    if binds_it && statement.secrecy == Secrecy::Secret { Some(&statement.name) } else { None }
+}
+
+impl Desk {
+    /// The change must have its place in its publisher's line.
+    pub(super) async fn vet_secrecy(&self, action: &Action) -> Result<(), Unanswered> {
+        let Action::Dated(_, step) = action else { return Ok(()) };
+        match step {
+            Step::Publish(stored, terms) => {
+                self.vet_names(names_of(stored)).await?;
+                if let Some(release) = secret_bound_by(step) {
+                    self.vet_folder(release).await?;
+                }
+                match &terms.statement {
+                    Some(statement) => self.vet_disclosure(statement.into()).await,
+                    None => Ok(()),
+                }
+            }
+            Step::Commit(stored) => self.vet_names(names_of(stored)).await.map_err(for_any_client),
+            Step::Restore(wanted) => self.vet_restore(wanted).await.map_err(for_any_client),
+            Step::MoveChannel { row, allow_kind_change: false } => {
+                self.vet_kind(row.channel.clone(), row.release.clone()).await
+            }
+            Step::MoveChannelFrom(wanted) if !wanted.allow_kind_change => {
+                self.vet_kind(wanted.channel.clone(), wanted.release.clone()).await
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Answers `Query::CheckSecrecy`.
+    pub(super) async fn foresee_secrecy(
+        &self,
+        declared: Declaration,
+        allow_kind_change: bool,
+    ) -> Result<(), Unanswered> {
+        self.vet_disclosure(declared.clone()).await?;
+        self.vet_names(vec![declared.name.clone()]).await?;
+        if declared.secrecy == Secrecy::Secret {
+            self.vet_folder(&declared.name).await?;
+        }
+        if allow_kind_change {
+            return Ok(());
+        }
+        self.read(move |ledger, names| secrecy::foresee_move(ledger, names, &declared)).await
+    }
+
+    async fn vet_kind(&self, channel: Name, to: Name) -> Result<(), Unanswered> {
+        self.read(move |ledger, names| secrecy::vet_move(ledger, names, &channel, &to)).await
+    }
+
+    async fn vet_names(&self, wanted: Vec<Name>) -> Result<(), Unanswered> {
+        // Every folder of a name is looked up, so very deep names are read a few at a time.
+        for batch in name_batches(&wanted) {
+            let batch = batch.to_vec();
+            self.read(move |_, names| secrecy::vet_names(names, &batch, |_| true)).await?;
+        }
+        Ok(())
+    }
+
+    /// What earlier versions published under their secret releases can always be brought back.
+    async fn vet_restore(&self, wanted: &[Name]) -> Result<(), Unanswered> {
+        let wanted = wanted.to_vec();
+        let secrets = self.read(move |_, names| {
+            secrecy::vet_names(names, &wanted, secrecy::is_stated)?;
+            Ok(secrecy::stated_secrets(names, &wanted)?)
+        });
+        for release in secrets.await? {
+            self.vet_folder(&release).await?;
+        }
+        Ok(())
+    }
+
+    async fn vet_folder(&self, release: &Name) -> Result<(), Unanswered> {
+        let mut after = None;
+        loop {
+            let release = release.clone();
+            let page =
+                self.read(move |_, names| secrecy::vet_folder(names, &release, after.as_ref()));
+            after = page.await?;
+            if after.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn vet_disclosure(&self, declared: Declaration) -> Result<(), Unanswered> {
+        if !declared.is_public_by_default() {
+            return Ok(());
+        }
+        let unmarked = self.find_unmarked(declared.name.publisher()).await?;
+        self.read(move |ledger, names| secrecy::vet_disclosure(ledger, names, &unmarked, &declared))
+            .await
+    }
+
+    /// The first search may take long, so other work comes between its pages.
+    async fn find_unmarked(&self, publisher: Label) -> Result<Arc<Unmarked>, Unanswered> {
+        loop {
+            let known = self.unmarked.lock().get(&publisher).cloned().unwrap_or_default();
+            let start = known.clone();
+            let label = publisher.clone();
+            match self.read(move |_, names| Ok(start.go_on(names, &label)?)).await? {
+                Some(more) => self.unmarked.lock().insert(publisher.clone(), Arc::new(more)),
+                None => return Ok(known),
+            };
+        }
+    }
+}
+
+fn names_of(stored: &Stored) -> Vec<Name> {
+    stored.bindings.iter().map(|binding| binding.name.clone()).collect()
+}
+
+/// Version 0.3.1 sends these changes too, and can read only the refusals that it had.
+fn for_any_client(why: Unanswered) -> Unanswered {
+    match why {
+        Unanswered::Refused(
+            Refusal::UnderSecret { name, release } | Refusal::NotAlone { name, release },
+        ) => Refusal::PartOfRelease { name, release }.into(),
+        other => other,
+    }
+}
