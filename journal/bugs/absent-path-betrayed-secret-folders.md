@@ -1,5 +1,7 @@
 # Asking for an absent path betrayed a secret release's folders
 
+Overtaken by [secrecy.md](../secrecy.md).
+
 **How it showed.** With the right secret, `get RELEASE/levels/atlantis/map.fr` exited 3, rightly. But it had sent edges the hashes
 of `RELEASE/levels` and `RELEASE/levels/atlantis`, by which they could confirm a guess.
 

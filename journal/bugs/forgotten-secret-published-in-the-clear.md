@@ -1,5 +1,7 @@
 # A forgotten `--secret` published in the clear
 
+Overtaken by [secrecy.md](../secrecy.md).
+
 **How it showed.** It did so after a rollback to another channel's older release, for any single file, and once a secret
 release of 0.2.0 was deleted.
 

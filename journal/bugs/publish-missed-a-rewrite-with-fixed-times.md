@@ -13,6 +13,9 @@ cache that links it again would fail every publish. Windows has such a time, but
 
 **Cost:** a `chown`, a `chmod`, or a hard link that is made and removed again, during a publish now fails it, and it must be repeated.
 
-**Still open** for files with other hard links, and on Windows. `a_listing_sees_a_rewrite_of_a_linked_file_that_keeps_length_and_time` is expected to fail.
+**The second fix.** That left files with other hard links, and Windows. Hashing only those again was the plan, but no stamp proves anything: a write through a
+memory map or one long `write` changes bytes after the times were set, and FAT has no time of change. So every source is hashed again just before the commit, which
+reads the build once more. The tests are `a_release_is_not_committed_after_a_rewrite_that_no_stamp_shows` and
+`a_rewrite_of_a_linked_source_that_keeps_length_and_time_is_seen`. A folder that holds a mix for the whole publish is published as it is.
 
 Found by: a tester of plain use.

@@ -1,5 +1,7 @@
 # A secret build stayed served in the clear
 
+Overtaken by [secrecy.md](../secrecy.md).
+
 **How it showed.** A studio's first secret build was published without `--secret`, and stopped after its first commit. The rerun with
 `--secret` exited 0, and the files of the first run were still served to anyone.
 

@@ -1,5 +1,7 @@
 # A secret file replaced a release on its channel
 
+Overtaken by [secrecy.md](../secrecy.md).
+
 **How it showed.** `publish FILE NAME --channel STABLE --secret S` exited 0, where a public file needs `--allow-kind-change`.
 
 **Cause.** A secret file is published as a release of one file, and the registry compares only those kinds.

@@ -1,5 +1,7 @@
 # A secret release hid the names that were published under it
 
+Overtaken by [secrecy.md](../secrecy.md).
+
 **How it showed.** With `--secret`, a public file or a secret add-on under a secret release's name was "not found".
 
 **Cause.** `SecretFile::find` took the first secret release above the name as the last word.

@@ -1,0 +1,10 @@
+# A channel inside a channel replaced a release's files
+
+**Showed:** with `/studio/stable/maps` as a channel, HTTP gave its files for `/studio/stable/maps/...` in place of the stable release's.
+
+**Cause:** the registry kept names from under a channel that serves files, but not channels.
+
+**Fix:** the leader refuses either channel, whichever comes second. One that leads to nothing served does not count, so that a thief's cannot block the owner's.
+Pairs that exist stay, since either may be in use.
+
+**Test:** `no_channel_is_under_one_that_serves_files`.

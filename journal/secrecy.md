@@ -1,0 +1,59 @@
+# Secrecy is recorded, and a secret path is not a name
+
+## The problem
+
+Two guesses lay under a dozen bugs.
+
+The command guessed whether `--secret` had been forgotten, from a survey of the publisher's names. It looked only beside a file and not above
+it, ran after the build's file names had gone to the registry, and noted its searches as moves of two channels that did not exist.
+
+A player guessed where `RELEASE/path` divides, by asking for each folder in turn. It went on past a wrong secret and past a path that the release
+lacked, because a name might be published under the release. Each further question gave an edge a hash to compare with its guesses. And since
+such a name was allowed, one name could have two contents.
+
+## A secret release owns all that is under its name
+
+| Option | Result |
+|---|---|
+| Ask for the whole name too, and prefer what is published | Sends the hash of every secret path |
+| Refuse only names at the paths of the release's files | The registry does not know those paths, and must not |
+| Keep asking when the release lacks the path's first part | Still confirms a guess at a name from another build, or a mistyped one |
+| **Refuse every name under it, and stop there** | Chosen. `--allow-public-files` went, since a launcher with the secret could not find what it allowed |
+
+The leader refuses a commit or a restore that would make both live. The commit of a secret manifest is vetted alone among its publisher's, so
+no name can come in between.
+
+## The release and the path are given apart
+
+The joined form cannot be made safe. To a player, `/studio/game/levels/map` under a retired `/studio/game` looks the same as a public file in a folder that was never
+a name, and a launcher with a secret must be able to read those. Refusing the joined form would not help either, since it would then be sent as an ordinary
+name every time. A marker whose name is keyed by the secret would find new releases blindly, but not absent ones, which is the case that is left. So the joined form
+stays, stops as early as it can, and the command says what to write instead.
+
+## What counts as a forgotten secret
+
+| Option | Result |
+|---|---|
+| A setting on a folder, "secret only" | Protects only those who set it, and the mistake is one of forgetting |
+| A secret closes its folder at every depth | One secret `/studio/game-1` would stop every upload of a replay |
+| **The channel's record, or else the nearest used folder's** | Chosen. It needs no new state: the marks are indexed already |
+
+A publish to a channel that has only been public passes. That is no gap, since a secret release is refused on such a channel: a job for it cannot have had
+`--secret` and worked. A publisher's first secret can still be forgotten, and nothing could show that.
+
+Secret releases of 0.2.0 have no mark. Writing one would need a publisher's key or a new kind of entry. Each has a delta from nothing, and the index lists those, so a leader
+goes through a publisher's once and remembers the result.
+
+These are the leader's refusals and not rules of the log, so they can be corrected without a new level. A commit with no statement is not asked to confirm anything:
+0.3.1 checks for itself, and loose files from Rust have no option to forget.
+
+## Deltas
+
+bsdiff stores new bytes minus old ones, so a reader of the new build gets the old bytes. zstd only copies bytes that both builds have. Across a change of secret
+only zstd is used: the tests' update, a changed program and 1 MiB of new data, went from 1.06 to 1.11 MB. A public release gets no delta from a secret one, since even a
+list of copies tells everyone what the secret build held.
+
+## What is left
+
+- The registry cannot tell whether a secret that was published before 0.4 is a file or a folder. `channel set` can put such a file in a secret game's place, and the launcher then refuses it.
+- Lengths still confirm a guess at content. Padding that hides them would cost every download.
