@@ -1,5 +1,7 @@
 # `retire --now` said "deleted" of bytes that stayed
 
+Overtaken by [erasing leaves](../erasing-leaves.md), which ends this bug.
+
 **How it showed.** A small file's bytes stayed on the origins while another name of its tree was live or held.
 
 **Cause.** Origins delete whole trees, and the command did not look at who shares them.

@@ -39,6 +39,10 @@ enum Action {
     AbortUploads {
         /// The publisher
         name: Label,
+        /// Also delete what has had no name since a restore of the registry, though a later backup may
+        /// list it. Needs the root key
+        #[arg(long)]
+        spared: bool,
     },
 }
 
@@ -62,7 +66,9 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         Action::Add(account) => add(account, context),
         Action::Set(account) => set(account, context),
         Action::List => context.block_on(list(context)),
-        Action::AbortUploads { name } => context.block_on(abort_uploads(name, context)),
+        Action::AbortUploads { name, spared } => {
+            context.block_on(abort_uploads(name, spared, context))
+        }
     }
 }
 
@@ -172,12 +178,27 @@ async fn list(context: &Context) -> Result<Report> {
     Ok(Report::new(table(headings, rows), json!({"publishers": publishers})))
 }
 
-async fn abort_uploads(name: Label, context: &Context) -> Result<Report> {
-    let (client, tables) = registry::connect(context.config()?, Some(name.clone())).await?;
-    let before = ridgeline_publisher::free_unfinished(client.identity(), &tables, &name).await;
-    let freed = before.map_err(super::publish::failed)?.unfinished_bytes;
-    let text = format!("Freed {} of unfinished uploads of {name}.", DecimalBytes(freed));
-    Ok(Report::new(text, json!({"publisher": name, "freed_bytes": freed})))
+async fn abort_uploads(name: Label, with_spared: bool, context: &Context) -> Result<Report> {
+    let config = context.config()?;
+    ensure!(!with_spared || config.root_key.is_some(), "--spared needs the root key");
+    let (client, tables) = registry::connect(config, Some(name.clone())).await?;
+    let identity = client.identity();
+    let freed = match with_spared {
+        true => ridgeline_publisher::free_spared(identity, &tables, &name).await,
+        false => ridgeline_publisher::free_unfinished(identity, &tables, &name).await,
+    };
+    let freed = freed.map_err(super::publish::failed)?.unfinished_bytes;
+    let left = ridgeline_publisher::stored(identity, &tables, &name).await;
+    let left = left.map_err(super::publish::failed)?.unfinished_bytes;
+    let mut text = format!("Freed {} of unfinished uploads of {name}.", DecimalBytes(freed));
+    if left > 0 && !with_spared {
+        text += &format!(
+            "\n{} remain. An upload has begun since, or they lost their names in a restore and a later \
+             backup may list them. `--spared` deletes those too.",
+            DecimalBytes(left)
+        );
+    }
+    Ok(Report::new(text, json!({"publisher": name, "freed_bytes": freed, "remaining_bytes": left})))
 }
 
 /// `None` where the root key is kept offline.

@@ -135,6 +135,16 @@ fn the_simulated_origins_lose_a_name_when_they_free_shared_bytes() {
     assert!(outcome.json["failed"].to_string().contains("broke P2"), "{}", outcome.json);
 }
 
+#[cfg(feature = "planted-bugs")]
+#[test]
+fn the_simulated_origins_lose_a_name_when_they_erase_too_much_or_too_soon() {
+    for bug in ["erase-a-neighbour", "erase-without-abort"] {
+        let mut simulation = lab("sim --origins --seed 0 --runs 12");
+        let outcome = Outcome::of(simulation.env("RIDGELINE_LAB", bug));
+        assert!(outcome.json["failed"].to_string().contains("broke P2"), "{bug}: {}", outcome.json);
+    }
+}
+
 #[cfg(not(feature = "planted-bugs"))]
 #[test]
 fn a_default_build_ignores_planted_bugs() {

@@ -95,14 +95,16 @@ fn a_retire_that_races_a_repair_leaves_no_tree_behind() {
 }
 
 impl super::Overlay {
-    /// Whether a connection waits at a paused origin's control port.
+    /// Whether repair waits at a paused origin's control port, beside the call that asks for its version.
     fn is_dialled(&self, id: &str) -> bool {
         let members = self.config().members().unwrap();
         let port = members.iter().find(|it| it.id.as_str() == id).unwrap().addresses.control.port();
         fs::read_to_string("/proc/net/tcp").unwrap().lines().any(|line| {
             let fields: Vec<_> = line.split_whitespace().collect();
             let is_listening = fields[1].ends_with(&format!(":{port:04X}")) && fields[3] == "0A";
-            is_listening && !fields[4].ends_with(":00000000")
+            let waiting =
+                fields[4].split_once(':').and_then(|(_, hex)| u32::from_str_radix(hex, 16).ok());
+            is_listening && waiting >= Some(2)
         })
     }
 }

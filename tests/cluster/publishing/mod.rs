@@ -3,6 +3,7 @@
 mod collection;
 mod commands;
 mod disks;
+mod erasing;
 mod evidence;
 mod groups;
 mod holds;

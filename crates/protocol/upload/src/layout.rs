@@ -1,9 +1,12 @@
 //! Which segments of which files a tree covers.
 
+use std::ops::Range;
+
 use ridgeline_proof::limits::{FILE_BYTES_MAX, SEGMENT_BYTES, TREE_LEAVES_MAX};
 use ridgeline_proof::merkle::Tree;
 use ridgeline_proof::{
-    FileId, Hash, Invalid, Kind, Label, Name, PayloadHash, payload_bytes, segment_count,
+    Binding, FileId, Hash, Invalid, Kind, Label, Name, PayloadHash, SignedRoot, payload_bytes,
+    segment_count,
 };
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +53,18 @@ impl Run {
         let end = self.first.checked_add(self.count).filter(|_| self.count > 0);
         self.length <= FILE_BYTES_MAX && end.is_some_and(|end| end <= segment_count(self.length))
     }
+}
+
+/// The trees of a well-shaped binding, each with the leaves that its segments take there.
+pub fn leaves_of(binding: &Binding) -> impl Iterator<Item = (&SignedRoot, Range<u32>)> {
+    let mut first = binding.first_leaf;
+    let mut left = binding.segments();
+    binding.trees.iter().map(move |tree| {
+        let count = left.min(TREE_LEAVES_MAX.saturating_sub(first));
+        left -= count;
+        let start = std::mem::take(&mut first);
+        (tree, start..start + count)
+    })
 }
 
 /// One leaf's segment.
@@ -99,6 +114,14 @@ impl Layout {
     /// The length of all payloads.
     pub fn bytes(&self) -> usize {
         self.0.iter().map(Run::bytes).sum()
+    }
+
+    /// Each run, with its leaves.
+    pub fn placed_runs(&self) -> impl Iterator<Item = (&Run, Range<u32>)> {
+        self.0.iter().scan(0, |end, run| {
+            *end += run.count;
+            Some((run, *end - run.count..*end))
+        })
     }
 
     /// Each leaf's segment.

@@ -22,9 +22,14 @@ mod messages;
 mod ranges;
 mod sketch;
 
-pub use layout::{Layout, Run, Slot};
+pub use layout::{Layout, Run, Slot, leaves_of};
 pub use messages::{
-    Described, Fetch, Need, Offered, Put, Refused, Reply, Request, Stored, Success,
+    Described, Fetch, Kept, Need, Offered, Purged, Put, Refused, Reply, Request, Stored, Success,
+    Weight,
 };
 pub use ranges::Ranges;
 pub use sketch::{Chunk, Fingerprint, Piece, RunSketch, Sketch};
+
+/// The level of control links from which an origin can keep, copy and speak of a tree that lacks
+/// some of its leaves. An origin of version 0.3.1 takes such a copy for a damaged one.
+pub const ERASING_LEVEL: u8 = 3;

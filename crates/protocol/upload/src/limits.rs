@@ -25,3 +25,9 @@ pub const SOURCES_MAX: usize = 64;
 /// The trees of one request, so that it fits a frame however many chunks they have. More are
 /// refused.
 pub const REQUEST_TREES_MAX: usize = 64;
+
+/// The files, and the folders, of one request to purge. More are refused.
+pub const PURGED_MAX: usize = 1024;
+
+/// The trees that one request has weighed. More are refused.
+pub const WEIGHED_TREES_MAX: usize = 16_384;

@@ -78,8 +78,8 @@ pub enum Request {
     Hashes(Vec<Hash>),
     /// Gets [`Success::Stored`]. The operator may ask too.
     Stored(Label),
-    /// Has all of a publisher's unfinished uploads aborted and deleted. Gets [`Success::Stored`]
-    /// as it was before. The operator may ask too.
+    /// Has a publisher's unfinished uploads aborted and deleted, but for the trees that a backup of
+    /// the registry may list. Gets [`Success::Stored`] for what was given up. The operator may ask too.
     Abandon(Label),
     /// Gets [`Success::Bytes`] of a release's manifest, also one that no edge serves. The operator may
     /// ask too. Since level 2.
@@ -99,6 +99,71 @@ pub enum Request {
         /// Where the page before ended.
         after: Option<Hash>,
     },
+    /// Has every copy of some content erased that no live or held name is bound to. Gets
+    /// [`Success::Kept`] for one page of the publisher's trees. Only the operator may ask. Since level 3.
+    Purge {
+        /// The publisher.
+        publisher: Label,
+        /// The content.
+        purged: Purged,
+        /// Where the page before ended.
+        after: Option<Hash>,
+    },
+    /// Gets [`Success::Gaps`]. The operator may ask too, with no upload. Since level 3.
+    Gaps {
+        /// If there is one, the trees are read back and pinned for it.
+        upload: Option<UploadId>,
+        /// The trees.
+        roots: Vec<Hash>,
+    },
+    /// Like [`Request::Abandon`], also for the trees that a backup may list. Only the operator may
+    /// ask. Since level 3.
+    AbandonSpared(Label),
+    /// Gets [`Success::Weight`] for these stored trees. Since level 3.
+    Weight(Vec<Hash>),
+}
+
+/// Content that the operator has purged.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Purged {
+    /// The name and digest of each file. A copy under any other name goes too.
+    pub files: Vec<(Name, Hash)>,
+    /// Folders whose files go whatever their digest, such as the one of a release's blocks and deltas.
+    pub folders: Vec<Name>,
+}
+
+/// Why an origin still has purged content. The later ones last longer.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error,
+)]
+pub enum Kept {
+    /// It has begun.
+    #[error("is still erasing them")]
+    Erasing,
+    /// A header does not read, so what its tree holds is unknown.
+    #[error("has a damaged tree that may have them, until it is repaired")]
+    Unreadable,
+    /// A peer is too old to copy a tree that lacks some leaves, or has not been reached.
+    #[error("cannot erase part of a tree until it has seen every origin of its group run 0.4")]
+    OldPeer,
+    /// They are part of a name that a restore of the registry may have taken.
+    #[error(
+        "has them under another name, which a later backup of the registry may list, until the \
+         hold is over or you run `publisher abort-uploads --spared`"
+    )]
+    Spared,
+    /// Freed bytes could neither be punched out nor overwritten.
+    #[error("could not write to its disk, and tries again when it is restarted")]
+    Disk,
+}
+
+/// What a commit would do to a publisher's quota of bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Weight {
+    /// What committed names count for now.
+    pub used: u64,
+    /// The bytes of the trees that are not among those.
+    pub added: u64,
 }
 
 /// An origin's answer to one [`Request`].
@@ -128,6 +193,19 @@ pub enum Success {
         /// What to pass as `after` for the next page. `None` on the last.
         next: Option<Hash>,
     },
+    /// What one page of trees has left of purged content.
+    Kept {
+        /// The most lasting reason why any is left.
+        why: Option<Kept>,
+        /// What to pass as `after` for the next page. `None` on the last.
+        next: Option<Hash>,
+    },
+    /// For each tree, the leaves that the copy lacks, or `None` if there is no good copy.
+    Gaps(Vec<Option<Ranges>>),
+    /// The weight.
+    Weight(Weight),
+    /// The receipt of an origin that has yet to copy its group's earlier trees. Since level 3.
+    ReceiptOfNewOrigin(Signed<Receipt>),
 }
 
 /// What one publisher's trees take on an origin. A byte that several trees share counts once, in
@@ -207,6 +285,11 @@ pub enum Fetch {
     Read(Vec<(Hash, Ranges)>),
     /// Gets those of the roots of which the peer is sure that it has no copy, good or bad. Since level 2.
     Absent(Vec<Hash>),
+    /// Gets, for each tree, the leaves that the peer's copy is known to lack. Since level 3.
+    Gaps(Vec<Hash>),
+    /// Gets the hash of each of a tree's payloads, also of those that are erased, or `None` if the
+    /// peer has no copy with a good header. Since level 3.
+    Hashes(Hash),
 }
 
 /// A tree without its payloads, or `None` if the peer has no copy with a good header.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use ridgeline_proof::Invalid;
 use serde::{Deserialize, Serialize};
 
-/// Ranges of bytes in rising order. None is empty, and no two touch.
+/// Ranges of bytes, or of leaves, in rising order. None is empty, and no two touch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Vec<Range<u32>>")]
 pub struct Ranges(Vec<Range<u32>>);
@@ -34,10 +34,16 @@ impl FromIterator<Range<u32>> for Ranges {
     }
 }
 
+impl From<Range<u32>> for Ranges {
+    fn from(range: Range<u32>) -> Self {
+        std::iter::once(range).collect()
+    }
+}
+
 impl Ranges {
     /// All of the first `bytes`.
     pub fn whole(bytes: u32) -> Self {
-        std::iter::once(0..bytes).collect()
+        Self::from(0..bytes)
     }
 
     /// The ranges.
@@ -67,6 +73,38 @@ impl Ranges {
         self.within(window).next().is_some()
     }
 
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// What is in these or in `other`.
+    pub fn union(&self, other: &Self) -> Self {
+        let mut all = Vec::from_iter(self.iter().chain(other.iter()));
+        all.sort_by_key(|range| range.start);
+        all.into_iter().collect()
+    }
+
+    /// What is in both these and `other`.
+    pub fn intersection(&self, other: &Self) -> Self {
+        self.iter().flat_map(|range| other.within(range)).collect()
+    }
+
+    /// What is in these and not in `other`.
+    pub fn without(&self, other: &Self) -> Self {
+        self.intersection(&other.complement(self.end().max(other.end())))
+    }
+
+    /// Whether anything is in both these and `other`.
+    pub fn overlap(&self, other: &Self) -> bool {
+        self.iter().any(|range| other.touch(range))
+    }
+
+    /// Whether all of `other` is in these.
+    pub fn cover(&self, other: &Self) -> bool {
+        other.without(self).is_empty()
+    }
+
     /// The rest of the first `bytes`, which must include them all.
     pub fn complement(&self, bytes: u32) -> Self {
         let starts = std::iter::once(0).chain(self.iter().map(|range| range.end));
@@ -82,6 +120,18 @@ mod tests {
     use super::*;
 
     proptest! {
+        #[test]
+        fn ranges_combine_as_sets_do(one in any::<u16>(), other in any::<u16>()) {
+            let of = |bits: u16| -> Ranges {
+                (0..16).filter(|at| bits >> at & 1 == 1).map(|at| at..at + 1).collect()
+            };
+            prop_assert_eq!(of(one).union(&of(other)), of(one | other));
+            prop_assert_eq!(of(one).intersection(&of(other)), of(one & other));
+            prop_assert_eq!(of(one).without(&of(other)), of(one & !other));
+            prop_assert_eq!(of(one).overlap(&of(other)), one & other != 0);
+            prop_assert!(of(one | other).cover(&of(other)));
+        }
+
         #[test]
         fn ranges_and_their_complement_hold_each_byte_once(bits in any::<u64>()) {
             let is_set = |at: &u32| bits >> at & 1 == 1;

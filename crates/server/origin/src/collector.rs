@@ -5,9 +5,11 @@
 //! catalogue, so the index has seen it; one from after it is refused. Clocks decide only when to
 //! ask for the abort.
 //!
-//! A tree with no name and no pin was here before the index was lost or rewound. It may have had a
-//! name that a restore of the registry took, so it is kept for as long as a retired one. So is one that
-//! was [spared](TreeRow::spare).
+//! Small files share a tree. The leaves of those that have ended are erased by the same rule, and the
+//! rest of the tree stays.
+//!
+//! A [spared](TreeRow::spared) tree may have had a name that a restore of the registry took, so it is
+//! kept for as long as a retired one.
 
 use std::collections::{BTreeSet, HashMap};
 use std::convert::Infallible;
@@ -16,14 +18,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ridgeline_follower::View;
-use ridgeline_proof::{Hash, Label, Time, UploadId};
+use ridgeline_proof::{Hash, Label, Time, UploadId, lab};
 use tokio::time::sleep;
 
 use crate::limits::{
-    COLLECT_GRACE, COLLECT_PAUSE, COLLECT_REST_FACTOR, COLLECT_REST_MAX, PINS_KEPT_MAX,
-    REVIEW_BATCH,
+    COLLECT_GRACE, COLLECT_PAUSE, COLLECT_REST_FACTOR, COLLECT_REST_MAX, ERASE_PATIENCE,
+    PINS_KEPT_MAX, REVIEW_BATCH,
 };
-use crate::store::{Commit, Edit, Indexed, Pin, TreeRow};
+use crate::store::{Commit, Edit, Indexed, Pin, TreeRow, Urgency};
 use crate::{Replica, Settings};
 
 type Uploads = HashMap<Label, BTreeSet<UploadId>>;
@@ -36,6 +38,8 @@ enum Verdict {
     Abort(Vec<Pin>),
     /// Forget the pins of aborted uploads.
     Unpin,
+    /// Erase its ended leaves.
+    Erase,
     Delete,
 }
 
@@ -52,16 +56,25 @@ fn judge(
     let is_given_up = row.dropped || row.is_only_an_upload() && live.iter().all(is_revoked);
     let is_over =
         !row.is_needed() && idle >= COLLECT_GRACE && (is_given_up || idle >= abandon_after);
+    let patience = match row.leaves.urgency {
+        _ if live.is_empty() => COLLECT_GRACE,
+        Urgency::Now => COLLECT_GRACE,
+        Urgency::Soon => ERASE_PATIENCE.min(abandon_after),
+        Urgency::Postponed => abandon_after,
+    };
+    let is_erasure_due = !row.to_erase().is_empty() && idle >= patience;
     match (is_over, live.len()) {
         (true, 0) => Verdict::Delete,
-        (true, _) => Verdict::Abort(live.to_vec()),
-        (false, count) if count > PINS_KEPT_MAX => {
+        (false, 0) if is_erasure_due => Verdict::Erase,
+        (false, _) if is_erasure_due && lab::planted("erase-without-abort") => Verdict::Erase,
+        _ if is_over || is_erasure_due => Verdict::Abort(live.to_vec()),
+        (_, count) if count > PINS_KEPT_MAX => {
             Verdict::Abort(live[..count - PINS_KEPT_MAX / 2].to_vec())
         }
-        (false, _) if row.pins.len() > PINS_KEPT_MAX && (row.is_needed() || !live.is_empty()) => {
+        _ if row.pins.len() > PINS_KEPT_MAX && (row.is_needed() || !live.is_empty()) => {
             Verdict::Unpin
         }
-        (false, _) => Verdict::Keep,
+        _ => Verdict::Keep,
     }
 }
 
@@ -139,11 +152,20 @@ struct Review {
 fn review(replica: &Replica, view: &View, batch: Vec<(Hash, Time)>) -> io::Result<Review> {
     let (mut uploads, mut edits, now) = (Uploads::new(), Vec::new(), Time::now());
     let is_revoked = |pin: &Pin| pin.key.is_some_and(|key| view.tables.is_revoked(key));
+    let may_erase = replica.peers.can_all_copy_gaps(replica, view);
+    let mut to_erase = Vec::new();
     replica.store.read(|index| {
         for (root, changed) in batch {
             let Some(row) = index.tree(&root)? else { continue };
             let live = index.not_aborted(&row.pins)?;
-            match judge(&row, &live, is_revoked, now - changed, &replica.settings) {
+            let verdict = match may_erase && row.stored.as_ref().is_some_and(|copy| !copy.is_old) {
+                true => judge(&row, &live, is_revoked, now - changed, &replica.settings),
+                false => {
+                    let whole = TreeRow { leaves: Default::default(), ..row.clone() };
+                    judge(&whole, &live, is_revoked, now - changed, &replica.settings)
+                }
+            };
+            match verdict {
                 Verdict::Keep => {}
                 Verdict::Abort(pins) => {
                     uploads
@@ -154,11 +176,18 @@ fn review(replica: &Replica, view: &View, batch: Vec<(Hash, Time)>) -> io::Resul
                 Verdict::Unpin => {
                     edits.push((root, row.clone(), Some(TreeRow { pins: live, ..row })))
                 }
+                Verdict::Erase => to_erase.push((root, row)),
                 Verdict::Delete => edits.push((root, row, None)),
             }
         }
         Ok(())
     })?;
+    for (root, row) in to_erase {
+        match replica.store.erased(&root, &row)? {
+            Some(erased) => edits.push((root, row, Some(erased))),
+            None => replica.suspects.report(root),
+        }
+    }
     let deleted = edits.iter().filter(|(_, _, after)| after.is_none()).count() as u64;
     let edits = (!edits.is_empty()).then(|| {
         replica.store.begin_change(|edit| edits.into_iter().try_for_each(|it| replace(edit, it)))
@@ -167,7 +196,7 @@ fn review(replica: &Replica, view: &View, batch: Vec<(Hash, Time)>) -> io::Resul
 }
 
 /// Replaces a row only if it is as it was judged: a new pin or name since then saves it.
-fn replace(
+pub fn replace(
     edit: &mut Edit,
     (root, judged, after): (Hash, TreeRow, Option<TreeRow>),
 ) -> Indexed<()> {
@@ -183,6 +212,7 @@ mod tests {
     use ridgeline_proof::testing::{label, secret};
 
     use super::*;
+    use crate::store::{Fate, Placement};
 
     const HOUR: Duration = Duration::from_secs(3600);
 
@@ -267,6 +297,24 @@ mod tests {
         }
         assert_eq!(judge(&row, &row.pins, hold, HOUR), Verdict::Abort(row.pins.clone()));
         assert_eq!(judge(&row, &[], hold, HOUR), Verdict::Delete);
+    }
+
+    #[test]
+    fn leaves_are_erased_only_once_no_upload_could_bind_them_again() {
+        let mut row = TreeRow { stored: Some(Placement::sample()), ..row(1, false, 1) };
+        assert_eq!(judge(&row, &[], 9 * HOUR, HOUR), Verdict::Keep);
+        row.leaves.set(&(0..1).into(), Fate::Ended);
+        assert_eq!(judge(&row, &[], COLLECT_GRACE, HOUR), Verdict::Erase);
+        let waits = [
+            (Urgency::Now, COLLECT_GRACE),
+            (Urgency::Soon, ERASE_PATIENCE),
+            (Urgency::Postponed, HOUR),
+        ];
+        for (urgency, wait) in waits {
+            row.leaves.urgency = urgency;
+            assert_eq!(judge(&row, &pins(1), wait / 2, HOUR), Verdict::Keep);
+            assert_eq!(judge(&row, &pins(1), wait, HOUR), Verdict::Abort(pins(1)));
+        }
     }
 
     #[test]

@@ -11,11 +11,12 @@ use std::convert::Infallible;
 use std::io;
 
 use ridgeline_proof::lab;
-use ridgeline_upload::Stored;
-use tokio::time::sleep;
+use ridgeline_upload::{Refused, Stored};
+use tokio::time::{sleep, timeout};
 
 use crate::Replica;
-use crate::limits::INDEX_PAUSE;
+use crate::limits::{CATCH_UP_TIME_MAX, INDEX_PAUSE};
+use crate::store::Mark;
 
 /// How far those steps have come.
 #[derive(Default)]
@@ -66,6 +67,9 @@ async fn compare(replica: &Replica) -> io::Result<()> {
     let view = replica.follower.fresh().await;
     let view = view.or(Err(io::Error::other("the registry does not answer")))?;
     replica.until_indexed(view.bulletin.catalogue.size).await;
+    if replica.store.summary().missing.lacking() == 0 {
+        replica.note_whole().await;
+    }
     // First, so that whoever sees it healthy then reads true gauges.
     replica.update_gauges();
     replica.standing.lock().compared = Some(sides);
@@ -78,6 +82,33 @@ impl Replica {
     pub fn has_compared(&self) -> bool {
         let sides = self.sides();
         self.standing.lock().compared == Some(sides)
+    }
+
+    /// Waits a little for that.
+    pub async fn until_compared(&self) -> Result<(), Refused> {
+        let compared = async {
+            while !self.has_compared() {
+                sleep(INDEX_PAUSE).await;
+            }
+        };
+        timeout(CATCH_UP_TIME_MAX, compared).await.or(Err(Refused::Unavailable))
+    }
+
+    /// Whether it has yet to copy the trees that its group had before this store was made.
+    pub fn is_new(&self) -> bool {
+        !self.store.summary().has_mark(Mark::HasBeenWhole)
+    }
+
+    /// Notes for good that it has done so.
+    pub async fn note_whole(&self) {
+        let mark = |replica: &Replica| {
+            replica.store.change(|edit| edit.set_mark(Mark::HasBeenWhole, true))
+        };
+        if self.is_new()
+            && let Err(error) = self.blocking(mark).await
+        {
+            tracing::warn!(%error, "cannot note that this origin is whole");
+        }
     }
 
     /// What receipts must carry. A restored registry takes none with a number from before.

@@ -7,18 +7,19 @@
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io;
+use std::ops::Range;
 use std::time::Duration;
 
 use ridgeline_follower::{Catalogue, View};
 use ridgeline_proof::catalogue::{self, Entry, Head};
 use ridgeline_proof::merkle::Frontier;
 use ridgeline_proof::{Binding, Bulletin, Hash, Label, Name, UploadId, codec, era, lab};
-use ridgeline_upload::Refused;
+use ridgeline_upload::{Refused, leaves_of};
 use tokio::time::{sleep, timeout};
 
-use crate::Replica;
 use crate::limits::{CATCH_UP_TIME_MAX, INDEX_BATCH_BYTES, INDEX_PAUSE, RETRY_PAUSE};
-use crate::store::{Edit, Indexed, NamePlace, TreeRow};
+use crate::store::{Edit, Fate, Indexed, Mark, NamePlace, TreeRow};
+use crate::{Replica, upgrade};
 
 pub async fn run(replica: &Replica) -> Infallible {
     if lab::planted("origin-healthy-early") {
@@ -42,7 +43,9 @@ pub async fn run(replica: &Replica) -> Infallible {
                 let entered = replica.blocking(move |replica| replica.store.change(enter)).await;
                 entered.inspect(|()| era = Some(new)).map(|()| true)
             }
-            Some(view) if view.bulletin.catalogue != replica.indexed() => {
+            Some(view)
+                if view.bulletin.catalogue != replica.indexed() || !replica.knows_leaves() =>
+            {
                 let catalogue = replica.follower.catalogue().current();
                 replica.blocking(move |replica| step(replica, &view, &catalogue)).await
             }
@@ -88,6 +91,11 @@ impl Replica {
         self.store.summary().cursor
     }
 
+    /// Whether the rows say which leaves their names use. Those of an earlier version do not at first.
+    pub fn knows_leaves(&self) -> bool {
+        !self.store.summary().has_mark(Mark::LeavesUnknown)
+    }
+
     /// Waits until the view and the index hold all that was acknowledged before the call.
     pub async fn catch_up(&self) -> Result<(), Refused> {
         let view = self.follower.fresh().await.or(Err(Refused::Unavailable))?;
@@ -102,7 +110,7 @@ impl Replica {
             let indexed = self.indexed();
             // An index that is longer than the catalogue is of another history, and is rewound.
             let has_all = |it: Head| it == indexed || (size..it.size).contains(&indexed.size);
-            if latest.is_some_and(has_all) && !self.store.awaits_salvage() {
+            if latest.is_some_and(has_all) && !self.store.awaits_salvage() && self.knows_leaves() {
                 return;
             }
             sleep(INDEX_PAUSE / 10).await;
@@ -125,6 +133,9 @@ fn step(replica: &Replica, view: &View, catalogue: &Catalogue) -> io::Result<boo
     if Head::of(&frontier) != from {
         tracing::warn!("the registry was restored from a backup; indexing the catalogue again");
         return replica.store.change(|edit| edit.rewind()).map(|()| true);
+    }
+    if !replica.knows_leaves() {
+        return upgrade::learn_leaves(replica, view, catalogue).map(|()| true);
     }
     let (mut batch, mut bytes) = (Batch::default(), 0);
     while frontier.size() < end && bytes < INDEX_BATCH_BYTES {
@@ -156,6 +167,10 @@ struct Tally {
     begun_at: Option<u64>,
     /// Whether any of those is known to be of this group.
     is_own: bool,
+    /// The number of its leaves.
+    leaf_count: u32,
+    /// What became of some leaves, in order, each with the place of the entry.
+    fates: Vec<(Range<u32>, Fate, u64)>,
 }
 
 /// The sum of consecutive entries.
@@ -232,7 +247,14 @@ impl Batch {
 
     /// A `change` of zero is for a binding that begins and ends here.
     fn count(&mut self, position: u64, binding: &Binding, place: NamePlace, change: i32) {
-        for tree in &binding.trees {
+        let fate = match place.hold {
+            // An empty file has nothing to erase.
+            _ if change < 0 && binding.length == 0 => Fate::Unbound,
+            _ if change < 0 => Fate::Ended,
+            Some(_) => Fate::Held,
+            None => Fate::Live,
+        };
+        for (tree, leaves) in leaves_of(binding) {
             let (ended_at, begun_at, is_own) = Default::default();
             let new = || Tally {
                 publisher: binding.name.publisher(),
@@ -241,10 +263,17 @@ impl Batch {
                 ended_at,
                 begun_at,
                 is_own,
+                leaf_count: tree.leaves,
+                fates: Vec::new(),
             };
             let tally = self.trees.entry(tree.root).or_insert_with(new);
             *if place.hold.is_some() { &mut tally.holds } else { &mut tally.names } += change;
-            tally.is_own |= change != 0;
+            if change != 0 {
+                tally.is_own = true;
+                // A name that only moves, to its hold or to a new key, has not ended.
+                tally.fates.pop_if(|(earlier, _, at)| *at == position && *earlier == leaves);
+                tally.fates.push((leaves, fate, position));
+            }
             if change <= 0 {
                 tally.ended_at = Some(position);
             } else if tally.ended_at != Some(position) {
@@ -268,7 +297,11 @@ impl Batch {
         let era = edit.enter_era(bulletin.era, bulletin.catalogue.size)?;
         self.names.iter().try_for_each(|(name, place)| edit.place_name(name, *place, now))?;
         self.aborted.iter().try_for_each(|upload| edit.abort(upload))?;
-        for (root, Tally { publisher, names, holds, ended_at, begun_at, is_own }) in self.trees {
+        for (
+            root,
+            Tally { publisher, names, holds, ended_at, begun_at, is_own, leaf_count, fates },
+        ) in self.trees
+        {
             // After a restore, an old end is read again without the publish that came after it.
             let is_news = ended_at.map_or(Ok(true), |at| edit.is_news(era, &root, at))?;
             let mut place = None;
@@ -283,8 +316,11 @@ impl Batch {
                 row.names = row.names.saturating_add_signed(names);
                 row.holds = row.holds.saturating_add_signed(holds);
                 row.dropped = !row.is_needed() && is_news;
-                if !row.is_needed() && !is_news {
-                    row.spare();
+                row.spared = !row.is_needed() && !is_news;
+                row.leaves.count = leaf_count;
+                for (leaves, fate, at) in fates {
+                    let is_in_doubt = fate == Fate::Ended && !era.has_made(at);
+                    row.leaves.set(&leaves.into(), if is_in_doubt { Fate::Unbound } else { fate });
                 }
                 *slot = (row.is_needed() || row.stored.is_some()).then_some(row);
                 place = begun_at.filter(|_| slot.is_some());

@@ -2,7 +2,7 @@
 //!
 //! It takes trees from publishers, checks and syncs them, and signs the receipts that a commit
 //! needs. It learns from the catalogue which trees live and held names need, copies those that it
-//! lacks from its peers, and deletes the rest once no upload can commit them. Segments reach relays
+//! lacks from its peers, and erases the rest once no upload can commit them. Segments reach relays
 //! through the relay engine, whose [`Store`](ridgeline_relay::Store) this is.
 //!
 //! It trusts the registry, as its follower has checked it. It trusts no publisher's or peer's bytes
@@ -16,8 +16,10 @@ mod indexer;
 mod intake;
 mod limits;
 mod metrics;
+mod peers;
 mod piecing;
 mod pins;
+mod purge;
 mod questions;
 mod quota;
 mod reads;
@@ -30,6 +32,7 @@ mod store;
 mod transfer;
 mod upgrade;
 
+use std::collections::HashSet;
 use std::convert::Infallible;
 use std::io;
 use std::ops::Deref;
@@ -41,7 +44,7 @@ use ridgeline_control::{Link, LinkError, Peer, Purpose};
 use ridgeline_durable::blocking;
 use ridgeline_follower::Follower;
 use ridgeline_metrics::Registry;
-use ridgeline_proof::{Label, Member, Role, Time};
+use ridgeline_proof::{Hash, Label, Member, Role, Time};
 use ridgeline_registry_client::RegistryClient;
 
 use crate::disk::Disk;
@@ -49,6 +52,7 @@ use crate::health::Standing;
 use crate::intake::Intake;
 use crate::limits::DISK_HUNG_AFTER;
 use crate::metrics::Metrics;
+use crate::peers::Peers;
 use crate::quota::Unsynced;
 use crate::scrubber::Suspects;
 pub use crate::settings::Settings;
@@ -74,6 +78,9 @@ struct Parts {
     intake: Intake,
     unsynced: Unsynced,
     suspects: Suspects,
+    peers: Peers,
+    /// The trees that repair is fetching.
+    fetching: Mutex<HashSet<Hash>>,
     metrics: Metrics,
     standing: Mutex<Standing>,
     disk: Mutex<Disk>,
@@ -107,6 +114,8 @@ impl Origin {
             intake,
             unsynced,
             suspects,
+            peers: Peers::default(),
+            fetching: Mutex::default(),
             metrics,
             standing,
             disk,
@@ -127,6 +136,7 @@ impl Origin {
             never = indexer::run(replica) => never,
             never = repair::run(replica) => never,
             never = collector::run(replica) => never,
+            never = peers::run(replica) => never,
             never = holds::run(replica) => never,
             never = scrubber::run(replica) => never,
             never = scrubber::check_suspects(replica) => never,

@@ -134,10 +134,24 @@ pub const COLLECT_REST_MAX: Duration = Duration::from_secs(4);
 /// How long a tree stays after its last name, or its upload's abort, in case a rerun wants it.
 pub const COLLECT_GRACE: Duration = Duration::from_secs(2);
 
+/// How long a tree's ended leaves wait for the uploads that pin it, unless the operator is waiting. Holds
+/// end all day, and must not abort a `key resign` that has only just sealed their neighbours.
+pub const ERASE_PATIENCE: Duration = Duration::from_secs(30);
+
+/// The pause before a peer whose version is unknown, or too old, is called again.
+pub const PEER_PROBE_PAUSE: Duration = Duration::from_secs(1);
+
+/// The offered trees that a link remembers, which is 1 TiB of them. Further ones are weighed as if no
+/// other link could bring them.
+pub const OFFERED_KEPT_MAX: usize = 1 << 16;
+
+/// How long the weighing of a commit waits for repair to bring what was committed before it.
+pub const WEIGH_PATIENCE: Duration = Duration::from_secs(3);
+
 /// Trees that the collector or the scrubber takes from the index at once.
 pub const REVIEW_BATCH: usize = 4096;
 
-/// Trees that are looked at for one page of unfinished files. Each may cost a seek.
+/// Trees that are looked at for one page of unfinished files, or of a purge. Each may cost a seek.
 pub const LISTED_TREES_MAX: usize = 256;
 
 /// Such a page ends with the tree that brings it to so many files, so that it fits a frame.

@@ -13,14 +13,14 @@ use crate::limits::{INTAKE_BYTES_PER_PUBLISHER_MAX, PINS_MAX};
 use crate::session::disk;
 use crate::store::{Pin, TreeRow};
 
-/// Says for each root whether the key's publisher has a good copy here, which `pin` then keeps. With no
-/// pin nothing is promised, so the index's word is taken.
+/// Gives the row of each root of which the key's publisher has a good copy here, which `pin` then
+/// keeps. The copy may have gaps. With no pin nothing is promised, so the index's word is taken.
 pub async fn pin_those_here(
     replica: &Replica,
     key: &GrantedKey,
     roots: &[Hash],
     pin: Option<Pin>,
-) -> Result<Vec<bool>, Refused> {
+) -> Result<Vec<Option<TreeRow>>, Refused> {
     let is_ours = |row: &TreeRow| row.intact().is_some() && row.publisher == *key.publisher();
     let is_kept = |row: &TreeRow| pin.is_none_or(|pin| row.is_pinned_by(pin.upload));
     let mut rows = read_rows(replica, roots).await?;
@@ -40,7 +40,7 @@ pub async fn pin_those_here(
         replica.blocking(move |replica| replica.store.pin(unpinned, pin)).await.map_err(disk)?;
         rows = read_rows(replica, roots).await?;
     }
-    Ok(rows.iter().map(|row| row.as_ref().is_some_and(|it| is_ours(it) && is_kept(it))).collect())
+    Ok(rows.into_iter().map(|row| row.filter(|row| is_ours(row) && is_kept(row))).collect())
 }
 
 /// A key for a folder may keep, or learn the hashes of, only trees that have a file of that folder.
@@ -54,7 +54,7 @@ pub async fn may_use(replica: &Replica, key: &GrantedKey, root: Hash) -> Result<
     Ok(tree.is_none_or(|it| it.header.layout.runs().iter().any(|run| key.may_sign(&run.name))))
 }
 
-async fn read_rows(replica: &Replica, roots: &[Hash]) -> Result<Vec<Option<TreeRow>>, Refused> {
+pub async fn read_rows(replica: &Replica, roots: &[Hash]) -> Result<Vec<Option<TreeRow>>, Refused> {
     let roots = roots.to_vec();
     replica.blocking(move |replica| replica.store.rows(&roots)).await.map_err(disk)
 }

@@ -7,7 +7,7 @@ use ridgeline_upload::{Layout, Need, Offered, Ranges, Refused, Reply, Success};
 use crate::Replica;
 use crate::limits::{LISTED_FILES_MAX, LISTED_TREES_MAX};
 use crate::session::{check_count, disk};
-use crate::store::Purpose;
+use crate::store::{Purpose, TreeRow};
 
 /// Which of any publisher's trees the index has no good copy of.
 pub async fn lacking(replica: &Replica, trees: Vec<Offered>) -> Reply {
@@ -15,12 +15,19 @@ pub async fn lacking(replica: &Replica, trees: Vec<Offered>) -> Reply {
     let roots = Vec::from_iter(trees.iter().map(|tree| tree.root));
     let rows = replica.blocking(move |replica| replica.store.rows(&roots)).await.map_err(disk)?;
     let needs = trees.iter().zip(rows).map(|(tree, row)| {
-        row.is_none_or(|it| it.intact().is_none()).then(|| Need::whole(tree.sketch.bytes()))
+        let is_lacking = row.is_none_or(|row| !row.has(&row.leaves.bound()));
+        is_lacking.then(|| Need::whole(tree.sketch.bytes()))
     });
     Ok(Success::Lacking(needs.collect()))
 }
 
-/// A page of the files in a publisher's unfinished uploads. No purge reaches their trees.
+/// What the good copies in these rows lack.
+pub fn gaps(rows: Vec<Option<TreeRow>>) -> Success {
+    let gaps = |row: Option<TreeRow>| Some(row?.intact()?.gaps.clone());
+    Success::Gaps(rows.into_iter().map(gaps).collect())
+}
+
+/// A page of the files in a publisher's unfinished uploads. Commands of 0.3.1 ask for it.
 pub async fn unfinished(replica: &Replica, publisher: Label, after: Option<Hash>) -> Reply {
     if after.is_none() {
         replica.catch_up().await?;

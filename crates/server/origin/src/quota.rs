@@ -1,6 +1,10 @@
-//! What a publisher may store. Only origins know which bytes trees share, so they enforce it.
+//! What a publisher may store.
+//!
+//! Each origin bounds what it takes in by itself. Uploads that race can still get more onto majorities
+//! than any one origin holds, so the registry decides which of them commit. Only origins know which
+//! bytes trees share, so they weigh a commit for it.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::io;
 
@@ -9,10 +13,16 @@ use ridgeline_metrics::set_quota;
 use ridgeline_proof::{GrantedKey, Hash, Label, Publisher};
 use ridgeline_registry_client::Quota;
 use ridgeline_registry_client::limits::{FOLDER_KEY_SHARE, QUOTA_GAUGE_PAUSE};
-use ridgeline_upload::{Refused, Stored};
+use ridgeline_upload::limits::WEIGHED_TREES_MAX;
+use ridgeline_upload::{Refused, Reply, Stored, Success, Weight};
+use tokio::time::{sleep, timeout};
 
 use crate::Replica;
-use crate::limits::{DROPPED_QUOTAS_MAX, REVIEW_BATCH, UNFINISHED_TREES_MAX};
+use crate::limits::{
+    DROPPED_QUOTAS_MAX, INDEX_PAUSE, REVIEW_BATCH, UNFINISHED_TREES_MAX, WEIGH_PATIENCE,
+};
+use crate::pins::read_rows;
+use crate::session::invalid;
 use crate::store::{Purpose, TreeRow};
 
 /// By publisher and root, the trees that have been admitted and that the index does not count yet.
@@ -25,15 +35,22 @@ pub struct Admitted {
     charges: usize,
 }
 
-/// Counts trees against a quota until it is dropped.
+/// What becomes of the trees that a later backup of the registry may list.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Spared {
+    Keep,
+    Delete,
+}
+
+/// Counts a tree against a quota until it is dropped.
 pub struct Charge {
     replica: Replica,
     publisher: Label,
-    roots: HashSet<Hash>,
+    root: Hash,
 }
 
 impl Charge {
-    /// Ends it for every link, since the index now counts the trees.
+    /// Ends it for every link, since the index now counts the tree.
     pub fn settle(self) {
         self.update(|tree| tree.bytes = 0);
     }
@@ -44,20 +61,17 @@ impl Charge {
         if self.replica.unsynced.lock()[&self.publisher][&root].bytes >= sent {
             return Ok(false);
         }
-        let rows = self.replica.blocking(move |it| it.store.rows(&[root])).await?;
-        let counts = |row: &TreeRow| matches!(row.purpose(), Purpose::Live | Purpose::Unfinished);
-        Ok(!rows.iter().flatten().any(counts))
+        let rows = self.replica.blocking(move |replica| replica.store.rows(&[root])).await?;
+        Ok(!rows.iter().flatten().any(is_counted))
     }
 
     fn update(&self, change: impl Fn(&mut Admitted)) {
         let mut all = self.replica.unsynced.lock();
         let admitted = all.entry(self.publisher.clone()).or_default();
-        for root in &self.roots {
-            let Some(tree) = admitted.get_mut(root) else { continue };
-            change(tree);
-            if tree.charges == 0 {
-                admitted.remove(root);
-            }
+        let Some(tree) = admitted.get_mut(&self.root) else { return };
+        change(tree);
+        if tree.charges == 0 {
+            admitted.remove(&self.root);
         }
     }
 }
@@ -68,28 +82,78 @@ impl Drop for Charge {
     }
 }
 
-impl Replica {
-    /// Leaves of `roots` those that some link of the publisher is bringing.
-    pub fn retain_admitted(&self, publisher: &Label, roots: &mut HashSet<Hash>) {
-        let all = self.unsynced.lock();
-        roots.retain(|root| all.get(publisher).is_some_and(|it| it.contains_key(root)));
-    }
+/// Whether all of a tree counts against the quota already, so that sending it again takes no room.
+fn is_counted(row: &TreeRow) -> bool {
+    row.is_whole() && matches!(row.purpose(), Purpose::Live | Purpose::Unfinished)
+}
 
-    /// Checks that the publisher may add so many trees, with so many bytes that are not here yet. Those
-    /// include the bytes of `roots`, each of which counts from now on with at least `sent`.
-    pub fn check_quota(
+impl Replica {
+    /// Checks that the publisher may add a tree for which `sent` bytes are sent, and counts it.
+    pub async fn admit(
         &self,
         account: &Publisher,
         key: &GrantedKey,
-        trees: u64,
-        (wanted, sent): (u64, u64),
-        roots: &HashSet<Hash>,
+        root: Hash,
+        sent: u64,
     ) -> Result<Charge, Refused> {
-        // Held throughout, so that two uploads cannot take the same room.
-        let mut all = self.unsynced.lock();
-        let admitted = all.entry(account.name.clone()).or_default();
-        let own: u64 = roots.iter().filter_map(|it| admitted.get(it)).map(|it| it.bytes).sum();
-        let unsynced = admitted.values().map(|it| it.bytes).sum::<u64>() - own;
+        let charge = |sent: u64| {
+            // Held throughout, so that two uploads cannot take the same room.
+            let mut all = self.unsynced.lock();
+            let admitted = all.entry(account.name.clone()).or_default();
+            let others = admitted.iter().filter(|(other, _)| **other != root);
+            self.check_quota(account, key, (1, sent), others.map(|(_, tree)| tree.bytes).sum())?;
+            let tree = admitted.entry(root).or_default();
+            tree.bytes = tree.bytes.max(sent);
+            tree.charges += 1;
+            Ok(Charge { replica: self.clone(), publisher: account.name.clone(), root })
+        };
+        match charge(sent) {
+            Err(Refused::OverQuota { .. })
+                if read_rows(self, &[root]).await?.iter().flatten().any(is_counted) =>
+            {
+                charge(0)
+            }
+            charged => charged,
+        }
+    }
+
+    /// Checks that the publisher may add so many trees and bytes. Those include the `offered` ones,
+    /// which need no more room if another link has brought them since, or is bringing them.
+    pub async fn check_room(
+        &self,
+        account: &Publisher,
+        key: &GrantedKey,
+        (trees, bytes): (u64, u64),
+        offered: &HashMap<Hash, u32>,
+    ) -> Result<(), Refused> {
+        let (checked, arriving) = {
+            let mut all = self.unsynced.lock();
+            let admitted = all.entry(account.name.clone()).or_default();
+            let unsynced = admitted.values().map(|tree| tree.bytes).sum();
+            let arriving = Vec::from_iter(admitted.keys().copied());
+            (self.check_quota(account, key, (trees, bytes), unsynced), arriving)
+        };
+        let Err(Refused::OverQuota { quota, used, mut wanted }) = checked else { return checked };
+        let roots = Vec::from_iter(offered.keys().copied());
+        for (root, row) in roots.iter().zip(read_rows(self, &roots).await?) {
+            if arriving.contains(root) || row.is_some_and(|row| is_counted(&row)) {
+                wanted = wanted.saturating_sub(offered[root].into());
+            }
+        }
+        match used.saturating_add(wanted) <= quota {
+            true => Ok(()),
+            false => Err(Refused::OverQuota { quota, used, wanted }),
+        }
+    }
+
+    /// Checks that so many trees and bytes fit beside those that are stored, and the `unsynced` bytes.
+    fn check_quota(
+        &self,
+        account: &Publisher,
+        key: &GrantedKey,
+        (trees, wanted): (u64, u64),
+        unsynced: u64,
+    ) -> Result<(), Refused> {
         let usage = self.store.summary().usage_of(&account.name);
         let Stored { live_bytes, unfinished_bytes, held_bytes: held } = usage.stored();
         let (limits, share) = match key.folder() {
@@ -107,12 +171,40 @@ impl Replica {
         let fits = trees.saturating_add_signed(usage.unfinished_trees)
             <= UNFINISHED_TREES_MAX / share
             && usage.bytes(Purpose::Dropped) <= quota.saturating_mul(DROPPED_QUOTAS_MAX);
-        fits.then_some(()).ok_or(Refused::TooManyUnfinished)?;
-        for &root in roots {
-            let tree = admitted.entry(root).or_default();
-            (tree.bytes, tree.charges) = (tree.bytes.max(sent), tree.charges + 1);
+        if fits { Ok(()) } else { Err(Refused::TooManyUnfinished) }
+    }
+
+    /// What all that was committed before the call counts for, and what these trees would add to it.
+    pub async fn weight(&self, publisher: &Label, key: &GrantedKey, roots: Vec<Hash>) -> Reply {
+        if roots.len() > WEIGHED_TREES_MAX {
+            return Err(invalid(format_args!("a request may weigh {WEIGHED_TREES_MAX} trees")));
         }
-        Ok(Charge { replica: self.clone(), publisher: account.name.clone(), roots: roots.clone() })
+        self.catch_up().await?;
+        let size = self.indexed().size;
+        let repaired = async {
+            while self.store.summary().missing.whole_entries(size) < size {
+                sleep(INDEX_PAUSE).await;
+            }
+        };
+        // A tree that is lost for good must not stop all publishing, so the rest are then weighed.
+        let _ = timeout(WEIGH_PATIENCE, repaired).await;
+        // A folder key could bring back what is held, so that counts for it too.
+        let counted: &[_] = match key.folder() {
+            Some(_) => &[Purpose::Live, Purpose::Held],
+            None => &[Purpose::Live],
+        };
+        let mut copies = Vec::new();
+        for (root, row) in roots.iter().zip(read_rows(self, &roots).await?) {
+            let row =
+                row.filter(|row| row.publisher == *publisher).ok_or(Refused::Lacking(*root))?;
+            let copy = row.intact().ok_or(Refused::Lacking(*root))?;
+            if !counted.contains(&row.purpose()) {
+                copies.push(copy.clone());
+            }
+        }
+        let summary = self.store.summary();
+        let used = counted.iter().map(|&purpose| summary.usage_of(publisher).bytes(purpose)).sum();
+        Ok(Success::Weight(Weight { used, added: summary.bytes_beyond(&copies, counted) }))
     }
 
     /// Keeps the gauges of how full the quotas are current.
@@ -133,21 +225,25 @@ impl Replica {
         }
     }
 
-    /// Gives a publisher's unfinished trees to the collector, which frees its quota at once. Blocks.
-    pub fn abandon(&self, publisher: &Label) -> io::Result<()> {
+    /// Gives a publisher's unfinished trees to the collector, which frees its quota at once. Returns
+    /// the bytes that are still unfinished. Blocks.
+    pub fn abandon(&self, publisher: &Label, spared: Spared) -> io::Result<u64> {
         let mut after = None;
         loop {
-            let batch = self.store.summary().review_after(after, REVIEW_BATCH);
-            let Some(&(last, _)) = batch.last() else { return Ok(()) };
+            let roots = self.store.summary().unbound_after(publisher, after, REVIEW_BATCH);
+            let Some(&last) = roots.last() else { break };
             after = Some(last);
-            let publisher = publisher.clone();
             let give_up = move |row: &mut Option<TreeRow>| {
-                let theirs = row.as_mut().filter(|row| row.publisher == publisher);
-                theirs.into_iter().for_each(|row| row.dropped = !row.is_needed());
+                let Some(row) = row.as_mut().filter(|row| !row.is_needed()) else { return };
+                if !row.spared || spared == Spared::Delete {
+                    row.dropped = true;
+                    row.spared = false;
+                }
             };
-            let mut roots = batch.into_iter().map(|(root, _)| root);
-            self.store
-                .change(move |edit| roots.try_for_each(|root| edit.update(root, &give_up)))?;
+            self.store.change(move |edit| {
+                roots.into_iter().try_for_each(|root| edit.update(root, give_up))
+            })?;
         }
+        Ok(self.store.summary().usage_of(publisher).bytes(Purpose::Unfinished))
     }
 }

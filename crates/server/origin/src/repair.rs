@@ -3,7 +3,7 @@
 //! Downtime, an empty disk, an old disk and bit rot all end in the same state, a row with names and
 //! no good copy, so this one loop heals them all. It fetches only the bytes that the replica has in
 //! no other tree, so trees share here what they share on the peer. A tree that no peer has whole is
-//! pieced together from the damaged copies.
+//! pieced together from the copies that are damaged or partly erased.
 
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
@@ -17,13 +17,13 @@ use parking_lot::Mutex;
 use ridgeline_control::{Link, LinkError, LinkReader, Purpose, dial, within};
 use ridgeline_proof::{Hash, Label, Member, Role, Time};
 use ridgeline_upload::limits::REQUEST_TREES_MAX;
-use ridgeline_upload::{Described, Fetch, Fingerprint, Need, Put, Ranges};
+use ridgeline_upload::{Described, ERASING_LEVEL, Fetch, Fingerprint, Need, Put, Ranges};
 use tokio::time::sleep;
 
 use crate::limits::{
     PEER_TIME_MAX, REPAIR_LINKS, REPAIR_PAUSE, REPAIR_PAUSE_MAX, TWIN_BYTES_MIN, TWIN_PAUSE,
 };
-use crate::store::{Arrival, Commit, Flaw, Incoming, hooks, span};
+use crate::store::{Arrival, Commit, Flaw, Incoming, TreeRow, hooks, span};
 use crate::{Replica, piecing, transfer};
 
 pub async fn run(replica: &Replica) -> Infallible {
@@ -49,7 +49,7 @@ type Damaged = Mutex<HashMap<(Label, Hash), Time>>;
 /// What one peer could not give.
 #[derive(Default)]
 struct Shortfall {
-    /// The trees that it is sure to have no copy of.
+    /// The trees that it is sure to have nothing of that we lack.
     absent: Vec<Hash>,
     /// Those that it described, and then could not send.
     partial: Partial,
@@ -74,6 +74,7 @@ async fn pass(replica: &Replica, damaged: &Damaged) -> bool {
     let peers = view.tables.origins(&replica.group).filter(|peer| peer.id != replica.me.id);
     let (peers, (failed, arriving)) = (peers.cloned().collect(), Default::default());
     let pass = Pass { replica, peers, failed, arriving, damaged };
+    let had_compared = replica.has_compared();
     let mut after = None;
     let batches = std::iter::from_fn(|| {
         let summary = replica.store.summary();
@@ -83,9 +84,19 @@ async fn pass(replica: &Replica, damaged: &Damaged) -> bool {
         after = Some(*batch.last()?);
         Some(batch)
     });
-    let mended = stream::iter(batches.enumerate()).map(|(turn, roots)| pass.mend(turn, roots));
+    let mend = async |turn, roots: Vec<Hash>| {
+        replica.fetching.lock().extend(&roots);
+        let left = pass.mend(turn, roots.clone()).await;
+        replica.fetching.lock().retain(|root| !roots.contains(root));
+        left
+    };
+    let mended = stream::iter(batches.enumerate()).map(|(turn, roots)| mend(turn, roots));
     let left = mended.buffer_unordered(REPAIR_LINKS).fold(0, async |sum, left| sum + left).await;
     let disk_failed = pass.has_failed(&replica.me);
+    // If every peer answered, what is still lacking is lost, and must not keep a new origin out for good.
+    if had_compared && (left == 0 || pass.failed.lock().is_empty()) {
+        replica.note_whole().await;
+    }
     replica.metrics.origin_trees_unobtainable.set(if disk_failed { 0 } else { left as i64 });
     disk_failed
 }
@@ -173,14 +184,15 @@ impl Pass<'_> {
         let peers = self.peers.iter().filter(|peer| !self.has_failed(peer));
         let links = join_all(peers.map(|peer| self.dial(peer))).await.into_iter().flatten();
         let gathered = piecing::gather(self.replica, links.collect(), put.root, &put.layout);
-        let Some(payloads) = gathered.await? else {
+        let Some((payloads, gaps)) = gathered.await? else {
             tracing::error!(root = %put.root, "part of a tree is good on no origin in reach");
             return Ok(());
         };
         let store = move |replica: &Replica| {
             for sent in [put.sent.clone(), Need::whole(put.sketch.bytes())] {
                 put.sent = sent;
-                let Some(mut incoming) = Incoming::new(put.clone()) else { break };
+                let Some(incoming) = Incoming::new(put.clone()) else { break };
+                let mut incoming = incoming.with_gaps(gaps.clone());
                 put.sent.ranges.iter().for_each(|range| incoming.push(&payloads[span(range)]));
                 if let Ok(record) = replica.assemble(incoming)? {
                     return replica.store.put(record, Arrival::Repair).map(Some);
@@ -206,9 +218,11 @@ impl Pass<'_> {
         Shortfall { absent, partial }: &mut Shortfall,
     ) -> Result<(), Failure> {
         let mut link = self.dial(peer).await?;
-        link.send(&Fetch::Describe(roots.to_vec())).await?;
+        absent.extend(self.erased_there_too(&mut link, roots).await?);
+        let roots = Vec::from_iter(roots.iter().copied().filter(|root| !absent.contains(root)));
+        link.send(&Fetch::Describe(roots.clone())).await?;
         let (mut wanted, mut undescribed) = (Vec::new(), Vec::new());
-        for &root in roots {
+        for root in roots {
             let described = within(PEER_TIME_MAX, link.recv::<Described>()).await?;
             let Some((layout, sketch)) = described else {
                 undescribed.push(root);
@@ -218,7 +232,7 @@ impl Pass<'_> {
             let sent = Need::whole(sketch.bytes());
             wanted.push(Wanted { put: Put { root, layout, sketch, sent }, may_borrow: true });
         }
-        if !undescribed.is_empty() && link.level() >= 2 {
+        if !undescribed.is_empty() {
             let request = Fetch::Absent(undescribed.clone());
             let sure: Vec<Hash> = within(PEER_TIME_MAX, link.call(&request)).await?;
             absent.extend(undescribed.into_iter().filter(|root| sure.contains(root)));
@@ -231,6 +245,29 @@ impl Pass<'_> {
             wanted.extend(self.take(&mut reader, std::mem::take(&mut wave.puts), partial).await?);
         }
         Ok(())
+    }
+
+    /// Those of `roots` of which we lack only leaves that the peer lacks too.
+    async fn erased_there_too(
+        &self,
+        link: &mut Link,
+        roots: &[Hash],
+    ) -> Result<Vec<Hash>, Failure> {
+        let asked = roots.to_vec();
+        let rows = self.replica.blocking(move |replica| replica.store.rows(&asked));
+        let rows = rows.await.map_err(Failure::Disk)?;
+        let lacking = |(root, row): (&Hash, Option<TreeRow>)| {
+            let row = row?;
+            Some((*root, row.intact()?.gaps.intersection(&row.leaves.bound())))
+        };
+        let ours = Vec::from_iter(roots.iter().zip(rows).filter_map(lacking));
+        if ours.is_empty() || link.level() < ERASING_LEVEL {
+            return Ok(Vec::new());
+        }
+        let request = Fetch::Gaps(ours.iter().map(|(root, _)| *root).collect());
+        let theirs: Vec<Ranges> = within(PEER_TIME_MAX, link.call(&request)).await?;
+        let both = ours.into_iter().zip(theirs).filter(|((_, ours), theirs)| theirs.cover(ours));
+        Ok(both.map(|((root, _), _)| root).collect())
     }
 
     /// Receives and stores trees. Gives back those that could not be made with the bytes here.
@@ -342,6 +379,9 @@ fn store(
 
 /// Answers a peer's fetches. Each byte is checked before it is sent.
 pub async fn serve(replica: &Replica, link: Link, peer: &Member) -> Result<(), LinkError> {
+    if replica.follower.view().is_some_and(|view| view.tables.admits(peer)) {
+        replica.peers.note(peer, link.level());
+    }
     let (mut reader, mut writer) = link.split();
     loop {
         reader.next_length().await?;
@@ -373,6 +413,17 @@ pub async fn serve(replica: &Replica, link: Link, peer: &Member) -> Result<(), L
             }
             Fetch::Absent(roots) if roots.len() <= REQUEST_TREES_MAX => {
                 writer.send(&replica.blocking(|it| it.store.absent(roots)).await?).await?;
+            }
+            Fetch::Gaps(roots) if roots.len() <= REQUEST_TREES_MAX => {
+                let rows = replica.blocking(move |replica| replica.store.rows(&roots)).await?;
+                let gaps = |row: Option<TreeRow>| Some(row?.stored?.gaps);
+                let gaps = rows.into_iter().map(|row| gaps(row).unwrap_or_default());
+                writer.send(&Vec::from_iter(gaps)).await?;
+            }
+            Fetch::Hashes(root) => {
+                let header = move |replica: &Replica| replica.good_bytes(&root, &Ranges::default());
+                let checked = replica.blocking(header).await?;
+                writer.send(&checked.map(|checked| checked.located.header.hashes)).await?;
             }
             _ => return Err(LinkError::Malformed),
         }

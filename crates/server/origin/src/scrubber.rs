@@ -130,11 +130,13 @@ impl Replica {
     }
 
     /// Like [`Replica::check`], but also gives the good bytes of a copy that is damaged elsewhere.
+    /// `None` if any of them is erased.
     pub fn good_bytes(&self, root: &Hash, wanted: &Ranges) -> io::Result<Option<Checked>> {
-        match self.check(root, |_| wanted.clone())? {
-            Some(checked) => Ok(Some(*checked)),
-            None => self.store.check_part(root, wanted),
-        }
+        let checked = match self.check(root, |_| wanted.clone())? {
+            Some(checked) => Some(*checked),
+            None => self.store.check_part(root, wanted)?,
+        };
+        Ok(checked.filter(|checked| !checked.located.lacking_bytes().overlap(wanted)))
     }
 
     /// Marks a tree for repair if its copy is bad.

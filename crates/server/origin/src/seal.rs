@@ -1,36 +1,43 @@
 //! What an origin checks before it vouches for bindings.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use ridgeline_proof::{Binding, Digester, FileId, GrantedKey, Hash, VerifiedRoot};
 use ridgeline_registry_client::commit_batches;
-use ridgeline_upload::Refused;
+use ridgeline_upload::{Ranges, Refused, leaves_of};
 
 use crate::session::invalid;
 use crate::store::Outline;
 
 pub type SharedOutline = Arc<Outline>;
 
-/// Checks each binding's shape and signatures, once for each tree. Gives the roots.
-pub fn check_signatures(bindings: &[Binding], key: &GrantedKey) -> Result<Vec<Hash>, Refused> {
+/// Checks each binding's shape and signatures, once for each tree. Gives the leaves that they
+/// need, by root.
+pub fn check_signatures(
+    bindings: &[Binding],
+    key: &GrantedKey,
+) -> Result<BTreeMap<Hash, Ranges>, Refused> {
     if commit_batches(bindings).count() != 1 {
         return Err(invalid("the bindings are not those of one commit"));
     }
     let mut checked = HashMap::new();
+    let mut needed = BTreeMap::<Hash, Ranges>::new();
     for binding in bindings {
         if binding.key != key.id() || !key.may_sign(&binding.name) {
             return Err(Refused::NotAllowed);
         }
         let refuse = |why| invalid(format_args!("the binding of {}: {why}", binding.name));
         binding.check_shape().map_err(refuse)?;
-        for tree in &binding.trees {
+        for (tree, leaves) in leaves_of(binding) {
+            let of_tree = needed.entry(tree.root).or_default();
+            *of_tree = of_tree.union(&leaves.into());
             if checked.insert(tree.root, tree) != Some(tree) {
                 VerifiedRoot::check(tree, key).map_err(refuse)?;
             }
         }
     }
-    Ok(checked.into_keys().collect())
+    Ok(needed)
 }
 
 /// Checks that a well-shaped binding's segments are the leaves where it says they are, and that

@@ -1,6 +1,6 @@
 //! One publisher's upload link. The steps are those of [`ridgeline_upload`].
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashMap};
 use std::future::ready;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -10,16 +10,16 @@ use futures_util::future::BoxFuture;
 use ridgeline_control::{Link, LinkError, LinkReader, LinkWriter};
 use ridgeline_proof::{Binding, Challenge, GrantedKey, Hash, Publisher, Receipt, Time, UploadId};
 use ridgeline_upload::limits::REQUEST_TREES_MAX;
-use ridgeline_upload::{Offered, Put, Refused, Reply, Request, Success};
+use ridgeline_upload::{ERASING_LEVEL, Offered, Put, Ranges, Refused, Reply, Request, Success};
 use ridgeline_wire::Refusal;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use crate::limits::{REPLIES_PENDING_MAX, REVOKED_LINK_TIME, WORKING_INTERVAL};
-use crate::pins::{may_use, pin_those_here};
-use crate::quota::Charge;
+use crate::limits::{OFFERED_KEPT_MAX, REPLIES_PENDING_MAX, REVOKED_LINK_TIME, WORKING_INTERVAL};
+use crate::pins::{may_use, pin_those_here, read_rows};
+use crate::quota::{Charge, Spared};
 use crate::store::{Arrival, Flaw, Incoming, Pin, TreeRow};
-use crate::{Replica, questions, seal, transfer};
+use crate::{Replica, purge, questions, seal, transfer};
 
 /// A reply that may still be waiting for the disk.
 type Pending = BoxFuture<'static, Reply>;
@@ -30,10 +30,11 @@ pub async fn serve(replica: &Replica, mut link: Link, key: GrantedKey) -> Result
     if is_revoked() {
         link.take_only_short_frames();
     }
+    let level = link.level();
     let ((reader, writer), unanswered) = (link.split(), AtomicUsize::new(0));
     let (replies, pending) = mpsc::channel(REPLIES_PENDING_MAX);
-    let (upload, resent, sealed, signed) = Default::default();
-    let mut session = Session { replica, reader, key, upload, resent, sealed, signed };
+    let (upload, offered, sealed, signed) = Default::default();
+    let mut session = Session { replica, reader, level, key, upload, offered, sealed, signed };
     let reading = async {
         let replies = replies;
         loop {
@@ -62,7 +63,7 @@ pub async fn serve(replica: &Replica, mut link: Link, key: GrantedKey) -> Result
     }
 }
 
-/// The operator may ask what publishers store, and free their unfinished uploads.
+/// The operator may ask what publishers store, free their unfinished uploads, and purge content.
 pub async fn serve_operator(replica: &Replica, mut link: Link) -> Result<(), LinkError> {
     loop {
         let reply = match link.recv().await? {
@@ -73,6 +74,13 @@ pub async fn serve_operator(replica: &Replica, mut link: Link) -> Result<(), Lin
             Request::Unfinished { publisher, after } => {
                 questions::unfinished(replica, publisher, after).await
             }
+            Request::Purge { publisher, purged, after } => {
+                purge::page(replica, publisher, purged, after).await
+            }
+            Request::Gaps { upload: None, roots } => match check_count(roots.len()) {
+                Ok(()) => read_rows(replica, &roots).await.map(questions::gaps),
+                Err(refused) => Err(refused),
+            },
             request => account_for(replica, request).await,
         };
         link.send(&reply).await?;
@@ -107,14 +115,20 @@ async fn write_replies(
 }
 
 async fn account_for(replica: &Replica, request: Request) -> Reply {
-    let (Request::Stored(publisher) | Request::Abandon(publisher)) = &request else {
-        return Err(Refused::NotAllowed);
+    let (publisher, abandon) = match request {
+        Request::Stored(publisher) => (publisher, None),
+        Request::Abandon(publisher) => (publisher, Some(Spared::Keep)),
+        Request::AbandonSpared(publisher) => (publisher, Some(Spared::Delete)),
+        _ => return Err(Refused::NotAllowed),
     };
     replica.catch_up().await?;
-    let (stored, publisher) =
-        (replica.store.summary().usage_of(publisher).stored(), publisher.clone());
-    if let Request::Abandon(_) = request {
-        replica.blocking(move |replica| replica.abandon(&publisher)).await.map_err(disk)?;
+    let mut stored = replica.store.summary().usage_of(&publisher).stored();
+    if let Some(spared) = abandon {
+        // Until then, a tree that a restore spares may still pass for an upload.
+        replica.until_compared().await?;
+        let abandon = move |replica: &Replica| replica.abandon(&publisher, spared);
+        let left = replica.blocking(abandon).await.map_err(disk)?;
+        stored.unfinished_bytes = stored.unfinished_bytes.saturating_sub(left);
     }
     Ok(Success::Stored(stored))
 }
@@ -122,12 +136,13 @@ async fn account_for(replica: &Replica, request: Request) -> Reply {
 struct Session<'a> {
     replica: &'a Replica,
     reader: LinkReader,
+    level: u8,
     key: GrantedKey,
     upload: Option<UploadId>,
-    /// The offered trees that another link was bringing. A weight includes them.
-    resent: HashSet<Hash>,
-    /// The hash of the bindings last sealed, and their trees.
-    sealed: Option<(Hash, Vec<Hash>)>,
+    /// The bytes that were asked for of each tree of this upload. Another link may bring them first.
+    offered: HashMap<Hash, u32>,
+    /// The hash of the bindings last sealed, and the leaves that they need of each tree.
+    sealed: Option<(Hash, BTreeMap<Hash, Ranges>)>,
     /// The bindings of the last receipt.
     signed: Option<Hash>,
 }
@@ -148,7 +163,14 @@ impl Session<'_> {
                 }
                 other => Err(other.err().unwrap_or(Refused::NotAllowed)),
             },
-            Request::Unfinished { .. } => Err(Refused::NotAllowed),
+            Request::Gaps { upload, roots } => self.gaps(upload, roots).await,
+            Request::Weight(roots) => match self.authorize().await {
+                Ok(account) => self.replica.weight(&account.name, &self.key, roots).await,
+                Err(refused) => Err(refused),
+            },
+            Request::Unfinished { .. } | Request::Purge { .. } | Request::AbandonSpared(_) => {
+                Err(Refused::NotAllowed)
+            }
         };
         Ok(ready(reply).boxed())
     }
@@ -156,42 +178,72 @@ impl Session<'_> {
     /// Pins the offered trees that are here, and says what is needed for the rest.
     async fn offer(&mut self, upload: Option<UploadId>, serial: u64, trees: Vec<Offered>) -> Reply {
         check_count(trees.len())?;
-        (self.upload, self.sealed) = (upload, None);
+        self.begin(upload);
         let (account, pin) = (self.authorize().await?, self.pin().ok());
         if account.serial < serial {
             self.replica.follower.fresh().await.or(Err(Refused::Unavailable))?;
         }
         let roots: Vec<_> = trees.iter().map(|tree| tree.root).collect();
-        let here = pin_those_here(self.replica, &self.key, &roots, pin).await?;
-        self.resent.extend(roots);
-        self.replica.retain_admitted(&account.name, &mut self.resent);
+        let rows = pin_those_here(self.replica, &self.key, &roots, pin).await?;
         let offer = move |replica: &Replica| {
-            let need =
-                |tree: &Offered| replica.store.need(&account.name, &tree.sketch, &tree.sources);
-            let needs = trees.iter().zip(here).map(|(tree, here)| (!here).then(|| need(tree)));
-            needs.map(Option::transpose).collect::<io::Result<_>>().map_err(disk)
+            let need = |(tree, row): (&Offered, Option<TreeRow>)| match is_here(tree, row) {
+                true => Ok(None),
+                false => replica.store.need(&account.name, &tree.sketch, &tree.sources).map(Some),
+            };
+            trees.iter().zip(rows).map(need).collect::<io::Result<Vec<_>>>().map_err(disk)
         };
-        self.replica.blocking(offer).await.map(Success::Lacking)
+        let needs = self.replica.blocking(offer).await?;
+        for (root, need) in roots.into_iter().zip(&needs) {
+            self.offered.remove(&root);
+            if let Some(need) = need
+                && upload.is_some()
+                && self.offered.len() < OFFERED_KEPT_MAX
+            {
+                self.offered.insert(root, need.ranges.bytes());
+            }
+        }
+        Ok(Success::Lacking(needs))
+    }
+
+    /// Makes the requests that follow part of `upload`.
+    fn begin(&mut self, upload: Option<UploadId>) {
+        if self.upload != upload {
+            self.offered = HashMap::new();
+        }
+        self.upload = upload;
+        self.sealed = None;
+    }
+
+    async fn gaps(&mut self, upload: Option<UploadId>, roots: Vec<Hash>) -> Reply {
+        check_count(roots.len())?;
+        self.begin(upload);
+        self.authorize().await?;
+        pin_those_here(self.replica, &self.key, &roots, self.pin().ok()).await.map(questions::gaps)
     }
 
     async fn weigh(&self, trees: u64, bytes: u64) -> Reply {
-        self.check_quota(trees, (bytes, 0), &self.resent).await?;
+        let weigh = async |account| {
+            self.replica.check_room(&account, &self.key, (trees, bytes), &self.offered).await
+        };
+        self.by_the_latest_quota(weigh).await?;
         self.replica.store.check_room(bytes).map(|()| Success::Done).map_err(disk)
     }
 
-    async fn check_quota(
-        &self,
-        trees: u64,
-        bytes: (u64, u64),
-        roots: &HashSet<Hash>,
-    ) -> Result<Charge, Refused> {
-        let account = self.authorize().await?;
-        if let Ok(charge) = self.replica.check_quota(&account, &self.key, trees, bytes, roots) {
-            return Ok(charge);
+    async fn admit(&self, root: Hash, bytes: u64) -> Result<Charge, Refused> {
+        let admit = async |account| self.replica.admit(&account, &self.key, root, bytes).await;
+        self.by_the_latest_quota(admit).await
+    }
+
+    /// Repeats a check that fails, since the quota may just have been raised, or names retired.
+    async fn by_the_latest_quota<T, F>(&self, check: impl Fn(Publisher) -> F) -> Result<T, Refused>
+    where
+        F: Future<Output = Result<T, Refused>>,
+    {
+        if let Ok(passed) = check(self.authorize().await?).await {
+            return Ok(passed);
         }
-        // The quota may just have been raised, or names retired.
         self.replica.catch_up().await?;
-        self.replica.check_quota(&self.authorize().await?, &self.key, trees, bytes, roots)
+        check(self.authorize().await?).await
     }
 
     async fn put(&mut self, put: Put) -> Result<Pending, LinkError> {
@@ -245,14 +297,13 @@ impl Session<'_> {
         if !put.layout.runs().iter().all(|run| self.key.may_sign(&run.name)) {
             return Err(Refused::NotAllowed);
         }
-        let bytes = put.sent.ranges.bytes().into();
-        let charge = self.check_quota(1, (bytes, bytes), &[put.root].into()).await?;
+        let charge = self.admit(put.root, put.sent.ranges.bytes().into()).await?;
         Ok((self.pin()?, charge))
     }
 
     async fn renew(&self, charge: Charge, root: Hash, bytes: u64) -> Result<Charge, Refused> {
         match charge.has_lapsed(root, bytes).await.map_err(disk)? {
-            true => self.check_quota(1, (bytes, bytes), &[root].into()).await,
+            true => self.admit(root, bytes).await,
             false => Ok(charge),
         }
     }
@@ -261,38 +312,45 @@ impl Session<'_> {
         self.sealed = None;
         let (_, pin, key) = (self.authorize().await?, self.pin()?, self.key.clone());
         let check_signatures = move |_: &Replica| {
-            seal::check_signatures(&bindings, &key).map(|roots| (bindings, roots))
+            seal::check_signatures(&bindings, &key).map(|needed| (bindings, needed))
         };
-        let (bindings, roots) = self.replica.blocking(check_signatures).await?;
+        let (bindings, needed) = self.replica.blocking(check_signatures).await?;
+        let roots = Vec::from_iter(needed.keys().copied());
         // Pinned first, so that no tree can be collected once it has been looked at.
-        all_here(&roots, pin_those_here(self.replica, &self.key, &roots, Some(pin)).await?)?;
+        let rows = pin_those_here(self.replica, &self.key, &roots, Some(pin)).await?;
+        check_kept(&needed, rows, pin.upload)?;
         let check_content = move |replica: &Replica| {
             for binding in &bindings {
                 seal::check_content(binding, |root| outline(replica, root))?;
             }
             Ok::<_, Refused>(Receipt::hash_bindings(&bindings))
         };
-        self.sealed = Some((self.replica.blocking(check_content).await?, roots));
+        self.sealed = Some((self.replica.blocking(check_content).await?, needed));
         Ok(Success::Done)
     }
 
     async fn sign(&mut self, challenge: Challenge) -> Reply {
         let (_, Pin { upload, .. }) = (self.authorize().await?, self.pin()?);
-        let (bindings, roots) = self.sealed.clone().ok_or_else(|| invalid("nothing is sealed"))?;
+        let (bindings, needed) = self.sealed.clone().ok_or_else(|| invalid("nothing is sealed"))?;
         // The last receipt was refused, perhaps by a restored registry that has yet to be heard of.
         if self.signed.replace(bindings) == Some(bindings) {
             self.replica.follower.fresh().await.or(Err(Refused::Unavailable))?;
         }
         // Read before the rows, so that a receipt from an index that is then lost dies with it.
         let incarnation = self.replica.incarnation().ok_or(Refused::Unavailable)?;
+        let is_new = self.level >= ERASING_LEVEL && self.replica.is_new();
         let sign = move |replica: &Replica| {
-            let rows = replica.store.rows(&roots).map_err(disk)?;
-            let is_kept = |row: &TreeRow| row.intact().is_some() && row.is_pinned_by(upload);
-            all_here(&roots, rows.iter().map(|row| row.as_ref().is_some_and(is_kept)))?;
+            let rows = replica.store.rows(&Vec::from_iter(needed.keys().copied())).map_err(disk)?;
+            check_kept(&needed, rows, upload)?;
             replica.metrics.origin_receipts.inc();
             let origin = replica.me.id.clone();
             let receipt = Receipt { origin, incarnation, upload, challenge, bindings };
-            Ok(Success::Receipt(replica.follower.identity().secret().sign(&receipt)))
+            let receipt = replica.follower.identity().secret().sign(&receipt);
+            Ok(if is_new {
+                Success::ReceiptOfNewOrigin(receipt)
+            } else {
+                Success::Receipt(receipt)
+            })
         };
         self.replica.blocking(sign).await
     }
@@ -300,7 +358,8 @@ impl Session<'_> {
     async fn hashes(&self, roots: Vec<Hash>) -> Reply {
         check_count(roots.len())?;
         self.authorize().await?;
-        all_here(&roots, pin_those_here(self.replica, &self.key, &roots, None).await?)?;
+        let rows = pin_those_here(self.replica, &self.key, &roots, None).await?;
+        all_here(&roots, rows.iter().map(Option::is_some))?;
         for &root in &roots {
             all_here(&[root], [may_use(self.replica, &self.key, root).await?])?;
         }
@@ -349,6 +408,29 @@ impl Session<'_> {
         let account = view.tables.publishers.get(self.key.publisher());
         account.filter(|it| it.group == self.replica.group).cloned().ok_or(Refused::NotAllowed)
     }
+}
+
+/// Whether nothing need be sent for an offered tree. An offer of no bytes is how a publisher of 0.3.1
+/// asks about names that are bound already.
+fn is_here(tree: &Offered, row: Option<TreeRow>) -> bool {
+    row.is_some_and(|row| match tree.sketch.bytes() {
+        0 => row.has(&row.leaves.bound()),
+        _ => row.is_whole(),
+    })
+}
+
+/// Checks that each tree's row has a good copy of the leaves that are needed, and keeps it for `upload`.
+fn check_kept(
+    needed: &BTreeMap<Hash, Ranges>,
+    rows: Vec<Option<TreeRow>>,
+    upload: UploadId,
+) -> Result<(), Refused> {
+    for ((root, leaves), row) in needed.iter().zip(rows) {
+        if !row.is_some_and(|row| row.has(leaves) && row.is_pinned_by(upload)) {
+            return Err(Refused::Lacking(*root));
+        }
+    }
+    Ok(())
 }
 
 fn all_here(roots: &[Hash], here: impl IntoIterator<Item = bool>) -> Result<(), Refused> {

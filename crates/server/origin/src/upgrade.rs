@@ -1,16 +1,20 @@
-//! Gives each tree of the first record format a header of today's, so that later trees can share
+//! Brings what earlier versions stored up to date.
+//!
+//! [`run`] gives each tree of the first record format a header of today's, so that later trees can share
 //! its bytes. The bytes themselves stay where they are: the new record borrows them all.
 
 use std::convert::Infallible;
 use std::io;
 
-use ridgeline_proof::Hash;
-use ridgeline_upload::{Need, Put, Ranges};
+use ridgeline_follower::{Catalogue, View};
+use ridgeline_proof::catalogue::Entry;
+use ridgeline_proof::{Hash, codec};
+use ridgeline_upload::{Need, Put, Ranges, leaves_of};
 use tokio::time::sleep;
 
 use crate::Replica;
-use crate::limits::{UPGRADE_BATCH, UPGRADE_PAUSE};
-use crate::store::{Arrival, Commit, Incoming};
+use crate::limits::{REVIEW_BATCH, UPGRADE_BATCH, UPGRADE_PAUSE};
+use crate::store::{Arrival, Commit, Edit, Fate, Incoming, Mark};
 
 pub async fn run(replica: &Replica) -> Infallible {
     let mut after = None;
@@ -40,4 +44,48 @@ fn upgrade(replica: &Replica, root: Hash) -> io::Result<Option<Commit>> {
         Some(Ok(record)) => replica.store.put(record, Arrival::Upgrade).map(Some),
         _ => replica.recheck(&root).map(|()| None),
     }
+}
+
+/// Notes in the rows of an earlier version which leaves their names use, from each name's binding.
+/// The catalogue must be the one that the index reflects, and the index must not move. Blocks.
+pub fn learn_leaves(replica: &Replica, view: &View, catalogue: &Catalogue) -> io::Result<()> {
+    let mut after = None;
+    loop {
+        let names = replica.store.read(|index| index.names_after(after.as_ref(), REVIEW_BATCH))?;
+        let Some((last, _)) = names.last() else { break };
+        after = Some(last.clone());
+        let mut bindings = Vec::new();
+        for (name, place) in names {
+            let entry = match catalogue.keeps(place.binding) {
+                true => codec::decode(&catalogue.encoded(place.binding)?).ok(),
+                false => None,
+            };
+            // After a restore meanwhile, the entry may be another era's.
+            let is_same_era =
+                replica.follower.view().is_some_and(|now| now.bulletin.era == view.bulletin.era);
+            match entry {
+                Some(Entry::Bind(binding)) if binding.name == name && is_same_era => {
+                    let fate = if place.hold.is_some() { Fate::Held } else { Fate::Live };
+                    bindings.push((binding, fate));
+                }
+                _ => {
+                    tracing::warn!("the index disagrees with the catalogue; indexing it again");
+                    return replica.store.change(|edit| edit.rewind());
+                }
+            }
+        }
+        replica.store.change(move |edit: &mut Edit| {
+            for (binding, fate) in &bindings {
+                for (tree, leaves) in leaves_of(binding) {
+                    edit.update(tree.root, |row| {
+                        let Some(row) = row else { return };
+                        row.leaves.count = tree.leaves;
+                        row.leaves.set(&leaves.into(), *fate);
+                    })?;
+                }
+            }
+            Ok(())
+        })?;
+    }
+    replica.store.change(|edit| edit.set_mark(Mark::LeavesUnknown, false))
 }

@@ -3,7 +3,8 @@
 //! The catalogue says only that they had them once. Since then every copy may have rotted, and a
 //! restored registry may list content that they have deleted.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::ops::Range;
 use std::time::Instant;
 
 use futures_util::StreamExt;
@@ -11,26 +12,36 @@ use futures_util::stream::FuturesUnordered;
 use ridgeline_control::LinkError;
 use ridgeline_proof::{Binding, Hash, Member, Name, UploadId, random_bytes};
 use ridgeline_upload::limits::REQUEST_TREES_MAX;
-use ridgeline_upload::{Fingerprint, Offered, Refused, Request, RunSketch, Sketch, Success};
+use ridgeline_upload::{
+    ERASING_LEVEL, Fingerprint, Offered, Ranges, Refused, Request, RunSketch, Sketch, Success,
+    leaves_of,
+};
 use tokio::time::sleep;
 
 use crate::limits::{CENSUS_PAUSE, RETRY_PAUSE};
-use crate::plan::roots_of;
 use crate::publisher::Mode;
 use crate::{Error, Fault, Origins};
 
-/// The trees of which too few origins have a good copy.
+/// A tree's root, and the leaves that one name has there. Its other leaves may have been erased.
+pub(crate) type Part = (Hash, Range<u32>);
+
+/// All that `bindings` need.
+pub(crate) fn parts_of<'a>(bindings: impl IntoIterator<Item = &'a Binding>) -> HashSet<Part> {
+    bindings.into_iter().flat_map(leaves_of).map(|(tree, leaves)| (tree.root, leaves)).collect()
+}
+
+/// The parts of which too few origins have a good copy.
 #[derive(Default)]
 pub(crate) struct Scarce {
-    pub(crate) roots: HashSet<Hash>,
+    pub(crate) parts: HashSet<Part>,
     /// Whether one of them is on no origin at all, so that repair has nothing to copy.
     is_lost: bool,
 }
 
 impl Scarce {
-    /// Whether `binding` needs one of the trees.
+    /// Whether `binding` needs one of the parts.
     pub(crate) fn hits(&self, binding: &Binding) -> bool {
-        binding.trees.iter().any(|tree| self.roots.contains(&tree.root))
+        leaves_of(binding).any(|(tree, leaves)| self.parts.contains(&(tree.root, leaves)))
     }
 
     /// Fails with the names of those `bindings` that do.
@@ -48,19 +59,19 @@ impl Origins {
     /// Has the origins read back the trees of these live or held names. Fails with
     /// [`Error::Unstored`] if a majority does not have each of them within the patience.
     pub async fn check_stored(&self, bindings: &[Binding]) -> Result<(), Error> {
-        self.await_repair(roots_of(bindings)).await?.check(bindings)
+        self.await_repair(parts_of(bindings)).await?.check(bindings)
     }
 
-    /// Gives the origins the patience in which to copy these trees from each other.
-    pub(crate) async fn await_repair(&self, roots: HashSet<Hash>) -> Result<Scarce, Error> {
-        let mut scarce = self.census(roots, Mode::Real).await?;
+    /// Gives the origins the patience in which to copy these parts from each other.
+    pub(crate) async fn await_repair(&self, parts: HashSet<Part>) -> Result<Scarce, Error> {
+        let mut scarce = self.census(parts, Mode::Real).await?;
         let began = Instant::now();
-        while !scarce.roots.is_empty() && began.elapsed() < self.patience {
+        while !scarce.parts.is_empty() && began.elapsed() < self.patience {
             sleep(CENSUS_PAUSE).await;
             // Each reading back pins the trees once more, so it waits until the indexes have news.
-            let listed = self.census(scarce.roots.clone(), Mode::Dry).await?;
-            scarce = match listed.roots.len() < scarce.roots.len() {
-                true => self.census(scarce.roots, Mode::Real).await?,
+            let listed = self.census(scarce.parts.clone(), Mode::Dry).await?;
+            scarce = match listed.parts.len() < scarce.parts.len() {
+                true => self.census(scarce.parts, Mode::Real).await?,
                 false => listed,
             };
         }
@@ -69,24 +80,29 @@ impl Origins {
 
     /// Asks every origin once. They read the bytes back, but in a dry run, and to the operator, their
     /// indexes answer.
-    pub(crate) async fn census(&self, roots: HashSet<Hash>, mode: Mode) -> Result<Scarce, Error> {
-        if roots.is_empty() {
+    pub(crate) async fn census(&self, parts: HashSet<Part>, mode: Mode) -> Result<Scarce, Error> {
+        if parts.is_empty() {
             return Ok(Scarce::default());
         }
         let origins = &self.members;
-        let (roots, needed) = (Vec::from_iter(roots), origins.len() / 2 + 1);
+        let roots = Vec::from_iter(BTreeSet::from_iter(parts.iter().map(|(root, _)| *root)));
+        let needed = origins.len() / 2 + 1;
         let reads_back = mode == Mode::Real && self.key.is_some();
         let upload = reads_back.then(|| UploadId(random_bytes()));
         let ask = async |at: usize| (at, self.trees_of(&origins[at], upload, &roots).await);
         let mut answers: FuturesUnordered<_> = (0..origins.len()).map(ask).collect();
-        let mut copies: HashMap<_, _> = roots.iter().map(|root| (*root, 0)).collect();
+        let mut copies: HashMap<_, _> = parts.into_iter().map(|part| (part, 0)).collect();
         let mut faults = Vec::new();
         while !copies.is_empty()
             && let Some((at, answer)) = answers.next().await
         {
             match answer {
                 Ok(here) => {
-                    here.into_iter().for_each(|it| _ = copies.entry(it).and_modify(|n| *n += 1))
+                    for ((root, leaves), count) in &mut copies {
+                        *count += usize::from(
+                            here.get(root).is_some_and(|gaps| !gaps.touch(leaves.clone())),
+                        );
+                    }
                 }
                 Err(fault) => match (&fault, self.key) {
                     (Fault::Refused(Refused::Revoked), Some(key)) => {
@@ -101,22 +117,27 @@ impl Origins {
             return Err(Error::NoMajority { needed, origins: origins.len(), faults });
         }
         let is_lost = faults.is_empty() && copies.values().any(|count| *count == 0);
-        Ok(Scarce { roots: copies.into_keys().collect(), is_lost })
+        Ok(Scarce { parts: copies.into_keys().collect(), is_lost })
     }
 
-    /// Those of `roots` that one origin has. It is tried until it has been failing for the patience.
+    /// Those of `roots` that one origin has, each with its gaps. It is tried until it has been failing for the patience.
     async fn trees_of(
         &self,
         origin: &Member,
         upload: Option<UploadId>,
         roots: &[Hash],
-    ) -> Result<Vec<Hash>, Fault> {
-        let mut here = Vec::new();
+    ) -> Result<HashMap<Hash, Ranges>, Fault> {
+        let mut here = HashMap::new();
         for roots in roots.chunks(REQUEST_TREES_MAX) {
             let began = Instant::now();
             loop {
-                match self.offer_roots(origin, upload, roots).await {
-                    Ok(more) => break here.extend(more),
+                match self.gaps_of(origin, upload, roots).await {
+                    Ok(gaps) => {
+                        here.extend(
+                            roots.iter().zip(gaps).filter_map(|(root, gaps)| Some((*root, gaps?))),
+                        );
+                        break;
+                    }
                     Err(fault) if fault.is_lasting() || began.elapsed() >= self.patience => {
                         return Err(fault);
                     }
@@ -127,25 +148,22 @@ impl Origins {
         Ok(here)
     }
 
-    async fn offer_roots(
+    /// For each root, the leaves that one origin lacks, or `None` if it has no good copy.
+    async fn gaps_of(
         &self,
         origin: &Member,
         upload: Option<UploadId>,
         roots: &[Hash],
-    ) -> Result<Vec<Hash>, Fault> {
-        // An origin looks at a sketch only to say what to send, and nothing will be sent.
-        let empty = RunSketch { id: Fingerprint::of(&[]), bytes: 0, chunks: Vec::new() };
-        let sketch = Sketch::try_from(vec![empty]).expect("an empty file has such a sketch");
-        let offered = |&root| Offered { root, sketch: sketch.clone(), sources: Vec::new() };
-        let offer =
-            Request::Offer { upload, serial: 0, trees: roots.iter().map(offered).collect() };
+    ) -> Result<Vec<Option<Ranges>>, Fault> {
         let mut line = self.lines.open(&self.identity, origin).await?;
-        if self.key.is_none() {
-            line.check_level_2()?;
-        }
-        match line.call(&offer, self.patience).await {
+        let request = match line.level() >= ERASING_LEVEL {
+            true => Request::Gaps { upload, roots: roots.to_vec() },
+            false => offer_of_nothing(upload, roots),
+        };
+        match line.call(&request, self.patience).await {
+            Ok(Success::Gaps(gaps)) if gaps.len() == roots.len() => Ok(gaps),
             Ok(Success::Lacking(needs)) if needs.len() == roots.len() => {
-                Ok(roots.iter().zip(needs).filter(|it| it.1.is_none()).map(|it| *it.0).collect())
+                Ok(needs.into_iter().map(|need| need.is_none().then(Ranges::default)).collect())
             }
             other => {
                 line.close();
@@ -153,4 +171,13 @@ impl Origins {
             }
         }
     }
+}
+
+/// How an origin of 0.3.1 is asked, whose copies have no gaps. It looks at a sketch only to say what
+/// to send, and nothing will be sent.
+fn offer_of_nothing(upload: Option<UploadId>, roots: &[Hash]) -> Request {
+    let empty = RunSketch { id: Fingerprint::of(&[]), bytes: 0, chunks: Vec::new() };
+    let sketch = Sketch::try_from(vec![empty]).expect("an empty file has such a sketch");
+    let offered = |&root| Offered { root, sketch: sketch.clone(), sources: Vec::new() };
+    Request::Offer { upload, serial: 0, trees: roots.iter().map(offered).collect() }
 }

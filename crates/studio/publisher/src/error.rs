@@ -156,6 +156,8 @@ pub enum Fault {
     Impostor,
     #[error("must be upgraded to answer that")]
     Outdated,
+    #[error("is new, and does not count until it has copied what its group stores")]
+    NotWhole,
 }
 
 impl Fault {
@@ -173,6 +175,7 @@ impl Fault {
             Self::Refused(refused) => Self::Refused(refused.clone()),
             Self::Impostor => Self::Impostor,
             Self::Outdated => Self::Outdated,
+            Self::NotWhole => Self::NotWhole,
         }
     }
 

@@ -102,9 +102,9 @@ impl Line {
         self.halves().1.reader.meter()
     }
 
-    /// Fails unless the origin knows [`Request::Manifest`], and answers the operator's offers.
-    pub(crate) fn check_level_2(&mut self) -> Result<(), Fault> {
-        (self.halves().0.level >= 2).then_some(()).ok_or(Fault::Outdated)
+    /// The highest level that both ends know.
+    pub(crate) fn level(&mut self) -> u8 {
+        self.halves().0.level
     }
 
     /// Makes one request, and fails if the origin shows no life for `patience`.

@@ -8,7 +8,8 @@ use ridgeline_proof::{Binding, Hash, Kind, Name};
 use ridgeline_registry_client::{Known, Life, Span};
 use ridgeline_release::STATE_FOLDER;
 
-use crate::plan::{self, Packing, Plan, PlannedTree, roots_of};
+use crate::census::parts_of;
+use crate::plan::{self, Packing, Plan, PlannedTree};
 use crate::publisher::{Mode, Sources};
 use crate::{Error, Publisher};
 
@@ -50,29 +51,33 @@ impl Publisher {
         mode: Mode,
     ) -> Result<Vec<u64>, Error> {
         kept.extend(self.other_parts(&kept, sources).await?);
-        let roots = &roots_of(&kept) - sends;
-        if roots.is_empty() {
+        let mut parts = parts_of(&kept);
+        parts.retain(|(root, _)| !sends.contains(root));
+        if parts.is_empty() {
             return Ok(Vec::new());
         }
-        let mut scarce = self.origins().await?.census(roots, mode).await?;
-        if scarce.roots.is_empty() {
+        let mut scarce = self.origins().await?.census(parts, mode).await?;
+        if scarce.parts.is_empty() {
             return Ok(Vec::new());
         }
-        let (this, all, roots) = (self.clone(), sources.clone(), scarce.roots.clone());
+        let roots = HashSet::from_iter(scarce.parts.iter().map(|(root, _)| *root));
+        let this = self.clone();
+        let all = sources.clone();
         let (kept, trees) = blocking(move || {
             let trees = this.rebuild(&kept, &roots, &all);
             (kept, trees)
         })
         .await;
         let (plan, mut sent) = (Plan::new(Vec::new(), trees?), Vec::new());
-        plan.trees.iter().for_each(|tree| _ = scarce.roots.remove(&tree.root));
+        let rebuilt = HashSet::<_>::from_iter(plan.trees.iter().map(|tree| tree.root));
+        scarce.parts.retain(|(root, _)| !rebuilt.contains(root));
         if !plan.trees.is_empty() {
             sent = self.send(plan, sources.clone(), self.tables().await?, mode).await?;
         }
         let origins = self.origins().await?;
         let scarce = match mode {
-            Mode::Real => origins.await_repair(scarce.roots).await?,
-            Mode::Dry => origins.census(scarce.roots, mode).await?,
+            Mode::Real => origins.await_repair(scarce.parts).await?,
+            Mode::Dry => origins.census(scarce.parts, mode).await?,
         };
         scarce.check(&kept).map(|()| sent)
     }

@@ -61,7 +61,7 @@ impl Origins {
     }
 
     /// A release's manifest, from the first origin to give it. They keep it while it is held or
-    /// under a revoked key, and for as long as any name shares its tree.
+    /// under a revoked key.
     pub async fn manifest(&self, release: &Binding) -> Result<Vec<u8>, Error> {
         // One that hangs must not hold up a command that reads thousands.
         let ask = async |at: usize| (at, self.manifest_from(&self.members[at], release).await);
@@ -102,13 +102,6 @@ impl Origins {
     ) -> Result<bool, Fault> {
         let opened = timeout(QUESTION_TIME_MAX, self.lines.open(&self.identity, origin)).await;
         let mut line = opened.or(Err(Fault::Stalled(QUESTION_TIME_MAX)))??;
-        if let Err(outdated) = line.check_level_2() {
-            // An earlier version knows only the total.
-            return match line.call(&Request::Stored(publisher.clone()), QUESTION_TIME_MAX).await? {
-                Success::Stored(stored) if stored.unfinished_bytes == 0 => Ok(false),
-                _ => Err(outdated),
-            };
-        }
         let mut after = None;
         loop {
             let request = Request::Unfinished { publisher: publisher.clone(), after };
@@ -127,7 +120,6 @@ impl Origins {
     async fn manifest_from(&self, origin: &Member, release: &Binding) -> Result<Vec<u8>, Fault> {
         Manifest::check_length(release.length).or(Err(LinkError::Malformed))?;
         let (mut line, mut bytes) = (self.lines.open(&self.identity, origin).await?, Vec::new());
-        line.check_level_2()?;
         while (bytes.len() as u64) < release.length {
             let leaf = release.first_leaf as usize + bytes.len() / SEGMENT_BYTES;
             let tree = release.trees.get(leaf / TREE_LEAVES_MAX as usize);

@@ -11,8 +11,11 @@ use ridgeline_proof::{Hash, Member, Receipt, Signed, UploadId, random_bytes};
 use ridgeline_upload::limits::REQUEST_TREES_MAX;
 use ridgeline_upload::{Need, Offered, Refused, Request, Success};
 use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
 
-use crate::limits::{RETRY_PAUSE, SEAL_TIME_PER_TREE, SEND_WINDOW_BYTES, UNWEIGHED_BYTES_MAX};
+use crate::limits::{
+    CENSUS_PAUSE, RETRY_PAUSE, SEAL_TIME_PER_TREE, SEND_WINDOW_BYTES, UNWEIGHED_BYTES_MAX,
+};
 use crate::line::{Line, unless_stalled};
 use crate::plan::{Plan, PlannedTree};
 use crate::reading::{Lacking, cut, read_ahead};
@@ -27,6 +30,14 @@ pub(crate) struct Job {
     pub(crate) attempt: usize,
 }
 
+/// An origin's receipt for a job.
+pub(crate) struct Vouch {
+    pub(crate) job: Job,
+    pub(crate) receipt: Signed<Receipt>,
+    /// Whether the origin has yet to copy its group's earlier trees.
+    pub(crate) is_new: bool,
+}
+
 /// What an origin's task tells the upload.
 pub(crate) enum Event {
     /// It has this many of the plan's bytes on disk.
@@ -36,7 +47,7 @@ pub(crate) enum Event {
     },
     /// This many more bytes were sent to it, or would be.
     Sent(u64),
-    Receipt(Job, Signed<Receipt>),
+    Receipt(Vouch),
     /// It refuses, or has been failing for too long. A later event of another kind ends this.
     Down(Fault),
     /// No origin could do better.
@@ -144,11 +155,31 @@ impl Replica {
         self.jobs.mark_changed();
         while self.jobs.changed().await.is_ok() {
             let Some(job) = self.jobs.borrow_and_update().clone() else { continue };
-            let receipt = self.get_receipt(line, &job).await?;
-            self.failing_since = None;
-            (self.report)(Event::Receipt(job, receipt));
+            self.vouch(line, job).await?;
         }
         Ok(())
+    }
+
+    /// Gets a receipt. A new origin is asked again until it is whole, or the job is over.
+    async fn vouch(&mut self, line: &mut Line, job: Job) -> Result<(), Failure> {
+        let began = Instant::now();
+        loop {
+            let vouch = self.get_receipt(line, &job).await?;
+            let is_new = vouch.is_new;
+            self.failing_since = None;
+            (self.report)(Event::Receipt(vouch));
+            if !is_new {
+                return Ok(());
+            }
+            if began.elapsed() >= self.publisher.patience {
+                (self.report)(Event::Down(Fault::NotWhole));
+                return Ok(());
+            }
+            if timeout(CENSUS_PAUSE, self.jobs.changed()).await.is_ok() {
+                self.jobs.mark_changed();
+                return Ok(());
+            }
+        }
     }
 
     /// Finds what the origin lacks, and makes sure that it has room before any of that is sent.
@@ -290,7 +321,7 @@ impl Replica {
         }
     }
 
-    async fn get_receipt(&self, line: &mut Line, job: &Job) -> Result<Signed<Receipt>, Failure> {
+    async fn get_receipt(&self, line: &mut Line, job: &Job) -> Result<Vouch, Failure> {
         let bindings = &self.plan.bindings[job.bindings.clone()];
         let trees = bindings.iter().map(|binding| binding.trees.len() as u32 - 1).sum();
         let patience = self.publisher.patience;
@@ -298,7 +329,10 @@ impl Replica {
         let challenge = self.publisher.registry().challenge().await;
         let sign = Request::Sign(challenge.map_err(|error| Failure::Fatal(error.into()))?);
         match line.call(&sign, patience).await? {
-            Success::Receipt(receipt) => Ok(receipt),
+            Success::Receipt(receipt) => Ok(Vouch { job: job.clone(), receipt, is_new: false }),
+            Success::ReceiptOfNewOrigin(receipt) => {
+                Ok(Vouch { job: job.clone(), receipt, is_new: true })
+            }
             _ => Err(LinkError::Malformed.into()),
         }
     }

@@ -8,10 +8,11 @@ use ridgeline_proof::{Binding, KeyId, KeyRow, Kind, Name, SignedRoot, Tables};
 use ridgeline_registry_client::{Known, Life, Refusal, Span};
 use ridgeline_release::{STATE_FOLDER, is_short_cut};
 
+use crate::census::parts_of;
 use crate::item::unreadable;
 use crate::ledger::{Grounds, Vouched};
 use crate::mend::releases_among;
-use crate::plan::{Plan, roots_of};
+use crate::plan::Plan;
 use crate::publisher::Mode;
 use crate::{Error, Publisher};
 
@@ -234,7 +235,7 @@ impl Publisher {
             Err(error) if error.is_for_lack_of_bytes() => {}
             signed => return signed,
         }
-        let scarce = self.origins().await?.census(roots_of(&bindings), Mode::Real).await?;
+        let scarce = self.origins().await?.census(parts_of(&bindings), Mode::Real).await?;
         let mut verdict = scarce.check(&bindings);
         bindings.retain(|it| !scarce.hits(it));
         if let Err(Error::Unstored { names, .. }) = &mut verdict {

@@ -9,7 +9,7 @@ use ridgeline_proof::{Hash, Label, Member, PayloadHash, Tables};
 use ridgeline_registry_client::limits::QUOTA_WARNING_PERCENT;
 use ridgeline_registry_client::{Quota, Refusal};
 use ridgeline_upload::limits::REQUEST_TREES_MAX;
-use ridgeline_upload::{Request, Stored, Success};
+use ridgeline_upload::{ERASING_LEVEL, Request, Stored, Success};
 use tokio::time::timeout;
 
 use crate::item::Source;
@@ -29,15 +29,36 @@ pub async fn stored(
 }
 
 /// Aborts and deletes all of a publisher's unfinished uploads, which frees their quota at once. One
-/// that is still running starts again by itself. Gives what was stored before. Only the operator
-/// reaches the groups that the publisher has left.
+/// that is still running starts again by itself. Gives what was freed as the unfinished bytes. Only the
+/// operator reaches the groups that the publisher has left.
+///
+/// Trees that a later backup of the registry may list stay: see [`free_spared`].
 pub async fn free_unfinished(
     identity: &Identity,
     tables: &Tables,
     publisher: &Label,
 ) -> Result<Stored, Error> {
+    free(identity, tables, publisher, Request::Abandon(publisher.clone())).await
+}
+
+/// Like [`free_unfinished`], and also deletes the trees that have had no name since a restore of the
+/// registry or the loss of an origin's index. A later backup may list those. Only the operator may ask.
+pub async fn free_spared(
+    identity: &Identity,
+    tables: &Tables,
+    publisher: &Label,
+) -> Result<Stored, Error> {
+    free(identity, tables, publisher, Request::AbandonSpared(publisher.clone())).await
+}
+
+async fn free(
+    identity: &Identity,
+    tables: &Tables,
+    publisher: &Label,
+    request: Request,
+) -> Result<Stored, Error> {
     let origins = origins_of(tables, publisher)?;
-    let abandon = || Request::Abandon(publisher.clone());
+    let abandon = || request.clone();
     let mut before = ask_all(identity, &origins, abandon(), origins.len() / 2 + 1).await?;
     let Origins { members: mut others, key, .. } = Origins::ever_of(identity, tables, publisher)?;
     others.retain(|it| key.is_none() && !origins.contains(it));
@@ -62,7 +83,14 @@ async fn ask_all(
 ) -> Result<Stored, Error> {
     let ask = async |origin: &Member| {
         let mut line = Lines::default().open(identity, origin).await?;
-        match line.call(&request, QUESTION_TIME_MAX).await? {
+        let request = match &request {
+            // An origin of 0.3.1 spares nothing.
+            Request::AbandonSpared(publisher) if line.level() < ERASING_LEVEL => {
+                &Request::Abandon(publisher.clone())
+            }
+            request => request,
+        };
+        match line.call(request, QUESTION_TIME_MAX).await? {
             Success::Stored(stored) => Ok(stored),
             _ => Err(Fault::Link(LinkError::Malformed)),
         }

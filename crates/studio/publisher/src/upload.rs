@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
-use ridgeline_proof::{Member, Name, Receipt, Signed, Tables, UploadId, lab, random_bytes};
+use ridgeline_proof::{Member, Name, Tables, UploadId, lab, random_bytes};
 use ridgeline_registry_client::{
     self as registry, Commit, NameState, Refusal, Terms, commit_batches,
 };
@@ -15,7 +15,7 @@ use crate::limits::{ATTEMPTS_MAX, LINGER_MIN, LINGER_SHARE};
 use crate::mend::releases_among;
 use crate::plan::Plan;
 use crate::publisher::Mode;
-use crate::replica::{Event, Job, Replica};
+use crate::replica::{Event, Job, Replica, Vouch};
 use crate::stored::origins_of;
 use crate::{Error, Fault, Progress, Publisher, Stage};
 
@@ -25,13 +25,13 @@ struct Standing {
     stored_bytes: u64,
     sent_bytes: u64,
     has_all: bool,
-    receipt: Option<(Job, Signed<Receipt>)>,
+    receipt: Option<Vouch>,
     fault: Option<Fault>,
 }
 
 impl Standing {
-    fn receipt_for(&self, job: &Job) -> Option<&Signed<Receipt>> {
-        self.receipt.as_ref().filter(|(done, _)| done == job).map(|(_, receipt)| receipt)
+    fn receipt_for(&self, job: &Job) -> Option<&Vouch> {
+        self.receipt.as_ref().filter(|vouch| vouch.job == *job)
     }
 }
 
@@ -148,8 +148,9 @@ impl Upload {
         let mut job = Job { bindings, attempt: 1 };
         loop {
             self.jobs.send_replace(Some(job.clone()));
-            self.wait_for(self.majority, |origin| origin.receipt_for(&job).is_some()).await?;
-            let receipts = self.origins.iter().filter_map(|it| it.receipt_for(&job).cloned());
+            self.wait_for_receipts(&job).await?;
+            let receipts = self.origins.iter().filter_map(|origin| origin.receipt_for(&job));
+            let receipts = receipts.map(|vouch| vouch.receipt.clone());
             let bindings = self.plan.bindings[job.bindings.clone()].to_vec();
             self.check_files_live(&job.bindings).await?;
             let commit = Commit { upload: self.id, bindings, receipts: receipts.collect() };
@@ -217,6 +218,24 @@ impl Upload {
         Ok(())
     }
 
+    /// Waits until the receipts for `job` are [enough](is_quorum), or cannot become so.
+    async fn wait_for_receipts(&mut self, job: &Job) -> Result<(), Error> {
+        let so_far = |origin: &Standing| match origin.receipt_for(job) {
+            Some(Vouch { is_new: false, .. }) => Answer::Whole,
+            Some(_) => Answer::New,
+            None => Answer::None,
+        };
+        let at_best =
+            |origin: &Standing| if origin.fault.is_some() { so_far(origin) } else { Answer::Whole };
+        while !is_quorum(self.origins.iter().map(so_far)) {
+            let has_hope = is_quorum(self.origins.iter().map(at_best));
+            let event = if has_hope { self.events.recv().await } else { None };
+            let (number, event) = event.ok_or_else(|| self.no_majority())?;
+            self.apply(number, event)?;
+        }
+        Ok(())
+    }
+
     /// Waits until `needed` origins are done, or so many of the rest are down that they cannot be.
     async fn wait_for(
         &mut self,
@@ -241,7 +260,7 @@ impl Upload {
                 self.report_progress();
             }
             Event::Sent(bytes) => origin.sent_bytes += bytes,
-            Event::Receipt(job, receipt) => origin.receipt = Some((job, receipt)),
+            Event::Receipt(vouch) => origin.receipt = Some(vouch),
             Event::Down(fault) => origin.fault = Some(fault),
             Event::Fatal(error) => return Err(error),
         }
@@ -264,5 +283,43 @@ impl Upload {
         let faults =
             self.origins.iter_mut().filter_map(|it| Some((it.origin.id.clone(), it.fault.take()?)));
         Error::NoMajority { needed: self.majority, origins, faults: faults.collect() }
+    }
+}
+
+/// Whether an origin has given a receipt, and as what.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Answer {
+    None,
+    New,
+    Whole,
+}
+
+/// A new origin makes its group no safer until it has copied the earlier trees, so a majority of the
+/// others must have signed. With the new ones' receipts, that is also the majority that the registry wants.
+fn is_quorum(group: impl Iterator<Item = Answer>) -> bool {
+    let group = Vec::from_iter(group);
+    let count = |wanted| group.iter().filter(|&&answer| answer == wanted).count();
+    count(Answer::Whole) > count(Answer::None)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Answer::{New, None, Whole};
+    use super::*;
+
+    #[test]
+    fn a_new_origin_counts_neither_for_a_majority_nor_against_one() {
+        let cases: [(&[Answer], bool); 7] = [
+            (&[Whole, Whole, None], true),
+            (&[Whole, None, None], false),
+            (&[Whole, New, None], false),
+            (&[None, New, New], false),
+            (&[Whole, New, New], true),
+            (&[Whole, None, None, New, New], false),
+            (&[Whole, Whole, None, New, New], true),
+        ];
+        for (group, expected) in cases {
+            assert_eq!(is_quorum(group.iter().copied()), expected, "{group:?}");
+        }
     }
 }

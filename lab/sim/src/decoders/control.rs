@@ -323,7 +323,23 @@ fn upload_requests() -> Vec<Vec<u8>> {
         Fetch::Read(vec![(root, need().ranges)]),
         Fetch::Absent(vec![root]),
     ];
-    [encode_each(requests), encode_each(fetches)].concat()
+    let publisher = binding().name.publisher();
+    let purged =
+        upload::Purged { files: vec![(binding().name, root)], folders: vec![binding().name] };
+    let of_level_3 = [
+        upload::Request::Purge { publisher: publisher.clone(), purged, after: Some(root) },
+        upload::Request::Gaps { upload: Some(UPLOAD), roots: vec![root] },
+        upload::Request::AbandonSpared(publisher),
+        upload::Request::Weight(vec![root]),
+    ];
+    let fetches_of_level_3 = [Fetch::Gaps(vec![root]), Fetch::Hashes(root)];
+    [
+        encode_each(requests),
+        encode_each(fetches),
+        encode_each(of_level_3),
+        encode_each(fetches_of_level_3),
+    ]
+    .concat()
 }
 
 fn upload_request(bytes: &[u8]) -> bool {
@@ -344,7 +360,14 @@ fn upload_replies() -> Vec<Vec<u8>> {
         Ok(Success::Files { files: vec![(binding().name, binding().digest)], next: None }),
         Err(Refused::Disk("full".into())),
     ];
-    [encode_each(replies), encode_each([Some((layout(), sketch()))])].concat()
+    let of_level_3: [upload::Reply; 4] = [
+        Ok(Success::Kept { why: Some(upload::Kept::Spared), next: Some(Hash::ZERO) }),
+        Ok(Success::Gaps(vec![None, Some(need().ranges)])),
+        Ok(Success::Weight(upload::Weight { used: 9, added: 300 })),
+        Ok(Success::ReceiptOfNewOrigin(receipt())),
+    ];
+    [encode_each(replies), encode_each([Some((layout(), sketch()))]), encode_each(of_level_3)]
+        .concat()
 }
 
 fn upload_reply(bytes: &[u8]) -> bool {

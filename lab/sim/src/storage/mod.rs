@@ -1,14 +1,15 @@
 //! Real origins whose names share bytes: the store with its files, uploads, the indexer, holds, the
 //! collector and repair, following a real registry of one replica.
 //!
-//! No disk fails, so an origin that lacks what it gave a receipt for has deleted it.
+//! No pack is lost, so an origin that lacks what it gave a receipt for has deleted it.
 
+mod neighbours;
 mod races;
 mod studio;
 mod title;
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::path::Path;
 use std::rc::Rc;
 use std::time::Duration;
@@ -55,6 +56,8 @@ pub fn simulate_origins(seed: u64, trace: Option<&mut dyn FnMut(String)>) -> Run
 #[strum(serialize_all = "kebab-case")]
 enum Fault {
     Crash,
+    /// It crashes, and must find its trees in the packs again.
+    LoseIndex,
     Pause,
     /// It takes uploads while its catalogue falls behind.
     CutFromRegistry,
@@ -111,6 +114,9 @@ impl<'a> World<'a> {
             let (race, next_race) = (Race::draw(), self.now + millis(0..600));
             self.note(|| format!("race {number}: {race:?}"));
             self.tasks.push(self.users.spawn(race.run(self.studio.clone(), number)));
+            if number % 3 == 0 {
+                self.tasks.push(self.users.spawn(neighbours::race(self.studio.clone(), number)));
+            }
             if self.now >= next_fault {
                 self.begin_fault().map_err(|error| format!("a fault failed: {error}"))?;
                 next_fault = self.now + millis(0..calm_max);
@@ -123,6 +129,9 @@ impl<'a> World<'a> {
         self.until("a race or a restart does not end", |world| world.is_calm())?;
         self.inspect()?;
         self.until("broke P2: an origin does not regain every name", |world| world.is_whole)?;
+        self.until("a shared tree keeps the bytes of a name that has ended", |world| {
+            world.is_inspection_due() && world.has_erased_all()
+        })?;
 
         let studio = self.studio.clone();
         self.tasks.push(self.users.spawn(async move { studio.retire_everything().await }));
@@ -130,6 +139,22 @@ impl<'a> World<'a> {
             fs::read_dir(host.disk().join("store/packs")).is_ok_and(|packs| packs.count() == 0)
         };
         self.until("bytes outlive their last name", |world| world.origins.iter().all(is_empty))
+    }
+
+    fn is_inspection_due(&self) -> bool {
+        self.now.as_millis().is_multiple_of(INSPECTION.as_millis())
+    }
+
+    fn has_erased_all(&self) -> bool {
+        let record = self.studio.record.lock();
+        let starts = HashSet::<_>::from_iter(record.erased.iter().map(|title| &title.bytes[..16]));
+        let first_bytes = Vec::from_iter(starts.iter().map(|start| start[0]));
+        let folders =
+            self.origins.iter().flat_map(|host| fs::read_dir(host.disk().join("store/packs")));
+        let mut packs = folders.flatten().flatten().flat_map(|pack| fs::read(pack.path()));
+        let is_a_start =
+            |window: &[u8]| first_bytes.contains(&window[0]) && starts.contains(window);
+        !packs.any(|pack| pack.windows(16).any(is_a_start))
     }
 
     fn is_calm(&self) -> bool {
@@ -170,7 +195,7 @@ impl<'a> World<'a> {
             let outcome = self.users.block_on(task).map_err(|error| error.to_string())?;
             outcome.map_err(|error| format!("the registry failed the studio: {error}"))?;
         }
-        if self.now.as_millis().is_multiple_of(INSPECTION.as_millis()) {
+        if self.is_inspection_due() {
             self.inspect()?;
         }
         Ok(())
@@ -209,17 +234,21 @@ impl<'a> World<'a> {
         if self.ailing.contains_key(&at) {
             return Ok(());
         }
-        let fault = [Fault::Crash, Fault::Pause, Fault::CutFromRegistry][fastrand::usize(..3)];
+        let fault = [Fault::Crash, Fault::LoseIndex, Fault::Pause, Fault::CutFromRegistry]
+            [fastrand::usize(..4)];
         self.ailing.insert(at, (fault, self.now + millis(1..4000)));
         self.faults.add(fault.into(), 1);
         self.note(|| format!("origin-{at}: {fault:?}"));
         let (cut, host) = (self.cut(at), &mut self.origins[at]);
         match fault {
-            Fault::Crash => {
+            Fault::Crash | Fault::LoseIndex => {
                 self.wires.borrow_mut().close_ports(at);
                 // The disk moves first, so that no destructor can tidy it.
                 host.reboot()?;
                 host.process = None;
+                if let Fault::LoseIndex = fault {
+                    fs::remove_file(host.disk().join("store/index.redb"))?;
+                }
             }
             Fault::Pause => host.frozen = Some(Duration::ZERO),
             Fault::CutFromRegistry => self.wires.borrow_mut().cuts.push(cut),
@@ -231,7 +260,7 @@ impl<'a> World<'a> {
         self.note(|| format!("origin-{at}: {fault:?} ends"));
         self.wires.borrow_mut().running = at;
         match fault {
-            Fault::Crash => self.start_origin(at)?,
+            Fault::Crash | Fault::LoseIndex => self.start_origin(at)?,
             Fault::Pause => self.origins[at].thaw(),
             Fault::CutFromRegistry => self.wires.borrow_mut().mend(self.cut(at)),
         }
@@ -264,9 +293,9 @@ impl<'a> World<'a> {
 
 /// Reads a file as the relay engine would, but compares the bytes themselves.
 fn has(store: &impl Store, title: &Title) -> Result<bool, String> {
-    let (file, mut read) = (&title.signed.file, vec![0; title.signed.bytes.len()]);
+    let (file, mut read) = (&title.file, vec![0; title.bytes.len()]);
     match store.payloads(file, 0..file.segments(), &mut read, true) {
-        Ok(true) if read != title.signed.bytes => Err("has other bytes for".to_owned()),
+        Ok(true) if read != title.bytes => Err("has other bytes for".to_owned()),
         outcome => outcome.map_err(|error| format!("fails with \"{error}\" on")),
     }
 }
@@ -280,7 +309,13 @@ mod tests {
     fn no_seed_loses_shared_bytes_or_keeps_them_past_their_last_name() {
         let summary: Summary = (0..12).map(|seed| simulate_origins(seed, None)).collect();
         assert!(summary.failed.is_empty(), "replay with `lab sim --origins --seed`: {summary}");
-        let outcomes = ["tree that borrows", "tree already there", "borrowed bytes had gone"];
+        let outcomes = [
+            "tree that borrows",
+            "tree already there",
+            "borrowed bytes had gone",
+            "erased from a shared tree",
+            "bound again in a shared tree",
+        ];
         for kind in outcomes.into_iter().chain(["undo", "undo too late", "revoke", "abort"]) {
             assert!(summary.operations.of(kind) > 0, "no {kind} in {summary}");
         }

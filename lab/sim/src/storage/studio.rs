@@ -14,7 +14,7 @@ use ridgeline_proof::{
     Binding, Challenge, Member, Name, Publisher, Receipt, Revocation, Signed, Time, UploadId,
 };
 use ridgeline_registry_client::{Error, Refusal, RegistryClient};
-use ridgeline_upload::{Need, Offered, Put, Refused, Reply, Request, Success};
+use ridgeline_upload::{Need, Offered, Purged, Put, Refused, Reply, Request, Success};
 use tokio::time::{sleep, timeout};
 
 use super::title::Title;
@@ -30,6 +30,8 @@ pub struct Record {
     pub operations: Tally,
     /// What a majority of the origins must have: for good, or until its hold may end.
     pub kept: BTreeMap<Name, (Title, Option<Time>)>,
+    /// The files whose bytes must leave every disk, though their trees stay.
+    pub erased: Vec<Title>,
     /// Every name that was ever committed.
     published: BTreeSet<Name>,
 }
@@ -117,7 +119,7 @@ impl Studio {
         } else {
             self.count("tree already there");
         }
-        let seal = Request::Seal(vec![Binding::clone(&title.signed.file)]);
+        let seal = Request::Seal(vec![Binding::clone(&title.file)]);
         ask(link, &seal, &[]).await?.ok()?;
         match ask(link, &Request::Sign(challenge), &[]).await? {
             Ok(Success::Receipt(receipt)) => Some(receipt),
@@ -128,7 +130,7 @@ impl Studio {
     /// Returns whether it was acknowledged.
     pub async fn commit(&self, Upload { id, title, receipts }: Upload) -> Result<bool, Error> {
         use Refusal::{Aborted, KeyRevoked, StaleReceipts, TooFewReceipts};
-        let binding = Binding::clone(&title.signed.file);
+        let binding = Binding::clone(&title.file);
         match self.client(&title.key).commit(id, vec![binding], receipts).await {
             Err(Error::Refused(
                 why @ (Aborted | KeyRevoked(_) | StaleReceipts | TooFewReceipts { .. }),
@@ -156,13 +158,41 @@ impl Studio {
         self.count("abort-uploads");
     }
 
+    /// As `retire --now` does after the purge, until all origins say at once that nothing is left.
+    pub async fn erase_copies(&self, title: &Title) {
+        let purged = Purged {
+            files: vec![(title.file.name.clone(), title.file.digest)],
+            folders: Vec::new(),
+        };
+        let request = Request::Purge { publisher: label("studio"), purged, after: None };
+        let ask_once = async |origin| {
+            let mut link = dial(self.operator.identity(), origin, Purpose::Upload).await.ok()?;
+            ask(&mut link, &request, &[]).await
+        };
+        let is_done = async |&origin: &SocketAddr| {
+            matches!(
+                timeout(PATIENCE, ask_once(origin)).await,
+                Ok(Some(Ok(Success::Kept { why: None, .. })))
+            )
+        };
+        while join_all(self.origins.iter().map(is_done)).await.contains(&false) {
+            sleep(millis(300..700)).await;
+        }
+    }
+
+    /// Notes that no name has these bytes any more.
+    pub fn expect_erased(&self, title: &Title) {
+        self.record.lock().erased.push(title.clone());
+        self.count("erased from a shared tree");
+    }
+
     pub async fn retire(&self, title: &Title) -> Result<(), Error> {
         self.keep(title, Some(Time::now() + HOLD), "retire");
-        self.client(&self.key).retire(from_ref(&title.signed.file.name)).await
+        self.client(&self.key).retire(from_ref(&title.file.name)).await
     }
 
     pub async fn undo_retire(&self, title: &Title) -> Result<(), Error> {
-        match self.client(&self.key).restore(from_ref(&title.signed.file.name)).await {
+        match self.client(&self.key).restore(from_ref(&title.file.name)).await {
             Err(Error::Refused(Refusal::NotHeld(_))) => self.count("undo too late"),
             outcome => outcome.map(|()| self.keep(title, None, "undo"))?,
         }
@@ -170,7 +200,7 @@ impl Studio {
     }
 
     pub async fn retire_now(&self, title: &Title) -> Result<(), Error> {
-        let name = &title.signed.file.name;
+        let name = &title.file.name;
         self.record.lock().kept.remove(name);
         self.operator.purge(from_ref(name)).await.map(|()| self.count("retire now"))
     }
@@ -186,19 +216,19 @@ impl Studio {
     }
 
     fn keep(&self, title: &Title, until: Option<Time>, operation: &str) {
-        let (mut record, name) = (self.record.lock(), &title.signed.file.name);
+        let (mut record, name) = (self.record.lock(), &title.file.name);
         record.kept.insert(name.clone(), (title.clone(), until));
         record.published.insert(name.clone());
         record.operations.add(operation, 1);
     }
 
-    fn count(&self, operation: &str) {
+    pub fn count(&self, operation: &str) {
         self.record.lock().operations.add(operation, 1);
     }
 }
 
 async fn put(link: &mut Link, title: &Title, sent: Need) -> Option<Reply> {
-    let part = |range: std::ops::Range<u32>| &title.signed.bytes[range.start as _..range.end as _];
+    let part = |range: std::ops::Range<u32>| &title.payloads[range.start as _..range.end as _];
     let payloads = sent.ranges.iter().map(part).collect::<Vec<_>>().concat();
     ask(link, &Request::Put(Put { sent, ..title.put.clone() }), &payloads).await
 }

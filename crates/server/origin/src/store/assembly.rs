@@ -3,7 +3,7 @@
 
 use std::io;
 
-use ridgeline_proof::Hash;
+use ridgeline_proof::{Hash, PayloadHash};
 use ridgeline_upload::{Chunk, Put, Ranges, Sketch};
 
 use super::Store;
@@ -19,6 +19,16 @@ pub struct Incoming {
     /// The bytes that are sent, end to end.
     own: Blocks,
     filled: usize,
+    gaps: Gaps,
+}
+
+/// Leaves that a tree is stored without. Whatever bytes stand in their place are freed at once.
+#[derive(Clone, Default)]
+pub struct Gaps {
+    /// Which they are.
+    pub leaves: Ranges,
+    /// The hash of every payload of the tree, of which only theirs are used.
+    pub hashes: Vec<PayloadHash>,
 }
 
 impl Incoming {
@@ -30,7 +40,13 @@ impl Incoming {
             put,
             own,
             filled: 0,
+            gaps: Gaps::default(),
         })
+    }
+
+    /// Has the tree stored without some leaves.
+    pub fn with_gaps(self, gaps: Gaps) -> Self {
+        Self { gaps, ..self }
     }
 
     /// Adds the next bytes, which must not be more than were announced.
@@ -45,6 +61,7 @@ pub struct Record {
     pub(super) header: Header,
     pub(super) own: Blocks,
     pub(super) borrowed: Retainer,
+    pub(super) gaps: Ranges,
 }
 
 /// Why there is no [`Record`].
@@ -61,7 +78,7 @@ pub enum Flaw {
 impl Store {
     /// Completes a tree that has arrived, and checks it.
     pub fn assemble(&self, incoming: Incoming) -> io::Result<Result<Record, Flaw>> {
-        let Incoming { put: Put { root, layout, sketch, sent }, own, .. } = incoming;
+        let Incoming { put: Put { root, layout, sketch, sent }, own, gaps, .. } = incoming;
         let found = self.find_in(&layout.publisher(), &sketch, &sent.sources)?;
         let left_out = sent.ranges.complement(sketch.bytes());
         let Some((parts, borrowed)) = arrange(&sent.ranges, &left_out, &found.map()) else {
@@ -95,13 +112,18 @@ impl Store {
             }
             chunks.push(cut);
         }
+        for (leaf, (hash, given)) in (0..).zip(hashes.iter_mut().zip(gaps.hashes)) {
+            if gaps.leaves.touch(leaf..leaf + 1) {
+                *hash = given;
+            }
+        }
         if layout.tree(&hashes).root() != root {
             return Ok(Err(flaw()));
         }
         let mut sketch = Sketch::new(&layout, &hashes);
         chunks.into_iter().enumerate().for_each(|(run, chunks)| sketch.set_chunks(run, chunks));
         let header = Header { root, layout, hashes, sketch, parts };
-        Ok(Ok(Record { header, own, borrowed: retainer }))
+        Ok(Ok(Record { header, own, borrowed: retainer, gaps: gaps.leaves }))
     }
 
     /// All of a tree's payloads. The borrowed ones come from the disk itself, since they may have

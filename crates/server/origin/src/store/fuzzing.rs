@@ -24,6 +24,7 @@ pub fn sample_record() -> Vec<u8> {
 /// Reads `bytes` as a row of the index and as a record. Returns whether they are a valid record.
 pub fn read_record(bytes: &[u8]) -> bool {
     let _ = (TreeRow::decode(&Hash::ZERO, bytes), TreeRow::decode_first_format(bytes));
+    let _ = TreeRow::decode_second_format(&Hash::ZERO, bytes);
     let Some(located) = Located::parse(bytes, AT) else { return false };
     let root = located.header.root;
     let outline = Outline::check(located, &root);

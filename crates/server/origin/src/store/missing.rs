@@ -1,4 +1,4 @@
-//! The trees that names need, and of which there is no good copy.
+//! The trees that names need, and of which there is no good copy with all of their leaves.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +11,7 @@ use super::summary::past;
 struct Lack {
     /// So many entries of the catalogue are known not to need the tree.
     since: u64,
-    /// Only retired names need it, and no part of it is here.
+    /// Only retired names need what is lacking, and no part of that is here.
     is_only_held: bool,
     /// And no other origin has any of it either.
     is_gone: bool,
@@ -81,7 +81,10 @@ impl Missing {
             None if before.is_some_and(TreeRow::is_needed) => 0,
             None => indexed,
         };
-        let is_only_held = row.names == 0 && row.stored.is_none();
+        let is_only_held = match row.stored {
+            Some(_) => row.has(&row.leaves.live),
+            None => row.names == 0,
+        };
         let is_gone = is_only_held && known.is_some_and(|lack| lack.is_gone);
         self.insert(root, Lack { since, is_only_held, is_gone });
     }
@@ -107,14 +110,11 @@ impl Missing {
 mod tests {
     use ridgeline_proof::testing::label;
 
-    use super::super::coverage::Extent;
     use super::super::row::Placement;
     use super::*;
 
     fn row(names: u32, holds: u32, damaged: Option<bool>) -> TreeRow {
-        let record = Extent { pack: 0, offset: 0, len: 1 };
-        let copy =
-            |damaged| Placement { record, borrowed: vec![], uncharged: 0, damaged, is_old: false };
+        let copy = |damaged| Placement { damaged, ..Placement::sample() };
         TreeRow { names, holds, stored: damaged.map(copy), ..TreeRow::new(label("studio")) }
     }
 

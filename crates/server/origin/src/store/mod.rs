@@ -18,6 +18,7 @@ mod doubts;
 #[cfg(feature = "testing")]
 pub mod fuzzing;
 mod index;
+mod leaves;
 mod missing;
 mod packs;
 mod record;
@@ -40,22 +41,22 @@ use parking_lot::{Mutex, MutexGuard};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use ridgeline_durable::{is_single_threaded, sync_folder};
-use ridgeline_proof::{Hash, Time};
+use ridgeline_proof::{Hash, Time, lab};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
-pub use self::assembly::{Flaw, Incoming, Record};
+pub use self::assembly::{Flaw, Gaps, Incoming, Record};
 pub use self::check::{Checked, Loaded};
 use self::committer::{Change, Job};
 pub use self::coverage::Coverage;
 use self::coverage::Extent;
 use self::index::Index;
-pub use self::index::{Edit, Indexed, NamePlace, Snapshot};
+pub use self::index::{Edit, Indexed, Mark, NamePlace, Snapshot};
+pub use self::leaves::{Fate, Urgency};
 use self::packs::{Packs, Retainer, Written};
 use self::record::Header;
 pub use self::record::{Located, Outline, bounds, span};
-use self::row::Placement;
-pub use self::row::{Pin, Purpose, TreeRow};
+pub use self::row::{Pin, Placement, Purpose, TreeRow};
 pub use self::sharing::hooks;
 pub use self::summary::Summary;
 use crate::limits::{COMMIT_JOBS_MAX, OUTLINE_CACHE_BYTES, SIMULATED_COMMIT_TIME};
@@ -110,6 +111,9 @@ impl Shared {
 /// Reads every row. Also gives the extents that they list.
 fn summarize(index: &Snapshot) -> Indexed<(Summary, Vec<Extent>)> {
     let (mut summary, mut listed, now) = (Summary::new(index.cursor()?), Vec::new(), Time::now());
+    for mark in [Mark::LeavesUnknown, Mark::HasBeenWhole] {
+        summary.set_mark(mark, index.has_mark(mark)?);
+    }
     index.scan(None, usize::MAX, |root, row| {
         summary.add(root, &row, now);
         summary.missing.change(root, (None, Some(&row)), 0);
@@ -298,15 +302,16 @@ impl Store {
         Err(io::Error::new(io::ErrorKind::StorageFull, why))
     }
 
-    /// Stores a tree. A good copy in today's format is not replaced.
+    /// Stores a tree. A good copy is replaced only by [a better one](Placement::improves_on).
     pub fn put(&self, record: Record, arrival: Arrival) -> io::Result<Commit> {
-        let Record { header, own, borrowed } = record;
+        let Record { header, own, borrowed, gaps } = record;
         let front = header.encode();
         self.check_room((front.len() + own.len()) as u64)?;
         let (pack, at, retainer) =
             self.shared.timed(|| self.shared.packs.append([&front, &own]))?;
         let unreadable = || io::Error::other("a tree's header would not read back");
-        let mut placement = Located::parse(&front, at).ok_or_else(unreadable)?.placement;
+        let mut placement =
+            Located::parse(&front, at).ok_or_else(unreadable)?.without(&gaps).placement;
         if arrival == Arrival::Upgrade {
             placement.uncharged = placement.record.len;
         }
@@ -331,11 +336,12 @@ impl Store {
                 if matches!(arrival, Arrival::Upload(_) | Arrival::Salvage) {
                     slot.get_or_insert_with(|| TreeRow {
                         dropped,
+                        spared: arrival == Arrival::Salvage && !dropped,
                         ..TreeRow::new(publisher.clone())
                     });
                 }
                 let Some(row) = slot else { return };
-                is_new = row.intact().is_none_or(|copy| copy.is_old && !placement.is_old);
+                is_new = row.intact().is_none_or(|copy| placement.improves_on(copy));
                 if is_new {
                     row.stored = Some(placement);
                 }
@@ -372,8 +378,8 @@ impl Store {
         }
         let load = || {
             let row = self.read(|index| index.tree(root)).map_err(Some)?;
-            let record = row.and_then(|row| row.stored).ok_or(None)?.record;
-            let located = self.locate(record).map_err(Some)?;
+            let copy = row.and_then(|row| row.stored).ok_or(None)?;
+            let located = self.locate(&copy).map_err(Some)?;
             located.and_then(|it| Outline::check(it, root)).map(Arc::new).ok_or(None)
         };
         self.shared.outlines.get_or_insert_with(root, load).map(Some).or_else(|error| match error {
@@ -391,6 +397,9 @@ impl Store {
         wait: bool,
     ) -> io::Result<Option<usize>> {
         let Some(outline) = self.outline(root, wait)? else { return Ok(None) };
+        if outline.gaps.touch(leaves.clone()) {
+            return Ok(None);
+        }
         let range = outline.payloads(leaves).ok_or(io::ErrorKind::InvalidInput)?;
         let mut rest = into.get_mut(..range.len()).ok_or(io::ErrorKind::InvalidInput)?;
         for (part, extent) in outline.map.locate(range.clone()) {
@@ -402,8 +411,33 @@ impl Store {
 
     /// The header of a good copy.
     pub fn describe(&self, root: &Hash) -> io::Result<Option<Located>> {
-        let Some(record) = self.intact_record(root)? else { return Ok(None) };
-        Ok(self.locate(record)?.filter(|located| located.header.root == *root))
+        let Some(copy) = self.intact_copy(root)? else { return Ok(None) };
+        self.header_of(root, &copy)
+    }
+
+    /// The header of a copy, which may be damaged elsewhere.
+    pub fn header_of(&self, root: &Hash, copy: &Placement) -> io::Result<Option<Located>> {
+        Ok(self.locate(copy)?.filter(|located| located.header.root == *root))
+    }
+
+    /// What a row becomes once its ended leaves are erased. Writing it to the index frees their
+    /// bytes, unless another tree uses those too. `None` if the header does not read.
+    pub fn erased(&self, root: &Hash, row: &TreeRow) -> io::Result<Option<TreeRow>> {
+        let Some(copy) = &row.stored else { return Ok(None) };
+        let Some(located) = self.header_of(root, copy)? else { return Ok(None) };
+        let mut leaves = row.to_erase();
+        if lab::planted("erase-a-neighbour") {
+            leaves = leaves.iter().map(|range| range.start.saturating_sub(1)..range.end).collect();
+        }
+        let copy = Placement { damaged: copy.damaged, ..located.without(&leaves).placement };
+        Ok(Some(TreeRow { stored: Some(copy), ..row.clone() }))
+    }
+
+    /// Waits until the bytes that earlier changes freed are off the disk. Returns whether that has
+    /// worked for all bytes since the store was opened.
+    pub fn finish_freeing(&self) -> io::Result<bool> {
+        self.change(|_| Ok(()))?;
+        Ok(!self.shared.packs.has_failed_to_free())
     }
 
     /// Makes the next read of a tree look it up again.
@@ -411,13 +445,14 @@ impl Store {
         self.shared.outlines.remove(root);
     }
 
-    fn locate(&self, record: Extent) -> io::Result<Option<Located>> {
-        Located::read(record, |extent, into| self.shared.packs.read(extent, into, true))
+    fn locate(&self, copy: &Placement) -> io::Result<Option<Located>> {
+        let read = |extent, into: &mut [u8]| self.shared.packs.read(extent, into, true);
+        Ok(Located::read(copy.record, read)?.map(|located| located.without(&copy.gaps)))
     }
 
-    fn intact_record(&self, root: &Hash) -> io::Result<Option<Extent>> {
+    fn intact_copy(&self, root: &Hash) -> io::Result<Option<Placement>> {
         let row = self.read(|index| index.tree(root))?;
-        Ok(row.and_then(|row| row.intact().map(|copy| copy.record)))
+        Ok(row.and_then(|row| row.stored).filter(|copy| !copy.damaged))
     }
 }
 

@@ -1,4 +1,5 @@
-//! Pack files: records laid end to end, written once and freed by punching holes.
+//! Pack files: records laid end to end, written once and freed by punching holes, or by writing zeros
+//! where the file system has no holes.
 //!
 //! A byte stays while the index lists a tree that uses it, or while someone has retained it. Space is
 //! never written twice, so whoever has a retainer knows that the bytes have not changed.
@@ -13,7 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use ridgeline_durable::{CachedFile, sync_folder};
+use ridgeline_durable::{CachedFile, if_present, sync_folder};
 use ridgeline_proof::lab;
 use rustix::fs::{FallocateFlags, Mode, OFlags, SeekFrom};
 
@@ -78,6 +79,7 @@ pub struct Packs {
     folder: PathBuf,
     space: Mutex<Space>,
     readers: Cache<u32, Arc<CachedFile>>,
+    has_failed_to_free: AtomicBool,
 }
 
 /// How the packs on disk differ from what the index lists.
@@ -109,7 +111,11 @@ impl Packs {
         let next_number = used.iter().last().map_or(0, |(last, _)| last.pack + 1);
         let space = Mutex::new(Space { current: None, next_number, used });
         let readers = Cache::new(OPEN_PACKS_MAX);
-        Ok((Arc::new(Self { folder: folder.to_owned(), space, readers }), survey))
+        let has_failed_to_free = AtomicBool::new(false);
+        Ok((
+            Arc::new(Self { folder: folder.to_owned(), space, readers, has_failed_to_free }),
+            survey,
+        ))
     }
 
     /// Writes the parts of a record end to end, and pads it to a whole block, without syncing it.
@@ -230,21 +236,35 @@ impl Packs {
         emptied.dedup();
         for pack in emptied {
             self.readers.remove(&pack);
-            if let Err(error) = fs::remove_file(self.path(pack)) {
-                tracing::debug!(pack, %error, "cannot delete an empty pack");
-            }
+            self.note_freeing(pack, fs::remove_file(self.path(pack)));
         }
     }
 
-    /// Frees a range. Where the file system cannot, the space returns with the whole pack.
+    /// Frees a range. Where the file system cannot, the bytes are overwritten, and the space returns
+    /// with the whole pack.
     fn punch(&self, extent: Extent) {
-        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        let punched = File::options().write(true).open(self.path(extent.pack)).and_then(|file| {
-            Ok(rustix::fs::fallocate(file, flags, extent.offset.into(), extent.len.into())?)
-        });
-        if let Err(error) = punched {
-            tracing::debug!(?extent, %error, "cannot punch a hole");
+        let punch = |file: File| {
+            let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            let punched = !lab::switch("no-holes")
+                && rustix::fs::fallocate(&file, flags, extent.offset.into(), extent.len.into())
+                    .is_ok();
+            if punched { Ok(()) } else { write_zeros(&file, extent) }
+        };
+        let file = File::options().read(true).write(true).open(self.path(extent.pack));
+        self.note_freeing(extent.pack, file.and_then(punch));
+    }
+
+    /// A pack that is gone has nothing left to free.
+    fn note_freeing(&self, pack: u32, outcome: io::Result<()>) {
+        if let Err(error) = if_present(outcome) {
+            tracing::warn!(pack, %error, "cannot erase freed bytes; the next start tries again");
+            self.has_failed_to_free.store(true, Ordering::Release);
         }
+    }
+
+    /// Whether any freed bytes may still be on the disk.
+    pub fn has_failed_to_free(&self) -> bool {
+        self.has_failed_to_free.load(Ordering::Acquire)
     }
 
     /// Fills `into` from the start of `extent`. Without `wait`, it fails with
@@ -303,6 +323,22 @@ impl Packs {
     fn path(&self, pack: u32) -> PathBuf {
         self.folder.join(format!("{pack:08}.pack"))
     }
+}
+
+/// Overwrites what the file has of `extent`. Each start frees every unused range again, so zeros
+/// are not written twice.
+pub(super) fn write_zeros(file: &File, extent: Extent) -> io::Result<()> {
+    let end = file.metadata()?.len().min(extent.end().into());
+    let mut buffer = vec![0; DIRECT_READ_BYTES.min(extent.len as usize)];
+    for offset in (u64::from(extent.offset)..end).step_by(DIRECT_READ_BYTES) {
+        let piece = &mut buffer[..DIRECT_READ_BYTES.min((end - offset) as usize)];
+        let was_read = file.read_exact_at(piece, offset).is_ok();
+        if !was_read || piece.iter().any(|&byte| byte != 0) {
+            piece.fill(0);
+            file.write_all_at(piece, offset)?;
+        }
+    }
+    Ok(())
 }
 
 /// `None` if a failed read says that the bytes are lost. A process that is only short of something,

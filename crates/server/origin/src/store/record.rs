@@ -8,6 +8,9 @@
 //! payloads are: among the record's own bytes, or borrowed from earlier records. A record thus
 //! describes and checks itself, so the index can be rebuilt from the packs alone.
 //!
+//! A record is never rewritten. Erasing leaves frees their payloads and keeps the header, and the
+//! index notes the gaps. If the index is lost, the gaps are the leaves that fail their check.
+//!
 //! In format 1 the header ends after the hashes and has no checksum, and nothing is borrowed.
 
 use std::io;
@@ -16,7 +19,7 @@ use std::ops::Range;
 use ridgeline_proof::merkle::Tree;
 use ridgeline_proof::{Hash, PayloadHash, codec};
 use ridgeline_upload::limits::TREE_BYTES_MAX;
-use ridgeline_upload::{Fingerprint, Layout, Sketch};
+use ridgeline_upload::{Fingerprint, Layout, Ranges, Sketch};
 use serde::{Deserialize, Serialize};
 
 use super::blocks::BLOCK_BYTES;
@@ -103,6 +106,8 @@ pub struct Located {
     pub map: Map,
     /// What the index says of this record.
     pub placement: Placement,
+    /// The length of the record up to its own bytes.
+    front: u32,
 }
 
 impl Located {
@@ -151,9 +156,44 @@ impl Located {
         // Borrowing is not quite free, or a quota would not bound the headers. It never costs more
         // than storing the bytes again.
         let uncharged = record.len - own - front.min(bytes - own);
-        let placement =
-            Placement { record, borrowed, uncharged, damaged: false, is_old: format < FORMAT };
-        Some(Self { header, map: Map(map), placement })
+        let placement = Placement {
+            record,
+            used: [vec![record], borrowed].concat(),
+            gaps: Ranges::default(),
+            uncharged,
+            damaged: false,
+            is_old: format < FORMAT,
+        };
+        Some(Self { header, map: Map(map), placement, front })
+    }
+
+    /// The same record without the payloads of these leaves.
+    pub fn without(self, leaves: &Ranges) -> Self {
+        if leaves.is_empty() { self } else { self.trimmed(leaves) }
+    }
+
+    /// The record up to its own bytes.
+    pub fn front(&self) -> Extent {
+        Extent { len: self.front, ..self.placement.record }
+    }
+
+    /// Keeps only the header and the payloads of the other leaves. The padding goes too.
+    pub fn trimmed(mut self, leaves: &Ranges) -> Self {
+        self.placement.gaps = self.placement.gaps.union(leaves);
+        let kept = self.lacking_bytes().complement(self.header.sketch.bytes());
+        let parts = kept.iter().flat_map(|range| self.map.locate(range));
+        self.map = Map(parts.map(|(range, extent)| (range.start, extent)).collect());
+        let payloads = self.map.0.iter().map(|(_, extent)| *extent);
+        self.placement.used = std::iter::once(self.front()).chain(payloads).collect();
+        self.placement.uncharged = self.placement.uncharged.min(self.front);
+        self
+    }
+
+    /// Where the gaps are among the tree's payloads.
+    pub fn lacking_bytes(&self) -> Ranges {
+        let bounds = bounds(&self.header.layout);
+        let start_of = |leaf: u32| bounds[(leaf as usize).min(bounds.len() - 1)];
+        self.placement.gaps.iter().map(|gap| start_of(gap.start)..start_of(gap.end)).collect()
     }
 
     /// The Merkle tree, if the hashes lead to `root`.
@@ -190,13 +230,20 @@ pub struct Outline {
     pub hashes: Vec<PayloadHash>,
     bounds: Vec<u32>,
     pub(super) map: Map,
+    pub(super) gaps: Ranges,
 }
 
 impl Outline {
     /// `None` if the record's hashes do not lead to `root`.
     pub(super) fn check(located: Located, root: &Hash) -> Option<Self> {
         let (tree, bounds) = (located.tree(root)?, bounds(&located.header.layout));
-        Some(Self { tree, bounds, hashes: located.header.hashes, map: located.map })
+        Some(Self {
+            tree,
+            bounds,
+            hashes: located.header.hashes,
+            map: located.map,
+            gaps: located.placement.gaps,
+        })
     }
 
     /// Where among the tree's payloads those of these leaves are.

@@ -6,9 +6,10 @@ use ridgeline_proof::Hash;
 use ridgeline_upload::Ranges;
 
 use super::blocks::BLOCK_BYTES;
+use super::check::Damage;
 use super::coverage::Extent;
-use super::packs::unless_lost;
-use super::record::Located;
+use super::packs::{Retainer, unless_lost};
+use super::record::{Located, bounds};
 use super::{Arrival, Commit, Store};
 
 impl Store {
@@ -29,7 +30,7 @@ impl Store {
         Ok(absent.map(|(root, _)| root).collect())
     }
 
-    /// Adopts the whole trees in unlisted ranges and frees the rest. Returns how many it found.
+    /// Adopts the trees in unlisted ranges and frees the rest. Returns how many it found.
     /// Blocks, for as long as reading those trees takes. One thread at a time may call it.
     pub fn salvage(&self) -> io::Result<usize> {
         let (ranges, mut found) = (self.shared.unlisted.lock().clone(), 0);
@@ -63,13 +64,48 @@ impl Store {
         else {
             return Ok(None);
         };
+        let Some((located, retainers)) = self.keep_good_leaves(located)? else { return Ok(None) };
         let Located { header, placement, .. } = located;
-        let Some(retainer) = packs.retain(placement.extents().collect()) else { return Ok(None) };
         let record = placement.record;
-        if self.inspect(&header.root, record, |_| Ranges::whole(header.sketch.bytes()))?.is_err() {
-            return Ok(None);
-        }
         let pack = packs.reopen(record.pack)?;
-        Ok(Some((record, self.list(&header, placement, Arrival::Salvage, pack, vec![retainer]))))
+        Ok(Some((record, self.list(&header, placement, Arrival::Salvage, pack, retainers))))
+    }
+
+    /// Retains what is good of a record. Only a tree of several files can have had some erased, so a
+    /// bad leaf of any other shows a torn write or rot, and gives `None`.
+    fn keep_good_leaves(&self, located: Located) -> io::Result<Option<(Located, Vec<Retainer>)>> {
+        let Located { header, placement, .. } = &located;
+        let packs = &self.shared.packs;
+        let mut retainers = Vec::from_iter(packs.retain(placement.used.clone()));
+        let mut gaps = Ranges::default();
+        let is_retained_whole = !retainers.is_empty();
+        if !is_retained_whole {
+            // A freed leaf of zeros would pass its check, so each is asked for by itself.
+            let mut freed = Vec::new();
+            for (ends, leaf) in bounds(&header.layout).windows(2).zip(0..) {
+                let extents = located.map.locate(ends[0]..ends[1]).map(|(_, extent)| extent);
+                match packs.retain(extents.collect()) {
+                    Some(retainer) => retainers.push(retainer),
+                    None => freed.push(leaf..leaf + 1),
+                }
+            }
+            let Some(front) = packs.retain(vec![located.front()]) else { return Ok(None) };
+            retainers.push(front);
+            gaps = freed.into_iter().collect();
+        }
+        match self.inspect(&header.root, placement, |_| Ranges::whole(header.sketch.bytes()))? {
+            Ok(_) => {}
+            Err(Damage { leaves: Some(bad), .. }) => gaps = gaps.union(&bad),
+            Err(_) => return Ok(None),
+        }
+        let may_have_gaps = header.layout.runs().len() > 1 && !placement.is_old;
+        let has_a_leaf = (gaps.bytes() as usize) < header.layout.leaves();
+        if gaps.is_empty() && is_retained_whole {
+            return Ok(Some((located, retainers)));
+        }
+        if may_have_gaps && has_a_leaf {
+            return Ok(Some((located.trimmed(&gaps), retainers)));
+        }
+        Ok(None)
     }
 }

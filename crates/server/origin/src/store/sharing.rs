@@ -70,7 +70,11 @@ impl Found {
 
     fn take_from(&mut self, source: Located) {
         let before = self.extent_count;
+        let lacking = source.lacking_bytes();
         for theirs in source.header.sketch.pieces() {
+            if lacking.touch(theirs.range.clone()) {
+                continue;
+            }
             for at in self.open.remove(&likeness(&theirs)).unwrap_or_default() {
                 let located = source.map.locate(theirs.range.clone());
                 let extents: Vec<_> = located.map(|(_, extent)| extent).collect();

@@ -9,8 +9,9 @@ use ridgeline_upload::Stored;
 
 use super::coverage::Coverage;
 use super::doubts::Doubts;
+use super::index::Mark;
 use super::missing::Missing;
-use super::row::{Purpose, TreeRow};
+use super::row::{Placement, Purpose, TreeRow};
 
 const PURPOSES: usize = Purpose::Dropped as usize + 1;
 
@@ -55,6 +56,9 @@ pub struct Summary {
     pub old: BTreeSet<Hash>,
     /// Trees for the collector to look at, and when each last changed or the store was opened.
     pub to_review: BTreeMap<Hash, Time>,
+    /// Copies that may have bytes which no name needs, and which a purge must therefore look into.
+    unbound: BTreeSet<(Label, Hash)>,
+    marks: BTreeSet<Mark>,
     /// By publisher.
     pub usage: HashMap<Label, Usage>,
     used: Coverage<PURPOSES>,
@@ -62,8 +66,60 @@ pub struct Summary {
 
 impl Summary {
     pub(super) fn new(cursor: Head) -> Self {
-        let (missing, doubts, old, to_review, usage, used) = Default::default();
-        Self { generation: 0, cursor, trees: 0, missing, doubts, old, to_review, usage, used }
+        let (missing, doubts, old, to_review, unbound, marks, usage, used) = Default::default();
+        Self {
+            generation: 0,
+            cursor,
+            trees: 0,
+            missing,
+            doubts,
+            old,
+            to_review,
+            unbound,
+            marks,
+            usage,
+            used,
+        }
+    }
+
+    /// Whether the index has this mark.
+    pub fn has_mark(&self, mark: Mark) -> bool {
+        self.marks.contains(&mark)
+    }
+
+    pub(super) fn set_mark(&mut self, mark: Mark, is_set: bool) {
+        match is_set {
+            true => self.marks.insert(mark),
+            false => self.marks.remove(&mark),
+        };
+    }
+
+    /// The next of a publisher's copies that may have bytes which no name needs, in order.
+    pub fn unbound_after(&self, publisher: &Label, after: Option<Hash>, count: usize) -> Vec<Hash> {
+        let start = match after {
+            Some(root) => Bound::Excluded((publisher.clone(), root)),
+            None => Bound::Included((publisher.clone(), Hash::ZERO)),
+        };
+        let own = self
+            .unbound
+            .range((start, Bound::Unbounded))
+            .take_while(|(owner, _)| owner == publisher);
+        own.take(count).map(|(_, root)| *root).collect()
+    }
+
+    /// The bytes of these copies that no tree of the given purposes uses, each counted once.
+    pub fn bytes_beyond(&self, copies: &[Placement], purposes: &[Purpose]) -> u64 {
+        let mut beyond = Coverage::<1>::default();
+        let mut uncharged = 0;
+        for copy in copies {
+            uncharged += u64::from(copy.uncharged);
+            for (part, users) in copy.extents().flat_map(|extent| self.used.parts(extent)) {
+                if purposes.iter().all(|&purpose| users[purpose as usize] == 0) {
+                    beyond.include(part);
+                }
+            }
+        }
+        beyond.iter().map(|(part, _)| u64::from(part.len)).sum::<u64>().saturating_sub(uncharged)
     }
 
     /// `anew`, as the successor of `old`. An index that has lost nothing stays in its generation.
@@ -93,6 +149,9 @@ impl Summary {
         if row.intact().is_some_and(|copy| copy.is_old) {
             self.old.insert(root);
         }
+        if row.has_unbound_leaves() {
+            self.unbound.insert((row.publisher.clone(), root));
+        }
         if row.needs_review() {
             self.to_review.insert(root, now);
         }
@@ -102,6 +161,7 @@ impl Summary {
     pub(super) fn remove(&mut self, root: Hash, row: &TreeRow) {
         self.tally(row, -1);
         self.old.remove(&root);
+        self.unbound.remove(&(row.publisher.clone(), root));
         self.to_review.remove(&root);
     }
 

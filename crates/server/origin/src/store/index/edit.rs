@@ -8,8 +8,8 @@ use ridgeline_proof::{Hash, Label, Name, UploadId};
 use ridgeline_upload::Fingerprint;
 
 use super::{
-    ABORTED, Bytes32, CURSOR, ERA, HOLDS, HOOKS, HOOKS_OF, HookKey, Indexed, NAMES, NamePlace,
-    OWN_CURSOR, RUNNING_TIME, START, TAKEN_UP, TREES, get_cursor, get_row,
+    ABORTED, Bytes32, CURSOR, ERA, HOLDS, HOOKS, HOOKS_OF, HookKey, Indexed, MARKS, Mark, NAMES,
+    NamePlace, RUNNING_TIME, START, TAKEN_UP, TREES, get_cursor, get_row,
 };
 use crate::store::coverage::Extent;
 use crate::store::row::TreeRow;
@@ -23,13 +23,15 @@ pub struct Changes {
     pub cursor: Option<Head>,
     /// Whether it forgot the catalogue.
     pub is_rewound: bool,
+    /// The marks that it set or cleared.
+    pub marks: Vec<(Mark, bool)>,
 }
 
 /// A commit in the making.
 pub struct Edit<'a> {
     pub(super) trees: Table<'a, Bytes32, &'static [u8]>,
     pub(super) era: Table<'a, (), (u64, u64)>,
-    pub(super) own_cursor: Table<'a, (), Bytes32>,
+    marks: Table<'a, u8, ()>,
     pub(super) taken_up: Table<'a, Bytes32, u64>,
     hooks: Table<'a, HookKey, Bytes32>,
     hooks_of: Table<'a, u64, &'static [u8]>,
@@ -46,7 +48,7 @@ impl<'a> Edit<'a> {
         Ok(Self {
             trees: transaction.open_table(TREES)?,
             era: transaction.open_table(ERA)?,
-            own_cursor: transaction.open_table(OWN_CURSOR)?,
+            marks: transaction.open_table(MARKS)?,
             taken_up: transaction.open_table(TAKEN_UP)?,
             hooks: transaction.open_table(HOOKS)?,
             hooks_of: transaction.open_table(HOOKS_OF)?,
@@ -76,7 +78,7 @@ impl<'a> Edit<'a> {
         }
         if let Some(row) = &before
             && let Some(copy) = row.intact()
-            && after.as_ref().and_then(TreeRow::intact) != Some(copy)
+            && after.as_ref().and_then(TreeRow::intact).is_none_or(|now| now.record != copy.record)
         {
             self.unhook(&row.publisher, copy.record)?;
         }
@@ -131,6 +133,16 @@ impl<'a> Edit<'a> {
         Ok(())
     }
 
+    /// Sets or clears a mark.
+    pub fn set_mark(&mut self, mark: Mark, is_set: bool) -> Indexed<()> {
+        match is_set {
+            true => self.marks.insert(mark as u8, ())?,
+            false => self.marks.remove(mark as u8)?,
+        };
+        self.changes.marks.push((mark, is_set));
+        Ok(())
+    }
+
     /// Remembers an abort for good, since a slow publisher may pin trees even after it.
     pub fn abort(&mut self, upload: &UploadId) -> Indexed<()> {
         self.aborted.insert(&upload.0, ())?;
@@ -145,7 +157,6 @@ impl<'a> Edit<'a> {
     /// Moves the cursor.
     pub fn set_cursor(&mut self, cursor: Head) -> Indexed<()> {
         self.cursor.insert((), (cursor.size, &cursor.root.0))?;
-        self.own_cursor.insert((), &cursor.root.0)?;
         self.changes.cursor = Some(cursor);
         Ok(())
     }
@@ -159,12 +170,16 @@ impl<'a> Edit<'a> {
         let roots = self.trees.iter()?.map(|entry| Ok(Hash(*entry?.0.value())));
         for root in roots.collect::<Indexed<Vec<_>>>()? {
             self.update(root, |row| {
-                let unnamed =
-                    |row: TreeRow| TreeRow { stored: row.stored, ..TreeRow::new(row.publisher) };
+                let unnamed = |row: TreeRow| TreeRow {
+                    stored: row.stored,
+                    spared: true,
+                    ..TreeRow::new(row.publisher)
+                };
                 *row = row.take().filter(|row| row.stored.is_some()).map(unnamed);
             })?;
         }
         self.changes.is_rewound = true;
+        self.set_mark(Mark::LeavesUnknown, false)?;
         self.set_cursor(START)
     }
 

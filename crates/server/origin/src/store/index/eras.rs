@@ -10,6 +10,7 @@
 use redb::ReadableTable;
 use ridgeline_proof::Hash;
 use ridgeline_proof::era::FOUNDINGS;
+use ridgeline_upload::Ranges;
 
 use super::{Edit, Indexed, corrupt};
 use crate::store::row::{Purpose, TreeRow};
@@ -22,6 +23,14 @@ pub struct Era {
     heard_at: u64,
 }
 
+impl Era {
+    /// Whether the entry at `place` is known to have been made in this era. Only such an end erases
+    /// leaves from a tree that stays.
+    pub fn has_made(self, place: u64) -> bool {
+        place >= self.heard_at
+    }
+}
+
 fn is_founding(era: u64) -> bool {
     era < FOUNDINGS.end
 }
@@ -30,9 +39,7 @@ impl Edit<'_> {
     /// Follows this era, whose catalogue has reached `size`, unless it does so already.
     pub fn enter_era(&mut self, number: u64, size: u64) -> Indexed<Era> {
         let cursor = self.cursor()?;
-        // If an earlier version has run on this index since, it may have missed publishes and eras.
-        let is_own = self.own_cursor.get(())?.is_some_and(|it| *it.value() == cursor.root.0);
-        let known = self.era.get(())?.map(|it| it.value()).filter(|_| is_own);
+        let known = self.era.get(())?.map(|era| era.value());
         if let Some((_, heard_at)) = known.filter(|it| it.0 == number) {
             return Ok(Era { number, heard_at });
         }
@@ -49,9 +56,14 @@ impl Edit<'_> {
             let is_upload =
                 |it: &TreeRow| it.purpose() == Purpose::Unfinished && !it.pins.is_empty();
             self.roots_where(is_upload)?.into_iter().try_for_each(|root| self.spare(root))?;
+            // Entries of the last era that were never read may have bound ended leaves again.
+            for root in self.roots_where(|row| !row.leaves.ended.is_empty())? {
+                self.update(root, |row| {
+                    row.iter_mut().for_each(|row| row.leaves.ended = Ranges::default())
+                })?;
+            }
         }
         let heard_at = if is_first { 0 } else { size };
-        self.own_cursor.insert((), &cursor.root.0)?;
         self.era.insert((), (number, heard_at))?;
         Ok(Era { number, heard_at })
     }
@@ -73,7 +85,7 @@ impl Edit<'_> {
     /// Whether the entry at `place` is known to be later than this tree's last publish in any other
     /// catalogue.
     pub fn is_news(&self, era: Era, root: &Hash, place: u64) -> Indexed<bool> {
-        Ok(place >= era.heard_at || self.place_of(root)?.is_some_and(|known| place >= known))
+        Ok(era.has_made(place) || self.place_of(root)?.is_some_and(|known| place >= known))
     }
 
     fn place_of(&self, root: &Hash) -> Indexed<Option<u64>> {
@@ -138,9 +150,12 @@ mod tests {
         let read_on = |database: &redb::Database| {
             let write = database.begin_write()?;
             write.open_table(CURSOR)?.insert((), (50, &[1; 32]))?;
+            write.delete_table(redb::TableDefinition::<(), ()>::new("trees/2"))?;
+            write.open_table(redb::TableDefinition::<&[u8; 32], &[u8]>::new("trees/2"))?;
             Ok(write.commit()?)
         };
         index.with(read_on).unwrap();
+        index.reopen(None, |_| Ok(())).unwrap();
 
         let restore = |edit: &mut Edit| {
             edit.enter_era(1, 50)?;

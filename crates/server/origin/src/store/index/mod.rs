@@ -4,6 +4,7 @@
 
 mod edit;
 mod eras;
+mod migration;
 mod snapshot;
 
 use std::path::{Path, PathBuf};
@@ -11,9 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::{fs, io};
 
 use parking_lot::RwLock;
-use redb::{
-    Database, ReadableDatabase, ReadableTable, TableDefinition, TableError, WriteTransaction,
-};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use ridgeline_durable::{catch_panic, if_present};
 use ridgeline_proof::Hash;
 use ridgeline_proof::catalogue::Head;
@@ -28,12 +27,12 @@ type Bytes32 = &'static [u8; 32];
 /// A publisher, one of a record's hooks, and that record's address.
 type HookKey = (&'static str, u64, u64);
 
-const TREES: TableDefinition<Bytes32, &[u8]> = TableDefinition::new("trees/2");
-/// The registry's era, and the size of its catalogue when the origin first heard of it. That size is
-/// zero if no other era came before.
+const TREES: TableDefinition<Bytes32, &[u8]> = TableDefinition::new("trees/3");
+/// The registry's era, and the size of its catalogue from which on all entries are known to be of
+/// that era. That size is zero if no other era came before.
 const ERA: TableDefinition<(), (u64, u64)> = TableDefinition::new("era/1");
-/// The root of the cursor as this version left it. Version 0.3.0 moves the cursor alone.
-const OWN_CURSOR: TableDefinition<(), Bytes32> = TableDefinition::new("own-cursor/1");
+/// The [`Mark`]s that are set.
+const MARKS: TableDefinition<u8, ()> = TableDefinition::new("marks/1");
 /// By root: the place of the last entry that gave a name that tree, if that was in the founding's era
 /// and no upload is known to have wanted it since. It outlasts a rewind.
 const TAKEN_UP: TableDefinition<Bytes32, u64> = TableDefinition::new("taken-up/1");
@@ -52,16 +51,20 @@ const CURSOR: TableDefinition<(), (u64, Bytes32)> = TableDefinition::new("cursor
 /// In milliseconds.
 const RUNNING_TIME: TableDefinition<(), u64> = TableDefinition::new("running-time/1");
 
-const FIRST_TREES: TableDefinition<Bytes32, &[u8]> = TableDefinition::new("trees/1");
-/// Takes the name of [`FIRST_TREES`] with other types, so that a version that knows only the first
-/// format refuses to start. It would take today's records for junk, and free them.
-const FIRST_TREES_BARRED: TableDefinition<(), ()> = TableDefinition::new("trees/1");
-
 /// The head of an empty catalogue.
 const START: Head = Head { size: 0, root: Hash::ZERO };
 
 /// What index operations give.
 pub type Indexed<T> = Result<T, redb::Error>;
+
+/// A fact about the index as a whole. The numbers are stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Mark {
+    /// An earlier version wrote the rows, and did not say which leaves their names use.
+    LeavesUnknown = 0,
+    /// The origin has once had every tree that its peers could give it.
+    HasBeenWhole = 1,
+}
 
 /// Where in the catalogue the entries are that keep a name's trees.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -151,27 +154,10 @@ fn open_checked(path: &Path) -> Indexed<Database> {
     builder.set_cache_size(INDEX_CACHE_BYTES).set_check_integrity_on_open(true);
     let database = builder.create(path)?;
     let transaction = database.begin_write()?;
-    migrate(&transaction)?;
+    migration::migrate(&transaction)?;
     drop(Edit::new(&transaction)?);
     transaction.commit()?;
     Ok(database)
-}
-
-/// Rewrites the rows of the first format.
-fn migrate(transaction: &WriteTransaction) -> Indexed<()> {
-    match transaction.open_table(FIRST_TREES_BARRED) {
-        Err(TableError::TableTypeMismatch { .. }) => {}
-        barred => return Ok(barred.map(drop)?),
-    }
-    let (old, mut new) = (transaction.open_table(FIRST_TREES)?, transaction.open_table(TREES)?);
-    for entry in old.iter()? {
-        let (root, row) = entry?;
-        let row = TreeRow::decode_first_format(row.value()).ok_or_else(corrupt)?;
-        new.insert(root.value(), &row.encode(&Hash(*root.value()))[..])?;
-    }
-    transaction.delete_table(old)?;
-    transaction.open_table(FIRST_TREES_BARRED)?;
-    Ok(())
 }
 
 /// redb checks its checksums only when it opens, and may panic on a page that rotted since.

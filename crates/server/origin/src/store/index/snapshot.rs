@@ -9,11 +9,11 @@ use ridgeline_proof::{Hash, Label, Name};
 use ridgeline_upload::Fingerprint;
 
 use super::{
-    ABORTED, CURSOR, HOLDS, HOOKS, Indexed, NAMES, NamePlace, RUNNING_TIME, TREES, corrupt,
-    get_cursor, get_row,
+    ABORTED, CURSOR, HOLDS, HOOKS, Indexed, MARKS, Mark, NAMES, NamePlace, RUNNING_TIME, TREES,
+    corrupt, get_cursor, get_row,
 };
-use crate::store::coverage::{Coverage, Extent};
-use crate::store::row::{Pin, TreeRow};
+use crate::store::coverage::Coverage;
+use crate::store::row::{Pin, Placement, TreeRow};
 
 /// The index as of one commit.
 pub struct Snapshot(pub(super) ReadTransaction);
@@ -41,13 +41,16 @@ impl Snapshot {
         Ok(())
     }
 
-    /// The root and the record of each good copy that uses any of these bytes. Reads every row.
-    pub(in crate::store) fn users_of(&self, bytes: &Coverage<1>) -> Indexed<Vec<(Hash, Extent)>> {
+    /// Each good copy that uses any of these bytes. Reads every row.
+    pub(in crate::store) fn users_of(
+        &self,
+        bytes: &Coverage<1>,
+    ) -> Indexed<Vec<(Hash, Placement)>> {
         let is_among = |extent| bytes.parts(extent).any(|(_, [count])| count > 0);
         let mut users = Vec::new();
         self.scan(None, usize::MAX, |root, row| {
             let user = row.intact().filter(|copy| copy.extents().any(is_among));
-            users.extend(user.map(|copy| (root, copy.record)));
+            users.extend(user.map(|copy| (root, copy.clone())));
         })?;
         Ok(users)
     }
@@ -66,6 +69,26 @@ impl Snapshot {
         let Some(binding) = names.get(name.as_str())? else { return Ok(None) };
         let hold = self.0.open_table(HOLDS)?.get(binding.value())?.map(|hold| hold.value().0);
         Ok(Some(NamePlace { binding: binding.value(), hold }))
+    }
+
+    /// At most `count` live or held names in order, starting after `after`.
+    pub fn names_after(
+        &self,
+        after: Option<&Name>,
+        count: usize,
+    ) -> Indexed<Vec<(Name, NamePlace)>> {
+        let start = after.map_or(Bound::Unbounded, |name| Bound::Excluded(name.as_str()));
+        let mut names = Vec::new();
+        for entry in self.0.open_table(NAMES)?.range((start, Bound::Unbounded))?.take(count) {
+            let name: Name = entry?.0.value().parse().map_err(|_| corrupt())?;
+            names.extend(self.name(&name)?.map(|place| (name, place)));
+        }
+        Ok(names)
+    }
+
+    /// Whether the index has this mark.
+    pub fn has_mark(&self, mark: Mark) -> Indexed<bool> {
+        Ok(self.0.open_table(MARKS)?.get(mark as u8)?.is_some())
     }
 
     /// Visits each hold: its place in the catalogue, and the running time at which it was seen.

@@ -1,0 +1,214 @@
+//! Finds the copies of purged content that the catalogue does not lead to, and says what is left.
+//!
+//! A file may also be in an unfinished upload, or have been packed once more beside other files
+//! while its name kept an earlier tree. Only the operator's word tells such a copy from an upload
+//! that is under way, or from one whose name a restore took. The collector does the erasing, so it
+//! races no commit, and a leaf that a live or held name is bound to is never touched.
+
+use std::collections::HashSet;
+use std::io;
+
+use ridgeline_proof::{Hash, Label, Name};
+use ridgeline_upload::limits::PURGED_MAX;
+use ridgeline_upload::{Kept, Layout, Purged, Ranges, Refused, Reply, Run, Success};
+
+use crate::Replica;
+use crate::limits::LISTED_TREES_MAX;
+use crate::session::{disk, invalid};
+use crate::store::{Edit, TreeRow};
+
+/// Purges one page of a publisher's trees.
+pub async fn page(
+    replica: &Replica,
+    publisher: Label,
+    purged: Purged,
+    after: Option<Hash>,
+) -> Reply {
+    if purged.files.len().max(purged.folders.len()) > PURGED_MAX {
+        return Err(invalid(format_args!("a purge may name {PURGED_MAX} files")));
+    }
+    if after.is_none() {
+        replica.catch_up().await?;
+    }
+    replica.until_compared().await?;
+    let view = replica.follower.view().ok_or(Refused::Unavailable)?;
+    let may_erase = replica.peers.can_all_copy_gaps(replica, &view);
+    let purge = move |replica: &Replica| {
+        // A peer may have sent the bytes just before it erased them. This look comes first, so that a
+        // tree which arrives meanwhile is among those below.
+        let fetching = Vec::from_iter(replica.fetching.lock().iter().copied());
+        let may_bring = |row: &TreeRow| row.publisher == publisher && !row.leaves.are_all_bound();
+        let is_arriving = replica.store.rows(&fetching)?.iter().flatten().any(may_bring);
+        let roots = replica.store.summary().unbound_after(&publisher, after, LISTED_TREES_MAX);
+        let next = roots.last().copied().filter(|_| roots.len() == LISTED_TREES_MAX);
+        let mut why = mark(replica, &roots, &Content::new(purged), may_erase)?;
+        if is_arriving {
+            why = why.max(Some(Kept::Erasing));
+        }
+        if next.is_none() && !replica.store.finish_freeing()? {
+            why = why.max(Some(Kept::Disk));
+        }
+        Ok(Success::Kept { why, next })
+    };
+    replica.blocking(purge).await.map_err(disk)
+}
+
+/// Hands what these trees have of the content to the collector. Blocks.
+fn mark(
+    replica: &Replica,
+    roots: &[Hash],
+    content: &Content,
+    may_erase: bool,
+) -> io::Result<Option<Kept>> {
+    let mut why = None;
+    let mut changes = Vec::new();
+    for (&root, row) in roots.iter().zip(replica.store.rows(roots)?) {
+        let Some(row) = row else { continue };
+        let Some(copy) = &row.stored else { continue };
+        let layout = replica.store.header_of(&root, copy)?.map(|located| located.header.layout);
+        if layout.is_none() {
+            replica.suspects.report(root);
+        }
+        let mut marked = row.clone();
+        why = why.max(content.mark(&mut marked, layout.as_ref(), may_erase));
+        if marked != row {
+            changes.push((root, row, Some(marked)));
+        }
+    }
+    if !changes.is_empty() {
+        // A row that has changed meanwhile is looked at again, since the answer is that bytes are left.
+        let replace = crate::collector::replace;
+        replica.store.change(move |edit: &mut Edit| {
+            changes.into_iter().try_for_each(|change| replace(edit, change))
+        })?;
+    }
+    Ok(why)
+}
+
+/// What is purged.
+struct Content {
+    digests: HashSet<Hash>,
+    files: HashSet<(Name, Hash)>,
+    folders: HashSet<Name>,
+}
+
+impl Content {
+    fn new(purged: Purged) -> Self {
+        Self {
+            digests: purged.files.iter().map(|(_, digest)| *digest).collect(),
+            files: purged.files.into_iter().collect(),
+            folders: purged.folders.into_iter().collect(),
+        }
+    }
+
+    /// Whether the operator has named this very file, and not only its bytes.
+    fn names(&self, run: &Run) -> bool {
+        self.files.contains(&(run.name.clone(), run.digest))
+            || run.name.folders().any(|folder| self.folders.contains(&folder))
+    }
+
+    /// Marks in a row what must go of its copy, and says why any of the content is still there.
+    /// `layout` is `None` if the header does not read.
+    fn mark(&self, row: &mut TreeRow, layout: Option<&Layout>, may_erase: bool) -> Option<Kept> {
+        let is_upload = !row.is_needed() && !row.spared;
+        let Some(layout) = layout else {
+            row.dropped |= is_upload;
+            return Some(if row.dropped { Kept::Erasing } else { Kept::Unreadable });
+        };
+        let gaps = &row.stored.as_ref()?.gaps;
+        let unbound =
+            Ranges::from(0..layout.leaves() as u32).without(gaps).without(&row.leaves.bound());
+        let mut why = None;
+        let mut doomed = Vec::new();
+        for (run, leaves) in layout.placed_runs() {
+            let is_named = self.names(run);
+            let is_copy = is_named || self.digests.contains(&run.digest);
+            if !is_copy || run.length == 0 || !unbound.touch(leaves.clone()) {
+                continue;
+            }
+            match row.spared && !is_named {
+                true => why = Some(Kept::Spared),
+                false => doomed.push(leaves),
+            }
+        }
+        let doomed = Ranges::from_iter(doomed);
+        if doomed.is_empty() {
+            return why;
+        }
+        if is_upload || !row.is_needed() && doomed.cover(&unbound) {
+            row.dropped = true;
+            row.spared = false;
+            return Some(Kept::Erasing);
+        }
+        row.leaves.purge(&doomed);
+        why.max(Some(if may_erase { Kept::Erasing } else { Kept::OldPeer }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ridgeline_proof::Kind;
+    use ridgeline_proof::testing::{label, name};
+
+    use super::*;
+    use crate::store::{Fate, Placement};
+
+    /// One leaf for each file, which has the digest of the given text.
+    fn layout(files: &[(&str, &str)]) -> Layout {
+        let run = |(path, text): &(&str, &str)| Run {
+            name: name(path),
+            kind: Kind::File,
+            length: 1,
+            digest: Hash::of(text.as_bytes()),
+            first: 0,
+            count: 1,
+        };
+        Vec::from_iter(files.iter().map(run)).try_into().unwrap()
+    }
+
+    fn unfinished() -> TreeRow {
+        TreeRow { stored: Some(Placement::sample()), ..TreeRow::new(label("a")) }
+    }
+
+    fn spared() -> TreeRow {
+        TreeRow { spared: true, ..unfinished() }
+    }
+
+    fn first_is_live() -> TreeRow {
+        let mut row = TreeRow { names: 1, ..unfinished() };
+        row.leaves.set(&(0..1).into(), Fate::Live);
+        row
+    }
+
+    #[test]
+    fn a_purge_takes_every_unbound_copy_and_nothing_that_another_name_may_need() {
+        let content = Content::new(Purged {
+            files: vec![(name("/a/leak"), Hash::of(b"leak"))],
+            folders: vec![name("/a/parts")],
+        });
+        let leak = ("/a/leak", "leak");
+        let copy = ("/a/copy", "leak");
+        let other = ("/a/other", "other");
+        let erasing = Some(Kept::Erasing);
+        // The row and its files, then the answer, whether the tree is dropped, and the ended leaves.
+        let cases = [
+            (unfinished(), vec![other], None, false, 0..0),
+            (unfinished(), vec![other, copy], erasing, true, 0..0),
+            (unfinished(), vec![("/a/parts/block", "block")], erasing, true, 0..0),
+            (first_is_live(), vec![other, leak], erasing, false, 1..2),
+            (first_is_live(), vec![copy, leak], erasing, false, 1..2),
+            (first_is_live(), vec![leak, other], None, false, 0..0),
+            (spared(), vec![leak], erasing, true, 0..0),
+            (spared(), vec![other, leak], erasing, false, 1..2),
+            (spared(), vec![copy, leak], Some(Kept::Spared), false, 1..2),
+            (spared(), vec![("/a/leak", "other")], None, false, 0..0),
+        ];
+        for (mut row, files, why, is_dropped, ended) in cases {
+            assert_eq!(content.mark(&mut row, Some(&layout(&files)), true), why, "{files:?}");
+            assert_eq!((row.dropped, row.leaves.ended), (is_dropped, ended.into()), "{files:?}");
+        }
+        let shared = layout(&[other, leak]);
+        assert_eq!(content.mark(&mut first_is_live(), Some(&shared), false), Some(Kept::OldPeer));
+        assert_eq!(content.mark(&mut spared(), None, true), Some(Kept::Unreadable));
+    }
+}

@@ -1,0 +1,242 @@
+//! A purged file leaves the tree that it shares, and its neighbours lose nothing.
+
+use std::fs;
+use std::time::Duration;
+
+use ridgeline_control::Identity;
+use ridgeline_overlay::local::Tweak;
+use ridgeline_proof::Hash;
+use ridgeline_proof::testing::{label, name};
+use ridgeline_publisher::{Item, Origins, Purged};
+
+use super::{ORIGINS, block_on, hold_for, start, studio};
+use crate::common::{Overlay, eventually, noise};
+
+const FILES: [&str; 3] = ["/studio/left", "/studio/leak", "/studio/right"];
+
+fn bytes_of(file: &str) -> Vec<u8> {
+    noise(FILES.iter().position(|known| *known == file).unwrap() as u64, 100_000)
+}
+
+impl Overlay {
+    fn publish_in_one_tree(&self) {
+        let items = FILES.map(|file| Item::bytes(name(file), bytes_of(file)));
+        block_on(async { studio(self).await.with_revival().publish(items.into()).await.unwrap() });
+    }
+
+    /// Purges the leak, and gives what the origins say is left of it.
+    fn purge_leak(&self) -> String {
+        self.line("retire /studio/leak --now").succeeds();
+        let files = vec![(name("/studio/leak"), Hash::of(&bytes_of("/studio/leak")))];
+        let operator = Identity::operator(self.config().root_key().unwrap());
+        let left = block_on(async {
+            let tables = studio(self).await.registry().tables().await.unwrap();
+            let origins = Origins::new(&operator, &tables, &label("studio")).unwrap();
+            origins.purge(&label("studio"), &Purged { files, folders: Vec::new() }).await
+        });
+        left.iter().map(|(origin, why)| format!("{origin} {why}\n")).collect()
+    }
+
+    fn stores(&self, id: &str, file: &str) -> bool {
+        let bytes = bytes_of(file);
+        let samples = [&bytes[..32], &bytes[50_000..50_032], &bytes[bytes.len() - 32..]];
+        let has_it = |pack: Vec<u8>| pack.windows(32).any(|window| samples.contains(&window));
+        self.packs(id).iter().flat_map(fs::read).any(has_it)
+    }
+
+    #[track_caller]
+    fn assert_only_the_leak_is_gone(&self) {
+        for id in ORIGINS {
+            assert_eq!(FILES.map(|file| self.stores(id, file)), [true, false, true], "{id}");
+        }
+    }
+
+    fn restore(&mut self, backup: &str) {
+        self.await_indexes();
+        self.wipe("registry-0");
+        self.line(&format!("registry restore {backup} cluster/nodes/registry-0/node.toml"))
+            .succeeds();
+        self.revive("registry-0");
+        self.await_indexes();
+    }
+
+    fn await_indexes(&self) {
+        for id in ORIGINS {
+            let entries = || self.metrics("registry-0").unwrap().sum("registry_catalogue_entries");
+            eventually("the origin has indexed every entry", || {
+                let metrics = self.metrics(id).unwrap();
+                let has_read_all = metrics.sum("origin_whole_entries") == entries()
+                    || metrics.sum("under_replicated_trees") > 0.0;
+                has_read_all && self.metric(id, "origin_entries_behind") == 0
+            });
+        }
+    }
+}
+
+fn with_the_leak_erased(tweaks: &[Tweak]) -> Overlay {
+    let overlay = start(tweaks);
+    overlay.publish_in_one_tree();
+    overlay.settle(&ORIGINS, 1);
+    assert_eq!(overlay.purge_leak(), "");
+    overlay.assert_only_the_leak_is_gone();
+    overlay
+}
+
+#[cfg(feature = "planted-bugs")]
+#[test]
+fn a_file_system_without_holes_keeps_no_purged_byte() {
+    with_the_leak_erased(&[Tweak::env("origin", "RIDGELINE_LAB", "no-holes")]);
+}
+
+#[test]
+fn neighbours_outlast_lost_indexes_an_empty_disk_scrubbing_and_a_new_key() {
+    let scrubbing = Tweak::settings("origin", "origin.scrub_interval_seconds = 1");
+    let mut overlay = with_the_leak_erased(&[scrubbing]);
+    for id in ORIGINS {
+        overlay.kill(id).unwrap();
+        fs::remove_file(overlay.store(id).join("index.redb")).unwrap();
+    }
+    ORIGINS.iter().for_each(|id| overlay.revive(id));
+    overlay.replace_disk("origin-0", None);
+    overlay.settle(&ORIGINS, 1);
+    for id in ORIGINS {
+        let scrubbed = overlay.metric(id, "origin_trees_scrubbed");
+        eventually("it is scrubbed", || overlay.metric(id, "origin_trees_scrubbed") > scrubbed);
+        assert_eq!(overlay.metric(id, "origin_trees_damaged"), 0);
+    }
+    overlay.line("key add studio").succeeds();
+    overlay.revoke_key();
+    overlay.line("key resign").succeeds();
+    overlay.assert_only_the_leak_is_gone();
+    overlay.assert_serves_alone("/studio/right", &bytes_of("/studio/right"));
+}
+
+#[test]
+fn neighbours_are_pieced_together_from_copies_that_are_erased_and_rotten() {
+    let mut overlay = with_the_leak_erased(&[]);
+    ORIGINS.iter().for_each(|id| overlay.kill(id).unwrap());
+    for (id, offset) in ORIGINS.iter().zip([20_000, 60_000, 250_000]) {
+        overlay.rot(id, offset);
+    }
+    ORIGINS.iter().for_each(|id| overlay.revive(id));
+    for id in ORIGINS {
+        eventually("it is repaired", || overlay.metric(id, "origin_trees_repaired") > 0);
+    }
+    overlay.settle(&ORIGINS, 1);
+    overlay.assert_only_the_leak_is_gone();
+    overlay.assert_serves_alone("/studio/left", &bytes_of("/studio/left"));
+}
+
+#[test]
+fn a_file_that_is_published_again_comes_back_also_to_an_origin_that_was_down() {
+    let mut overlay = with_the_leak_erased(&[]);
+    overlay.kill("origin-0").unwrap();
+    overlay.publish_in_one_tree();
+    overlay.revive("origin-0");
+    overlay.settle(&ORIGINS, 1);
+    overlay.assert_serves_alone("/studio/leak", &bytes_of("/studio/leak"));
+}
+
+#[test]
+fn a_second_copy_that_no_name_was_ever_bound_to_is_erased() {
+    let overlay = start(&[]);
+    overlay.publish("/studio/leak", &bytes_of("/studio/leak"));
+    overlay.publish_in_one_tree();
+    overlay.settle(&ORIGINS, 2);
+    assert_eq!(overlay.purge_leak(), "");
+    overlay.assert_only_the_leak_is_gone();
+}
+
+#[cfg(feature = "planted-bugs")]
+#[test]
+fn no_tree_gets_a_gap_while_an_origin_of_the_group_could_not_copy_it() {
+    let mut overlay = start(&[Tweak::env("origin-2", "RIDGELINE_LAB", "previous-level")]);
+    overlay.publish_in_one_tree();
+    overlay.settle(&ORIGINS, 1);
+    let left = overlay.purge_leak();
+    assert!(left.contains("origin-0 cannot erase") && left.contains("origin-2 must be"), "{left}");
+    assert!(ORIGINS.iter().all(|id| overlay.stores(id, "/studio/leak")));
+
+    overlay.kill("origin-2").unwrap();
+    overlay.tweak(&Tweak::env("origin-2", "RIDGELINE_LAB", "")).unwrap();
+    overlay.revive("origin-2");
+    assert_eq!(overlay.purge_leak(), "");
+    overlay.assert_only_the_leak_is_gone();
+}
+
+#[test]
+fn an_erased_file_that_a_restore_holds_again_leaves_its_tree_whole() {
+    let mut overlay = start(&[hold_for(3600)]);
+    overlay.publish_in_one_tree();
+    overlay.line("retire /studio/leak").succeeds();
+    overlay.line("registry backup backup").succeeds();
+    overlay.settle(&ORIGINS, 1);
+    assert_eq!(overlay.purge_leak(), "");
+    overlay.restore("backup");
+    overlay.line("retire /studio/leak --undo").fails_with(3);
+    overlay.settle(&ORIGINS, 1);
+    overlay.line("retire /studio/left").succeeds();
+    overlay.line("retire /studio/left --undo").succeeds();
+}
+
+#[test]
+fn an_erased_file_that_a_restore_revives_does_not_keep_its_neighbours_from_a_new_key() {
+    let mut overlay = start(&[]);
+    overlay.publish_in_one_tree();
+    overlay.line("registry backup backup").succeeds();
+    overlay.settle(&ORIGINS, 1);
+    assert_eq!(overlay.purge_leak(), "");
+    overlay.restore("backup");
+    overlay.replace_disk("origin-0", None);
+    eventually("it has the neighbours", || overlay.metric("origin-0", "origin_trees") == 1);
+    overlay.line("key add studio").succeeds();
+    overlay.revoke_key();
+    let left = overlay.line("key resign").fails_with(1);
+    assert!(left.contains("/studio/leak") && !left.contains("/studio/left"), "{left}");
+    overlay.assert_serves_alone("/studio/left", &bytes_of("/studio/left"));
+}
+
+#[test]
+fn an_old_purge_in_a_backup_erases_no_file_that_a_later_backup_lists() {
+    let mut overlay = with_the_leak_erased(&[hold_for(3600)]);
+    overlay.line("registry backup monday").succeeds();
+    overlay.publish_in_one_tree();
+    overlay.settle(&ORIGINS, 1);
+    overlay.line("registry backup tuesday").succeeds();
+    overlay.restore("monday");
+    // The end of a neighbour has the tree looked at, and takes the time that an erasure takes.
+    overlay.line("retire /studio/left --now").succeeds();
+    for id in ORIGINS {
+        eventually("the neighbour is erased", || !overlay.stores(id, "/studio/left"));
+    }
+    overlay.restore("tuesday");
+    assert!(overlay.get("/studio/leak", &[]).unwrap() == bytes_of("/studio/leak"));
+}
+
+#[test]
+fn aborting_uploads_after_a_restore_spares_what_a_later_backup_lists() {
+    let mut overlay = start(&[hold_for(3600)]);
+    overlay.line("registry backup monday").succeeds();
+    overlay.publish("/studio/later", b"later");
+    overlay.settle(&ORIGINS, 1);
+    overlay.line("registry backup tuesday").succeeds();
+    overlay.restore("monday");
+    // A rerun that dies must not make the tree pass for a mere upload.
+    overlay.upload_to_a_minority("/studio/later", b"later", 1);
+    ORIGINS[1..].iter().for_each(|id| overlay.revive(id));
+    let aborted = overlay.line("publisher abort-uploads studio").succeeds();
+    assert_eq!(aborted["freed_bytes"], 0);
+    assert_eq!(aborted["remaining_bytes"], 5);
+    // Time to delete a tree.
+    std::thread::sleep(Duration::from_secs(8));
+    overlay.settle(&ORIGINS, 1);
+    overlay.restore("tuesday");
+    assert_eq!(overlay.get("/studio/later", &[]).unwrap(), b"later");
+
+    overlay.restore("monday");
+    assert_eq!(
+        overlay.line("publisher abort-uploads studio --spared").succeeds()["freed_bytes"],
+        5
+    );
+    overlay.settle(&ORIGINS, 0);
+}
