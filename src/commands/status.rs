@@ -24,7 +24,7 @@ pub struct Args {
     /// Print a line for every node
     #[arg(long)]
     all: bool,
-    /// Exit with 5 unless every node is healthy
+    /// Exit with 5 unless every node is healthy, but for drained edges that are switched off
     #[arg(long)]
     check: bool,
 }
@@ -71,7 +71,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     let printed = context.output().report(&Report::new(text, json));
     if nodes.iter().all(|node| matches!(node.health, Health::Down(_))) {
         Err(Exit::Unavailable.because(anyhow!("no node answers")))
-    } else if args.check && healthy < nodes.len() {
+    } else if args.check && nodes.iter().any(fails_the_check) {
         Err(Exit::Unavailable.because(anyhow!("not every node is healthy")))
     } else if let Some(role) = unfilled.filter(|_| args.check) {
         Err(Exit::Unavailable.because(anyhow!("the overlay has no {role}")))
@@ -86,6 +86,17 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
             .because(anyhow!("the old key of {id} is still admitted: run `overlay sync`")))
     } else {
         printed.map(|()| Report::silent())
+    }
+}
+
+/// Nobody is sent to a drained edge, so it may be switched off. Other drained nodes still have work:
+/// an origin is copied from, a core is a last resort, and replicas wait for each other.
+fn fails_the_check(node: &Reading) -> bool {
+    let is_drained_edge = node.role == Role::Edge && node.standing == Standing::Draining;
+    match node.health {
+        Health::Healthy => false,
+        Health::Down(_) => !is_drained_edge,
+        _ => true,
     }
 }
 

@@ -128,6 +128,8 @@ fn watchers_learn_of_a_new_edge_and_drop_a_drained_one() {
     eventually("it is out of service", || !listed("edges.json", "edge-0"));
     assert!(listed("targets.json", "edge-0"));
     overlay.line(status).succeeds();
+    overlay.kill("edge-0").unwrap();
+    overlay.line(status).succeeds();
 
     layout.retain(|line| !line.contains("edge-0"));
     overlay.apply(&layout, &["--yes"]).succeeds();
