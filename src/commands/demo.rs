@@ -24,6 +24,7 @@ const FILE_MIB: u64 = 8;
 const PLAYERS_PER_CORE: usize = 4;
 /// The part of its core that the edge must use for its speed to be what is measured.
 const SATURATED: f64 = 0.85;
+const PERCENT_PROMISED: f64 = 70.0;
 const WINDOW: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
@@ -57,8 +58,9 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     let trial = publish("patch-1")?;
     step(&format!("{} players download it through one core of the edge", trial.players))?;
     let quiet = trial.steady(&players, None)?;
-    let [fakes, names] = flood.map(|stream| stream.rate);
-    step(&format!("Again, while bots send {fakes} fakes and {names} false names a second"))?;
+    // The filter drops them unread, so the live page cannot tell false names from false content.
+    let datagrams: u64 = flood.iter().map(|stream| stream.rate).sum();
+    step(&format!("Again, while bots send {datagrams} forged datagrams a second"))?;
     let flooded = trial.steady(&players, Some(&stage.attack(&flood, &trial.library)))?;
     let comparison = Comparison::new(quiet, Some(flooded));
 
@@ -70,6 +72,11 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
          this was on loopback, which has no MTU and charges the flood's kernel work to the bots: \
          `ridgeline lab bench --rig nic` charges it to the edge"
     );
+    if comparison.percent_kept.is_some_and(|kept| kept < PERCENT_PROMISED) {
+        text += &format!(
+            "\nthis run missed the {PERCENT_PROMISED}% that players are promised under a flood"
+        );
+    }
     if comparison.quiet.server_cores < SATURATED {
         text += "\nthe players ran out of cores before the edge did, so the share kept is rough";
     }
