@@ -13,7 +13,34 @@ mod page;
 use std::process::{Child, Command};
 
 use crate::common::{Overlay, eventually, noise};
+use futures_util::future::join_all;
+use ridgeline_client::Client;
+use ridgeline_install::Install;
 use ridgeline_watch::probe::{self, Health};
+
+/// Each update asks for deltas that are not there, and together they put their address in debt.
+#[test]
+fn a_crowd_of_launchers_at_one_address_is_no_flood() {
+    let overlay = Overlay::start_with(|it| (it.registries, it.origins, it.cores) = (1, 1, 1));
+    std::fs::create_dir(overlay.path("build")).unwrap();
+    std::fs::write(overlay.path("build/game"), noise(1, 300_000)).unwrap();
+    overlay.line("publish build /studio/1 --channel /studio/stable").succeeds();
+    let config = ridgeline_config::Config::load(overlay.config_path()).unwrap();
+    let update = async |player| {
+        let client = Client::new(ridgeline_client::Config::of(&config).unwrap()).unwrap();
+        let install = Install::new(client, overlay.path(&format!("game-{player}")));
+        install.update(&"/studio/stable".parse().unwrap()).await.unwrap();
+    };
+    // Each has a few sockets and files open.
+    rlimit::increase_nofile_limit(u64::MAX).unwrap();
+    tokio::runtime::Runtime::new().unwrap().block_on(join_all((0..200).map(update)));
+    let sum = |metric| {
+        ["edge-0", "edge-1"].map(|id| overlay.metrics(id).unwrap().sum(metric)).iter().sum::<f64>()
+    };
+    assert!(sum("relay_refusals") >= 200.0);
+    // A flood takes 100 in the half second that `status` looks.
+    assert!(sum("serve_bot_asks") < 100.0, "{}", sum("serve_bot_asks"));
+}
 
 /// A process that ends with the test.
 struct Running(Child);

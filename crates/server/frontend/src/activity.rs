@@ -64,6 +64,11 @@ impl Activity {
         handed.content >= self.downloaded.get() + SEGMENT_BYTES as u64
     }
 
+    /// Whether it has been handed content that it is not known to have taken.
+    pub fn has_unread(&self, handed: Handed) -> bool {
+        handed.content > self.taken.get()
+    }
+
     /// Whether nothing that it has asked for is still on its way.
     pub fn is_answered(&self, sender: &Sender) -> bool {
         !self.kept_waiting.get() && !self.is_responding.get() && sender.delivered()

@@ -14,6 +14,7 @@ use crate::limits::{
     CONNECTION_COST, ESTABLISHED_AFTER_BYTES, LAP_TIME, REQUEST_BYTES, WASTE_ALLOWED,
 };
 use crate::scheduler::{Conduct, Cost, FlowId, Payer, Progress, Standing, Terms};
+use crate::suspicion::Suspicion;
 use crate::turns::Credit;
 use crate::worker::Local;
 
@@ -23,6 +24,9 @@ pub(crate) struct Asker {
     credit: Rc<Credit>,
     terms: Cell<Terms>,
     conduct: RefCell<Conduct>,
+    suspicion: RefCell<Suspicion>,
+    /// Whether the gauge of bots includes it.
+    is_shown_as_bot: Cell<bool>,
     /// The content that it has been handed.
     content: Cell<u64>,
     /// Whether it has done anything since it was last settled.
@@ -46,6 +50,8 @@ impl Asker {
             credit,
             terms: terms.into(),
             conduct,
+            suspicion: RefCell::default(),
+            is_shown_as_bot: Cell::default(),
             content,
             has_run,
             settled: (Progress::UnderWay, now).into(),
@@ -129,12 +135,14 @@ impl Asker {
     pub fn note_found(&self) {
         if self.is_debtor() {
             self.local.shared.metrics.serve.excess_asks.inc();
+            self.suspect(Suspicion::note_junk);
         }
     }
 
     /// Notes that a request was for something that is not there.
     pub fn note_refusal(&self) {
         self.conduct.borrow_mut().note_refusal();
+        self.suspect(Suspicion::note_junk);
         self.local.turns.scheduler_mut().note_waste(self.flow);
     }
 
@@ -198,6 +206,11 @@ impl Asker {
         if progress == Progress::Taken && is_unproven {
             progress = Progress::UnderWay;
         }
+        match progress {
+            Progress::Taken => self.suspect(Suspicion::note_taken),
+            Progress::Moving => self.suspect(Suspicion::note_moving),
+            _ => {}
+        }
         if self.has_run.get() && !self.can_be_served(now) {
             self.conduct.borrow_mut().excuse();
         }
@@ -214,13 +227,33 @@ impl Asker {
         }
     }
 
+    /// Adds to what is known against it, and brings the metrics of bots up to date.
+    pub fn suspect(&self, note: impl FnOnce(&mut Suspicion)) {
+        let metrics = &self.local.shared.metrics.serve;
+        let mut suspicion = self.suspicion.borrow_mut();
+        note(&mut suspicion);
+        if let asks @ 1.. = suspicion.take_bot_asks() {
+            metrics.bot_asks.inc_by(asks);
+        }
+        let is_shown = suspicion.is_bot() && self.is_debtor();
+        if self.is_shown_as_bot.replace(is_shown) != is_shown {
+            metrics.bots.inc_by(if is_shown { 1 } else { -1 });
+        }
+    }
+
     fn can_be_served(&self, now: Time) -> bool {
         self.local.shared.relay.directory().is_ready(now)
     }
 
     fn review(&self, now: Time, payer: Payer) {
-        let terms = self.local.terms(now, payer, self.conduct.borrow_mut().standing(now));
+        let own = self.conduct.borrow_mut().standing(now);
+        let terms = self.local.terms(now, payer, own);
         let before = self.terms.replace(terms);
+        self.suspect(|suspicion| {
+            if own == Standing::Debtor {
+                suspicion.confirm();
+            }
+        });
         if terms.is_debtor && !before.is_debtor {
             self.credit.forfeit();
         }
@@ -236,5 +269,6 @@ impl Drop for Asker {
     fn drop(&mut self) {
         self.local.turns.scheduler_mut().close(self.flow);
         self.local.shared.metrics.serve.debtors.dec_by(self.is_debtor().into());
+        self.local.shared.metrics.serve.bots.dec_by(self.is_shown_as_bot.get().into());
     }
 }

@@ -26,6 +26,7 @@ use crate::readings::Intake;
 use crate::scheduler::{Cost, Progress};
 use crate::sender::Sender;
 use crate::served::Meter;
+use crate::suspicion::Suspicion;
 use crate::worker::Local;
 
 pub(crate) struct Connection {
@@ -214,6 +215,9 @@ impl Connection {
             self.tally.port.silent.inc();
         }
         let progress = self.activity.progress(now, self.handed());
+        if progress == Progress::Stalled && self.activity.has_unread(self.handed()) {
+            self.asker.suspect(|suspicion| suspicion.note_unread(now));
+        }
         // An established reader that pauses has earned what was fetched ahead of it.
         let has_paused = progress == Progress::Stalled && self.is_established();
         self.asker.settle(now, if has_paused { Progress::Paused } else { progress });
@@ -281,6 +285,9 @@ impl Drop for Connection {
         } else {
             self.asker.settle(now, self.activity.progress(now, self.handed()));
             self.asker.settle(now, Progress::Stalled);
+            if self.activity.has_unread(self.handed()) {
+                self.asker.suspect(Suspicion::confirm);
+            }
         }
         self.count_served(now);
         self.tally.port.connections.dec();

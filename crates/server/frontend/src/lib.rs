@@ -30,6 +30,7 @@ mod session;
 mod settings;
 mod socket;
 mod splice;
+mod suspicion;
 mod tls;
 mod turns;
 mod undelivered;

@@ -91,6 +91,10 @@ metrics! {
         excess_asks: HotCounter,
         /// Connections whose payer is in debt.
         debtors: Gauge,
+        /// Those of them that have done what no player's start explains.
+        bots: Gauge,
+        /// Such connections' excess asks, and their asks for what is not there.
+        bot_asks: HotCounter,
         /// Lines that the access log lacks, because its disk was slow or failed.
         access_log_dropped: Counter,
         /// Tickets shown, by result.

@@ -73,7 +73,8 @@ function classesOf(node) {
   const revoked = node.figures?.revoked_keys ?? Infinity;
   const [base] = Object.entries({
     down: node.health === "down",
-    unhealthy: node.trouble !== null,
+    unhealthy: node.health === "unhealthy",
+    degraded: node.has_fault,
     draining: node.standing === "draining",
     busy: node.rates.content_bytes > 0,
     idle: true,

@@ -29,7 +29,14 @@ pub const FRESH_LEASE_SECONDS_MAX: f64 = 2.5;
 /// Junk a second at one node above which it counts as flooded. Honest players cause a little.
 pub const FLOOD_RATE_MIN: f64 = 200.0;
 
-/// A node also counts as flooded if it holds back this many connections, and more than this share of all.
+/// The most junk a second that is put down to players who are starting. Bots can pass for those by
+/// connecting again and again.
+pub const HARMLESS_RATE_MAX: f64 = 10_000.0;
+
+/// The same for connections that are held back, and have done no more than such players.
+pub(crate) const HARMLESS_HELD_BACK_MAX: u64 = 1000;
+
+/// A node also counts as flooded if it holds back this many other connections, and more than this share of all.
 /// It reads little of what those send, so they show in no rate.
 pub const HELD_BACK_MIN: u64 = 50;
 pub(crate) const HELD_BACK_SHARE_MIN: f64 = 0.05;

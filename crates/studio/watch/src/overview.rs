@@ -9,7 +9,7 @@ use ridgeline_proof::{Member, Role};
 use serde::Serialize;
 
 use crate::limits::{
-    FAILURES_SHOWN_FOR, FLOOD_RATE_MIN, GLANCE_TIME, HELD_BACK_MIN, HELD_BACK_SHARE_MIN,
+    FAILURES_SHOWN_FOR, GLANCE_TIME, HARMLESS_HELD_BACK_MAX, HELD_BACK_MIN, HELD_BACK_SHARE_MIN,
     HISTORY_POINTS_MAX,
 };
 use crate::survey::survey;
@@ -35,6 +35,8 @@ pub(crate) struct Node {
     #[serde(flatten)]
     pub reading: Reading,
     trouble: Option<String>,
+    /// False if its only trouble is what its host lacks. It is then drawn by what it does.
+    has_fault: bool,
     /// Counts a second.
     pub rates: Traffic,
     pub flooded: bool,
@@ -100,7 +102,8 @@ impl Node {
         };
         Self {
             trouble: reading.trouble(),
-            flooded: rates.junk.total() > FLOOD_RATE_MIN || holds_many_back(&reading),
+            has_fault: reading.fault().is_some(),
+            flooded: rates.is_flood() || holds_many_back(&reading),
             failed_at: lately(rates.failed, |node| node.failed_at),
             turned_away_at: lately(rates.turned_away, |node| node.turned_away_at),
             rates,
@@ -112,7 +115,9 @@ impl Node {
 fn holds_many_back(reading: &Reading) -> bool {
     reading.figures.as_ref().zip(reading.metrics.as_ref()).is_some_and(|(figures, metrics)| {
         let all = metrics.sum("data_connections") + metrics.sum("http_connections");
-        figures.held_back >= HELD_BACK_MIN && figures.held_back as f64 > all * HELD_BACK_SHARE_MIN
+        let beyond_a_crowd = figures.held_back.saturating_sub(HARMLESS_HELD_BACK_MAX);
+        let bots = beyond_a_crowd.max(metrics.sum("serve_bots") as u64);
+        bots >= HELD_BACK_MIN && bots as f64 > all * HELD_BACK_SHARE_MIN
     })
 }
 
@@ -212,6 +217,24 @@ mod tests {
         }));
         assert_eq!(Vec::from_iter(overview.junk.kinds()), [("SYNs", 1000.0)]);
         assert!(overview.nodes[1].flooded);
+    }
+
+    #[test]
+    fn what_a_crowd_of_players_causes_is_no_flood() {
+        let asks = |rate| {
+            format!("relay_refusals{{reason=\"not_found\"}} {rate}\nserve_excess_asks {rate}")
+        };
+        for (page, is_flooded) in [
+            (asks(2000), false),
+            (asks(2000) + "\nserve_bot_asks 300", true),
+            (asks(20_000), true),
+            ("serve_debtors 200\ndata_connections 200".into(), false),
+            ("serve_debtors 200\ndata_connections 200\nserve_bots 100".into(), true),
+            ("serve_debtors 2000\ndata_connections 2000".into(), true),
+        ] {
+            let overview = overview_of(["", &page].map(|page| vec![reading("edge-0", page)]));
+            assert_eq!(overview.nodes[0].flooded, is_flooded, "{page}");
+        }
     }
 
     #[test]

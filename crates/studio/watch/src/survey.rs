@@ -161,6 +161,14 @@ impl Reading {
 
     /// What an operator should know of, if anything.
     pub fn trouble(&self) -> Option<String> {
+        let lacks = self.figures.as_ref().map(|figures| figures.host_lacks.join(", "));
+        let lacks = lacks.filter(|lacks| !lacks.is_empty());
+        self.fault()
+            .or(lacks.map(|lacks| format!("its host lacks {lacks}; the node's log says more")))
+    }
+
+    /// What is wrong with the node itself, if anything.
+    pub(crate) fn fault(&self) -> Option<String> {
         match (&self.health, &self.figures) {
             (Health::Down(why), _) => Some(format!("down: {why}")),
             (Health::Unhealthy(why) | Health::Degraded(why), _) => Some(why.clone()),
@@ -169,9 +177,6 @@ impl Reading {
             }
             (_, Some(Figures { missing_trees: count @ 1.., .. })) => {
                 Some(format!("trees still to copy: {count}"))
-            }
-            (_, Some(Figures { host_lacks, .. })) if !host_lacks.is_empty() => {
-                Some(format!("its host lacks {}; the node's log says more", host_lacks.join(", ")))
             }
             _ => self.unread.as_ref().map(|why| format!("no metrics: {why}")),
         }

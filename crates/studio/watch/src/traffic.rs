@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use crate::Metrics;
-use crate::limits::FLOOD_RATE_MIN;
+use crate::limits::{FLOOD_RATE_MIN, HARMLESS_RATE_MAX};
 
 /// Counts since a node started, or rates, as the metrics that they were read from are.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -19,6 +19,9 @@ pub(crate) struct Traffic {
     /// Those of them that were refused because the node was past its capacity.
     pub turned_away: f64,
     pub junk: Junk,
+    /// The part of the junk that players who are starting can account for.
+    #[serde(skip)]
+    pub harmless_junk: f64,
 }
 
 /// What floods are made of, by the name that an operator is shown. Absent kinds are left out.
@@ -46,14 +49,18 @@ impl Traffic {
         let unserved = refusals(&["unavailable"]) + responses(&["503", "504"]);
         let silent = metrics.sum("data_silent") + metrics.sum("http_silent");
         let unopened = drops(&["no_request", "too_many_connections"]);
+        let false_names = refusals(&["not_found", "past_end"]);
+        let false_urls = responses(&["404", "405", "416", "426"]);
+        let excess_asks = metrics.sum("serve_excess_asks") + refusals(&["unknown_ask"]);
+        let asks = false_names + false_urls + excess_asks;
         let junk = [
             ("datagrams", drops(&["datagram", "fragment"])),
             (FORGED, drops(&["malformed", "no_connection", "out_of_window", "forged_icmp"])),
             (SYNS, drops(&["syn"]) + metrics.sum_where("filter_passed", "kind", "flood_syn")),
             ("connections", unopened + silent + cuts(&["rationed", "not_admitted"])),
-            ("false names", refusals(&["not_found", "past_end"])),
-            ("false URLs", responses(&["404", "405", "416", "426"])),
-            ("excess asks", metrics.sum("serve_excess_asks") + refusals(&["unknown_ask"])),
+            ("false names", false_names),
+            ("false URLs", false_urls),
+            ("excess asks", excess_asks),
         ];
         Self {
             content_bytes: metrics.sum("serve_content_bytes"),
@@ -63,7 +70,13 @@ impl Traffic {
                 + cuts(&["no_content", "no_lease", "no_room"]),
             turned_away,
             junk: junk.into_iter().collect(),
+            harmless_junk: (asks - metrics.sum("serve_bot_asks")).max(0.0),
         }
+    }
+
+    /// Whether these rates are a flood's.
+    pub fn is_flood(&self) -> bool {
+        self.junk.total() - self.harmless_junk.min(HARMLESS_RATE_MAX) > FLOOD_RATE_MIN
     }
 }
 

@@ -63,3 +63,10 @@ pub const TICKET_WEIGHT: u32 = 8;
 
 /// Accounts of addresses, networks and tickets: a few for each connection that may be open.
 pub const ACCOUNTS_MAX: usize = 4 * super::CONNECTIONS_MAX;
+
+/// Asks for what is not there, or made in debt, that a connection may make between pieces of content
+/// before it is shown as a bot's. In a crowd of 200 at one address, an update made about ten.
+pub const JUNK_ASKS_ALLOWED: u64 = 32;
+
+/// How long it may leave its content unread before that.
+pub const UNREAD_ALLOWED_FOR: Duration = LAP_TIME.saturating_mul(2);
