@@ -37,3 +37,19 @@ now only acknowledged bytes count, once a second. Twenty curls of 60 MB, one run
 
 The last row is what the player's kernel took and its program never read. The window that it offers does not say how
 much that is, since its buffer grows unseen.
+
+## Running totals, considered and not built
+
+Reports could be running totals, keyed by core, start and minute, and merged by taking the larger. Repeats would then need no numbers. On paper it is no simpler:
+
+- Rows would be kept for each core, so a minute would take up to a hundred times the room.
+- Merging minutes into hours adds up different cores' rows, after which a late repeat can no longer be recognised. That needs a cursor again.
+- A replica with a new disk still needs a copy, since cores keep only minutes.
+- Replicas are upgraded before cores, so they would have to take numbered reports as well for a release.
+
+Only the reports without numbers, which 0.3.0 sent, were deleted. An edge also no longer repeats a report that timed out, since a frozen core reads it later.
+
+## Backups
+
+The sums are in no backup. Every replica has them and a new one copies them, so they are lost only with all the replicas' disks. They do not depend
+on the era, so after a restore the file from any old folder can be put back. Adding them to the backup would take a new query, and was not done.

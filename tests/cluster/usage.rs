@@ -252,3 +252,51 @@ fn only_a_call_that_brings_a_release_is_a_download_and_it_is_one() {
     assert_eq!(overlay.curl("edge-0", "/studio/2", &[]).0, 200);
     assert_eq!(downloads("/studio/2", &[]), 2.0, "plain HTTP counts by the manifest");
 }
+
+#[test]
+fn a_report_that_waits_at_a_frozen_core_is_counted_once() {
+    let overlay =
+        Overlay::start_with(|it| (it.registries, it.origins, it.cores, it.edges) = (1, 1, 1, 1));
+    overlay.publish("/studio/replay", &noise(1, 1000));
+    overlay.publish("/studio/mark", b"mark");
+    let bytes = |name| of(&usage(&overlay, "studio")[0], name).0;
+    assert_eq!(overlay.curl("edge-0", "/studio/replay", &[]).0, 200);
+    eventually("the edge has a link for reports", || bytes("/studio/replay") > 0.0);
+
+    overlay.pause("core-0").unwrap();
+    assert_eq!(overlay.curl("edge-0", "/studio/replay", &[]).0, 200);
+    // The edge gives up on an answer after 20 s.
+    std::thread::sleep(std::time::Duration::from_secs(23));
+    overlay.resume("core-0").unwrap();
+    eventually("it serves again", || overlay.curl("edge-0", "/studio/mark", &[]).0 == 200);
+    eventually("a later figure has come", || bytes("/studio/mark") > 0.0);
+    assert!(bytes("/studio/replay") <= 2000.0, "{}", bytes("/studio/replay"));
+}
+
+#[test]
+fn the_sums_of_an_old_data_folder_go_on_after_a_restore() {
+    let mut overlay =
+        Overlay::start_with(|it| (it.registries, it.origins, it.cores, it.edges) = (1, 1, 1, 1));
+    overlay.publish("/studio/replay", &noise(1, 1000));
+    overlay.line("registry backup backup").succeeds();
+    let download = |overlay: &Overlay, sum: f64| {
+        eventually("it serves", || overlay.curl("edge-0", "/studio/replay", &[]).0 == 200);
+        eventually("it is counted", || of(&usage(overlay, "")[0], "/studio/replay").0 == sum);
+    };
+    download(&overlay, 1000.0);
+    // Nobody is left who could report it again.
+    overlay.stop("core-0").unwrap();
+    let sums = overlay.node("registry-0").unwrap().data_dir.join("served.redb");
+    eventually("the sums are saved", || {
+        overlay.metrics("registry-0").unwrap().sum("registry_served_bytes") > 0.0
+    });
+    overlay.stop("registry-0").unwrap();
+    let kept = fs::read(&sums).unwrap();
+
+    overlay.wipe("registry-0");
+    overlay.line("registry restore backup cluster/nodes/registry-0/node.toml").succeeds();
+    fs::write(&sums, kept).unwrap();
+    overlay.revive("registry-0");
+    overlay.revive("core-0");
+    download(&overlay, 2000.0);
+}

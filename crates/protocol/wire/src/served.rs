@@ -1,6 +1,6 @@
 //! What edges have served, on its way through a core to every replica of the registry.
 //!
-//! A link of `Purpose::Served` carries [`Report`]s, each answered with `()`. From level 2, a core
+//! On a link of `Purpose::Served`, an edge sends [`Report`]s, each answered with `()`. A core
 //! sends [`NumberedReport`]s, each answered with the number that the replica has then counted up to.
 
 use std::collections::BTreeMap;
@@ -91,9 +91,6 @@ pub struct Stretch {
     /// For how long the core has kept the oldest of it.
     pub age_ms: u64,
 }
-
-/// The first level of a link that takes a [`NumberedReport`].
-pub const NUMBERED_LEVEL: u8 = 2;
 
 /// Rows that are being added up. It has at most [`ROWS_MAX`], and one more for each publisher.
 #[derive(Debug, Default)]

@@ -1,7 +1,6 @@
 //! Passing on what edges have served: an edge to its core, and a core to every replica.
 //!
-//! Figures thus leave an edge within a second, and outlive it. A report that gets no answer is sent
-//! again, so an edge's link that breaks at the wrong moment can count one twice.
+//! Figures thus leave an edge within a second, and outlive it.
 
 mod history;
 
@@ -15,9 +14,7 @@ use ridgeline_control::{Link, LinkError, Purpose, dial, patience, within};
 use ridgeline_durable::blocking;
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{BoundFile, FileId, Kind, Name, Role, codec};
-use ridgeline_wire::served::{
-    Amount, DOWNLOAD_PARTS, FileCount, Item, NUMBERED_LEVEL, Report, Served, Tally,
-};
+use ridgeline_wire::served::{Amount, DOWNLOAD_PARTS, FileCount, Item, Report, Served, Tally};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -165,19 +162,13 @@ async fn send_on(link: &mut Link, from: &Unreported, to: Receiver) -> Result<(),
     let (meter, now) = (link.meter(), Instant::now());
     let stall = patience(2 * REPORT_STALL_MAX, link.round_trip());
     match to {
-        _ if link.level() == 0 => Err(LinkError::Closed),
         Receiver::Parent => {
             let rows = from.tally.lock().take();
             let sent = meter.while_moving(stall, link.call(&rows)).await;
-            sent.inspect_err(|_| from.tally.lock().extend(rows))
-        }
-        Receiver::Replica(replica) if link.level() < NUMBERED_LEVEL => {
-            let rows = from.history.lock().unnumbered(now, replica).unwrap_or_default();
-            let sent = match rows.is_empty() {
-                true => Ok(()),
-                false => meter.while_moving(stall, link.call(&rows)).await,
-            };
-            from.history.lock().settle_unnumbered(replica, sent.is_ok());
+            // A core that is only frozen will still read the report, so no other may be told it.
+            if sent.as_ref().is_err_and(|error| !matches!(error, LinkError::TimedOut)) {
+                from.tally.lock().extend(rows);
+            }
             sent
         }
         Receiver::Replica(replica) => {

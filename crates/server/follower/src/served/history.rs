@@ -21,8 +21,6 @@ pub(super) struct History {
     batches: VecDeque<Batch>,
     /// Whether the last batch takes more rows, which it does until a report has it.
     is_open: bool,
-    /// Replicas of version 0.3.0 have counted up to here, and have stored no number.
-    unnumbered_until: u64,
     replicas: HashMap<SocketAddr, Cursor>,
 }
 
@@ -51,8 +49,7 @@ impl History {
     pub(super) fn add(&mut self, now: Instant, rows: Vec<Served>, replicas: &[SocketAddr]) {
         self.replicas.retain(|address, _| replicas.contains(address));
         for &address in replicas {
-            let first = || Cursor { next: self.unnumbered_until, ..Cursor::default() };
-            self.replicas.entry(address).or_insert_with(first);
+            self.replicas.entry(address).or_default();
         }
         if self.batches.is_empty() {
             self.run = u64::from_le_bytes(random_bytes());
@@ -118,27 +115,11 @@ impl History {
     pub(super) fn answered(&mut self, by: SocketAddr, counted: u64) {
         let end = self.end();
         let Some(cursor) = self.replicas.get_mut(&by) else { return };
-        let lacks_from = counted.max(cursor.next.min(self.unnumbered_until));
         // What it lacks of a merged batch is left to the other replicas, since too little is the
         // safe side: `usage` shows the most that any has.
         let mut starts = self.batches.iter().map(|it| it.numbers.start);
-        let next = starts.find(|start| *start >= lacks_from).unwrap_or(end);
+        let next = starts.find(|start| *start >= counted).unwrap_or(end);
         *cursor = Cursor { counted, next, offered: None };
-    }
-
-    /// The next report for a replica of version 0.3.0, which would count it again if it came twice.
-    /// So one that was never settled is taken as delivered.
-    pub(super) fn unnumbered(&mut self, now: Instant, to: SocketAddr) -> Option<Vec<Served>> {
-        self.settle_unnumbered(to, true);
-        let (rows, stretch) = self.report(now, to)?;
-        self.unnumbered_until = self.unnumbered_until.max(stretch.until);
-        Some(rows)
-    }
-
-    pub(super) fn settle_unnumbered(&mut self, to: SocketAddr, has_arrived: bool) {
-        if let Some(cursor) = self.replicas.get_mut(&to) {
-            cursor.next = cursor.offered.take().filter(|_| has_arrived).unwrap_or(cursor.next);
-        }
     }
 }
 
@@ -232,19 +213,5 @@ mod tests {
         assert!(history.batches.len() * ROWS_MAX <= BATCHES_ROWS_MAX + ROWS_MAX);
         away.catch_up(&mut history, now, REPLICAS[1]);
         assert_eq!([here.bytes, away.bytes], [40 * ROWS_MAX as i64; 2]);
-    }
-
-    #[test]
-    fn a_replica_that_is_upgraded_is_not_told_again_what_it_counted() {
-        let (mut history, now, me) = (History::default(), Instant::now(), REPLICAS[0]);
-        let mut sums = Sums::default();
-        for has_arrived in [true, false, true, false] {
-            history.add(now, vec![row(0)], &REPLICAS);
-            let rows = history.unnumbered(now, me).unwrap();
-            history.settle_unnumbered(me, has_arrived);
-            sums.bytes += bytes(&rows) * i64::from(has_arrived);
-        }
-        sums.catch_up(&mut history, now, me);
-        assert_eq!(sums.bytes, 4);
     }
 }

@@ -7,16 +7,13 @@ use std::sync::Arc;
 
 use ridgeline_control::{Link, LinkError};
 use ridgeline_durable::blocking;
-use ridgeline_proof::{Member, Role};
+use ridgeline_proof::Member;
 use tokio::time::sleep;
 
 use super::network::{Call, Request};
 use crate::limits::{POLL_PAUSE, SERVED_CATCH_UP, SERVED_COPY_PAUSE, TRANSFER_TIMEOUT};
 use crate::node::{Joined, Node};
 use crate::state::Page;
-
-/// The first level of a link that knows [`Call::Served`].
-const LINK_LEVEL: u8 = 2;
 
 pub(crate) async fn copy_if_short(node: &Arc<Node>, joined: &Joined) -> Infallible {
     // Until then it may not know the other replicas.
@@ -45,9 +42,7 @@ async fn copy_from_fullest(
     let (ledger, ask) = (node.state.ledger(), Request::Raft(joined.era, Call::Served));
     let (mut offers, mut all_have_answered) = (Vec::new(), true);
     for (_, other) in ledger.membership.nodes().filter(|(id, _)| **id != node.me.id) {
-        if node.peers.level(&other.id) >= LINK_LEVEL
-            && let Ok((_, offer)) =
-                node.peers.call::<Option<i64>>(other, TRANSFER_TIMEOUT, &ask).await
+        if let Ok((_, offer)) = node.peers.call::<Option<i64>>(other, TRANSFER_TIMEOUT, &ask).await
         {
             offers.extend(offer.map(|bytes| (bytes, other)));
         } else {
@@ -94,9 +89,8 @@ async fn copy(node: &Arc<Node>, joined: &Joined, from: &Member) -> Result<(), Li
         let copy = copy.clone();
         blocking(move || copy.take_page(&page)).await?;
     }
-    let (ledger, book) = (node.state.ledger(), node.clone());
-    let cores = Vec::from_iter(ledger.tables.serving_as(Role::Core).map(|it| it.id.clone()));
-    blocking(move || book.served.adopt(&copy, &cores)).await?;
+    let book = node.clone();
+    blocking(move || book.served.adopt(&copy)).await?;
     node.served_changed.notify_one();
     Ok(())
 }

@@ -59,10 +59,8 @@ pub(super) async fn take(
 
 /// Gives the encoded reply. Unless the state `is_current`, a name that it lacks counts as starting.
 fn add(node: &Node, core: &Label, frame: &[u8], is_current: bool) -> Result<Vec<u8>, DropReason> {
-    let (Report(mut rows), stretch) = match codec::decode(frame) {
-        Ok(NumberedReport(report, stretch)) => (report, Some(stretch)),
-        Err(_) => (codec::decode(frame).or(Err(DropReason::Malformed))?, None),
-    };
+    let NumberedReport(Report(mut rows), stretch) =
+        codec::decode(frame).or(Err(DropReason::Malformed))?;
     let failed = |error| {
         tracing::warn!("cannot record what was served: {error}");
         DropReason::Stopping
@@ -82,15 +80,11 @@ fn add(node: &Node, core: &Label, frame: &[u8], is_current: bool) -> Result<Vec<
     if !knows_all && !is_current {
         return Err(DropReason::Starting);
     }
-    let (book, now) = (&node.served, unix_seconds());
-    let reply = match stretch {
-        Some(stretch) => codec::encode(&book.add(now, core, stretch, &rows).map_err(failed)?),
-        None => codec::encode(&book.add_unnumbered(now, core, &rows).map_err(failed)?),
-    };
+    let counted = node.served.add(unix_seconds(), core, stretch, &rows).map_err(failed)?;
     if !rows.is_empty() {
         node.served_changed.notify_one();
     }
-    Ok(reply)
+    Ok(codec::encode(&counted))
 }
 
 /// Saves the sums as they change, and keeps the gauges of the last day current.

@@ -39,7 +39,7 @@ const TIERS: [(TableDefinition<Key, Value>, u64, u64); 3] = [
 /// For each core and run, the number that the sums have counted up to, and since what Unix time.
 const COUNTED: TableDefinition<(&str, u64), (u64, u64)> = TableDefinition::new("counted/1");
 
-/// The cores that have sent no report without numbers since the sums were copied.
+/// Only 0.3.1 kept this table. It is deleted from a file that has it.
 const UNHEARD: TableDefinition<&str, ()> = TableDefinition::new("unheard/1");
 
 /// One publisher's rows in one span. Further names count only for the publisher.
@@ -85,20 +85,6 @@ impl ServedBook {
             add_rows(&write, now.saturating_sub(stretch.age_ms / 1000), rows)?;
             write.commit()?;
             Ok(stretch.until)
-        })
-    }
-
-    /// The same for a core of version 0.3.0. Its first report after a copy has all that it kept for
-    /// this replica, which the copy has too, so it is left out. Too little is the safe side, since
-    /// `usage` shows the most that any replica has.
-    pub(crate) fn add_unnumbered(&self, now: u64, core: &Label, rows: &[Served]) -> io::Result<()> {
-        self.using(|database| {
-            let mut write = database.begin_write()?;
-            write.set_durability(Durability::None)?;
-            if write.open_table(UNHEARD)?.remove(core.as_str())?.is_none() {
-                add_rows(&write, now, rows)?;
-            }
-            Ok(write.commit()?)
         })
     }
 
@@ -199,6 +185,7 @@ impl ServedBook {
             let write = begin_durable(&database)?;
             TIERS.iter().try_for_each(|tier| write.open_table(tier.0).map(drop))?;
             write.open_table(COUNTED)?;
+            write.delete_table(UNHEARD)?;
             write.commit()?;
             Ok(database)
         })?;
@@ -281,6 +268,14 @@ mod tests {
 
     use super::*;
 
+    impl ServedBook {
+        /// Adds rows as the first report of a new run of a core.
+        fn add_anew(&self, now: u64, core: &Label, rows: &[Served]) -> io::Result<()> {
+            let run = u64::from_le_bytes(ridgeline_proof::random_bytes());
+            self.add(now, core, Stretch { run, counted: 0, until: 1, age_ms: 0 }, rows).map(drop)
+        }
+    }
+
     #[test]
     fn sums_survive_aging_and_a_restart_and_names_are_bounded() {
         let (folder, start) = (tempfile::tempdir().unwrap(), 20_000 * DAY);
@@ -289,7 +284,7 @@ mod tests {
         let rows: Vec<_> = files.chain([Item::Release(name("/studio/1"))]).map(row).collect();
         let book = ServedBook::in_folder(folder.path());
         for hour in 0..100 {
-            book.add_unnumbered(start + hour * 3600, &label("core-0"), &rows).unwrap();
+            book.add_anew(start + hour * 3600, &label("core-0"), &rows).unwrap();
             book.tidy(start + hour * 3600).unwrap();
         }
         drop(book);
@@ -308,7 +303,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let book = ServedBook::in_folder(folder.path());
         let rows = [(label("studio"), Item::Other, Amount { bytes: 10, downloads: 0 })];
-        book.add_unnumbered(DAY, &label("core-0"), &rows).unwrap();
+        book.add_anew(DAY, &label("core-0"), &rows).unwrap();
         book.tidy(DAY).unwrap();
         for error in [redb::Error::PreviousIo, redb::Error::DatabaseClosed] {
             book.using(|_| Err::<(), _>(error)).unwrap_err();
@@ -339,7 +334,7 @@ mod tests {
         for room in (2..32).map(|blocks| blocks * 4096) {
             let folder = tempfile::tempdir().unwrap();
             let book = ServedBook::in_folder(folder.path());
-            let count = || book.add_unnumbered(now, &core, &rows).and_then(|()| book.tidy(now));
+            let count = || book.add_anew(now, &core, &rows).and_then(|()| book.tidy(now));
             count().unwrap();
             rlimit::Resource::FSIZE.set(room, most).unwrap();
             failures += (0..3).filter(|_| count().is_err()).count();
@@ -351,8 +346,7 @@ mod tests {
         assert!(failures > 0);
     }
 
-    /// The fixture has 10 bytes in each length of span, from three reports of `core-0`. It is a copy, since
-    /// which `core-1` has not reported.
+    /// The fixture has 10 bytes in each length of span, from three reports of `core-0`.
     #[test]
     fn the_stored_tables_keep_their_sums_and_count_nothing_twice() {
         let (folder, start) = (tempfile::tempdir().unwrap(), 20_000 * DAY);
@@ -364,7 +358,6 @@ mod tests {
         let rows = [(label("studio"), Item::Other, Amount { bytes: 1, downloads: 0 })];
         let again = Stretch { run: 7, counted: 0, until: 1, age_ms: 0 };
         assert_eq!(book.add(start, &label("core-0"), again, &rows).unwrap(), 3);
-        book.add_unnumbered(start, &label("core-1"), &rows).unwrap();
         let since = |time| book.totals(None, time).unwrap()[0].bytes;
         assert_eq!([0, start - DAY, start].map(since), [30, 20, 10]);
     }

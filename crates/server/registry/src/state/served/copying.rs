@@ -11,10 +11,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use redb::{Database, Durability, ReadTransaction, ReadableDatabase, ReadableTable};
 use ridgeline_durable::{folder_of, if_present, sync_folder};
-use ridgeline_proof::Label;
 use serde::{Deserialize, Serialize};
 
-use super::{COUNTED, ServedBook, TIERS, UNHEARD, Value, amount, begin_durable};
+use super::{COUNTED, ServedBook, TIERS, Value, amount, begin_durable};
 use crate::limits::SERVED_PAGE_ROWS;
 use crate::state::try_redb;
 
@@ -151,15 +150,9 @@ impl ServedBook {
         })
     }
 
-    /// Puts a finished copy in the place of its own sums. The `cores` tell again what it lacks.
-    pub(crate) fn adopt(&self, copy: &Self, cores: &[Label]) -> io::Result<()> {
-        copy.using(|database| {
-            let write = begin_durable(database)?;
-            let mut unheard = write.open_table(UNHEARD)?;
-            cores.iter().try_for_each(|core| unheard.insert(core.as_str(), ()).map(drop))?;
-            drop(unheard);
-            Ok(write.commit()?)
-        })?;
+    /// Puts a finished copy in the place of its own sums. The cores tell again what it lacks.
+    pub(crate) fn adopt(&self, copy: &Self) -> io::Result<()> {
+        copy.using(|database| Ok(begin_durable(database)?.commit()?))?;
         let mut database = self.database.lock();
         fs::rename(&copy.path, &self.path)?;
         *database = copy.database.lock().take();
@@ -197,7 +190,7 @@ mod tests {
             let page = original.next_page().unwrap();
             copy.take_page(&page).unwrap();
             if page.is_last() {
-                return to.adopt(&copy, &[label("core-0")]).unwrap();
+                return to.adopt(&copy).unwrap();
             }
             between_pages();
         }
@@ -230,21 +223,6 @@ mod tests {
         for since in [0, START + 50 * 3600, now] {
             assert_eq!(new.totals(None, since).unwrap(), old.totals(None, since).unwrap());
         }
-    }
-
-    #[test]
-    fn what_an_older_core_kept_is_left_out_however_late_it_comes() {
-        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let [old, new] = folders.each_ref().map(|folder| ServedBook::in_folder(folder.path()));
-        let core = label("core-0");
-        old.add_unnumbered(START, &core, &rows(3)).and_then(|()| old.mark_whole()).unwrap();
-        copy(old.original().unwrap(), &new, || {});
-        drop(new);
-        let new = ServedBook::in_folder(folders[1].path());
-        for count in [3, 1] {
-            new.add_unnumbered(START + DAY, &core, &rows(count)).unwrap();
-        }
-        assert_eq!(new.offer().unwrap(), Some(40));
     }
 
     #[test]
