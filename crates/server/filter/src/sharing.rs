@@ -135,7 +135,7 @@ impl Membership {
         sign_of_life: Socket,
     ) -> Result<Self> {
         let claim = |slot| bpf::insert_socket(&attached.programs.nodes, slot, &sign_of_life);
-        // Nodes of 0.3.0 heed only the names, and take the lowest that is free.
+        // A later node finds a slot's name without searching `/proc`.
         let named = (0..SLOTS as u32).find_map(|slot| {
             let listener = listen(interface, &slot.to_string()).ok()?;
             claim(slot).ok().map(|()| (slot, listener))
