@@ -14,8 +14,9 @@ catalogue. A process that has left its folder follows the catalogue in memory (`
 `a_retire_ends_the_downloads_of_a_process_that_has_handed_over`, and `frontend/tests/frontend/withdrawal.rs`.
 
 **Cost.** One look-up for each download after each batch of retires. An edge that begins again from a compaction has a cold memory
-cache. The old process keeps 32 MiB of new entries at most, and after more its responses do not finish.
+cache. The old process keeps 32 MiB of new names at most. At first it stopped there, and its responses did not finish. It now
+goes on without further new names, and denies none (`a_process_that_has_left_its_folder_outlasts_a_large_publish`).
 
-**Still open.** `a_process_that_has_left_its_folder_outlasts_a_large_publish` shows that limit, and is expected to fail.
+**Still open.** It still stops after 32 MiB of entries for names that it had, since it cannot tell which of those are in use.
 
 Found by: the audit of 0.3.0.

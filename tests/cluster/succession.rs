@@ -172,7 +172,6 @@ fn a_process_that_has_left_its_folder_answers_for_new_names_and_outlasts_them() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: a large publish ends the responses")]
 fn a_process_that_has_left_its_folder_outlasts_a_large_publish() {
     let bytes = noise(1, 24_000_000);
     let ((overlay, supervisor, edge), runtime) = (lone_edge(&bytes), Runtime::new().unwrap());
@@ -193,7 +192,7 @@ fn a_process_that_has_left_its_folder_outlasts_a_large_publish() {
     slow.send_replace(false);
     let finished = runtime.block_on(async { timeout(REVOCATION_WINDOW, download).await });
     let is_whole = matches!(finished, Ok(Ok(Ok(got))) if got == bytes);
-    assert!(is_whole, "known issue: a large publish ends the responses of a hand-over");
+    assert!(is_whole, "a large publish ended the responses of a hand-over");
 }
 
 #[test]

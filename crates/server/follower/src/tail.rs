@@ -41,15 +41,18 @@ pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) -
         if frontier.size() == head.size {
             views.changed().await.expect("`shared` holds the sender");
         } else if let Some(page) = fetch(shared, &mut suppliers, &frontier, head).await {
-            bytes += length(&page);
             let observer = observer.clone();
-            frontier = blocking(move || apply(&page, frontier, &*observer)).await?;
+            let shared = shared.clone();
+            let known;
+            (frontier, known) =
+                blocking(move || apply(&shared, &page, frontier, &*observer)).await?;
+            bytes += known;
         } else {
             sleep(RETRY_PAUSE_MAX).await;
         }
     }
     tracing::warn!(
-        "too much has been published since the hand-over, so this process sends no more"
+        "too many names have changed since the hand-over, so this process sends no more"
     );
     None
 }
@@ -82,10 +85,23 @@ fn length(page: &Page) -> usize {
     page.entries.iter().map(|encoded| encoded.len()).sum()
 }
 
-/// Tells the observer of a page that has been checked, and gives the frontier after it.
-fn apply(page: &Page, mut frontier: Frontier, observer: &dyn Observer) -> Option<Frontier> {
+/// Tells the observer of a page that has been checked. Gives the frontier after it, and the length of
+/// its entries for names that the catalogue has. The observer must keep those, and may drop others.
+fn apply(
+    shared: &Shared,
+    page: &Page,
+    mut frontier: Frontier,
+    observer: &dyn Observer,
+) -> Option<(Frontier, usize)> {
     let entries = page.entries.iter().map(|encoded| codec::decode::<Entry>(encoded).ok());
-    observer.overheard(frontier.size(), &entries.collect::<Option<Vec<_>>>()?);
-    page.entries.iter().for_each(|encoded| frontier.push(leaf(encoded), |_, _| {}));
-    Some(frontier)
+    let entries = entries.collect::<Option<Vec<_>>>()?;
+    observer.overheard(frontier.size(), &entries);
+    let mut known = 0;
+    for (entry, encoded) in entries.iter().zip(&page.entries) {
+        frontier.push(leaf(encoded), |_, _| {});
+        if entry.name().is_some_and(|name| shared.catalogue.may_contain(&name.id())) {
+            known += encoded.len();
+        }
+    }
+    Some((frontier, known))
 }

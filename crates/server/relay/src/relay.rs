@@ -291,7 +291,7 @@ impl Observer for Relay {
     /// The disk cache is the next process's to erase.
     fn overheard(&self, first: u64, entries: &[Entry]) {
         let Some(followed) = &self.followed else { return };
-        followed.names.note_later(first, entries);
+        followed.names.note_later(followed.follower.catalogue(), first, entries);
         self.withdraw(followed, entries);
     }
 

@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -16,7 +18,7 @@ use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{BoundFile, NameId, codec};
 use ridgeline_wire::Refusal;
 
-use crate::limits::{BINDINGS_BYTES, PROOFS_BYTES};
+use crate::limits::{BINDINGS_BYTES, LATER_NAMES_BYTES, PROOFS_BYTES};
 
 /// A name's latest entry.
 #[derive(Clone)]
@@ -38,6 +40,15 @@ impl Latest {
 struct Later {
     from: u64,
     latest: RwLock<HashMap<NameId, Result<Latest, Refusal>>>,
+    /// The memory taken by names that the catalogue lacks.
+    new_bytes: AtomicU64,
+}
+
+impl Later {
+    /// Whether it may have left out new names.
+    fn is_full(&self) -> bool {
+        self.new_bytes.load(SeqCst) >= LATER_NAMES_BYTES
+    }
 }
 
 /// Whether a look-up may wait for the disk. Memory includes the page cache.
@@ -112,7 +123,8 @@ impl Names {
             return Ok(later?);
         }
         if !catalogue.may_contain(name) {
-            return Err(Refusal::NotFound.into());
+            let is_unsure = self.later.get().is_some_and(Later::is_full);
+            return Err(if is_unsure { Refusal::Busy } else { Refusal::NotFound }.into());
         }
         remembered(&self.latest, name, reach, |wait| {
             self.lookups.inc();
@@ -139,14 +151,26 @@ impl Names {
         })
     }
 
-    /// Keeps entries from `first` on, which the catalogue will never have.
-    pub fn note_later(&self, first: u64, entries: &[Entry]) {
-        let later = self.later.get_or_init(|| Later { from: first, latest: RwLock::default() });
+    /// Keeps entries from `first` on, which the catalogue will never have. Those of a name that may be
+    /// in use are always kept, and those of new names while there is room.
+    pub fn note_later(&self, catalogue: &CatalogueCopy, first: u64, entries: &[Entry]) {
+        let empty = || Later { from: first, latest: RwLock::default(), new_bytes: 0.into() };
+        let later = self.later.get_or_init(empty);
         let named = (first..).zip(entries).filter_map(|(position, entry)| {
             Some((entry.name()?.id(), Latest::of(position, entry.clone())))
         });
         let named = Vec::from_iter(named);
-        later.latest.write().extend(named);
+        let mut kept = later.latest.write();
+        for (name, latest) in named {
+            if !kept.contains_key(&name) && !catalogue.may_contain(&name) {
+                if later.is_full() {
+                    continue;
+                }
+                let bytes = latest.as_ref().map_or(0, |latest| Footprint.weight(&name, latest));
+                later.new_bytes.fetch_add(bytes, SeqCst);
+            }
+            kept.insert(name, latest);
+        }
     }
 
     /// Whether the first `size` entries include such a one.
