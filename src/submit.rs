@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use ridgeline_config::Config;
 use ridgeline_config::file::{self, Access, Version};
-use ridgeline_proof::{Grant, Label, Member, Publisher, Revocation, Signed};
+use ridgeline_proof::{Grant, Label, Member, Publisher, Revocation, Signed, SignedSeating};
 use ridgeline_registry_client::{Error, Refusal, RegistryClient};
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,7 @@ pub enum Change {
     SetPublisher(Signed<Publisher>),
     Grant(Signed<Grant>),
     Revoke(Signed<Revocation>),
+    OfferSeating(SignedSeating),
 }
 
 /// Changes, in order, and where to take them. It holds no secret.
@@ -60,7 +61,7 @@ pub fn send(context: &Context, changes: Vec<Change>) -> Result<Delivery> {
 impl Parcel {
     /// Commits each change that `is_due`, and returns how many are in force. Doing it twice is harmless.
     ///
-    /// A node's record that is refused does not hold back the others, which may be expulsions. Any
+    /// A seating or a node's record that is refused does not hold back the others, which may be expulsions. Any
     /// other refusal does, since a grant rests on the account before it.
     async fn deliver(
         &self,
@@ -75,11 +76,14 @@ impl Parcel {
                 Change::SetPublisher(account) => client.set_publisher(account).await,
                 Change::Grant(grant) => client.grant(grant).await,
                 Change::Revoke(revocation) => client.revoke(revocation).await,
+                Change::OfferSeating(seating) => client.offer_seating(seating).await,
             };
             match outcome {
                 Ok(()) => committed += 1,
                 Err(Error::Refused(refusal)) if is_superseded(change, &refusal) => {}
-                Err(Error::Refused(refusal)) if matches!(change, Change::SetMember(_)) => {
+                Err(Error::Refused(refusal))
+                    if matches!(change, Change::SetMember(_) | Change::OfferSeating(_)) =>
+                {
                     refused.get_or_insert(refusal);
                 }
                 Err(error) => return Err(crate::registry::failed(error)),

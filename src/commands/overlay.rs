@@ -4,6 +4,7 @@ mod apply;
 mod guard;
 mod overdue;
 mod roster;
+mod seats;
 mod votes;
 
 use std::net::IpAddr;
@@ -70,6 +71,8 @@ enum Action {
     },
     /// Send every node's record again, after a change that did not reach the registry
     Sync,
+    /// Switch an overlay that version 0.3 made to bulletins that most replicas sign. It cannot be undone
+    Seat,
     /// Deliver changes that were signed offline
     #[cfg(unix)]
     Submit {
@@ -166,6 +169,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         Action::Rotate(node) => rotate(&node, context),
         Action::Readdress { id, outgoing } => readdress(&id, outgoing, context),
         Action::Sync => sync(context),
+        Action::Seat => seats::switch(context),
         #[cfg(unix)]
         Action::Submit { files, node, force } => deliver(&files, &node, force, context),
         Action::Export(what) => export(what, context),
@@ -229,7 +233,9 @@ fn warn_of_weak_points(members: &[Member]) {
 /// A replica that lost its disk asks its seeds. If they lack the others, it waits to be called.
 fn seeds_advice(changed: &Member) -> &'static str {
     match changed.role {
-        Role::Registry => "Copy each other replica's new seeds.toml to its host too.\n",
+        Role::Registry => {
+            "Copy each other replica's new seeds.toml and seats.toml to its host too.\n"
+        }
         _ => "",
     }
 }
@@ -294,6 +300,7 @@ fn sync(context: &Context) -> Result<Report> {
     let operator = open(context)?;
     let _turn = operator.take_turn()?;
     let members = operator.members()?;
+    seats::note_in_force(&operator, context);
     operator.refresh()?;
     let delivery = announce_again(&operator, &members, context)?;
     votes::await_expulsions(&operator, &members, &delivery, context)?;
@@ -325,6 +332,7 @@ fn deliver(files: &[PathBuf], node: &Path, force: bool, context: &Context) -> Re
 
 fn export(what: Export, context: &Context) -> Result<Report> {
     let operator = open(context)?;
+    seats::note_pending(&operator, context);
     let config = match what {
         Export::Launcher { dir, region } => operator.export_launcher(&dir, region),
         Export::Publisher { name, dir, no_keys: true, .. } => {
@@ -359,8 +367,14 @@ fn announce<'a>(
     members: impl IntoIterator<Item = &'a Member>,
     context: &Context,
 ) -> Result<Delivery> {
-    let changes = members.into_iter().map(|member| Change::SetMember(operator.sign(member)));
-    submit::send(context, changes.collect())
+    let members = Vec::from_iter(members);
+    let mut changes = Vec::new();
+    // It goes first, since a replica's new key or its expulsion may leave too few to commit more.
+    if members.iter().any(|member| member.role == Role::Registry) {
+        changes.extend(operator.seating()?.map(Change::OfferSeating));
+    }
+    changes.extend(members.into_iter().map(|member| Change::SetMember(operator.sign(member))));
+    submit::send(context, changes)
 }
 
 /// Like [`announce`], for records that were signed earlier, and that the registry may have lost.

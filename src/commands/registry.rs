@@ -6,9 +6,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, ensure};
 use indicatif::DecimalBytes;
+use ridgeline_config::file::{self, Access};
 use ridgeline_durable::if_present;
 #[cfg(unix)]
 use ridgeline_node::NodeFile;
+use ridgeline_overlay::{ERA_MAX, Operator};
+use ridgeline_proof::{EraPermit, EraRequest};
 #[cfg(unix)]
 use ridgeline_registry::recovery::{self, Summary};
 use serde_json::json;
@@ -36,7 +39,7 @@ enum Action {
         /// The file of a stopped replica whose data folder is empty
         node_file: PathBuf,
     },
-    /// Begin again from a backup, when no replica's state is left
+    /// Begin again from a backup, when no replica's state is left. Needs the root key, or --era
     #[cfg(unix)]
     Restore {
         /// From `registry backup`
@@ -57,29 +60,91 @@ enum Action {
         #[command(flatten)]
         era: EraArgs,
     },
+    /// Sign the era that a restore or a recovery has asked for, where the root key is
+    BeginEra {
+        /// The request that `registry restore` or `recover` wrote
+        request: PathBuf,
+        /// Where to write the answer, for their --era
+        #[arg(short, long, value_name = "FILE")]
+        output: PathBuf,
+        #[command(flatten)]
+        above: AboveEra,
+    },
+}
+
+#[derive(clap::Args)]
+struct AboveEra {
+    /// Begin an era above this one, which nodes log if the operator's folder has missed a restore
+    #[arg(long, value_name = "ERA", value_parser = clap::value_parser!(u64).range(..ERA_MAX))]
+    above_era: Option<u64>,
+}
+
+impl AboveEra {
+    fn sign(&self, request: &EraRequest, context: &Context) -> Result<EraPermit> {
+        Operator::open(context.config()?.clone())?.begin_era(request, self.above_era.unwrap_or(0))
+    }
 }
 
 #[cfg(unix)]
 #[derive(clap::Args)]
 struct EraArgs {
-    /// Begin an era above this one, which nodes log if they have followed a later registry
-    #[arg(long, value_name = "ERA", value_parser = clap::value_parser!(u64).range(..ERA_MAX))]
-    above_era: Option<u64>,
+    /// The answer of `registry begin-era`, if the root key is on another machine
+    #[arg(long, value_name = "FILE", conflicts_with = "above_era")]
+    era: Option<PathBuf>,
+    #[command(flatten)]
+    above: AboveEra,
 }
 
-/// Far beyond any date, and leaves room for later eras, also in a JSON number.
 #[cfg(unix)]
-const ERA_MAX: u64 = 1 << 52;
+impl EraArgs {
+    /// The root key's answer, or else an error that says how to get it.
+    fn permit(
+        &self,
+        request: &EraRequest,
+        node: &NodeFile,
+        context: &Context,
+    ) -> io::Result<EraPermit> {
+        if let Some(path) = &self.era {
+            return file::read_toml(path).map_err(io::Error::other);
+        }
+        let lack = match context.config().and_then(|config| Ok((config.anchor, config.root_key()?)))
+        {
+            Ok((anchor, _)) if anchor == node.anchor() => {
+                let signed = self.above.sign(request, context);
+                return signed.map_err(|error| io::Error::other(format!("{error:#}")));
+            }
+            Ok(_) => "the config file is another overlay's".to_owned(),
+            Err(error) => format!("{error:#}"),
+        };
+        let path = node.data_dir().join("era-request.toml");
+        let comment = "A request for `ridgeline registry begin-era`. It is not secret.";
+        file::write_toml(&path, comment, request, Access::Shared).map_err(io::Error::other)?;
+        Err(io::Error::other(format!(
+            "nothing was changed, since a new era needs the root key ({lack}). Copy {} to the \
+             machine that has it, run `ridgeline registry begin-era era-request.toml -o era.toml` \
+             there, and run this again with `--era era.toml`",
+            path.display()
+        )))
+    }
+}
 
 pub fn run(args: Args, context: &Context) -> Result<Report> {
     match args.action {
         Action::Backup { file } => {
             backup(context, &file).with_context(|| format!("cannot back up to {}", file.display()))
         }
+        Action::BeginEra { request, output, above } => {
+            begin_era(&request, &output, &above, context)
+        }
         #[cfg(unix)]
         Action::Found { node_file } => {
             let node = NodeFile::load(&node_file)?;
-            let era = recovery::found(&node.identity()?, node.data_dir(), &node.seeds()?)?;
+            let era = recovery::found(
+                &node.identity()?,
+                node.data_dir(),
+                &node.seeds()?,
+                node.seating()?,
+            )?;
             // Best effort: a replica that has state also tries, and says so if it cannot.
             let _ = std::fs::remove_file(node.founding_permit());
             let text = format!(
@@ -91,9 +156,10 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         #[cfg(unix)]
         Action::Restore { backup, node_file, era } => {
             let node = NodeFile::load(&node_file)?;
-            let (identity, above) = (node.identity()?, era.above_era.unwrap_or(0));
+            let identity = node.identity()?;
+            let permit = |request: &_| era.permit(request, &node, context);
             let restore =
-                || recovery::restore(&identity, node.data_dir(), File::open(&backup)?, above);
+                || recovery::restore(&identity, node.data_dir(), File::open(&backup)?, permit);
             let summary =
                 restore().with_context(|| format!("cannot restore {}", backup.display()))?;
             Ok(report(&summary, true))
@@ -102,16 +168,31 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         Action::Recover { node_file, force, era } => {
             let node = NodeFile::load(&node_file)?;
             let summary = match force {
-                true => recovery::recover(
-                    &node.identity()?,
-                    node.data_dir(),
-                    era.above_era.unwrap_or(0),
-                ),
+                true => recovery::recover(&node.identity()?, node.data_dir(), |request| {
+                    era.permit(request, &node, context)
+                }),
                 false => recovery::inspect(&node.identity()?, node.data_dir()),
             };
             Ok(report(&summary?, force))
         }
     }
+}
+
+fn begin_era(request: &Path, output: &Path, above: &AboveEra, context: &Context) -> Result<Report> {
+    let request: EraRequest = file::read_toml(request)?;
+    ensure!(!output.exists(), "{} exists already", output.display());
+    let permit = above.sign(&request, context)?;
+    let comment = "An era for `ridgeline registry restore` or `recover`. It is not secret.";
+    file::write_toml(output, comment, &permit, Access::Shared)?;
+    let era = permit.seating.era_number();
+    let text = format!(
+        "Signed era {era}, which begins from entry {} of {}. The registry must now go on from there: \
+         run the same command on that host again, with --era {}.",
+        request.branch.sequence,
+        request.replica.id,
+        output.display()
+    );
+    Ok(Report::new(text, json!({"era": era, "path": output})))
 }
 
 fn backup(context: &Context, path: &Path) -> Result<Report> {
@@ -145,26 +226,32 @@ fn is_replaceable(path: &Path) -> io::Result<bool> {
 
 #[cfg(unix)]
 fn report(summary: &Summary, done: bool) -> Report {
-    let Summary { era, term, sequence, catalogue_entries, keys, revoked, other_replicas } = summary;
+    let Summary { era, term, sequence, catalogue_entries, keys, revoked, other_replicas, .. } =
+        summary;
     let others = other_replicas.iter().map(|id| id.as_str()).collect::<Vec<_>>().join(", ");
     let next = if done && other_replicas.is_empty() {
         "Start the replica.".to_owned()
     } else if done {
         format!(
             "Stop the other replicas ({others}) and move their data folders away. Then start this \
-             one, and them. They join once all have started, so first expel any that is gone for \
-             good, with --force, and give the rest their new seeds.toml."
+             one, them and the origins. Delivery resumes once most replicas have joined, and they \
+             join once all have started. So expel any that is gone for good, with --force, and give \
+             the rest their new seeds.toml and seats.toml."
         )
     } else {
         "Nothing was changed. Run this on each replica that is left, and then with --force on the \
          one with the highest era, term and entry, in that order."
             .to_owned()
     };
+    let paused = match summary.paused_expiries {
+        0 => "",
+        _ => "Expiries are paused. Check them with `expire /PUBLISHER`, and set each again.\n",
+    };
     let text = format!(
         "Era {era}, term {term}, entry {sequence}: {catalogue_entries} catalogue entries and {keys} \
          keys, of which {} revoked.\n\
          Whatever was acknowledged after that entry is lost: publishes, channel moves, new keys, \
-         changes of members, and REVOCATIONS. Check `key list` afterwards and revoke again.\n{next}",
+         changes of members, and REVOCATIONS. Check `key list` afterwards and revoke again.\n{paused}{next}",
         revoked.len()
     );
     Report::new(text, json!({"done": done, "state": summary}))

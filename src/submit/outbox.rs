@@ -142,6 +142,10 @@ impl<'a> Serials<'a> {
     fn supersede(&self, change: &Change, refusal: &Refusal) -> bool {
         match refusal {
             Refusal::KeyRevoked(_) => matches!(change, Change::Grant(_)),
+            // A restore brings a later seating, which is in no file.
+            Refusal::OldSeating(latest) => {
+                matches!(change, Change::OfferSeating(own) if own.number < *latest)
+            }
             Refusal::OldSerial { .. } => serial_of(change, self.anchor)
                 .is_some_and(|(subject, serial)| self.last[&subject] > serial),
             _ => false,
@@ -155,6 +159,6 @@ fn serial_of(change: &Change, anchor: &PublicKey) -> Option<(Subject, u64)> {
         Change::SetPublisher(it) => {
             it.open(anchor).ok().map(|it| (Subject::Publisher(it.name), it.serial))
         }
-        Change::Grant(_) | Change::Revoke(_) => None,
+        Change::Grant(_) | Change::Revoke(_) | Change::OfferSeating(_) => None,
     }
 }

@@ -197,7 +197,8 @@ fn relays_follow_a_restored_and_then_a_recovered_registry() {
     let recover = ["registry", "recover", &node_file(&overlay, survivor), "--force"];
     assert_eq!(overlay.ridgeline(&recover[..3]).succeeds()["done"], false);
     assert_eq!(overlay.ridgeline(&recover).succeeds()["done"], true);
-    overlay.restart(survivor).unwrap();
+    REPLICAS.iter().for_each(|id| overlay.restart(id).unwrap());
+    overlay.wait_until_healthy("origin-0").unwrap();
     overlay.publish("/studio/last", b"last");
     for name in ["kept", "later", "last"] {
         assert_eq!(overlay.get(&format!("/studio/{name}"), &[]).unwrap(), name.as_bytes());
@@ -229,6 +230,8 @@ fn lose_the_first_replicas_disk(has_old_disk: bool) -> Overlay {
     let mut overlay = one_replica();
     let seeds = overlay.path("cluster/nodes/registry-0/seeds.toml");
     let (first_seeds, old_disk) = (fs::read(&seeds).unwrap(), overlay.path("old-disk"));
+    let seats = seeds.with_file_name("seats.toml");
+    let first_seats = fs::read(&seats).unwrap();
     let disk = overlay.node("registry-0").unwrap().data_dir.clone();
     overlay.kill("registry-0").unwrap();
     let mut copy = std::process::Command::new("cp");
@@ -240,7 +243,7 @@ fn lose_the_first_replicas_disk(has_old_disk: bool) -> Overlay {
 
     fs::write(&seeds, first_seeds).unwrap();
     overlay.wipe("registry-0");
-    fs::remove_dir_all(seeds.with_file_name("learned")).unwrap();
+    fs::write(&seats, first_seats).unwrap();
     if has_old_disk {
         fs::rename(old_disk, disk).unwrap();
     }

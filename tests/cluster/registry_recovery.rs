@@ -53,21 +53,76 @@ fn relays_with_entries_that_a_restore_lost_come_back_to_a_longer_catalogue() {
 }
 
 #[test]
-fn a_restore_is_followed_after_one_on_a_host_whose_date_was_ahead() {
-    const YEAR_2100: u64 = 4_102_444_800_000;
+fn each_restore_of_one_backup_is_followed_whatever_era_came_before() {
+    const FAR_AHEAD: u64 = 7 << 50;
     let mut overlay = one_replica();
     overlay.line("registry backup backup").succeeds();
-    let ahead = restore(&mut overlay, &["--above-era", &YEAR_2100.to_string()]);
+    let mut era = 0;
+    for options in [&[][..], &["--above-era", &FAR_AHEAD.to_string()], &[]] {
+        let next = restore(&mut overlay, options);
+        assert!(next > era);
+        era = next;
+        let name = format!("/studio/{era}");
+        overlay.publish(&name, b"later");
+        assert_eq!(overlay.get(&name, &[]).unwrap(), b"later");
+    }
+}
+
+#[test]
+fn a_folder_that_has_missed_a_restore_is_told_the_era_to_go_above() {
+    let mut overlay = one_replica();
+    overlay.line("registry backup backup").succeeds();
+    let latest = overlay.path("cluster/seats-latest.toml");
+    let before = fs::read(&latest).unwrap();
+    let ahead = restore(&mut overlay, &["--above-era", &(7_u64 << 50).to_string()]);
     overlay.publish("/studio/lost", b"lost");
 
-    assert!(restore(&mut overlay, &[]) < ahead);
-    let log = overlay.path("cluster/logs/origin-0.log");
+    fs::write(&latest, before).unwrap();
+    overlay.wipe("registry-0");
+    let file = "cluster/nodes/registry-0/node.toml";
+    overlay.ridgeline(&["registry", "restore", "backup", file]).succeeds();
+    overlay.restart("registry-0").unwrap();
+    let log = overlay.path("cluster/logs/registry-0.log");
     let cure = format!("--above-era {ahead}");
-    eventually("a node names the cure", || fs::read_to_string(&log).unwrap().contains(&cure));
+    eventually("it names the cure", || fs::read_to_string(&log).unwrap().contains(&cure));
 
     restore(&mut overlay, &["--above-era", &ahead.to_string()]);
     overlay.publish("/studio/later", b"later");
     assert_eq!(overlay.get("/studio/later", &[]).unwrap(), b"later");
+}
+
+#[test]
+fn a_restore_waits_for_the_word_of_a_root_key_that_is_elsewhere() {
+    let mut overlay = one_replica();
+    overlay.publish("/studio/kept", b"kept");
+    overlay.line("registry backup backup").succeeds();
+    overlay.wipe("registry-0");
+    let restore = "--config none registry restore backup cluster/nodes/registry-0/node.toml";
+    let refusal = overlay.line(restore).fails_with(1);
+    assert!(refusal.contains("registry begin-era"), "{refusal}");
+
+    overlay.line("registry begin-era cluster/data/registry-0/era-request.toml -o era").succeeds();
+    overlay.line(&format!("{restore} --era era")).succeeds();
+    overlay.revive("registry-0");
+    overlay.publish("/studio/later", b"later");
+    assert_eq!(overlay.get("/studio/kept", &[]).unwrap(), b"kept");
+}
+
+#[test]
+fn a_rehearsed_restore_stops_no_replica() {
+    let mut overlay = one_replica();
+    overlay.line("registry backup backup").succeeds();
+    let file = overlay.path("cluster/nodes/registry-0/node.toml");
+    let settings = fs::read_to_string(&file).unwrap().replace("data/registry-0", "data/rehearsal");
+    fs::write(file.with_file_name("rehearsal.toml"), settings).unwrap();
+    overlay.line("registry restore backup cluster/nodes/registry-0/rehearsal.toml").succeeds();
+    let refusal = overlay.line("overlay sync").fails_with(1);
+    assert!(refusal.contains("seats-latest.toml"), "{refusal}");
+    overlay.revive("registry-0");
+
+    fs::remove_file(overlay.path("cluster/seats-latest.toml")).unwrap();
+    overlay.line("overlay sync").succeeds();
+    overlay.publish("/studio/later", b"later");
 }
 
 #[test]
@@ -118,9 +173,14 @@ fn a_replica_with_an_empty_disk_and_old_seeds_knows_the_replicas_that_were_added
     let mut overlay = one_replica();
     let seeds = overlay.path("cluster/nodes/registry-0/seeds.toml");
     let first_seeds = fs::read(&seeds).unwrap();
+    let seats = seeds.with_file_name("seats.toml");
+    let first_seats = fs::read(&seats).unwrap();
     overlay.add_node("registry-1", "--role registry --region region-0");
+    let voters = || overlay.metrics("registry-1").unwrap().sum("registry_voters");
+    eventually("it votes", || voters() == 2.0);
     overlay.kill("registry-1").unwrap();
     overlay.wipe("registry-0");
+    fs::write(&seats, first_seats).unwrap();
     fs::write(&seeds, first_seeds).unwrap();
     overlay.restart("registry-0").unwrap();
     let log = overlay.path("cluster/logs/registry-0.log");

@@ -51,11 +51,11 @@ fn assert_serves(overlay: &Overlay, name: &str, bytes: &[u8]) {
 fn a_tree_costs_one_signature_check_and_downloads_ask_the_registry_nothing() {
     let (overlay, bytes) = (start(|plan| plan.cores = 1), noise(1, 40 * MIB));
     overlay.publish("/studio/patch", &bytes);
-    // Rounds, pages and asks for the replicas' records keep their own pace, which has a cap.
+    // Rounds, pages and the origins' reports of seatings keep their own pace, which has a cap.
     let requests = || {
         let registry = overlay.metrics("registry-0").unwrap();
         let paced = |kind| registry.sum_where("registry_requests", "kind", kind);
-        let paced = ["round", "local_round", "page", "replicas"].map(paced);
+        let paced = ["round", "local_round", "page", "seating"].map(paced);
         registry.sum("registry_requests") - paced.iter().sum::<f64>()
     };
     let before = requests();

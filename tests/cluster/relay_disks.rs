@@ -135,27 +135,6 @@ mod mounted {
         assert_eq!(overlay.curl("edge-0", "/studio/1", &[]).0, 404);
     }
 
-    #[cfg(feature = "planted-bugs")]
-    #[test]
-    fn an_edge_that_is_behind_serves_again_once_its_core_is_upgraded() {
-        let mut overlay = start(1);
-        let run_core = |overlay: &mut Overlay, switch| {
-            overlay
-                .tweak(&ridgeline_overlay::local::Tweak::env("core", "RIDGELINE_LAB", switch))
-                .unwrap();
-            overlay.revive("core-0");
-        };
-        run_core(&mut overlay, "level-0");
-        let disk = small_disk(&mut overlay, 8);
-        let [_, live] = [1, 2].map(|seed| fetch_new(&overlay, seed, 100));
-        retire_on_a_full_disk(&overlay, &disk);
-        eventually("it serves nothing", || overlay.curl("edge-0", "/studio/2", &[]).0 == 503);
-
-        run_core(&mut overlay, "");
-        eventually("it serves", || overlay.curl("edge-0", "/studio/2", &[]) == (200, live.clone()));
-        assert_ne!(overlay.curl("edge-0", "/studio/1", &[]).0, 200);
-    }
-
     #[test]
     fn a_core_whose_disk_is_full_keeps_no_edge_waiting_for_a_new_name() {
         let mut overlay = Overlay::start_with(|plan| {

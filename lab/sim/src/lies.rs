@@ -18,7 +18,7 @@ pub enum Lie {
     WithholdKeys,
     /// Passes on the changed keys without their revocations.
     StripRevocations,
-    /// Signs its own bulletin for the child's nonce and tables.
+    /// Signs a bulletin for the child's nonce and tables, with its own key or a stolen seat's.
     ForgeBulletins,
     FlipBits,
     /// Sends other segments, or the same under the other key.
@@ -52,11 +52,15 @@ impl Liar {
             Lie::ForgeBulletins => {
                 let real = round.attestation.bulletin.peek_unverified().expect("a true bulletin");
                 let bulletin = Bulletin { nonces: asked.nonce, tables: asked.have, ..real };
-                let shown = if random.bool() { me } else { REPLICAS.start };
-                *round = Round {
-                    attestation: attest(me, shown, &bulletin),
-                    changes: Default::default(),
+                let stolen = REPLICAS.start;
+                let mut attestation = match random.u8(..5) {
+                    0 => attest(me, me, [stolen], &bulletin),
+                    1 => attest(me, stolen, [], &bulletin),
+                    2 => attest(stolen, stolen, [stolen], &bulletin),
+                    _ => attest(stolen, stolen, [], &bulletin),
                 };
+                attestation.certificate.take_if(|_| random.u8(..4) == 0);
+                *round = Round { attestation, changes: Default::default() };
             }
             Lie::FlipBits | Lie::SwapSegments | Lie::Deny => {}
         }

@@ -8,8 +8,9 @@ use ridgeline_proof::catalogue::Head;
 use ridgeline_proof::limits::SEGMENT_BYTES;
 use ridgeline_proof::testing::{TestFile, TestKey, content, label, member, name, operator, secret};
 use ridgeline_proof::{
-    Attestation, BoundFile, Bulletin, ChannelRow, Hash, KeyId, KeyRow, Member, NameId, NoncePath,
-    PublicKey, Publisher, Revocation, Role, SecretKey, Signed, Tables,
+    Attestation, BoundFile, Bulletin, Certificate, ChannelRow, Hash, KeyId, KeyRow, Member, NameId,
+    NoncePath, PublicKey, Publisher, Revocation, Role, Seating, SecretKey, Signed, SignedSeating,
+    Tables,
 };
 use ridgeline_wire::Span;
 use ridgeline_wire::follow::{Elsewhere, Round, RoundReply, RoundRequest};
@@ -29,6 +30,7 @@ pub struct Cast {
     pub editions: Vec<[Edition; 2]>,
     pub tables: Tables,
     pub anchor: PublicKey,
+    pub seating: SignedSeating,
 }
 
 pub struct Edition {
@@ -64,6 +66,7 @@ pub static CAST: LazyLock<Cast> = LazyLock::new(|| {
         tables.keys = tables.keys.with(first.key.row.clone()).expect("a few rows");
     }
     Cast {
+        seating: SignedSeating::sign(&operator(), Seating::of(None, 1, &members)),
         secrets: members.iter().map(|member| secret(member.id.as_str())).collect(),
         credentials: members.iter().map(|member| operator().sign(member)).collect(),
         members,
@@ -170,14 +173,30 @@ impl Registry {
             tables: self.tables.head(),
             catalogue: Head { size: 0, root: Hash::ZERO },
         };
-        let attestation = attest(replica, replica, &bulletin);
+        let others = REPLICAS.filter(|other| *other != replica).take(CAST.seating.seats.len() / 2);
+        let attestation = attest(replica, replica, others, &bulletin);
         Ok(Round { attestation, changes: self.tables.changes_since(&request.have) })
     }
 }
 
 /// `bulletin`, signed by one node and shown with the credential of another, or of the same.
-pub fn attest(signer: usize, shown: usize, bulletin: &Bulletin) -> Attestation {
-    let (bulletin, replica) =
-        (CAST.secrets[signer].sign(bulletin), CAST.credentials[shown].clone());
-    Attestation { bulletin, replica, path: NoncePath::default() }
+pub fn attest(
+    signer: usize,
+    shown: usize,
+    endorsers: impl IntoIterator<Item = usize>,
+    bulletin: &Bulletin,
+) -> Attestation {
+    let endorse = |replica: usize| {
+        let signature = Certificate::endorse(&CAST.secrets[replica], &CAST.seating, bulletin);
+        ((replica - REPLICAS.start) as u8, signature)
+    };
+    let endorsements = endorsers.into_iter().map(endorse).collect();
+    let certificate =
+        Certificate { seating: CAST.seating.clone(), endorsements, earlier_nonces: None };
+    Attestation {
+        bulletin: CAST.secrets[signer].sign(bulletin),
+        replica: CAST.credentials[shown].clone(),
+        path: NoncePath::default(),
+        certificate: Some(certificate.into()),
+    }
 }

@@ -94,7 +94,8 @@ impl Relay {
     pub fn boot(process: Process, machine: Machine, random: &mut Rng) -> Self {
         let (me, mut secret) = (&CAST.members[process.node], [0; 32]);
         random.fill(&mut secret);
-        let lease = Lease::new(CAST.anchor, None, machine.disk.revoked.clone());
+        let mut lease = Lease::new(CAST.anchor, None, machine.disk.revoked.clone());
+        lease.require(&CAST.seating);
         let mut rounds = Rounds::new(lease, Pace::of(me.role), secret);
         rounds.set_parents(parents_of(me, &CAST.tables));
         Self {

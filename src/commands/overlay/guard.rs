@@ -193,18 +193,12 @@ async fn replica_is_in_touch(identity: Option<&Identity>, node: &Member) -> bool
     if link.peer().member().is_none_or(|it| it.key != node.key) {
         return false;
     }
-    // Any replica answers the first, once a leader has confirmed its state. One of version 0.2 can
-    // only name the leader.
-    let is_old = link.level() == 0;
+    // Any replica answers this, once a leader has confirmed its state.
     let served = Query::Served { publisher: None, since: u64::from(u32::MAX) };
-    let request = Request::Query(if is_old { Query::Challenge } else { served });
+    let request = Request::Query(served);
     let ask = async {
         link.send(&request).await?;
         Reply::receive(&mut link).await
     };
-    match timeout(STEP_TIME_MAX, ask).await {
-        Ok(Ok(Reply::Answered(_))) => true,
-        Ok(Ok(Reply::Elsewhere(Some(_)))) => is_old,
-        _ => false,
-    }
+    matches!(timeout(STEP_TIME_MAX, ask).await, Ok(Ok(Reply::Answered(_))))
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow};
 use ridgeline_overlay::Operator;
 use ridgeline_proof::{Label, Member, Role};
-use ridgeline_registry_client::{Error, Refusal};
+use ridgeline_registry_client::Error;
 
 use crate::context::Context;
 use crate::exit::Exit;
@@ -40,7 +40,7 @@ pub fn await_expulsions(
         return Ok(());
     }
     let expelled = members.iter().filter(|it| it.role == Role::Registry && it.is_expelled());
-    let mut voting = Vec::from_iter(expelled.clone().map(|it| it.id.clone()));
+    let mut voting = Vec::from_iter(expelled.map(|it| it.id.clone()));
     let (client, began) = (crate::registry::as_operator(context.config()?)?, Instant::now());
     context.block_on(async {
         while let Some(id) = voting.first() {
@@ -53,22 +53,15 @@ pub fn await_expulsions(
             }
             match client.voters().await {
                 Ok(voters) => voting.retain(|id| voters.contains(id)),
-                // A leader of version 0.3.0 cannot say.
-                Err(Error::Refused(Refusal::NotUpgraded)) => break,
                 Err(Error::Unavailable { .. }) => {}
                 Err(error) => return Err(crate::registry::failed(error)),
             }
             tokio::time::sleep(PAUSE).await;
         }
-        // Only the leader keeps a record's signature, for the relays, and it may have been one of these.
-        for member in expelled {
-            let repeated = client.set_member(operator.sign(member)).await;
-            if let Err(error @ Error::Unavailable { .. }) = repeated {
-                let id = &member.id;
-                tracing::warn!("cannot repeat the expulsion of {id}: {error}; run `overlay sync`");
-                break;
-            }
-        }
         Ok(())
-    })
+    })?;
+    if members.iter().any(|member| member.role == Role::Registry) {
+        super::seats::note_pending(operator, context);
+    }
+    Ok(())
 }

@@ -104,7 +104,7 @@ fn a_release_whose_key_is_replaced_again_and_again_is_installed() {
         input.extend_from_slice(bytes);
         has_hello = has_hello || decode_hello(&mut input).unwrap().is_some();
         while has_hello && let Some(request) = Request::decode(&mut input).unwrap() {
-            if let Request::Ask(_, Ask::Bulletin { nonce }) = request {
+            if let Request::Ask(_, Ask::Certified { nonce, may_be_local: false }) = request {
                 replace_key(nonce);
             }
         }

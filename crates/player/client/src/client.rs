@@ -91,8 +91,8 @@ impl Client {
         let config = Arc::new(config);
         Ok(Self(Arc::new(Shared {
             edges: Arc::new(Edges::new(config.clone())?),
+            bulletins: Bulletins::new(config.seating.clone()),
             config,
-            bulletins: Bulletins::default(),
             keys: Keys::default(),
             withdrawals: Withdrawals::default(),
             members: tokio::sync::Mutex::default(),

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use ridgeline_config::{ConfigError, Edge, Host, KnownEdges};
-use ridgeline_proof::{Hash, Label, PublicKey};
+use ridgeline_proof::{Hash, Label, PublicKey, SignedSeating};
 
 use crate::limits::TIMEOUT;
 use crate::{Error, Memory};
@@ -27,6 +27,10 @@ pub enum Via {
 pub struct Config {
     /// The public half of the operator's root key: the only thing that is trusted outright.
     pub anchor: PublicKey,
+    /// The registry's seats. No bulletin is taken that these or later ones have not certified. Without
+    /// it, one replica's signature counts until a certified bulletin has come. A file has it in
+    /// `seats.toml`, beside it.
+    pub seating: Option<SignedSeating>,
     /// The edges that may be used. They need not be honest. A program that changes what was loaded
     /// from a file gets exactly its own list: no others are learned.
     pub edges: Vec<Edge>,
@@ -74,6 +78,7 @@ impl Config {
     pub fn new(anchor: PublicKey, edges: Vec<Edge>) -> Self {
         Self {
             anchor,
+            seating: None,
             edges,
             learn_edges: false,
             edge_hosts: Vec::new(),
@@ -103,6 +108,7 @@ impl Config {
         let known = file.known_edges()?;
         let defaults = Self::new(file.anchor, known.current.clone());
         Ok(Self {
+            seating: file.seating()?,
             region: file.region.clone(),
             edge_sizes: file.edge_sizes.clone(),
             memory: file.edge_cache().as_deref().map(Memory::beside).unwrap_or_default(),

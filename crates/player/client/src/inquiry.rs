@@ -7,8 +7,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use ridgeline_proof::catalogue::EntryProof;
 use ridgeline_proof::{
-    Attestation, Bulletin, Confirmed, Hash, KeyId, Member, Name, Nonce, Table, Time, codec,
-    random_bytes,
+    Attestation, Bulletin, Confirmed, Hash, Invalid, KeyId, Member, Name, Nonce, SignedSeating,
+    Table, Time, codec, random_bytes,
 };
 use ridgeline_wire::{Ask, BINDING_PAGE_BYTES, Refusal};
 
@@ -27,17 +27,42 @@ pub(crate) fn lease_clock() -> Time {
     Time::now().counting_pauses()
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Bulletins {
+    /// The latest that is known to have been in force.
+    seating: Mutex<Option<SignedSeating>>,
     latest: Mutex<Option<Arc<Confirmed>>>,
     /// Held while a nonce is out, so that all calls that wait share the next one.
     asking: tokio::sync::Mutex<()>,
 }
 
 impl Bulletins {
+    pub fn new(seating: Option<SignedSeating>) -> Self {
+        Self { seating: Mutex::new(seating), latest: Mutex::default(), asking: Default::default() }
+    }
+
+    /// Takes a bulletin, unless it lacks the signatures of the latest seats that are known.
+    fn take(&self, confirmed: Confirmed) -> Result<(), Fault> {
+        let mut known = self.seating.lock();
+        if !confirmed.meets(known.as_ref()) {
+            // A round that began before a change of seats can end after a later one.
+            let is_overtaken = confirmed.seating().is_some();
+            return Err(match is_overtaken {
+                true => Fault::Refused(Refusal::Unavailable),
+                false => Invalid::WrongSigner.into(),
+            });
+        }
+        if let Some(seating) = confirmed.seating() {
+            seating.replace_earlier(&mut known);
+        }
+        *self.latest.lock() = Some(Arc::new(confirmed));
+        Ok(())
+    }
+
     /// The latest bulletin, if its nonce was drawn at or after `since` and its lease holds.
     pub fn latest(&self, since: Time) -> Option<Arc<Confirmed>> {
         let latest = self.latest.lock().clone();
+        let latest = latest.filter(|bulletin| since == Time::ZERO || !bulletin.is_local());
         latest.filter(|bulletin| bulletin.drawn() >= since && lease_clock() < bulletin.lease_end())
     }
 }
@@ -111,22 +136,25 @@ impl Effort<'_> {
                 return Ok(latest);
             }
             let nonce = Nonce { drawn: lease_clock(), value: Hash(random_bytes()) };
-            let ask = match since {
-                Time::ZERO => Ask::LocalBulletin { nonce: nonce.value },
-                _ => Ask::Bulletin { nonce: nonce.value },
+            let may_be_local = since == Time::ZERO;
+            let has_seats = bulletins.seating.lock().is_some();
+            let ask = |link: Arc<EdgeLink>| async move {
+                let nonce = nonce.value;
+                let ask = match may_be_local {
+                    _ if has_seats || link.level() >= 2 => Ask::Certified { nonce, may_be_local },
+                    true => Ask::LocalBulletin { nonce },
+                    false => Ask::Bulletin { nonce },
+                };
+                link.ask(ask).part().await
             };
-            let check =
-                if since == Time::ZERO { Attestation::check_local } else { Attestation::check };
-            let (link, answer) =
-                self.race(Timing::ByLink, |link| async move { link.ask(ask).part().await }).await?;
-            let confirmed =
-                answer.and_then(|bytes| Ok(check(&codec::decode(&bytes)?, anchor, &nonce)?));
-            match confirmed {
-                Ok(confirmed) => *bulletins.latest.lock() = Some(Arc::new(confirmed)),
-                Err(fault) => {
-                    drop(alone);
-                    self.setback(&link, fault).await?;
-                }
+            let (link, answer) = self.race(Timing::ByLink, ask).await?;
+            let check = if may_be_local { Attestation::check_local } else { Attestation::check };
+            let take = |bytes: Bytes| {
+                bulletins.take(check(&Attestation::decode(&bytes)?, anchor, &nonce)?)
+            };
+            if let Err(fault) = answer.and_then(take) {
+                drop(alone);
+                self.setback(&link, fault).await?;
             }
         }
     }

@@ -10,6 +10,7 @@ mod keys;
 mod members;
 mod node;
 mod node_versions;
+mod seats;
 mod user;
 
 use std::io;
@@ -22,6 +23,7 @@ pub use members::listing_order;
 pub use node::{NodeSection, Seeds};
 pub use node_versions::{downgrade_node_file, read_node_file};
 use ridgeline_proof::Label;
+pub use seats::{read_seating, write_seating};
 pub use user::Config;
 
 /// Why a file could not be used.

@@ -66,9 +66,6 @@ impl NodeSection {
     /// The name of the file that lets one replica found the registry, once.
     pub const FOUNDING_PERMIT: &str = "founding.permit";
 
-    /// The name of the folder in which a replica notes the other replicas.
-    pub const LEARNED: &str = "learned";
-
     /// What `drain_seconds` is unless the file says otherwise.
     pub fn drain_seconds_default() -> u64 {
         60
@@ -77,11 +74,6 @@ impl NodeSection {
     /// Where a replica's permit to found the registry is, if it has one: beside its seeds.
     pub fn founding_permit(&self) -> PathBuf {
         self.seeds.with_file_name(Self::FOUNDING_PERMIT)
-    }
-
-    /// Where a replica notes the other replicas: beside its seeds, which outlast its data folder.
-    pub fn learned(&self) -> PathBuf {
-        self.seeds.with_file_name(Self::LEARNED)
     }
 
     /// Reads the seeds as they were signed.

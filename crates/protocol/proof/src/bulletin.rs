@@ -1,5 +1,6 @@
 //! Bulletins: the registry's signed state, shown to be fresh by a Merkle tree of nonces.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -7,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::limits::{LEASE, LOCAL_AGE_MAX, NONCE_PATH_STEPS_MAX};
 use crate::merkle::{Side, Tree};
 use crate::{
-    Hash, Invalid, Member, PublicKey, Record, Role, SecretKey, Signed, TablesHead, Time, catalogue,
+    Certificate, Hash, Invalid, Member, PublicKey, Record, Role, SecretKey, Signed, SignedSeating,
+    TablesHead, Time, catalogue, codec,
 };
 
 /// The registry's state, as it was at some moment after every nonce under `nonces` was drawn.
@@ -97,11 +99,7 @@ impl NonceTree {
     /// Turns the attestation of the root into one of nonce number `index`.
     pub fn attest(&self, index: usize, of_root: &Attestation) -> Attestation {
         let steps = self.0.sided_path(index).chain(of_root.path.0.iter().copied());
-        Attestation {
-            bulletin: of_root.bulletin.clone(),
-            replica: of_root.replica.clone(),
-            path: NoncePath(steps.collect()),
-        }
+        Attestation { path: NoncePath(steps.collect()), ..of_root.clone() }
     }
 }
 
@@ -114,24 +112,60 @@ pub struct Attestation {
     pub replica: Signed<Member>,
     /// From the receiver's nonce to [`Bulletin::nonces`].
     pub path: NoncePath,
+    /// `None` if the overlay has no seats yet. It travels as a message's last field, and only to
+    /// those who know of it: see [`Attestation::encode`].
+    #[serde(skip)]
+    pub certificate: Option<Arc<Certificate>>,
+}
+
+/// An attestation as a player gets it.
+#[derive(Serialize, Deserialize)]
+struct ForPlayer {
+    attestation: Attestation,
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "codec::tail")]
+    certificate: Option<Arc<Certificate>>,
 }
 
 impl Attestation {
-    /// Checks that a registry replica signed this full bulletin after `nonce` was drawn.
+    /// For a player, with the certificate if there is one.
+    pub fn encode(self) -> Vec<u8> {
+        codec::encode(&ForPlayer { certificate: self.certificate.clone(), attestation: self })
+    }
+
+    /// The inverse of [`Attestation::encode`].
+    pub fn decode(bytes: &[u8]) -> Result<Self, Invalid> {
+        let ForPlayer { attestation, certificate } = codec::decode(bytes)?;
+        Ok(Self { certificate, ..attestation })
+    }
+
+    /// Checks that a replica signed this full bulletin after `nonce` was drawn, and that its
+    /// certificate holds if it has one. The caller must also ask [`Confirmed::meets`].
     pub fn check(&self, anchor: &PublicKey, nonce: &Nonce) -> Result<Confirmed, Invalid> {
         let replica = self.signer(anchor, nonce, &self.bulletin.peek_unverified()?)?;
         let bulletin = self.bulletin.open(&replica.key)?;
-        Ok(Confirmed { bulletin, replica, drawn: nonce.drawn, is_local: false })
+        let mut seating = None;
+        if let Some(certificate) = &self.certificate {
+            seating = Some(certificate.check(anchor, &bulletin, &replica)?);
+        }
+        Ok(Confirmed { bulletin, replica, seating, drawn: nonce.drawn, is_local: false })
     }
 
-    /// Like [`Attestation::check`], and also takes a [`LocalBulletin`].
+    /// Like [`Attestation::check`], and also takes a [`LocalBulletin`]. A quorum has certified its
+    /// state, but its age rests on one seat's word.
     pub fn check_local(&self, anchor: &PublicKey, nonce: &Nonce) -> Result<Confirmed, Invalid> {
         let signed = self.bulletin.clone().cast::<LocalBulletin>();
         let Ok(unverified) = signed.peek_unverified() else { return self.check(anchor, nonce) };
         let replica = self.signer(anchor, nonce, &unverified.bulletin)?;
         let LocalBulletin { bulletin, age } = signed.open(&replica.key)?;
         let drawn = LocalBulletin::as_of(nonce.drawn, age).ok_or(Invalid::Malformed)?;
-        Ok(Confirmed { bulletin, replica, drawn, is_local: true })
+        let mut seating = None;
+        if let Some(certificate) = &self.certificate {
+            let nonces = certificate.earlier_nonces.ok_or(Invalid::Malformed)?;
+            seating =
+                Some(certificate.check(anchor, &Bulletin { nonces, ..bulletin }, &replica)?);
+            certificate.seating.seat_of(&replica).ok_or(Invalid::WrongSigner)?;
+        }
+        Ok(Confirmed { bulletin, replica, seating, drawn, is_local: true })
     }
 
     /// The replica that must have signed `bulletin`, if that holds `nonce`.
@@ -162,6 +196,7 @@ impl Attestation {
 pub struct Confirmed {
     bulletin: Bulletin,
     replica: Member,
+    seating: Option<SignedSeating>,
     drawn: Time,
     is_local: bool,
 }
@@ -175,6 +210,16 @@ impl Confirmed {
     /// The replica that signed it.
     pub fn replica(&self) -> &Member {
         &self.replica
+    }
+
+    /// The seating that it is certified under, if it is.
+    pub fn seating(&self) -> Option<&SignedSeating> {
+        self.seating.as_ref()
+    }
+
+    /// Whether it is good enough for one who knows that the seating `known` has been in force.
+    pub fn meets(&self, known: Option<&SignedSeating>) -> bool {
+        known.is_none_or(|known| !known.is_later_than(self.seating()))
     }
 
     /// Whether it was a [`LocalBulletin`].

@@ -58,6 +58,33 @@ pub fn at_most<'de, const MOST: usize, T: Deserialize<'de>, D: Deserializer<'de>
     list_of_at_most(MOST, from)
 }
 
+/// Reads an optional last field, for `serde(deserialize_with)`. A message without it simply ends
+/// before it, so write it with `skip_serializing_if = "Option::is_none"`.
+pub fn tail<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+    from: D,
+) -> Result<Option<T>, D::Error> {
+    struct Tail<T>(PhantomData<T>);
+
+    impl<'de, T: Deserialize<'de>> Visitor<'de> for Tail<T> {
+        type Value = Option<T>;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str("a last field, or nothing")
+        }
+
+        // Only the end of the input stands for none. Whatever follows a first byte must parse.
+        fn visit_seq<A: SeqAccess<'de>>(self, mut tail: A) -> Result<Self::Value, A::Error> {
+            match tail.next_element::<u8>() {
+                Err(_) => Ok(None),
+                Ok(Some(1)) => tail.next_element(),
+                Ok(_) => Err(A::Error::custom("an unknown last field")),
+            }
+        }
+    }
+
+    from.deserialize_tuple(2, Tail(PhantomData))
+}
+
 /// A `serde(with)` adapter: hex in TOML and JSON, plain bytes on the wire.
 pub mod hex_or_bytes {
     use std::fmt::Display;

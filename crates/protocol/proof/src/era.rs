@@ -1,22 +1,30 @@
 //! Eras: which registry a state or a bulletin belongs to.
 //!
 //! A founding draws its era at random, and that is the registry's identity. A restore or a recovery
-//! takes a number above every founding's and above the era that it started from. So one founding
-//! never replaces another, and only the operator's command replaces either.
+//! takes a higher number, which the operator signs in a [`Seating`](crate::Seating). So one founding
+//! never replaces another, and only the root key replaces either.
 //!
-//! Versions up to 0.2 founded every registry with era 0. No founding draws that now.
+//! Versions up to 0.2 founded every registry with era 0. Versions up to 0.3 gave a restore the date
+//! in milliseconds, unsigned.
 
 use std::ops::Range;
 
 use crate::lab;
 
-/// The eras of foundings. Those of restores, which are dates in milliseconds, lie above.
+/// The eras of foundings. Those of restores lie above.
 pub const FOUNDINGS: Range<u64> = 1..1 << 40;
 
-/// The era that a restore or a recovery of `era` begins. The date tells apart two restores of one
-/// backup.
-pub fn after(era: u64, unix_millis: u64) -> u64 {
-    unix_millis.max(era + 1).max(FOUNDINGS.end)
+/// The eras from here on count only with the operator's signature. No earlier version reached it,
+/// and it leaves room in a JSON number.
+pub const SIGNED_START: u64 = 3 << 51;
+
+/// The low part of a signed era is drawn at random.
+pub const DRAWS: u64 = 1 << 24;
+
+/// The era that follows `era`. The `draw` keeps two restores apart if the operator's folder has
+/// lost count of them.
+pub fn after(era: u64, draw: u64) -> u64 {
+    (era.max(SIGNED_START) / DRAWS + 1) * DRAWS + draw % DRAWS
 }
 
 /// Whether the operator has put a registry of era `new` in the place of one of era `old`.
@@ -40,12 +48,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_restore_replaces_a_founding_whatever_the_date() {
+    fn only_a_restore_replaces_a_founding_whatever_is_drawn() {
         let foundings = [0, FOUNDINGS.start, FOUNDINGS.end - 1];
         for (one, other) in foundings.into_iter().flat_map(|one| foundings.map(|it| (one, it))) {
             assert!(!replaces(one, other) && are_rivals(one, other) == (one != other));
-            for date in [0, 1_800_000_000_000] {
-                let restored = after(one, date);
+            for draw in [0, 1_800_000_000_000] {
+                let restored = after(one, draw);
                 assert!(replaces(restored, other) && !are_rivals(restored, other));
                 assert!(replaces(after(restored, 0), restored) && !replaces(other, restored));
             }

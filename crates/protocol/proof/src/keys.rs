@@ -34,6 +34,14 @@ impl PublicKey {
         KeyId(KEY_ID.hash(&self.0).short())
     }
 
+    pub(crate) fn verify_detached<T: Record>(
+        &self,
+        record: &T,
+        signature: &Signature,
+    ) -> Result<(), Invalid> {
+        self.verify(&message::<T>(&codec::encode(record)), signature)
+    }
+
     pub(crate) fn verify(&self, message: &Hash, signature: &Signature) -> Result<(), Invalid> {
         let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
         VerifyingKey::from_bytes(&self.0)
@@ -72,6 +80,11 @@ impl SecretKey {
         let body = codec::encode(record);
         let signature = self.sign_hash(&message::<T>(&body));
         Signed { body, signature, record: PhantomData }
+    }
+
+    /// For a record that the verifier can put together itself.
+    pub(crate) fn sign_detached<T: Record>(&self, record: &T) -> Signature {
+        self.sign_hash(&message::<T>(&codec::encode(record)))
     }
 
     pub(crate) fn sign_hash(&self, message: &Hash) -> Signature {

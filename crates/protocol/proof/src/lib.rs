@@ -27,7 +27,7 @@ mod name;
 mod receipt;
 mod records;
 mod run;
-mod signed_replicas;
+mod seating;
 mod table;
 mod tables;
 #[cfg(feature = "testing")]
@@ -49,7 +49,9 @@ pub use records::{
     ChannelRow, Grant, GrantedKey, KeyRow, Member, Publisher, Revocation, Role, Standing,
 };
 pub use run::{ProvenRun, VerifiedRoot, VerifiedSegments, encode_proof};
-pub use signed_replicas::SignedReplicas;
+pub use seating::{
+    Branch, Certificate, Era, EraPermit, EraRequest, Seat, Seating, Seats, SignedSeating,
+};
 pub use table::{Row, RowProof, Table, TableChanges, TableHead};
 pub use tables::{Tables, TablesChanges, TablesHead};
 pub use time::Time;

@@ -61,6 +61,9 @@ pub const OUTGOING_ADDRESSES_MAX: usize = 8;
 /// Nodes ever admitted, expelled ones included. The registry refuses a new id past it.
 pub const MEMBERS_MAX: usize = 32_768;
 
+/// The active replicas in a seating, and as many drained ones.
+pub const SEATS_MAX: usize = 32;
+
 /// Publishers in the overlay. The registry refuses a new one past it.
 pub const PUBLISHERS_MAX: usize = 4096;
 

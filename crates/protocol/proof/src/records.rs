@@ -1,9 +1,6 @@
 //! What the operator signs, and the rows of the registry's tables.
 
-use std::fmt;
-
-use serde::de::{SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use crate::hash::Domain;
 use crate::limits::{CHANNELS_MAX, KEYS_MAX, MEMBERS_MAX, PUBLISHERS_MAX};
@@ -20,29 +17,8 @@ pub struct Grant {
     pub publisher: Label,
     /// If present, it may sign only names under this one. A grant with no folder simply ends
     /// before this field, so a program that knows nothing of folders refuses one that has it.
-    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "read_folder")]
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "crate::codec::tail")]
     pub folder: Option<Name>,
-}
-
-fn read_folder<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Name>, D::Error> {
-    // Only the end of the input stands for no folder. Whatever follows a first byte must parse.
-    struct Tail;
-    impl<'de> Visitor<'de> for Tail {
-        type Value = Option<Name>;
-
-        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-            f.write_str("a folder, or nothing")
-        }
-
-        fn visit_seq<A: SeqAccess<'de>>(self, mut tail: A) -> Result<Self::Value, A::Error> {
-            match tail.next_element::<u8>() {
-                Err(_) => Ok(None),
-                Ok(Some(1)) => tail.next_element(),
-                Ok(_) => Err(serde::de::Error::custom("an unknown limit on a key")),
-            }
-        }
-    }
-    from.deserialize_tuple(2, Tail)
 }
 
 impl Record for Grant {

@@ -10,9 +10,10 @@ use crate::catalogue::Head;
 use crate::limits::{RUN_SEGMENTS, SEGMENT_BYTES, TREE_LEAVES_MAX};
 use crate::merkle::{Frontier, Tree};
 use crate::{
-    Addresses, Attestation, Binding, BoundFile, Bulletin, FileId, Grant, GrantedKey, Hash, KeyRow,
-    Kind, Label, Member, Name, NoncePath, PayloadHash, ProvenRun, Revocation, Role, SecretKey,
-    SignedRoot, Standing, Stretch, Tables, VerifiedRoot, encode_proof, segment_count,
+    Addresses, Attestation, Binding, BoundFile, Branch, Bulletin, Certificate, Era, FileId, Grant,
+    GrantedKey, Hash, KeyRow, Kind, Label, Member, Name, NoncePath, PayloadHash, ProvenRun,
+    Revocation, Role, Seating, SecretKey, SignedRoot, SignedSeating, Standing, Stretch, Tables,
+    VerifiedRoot, encode_proof, era, segment_count,
 };
 
 /// The key of whoever is called `owner`.
@@ -85,20 +86,52 @@ pub fn bulletin(nonces: Hash, sequence: u64, tables: &Tables) -> Bulletin {
     Bulletin { nonces, era: 0, sequence, tables: tables.head(), catalogue }
 }
 
-/// The bulletin as `registry-0` gives it for its own nonce root.
-pub fn attest(bulletin: Bulletin) -> Attestation {
-    let replica = member("registry-0", Role::Registry, ([127, 0, 0, 1], 1).into());
-    Attestation {
-        bulletin: secret("registry-0").sign(&bulletin),
-        replica: operator().sign(&replica),
-        path: NoncePath::default(),
+/// The record of `registry-AT`.
+pub fn replica(at: usize) -> Member {
+    member(&format!("registry-{at}"), Role::Registry, ([127, 0, 0, 1], 1).into())
+}
+
+/// The operator's seating of these [`replica`]s, for this era. A restore began from nothing.
+pub fn seating(era: u64, number: u64, replicas: &[usize]) -> SignedSeating {
+    let branch = Branch { era: 0, sequence: 0, catalogue: Head::of(&Frontier::default()) };
+    let era = Some(Era { number: era, branch }).filter(|_| era >= era::SIGNED_START);
+    let replicas = Vec::from_iter(replicas.iter().map(|&at| replica(at)));
+    SignedSeating::sign(&operator(), Seating::of(era, number, &replicas))
+}
+
+/// The bulletin as the first of the `signers` gives it for its own nonce root, with the others'
+/// endorsements.
+pub fn certify(bulletin: Bulletin, seating: &SignedSeating, signers: &[usize]) -> Attestation {
+    let issuer = replica(signers[0]);
+    let mut endorsements = Vec::new();
+    for seat in signers[1..].iter().map(|&at| replica(at)) {
+        let place = seating.seat_of(&seat).expect("it has a seat") as u8;
+        let signature = Certificate::endorse(&secret(seat.id.as_str()), seating, &bulletin);
+        endorsements.push((place, signature));
     }
+    endorsements.sort();
+    Attestation {
+        bulletin: secret(issuer.id.as_str()).sign(&bulletin),
+        replica: operator().sign(&issuer),
+        path: NoncePath::default(),
+        certificate: Some(
+            Certificate { seating: seating.clone(), endorsements, earlier_nonces: None }.into(),
+        ),
+    }
+}
+
+/// The bulletin as `registry-0` gives it, from the only seat.
+pub fn attest(bulletin: Bulletin) -> Attestation {
+    certify(bulletin, &seating(bulletin.era, 1, &[0]), &[0])
 }
 
 /// Turns a full bulletin into a local one of this age, by the same replica.
 pub fn made_local(mut attestation: Attestation, age: std::time::Duration) -> Attestation {
-    let bulletin = attestation.bulletin.peek_unverified().expect("it is a full one");
+    let bulletin: Bulletin = attestation.bulletin.peek_unverified().expect("it is a full one");
     let replica = attestation.replica.peek_unverified().expect("it is a record");
+    if let Some(certificate) = &mut attestation.certificate {
+        std::sync::Arc::make_mut(certificate).earlier_nonces = Some(bulletin.nonces);
+    }
     attestation.bulletin =
         crate::LocalBulletin { bulletin, age }.sign(&secret(replica.id.as_str()));
     attestation

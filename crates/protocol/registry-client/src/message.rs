@@ -7,7 +7,7 @@ use ridgeline_control::{Link, LinkError};
 use ridgeline_proof::catalogue::{Act, Entry};
 use ridgeline_proof::{
     Binding, Challenge, Grant, Hash, KeyId, Kind, Label, Member, Name, Publisher, Receipt,
-    Revocation, Signed, TablesChanges, UploadId, codec,
+    Revocation, Seats, Signed, SignedSeating, TablesChanges, UploadId, codec,
 };
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -128,6 +128,8 @@ pub enum Change {
     GrantAddOnly(Signed<AddOnlyGrant>),
     /// Records that a publish of this name has begun, for its rerun to find.
     Begin(Name, ChannelStart),
+    /// Gives the registry its next seats. They take over once enough of them vote.
+    OfferSeating(SignedSeating),
 }
 
 /// When the names under a folder are retired.
@@ -321,6 +323,8 @@ pub enum Query {
         /// As in [`Move`].
         allow_kind_change: bool,
     },
+    /// Asks for [`Answer::Seats`].
+    Seats,
 }
 
 /// What edges say that they have served of one publisher's content.
@@ -453,6 +457,8 @@ pub enum Answer {
     Runs(Vec<Run>),
     /// One page of live and held names, each with the releases above it.
     Placements(Placements),
+    /// The seating that is in force, and any that waits.
+    Seats(Seats),
 }
 
 /// One page of the names that stand for some content, in byte order.

@@ -148,4 +148,14 @@ pub enum Refusal {
          publish without --secret; use another name, or first run `retire {release} --recursive`"
     )]
     NotAlone { name: Name, release: Name },
+    #[error(
+        "the registry has a later seating, number {0}, than follows from this folder's records of \
+         replicas: use the latest folder"
+    )]
+    OldSeating(u64),
+    #[error(
+        "this folder has signed an era that the registry is not in. If that restore or recovery was \
+         given up, delete seats-latest.toml and run `overlay sync`"
+    )]
+    UnusedEra,
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use ridgeline_proof::catalogue::Entry;
-use ridgeline_proof::{Label, Name, UploadId};
+use ridgeline_proof::{Label, Name, Seats, SignedSeating, UploadId};
 
 use crate::limits::{NAMES_MAX, name_batches};
 use crate::{
@@ -87,6 +87,19 @@ impl RegistryClient {
     pub async fn served(&self, publisher: Option<Label>, since: u64) -> Result<Vec<Total>, Error> {
         match self.query(Query::Served { publisher, since }).await? {
             Answer::Served(totals) => Ok(totals),
+            _ => Err(Error::Unexpected),
+        }
+    }
+
+    /// Gives the registry its next seats. They take over once enough of them vote.
+    pub async fn offer_seating(&self, seating: SignedSeating) -> Result<(), Error> {
+        self.change(Change::OfferSeating(seating)).await
+    }
+
+    /// The seating that is in force, and any that waits. Their signatures are not checked.
+    pub async fn seats(&self) -> Result<Seats, Error> {
+        match self.query(Query::Seats).await? {
+            Answer::Seats(seats) => Ok(seats),
             _ => Err(Error::Unexpected),
         }
     }

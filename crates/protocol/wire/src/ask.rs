@@ -172,6 +172,14 @@ pub enum Ask {
         /// The release.
         release: NameId,
     },
+    /// Like [`Ask::Bulletin`], and the answer ends with the seats' certificate if the overlay has
+    /// seats. Only for a relay of level 2.
+    Certified {
+        /// Freshly drawn.
+        nonce: Hash,
+        /// Whether a `LocalBulletin` will do.
+        may_be_local: bool,
+    },
 }
 
 impl Ask {
@@ -179,9 +187,10 @@ impl Ask {
     const GAP: u8 = 6;
     const RUN_OF: u8 = 7;
     const DOWNLOADED: u8 = 8;
+    const CERTIFIED: u8 = 9;
 
     /// The first kind that this build does not know.
-    pub(crate) const KINDS: u8 = 9;
+    pub(crate) const KINDS: u8 = 10;
 
     /// The longest encoding.
     pub const ENCODED_BYTES_MAX: usize = 65;
@@ -236,6 +245,9 @@ impl Ask {
                 put(Self::RUN_OF, &[&[53], &name.0, &first, &[span.count], &binding.0]);
             }
             Self::Downloaded { release } => put(Self::DOWNLOADED, &[&[32], &release.0]),
+            Self::Certified { nonce, may_be_local } => {
+                put(Self::CERTIFIED, &[&[33], &nonce.0, &[u8::from(*may_be_local)]]);
+            }
         }
     }
 
@@ -264,6 +276,11 @@ impl Ask {
             },
             [Self::DOWNLOADED] if take(from)? == [32] => {
                 Self::Downloaded { release: NameId(take(from)?) }
+            }
+            [Self::CERTIFIED] if take(from)? == [33] => {
+                let nonce = Hash(take(from)?);
+                let [local @ (0 | 1)] = take(from)? else { return Err(Invalid::Malformed) };
+                Self::Certified { nonce, may_be_local: local == 1 }
             }
             _ => return Err(Invalid::Malformed),
         })

@@ -1,14 +1,16 @@
 //! What a follower asks its parent over control links. Registries and cores answer alike.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use ridgeline_proof::catalogue::compaction::{Gap, SignedCompaction, SparsePage};
 use ridgeline_proof::catalogue::withdrawals::SignedWithdrawals;
 use ridgeline_proof::catalogue::{EntryProof, Page};
 use ridgeline_proof::{
-    Attestation, Hash, Invalid, Label, Member, NameId, Signed, TablesChanges, TablesHead, codec,
+    Attestation, Certificate, Hash, Invalid, Label, NameId, SignedSeating, TablesChanges,
+    TablesHead, codec,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// Joins the parent's next round.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,12 +24,47 @@ pub struct RoundRequest {
 }
 
 /// A finished round.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Round {
     /// The attestation of the request's nonce.
     pub attestation: Attestation,
     /// What turns the child's tables into exactly those of the bulletin.
     pub changes: TablesChanges,
+}
+
+/// The first level of a control link that knows of seats.
+pub const SEATS_LEVEL: u8 = 3;
+
+impl Round {
+    /// The round for a child of this level.
+    pub fn for_level(mut self, level: u8) -> Self {
+        self.attestation.certificate.take_if(|_| level < SEATS_LEVEL);
+        self
+    }
+}
+
+/// A round as it is sent. The certificate comes last, so that it can be left out.
+#[derive(Serialize, Deserialize)]
+struct SentRound<A, C> {
+    attestation: A,
+    changes: C,
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "codec::tail")]
+    certificate: Option<Arc<Certificate>>,
+}
+
+impl Serialize for Round {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let Self { attestation, changes } = self;
+        SentRound { attestation, changes, certificate: attestation.certificate.clone() }
+            .serialize(to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Round {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let SentRound { attestation, changes, certificate } = Deserialize::deserialize(from)?;
+        Ok(Self { attestation: Attestation { certificate, ..attestation }, changes })
+    }
 }
 
 /// The reply to a [`RoundRequest`].
@@ -92,14 +129,17 @@ pub struct BindingsReply(
     #[serde(deserialize_with = "codec::at_most::<BINDINGS_MAX, _, _>")] pub Vec<Option<EntryProof>>,
 );
 
-/// The most records in a [`ReplicasReply`]. An overlay that has had more replicas passes on none.
-pub const REPLICAS_MAX: usize = 4096;
+/// What an origin tells each replica, again and again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SeatingReport {
+    /// The latest seating that it has heard of.
+    pub latest: Option<SignedSeating>,
+    /// Whether that is on its disk.
+    pub is_stored: bool,
+}
 
-/// The operator's records of replicas that the parent has, as far as they are in force.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct ReplicasReply(
-    #[serde(deserialize_with = "codec::at_most::<REPLICAS_MAX, _, _>")] pub Vec<Signed<Member>>,
-);
+/// The latest seating that the registry has been given.
+pub type SeatingReply = Option<SignedSeating>;
 
 /// What a catalogue link carries from level 1 on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -115,8 +155,10 @@ pub enum CatalogueRequest {
     Withdrawals(PageRequest),
     /// From level 2 on: asks for a [`BindingsReply`].
     Bindings(BindingsRequest),
-    /// From level 2 on: asks for a [`ReplicasReply`].
+    /// Version 0.3.1 asks for records of replicas. It gets an empty list.
     Replicas,
+    /// From level 3 on: asks for a [`SeatingReply`].
+    Seating(SeatingReport),
 }
 
 impl CatalogueRequest {

@@ -10,19 +10,18 @@ use ridgeline_catalogue::limits::COMPACTION_ENTRIES_MIN;
 use ridgeline_control::{LinkError, Purpose, dial, patience};
 use ridgeline_durable::blocking;
 use ridgeline_proof::catalogue::compaction::{Compaction, SparsePage};
-use ridgeline_proof::{Bulletin, Time};
-use ridgeline_wire::follow::{CatalogueRequest, CompactionReply};
+use ridgeline_proof::{Bulletin, Hash, Nonce, Time, random_bytes};
+use ridgeline_wire::follow::{CatalogueRequest, CompactionReply, Round, RoundReply, RoundRequest};
 use tokio::time::sleep;
 
 use crate::View;
-use crate::follower::Shared;
+use crate::follower::{Shared, lease_now};
 use crate::limits::{
     COMPACTION_DELAY, COMPACTION_GAIN, COMPACTION_POLL, COMPACTION_POLL_OTHERS,
-    COMPACTION_SYNC_PAGES, PAGE_TIME_MAX,
+    COMPACTION_SYNC_PAGES, FLIGHT_TIME_MAX, PAGE_TIME_MAX,
 };
 use crate::pages::{KeptLink, link_to};
 use crate::saved::Saved;
-use crate::second_opinion::lone_round;
 
 /// Gives a stored catalogue's compaction, or an empty catalogue if that is not of the saved era.
 pub(crate) fn reopen(
@@ -96,8 +95,12 @@ async fn vouches(
     // Only what was known before the nonce must be in the bulletin.
     let lease = shared.rounds.lock().lease.clone();
     let base = lease.view().map(|view| view.tables.clone()).unwrap_or_default();
-    let round = lone_round(shared, &mut link, &base, true).await?;
-    let Some((confirmed, changes)) = round else { return Ok(false) };
+    let nonce = Nonce { value: Hash(random_bytes()), drawn: lease_now() };
+    let request = RoundRequest { nonce: nonce.value, have: base.head(), urgent: true };
+    let stall = patience(FLIGHT_TIME_MAX, link.round_trip());
+    let reply: RoundReply = link.meter().while_moving(stall, link.call(&request)).await?;
+    let Ok(Round { attestation, changes }) = reply else { return Ok(false) };
+    let confirmed = attestation.check(shared.identity.anchor(), &nonce)?;
     let Bulletin { era, catalogue, tables, .. } = *confirmed.bulletin();
     let is_followed = lease.judge(&confirmed, &base.apply(changes, &tables)?) == Ok(true);
     Ok(is_followed && era == compaction.era() && catalogue.size >= compaction.size())

@@ -134,11 +134,6 @@ pub(crate) async fn ask<R: DeserializeOwned + Default>(
 ) -> R {
     let asking = async {
         let mut link = link_to(shared, kept, parent).await?;
-        if link.level() < 2 {
-            // It is not kept, since nothing on it would show that the parent has been upgraded.
-            sleep(ERRAND_REDIAL_PAUSE).await;
-            return Ok(R::default());
-        }
         let (meter, stall) = (link.meter(), patience(waited.stall(), link.round_trip()));
         let reply = meter.while_moving(stall, link.call(&request)).await;
         waited.silences += u32::from(matches!(reply, Err(LinkError::TimedOut)));

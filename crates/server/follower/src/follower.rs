@@ -17,8 +17,8 @@ use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::catalogue::compaction::{Compaction, GapProof};
 use ridgeline_proof::limits::LEASE;
 use ridgeline_proof::{
-    Attestation, Budget, GrantedKey, Hash, KeyId, Label, Member, NameId, Role, Tables, Time,
-    random_bytes,
+    Attestation, Budget, GrantedKey, Hash, KeyId, Label, Member, NameId, Role, SignedSeating,
+    Tables, Time, random_bytes,
 };
 use ridgeline_wire::served::FileCount;
 use ridgeline_wire::{Answer, Priority, Refusal, Waiter};
@@ -58,9 +58,18 @@ pub(crate) fn lease_now() -> Time {
     Time::now().counting_pauses()
 }
 
+/// Whose signatures a player wants on its bulletin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Signers {
+    /// Only the issuing replica's, as launchers up to version 0.3 do.
+    One,
+    /// The seats' certificate too.
+    Quorum,
+}
+
 /// Whoever waits for a nonce's attestation.
 pub(crate) enum Joined {
-    Player(Waiter),
+    Player(Signers, Waiter),
     Child(oneshot::Sender<(Attestation, Tables)>),
 }
 
@@ -215,7 +224,7 @@ impl Follower {
         let (saved, catalogue) = Saved::open(data_dir, *identity.anchor())?;
         let (catalogue, compaction) = compactions::reopen(catalogue, &saved)?;
         let mut lease = Lease::new(saved.anchor, saved.mark, saved.revoked.clone());
-        lease.replicas = saved.replicas.clone();
+        lease.seats = saved.seats.clone();
         let mut rounds = Rounds::new(lease, Pace::of(me.role), random_bytes());
         rounds.set_parents(driver::with_seeds(saved.parents.clone(), &seeds));
         Ok(Self(Arc::new_cyclic(|shared| Shared {
@@ -257,6 +266,11 @@ impl Follower {
             applied_changed: Notify::new(),
             thread: Mutex::default(),
         })))
+    }
+
+    /// See [`Lease::require`].
+    pub fn require(&self, seating: &SignedSeating) {
+        self.0.rounds.lock().lease.require(seating);
     }
 
     /// Starts following, on a thread of its own. Call it once.
@@ -465,9 +479,16 @@ impl Follower {
     }
 
     /// Puts a player's nonce in the next round. `waiter` gets the encoded attestation or a refusal.
-    pub fn attest(&self, scope: Scope, nonce: Hash, priority: Priority, waiter: Waiter) {
-        if let Some(Joined::Player(waiter)) =
-            self.0.join(scope, nonce, priority, true, Joined::Player(waiter))
+    pub fn attest(
+        &self,
+        scope: Scope,
+        signers: Signers,
+        nonce: Hash,
+        priority: Priority,
+        waiter: Waiter,
+    ) {
+        if let Some(Joined::Player(_, waiter)) =
+            self.0.join(scope, nonce, priority, true, Joined::Player(signers, waiter))
         {
             waiter(Answer::Refused(Refusal::Busy));
         }

@@ -4,9 +4,7 @@ use std::path::Path;
 
 use ridgeline_proof::PublicKey;
 
-use crate::replicas::Replicas;
-
-/// Whether the data folder tells of any replicas.
-pub fn read_replicas(data_dir: &Path, anchor: &PublicKey) -> bool {
-    Replicas::read(data_dir, anchor).is_ok_and(|replicas| replicas != Replicas::default())
+/// Whether the data folder tells of any seats.
+pub fn read_seats(data_dir: &Path, anchor: &PublicKey) -> bool {
+    crate::seatings::read(data_dir, anchor).is_ok_and(|seats| seats.latest().is_some())
 }

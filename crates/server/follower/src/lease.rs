@@ -6,13 +6,13 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use ridgeline_proof::limits::LEASE;
 use ridgeline_proof::{
-    Bulletin, Confirmed, GrantedKey, KeyId, Member, PublicKey, Role, Tables, Time, era, lab,
+    Branch, Bulletin, Confirmed, GrantedKey, KeyId, PublicKey, Role, Seats, SignedSeating, Tables,
+    Time, era, lab,
 };
 use ridgeline_wire::Refusal;
 use serde::{Deserialize, Serialize};
 
 use crate::Failure;
-use crate::replicas::Replicas;
 
 /// The registry's state as a bulletin gave it.
 #[derive(Clone, Debug)]
@@ -24,11 +24,20 @@ pub struct View {
     /// It reflects everything that was acknowledged before this time, which is on the clock of
     /// [`Time::counting_pauses`].
     pub drawn: Time,
+    /// The seats that certified it. `None` in an overlay that has yet to switch to seats.
+    pub seating: Option<SignedSeating>,
+}
+
+impl View {
+    /// The state that this era began from, on the root key's word. `None` if no restore or recovery
+    /// under seats began it.
+    pub fn branch(&self) -> Option<Branch> {
+        Some(self.seating.as_ref()?.era?.branch)
+    }
 }
 
 /// How far the registry is known to have got. A node keeps this across restarts, and follows no
-/// other founding, no earlier era, and no registry that has lost part of this one, unless this one
-/// turns out to be a thief's.
+/// other founding, no earlier era, and no registry that has lost part of this one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
     pub(crate) era: u64,
@@ -109,9 +118,8 @@ pub struct Lease {
     /// When `mark` was first heard of.
     marked: Time,
     view: Option<Arc<View>>,
-    /// Whose bulletin that is.
-    signer: Option<Member>,
-    pub(crate) replicas: Replicas,
+    /// Only an origin hears of one that is offered.
+    pub(crate) seats: Seats,
     revoked: BTreeSet<KeyId>,
     unpurged: BTreeSet<KeyId>,
     permits: Permits,
@@ -122,14 +130,12 @@ impl Lease {
     pub fn new(anchor: PublicKey, mark: Option<Mark>, revoked: BTreeSet<KeyId>) -> Self {
         let keys = Arc::new(revoked.iter().map(|&key| (key, None)).collect());
         let (permits, unpurged) = (Permits { keys, ..Permits::default() }, revoked.clone());
-        let (replicas, marked) = (Replicas::default(), Time::ZERO);
         Self {
             anchor,
             mark,
-            marked,
+            marked: Time::ZERO,
             view: None,
-            signer: None,
-            replicas,
+            seats: Seats::default(),
             revoked,
             unpurged,
             permits,
@@ -174,38 +180,38 @@ impl Lease {
         self.extend();
     }
 
-    /// Whether following `era` would be following a restore or a recovery with no recent knowledge
-    /// of which replicas still stand.
-    pub(crate) fn is_blind_leap(&self, now: Time, era: u64) -> bool {
-        let is_informed = self.view.as_ref().is_some_and(|view| now < view.drawn + LEASE);
-        !is_informed && era::replaces(era, self.mark.map_or(0, |mark| mark.era))
-    }
-
-    /// Whether these tables, of another `era`, show that the node has followed only former replicas
-    /// since it left that one.
-    pub(crate) fn is_unmasked_by(&self, era: u64, tables: &Tables) -> bool {
-        self.mark.is_some_and(|mark| self.replicas.are_usurpers(mark.era, era, tables))
-    }
-
-    /// The view, unless the operator has ended its signer's key.
-    pub(crate) fn credible_view(&self) -> Option<&Arc<View>> {
-        self.view()
-            .filter(|_| self.signer.as_ref().is_some_and(|it| !self.replicas.signed.ends(it)))
+    /// Takes no bulletin from now on that is not certified under this seating or a later one. The
+    /// caller must have checked its signature, and know that it has been in force.
+    pub fn require(&mut self, seating: &SignedSeating) {
+        seating.replace_earlier(&mut self.seats.in_force);
+        self.seats.offered.take_if(|offered| !offered.is_later_than(Some(seating)));
     }
 
     /// Whether a bulletin has all that is known, or why it is not the registry's. `tables` must be
     /// its own.
     pub(crate) fn judge(&self, confirmed: &Confirmed, tables: &Tables) -> Result<bool, Failure> {
-        let (era, signer) = (confirmed.bulletin().era, confirmed.replica());
-        let in_era = self.credible_view().filter(|view| view.bulletin.era == era);
-        if !self.replicas.admit(signer, tables)
-            || in_era.is_some_and(|view| !view.tables.admits(signer))
-        {
-            return Err(Failure::FormerReplica);
+        let next = Mark::of(confirmed.bulletin(), tables);
+        if era::is_planted_away() {
+            return Ok(true);
         }
-        let known =
-            self.mark.filter(|_| !era::is_planted_away() && !self.is_unmasked_by(era, tables));
-        known.map_or(Ok(true), |it| it.is_reached_by(Mark::of(confirmed.bulletin(), tables)))
+        let Some(mark) = self.mark else { return self.check_signers(confirmed).map(|()| true) };
+        let has_all = mark.is_reached_by(next)?;
+        self.check_signers(confirmed)?;
+        if next.era != mark.era && confirmed.seating().is_none() {
+            return Err(Failure::Uncertified);
+        }
+        Ok(has_all)
+    }
+
+    fn check_signers(&self, confirmed: &Confirmed) -> Result<(), Failure> {
+        let is_admitted = |view: &Arc<View>| view.tables.admits(confirmed.replica());
+        match (confirmed.seating(), confirmed.meets(self.seats.in_force.as_ref())) {
+            (Some(_), true) => Ok(()),
+            (Some(_), false) => Err(Failure::FormerSeats),
+            (None, false) => Err(Failure::Uncertified),
+            (None, true) if self.view.as_ref().is_none_or(is_admitted) => Ok(()),
+            (None, true) => Err(Failure::FormerReplica),
+        }
     }
 
     /// Takes a finished round. `tables` must be those of its bulletin.
@@ -217,11 +223,7 @@ impl Lease {
     ) -> Result<(), Failure> {
         let (bulletin, drawn) = (*confirmed.bulletin(), confirmed.drawn());
         debug_assert_eq!(tables.head(), bulletin.tables);
-        let has_all = self.judge(confirmed, tables)?;
-        // A liar may have set the mark. A bulletin that was asked for earlier falls short of it anyway.
-        let is_later = !confirmed.is_local() && drawn > self.marked;
-        let exposes = !has_all && is_later && self.replicas.show_a_liar(bulletin.era, tables);
-        let is_latest = has_all || exposes;
+        let is_latest = self.judge(confirmed, tables)?;
         let in_era = self.view.as_deref().filter(|view| view.bulletin.era == bulletin.era);
         // A local bulletin rests on a replica's clock. It may bring news, but never time.
         let drawn = match in_era {
@@ -229,23 +231,17 @@ impl Lease {
             Some(view) if is_latest => view.drawn,
             _ => return Ok(()),
         };
+        let seating = confirmed.seating().cloned();
         let mut next = match in_era {
-            _ if is_latest => View { tables: tables.clone(), bulletin, drawn },
+            _ if is_latest => View { tables: tables.clone(), bulletin, drawn, seating },
             // Overlapping rounds can end in any order.
             Some(view) if drawn <= self.marked => view.clone(),
             _ => return Err(Failure::WentBack),
         };
         // The later state is as fresh as the later nonce.
         next.drawn = in_era.map_or(drawn, |view| drawn.max(view.drawn));
-        if exposes || self.is_unmasked_by(bulletin.era, tables) {
-            tracing::warn!(
-                "the registry that this node has followed was a former replica's; leaving it for era {}",
-                bulletin.era
-            );
-        }
-        self.replicas.followed(confirmed.replica(), bulletin.era, tables);
-        if is_latest {
-            self.signer = Some(confirmed.replica().clone());
+        if let Some(seating) = confirmed.seating() {
+            self.require(seating);
         }
         let mark = Some(Mark::of(&next.bulletin, &next.tables));
         if mark != self.mark {

@@ -48,22 +48,14 @@ pub const FLIGHTS_MAX: usize = 8;
 /// After this a round is given up, and those who wait for it are told to ask elsewhere.
 pub const FLIGHT_TIME_MAX: Duration = Duration::from_secs(4);
 
-/// How long a node with no lease waits for its other parents before it follows a new era: time to
-/// open a far link and ask.
-pub const NEW_ERA_WAIT_MAX: Duration = Duration::from_secs(3);
+/// The pause between an origin's reports of its seating to the replicas.
+pub const SEATING_PAUSE: Duration = Duration::from_millis(500);
 
-/// The pause between a node's questions to its other parents, in an era that may be a thief's. Each
-/// costs that parent a handshake.
-pub const SECOND_OPINION_PAUSE: Duration = Duration::from_secs(2);
+/// The same while it has no lease, since the replicas may be waiting for its word.
+pub const SEATING_PAUSE_UNLEASED: Duration = Duration::from_millis(100);
 
-/// The pause between a node's questions for the operator's records of replicas. Each costs a parent a handshake.
-pub const EXPULSIONS_PAUSE: Duration = Duration::from_secs(5);
-
-/// The same while it has no lease.
-pub const EXPULSIONS_PAUSE_UNLEASED: Duration = Duration::from_secs(1);
-
-/// How long one such question may take, so that a thief cannot hold up the next.
-pub const EXPULSIONS_TIME_MAX: Duration = Duration::from_secs(10);
+/// How long one such report may take, with the opening of a far link.
+pub const SEATING_TIME_MAX: Duration = Duration::from_secs(4);
 
 /// The pause before asking the next parent. It doubles with each failure in a row.
 pub const RETRY_PAUSE_MIN: Duration = Duration::from_millis(5);
@@ -165,7 +157,7 @@ pub const WITHDRAWALS_LAG: Duration = Duration::from_secs(1);
 /// The pause between its questions.
 pub const WITHDRAWALS_PAUSE: Duration = Duration::from_millis(250);
 
-/// The pause after a parent of an earlier version, or one that keeps no link, since each try of one costs a handshake.
+/// The pause after a parent that keeps no link, since each try of one costs a handshake.
 pub const ERRAND_REDIAL_PAUSE: Duration = Duration::from_secs(1);
 
 /// The names that it keeps from the answers, at about 32 bytes each. Past it, it asks no more.

@@ -109,13 +109,10 @@ impl Pages {
         let obstacle = self.obstacle.take();
         let is_lone = Mark::of(&view.bulletin, &view.tables).replicas == 1;
         // Otherwise it is the registry that has lost entries, and only a restore or a recovery ends that.
-        let may_be_false = || {
-            self.was_lone && !is_lone
-                || self.shared.rounds.lock().lease.replicas.show_a_liar(era, &view.tables)
-        };
+        let may_be_false = self.was_lone && !is_lone;
         let diverged = match ours.size >= head.size {
             true => ours != head,
-            false => obstacle == Some(Obstacle::OtherHistory) && may_be_false(),
+            false => obstacle == Some(Obstacle::OtherHistory) && may_be_false,
         };
         let restored = era != self.shared.era.load(Ordering::Acquire);
         let lacks_needed = catalogue.compacted_size() > self.needed_from();

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use ridgeline_proof::{Attestation, Hash, Member, Nonce, NonceTree, Role, Tables, Time};
 use ridgeline_wire::follow::{Round, RoundReply, RoundRequest};
 
-use crate::doubt::Doubt;
 use crate::lane::{Lane, Pace};
 use crate::limits::FLIGHT_TIME_MAX;
 use crate::parents::{Route, leader_address};
@@ -48,8 +47,10 @@ pub enum Failure {
     FormerRegistry,
     /// The bulletin is from a replica that is expelled, or from its old key.
     FormerReplica,
-    /// The bulletin is from a new era, and other parents are asked first.
-    NewEra,
+    /// The bulletin has one signature, where the overlay has seats or the era is new.
+    Uncertified,
+    /// The bulletin is certified by seats that have been replaced.
+    FormerSeats,
     /// The bulletin is from a second registry that was founded under the same root key.
     OtherFounding,
     /// The bulletin lacks something that an earlier one had.
@@ -101,7 +102,6 @@ pub struct Rounds<W> {
     pub lease: Lease,
     /// Our tables may be from before a restore, so ask for whole ones.
     resync: bool,
-    doubt: Option<Doubt>,
     path_steps_max: usize,
     /// By [`Scope`].
     lanes: [Lane<W>; 2],
@@ -112,8 +112,7 @@ impl<W> Rounds<W> {
     pub fn new(lease: Lease, pace: Pace, secret: [u8; 32]) -> Self {
         let lanes =
             [Lane::new(Scope::Full, pace, secret), Lane::new(Scope::Local, pace.local(), secret)];
-        let mut rounds =
-            Self { lease, resync: false, doubt: None, path_steps_max: pace.path_steps_max, lanes };
+        let mut rounds = Self { lease, resync: false, path_steps_max: pace.path_steps_max, lanes };
         rounds.hurry(Scope::Full);
         rounds
     }
@@ -175,9 +174,6 @@ impl<W> Rounds<W> {
             None => (Err(Failure::Unreachable), None),
         };
         let outcome = outcome.inspect_err(|_| {
-            if let Some(doubt) = self.doubt.as_mut().filter(|_| attempt.scope == Scope::Full) {
-                doubt.heard(attempt.parent);
-            }
             let leader = leader_address(&self.tables(), leader);
             self.lanes[lane].failed(now, attempt, leader);
         })?;
@@ -211,7 +207,7 @@ impl<W> Rounds<W> {
     fn accept(
         &mut self,
         now: Time,
-        Attempt { scope, nonce, parent, .. }: Attempt,
+        Attempt { scope, nonce, .. }: Attempt,
         base: &Tables,
         Round { attestation, changes }: Round,
     ) -> Result<(Attestation, View), Failure> {
@@ -228,20 +224,11 @@ impl<W> Rounds<W> {
         let tables = base.apply(changes, &bulletin.tables);
         self.resync |= tables.is_err();
         let tables = tables.map_err(|_| Failure::BadTables)?;
-        if self.lease.is_blind_leap(now, bulletin.era) {
-            self.lease.judge(&confirmed, &tables)?;
-            let parents = self.lanes[Scope::Full as usize].route().parents();
-            let doubt = self.doubt.get_or_insert_with(|| Doubt::new(now, parents));
-            doubt.heard(parent);
-            if !doubt.is_over(now) {
-                return Err(Failure::NewEra);
-            }
-        }
         self.lease.install(now, &confirmed, &tables)?;
         // Not before, or a parent that is refused would undo it each time for the next.
         self.resync = false;
-        self.doubt.take_if(|_| !confirmed.is_local());
-        Ok((attestation, View { tables, bulletin, drawn: confirmed.drawn() }))
+        let seating = confirmed.seating().cloned();
+        Ok((attestation, View { tables, bulletin, drawn: confirmed.drawn(), seating }))
     }
 
     /// The tables to tell a parent of.

@@ -5,18 +5,16 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use ridgeline_catalogue::Catalogue;
 use ridgeline_durable::{blocking, state_file};
-use ridgeline_proof::{KeyId, PublicKey, Time};
+use ridgeline_proof::{KeyId, PublicKey, Seats, Time};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use crate::follower::Shared;
 use crate::limits::{SAVE_WAIT_MAX, SYNC_INTERVAL, UNSAVED_TIME_MAX};
-use crate::replicas::Replicas;
-use crate::{Mark, View};
+use crate::{Mark, seatings};
 
 const FORMAT: u8 = 2;
 const FILE: &str = "follower";
@@ -32,7 +30,7 @@ pub(crate) struct Saved {
     pub mark: Option<Mark>,
     /// These have a file of their own.
     #[serde(skip)]
-    pub replicas: Replicas,
+    pub seats: Seats,
 }
 
 impl Saved {
@@ -53,7 +51,7 @@ impl Saved {
             catalogue.truncate(0)?;
         }
         let mut saved = saved.unwrap_or_else(|| Self::new(anchor, 0, BTreeSet::new(), Vec::new()));
-        saved.replicas = unless_damaged(Replicas::read(data_dir, &anchor))?.unwrap_or_default();
+        saved.seats = unless_damaged(seatings::read(data_dir, &anchor))?.unwrap_or_default();
         // The file is written now and then, or is of format 1. Each entry was in some bulletin.
         if catalogue.size() > 0 {
             let mark = saved.mark.get_or_insert(Mark {
@@ -75,15 +73,15 @@ impl Saved {
         revoked: BTreeSet<KeyId>,
         parents: Vec<SocketAddr>,
     ) -> Self {
-        Self { anchor, era, revoked, parents, mark: None, replicas: Replicas::default() }
+        Self { anchor, era, revoked, parents, mark: None, seats: Seats::default() }
     }
 
     /// Changes it durably, if `update` changes anything.
     pub fn update(&mut self, data_dir: &Path, update: impl FnOnce(Self) -> Self) -> io::Result<()> {
         let next = update(self.clone());
         if next != *self {
-            if next.replicas != self.replicas {
-                next.replicas.write(data_dir, &next.anchor)?;
+            if next.seats != self.seats {
+                seatings::write(data_dir, &next.seats)?;
             }
             state_file::write(&data_dir.join(FILE), FORMAT, &next)?;
             *self = next;
@@ -115,8 +113,8 @@ pub(crate) fn save_learned(shared: &Shared) -> Option<io::Error> {
     let learned = |saved| {
         let rounds = shared.rounds.lock();
         let (lease, parents) = (&rounds.lease, rounds.route().parents().to_vec());
-        let (revoked, replicas) = (lease.revoked().clone(), lease.replicas.clone());
-        Saved { revoked, parents, mark: lease.mark(), replicas, ..saved }
+        let revoked = lease.revoked().clone();
+        Saved { revoked, parents, mark: lease.mark(), seats: lease.seats.clone(), ..saved }
     };
     try_to_save(shared, || {
         let mut saved = shared.saved.try_lock_for(SAVE_WAIT_MAX).ok_or(ErrorKind::TimedOut)?;
@@ -128,18 +126,8 @@ pub(crate) fn save_learned(shared: &Shared) -> Option<io::Error> {
 pub(crate) fn save(shared: &Shared) {
     let since =
         shared.unsaved.lock().get_or_insert(Unsaved { since: Time::now(), error: None }).since;
-    let is_level = |view: &Arc<View>| {
-        view.bulletin.era == shared.era.load(Ordering::Acquire)
-            && view.bulletin.catalogue == shared.catalogue.current().head()
-    };
-    let credible = shared.rounds.lock().lease.credible_view().cloned();
-    let credible = credible.filter(is_level);
     let errors = [save_learned(shared), try_to_save(shared, || shared.catalogue.current().sync())];
     let error = errors.into_iter().flatten().next();
-    if let Some(view) = credible.filter(|_| error.is_none()) {
-        // Only now does the disk hold nothing that they may have made up.
-        shared.rounds.lock().lease.replicas.forget_overruled(&view.tables);
-    }
     *shared.unsaved.lock() = error.is_some().then_some(Unsaved { since, error });
 }
 

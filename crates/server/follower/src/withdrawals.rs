@@ -37,7 +37,7 @@ async fn learn(shared: &Shared, link: &mut Standby, from: u64, view: &View) -> O
     // The lock keeps a bulletin of a new era from coming between.
     let rounds = shared.rounds.lock();
     let is_same_era = rounds.lease.view()?.bulletin.era == view.bulletin.era;
-    if !is_same_era || !rounds.lease.replicas.admit(&replica, &view.tables) {
+    if !is_same_era || !view.tables.admits(&replica) {
         return None;
     }
     let (count, mut is_taken) = (withdrawals.names.len() as u64, false);

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use ridgeline_config::{ConfigError, NodeSection, file, read_node_file, read_secret};
 use ridgeline_control::{Credential, Identity};
-use ridgeline_proof::{Member, Role, Signed};
+use ridgeline_proof::{Member, PublicKey, Role, Signed, SignedSeating};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
@@ -102,6 +102,7 @@ impl NodeFile {
     pub fn check(&self) -> Result<Member> {
         let identity = self.identity()?;
         self.node.open_seeds()?;
+        self.node.seating()?;
         let member = identity.member().expect("a node's identity has a record");
         if let Some(bind) = self.node.bind {
             let listed = member.addresses.control.ip();
@@ -132,6 +133,16 @@ impl NodeFile {
     /// Reads the members that the node knows of before it has any state.
     pub fn seeds(&self) -> Result<Vec<Signed<Member>>> {
         Ok(self.node.read_seeds()?.members)
+    }
+
+    /// See [`NodeSection::seating`].
+    pub fn seating(&self) -> Result<Option<SignedSeating>> {
+        Ok(self.node.seating()?)
+    }
+
+    /// The operator's public key.
+    pub fn anchor(&self) -> PublicKey {
+        self.node.anchor
     }
 
     /// See [`NodeSection::founding_permit`].

@@ -68,7 +68,7 @@ impl Running {
         let job: Arc<dyn Job> = if member.role == Role::Registry {
             let (members, permit) = (file.seeds()?, Some(file.founding_permit()));
             let settings =
-                ridgeline_registry::Settings { members, permit, learned: file.node.learned() };
+                ridgeline_registry::Settings { members, permit, seating: file.node.seating()? };
             Arc::new(Replica::start(identity, data_dir, settings, &mut metrics)?)
         } else {
             let (file, filter) = (file.fitted_to(&Host::probe(data_dir), member), filter.clone());

@@ -58,6 +58,9 @@ impl Server {
         let seeds = file.node.open_seeds()?;
         let seeds = seeds.iter().map(|seed| seed.addresses.control_for(addresses)).collect();
         let follower = Follower::open(identity.clone(), data_dir, seeds, metrics)?;
+        if let Some(seating) = file.node.seating()? {
+            follower.require(&seating);
+        }
         let open_store = || Origin::open(follower.clone(), data_dir, file.origin.clone(), metrics);
         let origin = (member.role == Role::Origin).then(open_store).transpose()?;
         let parts = ridgeline_relay::Parts {

@@ -5,12 +5,14 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use ridgeline_proof::{Hash, Label, Member, Role};
+use ridgeline_control::OUTGOING;
+use ridgeline_proof::{Hash, Invalid, Label, Member, PublicKey, Role, SignedSeating};
 
-use crate::state::State;
+use crate::state::{Ledger, State};
 
 /// The member table, filled out with records that a replica with little state has from elsewhere.
 pub(crate) struct Directory {
+    anchor: PublicKey,
     state: Arc<State>,
     known: Mutex<Known>,
 }
@@ -20,8 +22,10 @@ struct Known {
     has_joined: bool,
     /// From the settings, and from other replicas at start-up.
     hearsay: BTreeMap<Label, Member>,
-    /// Replicas of which it has only their own word, and which may be stolen and long expelled.
-    strangers: BTreeSet<Label>,
+    /// The latest from its settings, from other replicas and from origins.
+    seating: Option<SignedSeating>,
+    /// The origins that have reported since the start, and the seating that each has stored.
+    origins: BTreeMap<Label, Option<SignedSeating>>,
     /// Replicas that a longer log than ours has removed, which it does only to expelled ones.
     removed: BTreeSet<Label>,
     /// The admitted addresses, and the root of the member table that they are for.
@@ -29,15 +33,14 @@ struct Known {
 }
 
 impl Directory {
-    pub(crate) fn new(state: Arc<State>) -> Self {
-        Self { state, known: Mutex::default() }
+    pub(crate) fn new(anchor: PublicKey, state: Arc<State>) -> Self {
+        Self { anchor, state, known: Mutex::default() }
     }
 
     /// Takes note of records that the operator has signed.
     pub(crate) fn learn<'a>(&self, members: impl IntoIterator<Item = &'a Member>) {
         let mut known = self.known.lock();
         for member in members {
-            known.strangers.remove(&member.id);
             if known.hearsay.get(&member.id).is_none_or(|old| old.serial < member.serial) {
                 known.hearsay.insert(member.id.clone(), member.clone());
                 known.addresses = None;
@@ -47,36 +50,86 @@ impl Directory {
 
     /// Takes note of a replica that calls while this one is starting.
     pub(crate) fn hear_from(&self, replica: &Member) {
-        let mut known = self.known.lock();
-        if known.has_joined {
-            return;
+        if !self.has_joined() {
+            self.learn([replica]);
         }
-        match known.hearsay.get(&replica.id) {
-            Some(old) if old.serial >= replica.serial => return,
-            Some(_) => {}
-            // It has nobody else's word to go by.
-            None if self.state.ledger().membership.nodes().count() <= 1 => {}
-            None => _ = known.strangers.insert(replica.id.clone()),
-        }
-        known.hearsay.insert(replica.id.clone(), replica.clone());
-        known.addresses = None;
     }
 
     /// From now on only the log adds replicas.
     pub(crate) fn note_joined(&self) {
-        let Known { has_joined, hearsay, strangers, addresses, .. } = &mut *self.known.lock();
-        hearsay.retain(|id, _| !strangers.contains(id));
-        (*has_joined, *addresses) = (true, None);
+        self.known.lock().has_joined = true;
     }
 
     pub(crate) fn has_joined(&self) -> bool {
         self.known.lock().has_joined
     }
 
-    /// Whether only its own calls name this replica. It can make a start wait, and can stop nobody.
-    pub(crate) fn is_stranger(&self, replica: &Member) -> bool {
-        self.known.lock().strangers.contains(&replica.id)
-            && self.state.ledger().tables.members.get(&replica.id).is_none()
+    /// The latest seating that it has heard of. The registry may not have been given it yet.
+    pub(crate) fn seating(&self) -> Option<SignedSeating> {
+        let mut latest = self.known.lock().seating.clone();
+        if let Some(logged) = self.state.ledger().seats().latest() {
+            logged.replace_earlier(&mut latest);
+        }
+        latest
+    }
+
+    /// Takes note of a seating from a replica's folder. The operator may have signed an era that never
+    /// began, as in a rehearsal, so that alone must not stop a replica that has state.
+    pub(crate) fn learn_signed_seating(
+        &self,
+        seating: Option<&SignedSeating>,
+    ) -> Result<(), Invalid> {
+        let ledger = self.state.ledger();
+        self.learn_seating(seating.filter(|new| ledger.applied.is_none() || new.covers(ledger.era)))
+    }
+
+    /// Takes note of a seating that a registry has been given, if it is later. Fails if the operator has
+    /// not signed it.
+    pub(crate) fn learn_seating(&self, seating: Option<&SignedSeating>) -> Result<(), Invalid> {
+        if let Some(seating) = seating.filter(|new| new.is_later_than(self.seating().as_ref())) {
+            seating.check(&self.anchor)?;
+            seating.replace_earlier(&mut self.known.lock().seating);
+        }
+        Ok(())
+    }
+
+    /// Takes note that an origin has reported. Its seating must have been learned first.
+    pub(crate) fn hear_origin(&self, origin: &Member, stored: Option<SignedSeating>) {
+        self.known.lock().origins.insert(origin.id.clone(), stored);
+    }
+
+    /// Whether most origins have reported since the start, so that it knows of every voter.
+    pub(crate) fn has_heard_origins(&self) -> bool {
+        let ledger = self.state.ledger();
+        let hearsay = Vec::from_iter(self.known.lock().hearsay.values().cloned());
+        let named = ledger.tables.members.rows().chain(&hearsay);
+        let origins = named.filter(|member| member.role == Role::Origin);
+        let present = origins.filter(|origin| !self.latest(origin).is_expelled());
+        let present = BTreeSet::from_iter(present.map(|origin| &origin.id));
+        present.is_empty() || 2 * self.known.lock().origins.len() > present.len()
+    }
+
+    /// Whether a replica may get a vote. Every origin must first have stored a seating that names it, so
+    /// that any majority of them can tell replicas which have lost their memory.
+    pub(crate) fn is_announced(&self, ledger: &Ledger, replica: &Member) -> bool {
+        let Some(latest) = ledger.seats().latest() else { return true };
+        if latest.seat_of(replica).is_none() {
+            OUTGOING.warn(format_args!("{} has no seat; run `ridgeline overlay sync`", replica.id));
+            return false;
+        }
+        let known = self.known.lock();
+        let lacks_it = |origin: &&Member| {
+            let stored = known.origins.get(&origin.id).and_then(Option::as_ref);
+            stored.is_none_or(|stored| stored.replicas().all(|seat| seat.id != replica.id))
+        };
+        let Some(origin) = ledger.tables.serving_as(Role::Origin).find(lacks_it) else {
+            return true;
+        };
+        OUTGOING.warn(format_args!(
+            "{} gets no vote until {} has stored its seat. If that is down, start or expel it",
+            replica.id, origin.id
+        ));
+        false
     }
 
     /// Takes note of a replica that was expelled while this one was away.
@@ -91,9 +144,21 @@ impl Directory {
         heard_of
     }
 
-    /// Whether any record or longer log says so.
+    /// Whether any record, seating or longer log says so.
     pub(crate) fn is_expelled(&self, member: &Member) -> bool {
-        self.latest(member).is_expelled() || self.known.lock().removed.contains(&member.id)
+        self.latest(member).is_expelled()
+            || self
+                .is_unlisted(member, |seating| seating.replicas().any(|seat| seat.id == member.id))
+            || self.known.lock().removed.contains(&member.id)
+    }
+
+    /// Whether the latest seating leaves a replica out, and the member table cannot know better.
+    fn is_unlisted(&self, replica: &Member, is_listed: impl Fn(&SignedSeating) -> bool) -> bool {
+        let ledger = self.state.ledger();
+        self.seating().is_some_and(|seating| {
+            let is_news = seating.is_later_than(ledger.seats().latest());
+            !is_listed(&seating) && (is_news || ledger.tables.members.get(&replica.id).is_none())
+        })
     }
 
     /// The newest record of this member.
@@ -108,9 +173,11 @@ impl Directory {
     pub(crate) fn admits_replica(&self, credential: &Member) -> bool {
         let latest = self.latest(credential);
         let votes = || self.state.ledger().membership.voter_ids().any(|id| id == latest.id);
+        let is_out = latest.is_expelled()
+            || self.is_unlisted(credential, |seating| seating.lists(credential));
         credential.role == Role::Registry
             && latest.key == credential.key
-            && (!latest.is_expelled() || votes())
+            && (!is_out || votes())
             && !self.known.lock().removed.contains(&latest.id)
     }
 

@@ -8,13 +8,15 @@
 //! | `serve` | Rounds, catalogue pages and requests, with the checks of who asks and who signed |
 //! | `reads`, `freshness` | How a replica knows that its state is current, or how old it is |
 //! | `compare` | Checking the state against the other replicas' |
-//! | `roster` | What a replica knows of the others when its disk is old or empty |
+//! | `certify` | Gathering the seats' signatures on a bulletin, and giving its own |
+//! | `directory` | What a replica knows of the others when its disk is old or empty |
 //! | [`recovery`] | The operator's ways back from a lost majority |
 //!
 //! A replica trusts the operator's signature, other replicas and origins' receipts. It does not
 //! trust publishers, relays, or that its own disk is as new as when it stopped.
 
 mod allocator;
+mod certify;
 mod compare;
 mod directory;
 mod freshness;
@@ -25,7 +27,6 @@ mod raft;
 mod reads;
 pub mod recovery;
 mod replica;
-mod roster;
 mod serve;
 #[cfg(feature = "testing")]
 pub mod simulated;

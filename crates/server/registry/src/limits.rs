@@ -82,9 +82,9 @@ pub const fn install_timeout(entries: u64) -> Duration {
     Duration::from_secs(600 + entries / ENTRIES_PER_SECOND_MIN)
 }
 
-/// Links kept open to each other replica: for reads, heartbeats, entries, votes and probes. Any more
+/// Links kept open to each other replica: for reads, endorsements, heartbeats, entries, votes and probes. Any more
 /// are closed.
-pub const IDLE_LINKS_MAX: usize = READS_MAX + 5;
+pub const IDLE_LINKS_MAX: usize = 2 * READS_MAX + 5;
 
 /// How long a replica waits for a leader, or for the entries that the others reported, before it
 /// asks again. The only copy of an entry that was never committed may be gone.
@@ -96,10 +96,6 @@ pub const POLL_PAUSE: Duration = Duration::from_millis(40);
 /// How many terms a start skips, at random, when no majority remembers. It is far more than the
 /// elections of a history that the replicas may have forgotten.
 pub const TERMS_SKIPPED: RangeInclusive<u64> = 1..=1 << 16;
-
-/// How long a replica that may have forgotten others listens for their calls before it starts. They
-/// probe it twice a second, a lost packet is repeated within one, and a link takes three round trips.
-pub const START_LISTENING: Duration = Duration::from_secs(3);
 
 /// How long a replica may wait for the others at its start before the log says what for.
 pub const START_QUIET: Duration = Duration::from_secs(3);
@@ -197,6 +193,10 @@ pub const ROUNDS_PIPELINED_MAX: usize = 8;
 
 /// Nonces under one bulletin, and waiting for the next. Further ones wait for room.
 pub const ROUND_NONCES_MAX: usize = 4096;
+
+/// For how long after it has applied a change of keys a seat still signs the state before, beside the
+/// round trips. An honest replica may have read that state just before the change.
+pub const ENDORSED_LAG_MAX: Duration = Duration::from_secs(1);
 
 /// Reads for bulletins that are under way at once. Further nonces wait.
 pub const READS_MAX: usize = 8;

@@ -9,11 +9,12 @@ use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use ridgeline_control::Identity;
-use ridgeline_proof::{Label, Member, SignedReplicas, Time, random_bytes};
+use ridgeline_proof::{Label, Member, Time, random_bytes};
 use ridgeline_registry_client::ChangeId;
 use tokio::sync::{Notify, RwLock, watch};
 use tokio::time::{sleep, timeout};
 
+use crate::certify::Certifier;
 use crate::compare::{self, Verdict};
 use crate::directory::Directory;
 use crate::freshness::Freshness;
@@ -40,8 +41,7 @@ pub(crate) struct Node {
     pub(crate) me: Member,
     pub(crate) state: Arc<State>,
     pub(crate) directory: Arc<Directory>,
-    /// From its own files, and from the changes that it has made as the leader. The log has no signatures.
-    pub(crate) signed_replicas: Mutex<SignedReplicas>,
+    pub(crate) certifier: Certifier,
     pub(crate) peers: Peers,
     pub(crate) memory: Arc<Memory>,
     pub(crate) metrics: Metrics,
@@ -100,7 +100,7 @@ impl Node {
     ) -> io::Result<Self> {
         log.fit_to(&state.ledger().applied)?;
         let state = Arc::new(state);
-        let directory = Arc::new(Directory::new(state.clone()));
+        let directory = Arc::new(Directory::new(*identity.anchor(), state.clone()));
         let memory = Arc::new(Memory::new(me.id.clone(), log.clone(), state.clone()));
         let peers = Peers::new(identity.clone(), directory.clone(), state.clone(), memory.clone());
         let verdict = watch::Sender::new(Verdict::Unchecked);
@@ -118,7 +118,7 @@ impl Node {
             callers: Callers::default(),
             state,
             directory,
-            signed_replicas: Mutex::default(),
+            certifier: Certifier::default(),
             peers,
             memory,
             metrics,
@@ -303,7 +303,8 @@ impl Node {
         loop {
             let (report, ledger) = (joined.report(), self.state.ledger());
             if leads_in_term_of(&ledger, &report) {
-                voters::adjust(&joined.raft, &report, &ledger, &self.writes).await;
+                let may_vote = |replica: &Member| self.directory.is_announced(&ledger, replica);
+                voters::adjust(&joined.raft, &report, &ledger, may_vote, &self.writes).await;
                 self.raise_level(&report, &ledger).await;
             }
             sleep(HEARTBEAT).await;

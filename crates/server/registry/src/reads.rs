@@ -10,6 +10,7 @@ use openraft::{LinearizerOption, ReadPolicy};
 use ridgeline_proof::Label;
 use tokio::time::{sleep, timeout};
 
+use crate::certify::Certified;
 use crate::freshness;
 use crate::limits::{CALL_TIMEOUT, POLL_PAUSE};
 use crate::node::{Joined, Node, NotLeading};
@@ -48,19 +49,6 @@ impl Node {
     /// The current state, on any replica. It waits through an election, so that its caller has an
     /// answer as soon as there is a leader.
     pub(crate) async fn read_current(&self) -> Result<Arc<Ledger>, NotLeading> {
-        let began = freshness::now();
-        let ledger = self.read_through_any_leader().await?;
-        self.freshness.lock().confirm(began, freshness::now());
-        Ok(ledger)
-    }
-
-    /// The state as it is here, and a bound on its age, if it is young enough for a local bulletin.
-    pub(crate) fn read_local(&self) -> Option<(Arc<Ledger>, Duration)> {
-        let age = self.freshness.lock().age(freshness::now())?;
-        Some((self.trusted_ledger().ok()?, age))
-    }
-
-    async fn read_through_any_leader(&self) -> Result<Arc<Ledger>, NotLeading> {
         let joined = self.joined().ok_or(NotLeading)?;
         // The round trips of the silence and the election, and then those of the read. An asker who is
         // refused before that would open a link to another replica, only to wait there.
@@ -95,6 +83,19 @@ impl Node {
         timeout(patience, attempts).await.unwrap_or(Err(NotLeading))
     }
 
+    /// The latest state that was certified, and a bound on its age, if this replica may sign a local
+    /// bulletin of it.
+    pub(crate) fn read_local(&self) -> Option<(Certified, Duration)> {
+        let age = self.freshness.lock().age(freshness::now())?;
+        self.trusted_ledger().ok()?;
+        let certified = self.certifier.latest()?;
+        let seating = certified.ledger.seats().in_force.as_ref();
+        if seating.is_some_and(|seating| seating.seat_of(&self.me).is_none()) {
+            return None;
+        }
+        Some((certified, age))
+    }
+
     /// The leader confirms its state, and this replica applies at least as much.
     async fn read_through(
         &self,
@@ -113,7 +114,7 @@ impl Node {
         self.trusted_ledger()
     }
 
-    fn trusted_ledger(&self) -> Result<Arc<Ledger>, NotLeading> {
+    pub(crate) fn trusted_ledger(&self) -> Result<Arc<Ledger>, NotLeading> {
         let is_trusted = self.failure().is_none() && self.doubt().is_none();
         is_trusted.then(|| self.state.ledger()).ok_or(NotLeading)
     }

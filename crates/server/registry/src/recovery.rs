@@ -1,23 +1,30 @@
 //! The operator's ways to begin an [`era`], on the folder of a stopped replica.
 //!
-//! The two ways back from a lost majority make it the only voter. The others join it once their
-//! folders are empty.
+//! The two ways back from a lost majority need the root key's [`EraPermit`], and make the replica the
+//! only voter. The others join it once their folders are empty, and delivery resumes with a quorum of seats.
 
 use std::io::{self, BufReader, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::time::SystemTime;
 
 use openraft::LogIdOptionExt;
 use ridgeline_control::Identity;
-use ridgeline_proof::{KeyId, Label, Member, Role, Signed, era};
+use ridgeline_durable::{if_present, state_file};
+use ridgeline_proof::{
+    Branch, EraPermit, EraRequest, KeyId, Label, Member, Role, Seat, Seats, Signed, SignedSeating,
+    Standing, era, random_bytes,
+};
 use serde::Serialize;
 
 use crate::raft::founding::first_ledger;
 use crate::raft::{Log, seat};
 use crate::replica::{cannot_open, open_seeds, own_record};
 use crate::serve::carry_ages;
-use crate::state::{Ledger, State};
+use crate::state::{LEVEL, Ledger, State};
+
+/// Holds the draw of a request for an era, until that is answered.
+const DRAW_FILE: &str = "era-draw";
+const DRAW_FORMAT: u8 = 1;
 
 /// What a replica's state holds. Whatever was acknowledged later is lost if it is recovered.
 #[derive(Clone, Debug, Serialize)]
@@ -34,6 +41,8 @@ pub struct Summary {
     pub keys: usize,
     /// The keys that it knows to be revoked.
     pub revoked: Vec<KeyId>,
+    /// The folders whose expiry is paused, since it came from a backup.
+    pub paused_expiries: usize,
     /// The other replicas that are not expelled.
     pub other_replicas: Vec<Label>,
 }
@@ -49,6 +58,7 @@ impl Summary {
             catalogue_entries: ledger.catalogue.size,
             keys: keys.rows().count(),
             revoked: keys.rows().filter(|row| row.is_revoked()).map(|row| row.id).collect(),
+            paused_expiries: ledger.sections.paused_expiries.len(),
             other_replicas: others.map(|other| other.id.clone()).collect(),
         }
     }
@@ -61,12 +71,15 @@ pub fn inspect(identity: &Identity, data_dir: &Path) -> io::Result<Summary> {
     Ok(Summary::of(&state.ledger(), &me))
 }
 
-/// Begins a new era from all that this replica has. It is higher than `above_era`.
-pub fn recover(identity: &Identity, data_dir: &Path, above_era: u64) -> io::Result<Summary> {
-    let me = own_record(identity)?;
+/// Begins a new era from all that this replica has.
+pub fn recover(
+    identity: &Identity,
+    data_dir: &Path,
+    permit: impl FnOnce(&EraRequest) -> io::Result<EraPermit>,
+) -> io::Result<Summary> {
     let (log, state) = replay(data_dir)?;
     let ledger = state.ledger();
-    let summary = begin_era(&log, &state, Ledger::clone(&ledger), me, above_era)?;
+    let summary = begin_era(identity, &log, &state, Ledger::clone(&ledger), permit)?;
     carry_ages(data_dir, &ledger, summary.era);
     Ok(summary)
 }
@@ -82,9 +95,14 @@ pub fn vouch_for_only_replica(me: &Label, data_dir: &Path) -> io::Result<()> {
 
 /// Founds a registry, as a replica with a permit does at its first start. No node that has followed
 /// another will follow it, and the replica drops it if the others hold one.
-pub fn found(identity: &Identity, data_dir: &Path, seeds: &[Signed<Member>]) -> io::Result<u64> {
+pub fn found(
+    identity: &Identity,
+    data_dir: &Path,
+    seeds: &[Signed<Member>],
+    seating: Option<SignedSeating>,
+) -> io::Result<u64> {
     let me = own_record(identity)?;
-    let ledger = first_ledger(&me, &open_seeds(identity, seeds)?)?;
+    let ledger = first_ledger(&me, &open_seeds(identity, seeds)?, seating)?;
     let ((log, state), era) = (open_empty(data_dir)?, ledger.era);
     let is_alone = ledger.membership.nodes().count() == 1;
     state.replace(ledger)?;
@@ -95,20 +113,22 @@ pub fn found(identity: &Identity, data_dir: &Path, seeds: &[Signed<Member>]) -> 
     Ok(era)
 }
 
-/// Begins a new era from a backup, in a folder that has no state. It is higher than `above_era`.
+/// Begins a new era from a backup, in a folder that has no state.
 pub fn restore(
     identity: &Identity,
     data_dir: &Path,
     backup: impl Read,
-    above_era: u64,
+    permit: impl FnOnce(&EraRequest) -> io::Result<EraPermit>,
 ) -> io::Result<Summary> {
-    let me = own_record(identity)?;
+    own_record(identity)?;
     let (log, state) = open_empty(data_dir)?;
-    let ledger = state.load_image(BufReader::new(backup))?;
+    let mut ledger = state.load_image(BufReader::new(backup))?;
     if ledger.tables.keys.rows().any(|row| row.open(identity.anchor()).is_err()) {
         return Err(io::Error::other("the backup is of another overlay"));
     }
-    begin_era(&log, &state, ledger, me, above_era)
+    ledger.raised.level = LEVEL;
+    ledger.pause_expiries();
+    begin_era(identity, &log, &state, ledger, permit)
 }
 
 /// Only for the folder's owner. The replica could not read another user's files, or find the seal.
@@ -157,20 +177,53 @@ fn replay(data_dir: &Path) -> io::Result<(Log, State)> {
 }
 
 fn begin_era(
+    identity: &Identity,
     log: &Log,
     state: &State,
     mut ledger: Ledger,
-    me: Member,
-    above_era: u64,
+    permit: impl FnOnce(&EraRequest) -> io::Result<EraPermit>,
 ) -> io::Result<Summary> {
+    let me = own_record(identity)?;
     // A backup may be older than this replica's record. If it is newer, its own record stays.
     if ledger.set_member(me.clone()).is_err() && !ledger.tables.admits(&me) {
         return Err(io::Error::other(format!("{} is expelled, or has another key by now", me.id)));
     }
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    ledger.era = era::after(ledger.era.max(above_era), now);
+    let branch =
+        Branch { era: ledger.era, sequence: ledger.sequence(), catalogue: ledger.catalogue };
+    let request = EraRequest { draw: draw(state.folder())?, replica: Seat::of(&me), branch };
+    let EraPermit { seating, replicas } = permit(&request)?;
+    if seating.check(identity.anchor()).is_err() {
+        return Err(io::Error::other("the era was not signed by this overlay's operator"));
+    }
+    let is_answer = seating.era.is_some_and(|era| {
+        era.branch == branch && era.number % era::DRAWS == request.draw && era.number > branch.era
+    });
+    if !is_answer || !seating.lists(&me) {
+        return Err(io::Error::other("the era was signed for another request; make a new one"));
+    }
+    let mut replicas = open_seeds(identity, &replicas)?;
+    // The last active replica cannot leave.
+    replicas.sort_by_key(|replica| replica.standing != Standing::Active);
+    for replica in replicas {
+        // The state may have a later record.
+        let _ = ledger.set_member(replica);
+    }
+    ledger.era = seating.era_number();
+    ledger.raised.level = LEVEL;
+    ledger.sections.seats = Seats { in_force: Some(seating), offered: None };
     seat(&mut ledger, &me.id, [me.clone()].into_iter());
     let summary = Summary::of(&ledger, &me);
+    if_present(std::fs::remove_file(state.folder().join(DRAW_FILE)))?;
     state.replace(ledger)?;
     log.vouch(&me.id, summary.era).map(|()| summary)
+}
+
+/// The same until an era has begun, so that an answer from another machine still fits.
+fn draw(data_dir: &Path) -> io::Result<u64> {
+    let path = data_dir.join(DRAW_FILE);
+    if let Some(draw) = state_file::read(&path, DRAW_FORMAT)? {
+        return Ok(draw);
+    }
+    let draw = u64::from_le_bytes(random_bytes()) % era::DRAWS;
+    state_file::write(&path, DRAW_FORMAT, &draw).map(|()| draw)
 }

@@ -7,9 +7,9 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 
 use parking_lot::Mutex;
-use ridgeline_control::{Admission, Credential, Identity, Listener};
+use ridgeline_control::{Admission, Identity, Listener};
 use ridgeline_metrics::{Labelled, QuotaGauges, Registry, count_reason};
-use ridgeline_proof::{Member, Role, Signed, SignedReplicas};
+use ridgeline_proof::{Member, Role, Signed, SignedSeating};
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
@@ -20,7 +20,6 @@ use crate::metrics::Metrics;
 use crate::node::{Node, explain};
 use crate::raft::Log;
 use crate::raft::founding::Beginning;
-use crate::roster::Roster;
 use crate::serve;
 use crate::state::{self, State};
 
@@ -31,8 +30,8 @@ pub struct Settings {
     pub members: Vec<Signed<Member>>,
     /// Where its permit to found the registry is, if it has one. It deletes that file.
     pub permit: Option<PathBuf>,
-    /// A folder outside its data folder, where it notes the replicas that it learns of.
-    pub learned: PathBuf,
+    /// The latest seating when its folder was issued, which a founding begins with.
+    pub seating: Option<SignedSeating>,
 }
 
 /// A running replica, on threads of its own. Dropping it is as abrupt as a crash.
@@ -46,9 +45,6 @@ pub struct Replica {
 struct Shared {
     identity: Identity,
     data_dir: PathBuf,
-    roster: Arc<Roster>,
-    /// Those of its seeds and its credential.
-    signed_replicas: SignedReplicas,
     metrics: Metrics,
     quotas: QuotaGauges,
     /// Of the control port, and of the publish port.
@@ -88,18 +84,10 @@ impl Replica {
         metrics: &mut Registry,
     ) -> io::Result<Self> {
         let seeds = open_seeds(&identity, &settings.members)?;
-        let roster = Arc::new(Roster::new(settings.learned, *identity.anchor()));
-        let mut signed_replicas = SignedReplicas::default();
-        let own = match identity.credential() {
-            Credential::Node(record) => Some(record.clone()),
-            _ => None,
-        };
-        signed_replicas.learn(identity.anchor(), settings.members.into_iter().chain(own));
+        let beginning = Beginning { seeds, seating: settings.seating, permit: settings.permit };
         let shared = Arc::new(Shared {
             identity,
             data_dir: data_dir.to_owned(),
-            roster,
-            signed_replicas,
             metrics: Metrics::register(metrics.sub_registry_with_prefix("registry")),
             quotas: register_quotas(metrics),
             drops: [false, true].map(|strangers| Listener::register(strangers, metrics)),
@@ -115,7 +103,7 @@ impl Replica {
         let keeper = std::thread::Builder::new().name("registry-keeper".to_owned());
         let keeper = keeper.spawn({
             let shared = shared.clone();
-            move || match shared.launch(seeds, settings.permit) {
+            move || match shared.launch(beginning) {
                 Ok(running) => {
                     let _ = started.send(Ok(()));
                     shared.keep(running, inbox);
@@ -176,20 +164,13 @@ impl Drop for Replica {
 }
 
 impl Shared {
-    fn launch(
-        &self,
-        seeds: Vec<Member>,
-        permit: Option<PathBuf>,
-    ) -> io::Result<(Arc<Node>, Threads)> {
+    fn launch(&self, beginning: Beginning) -> io::Result<(Arc<Node>, Threads)> {
         let (me, data_dir) = (own_record(&self.identity)?, &self.data_dir);
         let log = Log::open(data_dir).map_err(cannot_open(data_dir))?;
         let state = State::open(data_dir).map_err(cannot_open(data_dir))?;
         let node = Node::new(self.identity.clone(), me, log, state, self.metrics.clone());
         let node = Arc::new(node.map_err(cannot_open(data_dir))?);
-        node.signed_replicas.lock().clone_from(&self.signed_replicas);
-        node.directory.learn(&seeds);
-        node.directory.learn(&self.roster.replicas(&node.state.ledger()));
-        let beginning = Beginning { seeds, permit, roster: Some(self.roster.clone()) };
+        beginning.introduce(&node)?;
         let threads = Threads::listen(&node, self.drops.clone())?;
         threads.control.spawn(node.clone().run(beginning));
         threads.control.spawn(state::watch_quotas(node.state.clone(), self.quotas.clone()));
@@ -238,10 +219,11 @@ impl Shared {
         threads.control.block_on(node.resign());
         // The seeds may be as old as the overlay.
         let seeds = node.state.ledger().tables.members.rows().cloned().collect();
+        let seating = node.directory.seating();
         drop((threads, node));
         let aside = state::set_aside(&self.data_dir)?;
         tracing::warn!("the old state is in {}; copying the others'", aside.display());
-        self.launch(seeds, None)
+        self.launch(Beginning { seeds, seating, permit: None })
     }
 }
 

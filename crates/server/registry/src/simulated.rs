@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use ridgeline_control::{Identity, Link, Listener};
 use ridgeline_metrics::Registry;
-use ridgeline_proof::{Bulletin, Hash, Member};
+use ridgeline_proof::{Bulletin, Hash, Member, SignedSeating};
 use tokio::sync::mpsc;
 
 use crate::metrics::Metrics;
@@ -27,22 +27,24 @@ pub struct SimulatedReplica {
 }
 
 impl SimulatedReplica {
-    /// Starts on the current runtime. `permit` is as in [`crate::Settings`].
+    /// Starts on the current runtime. `seating` and `permit` are as in [`crate::Settings`].
     pub fn start(
         identity: Identity,
         data_dir: &Path,
         seeds: Vec<Member>,
+        seating: Option<SignedSeating>,
         permit: PathBuf,
     ) -> io::Result<Self> {
         let (me, metrics) = (own_record(&identity)?, Metrics::register(&mut Registry::default()));
         let (log, state) = (Log::open(data_dir)?, State::open(data_dir)?);
         let node = Arc::new(Node::new(identity, me, log, state, metrics)?);
-        node.directory.learn(&seeds);
+        let beginning = Beginning { seeds, seating, permit: Some(permit) };
+        beginning.introduce(&node)?;
         let [(control, members_port), (publish, public_port)] =
             [(); 2].map(|()| Listener::simulated(node.me.addresses.control));
         tokio::spawn(serve::control(node.clone(), members_port));
         tokio::spawn(serve::publish(node.clone(), public_port));
-        tokio::spawn(node.clone().run(Beginning { seeds, permit: Some(permit), roster: None }));
+        tokio::spawn(node.clone().run(beginning));
         Ok(Self { node, control, publish })
     }
 

@@ -20,7 +20,7 @@ const KEY_FILE_BYTES_MAX: u64 = 64 << 10;
 /// the folder up to date, and keeps what was added to its settings by hand. A folder that holds a
 /// private key which is not for its user is refused.
 impl Operator {
-    /// The anchor and the edge list. Nothing in it is secret.
+    /// The anchor, the seats and the edge list. Nothing in it is secret.
     pub fn export_launcher(&self, folder: &Path, region: Option<Label>) -> Result<PathBuf> {
         let mut config = self.begin_keyless_export(folder)?;
         config.region = region.or(config.region);
@@ -140,6 +140,9 @@ impl Operator {
         let list_beside = |config: &Config| file::beside(config.path(), Path::new(EDGE_LIST));
         let list = std::fs::read(list_beside(self.config()))?;
         file::write(&list_beside(&config), &list, Access::Shared)?;
+        if let Some(seating) = self.config().seating()? {
+            ridgeline_config::write_seating(&config.seats_file(), &seating)?;
+        }
         config.edge_list = Some(EDGE_LIST.into());
         config.save(config.path(), comment)?;
         Ok(config.path().to_owned())

@@ -12,6 +12,7 @@ pub mod local;
 mod operator;
 mod place;
 mod redundancy;
+mod seats;
 mod spec;
 
 pub use difference::{Step, difference, pace};
@@ -19,4 +20,5 @@ pub use hazard::{Condition, Departure, stand_ins};
 pub use operator::Operator;
 pub use place::{Hosts, Ports};
 pub use redundancy::weak_points;
+pub use seats::ERA_MAX;
 pub use spec::{FIRST_PORT_DEFAULT, NodeSpec, PORTS_PER_NODE, read_layout};

@@ -4,6 +4,8 @@
 //! ridgeline.toml       the operator's settings
 //! root.key
 //! edges.toml           the signed list of edges, for launchers
+//! seats.toml           the latest seating that is known to have been in force
+//! seats-latest.toml    the latest seating that was signed
 //! members/ID.toml      the latest signed record of each node
 //! members.lock         held by the command that is changing a node
 //! records.lock         held while records, and the files that follow from them, are written
@@ -46,7 +48,7 @@ pub(crate) const EDGE_LIST: &str = "edges.toml";
 /// The holder of the root key.
 pub struct Operator {
     config: Config,
-    root: SecretKey,
+    pub(crate) root: SecretKey,
 }
 
 impl Operator {
@@ -55,6 +57,19 @@ impl Operator {
 
     /// Draws a root key and issues every founding node. Each keeps its state in `data_root/ID`.
     pub fn create(folder: &Path, specs: &[NodeSpec], data_root: &Path) -> Result<Self> {
+        let operator = Self::create_without_seats(folder, specs, data_root)?;
+        if specs.iter().any(|spec| spec.role == Role::Registry) {
+            operator.note_in_force(&operator.switch_to_seats()?)?;
+        }
+        Ok(operator)
+    }
+
+    /// The same as version 0.3 did it.
+    pub(crate) fn create_without_seats(
+        folder: &Path,
+        specs: &[NodeSpec],
+        data_root: &Path,
+    ) -> Result<Self> {
         let path = folder.join(Self::CONFIG);
         std::fs::create_dir_all(folder)
             .with_context(|| format!("cannot create {}", folder.display()))?;
@@ -262,7 +277,7 @@ impl Operator {
 
     /// A forced expulsion takes no turn, so this keeps it from falling between another command's
     /// reading and writing. A lock that cannot be had must not stop it.
-    fn lock_records(&self) -> Option<File> {
+    pub(crate) fn lock_records(&self) -> Option<File> {
         let file = File::create(self.config.path().with_file_name("records.lock")).ok()?;
         let began = Instant::now();
         while matches!(file.try_lock(), Err(TryLockError::WouldBlock))
@@ -295,12 +310,6 @@ impl Operator {
     /// Writes a node's key and credential into its folder, and the record into ours.
     fn issue(&self, member: &Member, key: &SecretKey) -> Result<()> {
         write_secret(&self.node_folder(&member.id).join("node.key"), key)?;
-        if member.role == Role::Registry {
-            // Under systemd it may write there, but could not make the folder.
-            let learned = self.node_folder(&member.id).join(NodeSection::LEARNED);
-            std::fs::create_dir_all(&learned)
-                .with_context(|| format!("cannot create {}", learned.display()))?;
-        }
         self.write_credential(member)
     }
 
@@ -315,7 +324,8 @@ impl Operator {
         let members = seeds(member, all).into_iter().map(|seed| self.sign(seed)).collect();
         let path = self.node_folder(&member.id).join("seeds.toml");
         let comment = "The members that this node starts from when its disk is empty.";
-        Ok(file::write_toml(&path, comment, &Seeds { members }, Access::Shared)?)
+        file::write_toml(&path, comment, &Seeds { members }, Access::Shared)?;
+        self.write_seats(member)
     }
 
     /// Rewrites the files that list nodes of this role.

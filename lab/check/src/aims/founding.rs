@@ -29,7 +29,7 @@ pub async fn play(rig: &Rig, load: &Load) -> Result<()> {
     let mut seeds: Seeds = file::read_toml(&path)?;
     seeds.members.retain(|seed| seed.peek_unverified().is_ok_and(|it| it.id == founder));
     file::write_toml(&path, "Stale seeds.", &seeds, Access::Shared)?;
-    fs::remove_dir_all(path.with_file_name(NodeSection::LEARNED))?;
+    fs::remove_file(path.with_file_name(NodeSection::SEATS))?;
 
     // The operator reaches only the founder, so `overlay sync` would give it every member.
     let cuts = |other: &Label| {

@@ -138,8 +138,8 @@ impl Impostor {
         self.lies_told.fetch_add(lie.is_some().into(), Ordering::Relaxed);
         Some(match (lie, ask) {
             (Some(Lie::Stall), _) => return None,
-            (Some(Lie::LocalForFull), Ask::Bulletin { nonce }) => {
-                self.truth(Ask::LocalBulletin { nonce }).await
+            (Some(Lie::LocalForFull), Ask::Certified { nonce, .. }) => {
+                self.truth(Ask::Certified { nonce, may_be_local: true }).await
             }
             (Some(Lie::Deny), _) => Err(Refusal::NotFound),
             (Some(Lie::SwapSegments), Ask::Run { name, span }) => {
@@ -153,7 +153,7 @@ impl Impostor {
             }
             (
                 Some(Lie::ReplayUnderFreshBulletins),
-                Ask::Bulletin { .. } | Ask::LocalBulletin { .. },
+                Ask::Bulletin { .. } | Ask::LocalBulletin { .. } | Ask::Certified { .. },
             ) => self.truth(ask).await,
             (Some(Lie::Replay | Lie::ReplayUnderFreshBulletins), _) => {
                 let kept = self.hoard.lock().get(&timeless(ask)).cloned();
@@ -181,7 +181,9 @@ fn timeless(ask: Ask) -> Ask {
         Ask::Binding { name, page, .. } | Ask::Entry { name, page, .. } => {
             Ask::Binding { name, page, catalogue_size: 0 }
         }
-        Ask::Bulletin { .. } | Ask::LocalBulletin { .. } => Ask::Bulletin { nonce: Hash::ZERO },
+        Ask::Bulletin { .. } | Ask::LocalBulletin { .. } | Ask::Certified { .. } => {
+            Ask::Bulletin { nonce: Hash::ZERO }
+        }
         Ask::Key { key, .. } => Ask::Key { key, table: Hash::ZERO },
         Ask::Channel { channel, .. } => Ask::Channel { channel, table: Hash::ZERO },
     }

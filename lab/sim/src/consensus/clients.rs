@@ -9,11 +9,13 @@ use parking_lot::Mutex;
 use ridgeline_control::{Identity, Link, LinkError, Purpose, dial, within};
 use ridgeline_proof::testing::{TestKey, label, operator, secret};
 use ridgeline_proof::{
-    Binding, Hash, KeyId, Member, Name, Nonce, Publisher, Receipt, Revocation, Standing, Tables,
-    Time, UploadId,
+    Binding, Hash, KeyId, Label, Member, Name, Nonce, Publisher, Receipt, Revocation, Seating,
+    SignedSeating, Standing, Tables, Time, UploadId,
 };
 use ridgeline_registry_client::{Error, NameState, Refusal, RegistryClient};
-use ridgeline_wire::follow::{RoundReply, RoundRequest};
+use ridgeline_wire::follow::{
+    CatalogueRequest, RoundReply, RoundRequest, SeatingReply, SeatingReport,
+};
 use tokio::time::sleep;
 
 use crate::Tally;
@@ -52,16 +54,29 @@ pub struct Clients {
     studio: RegistryClient,
     origin: RegistryClient,
     key: Arc<TestKey>,
+    /// The operator's latest records.
+    replicas: Arc<Mutex<BTreeMap<Label, Member>>>,
 }
 
 impl Clients {
-    pub fn new(replicas: Vec<SocketAddr>, origin: &Member, is_far: bool) -> Self {
+    pub fn new(replicas: &[Member], origin: &Member, is_far: bool) -> Self {
         let patience = if is_far { ridgeline_registry_client::limits::PATIENCE } else { PATIENCE };
         let key = Arc::new(TestKey::new("studio", 0));
-        let client = |me| RegistryClient::new(me, replicas.clone()).with_patience(patience);
+        let addresses =
+            Vec::from_iter(replicas.iter().filter_map(|replica| replica.addresses.publish));
+        let records = replicas.iter().map(|replica| (replica.id.clone(), replica.clone()));
+        let replicas = Arc::new(Mutex::new(records.collect()));
+        let client = |me| RegistryClient::new(me, addresses.clone()).with_patience(patience);
         let (operator, studio) =
             (client(Identity::operator(operator())), client(publisher_identity(&key)));
-        Self { record: Arc::default(), operator, studio, origin: client(identity(origin)), key }
+        Self {
+            record: Arc::default(),
+            operator,
+            studio,
+            origin: client(identity(origin)),
+            key,
+            replicas,
+        }
     }
 
     /// Opens the account, and then writes until the record is closing.
@@ -151,8 +166,43 @@ impl Clients {
     }
 
     pub async fn set_member(self, replica: Member) {
+        let seating = {
+            let mut replicas = self.replicas.lock();
+            replicas.insert(replica.id.clone(), replica.clone());
+            let number = replicas.values().map(|replica| replica.serial).sum();
+            SignedSeating::sign(&operator(), Seating::of(None, number, replicas.values()))
+        };
+        while let Err(Error::Unavailable { .. }) =
+            self.operator.offer_seating(seating.clone()).await
+        {}
         while self.operator.set_member(operator().sign(&replica)).await.is_err() {}
         self.record.lock().operations.add("change of voters", 1);
+    }
+
+    /// Plays the origin's part towards one replica, for ever. All calls share what is `stored`.
+    pub async fn report_seatings(
+        origin: Member,
+        replica: SocketAddr,
+        stored: Arc<Mutex<Option<SignedSeating>>>,
+    ) {
+        let origin = identity(&origin);
+        let mut kept = None;
+        loop {
+            let report = async {
+                let mut link = match kept.take() {
+                    Some(link) => link,
+                    None => dial(&origin, replica, Purpose::Catalogue).await?,
+                };
+                let report = SeatingReport { latest: stored.lock().clone(), is_stored: true };
+                let reply: SeatingReply = link.call(&CatalogueRequest::Seating(report)).await?;
+                if let Some(seating) = reply {
+                    seating.replace_earlier(&mut stored.lock());
+                }
+                Ok::<_, LinkError>(link)
+            };
+            kept = within(PATIENCE, report).await.ok();
+            sleep(ridgeline_follower::limits::SEATING_PAUSE_UNLEASED).await;
+        }
     }
 
     /// Asks one replica for bulletins, for ever.
@@ -184,7 +234,9 @@ impl Clients {
         let tables = Tables::default().apply(round.changes, &bulletin.tables)?;
         let mut record = self.record.lock();
         record.operations.add(if confirmed.is_local() { "local round" } else { "round" }, 1);
-        if record.revoked.iter().any(|&(key, at)| at < drawn && !tables.is_revoked(key)) {
+        if confirmed.seating().is_none() {
+            record.violation = Some("a bulletin has no certificate".into());
+        } else if record.revoked.iter().any(|&(key, at)| at < drawn && !tables.is_revoked(key)) {
             record.violation = Some("broke P4: a bulletin lacks an earlier revocation".into());
         } else if record.sequences.iter().any(|&(seen, at)| at < drawn && bulletin.sequence < seen)
         {

@@ -78,12 +78,7 @@ impl<'a> World<'a> {
         let hosts = members[..replicas].iter().map(|it| Host::new(it.clone(), scratch)).collect();
 
         let wires = Wires::lay(if is_far { &[180..220, 0..400] } else { &[0..1, 0..20, 0..80] });
-        let addresses = || members[..replicas].iter().map(|replica| &replica.addresses);
-        let clients = Clients::new(
-            addresses().filter_map(|at| at.publish).collect(),
-            &members[replicas],
-            is_far,
-        );
+        let clients = Clients::new(&members[..replicas], &members[replicas], is_far);
         let (users, (now, steps, drawn, states, faults)) = (hosts::runtime(), Default::default());
         Self { now, members, hosts, wires, clients, users, steps, drawn, states, faults, trace }
     }
@@ -93,6 +88,15 @@ impl<'a> World<'a> {
         (0..3).for_each(|writer| drop(users.spawn(clients.clone().write(writer))));
         if changes_voters {
             users.spawn(clients.clone().change_voters(replicas.to_vec()));
+        }
+        let stored = std::sync::Arc::<parking_lot::Mutex<_>>::default();
+        for replica in replicas {
+            let origin = self.members[replicas.len()].clone();
+            users.spawn(Clients::report_seatings(
+                origin,
+                replica.addresses.control,
+                stored.clone(),
+            ));
         }
         for purpose in [Purpose::Rounds, Purpose::LocalRounds] {
             for replica in replicas {

@@ -4,10 +4,9 @@ use ridgeline_control::{Credential, Purpose};
 use ridgeline_proof::catalogue::compaction::{GapProof, SignedCompaction, are_ordered, subtrees};
 use ridgeline_proof::catalogue::withdrawals::{SignedWithdrawals, Withdrawals};
 use ridgeline_proof::catalogue::{Entry, EntryProof, Head, leaf};
-use ridgeline_proof::testing::{label, member, name, operator, secret};
+use ridgeline_proof::testing::{label, member, name, operator, seating, secret};
 use ridgeline_proof::{
-    Binding, Challenge, Hash, Kind, Member, PayloadHash, Receipt, Revocation, Role, SignedReplicas,
-    Tables, UploadId, codec,
+    Binding, Challenge, Hash, Kind, PayloadHash, Receipt, Revocation, Role, Tables, UploadId, codec,
 };
 use ridgeline_registry::fuzzing;
 use ridgeline_registry_client::{
@@ -19,8 +18,8 @@ use ridgeline_upload::{
     Sketch, Success,
 };
 use ridgeline_wire::follow::{
-    BindingsReply, BindingsRequest, CatalogueRequest, PageRequest, ReplicasReply, RoundRequest,
-    SparseRequest, WithdrawalsReply,
+    BindingsReply, BindingsRequest, CatalogueRequest, PageRequest, RoundRequest, SeatingReply,
+    SeatingReport, SparseRequest, WithdrawalsReply,
 };
 use ridgeline_wire::served::{Amount, Item, NumberedReport, Report, Stretch, Tally};
 
@@ -34,7 +33,7 @@ pub const ALL: &[Decoder] = &[
     Decoder { name: "compaction", samples: compactions, feed: compaction },
     Decoder { name: "withdrawals", samples: withdrawals_replies, feed: withdrawals_reply },
     Decoder { name: "bindings", samples: bindings_replies, feed: bindings_reply },
-    Decoder { name: "replicas", samples: replicas_replies, feed: replicas_reply },
+    Decoder { name: "seating", samples: seating_replies, feed: seating_reply },
     Decoder { name: "served", samples: served_reports, feed: served_report },
     Decoder { name: "gap-proof", samples: gap_proofs, feed: gap_proof },
     Decoder { name: "registry-request", samples: registry_requests, feed: registry_request },
@@ -100,6 +99,10 @@ fn catalogue_requests() -> Vec<Vec<u8>> {
             names: vec![(name("/a/b").id(), 2)],
         }),
         CatalogueRequest::Replicas,
+        CatalogueRequest::Seating(SeatingReport {
+            latest: Some(seating(0, 1, &[0])),
+            is_stored: true,
+        }),
     ])
 }
 
@@ -180,16 +183,13 @@ fn bindings_reply(bytes: &[u8]) -> bool {
     })
 }
 
-fn replicas_replies() -> Vec<Vec<u8>> {
-    let replica = Member { role: Role::Registry, ..CAST.members[0].clone() };
-    encode_each([ReplicasReply(vec![operator().sign(&replica)])])
+fn seating_replies() -> Vec<Vec<u8>> {
+    encode_each([Some(seating(ridgeline_proof::era::after(0, 7), 2, &[0, 1, 2]))])
 }
 
-fn replicas_reply(bytes: &[u8]) -> bool {
-    let Some(ReplicasReply(records)) = message(bytes) else { return false };
-    let mut known = SignedReplicas::default();
-    known.learn(&operator().public(), records);
-    !known.all().is_empty()
+fn seating_reply(bytes: &[u8]) -> bool {
+    let Some(Some(seating)) = message::<SeatingReply>(bytes) else { return false };
+    seating.check(&operator().public()).is_ok()
 }
 
 fn gap_proofs() -> Vec<Vec<u8>> {

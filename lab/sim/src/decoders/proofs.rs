@@ -29,6 +29,11 @@ pub const ALL: &[Decoder] = &[
         samples: || encode_each([&*LOCAL]),
         feed: local_attestation,
     },
+    Decoder {
+        name: "certified-attestation",
+        samples: || vec![CERTIFIED.attestation.clone().encode()],
+        feed: certified_attestation,
+    },
     Decoder { name: "round-reply", samples: rounds, feed: round },
     Decoder {
         name: "row-proof",
@@ -45,7 +50,10 @@ const NONCE: Nonce = Nonce { value: Hash([5; 32]), drawn: Time::ZERO };
 static ROOTS: LazyLock<Vec<VerifiedRoot>> =
     LazyLock::new(|| CAST.editions.iter().map(|[first, _]| first.signed.roots(0)[0]).collect());
 
-static ROUND: LazyLock<Round> = LazyLock::new(|| {
+/// As a child of version 0.3 gets it.
+static ROUND: LazyLock<Round> = LazyLock::new(|| CERTIFIED.clone().for_level(2));
+
+static CERTIFIED: LazyLock<Round> = LazyLock::new(|| {
     let tree = NonceTree::new(vec![Hash::ZERO, NONCE.value, Hash([1; 32])]);
     let request =
         RoundRequest { nonce: tree.root(), have: Tables::default().head(), urgent: false };
@@ -88,6 +96,12 @@ fn attestation(bytes: &[u8]) -> bool {
     message::<Attestation>(bytes).is_some_and(|attestation| is_confirmed(&attestation))
 }
 
+fn certified_attestation(bytes: &[u8]) -> bool {
+    let confirmed =
+        Attestation::decode(bytes).and_then(|attestation| attestation.check(&CAST.anchor, &NONCE));
+    confirmed.is_ok_and(|confirmed| confirmed.meets(Some(&CAST.seating)))
+}
+
 fn local_attestation(bytes: &[u8]) -> bool {
     let Some(attestation) = message::<Attestation>(bytes) else { return false };
     let nonce = Nonce { drawn: Time::ZERO + Duration::from_secs(9), ..NONCE };
@@ -100,13 +114,15 @@ fn local_attestation(bytes: &[u8]) -> bool {
 
 fn is_confirmed(attestation: &Attestation) -> bool {
     let accepted = attestation.check(&CAST.anchor, &NONCE).is_ok();
-    assert_eq!(accepted, codec::encode(attestation) == codec::encode(&ROUND.attestation));
+    let is_true = codec::encode(attestation) == codec::encode(&ROUND.attestation);
+    // A true bulletin may come with a false certificate.
+    assert!(accepted == is_true || is_true && attestation.certificate.is_some());
     accepted
 }
 
 fn rounds() -> Vec<Vec<u8>> {
     let elsewhere = Elsewhere { leader: Some(CAST.members[0].id.clone()) };
-    encode_each([Ok(ROUND.clone()), Err(elsewhere)])
+    encode_each([Ok(ROUND.clone()), Err(elsewhere), Ok(CERTIFIED.clone())])
 }
 
 fn round(bytes: &[u8]) -> bool {

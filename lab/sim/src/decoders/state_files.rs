@@ -12,16 +12,14 @@ use ridgeline_release::{Content, STATE_FOLDER};
 use super::{Decoder, message};
 
 pub const ALL: &[Decoder] = &[
-    Decoder { name: "known-replicas", samples: || body(KNOWN), feed: known_replicas },
-    Decoder { name: "learned-replicas", samples: || body(LEARNED), feed: learned_replicas },
+    Decoder { name: "seats", samples: || body(SEATS), feed: seats },
     Decoder { name: "revocations", samples: || body(REVOCATIONS), feed: revocations },
     Decoder { name: "install-details", samples: details, feed: install_details },
     Decoder { name: "install-record", samples: record, feed: install_record },
     Decoder { name: "install-replaced", samples: replaced, feed: install_replaced },
 ];
 
-const KNOWN: &[u8] = include_bytes!("../../../../tests/fixtures/known-replicas-1");
-const LEARNED: &[u8] = include_bytes!("../../../../tests/fixtures/learned-replicas-1");
+const SEATS: &[u8] = include_bytes!("../../../../tests/fixtures/seats-1");
 const REVOCATIONS: &[u8] = include_bytes!("../../../../tests/fixtures/revocations-1");
 
 fn body(file: &[u8]) -> Vec<Vec<u8>> {
@@ -37,14 +35,10 @@ fn in_folder(file: &str, body: &[u8], read: impl FnOnce(&Path) -> bool) -> bool 
     read(folder.path())
 }
 
-fn known_replicas(bytes: &[u8]) -> bool {
-    in_folder("known-replicas", bytes, |folder| {
-        ridgeline_follower::fuzzing::read_replicas(folder, &operator().public())
+fn seats(bytes: &[u8]) -> bool {
+    in_folder("seats", bytes, |folder| {
+        ridgeline_follower::fuzzing::read_seats(folder, &operator().public())
     })
-}
-
-fn learned_replicas(bytes: &[u8]) -> bool {
-    in_folder("replicas", bytes, ridgeline_registry::fuzzing::read_roster)
 }
 
 fn revocations(bytes: &[u8]) -> bool {

@@ -10,7 +10,7 @@ use ridgeline_metrics::Registry;
 use ridgeline_proof::catalogue::compaction::SignedCompaction;
 use ridgeline_proof::{Hash, Member, Time, codec};
 use ridgeline_wire::follow::{
-    BindingsReply, CatalogueRequest, Elsewhere, ReplicasReply, SparseReply, SparseRequest,
+    BindingsReply, CatalogueRequest, Elsewhere, SeatingReply, SparseReply, SparseRequest,
     WithdrawalsReply,
 };
 use tokio::sync::mpsc::Sender;
@@ -65,7 +65,8 @@ async fn lie(follower: Follower, mut link: Link) -> Result<(), LinkError> {
             CatalogueRequest::Compaction { .. } => false_compaction(&follower),
             CatalogueRequest::Withdrawals(_) => codec::encode::<WithdrawalsReply>(&None),
             CatalogueRequest::Bindings(_) => codec::encode(&BindingsReply::default()),
-            CatalogueRequest::Replicas => codec::encode(&ReplicasReply::default()),
+            CatalogueRequest::Replicas => codec::encode::<[()]>(&[]),
+            CatalogueRequest::Seating(_) => codec::encode::<SeatingReply>(&None),
         };
         link.send_bytes(&reply).await?;
     }

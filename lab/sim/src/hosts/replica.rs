@@ -4,7 +4,8 @@ use std::path::Path;
 use std::{fs, io};
 
 use ridgeline_control::{Identity, Link};
-use ridgeline_proof::{Member, Role};
+use ridgeline_proof::testing::operator;
+use ridgeline_proof::{Member, Role, Seating, SignedSeating};
 use ridgeline_registry::simulated::SimulatedReplica;
 use tokio::sync::mpsc::Sender;
 
@@ -12,6 +13,7 @@ use super::Program;
 
 impl Program for SimulatedReplica {
     fn start(identity: Identity, disk: &Path, mut members: Vec<Member>) -> io::Result<Self> {
+        let seating = SignedSeating::sign(&operator(), Seating::of(None, 1, &members));
         // The permit lies beside the disk, and outlives it. The first replica gets it once, and
         // from then on has seeds that name no other replica.
         let (permit, is_first) =
@@ -22,7 +24,7 @@ impl Program for SimulatedReplica {
             fs::create_dir_all(disk)?;
             fs::write(&permit, "")?;
         }
-        Self::start(identity, disk, members, permit)
+        Self::start(identity, disk, members, Some(seating), permit)
     }
 
     fn ports(&self) -> [Sender<Link>; 2] {

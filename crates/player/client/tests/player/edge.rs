@@ -253,6 +253,11 @@ impl Relay {
 
     fn handle(&self, request: Request, queue: &mut Queue) {
         let (id, ask) = match request {
+            // This edge gives every player the certificate.
+            Request::Ask(id, Ask::Certified { nonce, may_be_local: true }) => {
+                (id, Ask::LocalBulletin { nonce })
+            }
+            Request::Ask(id, Ask::Certified { nonce, .. }) => (id, Ask::Bulletin { nonce }),
             Request::Ask(id, ask) => (id, ask),
             Request::Level(_) => return queue.push_back((Header::greeting(), Bytes::new())),
             Request::Unknown(_) => return,

@@ -140,9 +140,9 @@ impl Overlay {
                 let proof = state.prove(file(name)?.0, *catalogue_size as usize)?;
                 proof.chunks(BINDING_PAGE_BYTES).nth((*page).into()).unwrap_or_default().to_vec()
             }
-            Ask::Bulletin { nonce } => codec::encode(&state.attest(*nonce)),
+            Ask::Bulletin { nonce } | Ask::Certified { nonce, .. } => state.attest(*nonce).encode(),
             Ask::LocalBulletin { nonce } => {
-                codec::encode(&made_local(state.attest(*nonce), Duration::from_millis(300)))
+                made_local(state.attest(*nonce), Duration::from_millis(300)).encode()
             }
             Ask::Key { key, table } if *table == keys.head().root => {
                 codec::encode(&keys.prove(key).ok_or(Refusal::NotFound)?)

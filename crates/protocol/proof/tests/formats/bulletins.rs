@@ -32,7 +32,7 @@ proptest! {
 fn only_a_registry_replica_of_this_overlay_signs_bulletins() {
     let (nonce, address) = (Hash::of(b"nonce"), ([127, 0, 0, 1], 1).into());
     let signed_by = |id: &str, role, operator: &str| {
-        let mut attestation = of_root(nonce);
+        let mut attestation = Attestation { certificate: None, ..of_root(nonce) };
         attestation.bulletin = secret(id).sign(&attestation.bulletin.peek_unverified().unwrap());
         attestation.replica = secret(operator).sign(&member(id, role, address));
         check(&attestation, nonce)

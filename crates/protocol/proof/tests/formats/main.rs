@@ -2,6 +2,7 @@
 
 mod bulletins;
 mod runs;
+mod seats;
 mod tables;
 mod trees;
 

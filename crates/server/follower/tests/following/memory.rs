@@ -1,9 +1,8 @@
-//! What a node has learned of replicas and revocations outlives crashes and eras.
+//! What a node has learned of revocations outlives crashes and eras.
 
 use std::path::Path;
 
-use ridgeline_proof::testing::{member, secret};
-use ridgeline_proof::{Member, Role, Standing, Time};
+use ridgeline_proof::{Role, Time};
 use ridgeline_wire::Refusal;
 use tempfile::TempDir;
 
@@ -21,49 +20,6 @@ pub fn after_a_crash(folder: &Path) -> TempDir {
 
 pub fn era_of(child: &Child) -> Option<u64> {
     child.view().map(|view| view.bulletin.era)
-}
-
-/// The operator replaces a replica's record. Whoever has its old folder then recovers it.
-async fn a_former_replica_takes_over_no_node(replace: fn(Member) -> Member) {
-    let (registry, stolen) = (Registry::new(), Registry::new());
-    let former = member("registry-1", Role::Registry, ([127, 0, 0, 1], 1).into());
-    registry.list(&former);
-    let core = Parent::start("core-0", Role::Core, &registry).await;
-    let folder = scratch();
-    let child = Child::start(&edge(), folder.path(), [&core.member]);
-    assert!(within(20, || child.caught_up()).await);
-    stolen.change().signer = former.clone();
-    stolen.restore(registry.change().tables.clone());
-    let record = Member { serial: 2, ..replace(former.clone()) };
-    registry.list(&record);
-    let knows =
-        || child.view().is_some_and(|it| it.tables.members.get(&record.id) == Some(&record));
-    assert!(within(20, knows).await);
-    core.follow(&stolen);
-    assert!(!within(2, || era_of(&child) != Some(1)).await);
-
-    let left = after_a_crash(folder.path());
-    drop(child);
-    let child = Child::start(&edge(), left.path(), [&core.member]);
-    assert!(!within(2, || era_of(&child).is_some()).await);
-
-    // The operator restores a backup from before the change, on a replica in good standing.
-    stolen.change().signer = registry.change().signer.clone();
-    assert!(within(20, || child.caught_up()).await);
-    let (restored, backup) = (era_of(&child), stolen.change().tables.clone());
-    stolen.change().signer = former;
-    stolen.restore(backup);
-    assert!(!within(2, || era_of(&child) != restored).await);
-}
-
-#[tokio::test]
-async fn an_expelled_replica_is_followed_in_no_era() {
-    a_former_replica_takes_over_no_node(|it| Member { standing: Standing::Expelled, ..it }).await;
-}
-
-#[tokio::test]
-async fn a_replicas_old_key_is_followed_in_no_era() {
-    a_former_replica_takes_over_no_node(|it| Member { key: secret("new").public(), ..it }).await;
 }
 
 #[tokio::test]

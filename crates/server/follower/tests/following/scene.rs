@@ -13,13 +13,16 @@ use ridgeline_follower::{Catalogue, Follower, Observer};
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::catalogue::compaction::SignedCompaction;
 use ridgeline_proof::catalogue::withdrawals::SignedWithdrawals;
-use ridgeline_proof::testing::{TestKey, bulletin, member, name, operator, secret};
+use ridgeline_proof::testing::{
+    TestKey, bulletin, member, name, operator, replica, seating, secret,
+};
 use ridgeline_proof::{
-    Attestation, Binding, Bulletin, KeyId, Member, NoncePath, Role, Signed, Tables, codec,
+    Attestation, Binding, Bulletin, Certificate, KeyId, Member, NoncePath, Role, Seat, Seating,
+    SignedSeating, Tables, codec,
 };
 use ridgeline_wire::follow::{
-    BindingsReply, CatalogueRequest, Elsewhere, PageRequest, ReplicasReply, Round, RoundReply,
-    RoundRequest, SparseReply, WithdrawalsReply,
+    BindingsReply, CatalogueRequest, Elsewhere, PageRequest, Round, RoundReply, RoundRequest,
+    SeatingReply, SparseReply, WithdrawalsReply,
 };
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -38,8 +41,11 @@ pub struct State {
     pub tables: Tables,
     pub catalogue: Catalogue,
     pub compaction: Option<SignedCompaction>,
-    /// The records of replicas that it gives as the operator's.
-    pub signed: Vec<Signed<Member>>,
+    /// The seating that it certifies under, and the other replicas that sign. With none, the
+    /// signer has the only seat.
+    pub seats: Option<(SignedSeating, Vec<usize>)>,
+    /// Whether its bulletins have a certificate at all.
+    pub is_certified: bool,
     _folder: TempDir,
 }
 
@@ -60,7 +66,8 @@ impl Registry {
             tables,
             catalogue: Catalogue::open(&folder.path().join("catalogue")).unwrap(),
             compaction: None,
-            signed: Vec::new(),
+            seats: None,
+            is_certified: true,
             _folder: folder,
         })))
     }
@@ -81,12 +88,6 @@ impl Registry {
     pub fn list(&self, member: &Member) {
         let tables = &mut self.change().tables;
         tables.members = tables.members.with(member.clone()).unwrap();
-    }
-
-    /// The same for a replica's record, whose signature it keeps.
-    pub fn change_replica(&self, record: &Member) {
-        self.list(record);
-        self.change().signed.push(operator().sign(record));
     }
 
     /// Binds the names with these numbers, at about 200 bytes each. Gives the catalogue's size.
@@ -113,10 +114,25 @@ impl Registry {
     }
 
     fn round(&self, RoundRequest { nonce, have, .. }: RoundRequest) -> Round {
-        let State { signer, era, sequence, tables, catalogue, .. } = &*self.0.lock();
+        let State { signer, era, sequence, tables, catalogue, seats, is_certified, .. } =
+            &*self.0.lock();
         let (era, catalogue) = (*era, catalogue.head());
         let bulletin = Bulletin { era, catalogue, ..bulletin(nonce, *sequence, tables) };
+        let alone =
+            Seating { seats: vec![Seat::of(signer)], ..Seating::clone(&seating(era, 1, &[])) };
+        let (seating, others) =
+            seats.clone().unwrap_or((SignedSeating::sign(&operator(), alone), Vec::new()));
+        let endorse = |at: usize| {
+            let key = secret(replica(at).id.as_str());
+            (
+                seating.seat_of(&replica(at)).unwrap() as u8,
+                Certificate::endorse(&key, &seating, &bulletin),
+            )
+        };
+        let endorsements = others.into_iter().map(endorse).collect();
+        let certificate = Certificate { seating, endorsements, earlier_nonces: None };
         let attestation = Attestation {
+            certificate: Some(certificate.into()).filter(|_| *is_certified),
             bulletin: secret(signer.id.as_str()).sign(&bulletin),
             replica: operator().sign(signer),
             path: NoncePath::default(),
@@ -246,9 +262,8 @@ impl Parent {
                     CatalogueRequest::Compaction { .. } => {
                         codec::encode(&registry.0.lock().compaction)
                     }
-                    CatalogueRequest::Replicas => {
-                        codec::encode(&ReplicasReply(registry.0.lock().signed.clone()))
-                    }
+                    CatalogueRequest::Replicas => unreachable!("only version 0.3.1 asks"),
+                    CatalogueRequest::Seating(_) => codec::encode::<SeatingReply>(&None),
                     CatalogueRequest::Withdrawals(it) => {
                         sleep(conduct.withdrawals_delay).await;
                         let teller = self.teller.lock().clone().unwrap_or(registry);

@@ -1,10 +1,8 @@
 //! The decoders of what replicas send and store, for fuzzing.
 
-use std::path::Path;
-
 use openraft::EntryPayload;
 use openraft::raft::AppendEntriesRequest;
-use ridgeline_proof::testing::{TestKey, label, member, operator};
+use ridgeline_proof::testing::{TestKey, label, member, seating};
 use ridgeline_proof::{Binding, Hash, Label, Role, UploadId, codec};
 use ridgeline_registry_client::ChangeId;
 
@@ -14,7 +12,6 @@ use super::network::{Call, Envelope, FORMAT, Request};
 use super::restarts::{Answer, Incarnations};
 use super::startup::Progress;
 use super::{LogEntry, Vote, seat};
-use crate::roster::Roster;
 use crate::state::{Action, Encoded, Ledger, LedgerV1, Page, Proposal, Stored};
 
 /// Valid Raft requests and replies, a log entry, a change and a ledger, encoded.
@@ -58,6 +55,12 @@ pub fn samples() -> Vec<Vec<u8>> {
         codec::encode(&entry),
         codec::encode(&proposal),
         codec::encode(&ledger),
+        request(Call::Endorse(Box::new(ledger.bulletin(Hash::ZERO)))),
+        codec::encode(&Envelope {
+            format: FORMAT,
+            sender: sender.clone(),
+            request: Request::Seating(Some(seating(0, 1, &[0, 1, 2]))),
+        }),
     ]
 }
 
@@ -73,9 +76,4 @@ pub fn read(bytes: &[u8]) -> bool {
         | codec::decode::<Proposal>(bytes).is_ok()
         | codec::decode::<LedgerV1>(bytes).is_ok()
         | codec::decode::<Ledger>(bytes).is_ok()
-}
-
-/// Whether any replicas are noted in the folder.
-pub fn read_roster(folder: &Path) -> bool {
-    !Roster::new(folder.to_owned(), operator().public()).replicas(&Ledger::default()).is_empty()
 }

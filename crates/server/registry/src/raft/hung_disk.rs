@@ -7,11 +7,13 @@
 use std::convert::Infallible;
 
 use ridgeline_durable::longest_read;
+use ridgeline_proof::Label;
 use tokio::time::sleep;
 
-use super::{placement, voters};
+use super::{Report, placement, voters};
 use crate::limits::{DISK_CHECK_PAUSE, WRITE_HUNG};
 use crate::node::{Joined, Node};
+use crate::state::Ledger;
 
 /// What hangs, if anything does.
 pub(crate) fn fault(node: &Node) -> Option<&'static str> {
@@ -44,7 +46,7 @@ pub(crate) async fn watch(node: &Node, joined: &Joined) -> Infallible {
         let Some(fault) = fault(node).filter(|_| report.state.is_leader()) else { continue };
         // The log shows who can write. Only a replica itself knows whether it can read.
         let successor = match write_hangs(node) {
-            true => voters::successor_with_faster_disk(&report, &ledger),
+            true => electable_successor(node, joined, &report, &ledger).await,
             false => placement::best_other(node, joined).await.map(|(_, id)| id),
         };
         if let Some(successor) = successor {
@@ -52,4 +54,20 @@ pub(crate) async fn watch(node: &Node, joined: &Joined) -> Infallible {
             voters::hand_to(&joined.raft, successor).await;
         }
     }
+}
+
+/// This replica cannot store a vote, so its successor needs a majority without it. If there is none,
+/// it leads on, and still confirms reads.
+async fn electable_successor(
+    node: &Node,
+    joined: &Joined,
+    report: &Report,
+    ledger: &Ledger,
+) -> Option<Label> {
+    let successor = voters::successor_with_faster_disk(report, ledger)?;
+    let members = &report.membership_config;
+    let mut reached = node.peers.reached_by(members.get_node(&successor)?, joined.era).await?;
+    reached.retain(|id| *id != node.me.id && !node.peers.headway.is_failing(id));
+    let mut sets = members.get_joint_config().iter();
+    sets.all(|voters| 2 * voters.intersection(&reached).count() > voters.len()).then_some(successor)
 }

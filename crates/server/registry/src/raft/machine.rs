@@ -10,7 +10,6 @@ use openraft::{RaftSnapshotBuilder, alias};
 use ridgeline_durable::blocking;
 
 use super::{LogEntry, LogId, StoredMembership, Types};
-use crate::roster::Roster;
 use crate::state::{Ledger, Outcome, State};
 
 pub(super) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
@@ -26,15 +25,6 @@ pub(crate) enum SnapshotData {
 
 pub(crate) struct Machine {
     pub(super) state: Arc<State>,
-    pub(super) roster: Option<Arc<Roster>>,
-}
-
-impl Machine {
-    async fn note_replicas(&self) {
-        if let Some(roster) = &self.roster {
-            roster.note(self.state.ledger()).await;
-        }
-    }
 }
 
 impl RaftStateMachine<Types> for Machine {
@@ -51,11 +41,8 @@ impl RaftStateMachine<Types> for Machine {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
-            let (state, before) = (self.state.clone(), self.state.ledger());
+            let state = self.state.clone();
             let outcome = blocking(move || apply(&state, entry)).await?;
-            if replicas_differ(&before, &self.state.ledger()) {
-                self.note_replicas().await;
-            }
             if let Some(responder) = responder {
                 responder.send(outcome);
             }
@@ -72,9 +59,7 @@ impl RaftStateMachine<Types> for Machine {
             return Err(io::Error::other("a replica is never behind its own snapshot"));
         };
         let state = self.state.clone();
-        blocking(move || state.replace(state.load_image(BufReader::new(image))?)).await?;
-        self.note_replicas().await;
-        Ok(())
+        blocking(move || state.replace(state.load_image(BufReader::new(image))?)).await
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
@@ -87,7 +72,10 @@ impl RaftStateMachine<Types> for Machine {
 fn apply(state: &State, entry: LogEntry) -> io::Result<Outcome> {
     let before = state.ledger();
     let (outcome, after) = (state.apply(entry)?, state.ledger());
-    if before.membership.log_id() != after.membership.log_id() || replicas_differ(&before, &after) {
+    if before.membership.log_id() != after.membership.log_id()
+        || replicas_differ(&before, &after)
+        || before.seats() != after.seats()
+    {
         state.save(after)?;
     }
     Ok(outcome)

@@ -39,7 +39,6 @@ pub(crate) use self::memory::Memory;
 pub(crate) use self::network::Peers;
 use crate::limits::{ENTRIES_KEPT, HEARTBEAT, RAFT_LEASE, UNSAVED_ENTRIES_MAX, install_timeout};
 use crate::node::Node;
-use crate::roster::Roster;
 use crate::state::{Encoded, Ledger, Outcome};
 
 openraft::declare_raft_types!(
@@ -55,7 +54,7 @@ pub(crate) type StoredMembership = alias::StoredMembershipOf<Types>;
 pub(crate) type Report = openraft::RaftMetrics<Types>;
 
 /// Starts Raft with campaigns turned off, until the start-up rule allows them.
-async fn start(node: &Node, roster: Option<Arc<Roster>>) -> io::Result<Raft> {
+async fn start(node: &Node) -> io::Result<Raft> {
     let config = Config {
         heartbeat_interval: HEARTBEAT.as_millis() as u64,
         election_timeout_min: RAFT_LEASE.as_millis() as u64 / 2,
@@ -74,7 +73,7 @@ async fn start(node: &Node, roster: Option<Arc<Roster>>) -> io::Result<Raft> {
         ..Config::default()
     };
     let config = Arc::new(config.validate().map_err(io::Error::other)?);
-    let (peers, machine) = (node.peers.clone(), Machine { state: node.state.clone(), roster });
+    let (peers, machine) = (node.peers.clone(), Machine { state: node.state.clone() });
     let raft = Raft::new(node.me.id.clone(), config, peers, node.log.clone(), machine);
     raft.await.map_err(io::Error::other)
 }

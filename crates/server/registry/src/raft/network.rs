@@ -14,9 +14,11 @@ use openraft::raft::{
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 use ridgeline_control::{Identity, Link, LinkError, OUTGOING, Purpose, dial, within};
-use ridgeline_proof::{Hash, Label, Member};
+use ridgeline_proof::{Bulletin, Hash, Label, Member, Signature, SignedSeating};
+use ridgeline_wire::follow::SEATS_LEVEL;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
 use super::ahead::{self, Ahead, Appended};
@@ -50,6 +52,8 @@ pub(super) enum Request {
     Progress,
     /// For a running replica of this era.
     Raft(u64, Call),
+    /// Gives the latest seating that the sender has heard of, and gets the receiver's. Since level 3.
+    Seating(Option<SignedSeating>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -79,6 +83,8 @@ pub(super) enum Call {
     NoDetour,
     /// Gets the other replicas that the receiver reaches. Since level 2.
     Reached,
+    /// Gets the receiver's signature on this bulletin, if it is true. Since level 3.
+    Endorse(Box<Bulletin>),
 }
 
 /// The links to the other replicas. Clones share them.
@@ -196,6 +202,33 @@ impl Peers {
 
     pub(crate) async fn digest(&self, peer: &Member, era: u64, at: u64) -> Option<(u64, Hash)> {
         self.poll(peer, Request::Raft(era, Call::Digest(at))).await?
+    }
+
+    /// As in [`Peers::poll`], the call is finished even if its caller stops. It holds `turn` until then.
+    pub(crate) async fn endorsement(
+        &self,
+        seat: &Member,
+        bulletin: Bulletin,
+        turn: OwnedSemaphorePermit,
+    ) -> Option<Signature> {
+        let peers = self.clone();
+        let seat = seat.clone();
+        let call = tokio::spawn(async move {
+            let _turn = turn;
+            let request = Request::Raft(bulletin.era, Call::Endorse(Box::new(bulletin)));
+            peers.call(&seat, CALL_TIMEOUT, &request).await
+        });
+        call.await.ok()?.ok()?.1
+    }
+
+    /// Leaves both replicas with the later of their seatings.
+    pub(super) async fn exchange_seatings(&self, peer: &Member) -> Result<(), LinkError> {
+        if self.level(&peer.id) >= SEATS_LEVEL {
+            let request = Request::Seating(self.directory.seating());
+            let (_, theirs): (_, Option<_>) = self.call(peer, CALL_TIMEOUT, &request).await?;
+            self.directory.learn_signed_seating(theirs.as_ref())?;
+        }
+        Ok(())
     }
 
     pub(super) async fn to_majority(&self, peer: &Member, era: u64) -> Option<Duration> {

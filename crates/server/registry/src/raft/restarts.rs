@@ -101,10 +101,6 @@ impl<Id: Ord + Clone, T> Answers<Id, T> {
         self.0.get(id)
     }
 
-    pub(crate) fn senders(&self) -> impl Iterator<Item = (&Id, &T)> {
-        self.0.iter().map(|(id, answer)| (id, &answer.progress))
-    }
-
     pub(crate) fn progress(&self) -> impl Iterator<Item = &T> {
         self.0.values().map(|answer| &answer.progress)
     }

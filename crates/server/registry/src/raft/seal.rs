@@ -58,6 +58,7 @@ impl Seal {
     /// Seals the log for an incarnation, or with `None` breaks the seal.
     pub(super) fn set(&mut self, incarnation: Option<Incarnation>, stamp: Stamp) -> io::Result<()> {
         let Some(path) = &self.path else { return Ok(()) };
+        let _no_sweep = lock(ridgeline_durable::folder_of(path))?;
         if_present(fs::remove_file(path))?;
         self.file = incarnation.and_then(|incarnation| {
             let contents = Contents { stamp, incarnation, data_dir: self.data_dir.clone() };
@@ -103,12 +104,24 @@ fn folder(shared: &Path) -> io::Result<PathBuf> {
     let lacking = || io::Error::other(format!("{} has no private memory", shared.display()));
     let folder = find()?.filter(|folder| is_memory(folder)).ok_or_else(lacking)?;
     for path in fs::read_dir(&folder)?.flatten().map(|entry| entry.path()) {
-        if read(&path).is_some_and(|seal| matches!(seal.data_dir.try_exists(), Ok(false))) {
-            // Another replica may be clearing it too.
-            let _ = fs::remove_file(path);
+        if is_orphan(&path) {
+            // Its folder may be back by now, and have a new seal.
+            let _no_sealing = lock(&folder)?;
+            if is_orphan(&path) {
+                if_present(fs::remove_file(path))?;
+            }
         }
     }
     Ok(folder)
+}
+
+fn is_orphan(seal: &Path) -> bool {
+    read(seal).is_some_and(|seal| matches!(seal.data_dir.try_exists(), Ok(false)))
+}
+
+fn lock(folder: &Path) -> io::Result<File> {
+    let folder = File::open(folder)?;
+    folder.lock().map(|()| folder)
 }
 
 fn is_memory(folder: &Path) -> bool {
@@ -119,6 +132,33 @@ fn is_memory(folder: &Path) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn another_replicas_sweep_takes_no_seal_of_a_folder_that_has_just_come_back() {
+        let shared = tempfile::tempdir_in("/dev/shm").unwrap();
+        let path = folder(shared.path()).unwrap().join("seal");
+        let data_dir = shared.path().join("data");
+        let mut seal = Seal { data_dir: data_dir.clone(), path: Some(path.clone()), file: None };
+        let is_done = std::sync::atomic::AtomicBool::new(false);
+        let lost = std::thread::scope(|scope| {
+            scope.spawn(|| {
+                while !is_done.load(std::sync::atomic::Ordering::Relaxed) {
+                    folder(shared.path()).unwrap();
+                }
+            });
+            let mut lost = 0;
+            for _ in 0..5000 {
+                fs::create_dir(&data_dir).unwrap();
+                let sealed = seal.set(Some(Incarnation::default()), Stamp::default());
+                std::thread::yield_now();
+                lost += usize::from(sealed.is_err() || read(&path).is_none());
+                fs::remove_dir(&data_dir).unwrap();
+            }
+            is_done.store(true, std::sync::atomic::Ordering::Relaxed);
+            lost
+        });
+        assert_eq!(lost, 0);
+    }
 
     #[test]
     fn a_stranger_who_takes_the_folder_s_name_keeps_no_log_from_being_sealed() {

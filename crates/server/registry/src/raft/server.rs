@@ -41,21 +41,21 @@ pub(crate) async fn serve(
                 let answer = node.memory.answer(|| Progress::of(node)).await;
                 codec::encode(&answer.or(Err(DropReason::Stopping))?)
             }
+            Request::Seating(theirs) => {
+                node.directory
+                    .learn_signed_seating(theirs.as_ref())
+                    .or(Err(DropReason::Malformed))?;
+                codec::encode(&node.directory.seating())
+            }
             Request::Raft(era, call) => {
                 let joined = tokio::time::timeout(CALL_TIMEOUT, node.wait_until_joined()).await;
                 let joined = joined.map_err(|_| DropReason::Starting)?;
                 // The others may have said meanwhile that it is expelled.
-                let is_expelled = node.directory.is_expelled(peer);
-                let is_suspect = is_expelled || node.directory.is_stranger(peer);
-                if !node.directory.admits_replica(peer) || is_suspect && era != joined.era {
+                if !node.directory.admits_replica(peer) {
                     return Err(DropReason::NotAdmitted);
                 }
-                // Until it has caught up, it cannot tell whether the caller is expelled.
-                let applied = node.state.ledger().applied.clone();
-                if era::replaces(era, joined.era) && applied.is_some() && applied >= joined.found {
-                    node.fail(startup::superseded(node, &peer.id));
-                }
                 if era::are_rivals(era, joined.era)
+                    && !node.directory.is_expelled(peer)
                     && let Err(error) = startup::meet_rival(node, &peer.id)
                 {
                     node.fail(error);
@@ -126,6 +126,7 @@ async fn answer(
         Call::Confirm => Ok(codec::encode(
             &node.confirm_early().await.ok().and_then(|ledger| ledger.applied.clone()),
         )),
+        Call::Endorse(bulletin) => Ok(codec::encode(&node.endorse(joined, &bulletin).await)),
         Call::Digest(sequence) => Ok(codec::encode(&node.state.digest_at(sequence))),
         Call::ToMajority => Ok(codec::encode(&placement::bid(node, &joined.report()))),
         Call::Served => {

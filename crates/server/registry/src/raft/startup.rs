@@ -2,7 +2,9 @@
 //!
 //! It takes on their highest vote. Unless its log is sealed, it may also have lost entries, so it
 //! votes for no log that ends before their last entry, the *floor*, until it has caught up.
-//! [`super::restarts`] says whom it must hear from, and why that is enough.
+//! [`super::restarts`] says whom it must hear from, and why that is enough. If no majority
+//! remembers, the voters that they name may be former ones. It then also hears most origins, and every
+//! replica of the latest seating.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -11,7 +13,7 @@ use futures_util::future::join_all;
 use openraft::storage::RaftLogStorage;
 use ridgeline_control::OUTGOING;
 use ridgeline_durable::blocking;
-use ridgeline_proof::{Label, Member, Time, era};
+use ridgeline_proof::{Label, Member, SignedSeating, Time, era};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
@@ -20,9 +22,7 @@ use super::network::Request;
 use super::restarts::{Answer, Answers, Roll};
 use super::{LogId, StoredMembership, Vote};
 use crate::compare::Verdict;
-use crate::limits::{
-    CALL_TIMEOUT, FLOOR_PATIENCE, POLL_PAUSE, START_LISTENING, START_QUIET, TERMS_SKIPPED,
-};
+use crate::limits::{CALL_TIMEOUT, FLOOR_PATIENCE, POLL_PAUSE, START_QUIET, TERMS_SKIPPED};
 use crate::node::{Joined, Node, Phase, is_in_touch};
 
 /// How far one replica has got.
@@ -71,11 +71,13 @@ impl Progress {
 struct Survey<'a> {
     node: &'a Node,
     heard: Answers<Label, Progress>,
+    /// The answers were judged by this.
+    seating: Option<SignedSeating>,
 }
 
 impl<'a> Survey<'a> {
     fn new(node: &'a Node) -> Self {
-        Self { node, heard: Answers::new() }
+        Self { node, heard: Answers::new(), seating: node.directory.seating() }
     }
 
     /// Announces our incarnation to those who have not answered yet, and asks them. Those who had
@@ -90,13 +92,24 @@ impl<'a> Survey<'a> {
 
         let mut silent = self.others();
         silent.retain(|other| !self.heard.get(&other.id).is_some_and(|heard| heard.remembers));
-        let ask = |other| node.peers.call(other, CALL_TIMEOUT, &Request::Progress);
+        let ask = async |other| {
+            let reply = node.peers.call(other, CALL_TIMEOUT, &Request::Progress).await?;
+            node.peers.exchange_seatings(other).await.map(|()| reply)
+        };
         let replies = join_all(silent.iter().map(ask)).await;
+        check_era(node).await?;
+        if self.is_outdated() {
+            *self = Self::new(node);
+            return Ok(());
+        }
         let mut of_other_eras = Vec::new();
         for (other, reply) in silent.iter().zip(replies) {
             let Ok((_, answer)) = reply else { continue };
             let Answer::<Progress> { progress, .. } = &answer;
             let their_era = progress.last.is_some().then_some(progress.era);
+            if their_era.is_some_and(|theirs| !self.is_current(theirs)) {
+                continue;
+            }
             let is_apart =
                 |(own, theirs)| era::replaces(theirs, own) || era::are_rivals(theirs, own);
             if own_era.zip(their_era).is_some_and(is_apart) {
@@ -106,14 +119,23 @@ impl<'a> Survey<'a> {
             node.directory.learn(progress.membership.nodes().map(|(_, member)| member));
             self.heard.add(&node.log.incarnations(), other.id.clone(), answer);
         }
-        // First, since a thief can recover an expelled replica and so give it a later era.
         self.note_removals();
         for (other, theirs) in of_other_eras {
-            if !node.directory.is_expelled(other) && !node.directory.is_stranger(other) {
+            if !node.directory.is_expelled(other) {
                 meet_other_era(node, &other.id, &theirs).await?;
             }
         }
         Ok(())
+    }
+
+    /// Whether a later seating has come, which may leave out some that have answered.
+    fn is_outdated(&self) -> bool {
+        self.seating != self.node.directory.seating()
+    }
+
+    /// No replica's own word begins an era.
+    fn is_current(&self, era: u64) -> bool {
+        self.seating.as_ref().map_or(era < era::SIGNED_START, |seating| seating.covers(era))
     }
 
     fn note_removals(&self) {
@@ -135,19 +157,12 @@ impl<'a> Survey<'a> {
         self.heard.progress().map(|progress| progress.era).max().unwrap_or(0)
     }
 
-    /// Whether two registries have answered that a replica with no state cannot choose between: two
-    /// foundings, or an earlier era that may have expelled every replica that speaks for the later.
-    /// An expelled one is still listed for a moment after it has lost its vote.
+    /// Whether two registries have answered that it cannot choose between.
     fn has_rivals(&self) -> bool {
-        let latest = || self.heard.senders().filter(|(_, it)| self.has_current_state(it));
-        let is_disowned_by = |earlier: &Progress| {
-            earlier.era < self.era()
-                && latest().all(|(id, _)| !earlier.membership.voter_ids().any(|it| it == *id))
-        };
+        let has_no_state = self.node.state.ledger().applied.is_none();
         let mut with_state = self.heard.progress().filter(|progress| progress.last.is_some());
-        with_state.any(|it| {
-            era::are_rivals(it.era, self.era())
-                || self.node.state.ledger().applied.is_none() && is_disowned_by(it)
+        with_state.any(|other| {
+            era::are_rivals(other.era, self.era()) || has_no_state && other.era != self.era()
         })
     }
 
@@ -226,35 +241,38 @@ impl<'a> Survey<'a> {
         })
     }
 
-    /// Whether a replica with no state would take it from a sole voter. A thief can make that of an
-    /// expelled replica, and this one's signature would then lead every relay to it.
+    /// Whether a replica with no state would take it from a sole voter. That may be a thief, whose
+    /// replica has been expelled.
     fn rests_on_one_word(&self) -> bool {
         self.node.state.ledger().applied.is_none()
             && self.furthest().is_some_and(|far| far.membership.voter_ids().count() == 1)
     }
 
-    /// What it waits for though it is complete, since its `seeds` may be as old as its disk.
-    fn last_doubt(&self, seeds: &[Member]) -> Option<String> {
-        let is_seed = |it: &&Member| seeds.iter().any(|seed| seed.id == it.id);
-        let silent =
-            Vec::from_iter(self.silent().iter().filter(is_seed).map(|it| it.id.to_string()));
-        if self.rests_on_one_word() && !silent.is_empty() {
-            return Some(format!(
-                "waiting to hear from: {}. {SOLE_VOTER_CURES}",
-                silent.join(", ")
-            ));
+    /// What it waits for though it is complete, since all that it has heard may be as old as its disk.
+    fn last_doubt(&self) -> Option<String> {
+        if self.is_vouched_for() && !self.rests_on_one_word() {
+            return None;
         }
-        let may_miss_some = self.rests_on_one_word() || !self.is_vouched_for();
-        (may_miss_some && self.node.now() < Time::ZERO + START_LISTENING)
-            .then(|| "listening for replicas that it may have forgotten".to_owned())
+        // An origin's seating is learned before its report counts, so this order misses none.
+        if !self.node.directory.has_heard_origins() || self.is_outdated() {
+            return Some(ORIGIN_CURES.to_owned());
+        }
+        self.silent_seats()
+    }
+
+    fn silent_seats(&self) -> Option<String> {
+        let listed = self.seating.iter().flat_map(|seating| seating.replicas());
+        let silent = listed.map(|seat| &seat.id).filter(|id| self.heard.get(id).is_none());
+        let silent = Vec::from_iter(silent.map(Label::as_str)).join(", ");
+        if silent.is_empty() {
+            return None;
+        }
+        Some(format!("waiting to hear from: {silent}. {SILENT_SEAT_CURES}"))
     }
 
     /// Why it is not complete, and what the operator can do.
     fn what_it_waits_for(&self) -> String {
         let silent: Vec<_> = self.silent().iter().map(|it| it.id.to_string()).collect();
-        if self.silent().iter().any(|it| self.node.directory.is_stranger(it)) {
-            return format!("waiting to hear from: {}. {STRANGER_CURES}", silent.join(", "));
-        }
         match self.furthest().map(|far| far.membership.voter_ids().collect::<Vec<_>>()).as_deref() {
             Some([only]) if silent.is_empty() => format!(
                 "{only}, the only voter, has had a reboot or another disk, and its state may be \
@@ -311,10 +329,7 @@ pub(crate) async fn join(node: &Node, beginning: Beginning) -> io::Result<Joined
     if !node.memory.remembers() {
         node.memory.set_floor(survey.last());
     }
-    if let Some(roster) = &beginning.roster {
-        roster.note(node.state.ledger()).await;
-    }
-    let raft = super::start(node, beginning.roster).await?;
+    let raft = super::start(node).await?;
     Ok(Joined { raft, era: survey.era(), found: survey.last() })
 }
 
@@ -322,6 +337,9 @@ pub(crate) async fn join(node: &Node, beginning: Beginning) -> io::Result<Joined
 pub(crate) async fn recall(node: &Node) -> io::Error {
     let (memory, mut asked) = (&node.memory, node.now());
     loop {
+        if let Err(error) = check_era(node).await {
+            return error;
+        }
         if !memory.remembers() && node.log.last() >= memory.floor() {
             memory.caught_up();
         }
@@ -355,16 +373,27 @@ async fn ask_again(node: &Node) -> io::Result<()> {
     Ok(())
 }
 
-pub(super) fn superseded(node: &Node, by: &Label) -> io::Error {
-    io::Error::other(format!(
-        "{by} was restored or recovered after this replica's state was written; move {} away and \
-         start the replica again. But if {by} is expelled, only give this replica the latest \
-         seeds.toml",
+/// Fails if the operator has begun a later era than that of this replica's state.
+async fn check_era(node: &Node) -> io::Result<()> {
+    let ledger = node.state.ledger();
+    let latest = node.directory.seating().map_or(0, |seating| seating.era_number());
+    if ledger.applied.is_none() || latest <= ledger.era {
+        return Ok(());
+    }
+    if !Progress::of(node).has_logged() {
+        tracing::warn!("the overlay has a registry already, so this replica's founding is dropped");
+        node.verdict.send_replace(Verdict::Outvoted);
+        return std::future::pending().await;
+    }
+    Err(io::Error::other(format!(
+        "the registry was restored or recovered after this replica's state was written; move {} \
+         away and start the replica again. But if this state is to take over, restore or recover it \
+         again with `--above-era {latest}`",
         node.state.folder().display()
-    ))
+    )))
 }
 
-/// A starting replica has heard from one of a later era, or of another founding.
+/// A starting replica has heard from one of another founding, or that version 0.3 has restored.
 async fn meet_other_era(node: &Node, other: &Label, theirs: &Progress) -> io::Result<()> {
     // A founding that has logged nothing holds nothing. Of two such, the higher era stays.
     let own = Progress::of(node);
@@ -374,8 +403,13 @@ async fn meet_other_era(node: &Node, other: &Label, theirs: &Progress) -> io::Re
         return std::future::pending().await;
     }
     match theirs.has_logged() {
-        true if era::replaces(theirs.era, own.era) => Err(superseded(node, other)),
-        true => meet_rival(node, other),
+        true if era::are_rivals(theirs.era, own.era) => meet_rival(node, other),
+        true => {
+            OUTGOING.warn(format_args!(
+                "{other} is in a later era, which no seating names. {RIVAL_CURE}"
+            ));
+            Ok(())
+        }
         false => Ok(()),
     }
 }
@@ -413,18 +447,20 @@ async fn take_survey<'a>(node: &'a Node, beginning: &Beginning) -> io::Result<Su
             survey.heard = Answers::new();
             format!(
                 "the other replicas belong to two registries. If one is expelled, give this replica \
-                 the latest seeds.toml. {RIVAL_CURE}"
+                 the latest seeds.toml and seats.toml. {RIVAL_CURE}"
             )
         } else if !survey.is_complete() {
             survey.what_it_waits_for()
-        } else if let Some(doubt) = survey.last_doubt(&beginning.seeds) {
+        } else if let Some(doubt) = survey.last_doubt() {
             doubt
         } else if survey.furthest().is_some() {
             return Ok(survey);
+        } else if let Some(silent) = survey.silent_seats().filter(|_| !era::is_planted_away()) {
+            silent
         } else {
             match beginning.use_permit(&node.me) {
                 Ok(true) => {
-                    found(node, &beginning.seeds).await?;
+                    found(node, beginning).await?;
                     continue;
                 }
                 Ok(false) => format!("no replica that it knows of has any state. {NO_STATE_CURES}"),
@@ -442,22 +478,23 @@ async fn take_survey<'a>(node: &'a Node, beginning: &Beginning) -> io::Result<Su
 const SILENT_LEARNER_CURES: &str = "A drained or new replica may have got a vote that the disks here \
     have forgotten, so start it, with an empty disk if it has none. Only if it never ran or is gone \
     for good, run `ridgeline overlay expel ID --force`, which cannot reach the registry yet. Then \
-    restart the replicas with their new seeds.toml, and run `ridgeline overlay sync`";
+    restart the replicas with their new seeds.toml and seats.toml, and run `ridgeline overlay sync`";
 
-const SOLE_VOTER_CURES: &str = "A sole voter could be one that was stolen, so start the others, with \
-    empty disks after a recovery. If one is gone for good, run `ridgeline overlay expel ID --force`, \
-    and restart this replica with its new seeds.toml";
+const SILENT_SEAT_CURES: &str = "The operator has seated them, and no majority here remembers what \
+    they may hold. Start them, with empty disks after a recovery. If one is gone for good, run \
+    `ridgeline overlay expel ID --force`, and restart this replica with its new seeds.toml and seats.toml";
 
-const STRANGER_CURES: &str = "One has called that its disk and its seeds do not name, so restart this \
-    replica with the latest seeds.toml";
+const ORIGIN_CURES: &str = "waiting to hear from most origins, which know whether the registry has \
+    had other replicas since. Start them. If they were replaced, give this replica the latest seeds.toml";
 
 const NO_STATE_CURES: &str = "If others run, give this one the latest seeds.toml. If every disk is \
     lost, use `ridgeline registry restore`. A new overlay is founded by the replica that has \
     founding.permit, or there by `ridgeline registry found`";
 
-async fn found(node: &Node, seeds: &[Member]) -> io::Result<()> {
+async fn found(node: &Node, beginning: &Beginning) -> io::Result<()> {
     tracing::info!("founding the registry");
-    let (state, ledger) = (node.state.clone(), first_ledger(&node.me, seeds)?);
+    let ledger = first_ledger(&node.me, &beginning.seeds, beginning.seating.clone())?;
+    let state = node.state.clone();
     blocking(move || state.replace(ledger)).await?;
     // Nothing has been committed yet, so there is nothing to have forgotten.
     node.memory.caught_up();
@@ -481,7 +518,7 @@ mod tests {
         let node = open_node(folder.path());
         let (me, added) =
             (&node.me, member("registry-1", Role::Registry, node.me.addresses.control));
-        node.state.replace(first_ledger(me, &[]).unwrap()).unwrap();
+        node.state.replace(first_ledger(me, &[], None).unwrap()).unwrap();
         let mut survey = Survey::new(&node);
         survey.ask().await.unwrap();
 

@@ -104,7 +104,7 @@ impl StoreBuilder<Types, Log, Sending, TempDir> for Folders {
     async fn build(&self) -> Result<(TempDir, Log, Sending), StorageError<Types>> {
         let folder = tempfile::tempdir().unwrap();
         let (log, state) = (Log::open(folder.path()).unwrap(), State::open(folder.path()).unwrap());
-        Ok((folder, log, Sending(Machine { state: Arc::new(state), roster: None })))
+        Ok((folder, log, Sending(Machine { state: Arc::new(state) })))
     }
 }
 
@@ -122,7 +122,7 @@ fn id(term: u64, index: u64) -> LogId {
 async fn crashed_before_the_cut(logged_term: u64, applied: &LogId) -> TempDir {
     let folder = tempfile::tempdir().unwrap();
     let Node { mut log, state, .. } = open_node(folder.path());
-    state.replace(first_ledger(&me(), &[]).unwrap()).unwrap();
+    state.replace(first_ledger(&me(), &[], None).unwrap()).unwrap();
     log.purge(id(0, 0)).await.unwrap();
     log.blocking_append((1..10).map(|at| LogEntry::new_blank(id(logged_term, at)))).await.unwrap();
     state.apply(LogEntry::new_blank(applied.clone())).unwrap().unwrap();
@@ -135,7 +135,7 @@ async fn a_replica_starts_although_its_log_has_entries_that_its_saved_state_over
     for (logged_term, applied) in [(1, id(2, 5)), (1, id(2, 9)), (1, id(2, 20)), (3, id(2, 20))] {
         let folder = crashed_before_the_cut(logged_term, &applied).await;
         let Node { mut log, state, .. } = open_node(folder.path());
-        let mut machine = Machine { state, roster: None };
+        let mut machine = Machine { state };
         let mut start = StorageHelper::new(&mut log, &mut machine).with_id(me().id);
         start.get_initial_state().await.unwrap();
         assert_eq!(log.last(), Some(applied));

@@ -1,7 +1,7 @@
 //! The leader makes Raft's membership follow the member table, one step at a time.
 //!
-//! An active replica is added as a learner, and votes once it has caught up. A draining one
-//! becomes a learner, and an expelled one is removed.
+//! An active replica is added as a learner, and votes once it has caught up and every origin
+//! has stored its seat. A draining one becomes a learner, and an expelled one is removed.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -17,12 +17,18 @@ use crate::limits::{ENTRIES_KEPT, RAFT_LEASE, WRITE_TIMEOUT};
 use crate::state::Ledger;
 
 /// Takes the next step, if there is one. `ledger` must be current. Each write holds `writes` shared.
-pub(crate) async fn adjust(raft: &Raft, report: &Report, ledger: &Ledger, writes: &RwLock<()>) {
+pub(crate) async fn adjust(
+    raft: &Raft,
+    report: &Report,
+    ledger: &Ledger,
+    may_vote: impl Fn(&Member) -> bool,
+    writes: &RwLock<()>,
+) {
     // openraft lets a leader that has become a learner go on leading.
     if !is_active(ledger, &report.id) && hand_over(raft, report, ledger).await {
         return;
     }
-    let Some(step) = next_step(report, ledger) else { return };
+    let Some(step) = next_step(report, ledger, may_vote) else { return };
     if let ChangeMembers::ReplaceAllVoters(wanted) = &step
         && !majority_answers(raft, report, wanted).await
     {
@@ -104,7 +110,11 @@ fn is_active(ledger: &Ledger, id: &Label) -> bool {
     ledger.tables.members.get(id).is_some_and(|member| member.standing == Standing::Active)
 }
 
-fn next_step(report: &Report, ledger: &Ledger) -> Option<ChangeMembers<Label, Member>> {
+fn next_step(
+    report: &Report,
+    ledger: &Ledger,
+    may_vote: impl Fn(&Member) -> bool,
+) -> Option<ChangeMembers<Label, Member>> {
     let membership = &report.membership_config;
     let voters: BTreeSet<_> = membership.voter_ids().collect();
     let (mut wanted, mut draining, mut awaited) = (BTreeSet::new(), Vec::new(), 0);
@@ -118,7 +128,9 @@ fn next_step(report: &Report, ledger: &Ledger) -> Option<ChangeMembers<Label, Me
             (_, known) if known != Some(replica) => {
                 return Some(ChangeMembers::SetNodes([(id, replica.clone())].into()));
             }
-            (Standing::Active, _) if votes || has_caught_up(report, &id) => drop(wanted.insert(id)),
+            (Standing::Active, _) if votes || has_caught_up(report, &id) && may_vote(replica) => {
+                wanted.insert(id);
+            }
             (Standing::Active, _) => awaited += 1,
             (Standing::Draining, _) => draining.extend(votes.then_some(id)),
         }

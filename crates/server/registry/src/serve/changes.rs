@@ -182,6 +182,7 @@ pub(super) fn names_in(change: &Change) -> Option<usize> {
     Some(match change {
         Change::SetPublisher(_)
         | Change::SetMember(_)
+        | Change::OfferSeating(_)
         | Change::Grant(_)
         | Change::GrantAddOnly(_)
         | Change::Revoke(_)

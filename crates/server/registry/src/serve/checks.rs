@@ -63,7 +63,7 @@ impl Checker<'_> {
     pub(super) fn query(&self, query: &Query) -> Result<(), Refusal> {
         self.in_good_standing()?;
         match query {
-            Query::Tables | Query::Challenge | Query::OlderThan(_) => Ok(()),
+            Query::Tables | Query::Seats | Query::Challenge | Query::OlderThan(_) => Ok(()),
             Query::LookUp(names) | Query::Records(names) | Query::CheckUnpurged(names) => {
                 batch(names)?.iter().try_for_each(|name| self.may_read(name.as_str()))
             }
@@ -114,6 +114,10 @@ impl Checker<'_> {
         match change {
             Change::SetPublisher(account) => self.open(&account).map(Action::SetPublisher),
             Change::SetMember(member) => self.open(&member).map(Action::SetMember),
+            Change::OfferSeating(seating) => {
+                seating.check(self.anchor).or(Err(Refusal::BadSignature))?;
+                Ok(Action::OfferSeating(seating))
+            }
             Change::Grant(grant) => self.grant(grant).map(|(row, of)| Action::Grant(row, of)),
             Change::GrantAddOnly(signed) => {
                 let (row, publisher) = self.grant(self.open(&signed)?.0)?;
@@ -196,6 +200,7 @@ impl Checker<'_> {
             }
             Change::SetPublisher(_)
             | Change::SetMember(_)
+            | Change::OfferSeating(_)
             | Change::Grant(_)
             | Change::GrantAddOnly(_)
             | Change::Revoke(_) => Err(Refusal::Malformed),

@@ -9,8 +9,9 @@ use ridgeline_durable::blocking;
 use ridgeline_proof::catalogue::withdrawals::SignedWithdrawals;
 use ridgeline_proof::{Budget, Label, Member, Role, TablesHead, codec};
 use ridgeline_wire::follow::{
-    BindingsReply, BindingsRequest, CatalogueRequest, Elsewhere, PageRequest, ReplicasReply, Round,
-    RoundReply, RoundRequest, SparseRequest, WithdrawalsReply, encode_page,
+    BindingsReply, BindingsRequest, CatalogueRequest, Elsewhere, PageRequest, Round, RoundReply,
+    RoundRequest, SEATS_LEVEL, SeatingReply, SeatingReport, SparseRequest, WithdrawalsReply,
+    encode_page,
 };
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
@@ -62,12 +63,17 @@ impl Followers {
     }
 
     pub(super) async fn serve_rounds(&self, peer: &Member, link: Link) -> Result<(), DropReason> {
+        let level = link.level();
+        if level < SEATS_LEVEL && peer.role == Role::Origin {
+            // It sends no reports, and knows of no seating.
+            self.node.directory.hear_origin(peer, None);
+        }
         let (purpose, asker, (reader, writer)) = (link.purpose(), link.allowance(), link.split());
         let (pending, in_order) = mpsc::channel(ROUNDS_PIPELINED_MAX);
         tokio::select! {
             biased;
             ended = self.take_nonces(peer, purpose, reader, pending) => ended,
-            ended = self.answer_nonces(&asker, writer, in_order) => ended,
+            ended = self.answer_nonces(&asker, level, writer, in_order) => ended,
         }
     }
 
@@ -85,6 +91,7 @@ impl Followers {
                 CatalogueRequest::Withdrawals(_) => "withdrawals",
                 CatalogueRequest::Bindings(_) => "bindings",
                 CatalogueRequest::Replicas => "replicas",
+                CatalogueRequest::Seating(_) => "seating",
             };
             let allowance = self.admit(peer, kind)?;
             let _in_memory = allowance.pages.acquire().await;
@@ -98,10 +105,8 @@ impl Followers {
                     codec::encode(&self.withdrawals(request).await)
                 }
                 CatalogueRequest::Bindings(request) => codec::encode(&self.bindings(request).await),
-                CatalogueRequest::Replicas => {
-                    let (ledger, signed) = (self.node.state.ledger(), &self.node.signed_replicas);
-                    codec::encode(&ReplicasReply(signed.lock().listed_in(&ledger.tables)))
-                }
+                CatalogueRequest::Replicas => codec::encode::<[()]>(&[]),
+                CatalogueRequest::Seating(report) => codec::encode(&self.seating(peer, report)),
             };
             link.meter().while_moving(TRANSFER_TIMEOUT, link.send_bytes(&reply)).await?;
         }
@@ -136,6 +141,7 @@ impl Followers {
     async fn answer_nonces(
         &self,
         asker: &ridgeline_control::Allowance,
+        level: u8,
         mut writer: LinkWriter,
         mut in_order: mpsc::Receiver<Pending>,
     ) -> Result<(), DropReason> {
@@ -146,7 +152,8 @@ impl Followers {
             };
             let is_long = ledger.tables.is_far_ahead_of(&have);
             let reply = move || {
-                RoundReply::Ok(Round { attestation, changes: ledger.tables.changes_since(&have) })
+                let changes = ledger.tables.changes_since(&have);
+                RoundReply::Ok(Round { attestation, changes }.for_level(level))
             };
             if is_long {
                 writer.send_long(asker, TRANSFER_TIMEOUT, reply).await?;
@@ -194,6 +201,14 @@ impl Followers {
             BindingsReply(state.catalogue().prove_some(positions.into_iter().flatten(), size))
         })
         .await
+    }
+
+    fn seating(&self, peer: &Member, report: SeatingReport) -> SeatingReply {
+        let directory = &self.node.directory;
+        if peer.role == Role::Origin && directory.learn_seating(report.latest.as_ref()).is_ok() {
+            directory.hear_origin(peer, report.latest.filter(|_| report.is_stored));
+        }
+        self.node.state.ledger().seats().latest().cloned()
     }
 
     fn admit(&self, peer: &Member, kind: &'static str) -> Result<Arc<Allowance>, DropReason> {

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use ridgeline_control::{Allowance, Link, LinkError, Peer, Purpose, Turns, within};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{ChannelRow, Tables, TablesHead, Time, codec};
-use ridgeline_registry_client::{Answer, Change, Query, Refusal, Reply, Request};
+use ridgeline_registry_client::{Answer, Query, Refusal, Reply, Request};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::sleep;
 
@@ -170,7 +170,8 @@ impl Desk {
         if turns.is_none() && is_costly(&request) {
             *turns = Some(asker.allowance.take_turns(1).await.or(Err(NotLeading))?);
         }
-        if matches!(request, Request::Change(..)) && request.needs_level_3() && ledger.level() < 2 {
+        let needs_rules = matches!(request, Request::Change(..) | Request::Query(Query::Seats));
+        if needs_rules && request.needs_level_3() && ledger.level() < 2 {
             // The new rules are then a moment away, and the client asks again.
             let is_due = self.node.is_raise_due(&ledger);
             return Err(if is_due { NotLeading.into() } else { Refusal::NotUpgraded.into() });
@@ -178,10 +179,7 @@ impl Desk {
         match request {
             Request::Query(query) => self.query(asker, &ledger, query).await,
             Request::Change(id, change) => {
-                let record =
-                    if let Change::SetMember(it) = &change { Some(it.clone()) } else { None };
                 self.change(asker, id, change).await?;
-                self.node.signed_replicas.lock().learn(self.node.identity.anchor(), record);
                 Ok(encode(Answer::Done))
             }
         }
@@ -200,6 +198,7 @@ impl Desk {
                 Answer::Challenge(self.stopwatch.challenge(Time::now(), ledger.catalogue.size))
             }
             Query::Backup => Answer::Done,
+            Query::Seats => Answer::Seats(ledger.seats().clone()),
             Query::Voters => Answer::Voters(ledger.membership.voter_ids().collect()),
             Query::Expiries { prefix } => {
                 let all = ledger.raised.expiries.iter().map(|(folder, it)| (folder.clone(), *it));

@@ -1,13 +1,14 @@
-//! One read and one signature for all the nonces that are waiting.
+//! One read and one certificate for all the nonces that are waiting.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use ridgeline_control::Credential;
-use ridgeline_proof::{Attestation, Hash, LocalBulletin, NoncePath, NonceTree, Time};
+use ridgeline_proof::{Attestation, Certificate, Hash, LocalBulletin, NoncePath, NonceTree, Time};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
+use crate::certify::Certified;
 use crate::limits::{LOCAL_READ_INTERVAL, NEARBY, READ_PAUSE, READS_MAX, ROUND_NONCES_MAX};
 use crate::node::Node;
 use crate::state::Ledger;
@@ -16,7 +17,7 @@ use crate::state::Ledger;
 pub(super) type Attested = (Attestation, Arc<Ledger>);
 
 /// A nonce, and where its attestation goes. It is dropped if this replica cannot reach a
-/// leader.
+/// leader and a quorum of seats.
 pub(super) type Waiter = (Hash, oneshot::Sender<Attested>);
 
 /// Reads overlap, so that a nonce does not first wait for one that is crossing an ocean.
@@ -52,12 +53,13 @@ pub(super) async fn run_local(
         }
         // Both promises rest on this order: the age is taken after every nonce has arrived.
         match node.read_local().filter(|_| node.peers.distances.longest() > NEARBY) {
-            Some((ledger, age)) => {
-                sign(&node, batch, &ledger, Some(age));
+            Some((certified, age)) => {
+                let (nonces, waiters) = batch.into_iter().unzip();
+                sign(&node, &NonceTree::new(nonces), waiters, certified, Some(age));
                 if age > LOCAL_READ_INTERVAL && node.now() >= read_at {
                     read_at = node.now() + LOCAL_READ_INTERVAL;
                     let node = node.clone();
-                    tokio::spawn(async move { node.read_current().await.is_ok() });
+                    tokio::spawn(async move { node.certify(Hash::ZERO).await.is_some() });
                 }
             }
             None => {
@@ -74,17 +76,27 @@ pub(super) async fn run_local(
 async fn attest(node: Arc<Node>, batch: Vec<Waiter>) -> Duration {
     let began = node.now();
     // Promise P4 rests on this order: the read begins after every nonce has arrived.
-    if let Ok(ledger) = node.read_current().await {
-        sign(&node, batch, &ledger, None);
+    let (nonces, waiters) = batch.into_iter().unzip();
+    let tree = NonceTree::new(nonces);
+    if let Some(certified) = node.certify(tree.root()).await {
+        sign(&node, &tree, waiters, certified, None);
     }
     node.now() - began
 }
 
 /// With an `age`, the bulletin is a local one.
-fn sign(node: &Node, batch: Vec<Waiter>, ledger: &Arc<Ledger>, age: Option<Duration>) {
+fn sign(
+    node: &Node,
+    tree: &NonceTree,
+    waiters: Vec<oneshot::Sender<Attested>>,
+    certified: Certified,
+    age: Option<Duration>,
+) {
     let Credential::Node(replica) = node.identity.credential() else { return };
-    let (nonces, waiters): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
-    let (tree, secret) = (NonceTree::new(nonces), node.identity.secret());
+    let Certified { ledger, nonces, certificate } = certified;
+    let earlier_nonces = age.map(|_| nonces);
+    let certificate = certificate.map(|full| Arc::new(Certificate { earlier_nonces, ..full }));
+    let secret = node.identity.secret();
     let bulletin = ledger.bulletin(tree.root());
     let bulletin = match age {
         Some(age) => LocalBulletin { bulletin, age }.sign(secret),
@@ -92,7 +104,8 @@ fn sign(node: &Node, batch: Vec<Waiter>, ledger: &Arc<Ledger>, age: Option<Durat
     };
     node.metrics.bulletins.inc();
     node.metrics.local_bulletins.inc_by(age.is_some().into());
-    let of_root = Attestation { bulletin, replica: replica.clone(), path: NoncePath::default() };
+    let of_root =
+        Attestation { bulletin, replica: replica.clone(), path: NoncePath::default(), certificate };
     for (index, waiter) in waiters.into_iter().enumerate() {
         // Its link may have closed meanwhile.
         let _ = waiter.send((tree.attest(index, &of_root), ledger.clone()));

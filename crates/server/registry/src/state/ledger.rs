@@ -187,7 +187,6 @@ impl Ledger {
 
     /// For a state from a backup. An expiry may have been lengthened or removed since that was taken,
     /// and would then retire what its owner meant to keep.
-    #[expect(dead_code, reason = "a restore is about to call it")]
     pub(crate) fn pause_expiries(&mut self) {
         if self.level() >= 2 {
             self.sections.paused_expiries =

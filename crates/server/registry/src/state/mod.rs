@@ -20,6 +20,7 @@ mod recent;
 mod records;
 pub(crate) mod rules;
 mod runs;
+mod seats;
 mod sections;
 mod served;
 mod sheets;
@@ -37,8 +38,8 @@ use openraft::EntryPayload;
 use parking_lot::{Mutex, RwLock};
 use ridgeline_catalogue::Catalogue;
 use ridgeline_durable::{if_present, state_file, sync_folder};
-use ridgeline_proof::Hash;
 use ridgeline_proof::catalogue::{Entry, Head};
+use ridgeline_proof::{Bulletin, Hash, Time};
 use ridgeline_registry_client::Refusal;
 use tempfile::TempPath;
 
@@ -99,8 +100,16 @@ pub(crate) struct State {
     /// Held for writing until the new ledger is out, so that a look-up never finds a name that the
     /// next bulletin would lack.
     appending: RwLock<()>,
-    /// The digests of the latest ledgers, by sequence.
-    digests: Mutex<VecDeque<(u64, Hash)>>,
+    /// The latest ledgers, oldest first.
+    digests: Mutex<VecDeque<Applied>>,
+}
+
+/// What is kept of a ledger, for the other replicas' questions.
+struct Applied {
+    digest: Hash,
+    /// With no nonces.
+    bulletin: Bulletin,
+    at: Time,
 }
 
 impl State {
@@ -197,7 +206,21 @@ impl State {
     /// The last entry applied that is no later than `sequence`, and the digest of the state then.
     /// `None` if that is too long ago.
     pub(crate) fn digest_at(&self, sequence: u64) -> Option<(u64, Hash)> {
-        self.digests.lock().iter().rev().find(|(at, _)| *at <= sequence).copied()
+        let digests = self.digests.lock();
+        let found = digests.iter().rev().find(|kept| kept.bulletin.sequence <= sequence)?;
+        Some((found.bulletin.sequence, found.digest))
+    }
+
+    /// The bulletin of the state after this entry, and when a later state replaced that, if one has.
+    pub(crate) fn bulletin_at(
+        &self,
+        sequence: u64,
+        nonces: Hash,
+    ) -> Option<(Bulletin, Option<Time>)> {
+        let digests = self.digests.lock();
+        let place = digests.iter().rposition(|kept| kept.bulletin.sequence == sequence)?;
+        let replaced = digests.get(place + 1).map(|next| next.at);
+        Some((Bulletin { nonces, ..digests[place].bulletin }, replaced))
     }
 
     /// Reads the ledger and the names between two changes.
@@ -235,6 +258,7 @@ impl State {
                 }
             }
             ledger.applied = Some(entry.log_id.clone());
+            ledger.settle_seats();
             self.announce(Arc::new(ledger));
             Ok(outcome)
         })
@@ -310,7 +334,10 @@ impl State {
         if digests.len() == DIGESTS_KEPT {
             digests.pop_front();
         }
-        digests.extend(ledger.applied.as_ref().map(|last| (last.index, ledger.digest())));
+        if ledger.applied.is_some() {
+            let bulletin = ledger.bulletin(Hash::ZERO);
+            digests.push_back(Applied { digest: ledger.digest(), bulletin, at: Time::now() });
+        }
         self.ledger.store(ledger);
     }
 

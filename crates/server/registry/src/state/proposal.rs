@@ -5,7 +5,7 @@ use std::{fmt, io};
 use bytes::Bytes;
 use ridgeline_proof::{
     Binding, ChannelRow, Hash, KeyId, KeyRow, Label, Member, Name, Publisher, Revocation, Signed,
-    UploadId, codec,
+    SignedSeating, UploadId, codec,
 };
 use ridgeline_registry_client::{
     ChangeId, ChannelStart, Expiry, Move, Statement, Terms, UploadClaim,
@@ -42,6 +42,7 @@ pub(crate) enum Action {
     /// Puts the rules of this level in force, unless later ones are.
     Raise(u8),
     GrantAddOnly(KeyRow, Label),
+    OfferSeating(SignedSeating),
 }
 
 /// A change to names, channels or uploads. New variants go at the end.

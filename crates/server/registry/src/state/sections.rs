@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use ridgeline_proof::catalogue::Head;
 use ridgeline_proof::merkle::Frontier;
-use ridgeline_proof::{KeyId, Name};
+use ridgeline_proof::{KeyId, Name, Seats};
 use serde::{Deserialize, Serialize};
 
 /// Each entry of the log clones this, so put what is large behind an `Arc`.
@@ -21,6 +21,7 @@ pub(crate) struct Sections {
     pub(crate) add_only_keys: Arc<BTreeSet<KeyId>>,
     /// The folders whose expiry came from a backup, and has not been set since.
     pub(crate) paused_expiries: Arc<BTreeSet<Name>>,
+    pub(crate) seats: Seats,
 }
 
 /// New variants go at the end.
@@ -29,6 +30,7 @@ enum Section {
     Facts(Head),
     AddOnlyKeys(Arc<BTreeSet<KeyId>>),
     PausedExpiries(Arc<BTreeSet<Name>>),
+    Seats(Seats),
 }
 
 impl Default for Sections {
@@ -37,6 +39,7 @@ impl Default for Sections {
             facts: Head::of(&Frontier::default()),
             add_only_keys: Arc::default(),
             paused_expiries: Arc::default(),
+            seats: Seats::default(),
         }
     }
 }
@@ -49,6 +52,7 @@ impl From<Vec<Section>> for Sections {
                 Section::Facts(head) => sections.facts = head,
                 Section::AddOnlyKeys(keys) => sections.add_only_keys = keys,
                 Section::PausedExpiries(folders) => sections.paused_expiries = folders,
+                Section::Seats(seats) => sections.seats = seats,
             }
         }
         sections
@@ -65,6 +69,9 @@ impl From<Sections> for Vec<Section> {
         }
         if !sections.paused_expiries.is_empty() {
             stored.push(Section::PausedExpiries(sections.paused_expiries));
+        }
+        if sections.seats.latest().is_some() {
+            stored.push(Section::Seats(sections.seats));
         }
         stored
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use ridgeline_proof::testing::{name, operator};
+use ridgeline_proof::testing::name;
 use ridgeline_proof::{Binding, Member, Standing};
 use ridgeline_registry::limits::{ENTRIES_KEPT, HEARTBEAT};
 use ridgeline_registry_client::{NameState, Refusal, commit_batches};
@@ -202,11 +202,11 @@ async fn a_dead_replica_is_replaced_and_the_newcomer_votes() {
     let mut group = Group::start(3).await;
     let published = [group.publish("/studio/a").await];
     group.wipe(0);
-    group.operator().set_member(operator().sign(&group.replica_record(3))).await.unwrap();
+    group.set_replica(&group.replica_record(3)).await;
     group.start_each([3]);
     group.wait_for_voters(4).await;
     let expelled = Member { standing: Standing::Expelled, serial: 2, ..group.replica_record(0) };
-    group.operator().set_member(operator().sign(&expelled)).await.unwrap();
+    group.set_replica(&expelled).await;
     group.wait_for_voters(3).await;
 
     group.publish("/studio/b").await;
@@ -220,7 +220,7 @@ async fn a_leader_that_is_drained_hands_over() {
     let leader = group.leader().await;
     let drained =
         Member { standing: Standing::Draining, serial: 2, ..group.replica_record(leader) };
-    group.operator().set_member(operator().sign(&drained)).await.unwrap();
+    group.set_replica(&drained).await;
     eventually(async || (group.leader().await != leader).then_some(())).await;
     group.wait_for_voters(2).await;
     group.publish("/studio/a").await;
@@ -234,7 +234,7 @@ async fn a_replica_that_is_drained_just_after_anothers_crash_keeps_its_vote() {
     group.crash([crashed]);
     let record =
         Member { standing: Standing::Draining, serial: 2, ..group.replica_record(drained) };
-    group.operator().set_member(operator().sign(&record)).await.unwrap();
+    group.set_replica(&record).await;
     tokio::time::sleep(10 * HEARTBEAT).await;
     group.revoke(&group.key).await;
 
@@ -247,7 +247,7 @@ async fn a_drained_replica_keeps_its_vote_while_an_active_one_waits_for_its_own(
     let group = Group::start(3).await;
     let set = async |at, standing, serial| {
         let record = Member { standing, serial, ..group.replica_record(at) };
-        group.operator().set_member(operator().sign(&record)).await.unwrap();
+        group.set_replica(&record).await;
     };
     let leader = group.leader().await;
     // The newcomer never starts, so it stands for one of the two that are drained.

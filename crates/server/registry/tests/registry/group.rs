@@ -1,30 +1,42 @@
-//! A group of replicas, with three origins and a core that exist only as keys.
+//! A group of replicas, with a core that exists only as a key, and three origins that only report seatings.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
+use parking_lot::Mutex;
 use prometheus_client::encoding::text::encode;
 use ridgeline_control::{Credential, Identity, Link, Purpose, dial};
 use ridgeline_durable::if_present;
 use ridgeline_metrics::Registry;
 use ridgeline_proof::testing::{TestKey, label, member, operator, secret};
 use ridgeline_proof::{
-    Binding, Bulletin, Challenge, Hash, Member, Nonce, Publisher, Receipt, Revocation, Role,
-    Signed, Tables, Time, UploadId, random_bytes,
+    Binding, Bulletin, Challenge, Era, EraPermit, EraRequest, Hash, Label, Member, Nonce,
+    Publisher, Receipt, Revocation, Role, Seating, Signed, SignedSeating, Tables, Time, UploadId,
+    era, random_bytes,
 };
 use ridgeline_registry::{Replica, Settings};
 use ridgeline_registry_client::{Error, Query, Refusal, RegistryClient, Reply, Request};
-use ridgeline_wire::follow::{RoundReply, RoundRequest};
+use ridgeline_wire::follow::{
+    CatalogueRequest, RoundReply, RoundRequest, SeatingReply, SeatingReport,
+};
 use tempfile::TempDir;
+use tokio::task::JoinSet;
 
 pub const UPLOAD: UploadId = UploadId([1; 16]);
 
 pub struct Group {
     running: Vec<Option<(Replica, Registry)>>,
     founders: Vec<Member>,
+    /// The operator's latest records of replicas, and the era that it has signed.
+    signed: Mutex<(BTreeMap<Label, Member>, Option<Era>)>,
+    /// What the origins have stored.
+    pub origins_seating: Arc<Mutex<Option<SignedSeating>>>,
+    origins: JoinSet<()>,
     /// Each group has its own 127.a.b.0/24, so that tests need not agree on ports.
     network: [u8; 2],
     _network_lock: std::net::TcpListener,
@@ -47,6 +59,9 @@ impl Group {
         let mut group = Self {
             running: (0..8).map(|_| None).collect(),
             founders: Vec::new(),
+            signed: Mutex::default(),
+            origins_seating: Arc::default(),
+            origins: JoinSet::new(),
             network,
             _network_lock,
             scratch: tempfile::tempdir().unwrap(),
@@ -55,12 +70,65 @@ impl Group {
         let others = ["origin-0", "origin-1", "origin-2", "core-0", "edge-0"].map(str::to_owned);
         let ids = (0..replicas).map(|at| format!("registry-{at}")).chain(others);
         group.founders = ids.map(|id| group.member(&id)).collect();
+        let records = (0..replicas).map(|at| group.replica_record(at));
+        group.signed.lock().0.extend(records.map(|record| (record.id.clone(), record)));
+        group.start_origins();
         std::fs::write(group.path("permit"), "").unwrap();
         group.start_each(0..replicas);
         group.operator().set_publisher(account("studio", 1, u64::MAX)).await.unwrap();
         group.operator().grant(group.key.row.grant.clone()).await.unwrap();
         group.wait_until_healthy().await;
         group
+    }
+
+    /// The origins report to every replica that may run.
+    pub fn start_origins(&mut self) {
+        for origin in ["origin-0", "origin-1", "origin-2"] {
+            for at in 0..self.running.len() {
+                let replica = self.replica_record(at).addresses.control;
+                let stored = self.origins_seating.clone();
+                self.origins.spawn(report_seatings(
+                    identity(&self.member(origin)),
+                    replica,
+                    stored,
+                ));
+            }
+        }
+    }
+
+    pub fn stop_origins(&mut self) {
+        self.origins.abort_all();
+    }
+
+    /// The seating in a replica's folder, which is as old as its seeds.
+    pub fn seating_of_seeds(&self) -> SignedSeating {
+        let replicas = self.founders.iter().filter(|seed| seed.role == Role::Registry);
+        seating_of(None, replicas)
+    }
+
+    /// Signs a replica's next record, and the seating that follows from it.
+    pub fn sign_record(&self, record: &Member) -> SignedSeating {
+        let (records, era) = &mut *self.signed.lock();
+        records.insert(record.id.clone(), record.clone());
+        seating_of(*era, records.values())
+    }
+
+    /// Delivers both, as the operator's commands do.
+    pub async fn set_replica(&self, record: &Member) {
+        self.operator().offer_seating(self.sign_record(record)).await.unwrap();
+        self.operator().set_member(operator().sign(record)).await.unwrap();
+    }
+
+    /// The operator's answer to a restore or a recovery.
+    pub fn permit(&self) -> impl Fn(&EraRequest) -> std::io::Result<EraPermit> {
+        |request| {
+            let (records, signed_era) = &mut *self.signed.lock();
+            let before = signed_era.map_or(0, |era| era.number).max(request.branch.era);
+            *signed_era =
+                Some(Era { number: era::after(before, request.draw), branch: request.branch });
+            let replicas = records.values().map(|record| operator().sign(record)).collect();
+            Ok(EraPermit { seating: seating_of(*signed_era, records.values()), replicas })
+        }
     }
 
     /// The first record of a node such as `origin-1`.
@@ -81,10 +149,6 @@ impl Group {
         self.path(&format!("registry-{at}"))
     }
 
-    pub fn learned(&self, at: usize) -> PathBuf {
-        self.path(&format!("learned-{at}"))
-    }
-
     pub fn path(&self, name: &str) -> PathBuf {
         self.scratch.path().join(name)
     }
@@ -93,7 +157,7 @@ impl Group {
         let members = self.founders.iter().map(|member| operator().sign(member)).collect();
         let (me, mut metrics) = (identity(&self.replica_record(at)), Registry::default());
         let permit = (at == 0).then(|| self.path("permit"));
-        let settings = Settings { members, permit, learned: self.learned(at) };
+        let settings = Settings { members, permit, seating: Some(self.seating_of_seeds()) };
         let replica = Replica::start(me, &self.folder(at), settings, &mut metrics)?;
         self.running[at] = Some((replica, metrics));
         Ok(())
@@ -129,13 +193,8 @@ impl Group {
         (seed.standing, seed.serial) = (ridgeline_proof::Standing::Expelled, seed.serial + 1);
     }
 
-    /// Leaves the replica nothing but its identity and seeds.
+    /// Leaves the replica nothing but its identity, its seeds and their seating.
     pub fn wipe(&mut self, at: usize) {
-        self.wipe_data(at);
-        if_present(std::fs::remove_dir_all(self.learned(at))).unwrap();
-    }
-
-    pub fn wipe_data(&mut self, at: usize) {
         self.crash([at]);
         std::fs::remove_dir_all(self.folder(at)).unwrap();
     }
@@ -216,7 +275,9 @@ impl Group {
     pub async fn round(&self, at: usize) -> Option<(Bulletin, Tables)> {
         let (nonce, request) = round_request();
         let round = self.ask_for_round(at, &request).await?.ok()?;
-        let bulletin = *round.attestation.check(&operator().public(), &nonce).unwrap().bulletin();
+        let confirmed = round.attestation.check(&operator().public(), &nonce).unwrap();
+        assert!(confirmed.seating().is_some());
+        let bulletin = *confirmed.bulletin();
         Some((bulletin, Tables::default().apply(round.changes, &bulletin.tables).unwrap()))
     }
 
@@ -265,6 +326,36 @@ impl Group {
             for &at in replicas.as_ref() {
                 let reply = self.ask_for_round(at, &round_request().1).await;
                 assert!(reply.expect("it answers").is_err(), "registry-{at} signed a bulletin");
+            }
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    }
+}
+
+fn seating_of<'a>(
+    era: Option<Era>,
+    replicas: impl Iterator<Item = &'a Member> + Clone,
+) -> SignedSeating {
+    let number = replicas.clone().map(|replica| replica.serial).sum();
+    SignedSeating::sign(&operator(), Seating::of(era, number, replicas))
+}
+
+async fn report_seatings(
+    origin: Identity,
+    replica: SocketAddr,
+    stored: Arc<Mutex<Option<SignedSeating>>>,
+) {
+    loop {
+        let mut link = dial(&origin, replica, Purpose::Catalogue).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        while let Ok(open) = &mut link {
+            let report = SeatingReport { latest: stored.lock().clone(), is_stored: true };
+            match open.call::<_, SeatingReply>(&CatalogueRequest::Seating(report)).await {
+                Ok(Some(seating)) if seating.check(origin.anchor()).is_ok() => {
+                    seating.replace_earlier(&mut stored.lock());
+                }
+                Ok(_) => {}
+                Err(error) => link = Err(error),
             }
             tokio::time::sleep(Duration::from_millis(100)).await;
         }

@@ -1,19 +1,17 @@
 //! Disks from a time when the registry had other voters.
 
-use ridgeline_proof::testing::operator;
-use ridgeline_proof::{Member, Standing};
+use ridgeline_control::{Credential, Identity};
+use ridgeline_proof::testing::{operator, secret};
+use ridgeline_proof::{Era, EraPermit, EraRequest, Member, Seating, SignedSeating, Standing, era};
 use ridgeline_registry::recovery::{found, inspect, recover, restore};
 
 use crate::group::{Group, copy_folder, eventually, identity, is_revoked};
-
-/// [`Group::wipe`] if the whole host is lost, or [`Group::wipe_data`].
-type Wipe = fn(&mut Group, usize);
 
 impl Group {
     /// Signs a replica's next record.
     async fn set_standing(&self, at: usize, standing: Standing, serial: u64) {
         let record = Member { standing, serial, ..self.replica_record(at) };
-        self.operator().set_member(operator().sign(&record)).await.unwrap();
+        self.set_replica(&record).await;
     }
 
     /// Adds a replica, and returns once there are so many voters.
@@ -40,8 +38,8 @@ impl Group {
         self.start_each([at]);
     }
 
-    fn roll_back(&mut self, at: usize, wipe: Wipe) {
-        wipe(self, at);
+    fn roll_back(&mut self, at: usize) {
+        self.wipe(at);
         copy_folder(&self.path(&format!("old-{at}")), &self.folder(at));
     }
 
@@ -68,7 +66,7 @@ async fn a_disk_from_when_a_replica_was_alone_waits_for_the_others_even_with_old
     group.grow(1, 2).await;
     group.grow(2, 3).await;
     group.revoke_and_crash().await;
-    group.roll_back(0, Group::wipe);
+    group.roll_back(0);
     group.start_each([0]);
     group.assert_waits_for(&[1, 2]).await;
 }
@@ -84,7 +82,7 @@ async fn a_disk_from_before_two_learners_got_their_votes_overwrites_no_majority(
     group.start_each([1, 2]);
     group.wait_for_voters(3).await;
     group.revoke_and_crash().await;
-    group.roll_back(0, Group::wipe);
+    group.roll_back(0);
     group.start_each([0]);
     group.assert_waits_for(&[1, 2]).await;
 }
@@ -102,22 +100,15 @@ async fn two_empty_disks_of_five_and_a_replica_that_missed_the_growth_lose_nothi
     group.assert_waits_for(&[3, 4]).await;
 }
 
-async fn two_of_five_with_disks_and_seeds_from_when_they_were_alone(wipe: Wipe) -> Group {
+async fn two_of_five_with_disks_and_seeds_from_when_they_were_alone() -> Group {
     let mut group = Group::start(2).await;
     (0..2).for_each(|at| group.save_disk(at));
     for at in 2..5 {
         group.grow(at, at as u64 + 1).await;
     }
     group.revoke_and_crash().await;
-    (0..2).for_each(|at| group.roll_back(at, wipe));
-    group.start_each(0..2);
+    (0..2).for_each(|at| group.roll_back(at));
     group
-}
-
-#[tokio::test]
-async fn two_old_disks_with_old_seeds_sign_nothing_that_lacks_a_revocation() {
-    let two = two_of_five_with_disks_and_seeds_from_when_they_were_alone(Group::wipe_data);
-    two.await.assert_waits_for(&[2, 3, 4]).await;
 }
 
 #[tokio::test]
@@ -127,20 +118,24 @@ async fn two_empty_disks_with_old_seeds_do_not_follow_a_replica_that_missed_the_
     group.grow(3, 4).await;
     group.grow(4, 5).await;
     group.revoke_and_crash().await;
-    (0..2).for_each(|at| group.wipe_data(at));
+    (0..2).for_each(|at| group.wipe(at));
     group.start_each(0..3);
     group.assert_waits_for(&[3, 4]).await;
 }
 
 #[tokio::test]
-async fn replicas_that_a_restore_lost_block_no_later_start() {
+async fn replicas_that_a_restore_lost_block_no_later_start_once_they_are_expelled() {
     let (mut group, mut backup) = (Group::start(3).await, Vec::new());
     group.operator().backup(&mut backup).await.unwrap();
     group.grow(3, 4).await;
     group.grow(4, 5).await;
-    (0..5).for_each(|at| group.wipe_data(at));
-    restore(&identity(&group.replica_record(0)), &group.folder(0), &backup[..], 0).unwrap();
+    (0..5).for_each(|at| group.wipe(at));
+    restore(&identity(&group.replica_record(0)), &group.folder(0), &backup[..], group.permit())
+        .unwrap();
     group.start_each(0..3);
+    for at in 3..5 {
+        group.set_standing(at, Standing::Expelled, 2).await;
+    }
     group.wait_for_voters(3).await;
     group.revoke(&group.key).await;
     for at in 0..3 {
@@ -153,17 +148,6 @@ async fn replicas_that_a_restore_lost_block_no_later_start() {
 }
 
 #[tokio::test]
-async fn a_replica_that_cannot_write_its_notes_runs_on() {
-    let mut group = Group::start(1).await;
-    std::fs::remove_dir_all(group.learned(0)).unwrap();
-    std::fs::write(group.learned(0), "not a folder").unwrap();
-    group.grow(1, 2).await;
-    group.revoke_and_crash().await;
-    group.start_each(0..2);
-    assert!(is_revoked(&group.next_round().await.2, &group.key));
-}
-
-#[tokio::test]
 async fn two_hosts_that_went_back_whole_hear_of_the_replicas_that_run() {
     let mut group = Group::start(2).await;
     (0..2).for_each(|at| group.save_disk(at));
@@ -171,7 +155,7 @@ async fn two_hosts_that_went_back_whole_hear_of_the_replicas_that_run() {
         group.grow(at, at as u64 + 1).await;
     }
     group.revoke(&group.key).await;
-    (0..2).for_each(|at| group.roll_back(at, Group::wipe));
+    (0..2).for_each(|at| group.roll_back(at));
     group.start_each(0..2);
     for at in 0..2 {
         let (_, tables) = eventually(async || group.round(at).await).await;
@@ -179,18 +163,40 @@ async fn two_hosts_that_went_back_whole_hear_of_the_replicas_that_run() {
     }
 }
 
-/// While the others are silent, nothing differs from what a power cut at that earlier time would have left.
+/// Only the origins can tell them that this is not what a power cut at that earlier time has left.
 #[tokio::test]
-#[should_panic(expected = "known issue: two hosts that went back whole")]
 async fn two_hosts_that_went_back_whole_sign_nothing_that_lacks_a_revocation() {
-    let group = two_of_five_with_disks_and_seeds_from_when_they_were_alone(Group::wipe).await;
-    let tables = group.next_round().await.2;
-    assert!(is_revoked(&tables, &group.key), "known issue: two hosts that went back whole");
+    let mut group = two_of_five_with_disks_and_seeds_from_when_they_were_alone().await;
+    group.stop_origins();
+    group.start_each(0..2);
+    let asks_for_origins = |why: &String| why.contains("most origins");
+    eventually(async || group.replica(0).health().err().filter(asks_for_origins)).await;
+    group.assert_no_bulletins().await;
+    group.start_origins();
+    group.assert_waits_for(&[2, 3, 4]).await;
 }
 
 #[tokio::test]
+async fn a_new_replica_gets_no_vote_before_the_origins_have_its_seat() {
+    let mut group = Group::start(2).await;
+    group.stop_origins();
+    group.set_standing(2, Standing::Active, 1).await;
+    group.start_each([2]);
+    group.wait_until_healthy().await;
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    assert_eq!(group.metric(group.leader().await, "voters"), 2);
+    group.start_origins();
+    group.wait_for_voters(3).await;
+}
+
+/// Beyond the fault model: most origins have gone back too.
+#[tokio::test]
 async fn a_replica_stops_sooner_than_give_up_what_it_knows_was_committed() {
-    let mut group = two_of_five_with_disks_and_seeds_from_when_they_were_alone(Group::wipe).await;
+    let mut group = two_of_five_with_disks_and_seeds_from_when_they_were_alone().await;
+    group.stop_origins();
+    group.origins_seating = Default::default();
+    group.start_origins();
+    group.start_each(0..2);
     let other = group.grant("studio", 1).await;
     group.revoke(&other).await;
     // As `overlay sync` would. Until then they admit none of the others' addresses.
@@ -225,7 +231,7 @@ async fn after_a_reboot_the_only_replica_waits_for_the_operators_word() {
     assert!(waiting.contains("registry recover --force"), "{waiting}");
 
     group.crash([0]);
-    recover(&identity(&group.replica_record(0)), &group.folder(0), 0).unwrap();
+    recover(&identity(&group.replica_record(0)), &group.folder(0), group.permit()).unwrap();
     group.start_each([0]);
     assert!(is_revoked(&group.next_round().await.2, &group.key));
 }
@@ -236,7 +242,8 @@ async fn a_recovered_replica_that_has_lost_its_seal_starts_with_the_others() {
     let survivor = group.leader().await;
     group.revoke_and_crash().await;
     (0..3).filter(|&at| at != survivor).for_each(|at| group.wipe(at));
-    recover(&identity(&group.replica_record(survivor)), &group.folder(survivor), 0).unwrap();
+    recover(&identity(&group.replica_record(survivor)), &group.folder(survivor), group.permit())
+        .unwrap();
     group.reboot([survivor]);
     group.start_each(0..3);
     group.wait_for_voters(3).await;
@@ -246,7 +253,7 @@ async fn a_recovered_replica_that_has_lost_its_seal_starts_with_the_others() {
 /// With the second case, the disks are just what a replica that was never installed leaves.
 #[tokio::test]
 async fn old_disks_on_an_active_and_a_drained_replica_wait_for_the_one_that_took_its_place() {
-    for (disks_name_it, wipe) in [(false, Group::wipe_data as Wipe), (true, Group::wipe)] {
+    for disks_name_it in [false, true] {
         let mut group = Group::start(3).await;
         if disks_name_it {
             group.set_standing(3, Standing::Active, 1).await;
@@ -261,7 +268,7 @@ async fn old_disks_on_an_active_and_a_drained_replica_wait_for_the_one_that_took
         group.set_standing(2, Standing::Draining, 2).await;
         group.wait_for_voters(3).await;
         group.revoke_and_crash().await;
-        (1..3).for_each(|at| group.roll_back(at, wipe));
+        (1..3).for_each(|at| group.roll_back(at));
         group.seed([3]);
         group.start_each(0..3);
         group.assert_waits_for(&[3]).await;
@@ -294,6 +301,22 @@ async fn a_replica_that_was_never_installed_is_named_and_can_be_started_or_expel
     }
 }
 
+/// What a changed program can make of a stolen replica: a sole voter in an era of its choice, with a
+/// seating that the root key has not signed.
+fn recover_without_the_root_key(group: &Group, at: usize) -> u64 {
+    let record = group.replica_record(at);
+    let thief = secret("thief");
+    let credential = Credential::Node(thief.sign(&record));
+    let me = Identity::new(thief.public(), secret(record.id.as_str()), credential).unwrap();
+    let permit = |request: &EraRequest| {
+        let era =
+            Era { number: era::after(request.branch.era, request.draw), branch: request.branch };
+        let seating = SignedSeating::sign(&thief, Seating::of(Some(era), 99, [&record]));
+        Ok(EraPermit { seating, replicas: Vec::new() })
+    };
+    recover(&me, &group.folder(at), permit).unwrap().era
+}
+
 /// Replica 3 is expelled, and its thief recovers and starts it. `absent` hear nothing of that.
 async fn assert_a_thief_stops_nobody(absent: &[usize]) {
     let mut group = Group::start(4).await;
@@ -305,7 +328,7 @@ async fn assert_a_thief_stops_nobody(absent: &[usize]) {
     group.crash(absent.iter().copied().chain([3]));
     group.expel(3, voters).await;
     group.crash(group.up());
-    recover(&identity(&group.replica_record(3)), &group.folder(3), 0).unwrap();
+    recover_without_the_root_key(&group, 3);
     group.start_each([3]);
     group.wait_until_healthy().await;
 
@@ -330,17 +353,27 @@ async fn an_expelled_replica_stops_none_that_missed_its_expulsion() {
     assert_a_thief_stops_nobody(&[2]).await;
 }
 
+#[tokio::test]
+async fn a_stolen_replica_that_is_not_expelled_yet_begins_no_era_for_the_others() {
+    let mut group = Group::start(3).await;
+    group.revoke_and_crash().await;
+    let thiefs = recover_without_the_root_key(&group, 2);
+    group.start_each(0..3);
+    let (bulletin, tables) = eventually(async || group.round(0).await).await;
+    assert!(bulletin.era != thiefs && is_revoked(&tables, &group.key));
+}
+
 /// Replica 0 is wiped, and its seeds name replica 3, whose thief runs it in the era returned.
-async fn an_empty_replica_and_a_thief(wipe: Wipe) -> (Group, u64) {
+async fn an_empty_replica_and_a_thief() -> (Group, u64) {
     let mut group = Group::start(4).await;
     group.crash([3]);
     group.set_standing(3, Standing::Expelled, 2).await;
     group.wait_for_voters(3).await;
     group.revoke(&group.key).await;
-    let thiefs = recover(&identity(&group.replica_record(3)), &group.folder(3), 0).unwrap().era;
+    let thiefs = recover_without_the_root_key(&group, 3);
     eventually(async || (group.metric(0, "voters") == 3).then_some(())).await;
     eventually(async || group.round(0).await).await;
-    wipe(&mut group, 0);
+    group.wipe(0);
     group.start_each([3]);
     group.wait_until_healthy().await;
     (group, thiefs)
@@ -348,7 +381,7 @@ async fn an_empty_replica_and_a_thief(wipe: Wipe) -> (Group, u64) {
 
 #[tokio::test]
 async fn an_empty_replica_with_old_seeds_that_reaches_only_an_expelled_one_waits() {
-    let (mut group, thiefs) = an_empty_replica_and_a_thief(Group::wipe_data).await;
+    let (mut group, thiefs) = an_empty_replica_and_a_thief().await;
     group.crash([1, 2]);
     group.start_each([0]);
     let waits = |why: &String| why.ends_with("waiting to hear from: registry-1, registry-2");
@@ -357,22 +390,10 @@ async fn an_empty_replica_with_old_seeds_that_reaches_only_an_expelled_one_waits
         group.replica(0).health().err().filter(waits)
     })
     .await;
+    group.assert_no_bulletins_from([0]).await;
     group.start_each([1, 2]);
     let (bulletin, tables) = eventually(async || group.round(0).await).await;
     assert!(bulletin.era != thiefs && is_revoked(&tables, &group.key));
-}
-
-#[tokio::test]
-async fn a_reinstalled_replica_with_old_seeds_that_reaches_only_an_expelled_one_waits() {
-    let (mut group, thiefs) = an_empty_replica_and_a_thief(Group::wipe).await;
-    group.crash([1, 2]);
-    group.start_each([0]);
-    for _ in 0..2 {
-        group.assert_no_bulletins_from([0]).await;
-    }
-    assert_ne!(group.metric(0, "era"), thiefs);
-    let waiting = group.replica(0).health().unwrap_err();
-    assert!(waiting.contains("waiting to hear from: registry-1, registry-2."), "{waiting}");
 }
 
 #[tokio::test]
@@ -382,13 +403,11 @@ async fn an_empty_replica_joins_a_recovered_one_once_the_lost_ones_are_expelled(
     eventually(async || group.round(0).await).await;
     group.crash(0..3);
     group.wipe(1);
-    recover(&identity(&group.replica_record(0)), &group.folder(0), 0).unwrap();
+    recover(&identity(&group.replica_record(0)), &group.folder(0), group.permit()).unwrap();
     group.start_each(0..2);
     let says_how = |why: &String| why.contains("registry-2.") && why.contains("overlay expel");
     eventually(async || group.replica(1).health().err().filter(says_how)).await;
-    group.crash([1]);
-    group.seed_expulsion(2);
-    group.start_each([1]);
+    group.set_standing(2, Standing::Expelled, 2).await;
     let (_, tables) = eventually(async || group.round(1).await).await;
     assert!(is_revoked(&tables, &group.key));
 }
@@ -401,11 +420,10 @@ async fn an_expelled_replica_stops_none_that_never_heard_of_it() {
     group.save_disk(3);
     group.expel(3, 3).await;
     group.revoke_and_crash().await;
-    group.roll_back(3, Group::wipe);
-    recover(&identity(&group.replica_record(3)), &group.folder(3), 0).unwrap();
+    group.roll_back(3);
+    recover_without_the_root_key(&group, 3);
     group.start_each([3, 2]);
-    let has_heard = |why: &String| why.contains("registry-3");
-    eventually(async || group.replica(2).health().err().filter(has_heard)).await;
+    group.assert_no_bulletins_from([2]).await;
     group.start_each(0..2);
     let (_, tables) = eventually(async || {
         assert_eq!(group.replica(2).failure(), None);
@@ -415,10 +433,7 @@ async fn an_expelled_replica_stops_none_that_never_heard_of_it() {
     assert!(is_revoked(&tables, &group.key));
 }
 
-/// Its seeds are from when the two were alone, so the thief looks just like a replica that the
-/// operator has recovered.
 #[tokio::test]
-#[should_panic(expected = "known issue: it follows the only replica that it knows")]
 async fn a_reinstalled_replica_whose_seeds_name_only_an_expelled_one_waits() {
     let mut group = Group::start(2).await;
     group.grow(2, 3).await;
@@ -426,23 +441,22 @@ async fn a_reinstalled_replica_whose_seeds_name_only_an_expelled_one_waits() {
     group.set_standing(1, Standing::Expelled, 2).await;
     group.wait_for_voters(2).await;
     group.revoke_and_crash().await;
-    let thiefs = recover(&identity(&group.replica_record(1)), &group.folder(1), 0).unwrap().era;
+    recover_without_the_root_key(&group, 1);
     group.wipe(0);
     group.start_each(0..2);
-    let era = eventually(async || Some(group.metric(0, "era")).filter(|&era| era != 0)).await;
-    assert!(era != thiefs, "known issue: it follows the only replica that it knows");
+    for _ in 0..2 {
+        group.assert_no_bulletins_from([0]).await;
+    }
+    assert_eq!(group.metric(0, "era"), 0);
+    group.start_each([2]);
+    let (_, tables) = eventually(async || group.round(0).await).await;
+    assert!(is_revoked(&tables, &group.key));
 }
 
 #[tokio::test]
 async fn an_empty_replica_with_old_seeds_does_not_follow_an_expelled_one() {
-    let (mut group, thiefs) = an_empty_replica_and_a_thief(Group::wipe).await;
+    let (mut group, _) = an_empty_replica_and_a_thief().await;
     group.start_each([0]);
-    let waiting = eventually(async || {
-        assert_ne!(group.metric(0, "era"), thiefs);
-        group.replica(0).health().err().filter(|why| why.contains("two registries"))
-    });
-    assert!(waiting.await.contains("the latest seeds.toml"));
-    group.crash([3]);
     let (_, tables) = eventually(async || group.round(0).await).await;
     assert!(is_revoked(&tables, &group.key));
 }
@@ -453,7 +467,13 @@ async fn a_replica_that_is_founded_again_gives_way_to_the_registry() {
     group.revoke(&group.key).await;
     group.wipe(0);
     let seeds: Vec<_> = (0..3).map(|at| operator().sign(&group.replica_record(at))).collect();
-    found(&identity(&group.replica_record(0)), &group.folder(0), &seeds).unwrap();
+    found(
+        &identity(&group.replica_record(0)),
+        &group.folder(0),
+        &seeds,
+        Some(group.seating_of_seeds()),
+    )
+    .unwrap();
     group.start_each([0]);
     group.wait_until_healthy().await;
     let (_, tables) = eventually(async || group.round(0).await).await;

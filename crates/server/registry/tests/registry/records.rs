@@ -100,7 +100,7 @@ async fn a_release_has_what_its_publish_bound_or_listed_on_every_replica() {
     // Each replica in turn loses its disk, so the last answer is from a copy of a copy.
     for replica in 0..3 {
         group.crash([replica]);
-        group.wipe_data(replica);
+        group.wipe(replica);
         group.start_each([replica]);
         group.wait_until_healthy().await;
     }

@@ -2,6 +2,7 @@
 
 use ridgeline_control::{Purpose, dial};
 use ridgeline_durable::state_file;
+use ridgeline_proof::{EraPermit, EraRequest, Seating, SignedSeating};
 use ridgeline_registry::recovery::{inspect, recover, restore};
 use ridgeline_registry_client::{NameState, Refusal};
 
@@ -16,17 +17,20 @@ async fn a_backup_brings_back_its_moment_in_a_new_era() {
     let lost = group.publish("/studio/lost").await;
     let (me, folder) = (identity(&group.replica_record(1)), group.folder(1));
     group.crash(0..3);
-    let error = restore(&me, &folder, backup.as_slice(), 0).unwrap_err().to_string();
+    let error = restore(&me, &folder, backup.as_slice(), group.permit()).unwrap_err().to_string();
     assert!(error.ends_with("holds a replica's state; move it away first"), "{error}");
     (0..3).for_each(|at| group.wipe(at));
 
     for at in [3, 100, backup.len() / 2, backup.len() - 1] {
         let mut flipped = backup.clone();
         flipped[at] ^= 1;
-        assert!(restore(&me, &folder, flipped.as_slice(), 0).is_err());
-        assert!(restore(&me, &folder, &backup[..at], 0).is_err());
+        assert!(restore(&me, &folder, flipped.as_slice(), group.permit()).is_err());
+        assert!(restore(&me, &folder, &backup[..at], group.permit()).is_err());
     }
-    assert_eq!(restore(&me, &folder, backup.as_slice(), 0).unwrap().catalogue_entries, 4001);
+    assert_eq!(
+        restore(&me, &folder, backup.as_slice(), group.permit()).unwrap().catalogue_entries,
+        4001
+    );
     group.start_each(0..3);
     group.wait_for_voters(3).await;
     group.wait_until_healthy().await;
@@ -46,7 +50,13 @@ async fn a_key_whose_grant_a_restore_lost_cannot_bring_it_back() {
     let stolen = group.grant("studio", 1).await;
     group.revoke(&stolen).await;
     group.wipe(0);
-    restore(&identity(&group.replica_record(0)), &group.folder(0), backup.as_slice(), 0).unwrap();
+    restore(
+        &identity(&group.replica_record(0)),
+        &group.folder(0),
+        backup.as_slice(),
+        group.permit(),
+    )
+    .unwrap();
     group.start_each([0]);
 
     let (thief, unknown) = (group.publisher(&stolen), Refusal::UnknownKey(stolen.row.id));
@@ -67,11 +77,10 @@ async fn one_survivor_is_recovered_and_the_old_era_cannot_come_back() {
     let (me, folder) = (identity(&group.replica_record(survivor)), group.folder(survivor));
     let seen = inspect(&me, &folder).unwrap();
     assert_eq!((seen.catalogue_entries, seen.revoked), (2, vec![group.key.row.id]));
-    let era = recover(&me, &folder, 0).unwrap().era;
+    let era = recover(&me, &folder, group.permit()).unwrap().era;
     group.start_each([survivor]);
-    let (_, bulletin, tables) = group.next_round().await;
-    assert_eq!((bulletin.era, bulletin.catalogue.size), (era, 2));
-    assert!(era > seen.era && is_revoked(&tables, &group.key));
+    group.wait_until_healthy().await;
+    group.assert_no_bulletins().await;
 
     group.start_each([stale, lost]);
     let failure = eventually(async || group.replica(stale).failure()).await;
@@ -79,6 +88,40 @@ async fn one_survivor_is_recovered_and_the_old_era_cannot_come_back() {
     group.wipe(stale);
     group.start_each([stale]);
     group.wait_for_voters(3).await;
+    let (_, bulletin, tables) = group.next_round().await;
+    assert_eq!((bulletin.era, bulletin.catalogue.size), (era, 2));
+    assert!(era > seen.era && is_revoked(&tables, &group.key));
+}
+
+#[tokio::test]
+async fn an_era_needs_the_root_key_and_serves_one_request() {
+    let mut group = Group::start(1).await;
+    let mut backup = Vec::new();
+    group.operator().backup(&mut backup).await.unwrap();
+    group.crash([0]);
+    let me = identity(&group.replica_record(0));
+    let folder = group.folder(0);
+    let own_word = |request: &EraRequest| {
+        let permit = group.permit()(request)?;
+        let seating = SignedSeating::sign(me.secret(), Seating::clone(&permit.seating));
+        Ok(EraPermit { seating, ..permit })
+    };
+    let error = recover(&me, &folder, own_word).unwrap_err().to_string();
+    assert!(error.contains("not signed by this overlay's operator"), "{error}");
+
+    // The root key is elsewhere, so the first attempt only asks.
+    group.wipe(0);
+    let mut answer = None;
+    let ask = |request: &EraRequest| {
+        answer = Some(group.permit()(request)?);
+        Err(std::io::Error::other("not here"))
+    };
+    restore(&me, &folder, &backup[..], ask).unwrap_err();
+    let answer = |_: &EraRequest| Ok(answer.clone().unwrap());
+    restore(&me, &folder, &backup[..], answer).unwrap();
+    group.wipe(0);
+    let error = restore(&me, &folder, &backup[..], answer).unwrap_err().to_string();
+    assert!(error.contains("another request"), "{error}");
 }
 
 #[tokio::test]

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
-use ridgeline_follower::{Follower, Scope};
+use ridgeline_follower::{Follower, Scope, Signers};
 use ridgeline_proof::{
     BoundFile, GrantedKey, Hash, KeyId, Name, NameId, Role, Row, Table, Tables, Time, codec, lab,
 };
@@ -202,13 +202,21 @@ impl Followed {
         Ok(codec::encode(&proof.ok_or(Refusal::NotFound)?).into())
     }
 
-    fn attest(&self, scope: Scope, nonce: Hash, priority: Priority) -> Lookup<Bytes> {
+    fn attest(
+        &self,
+        scope: Scope,
+        signers: Signers,
+        nonce: Hash,
+        priority: Priority,
+    ) -> Lookup<Bytes> {
+        // On a line that pages fill, the link for local rounds may not open.
+        let scope = if self.follower.is_current(Time::now()) { scope } else { Scope::Full };
         let (deliver, answer) = oneshot::channel();
         let waiter = |answer| match answer {
             Answer::Record(record) => _ = deliver.send(Ok(record)),
             Answer::Refused(why) => _ = deliver.send(Err(why)),
         };
-        self.follower.attest(scope, nonce, priority, Box::new(waiter));
+        self.follower.attest(scope, signers, nonce, priority, Box::new(waiter));
         Lookup::Later(answer)
     }
 }
@@ -291,12 +299,14 @@ impl Directory for Followed {
                     Ok((start <= end).then(|| proof.slice(start..end)).ok_or(Refusal::PastEnd)?)
                 })
             }
-            Ask::Bulletin { nonce } => self.attest(Scope::Full, nonce, priority),
-            // On a line that pages fill, the link for local rounds may not open.
-            Ask::LocalBulletin { nonce } if !self.follower.is_current(now) => {
-                self.attest(Scope::Full, nonce, priority)
+            Ask::Bulletin { nonce } => self.attest(Scope::Full, Signers::One, nonce, priority),
+            Ask::LocalBulletin { nonce } => {
+                self.attest(Scope::Local, Signers::One, nonce, priority)
             }
-            Ask::LocalBulletin { nonce } => self.attest(Scope::Local, nonce, priority),
+            Ask::Certified { nonce, may_be_local } => {
+                let scope = if may_be_local { Scope::Local } else { Scope::Full };
+                self.attest(scope, Signers::Quorum, nonce, priority)
+            }
             Ask::Key { key, table } => self.row(|tables| &tables.keys, table, &key).into(),
             Ask::Channel { channel, table } => {
                 self.row(|tables| &tables.channels, table, &channel).into()

@@ -312,7 +312,12 @@ fn lock(dir: &Path) -> Result<File> {
 fn provision(plan: &Plan, ports: &mut Ports) -> Result<Operator> {
     let path = plan.dir.join(Operator::CONFIG);
     if !path.exists() {
-        Operator::create(&plan.dir, &plan.specs(ports)?, Path::new(folder::DATA_ROOT))?;
+        let create = if plan.starts_with_seats() {
+            Operator::create
+        } else {
+            Operator::create_without_seats
+        };
+        create(&plan.dir, &plan.specs(ports)?, Path::new(folder::DATA_ROOT))?;
     }
     let mut config: Config = ridgeline_config::file::read_toml(&path)?;
     let members = Config::load(&path)?.members()?;

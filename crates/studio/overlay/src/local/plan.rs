@@ -134,6 +134,12 @@ impl Plan {
         })
     }
 
+    /// Not if a node runs an earlier release, or plays one.
+    pub(super) fn starts_with_seats(&self) -> bool {
+        let plays_one = |tweak: &Tweak| tweak.env.iter().any(|(_, value)| value.contains("level"));
+        !self.tweaks.iter().any(|tweak| tweak.binary.is_some() || plays_one(tweak))
+    }
+
     /// The settings that `threads` stands for.
     pub(super) fn settings_for(&self, role: Role) -> String {
         match role {

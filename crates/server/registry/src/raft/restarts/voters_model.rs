@@ -37,6 +37,8 @@ type Rule = fn(&Answers<usize, usize>, &BTreeSet<usize>, &Roll<usize>) -> bool;
 enum Seeds {
     Latest,
     AsOldAsTheDisk,
+    /// As old as the disk, and the origins have told of the replicas of this entry.
+    FromOrigins(usize),
 }
 
 fn current(answers: &Answers<usize, usize>, voters: &BTreeSet<usize>, roll: &Roll<usize>) -> bool {
@@ -116,6 +118,7 @@ fn loss(
                 let rumoured = match seeds {
                     Seeds::Latest => (0..size).collect(),
                     Seeds::AsOldAsTheDisk => up.clone(),
+                    Seeds::FromOrigins(told) => &up | &those(entries[told], "Vld"),
                 };
                 let roll = Roll { admitted: those(entry, "Vld"), rumoured };
                 if rule(&answers, &those(entry, "V"), &roll) {
@@ -164,9 +167,44 @@ fn a_fourth_replica_hides_no_entry_by_its_silence() {
     }
 }
 
-/// No wait can help, since nothing names the others. That is why [`crate::raft::forks`] exists.
+/// Nothing at the replicas names the others.
 #[test]
-fn two_old_disks_with_old_seeds_can_fork_five() {
+fn without_the_origins_two_old_disks_with_old_seeds_can_fork_five() {
     assert!(loss(current, HISTORIES[3], Seeds::AsOldAsTheDisk, 2).is_some());
     assert!(loss(current, REPLACEMENTS[0], Seeds::AsOldAsTheDisk, 2).is_some());
+}
+
+/// Whether an entry can be lost if so many of three origins must store a new voter's seat, and so many
+/// must report to a replica that starts. One of them may lose its disk too.
+fn can_lose_with_origins(history: History, storing: usize, reporting: usize) -> bool {
+    let entries = Vec::from_iter(history.split(' '));
+    let voters_ever = BTreeSet::from_iter(entries.iter().flat_map(|entry| those(entry, "V")));
+    let names_all = |entry: &&str| those(entry, "Vld").is_superset(&voters_ever);
+    let stored = entries.iter().position(names_all).expect("no replica is expelled");
+    let mut told = BTreeSet::new();
+    for storers in subsets(3).filter(|origins| origins.len() >= storing) {
+        for lost in subsets(3).filter(|origins| origins.len() <= 1) {
+            for reporters in subsets(3).filter(|origins| origins.len() >= reporting) {
+                let one_knows = !(&storers - &lost).is_disjoint(&reporters);
+                told.extend(if one_knows { stored } else { 0 }..entries.len());
+            }
+        }
+    }
+    told.into_iter()
+        .any(|told| loss(current, history, Seeds::FromOrigins(told), usize::MAX).is_some())
+}
+
+#[test]
+fn with_the_origins_word_no_minority_of_hosts_that_went_back_whole_loses_an_entry() {
+    for history in HISTORIES.into_iter().chain(REPLACEMENTS) {
+        assert!(!can_lose_with_origins(history, 3, 2), "{history}");
+    }
+}
+
+#[test]
+fn fewer_origins_on_either_side_are_not_enough() {
+    for history in [HISTORIES[3], REPLACEMENTS[0]] {
+        assert!(can_lose_with_origins(history, 2, 2), "{history}");
+        assert!(can_lose_with_origins(history, 3, 1), "{history}");
+    }
 }

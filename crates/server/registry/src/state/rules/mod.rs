@@ -120,6 +120,7 @@ impl<'a> Draft<'a> {
             }
             Action::Revoke(key, proof) => Ok(self.ledger.revoke(key, proof)?),
             Action::SetMember(member) => Ok(self.ledger.set_member(member)?),
+            Action::OfferSeating(seating) => Ok(self.ledger.offer_seating(seating)?),
             Action::CommitV1(stored) => self.commit_v1(stored, false),
             Action::SignAgainV1(stored) => self.commit_v1(stored, true),
             Action::AbortV1(upload) => self.abort(None, vec![upload]),

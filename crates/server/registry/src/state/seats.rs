@@ -1,0 +1,101 @@
+//! When a seating that the operator has offered takes over.
+//!
+//! The seats follow the voters, so that a change of replicas never leaves a registry that can commit
+//! and cannot certify. This is a rule of the log: every replica decides it at the same entry.
+
+use ridgeline_proof::{Seat, Seating, Seats, SignedSeating};
+use ridgeline_registry_client::Refusal;
+
+use super::Ledger;
+
+impl Ledger {
+    pub(crate) fn seats(&self) -> &Seats {
+        &self.sections.seats
+    }
+
+    pub(super) fn offer_seating(&mut self, seating: SignedSeating) -> Result<(), Refusal> {
+        let latest = self.seats().latest();
+        if latest == Some(&seating) {
+            return Ok(());
+        }
+        if let Some(latest) = latest.filter(|latest| !seating.is_later_than(Some(latest))) {
+            return Err(Refusal::OldSeating(latest.number));
+        }
+        if !seating.covers(self.era) {
+            return Err(Refusal::UnusedEra);
+        }
+        self.sections.seats.offered = Some(seating);
+        Ok(())
+    }
+
+    /// Call this after each entry.
+    pub(super) fn settle_seats(&mut self) {
+        let Seats { in_force, offered: Some(offered) } = self.seats() else { return };
+        let votes = |seat: &Seat| self.membership.voter_ids().any(|id| id == seat.id);
+        let can_sign = |seat: &Seat| {
+            let row = self.tables.members.get(&seat.id);
+            votes(seat) && row.is_some_and(|row| row.key == seat.key && !row.is_expelled())
+        };
+        let are_voters_settled = self.membership.get_joint_config().len() == 1;
+        if are_voters_settled && takes_over(offered, in_force.as_deref(), votes, can_sign) {
+            self.sections.seats.in_force = self.sections.seats.offered.take();
+        }
+    }
+}
+
+fn takes_over(
+    offered: &Seating,
+    in_force: Option<&Seating>,
+    votes: impl Fn(&Seat) -> bool,
+    can_sign: impl Fn(&Seat) -> bool,
+) -> bool {
+    // How many seats could fail. `None` if there is no quorum.
+    let spare = |seating: &Seating| {
+        let signers = seating.seats.iter().filter(|seat| can_sign(seat)).count();
+        signers.checked_sub(seating.quorum())
+    };
+    let Some(in_force) = in_force.filter(|in_force| spare(in_force).is_some()) else {
+        return spare(offered).is_some();
+    };
+    let stays = |seat: &Seat| offered.seats.iter().any(|next| next.id == seat.id);
+    let drops_a_voter = in_force.seats.iter().any(|seat| votes(seat) && !stays(seat));
+    let is_ready = offered.seats.iter().all(&can_sign) || spare(offered) >= spare(in_force);
+    spare(offered).is_some() && is_ready && !drops_a_voter
+}
+
+#[cfg(test)]
+mod tests {
+    use ridgeline_proof::testing::{replica, seating};
+
+    use super::*;
+
+    #[test]
+    fn new_seats_wait_until_they_can_bear_as_many_failures() {
+        let places =
+            |digits: &str| Vec::from_iter(digits.bytes().map(|digit| usize::from(digit - b'0')));
+        for (in_force, offered, voters, expected) in [
+            ("", "012", "012", true),
+            ("", "012", "0", false),
+            ("0", "01", "0", false),
+            ("0", "01", "01", true),
+            ("012", "0123", "012", false),
+            ("012", "0123", "0123", true),
+            ("012", "01234", "0123", true),
+            // Raft keeps a voter that it cannot do without.
+            ("012", "01", "012", false),
+            ("012", "01", "01", true),
+            // A replica that was never installed does not keep an expelled one in its seat.
+            ("012", "013", "01", true),
+            // After a recovery, the others are gone for good.
+            ("012", "0", "0", true),
+            ("012", "345", "034", true),
+        ] {
+            let votes =
+                |seat: &Seat| places(voters).into_iter().any(|at| replica(at).id == seat.id);
+            let before = Some(seating(0, 1, &places(in_force))).filter(|_| !in_force.is_empty());
+            let next = seating(0, 2, &places(offered));
+            let outcome = takes_over(&next, before.as_deref(), votes, votes);
+            assert_eq!(outcome, expected, "{in_force} to {offered}, with the voters {voters}");
+        }
+    }
+}
