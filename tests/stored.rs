@@ -47,6 +47,10 @@ fn reopen(archive: &Path) {
         assert_serves(&cluster, "/studio/retired");
     }
 
+    let listed = run(&cluster, &["ls", "/studio/2"]).succeeds();
+    let release = &listed["names"][0];
+    assert_eq!((&release["files"], &release["files_in_doubt"]), (&json!(2), &json!(0)), "{listed}");
+
     run(&cluster, &["verify", "game", "--dry-run"]).succeeds();
     let update = run(&cluster, &["update", "/studio/stable", "game"]).succeeds();
     assert_eq!((&update["changed"], &update["removed"]), (&json!(["moved"]), &json!(["dropped"])));

@@ -1,5 +1,7 @@
 # A rerun overwrote a rollback that came during the checks
 
+Overtaken by [reruns.md](../reruns.md): a start is now a fact with the channel's position.
+
 **How it showed.** The channel was rolled back while a publish of 60,000 files was listing them. The publish was killed
 later, and its rerun moved the channel.
 

@@ -1,5 +1,7 @@
 # The rerun of a killed publish overwrote a rollback
 
+Overtaken by [reruns.md](../reruns.md): a start is now a fact with the channel's position.
+
 **How it showed.** The channel was rolled back during a publish, which died between its commits. The rerun moved the
 channel.
 

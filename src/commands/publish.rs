@@ -74,9 +74,17 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     context.block_on(async {
         tokio::select! {
             report = publish(&args, context.config()?) => report,
-            () = until(interrupted) => Err(anyhow!("interrupted; the same command resumes")),
+            () = until(interrupted) => Err(interruption(&args)),
         }
     })
+}
+
+fn interruption(args: &Args) -> anyhow::Error {
+    let mut text = "interrupted; the same command resumes".to_owned();
+    if args.path.is_dir() && !args.dry_run {
+        text += &format!(". Some files may be served already, which `ls {}` shows", args.name);
+    }
+    anyhow!(text)
 }
 
 async fn publish(args: &Args, config: &Config) -> Result<Report> {

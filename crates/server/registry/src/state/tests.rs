@@ -2,15 +2,18 @@
 
 use std::collections::HashMap;
 use std::fs;
+use std::io::Read;
 use std::path::Path;
 use std::process::Command;
 
 use openraft::LogIdOptionExt;
 use ridgeline_catalogue::Fate;
 use ridgeline_proof::catalogue::Entry;
-use ridgeline_registry_client::Span;
+use ridgeline_proof::testing::name;
+use ridgeline_registry_client::Membership::{InDoubt, Neighbour, Own, Part};
+use ridgeline_registry_client::{Secrecy, Span};
 
-use super::State;
+use super::{ImageWriter, LEVEL, State};
 use crate::raft::Log;
 
 #[test]
@@ -19,7 +22,7 @@ fn every_stored_log_replays_to_its_saved_state() {
     let files = fs::read_dir(fixtures).unwrap().map(|file| file.unwrap().path());
     let archives: Vec<_> =
         files.filter(|path| path.extension().is_some_and(|it| it == "gz")).collect();
-    assert!(archives.len() >= 2);
+    assert!(archives.len() >= 4);
     archives.iter().for_each(|archive| replay(archive));
 }
 
@@ -46,6 +49,61 @@ fn replay(archive: &Path) {
     };
     assert_eq!(summary(&crashed), summary(&saved), "{}", archive.display());
     assert_history_is_known(&crashed);
+    assert_every_name_has_a_record(&saved);
+}
+
+fn assert_every_name_has_a_record(state: &State) {
+    let all = Span::Prefix("/".to_owned());
+    for known in state.read(|_, names| names.survey(&all, 0..u64::MAX, None)).unwrap().names {
+        let record = state.read(|_, names| names.record(&known.binding.name)).unwrap().unwrap();
+        let Entry::Bind(first) = state.catalogue().entry(known.first).unwrap() else { panic!() };
+        assert_eq!((record.key, record.position, record.statement), (first.key, known.first, None));
+    }
+}
+
+/// Restores an image, and puts this version's rules in force.
+fn restored(folder: &Path, image: impl Read) -> State {
+    let state = State::open(folder).unwrap();
+    let mut ledger = state.load_image(image).unwrap();
+    ledger.raised.level = LEVEL;
+    state.replace(ledger).unwrap();
+    state
+}
+
+/// `tests/fixtures/backups/make.sh` says what the backups hold.
+#[test]
+fn the_records_of_earlier_versions_are_derived_and_outlast_a_new_backup() {
+    let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../tests/fixtures/backups");
+    for version in ["0.2.0", "0.3.0", "0.3.1"] {
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let backup = fs::File::open(fixtures.join(format!("{version}.backup"))).unwrap();
+        let upgraded = restored(folders[0].path(), backup);
+        let mut writer = ImageWriter::new(upgraded.ledger(), 0);
+        let image = std::iter::from_fn(|| upgraded.image_piece(&mut writer).unwrap()).flatten();
+        drop(restored(folders[1].path(), &Vec::from_iter(image)[..]));
+        let state = State::open(folders[1].path()).unwrap();
+        assert_eq!(state.ledger().digest(), upgraded.ledger().digest());
+        assert_every_name_has_a_record(&state);
+
+        let members = state.read(|_, names| names.members(&name("/studio/1"), None)).unwrap();
+        let files = members.names.iter().filter(|(_, membership)| *membership != Part);
+        let files = files.map(|(known, membership)| (known.binding.name.as_str(), *membership));
+        let expected = [
+            ("/studio/1/before", InDoubt),
+            ("/studio/1/large", InDoubt),
+            ("/studio/1/later", Neighbour),
+            ("/studio/1/small", Own),
+        ];
+        assert_eq!(Vec::from_iter(files), expected, "{version}");
+
+        let record = |text| state.read(|_, names| names.record(&name(text))).unwrap().unwrap();
+        assert_eq!(record("/studio/secret").secrecy, Secrecy::Secret, "{version}");
+        assert_eq!(record("/studio/2").secrecy, Secrecy::Public, "{version}");
+        assert_eq!(record("/studio/2").unix_seconds.is_some(), version != "0.2.0");
+        let deltas = state.read(|_, names| names.deltas_from(&name("/studio/1"), None)).unwrap();
+        assert!(deltas[0].1.is_under(&name("/studio/2")), "{version}");
+        assert!(state.read(|_, names| names.is_purged(&name("/studio/purged"))).unwrap());
+    }
 }
 
 /// A scan for gaps relies on it.
