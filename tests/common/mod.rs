@@ -104,9 +104,18 @@ impl Overlay {
 
     /// Publishes these bytes as a file.
     pub fn publish(&self, name: &str, bytes: &[u8]) {
+        self.publish_with(name, bytes, &[]);
+    }
+
+    /// The same for a name that `retire --now` has deleted.
+    pub fn publish_purged(&self, name: &str, bytes: &[u8]) {
+        self.publish_with(name, bytes, &["--revive"]);
+    }
+
+    fn publish_with(&self, name: &str, bytes: &[u8], options: &[&str]) {
         let file = tempfile::NamedTempFile::new_in(self.scratch.path()).unwrap();
         std::fs::write(&file, bytes).unwrap();
-        self.ridgeline(&["publish", text(file.path()), name]).succeeds();
+        self.ridgeline(&[&["publish", text(file.path()), name], options].concat()).succeeds();
     }
 
     /// Downloads a file with these further options. A failure gives the exit code.

@@ -67,14 +67,14 @@ fn a_publisher_that_comes_back_to_a_group_keeps_what_it_publishes_again() {
     overlay.line("retire /studio/back --now").succeeds();
     overlay.line("registry backup backup").succeeds();
     overlay.line("publisher set studio --group main").succeeds();
-    overlay.publish("/studio/back", b"back");
+    overlay.publish_purged("/studio/back", b"back");
     overlay.settle(&ORIGINS, 1);
 
     // No binding in the other group, old or new, says anything of a publish that the restore has lost.
     overlay.restore_registry();
     ORIGINS.iter().for_each(|id| overlay.wait_until_healthy(id).unwrap());
     std::thread::sleep(std::time::Duration::from_secs(2));
-    overlay.publish("/studio/back", b"back");
+    overlay.publish_purged("/studio/back", b"back");
     std::thread::sleep(TIME_TO_COLLECT);
     overlay.settle(&ORIGINS, 1);
 }
