@@ -3,10 +3,8 @@
 use std::time::SystemTime;
 
 use anyhow::Result;
-use ridgeline_proof::Name;
 use ridgeline_registry_client::{Known, RegistryClient, Span};
 pub use ridgeline_registry_client::{actor, date};
-use ridgeline_release::STATE_FOLDER;
 
 use crate::registry::failed;
 
@@ -23,11 +21,6 @@ pub async fn visit(
         client.survey_between(since..u64::MAX, span, &mut visit).await.map_err(failed)?;
     }
     Ok(())
-}
-
-/// Whether `name` is a block, a delta or the like of `release`, and not one of the user's files.
-pub fn is_internal(release: &Name, name: &Name) -> bool {
-    release.join(STATE_FOLDER).is_ok_and(|own| name.is_under(&own))
 }
 
 /// Whether a time must say that it is in UTC.

@@ -10,8 +10,6 @@ mod listing;
 mod logging;
 mod output;
 mod registry;
-mod remains;
-mod retiring;
 mod submit;
 
 use std::path::PathBuf;

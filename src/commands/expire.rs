@@ -16,6 +16,8 @@ use crate::registry::{self, failed};
 
 const STOPPED: &str =
     "stopped, since its key is revoked, and no expiry above acts here; set it again or remove it";
+const PAUSED: &str =
+    "paused, since it is from a backup and may have been changed later; set it again or remove it";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,32 +37,49 @@ fn parse_span(text: &str) -> Result<Duration> {
     Ok(span)
 }
 
+/// Such as `365d` or `1d 12h`. Months and years would not be what was typed.
+pub fn span(seconds: u64) -> String {
+    const DAY: u64 = 24 * 60 * 60;
+    let rest = format_duration(Duration::from_secs(seconds % DAY));
+    match (seconds / DAY, seconds % DAY) {
+        (0, _) => rest.to_string(),
+        (days, 0) => format!("{days}d"),
+        (days, _) => format!("{days}d {rest}"),
+    }
+}
+
 pub fn run(args: Args, context: &Context) -> Result<Report> {
     let (config, path) = (context.config()?, args.folder.trim_end_matches('/'));
     let publisher = publisher_of(path)?;
-    let (expiries, tables) = context.block_on(async {
+    let (expiries, tables, paused) = context.block_on(async {
         let (client, tables) = if args.after.is_some() || args.never {
             let whole = |_| Exit::Usage.because(anyhow!("give a folder under {path}/"));
             let folder: Name = path.parse().map_err(whole)?;
             let (client, tables) = registry::connect_for(config, &folder).await?;
             match args.never {
                 true => remove(&client, folder).await?,
-                false => client.set_expiry(folder, args.after).await.map_err(failed)?,
+                false => client.set_expiry(folder, args.after).await.map_err(explain)?,
             }
             (client, tables)
         } else {
-            registry::connect(config, Some(publisher)).await?
+            registry::connect(config, Some(publisher.clone())).await?
         };
-        Ok((around(&client, path).await?, tables))
+        let paused = client.restrictions(&publisher).await.map_err(failed)?.paused_expiries;
+        Ok((around(&client, path).await?, tables, paused))
     })?;
     let (mut rows, mut listed) = (Vec::new(), Vec::new());
     for (folder, expiry) in expiries {
         let stopped = expiry.key.is_some_and(|key| tables.is_revoked(key));
-        let state = if stopped { STOPPED } else { "on" };
-        let after = format_duration(Duration::from_secs(expiry.seconds));
-        rows.push([folder.to_string(), after.to_string(), state.to_owned()]);
+        let is_paused = paused.contains(&folder);
+        let state = match (stopped, is_paused) {
+            (true, _) => STOPPED,
+            (false, true) => PAUSED,
+            (false, false) => "on",
+        };
+        rows.push([folder.to_string(), span(expiry.seconds), state.to_owned()]);
         listed.push(json!({
             "folder": folder, "seconds": expiry.seconds, "key_id": expiry.key, "stopped": stopped,
+            "paused": is_paused,
         }));
     }
     let text = match rows.is_empty() {
@@ -68,6 +87,16 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         false => table(["FOLDER", "RETIRED AFTER", "STATE"], rows),
     };
     Ok(Report::new(text, json!({"expiries": listed})))
+}
+
+fn explain(error: Error) -> anyhow::Error {
+    match error {
+        Error::Refused(Refusal::Forbidden) => anyhow!(
+            "nothing was changed: a key for one folder can neither change an expiry that another key \
+             has set, nor set a shorter one inside it"
+        ),
+        error => failed(error),
+    }
 }
 
 /// The expiries of `path`, of the folders under it, and of those that it is in.
@@ -82,7 +111,7 @@ async fn around(client: &RegistryClient, path: &str) -> Result<Vec<(Name, Expiry
 async fn remove(client: &RegistryClient, folder: Name) -> Result<()> {
     let expiries = around(client, folder.as_str()).await?;
     let Some((outer, _)) = expiries.iter().rfind(|(it, _)| folder.is_under(it)) else {
-        return client.set_expiry(folder, None).await.map_err(failed);
+        return client.set_expiry(folder, None).await.map_err(explain);
     };
     let warning = format!(
         "the expiry of {outer} acts on {folder} too; to keep its names, give it a longer one, such \
@@ -98,4 +127,11 @@ async fn remove(client: &RegistryClient, folder: Name) -> Result<()> {
     }
     tracing::warn!("{warning}");
     Ok(())
+}
+
+#[test]
+fn a_span_is_shown_in_days() {
+    for text in ["365d", "1d 12h", "1m 30s"] {
+        assert_eq!(span(parse_span(text).unwrap().as_secs()), text);
+    }
 }

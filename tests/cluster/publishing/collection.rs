@@ -139,43 +139,13 @@ fn origin_0_stores(overlay: &super::Overlay, leak: &[u8]) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the unfinished upload keeps the bytes")]
 fn a_purge_erases_a_file_from_an_unfinished_upload_too() {
     let leak = noise(1, 100_000);
     let overlay = with_an_unfinished_copy(&leak);
-    overlay.line("retire /studio/leak --now").succeeds();
-    eventually("its tree is gone", || overlay.metric("origin-0", "origin_trees") < 2);
-    std::thread::sleep(std::time::Duration::from_secs(5));
-    let is_stored = origin_0_stores(&overlay, &leak);
-    assert!(!is_stored, "known issue: the unfinished upload keeps the bytes");
-}
-
-#[test]
-fn a_file_is_not_called_deleted_while_an_unfinished_upload_has_its_bytes() {
-    let leak = noise(1, 100_000);
-    let overlay = with_an_unfinished_copy(&leak);
-    let delete = || {
-        let done = overlay.command().args(["retire", "/studio/leak", "--now"]).output().unwrap();
-        String::from_utf8(done.stdout).unwrap()
-    };
-    let said = delete();
-    eventually("its tree is gone", || overlay.metric("origin-0", "origin_trees") < 2);
-    let is_stored = || origin_0_stores(&overlay, &leak);
-    assert!(is_stored() && said.starts_with("withdrew"), "{said}");
-    eventually("a rerun names the cure", || delete().contains("abort-uploads"));
-    let left = |overlay: &super::Overlay, name: &str| {
-        overlay.line(&format!("retire {name} --now")).succeeds()["bytes_may_be_on"].to_string()
-    };
-    assert!(left(&overlay, "/studio/leak").contains("origin-0"));
-    for (name, bytes, is_left) in
-        [("/studio/copy", &leak[..], true), ("/studio/new", b"new", false)]
-    {
-        overlay.publish(name, bytes);
-        eventually("every origin answers", || (left(&overlay, name) != "[]") == is_left);
-    }
-    overlay.line("publisher abort-uploads studio").succeeds();
-    eventually("the bytes are gone", || !is_stored());
-    eventually("it says so", || left(&overlay, "/studio/leak") == "[]");
+    assert!(origin_0_stores(&overlay, &leak));
+    let done = overlay.line("retire /studio/leak --now").succeeds();
+    assert!(!done["bytes_may_be_on"].to_string().contains("origin-0"), "{done}");
+    assert!(!origin_0_stores(&overlay, &leak));
 }
 
 #[test]

@@ -32,7 +32,12 @@ impl Overlay {
         let left = block_on(async {
             let tables = studio(self).await.registry().tables().await.unwrap();
             let origins = Origins::new(&operator, &tables, &label("studio")).unwrap();
-            origins.purge(&label("studio"), &Purged { files, folders: Vec::new() }).await
+            origins
+                .purge(
+                    &label("studio"),
+                    &Purged { files, folders: Vec::new(), file_names: Vec::new() },
+                )
+                .await
         });
         left.iter().map(|(origin, why)| format!("{origin} {why}\n")).collect()
     }

@@ -236,7 +236,6 @@ fn an_origin_that_has_compacted_gets_over_a_lost_index_and_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: purged bytes stay")]
 fn a_purged_file_is_erased_from_a_tree_that_it_shares_with_a_live_one() {
     let (overlay, leak) = (start(&[]), noise(1, 100_000));
     let items = vec![
@@ -251,5 +250,5 @@ fn a_purged_file_is_erased_from_a_tree_that_it_shares_with_a_live_one() {
     overlay.settle(&ORIGINS, 1);
     let has_it = |pack| fs::read(pack).unwrap().windows(64).any(|it| *it == leak[50_000..50_064]);
     let mut packs = ORIGINS.iter().flat_map(|id| overlay.packs(id));
-    assert!(!packs.any(has_it), "known issue: purged bytes stay");
+    assert!(!packs.any(has_it));
 }

@@ -54,8 +54,9 @@ fn a_stolen_keys_expiry_ends_with_the_key_and_is_undone_with_its_other_retires()
 
     overlay.revoke_key();
     overlay.add_key("");
-    overlay.line(&format!("key undo {} --since {entry}", overlay.key)).succeeds();
     assert_eq!(overlay.line("expire /studio").succeeds()["expiries"][0]["stopped"], true);
+    overlay.line(&format!("key undo {} --since {entry}", overlay.key)).succeeds();
+    assert_eq!(overlay.line("expire /studio").succeeds()["expiries"], json!([]));
     // This one is younger, so the other has had its turn once it has gone.
     overlay.publish("/studio/other/1", b"clip");
     overlay.line("expire /studio/other --after 1s").succeeds();

@@ -3,9 +3,11 @@
 use std::fs;
 use std::time::{Duration, Instant, SystemTime};
 
+use ridgeline_proof::Kind;
 use ridgeline_proof::testing::name;
 use ridgeline_publisher::Item;
 use ridgeline_registry_client::limits::NAMES_MAX;
+use serde_json::{Value, json};
 
 use super::interruptions::block_on;
 use super::start;
@@ -32,7 +34,7 @@ fn a_start_that_is_later_than_all_that_happened_is_refused() {
     }
     let offered = refused.trim_end().rsplit(' ').next().unwrap();
     undo(&format!("{offered} --dry-run")).succeeds();
-    undo(&since).succeeds();
+    undo(&format!("{since} --trust-older")).succeeds();
     assert_eq!(overlay.get("/studio/2/game", &[]), Err(4));
     assert_eq!(overlay.installed("/studio/stable"), "good");
 }
@@ -49,7 +51,9 @@ fn undo_too_late(server: &str) -> Outcome {
     overlay.on(server, "publish evil/game /studio/replays/a").succeeds();
     overlay.revoke_key();
     overlay.add_key("");
-    overlay.line(&format!("key undo {} --since {late}", overlay.key))
+    let outcome = overlay.line(&format!("key undo {} --since {late}", overlay.key));
+    assert_eq!(overlay.get("/studio/2/game", &[]), Err(4));
+    outcome
 }
 
 #[test]
@@ -58,10 +62,8 @@ fn a_start_after_which_only_other_keys_acted_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a late start passes if the stolen key was used after it")]
 fn a_late_start_after_which_the_stolen_key_acted_is_refused() {
-    let code = undo_too_late("thief").code;
-    assert_ne!(code, 0, "known issue: a late start passes if the stolen key was used after it");
+    assert!(undo_too_late("thief").fails_with(1).contains("/studio/2/game (entry"));
 }
 
 #[test]
@@ -80,52 +82,39 @@ fn names_that_look_like_a_releases_first_commit_are_not_deleted_with_it() {
             overlay.line("retire /studio/replays").succeeds();
             overlay.line("retire /studio/replays/00000").succeeds();
         }
-        let deleted = overlay.line("retire /studio/replays --now");
+        overlay.line("retire /studio/replays --now").succeeds();
         let left = [overlay.names("--all"), overlay.names("--all --held")].concat();
         assert_eq!(left.len(), NAMES_MAX);
-        assert_eq!(deleted.code, i32::from(is_stolen));
     }
 }
 
 #[test]
-fn a_large_file_of_a_revoked_release_is_retired_with_it_but_not_deleted_on_its_word() {
+fn a_large_file_of_a_revoked_release_goes_with_it_only_if_its_publish_bound_it() {
     let overlay = start();
     overlay.build("evil");
     overlay.export("thief");
-    // The catalogue would look the same if the owner had published it a moment earlier.
     fs::write(overlay.path("evil/a"), vec![7; 5 << 20]).unwrap();
-    for publish in ["/studio/1", "/studio/2", "/studio/3 --channel /studio/stable"] {
-        overlay.on("thief", &format!("publish evil {publish}")).succeeds();
-    }
+    // The catalogue looks the same for both releases.
+    overlay.on("thief", "publish evil /studio/1").succeeds();
+    overlay.line("publish evil/a /studio/2/a").succeeds();
+    overlay.on("thief", "publish evil /studio/2").succeeds();
     overlay.revoke_key();
-    overlay.add_key("");
-    overlay.line("retire /studio/1").succeeds();
+    overlay.line("retire /studio/1 --now").succeeds();
     assert!(overlay.line("retire /studio/2 --now").fails_with(1).contains("/studio/2/a"));
-    let live = overlay.names("--all");
-    assert!(live[0] == "/studio/2/a" && live[1] == "/studio/3", "{live:?}");
-    overlay.line("retire /studio/2 --now --recursive").succeeds();
-
-    let since = overlay.line("channel log /studio/stable").succeeds()["moves"][0]["entry"].take();
-    let undo = |rest: String| overlay.line(&format!("key undo {} --since {rest}", overlay.key));
-    let planned = undo(format!("{since} --dry-run")).succeeds();
-    assert!(planned["unknown"].to_string().contains("/studio/3/a"), "{planned}");
-    let unsure = undo(format!("{since} --discard")).fails_with(1);
-    let (_, entry) = unsure.split_once("/studio/3/a (entry ").unwrap();
-    undo(format!("{} --discard --now", entry.split(')').next().unwrap())).succeeds();
-    assert_eq!(overlay.names("--all"), [""; 0]);
+    assert_eq!(overlay.names("--all"), ["/studio/2/a"]);
 }
 
 #[test]
-fn a_held_release_whose_manifest_no_origin_gives_loses_no_file_on_a_guess() {
+fn a_release_with_no_statement_whose_manifest_no_origin_gives_loses_no_name_on_a_guess() {
     let mut overlay = start();
-    overlay.build("one");
-    overlay.export("builder");
-    overlay.line("publish one /studio/1").succeeds();
-    overlay.line("retire /studio/1").succeeds();
-    overlay.line("retire /studio/1/game --undo").succeeds();
-    assert_eq!(overlay.on("builder", "retire /studio/1").succeeds()["names"], 1);
+    overlay.publish("/studio/1/notes", b"notes");
+    let manifest = Item::bytes(name("/studio/1"), "manifest").of_kind(Kind::Release);
+    block_on(async { overlay.studio().await.publish(vec![manifest]).await.unwrap() });
     ["origin-0", "origin-1", "origin-2"].iter().for_each(|id| overlay.kill(id).unwrap());
-    assert!(overlay.line("retire /studio/1 --now").fails_with(1).contains("/studio/1/game"));
+    for words in ["retire /studio/1", "retire /studio/1 --now"] {
+        assert!(overlay.line(words).fails_with(1).contains("/studio/1/notes"));
+        assert_eq!(overlay.names("--all"), ["/studio/1/notes"]);
+    }
     overlay.line("retire /studio/1 --now --recursive").succeeds();
     assert_eq!(overlay.names("--all --held"), [""; 0]);
 }
@@ -141,8 +130,7 @@ fn freeing_a_thiefs_release_leaves_the_older_names_under_it() {
     overlay.add_key("");
     overlay.line("retire /studio/replays").succeeds();
     assert_eq!(overlay.names("--all"), ["/studio/replays/a"]);
-    let left = overlay.line("retire /studio/replays --now --free").fails_with(1);
-    assert!(left.contains("/studio/replays/a"), "{left}");
+    assert_eq!(overlay.line("retire /studio/replays --now --free").succeeds()["other_names"], 1);
     overlay.line("key resign").succeeds();
     assert_eq!(overlay.get("/studio/replays/a", &[]).unwrap(), b"ours");
     overlay.publish("/studio/replays/game", b"the thief's names are free");
@@ -171,12 +159,10 @@ fn discarding_a_thiefs_first_release_leaves_the_older_names_under_it() {
     overlay.revoke_key();
     overlay.add_key("");
     let since = overlay.line("channel log /studio/stable").succeeds()["moves"][0]["entry"].take();
-    let undo =
-        |since| overlay.line(&format!("key undo {} --since {since} --discard --now", overlay.key));
-    let unsure = undo(since.as_u64().unwrap()).fails_with(1);
+    let undo = format!("key undo {} --since {since} --discard --now", overlay.key);
+    assert!(overlay.line(&undo).fails_with(1).contains("/studio/replays/a (entry "));
     assert_eq!(overlay.get("/studio/replays/a", &[]), Err(4));
-    let (_, entry) = unsure.split_once("/studio/replays/a (entry ").unwrap();
-    undo(entry.split(')').next().unwrap().parse::<u64>().unwrap() + 1).succeeds();
+    overlay.line(&format!("{undo} --trust-older")).succeeds();
     assert_eq!(overlay.names("--all"), ["/studio/replays/a"]);
     assert_eq!(overlay.get("/studio/replays/a", &[]).unwrap(), b"ours");
 }
@@ -207,7 +193,8 @@ fn a_name_that_is_published_again_or_brought_back_is_young_again() {
         overlay.line(&format!("retire {folder}/b")).succeeds();
         std::thread::sleep(age + Duration::from_secs(1));
         let began = Instant::now();
-        overlay.publish(&format!("{folder}/a"), b"x");
+        fs::write(overlay.path("x"), "x").unwrap();
+        overlay.line(&format!("publish x {folder}/a --revive")).succeeds();
         overlay.line(&format!("retire {folder}/b --undo")).succeeds();
         overlay
             .line(&format!("retire {folder} --recursive --older-than {seconds}s --now"))
@@ -220,21 +207,38 @@ fn a_name_that_is_published_again_or_brought_back_is_young_again() {
 
 #[cfg(feature = "program-tests")]
 #[test]
-fn ages_go_by_the_registrys_clock_if_this_machines_is_ahead() {
-    let overlay = start();
-    overlay.publish("/studio/replays/a", b"a");
+fn ages_go_by_no_date_of_the_registrys_or_of_this_machines() {
+    use ridgeline_overlay::local::Tweak;
+
     let folders = fs::read_dir("/usr/lib").unwrap().map(|it| it.unwrap().path());
     let mut libraries = folders.map(|it| it.join("faketime/libfaketimeMT.so.1"));
     let library = libraries.find(|it| it.exists()).expect("libfaketime is installed");
-    let retire = |age| {
+    let faked = |offset| {
+        [
+            ("LD_PRELOAD", library.to_str().unwrap()),
+            ("FAKETIME", offset),
+            ("DONT_FAKE_MONOTONIC", "1"),
+        ]
+    };
+    let mut overlay = start();
+    for (offset, name) in [("-400d", "behind"), ("+400d", "ahead"), ("+0d", "right")] {
+        for (variable, value) in faked(offset) {
+            overlay.tweak(&Tweak::env("registry", variable, value)).unwrap();
+        }
+        overlay.revive("registry-0");
+        overlay.publish(&format!("/studio/replays/{name}"), name.as_bytes());
+    }
+    let retire = |age, offset| {
         let mut command = overlay.command();
-        command.env("LD_PRELOAD", &library).env("FAKETIME", "+31d").env("DONT_FAKE_MONOTONIC", "1");
+        command.envs(faked(offset));
         command.args(["retire", "/studio/replays", "--recursive", "--now", "--older-than", age]);
         Outcome::of(&mut command).succeeds()["names"].take()
     };
-    assert_eq!(retire("30d"), 0);
-    std::thread::sleep(Duration::from_secs(2));
-    assert_eq!(retire("1s"), 1);
+    assert_eq!([retire("30d", "+0d"), retire("30d", "+31d")], [0, 0]);
+    crate::common::eventually("all three are due", || {
+        retire("1s", "+0d");
+        overlay.names("--all").is_empty()
+    });
 }
 
 #[test]
@@ -267,26 +271,34 @@ fn a_release_that_expired_after_the_thief_moved_its_channel_comes_back() {
     overlay.revoke_key();
     overlay.add_key("");
     overlay.line("expire /studio/game --never").succeeds();
-    let undo = ["key", "undo", &overlay.key.to_string(), "--since", &since];
-    let done = overlay.command().args(undo).output().unwrap();
-    assert!(done.status.success(), "{done:?}");
+    overlay.line(&format!("key undo {} --since {since} --trust-older", overlay.key)).succeeds();
     assert_eq!(overlay.installed("/studio/stable"), "good");
-    assert!(String::from_utf8_lossy(&done.stdout).contains("Expiries keep no log"));
 }
 
 #[test]
-#[should_panic(expected = "known issue: the expiry is not put back")]
 fn an_expiry_that_the_thief_removed_comes_back() {
     let overlay = start();
     overlay.export("thief");
     overlay.on("thief", "expire /studio/replays --after 30d").succeeds();
+    overlay.line("expire /studio/clips --after 7d").succeeds();
     let since = next_second();
-    overlay.on("thief", "expire /studio/replays --never").succeeds();
+    for change in ["replays --never", "clips --after 1h", "game --after 1h"] {
+        overlay.on("thief", &format!("expire /studio/{change}")).succeeds();
+    }
     overlay.revoke_key();
     overlay.add_key("");
-    overlay.line(&format!("key undo {} --since {since}", overlay.key)).succeeds();
-    let expiries = overlay.line("expire /studio").succeeds().to_string();
-    assert!(expiries.contains("/studio/replays"), "known issue: the expiry is not put back");
+    let running = || {
+        let listed = overlay.line("expire /studio").succeeds()["expiries"].take();
+        let row = |row: &Value| json!([row["folder"], row["seconds"], row["stopped"]]);
+        Vec::from_iter(listed.as_array().unwrap().iter().map(row))
+    };
+    let clips = json!(["/studio/clips", 7 * 86_400, false]);
+    // The stolen key set that one, so it may be the thief's too.
+    let undo = format!("key undo {} --since {since}", overlay.key);
+    assert!(overlay.line(&undo).fails_with(1).contains("/studio/replays: 30d"));
+    assert_eq!(running(), std::slice::from_ref(&clips));
+    overlay.line(&format!("{undo} --trust-older")).succeeds();
+    assert_eq!(running(), [clips, json!(["/studio/replays", 30 * 86_400, false])]);
 }
 
 #[test]

@@ -79,7 +79,7 @@ fn relays_and_origins_keep_only_what_is_live_or_held_and_everything_still_works(
     assert_eq!(overlay.installed("/studio/stable"), "one");
     let refused = overlay.line("publish one/data/7 /studio/4/game").fails_with(1);
     assert!(refused.contains("a name never changes"), "{refused}");
-    overlay.line("publish one/game /studio/4/game").succeeds();
+    overlay.line("publish one/game /studio/4/game --revive").succeeds();
     assert_eq!(overlay.get("/studio/4/game", &[]).unwrap(), b"one");
 }
 

@@ -1,6 +1,8 @@
 //! Commands that are cut short, or overtaken, between their steps.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 use std::sync::{Arc, Mutex};
 
 use ridgeline_control::Identity;
@@ -10,6 +12,7 @@ use ridgeline_proof::{Kind, UploadId};
 use ridgeline_publisher::{Form, Item, Publisher, Statement};
 use ridgeline_registry_client::limits::NAMES_MAX;
 use ridgeline_registry_client::{Known, Life, Log, RegistryClient, Span};
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::start;
 use crate::common::{Outcome, Overlay, eventually, noise};
@@ -299,20 +302,20 @@ fn a_retire_takes_a_delta_that_came_after_it_began() {
     let overlay = start();
     overlay.build("one");
     overlay.line("publish one /studio/1").succeeds();
-    let listings = |it: &Overlay| {
-        let metrics = it.metrics("registry-0").unwrap();
-        metrics.sum_where("registry_requests", "kind", "survey_between")
-    };
-    // It lists the release and what is under it, and then waits for the manifest.
-    overlay.pause("edge-0").unwrap();
-    let (before, mut command) = (listings(&overlay), overlay.command());
-    let retire = std::thread::spawn(move || Outcome::of(command.args(["retire", "/studio/1"])));
-    eventually("it has listed the names", || listings(&overlay) >= before + 2.0);
+    overlay.revoke_key();
+    overlay.add_key("");
+    // It makes its plan, and then says that it waits for relays to drop the old content.
+    let mut command = overlay.command();
+    command.args(["retire", "/studio/1", "--now", "--free"]).stderr(Stdio::piped());
+    let mut retire = command.stdout(Stdio::null()).spawn().unwrap();
+    let mut log = BufReader::new(retire.stderr.take().unwrap()).lines().map_while(Result::ok);
+    assert!(log.any(|line| line.contains("waiting")));
+    kill_process(Pid::from_child(&retire), Signal::STOP).unwrap();
     let delta = Item::bytes(name("/studio/1/.ridgeline/late"), "delta");
-    block_on(async { overlay.studio().await.publish(vec![delta]).await.unwrap() });
-    overlay.resume("edge-0").unwrap();
-    retire.join().unwrap().succeeds();
-    assert_eq!(overlay.names("--all"), [""; 0]);
+    let published = block_on(async { overlay.studio().await.publish(vec![delta]).await });
+    kill_process(Pid::from_child(&retire), Signal::CONT).unwrap();
+    assert!(retire.wait().unwrap().success() && published.is_ok(), "{published:?}");
+    assert_eq!([overlay.names("--all"), overlay.names("--all --held")].concat(), [""; 0]);
 }
 
 #[test]

@@ -41,22 +41,3 @@ fn a_manifest_of_any_length_is_read_but_no_file_and_none_of_another_folder() {
         assert!(refused.to_string().contains("for this key"), "{refused}");
     });
 }
-
-#[cfg(feature = "planted-bugs")]
-#[test]
-fn origins_of_an_earlier_version_are_named_as_the_cause() {
-    let mut overlay = super::start();
-    let old = ridgeline_overlay::local::Tweak::env("origin", "RIDGELINE_LAB", "level-0");
-    overlay.tweak(&old).unwrap();
-    ["origin-0", "origin-1", "origin-2"].iter().for_each(|id| overlay.revive(id));
-    overlay.build("one");
-    for step in ["publish one /studio/1", "retire /studio/1", "retire /studio/1 --undo"] {
-        overlay.line(step).succeeds();
-    }
-    overlay.line("retire /studio/1").succeeds();
-    std::fs::remove_dir_all(overlay.config().keys.as_ref().unwrap()).unwrap();
-    for words in ["retire /studio/1 --undo", "retire /studio/1 --now"] {
-        let failed = overlay.line(words).fails_with(1);
-        assert!(failed.contains("origin-0 must be upgraded"), "{failed}");
-    }
-}

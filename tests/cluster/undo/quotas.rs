@@ -54,7 +54,6 @@ fn a_quota_that_is_nearly_full_shows_before_anything_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: ages stand still")]
 fn a_full_history_does_not_stop_retiring_by_age() {
     let overlay = start();
     overlay.export("builder");
@@ -67,5 +66,5 @@ fn a_full_history_does_not_stop_retiring_by_age() {
     assert!(account["history_bytes"].as_u64() > account["quota_history_bytes"].as_u64());
     std::thread::sleep(std::time::Duration::from_secs(4));
     let due = overlay.on("builder", "retire /studio/nightly --recursive --older-than 1s");
-    assert_ne!(due.succeeds()["names"], 0, "known issue: ages stand still");
+    assert_ne!(due.succeeds()["names"], 0);
 }

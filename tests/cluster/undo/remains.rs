@@ -1,16 +1,17 @@
 //! `retire --now` says what it has left, also when it is run again.
 
 use std::fs;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use ridgeline_proof::Kind;
 use ridgeline_proof::testing::name;
 use ridgeline_publisher::Item;
+use ridgeline_release::delta_name;
 use serde_json::json;
 
 use super::interruptions::block_on;
 use super::start;
-use crate::common::{Overlay, eventually};
+use crate::common::{Overlay, eventually, noise};
 
 const ORIGINS: [&str; 3] = ["origin-0", "origin-1", "origin-2"];
 
@@ -30,110 +31,122 @@ fn start_with_a_held_release() -> Overlay {
     overlay
 }
 
+/// Every file of an origin's that has these bytes.
+fn origin_files_with(overlay: &Overlay, bytes: &[u8]) -> Vec<PathBuf> {
+    let folders = ORIGINS.map(|id| overlay.node(id).unwrap().data_dir.clone());
+    let files = folders.into_iter().flat_map(walkdir::WalkDir::new).flatten();
+    let has_them = |path: &PathBuf| {
+        fs::read(path).is_ok_and(|stored| stored.windows(bytes.len()).any(|part| part == bytes))
+    };
+    files.map(walkdir::DirEntry::into_path).filter(has_them).collect()
+}
+
+/// Deletes something, and requires that nothing is said to be left of it.
+fn delete(overlay: &Overlay, what: &str) {
+    let done = overlay.line(&format!("retire {what} --now")).succeeds();
+    assert_eq!([&done["bytes_kept_by"], &done["bytes_may_be_on"]], [&json!([]); 2], "{what}");
+}
+
 #[test]
-fn deleting_a_file_says_which_names_keep_its_bytes() {
+fn a_deleted_file_leaves_the_origins_and_takes_no_byte_of_the_names_in_its_tree() {
     let overlay = start();
     overlay.build("one");
+    let token = noise(1, 64);
+    fs::write(overlay.path("one/token"), &token).unwrap();
+    // The release's publish packs it once more.
+    overlay.line("publish one/token /studio/1/token").succeeds();
     for step in ["publish one /studio/1", "retire /studio/1", "retire /studio/1/game --undo"] {
         overlay.line(step).succeeds();
     }
-    let kept_by = |words| overlay.line(words).succeeds()["bytes_kept_by"].take().to_string();
-    assert!(kept_by("retire /studio/1/data/level --now").contains("\"/studio/1/game\""));
-    assert_eq!(kept_by("retire /studio/1 --recursive --now"), "[]");
+    assert!(!origin_files_with(&overlay, &token).is_empty());
+    delete(&overlay, "/studio/1/token");
+    assert_eq!(origin_files_with(&overlay, &token), [""; 0].map(PathBuf::from));
+    assert_eq!(overlay.get("/studio/1/game", &[]).unwrap(), b"one");
 }
 
 #[test]
-fn a_file_is_not_called_deleted_while_the_blocks_of_an_unread_release_may_have_it() {
-    let mut overlay = start_with_a_held_release();
-    ORIGINS.iter().for_each(|id| overlay.kill(id).unwrap());
-    let done = overlay.command().args(["retire", "/studio/1/game", "--now"]).output().unwrap();
-    let (said, block) = (String::from_utf8_lossy(&done.stdout), "/studio/1/.ridgeline/block-0");
-    assert!(overlay.names("--all --held").iter().any(|it| it == block));
-    assert!(said.starts_with("withdrew") && said.contains(block), "{done:?}");
+fn deleting_a_release_deletes_the_deltas_from_it_and_players_do_without() {
+    let overlay = start();
+    for number in 1..=3 {
+        let build = format!("v{number}");
+        overlay.build(&build);
+        let mut pack = noise(number, 100_000);
+        // Only the same length makes a patch worth while.
+        pack.splice(100.., noise(0, 99_900));
+        fs::write(overlay.path(&build).join("pack"), pack).unwrap();
+        overlay
+            .line(&format!("publish {build} /studio/{number} --channel /studio/stable"))
+            .succeeds();
+        if number == 2 {
+            assert_eq!(overlay.installed("/studio/stable"), "v2");
+        }
+    }
+    // A rollback's delta leads away from the release too.
+    overlay.line("channel set /studio/old /studio/1 --delta-from /studio/2").succeeds();
+    let from_2 =
+        ["/studio/1", "/studio/3"].map(|to| delta_name(&name(to), Some(&name("/studio/2"))));
+    let from_2 = from_2.map(|delta| delta.unwrap().to_string());
+    from_2.iter().for_each(|delta| _ = overlay.get(delta, &[]).unwrap());
+    delete(&overlay, "/studio/2");
+    for delta in &from_2 {
+        eventually("no edge serves the delta", || overlay.get(delta, &[]) == Err(3));
+    }
+    assert_eq!(overlay.names("--all --held"), [""; 0]);
+    assert_eq!(overlay.installed("/studio/stable"), "v3");
+    assert_eq!(overlay.installed("/studio/old"), "v1");
 }
 
 #[test]
-fn a_file_is_not_called_deleted_while_a_block_that_must_stay_has_it() {
-    let (overlay, block) = (start(), "/studio/a/1/.ridgeline/block-0");
-    build_with_a_long_game(&overlay);
-    overlay.build("outer");
-    overlay.line("publish one/game /studio/a/1/game").succeeds();
-    overlay.line("publish one /studio/a/1").succeeds();
-    overlay.line("retire /studio/a/1").succeeds();
-    overlay.line(&format!("retire {block} --undo")).succeeds();
-    overlay.line("publish outer /studio/a").succeeds();
-    let done = overlay.line("retire /studio/a/1/game --now").succeeds();
-    assert!(overlay.names("--all").iter().any(|it| it == block));
-    assert_eq!(done["bytes_kept_by"][0], block);
-}
-
-#[test]
-fn a_rerun_lists_the_names_that_still_keep_the_bytes() {
+fn a_rerun_lists_the_names_that_still_have_the_same_content() {
     let overlay = start();
     overlay.build("one");
-    let names = ["/studio/1/game", "/studio/a/x", "/studio/b", "/studio/kept"];
+    let names = ["/studio/a/x", "/studio/b", "/studio/kept"];
     let items = Vec::from(names.map(|it| Item::bytes(name(it), "one")));
     block_on(async { overlay.studio().await.publish(items).await.unwrap() });
     overlay.line("publish one /studio/1").succeeds();
     let deletions = ["/studio/1", "/studio/a --recursive", "/studio/b"];
-    let delete = |what| overlay.line(&format!("retire {what} --now")).succeeds();
-    deletions.iter().for_each(|what| _ = delete(what));
+    let kept_by =
+        |what| overlay.line(&format!("retire {what} --now")).succeeds()["bytes_kept_by"].take();
+    deletions.iter().for_each(|what| _ = kept_by(what));
     for what in &deletions {
-        assert_eq!(delete(what)["bytes_kept_by"], json!(["/studio/kept"]), "{what}");
+        assert_eq!(kept_by(what), json!(["/studio/kept"]), "{what}");
     }
-    delete(&"/studio/kept");
-    deletions.iter().for_each(|what| assert_eq!(delete(what)["bytes_kept_by"], json!([])));
+    assert_eq!(overlay.get("/studio/kept", &[]).unwrap(), b"one");
+    delete(&overlay, "/studio/kept");
+    deletions.iter().for_each(|what| delete(&overlay, what));
 }
 
 #[test]
-fn a_rerun_deletes_the_copies_that_the_first_run_could_not_find() {
+fn a_file_is_not_called_deleted_until_every_origin_has_said_so() {
     let mut overlay = start_with_a_held_release();
     ORIGINS.iter().for_each(|id| overlay.kill(id).unwrap());
-    let first = overlay.line("retire /studio/1/game --now").succeeds();
-    assert_eq!(first["bytes_may_be_on"], json!(ORIGINS));
-    ORIGINS.iter().for_each(|id| overlay.revive(id));
-    let second = overlay.line("retire /studio/1/game --now").succeeds();
+    let first = overlay.command().args(["retire", "/studio/1/game", "--now"]).output().unwrap();
+    let said = String::from_utf8_lossy(&first.stdout);
+    assert!(
+        said.starts_with("withdrew") && ORIGINS.iter().all(|id| said.contains(id)),
+        "{first:?}"
+    );
     assert_eq!(overlay.names("--all --held"), ["/studio/1", "/studio/1/data/level"]);
-    // They shared a tree with the block.
-    assert_eq!(second["bytes_kept_by"], json!(["/studio/1", "/studio/1/data/level"]));
-    let third = overlay.line("retire /studio/1/game --now").succeeds();
-    assert_eq!(third["bytes_kept_by"], second["bytes_kept_by"]);
-}
-
-#[test]
-fn a_file_is_not_called_deleted_while_the_tree_that_it_had_first_is_kept() {
-    let overlay = start();
-    let item = |it| Item::bytes(name(it), "same");
-    let items = vec![item("/studio/kept"), item("/studio/leak")];
-    block_on(async { overlay.studio().await.publish(items).await.unwrap() });
-    overlay.revoke_key();
-    overlay.add_key("");
-    overlay.publish("/studio/leak", b"same");
-    let done = overlay.line("retire /studio/leak --now").succeeds();
-    assert_eq!(done["bytes_kept_by"], json!(["/studio/kept"]));
+    ORIGINS.iter().for_each(|id| overlay.revive(id));
+    delete(&overlay, "/studio/1/game");
 }
 
 #[test]
 fn deleting_a_release_leaves_no_file_of_it_served_in_silence() {
     let overlay = start();
     overlay.build("one");
-    overlay.build("inner");
-    fs::remove_file(overlay.path("inner/data/level")).unwrap();
     for (outer, is_held) in [("/studio/1", false), ("/studio/2", true)] {
         let level = format!("{outer}/data/level");
         overlay.line(&format!("publish one {outer}")).succeeds();
-        overlay.line(&format!("publish inner {outer}/data")).succeeds();
+        overlay.line(&format!("publish one/data {outer}/data")).succeeds();
         if is_held {
             assert_eq!(overlay.line(&format!("retire {outer}")).succeeds()["shared_names"], 1);
         }
         let before = overlay.names("--all");
         let refused = overlay.line(&format!("retire {outer} --now")).fails_with(1);
         assert!(refused.contains(&level) && overlay.names("--all") == before, "{refused}");
-
-        overlay.line(&format!("retire {outer}/data")).succeeds();
-        overlay.line(&format!("retire {outer} --now")).succeeds();
+        overlay.line(&format!("retire {outer} --now --recursive")).succeeds();
         assert_eq!(overlay.get(&level, &[]), Err(3));
-        overlay.line(&format!("retire {outer}/data --undo")).succeeds();
     }
 }
 
@@ -201,23 +214,6 @@ fn deleting_by_age_takes_a_folder_of_an_old_release_that_is_held() {
     std::thread::sleep(Duration::from_secs(3));
     by_age("1s").succeeds();
     assert_eq!(overlay.names("--all --held"), ["/studio/1", "/studio/1/game"]);
-}
-
-#[test]
-fn a_file_is_not_called_deleted_while_its_release_has_packed_it_once_more() {
-    let overlay = start();
-    let kept_by = |release: &str, is_listed: bool| {
-        let leak = format!("{release}/leak");
-        overlay.publish(&leak, b"leak");
-        // It has no block, which would have it listed for another reason.
-        let mut items = Vec::from_iter(is_listed.then(|| Item::bytes(name(&leak), "leak")));
-        items.push(Item::bytes(name(release), "manifest").of_kind(Kind::Release));
-        block_on(async { overlay.studio().await.publish(items).await.unwrap() });
-        overlay.line(&format!("retire {release} --recursive")).succeeds();
-        overlay.line(&format!("retire {leak} --now")).succeeds()["bytes_kept_by"].take()
-    };
-    assert_eq!(kept_by("/studio/1", true), json!(["/studio/1"]));
-    assert_eq!(kept_by("/studio/2", false), json!([]));
 }
 
 #[test]

@@ -26,13 +26,13 @@ fn a_span_that_has_moved_on_does_not_sign_what_an_earlier_run_left_offline() {
     let overlay = start();
     let (first, second) = steal(&overlay);
     let undo = |since: &str| overlay.line(&format!("key undo {} --since {since}", overlay.key));
-    undo(&first).succeeds();
+    undo(&format!("{first} --trust-older")).succeeds();
     // Later on, the span that meant `first` means this.
-    let ago = humantime::parse_rfc3339(&second).unwrap().elapsed().unwrap();
-    let refused = undo(&format!("{}ms --discard", ago.as_millis())).fails_with(1);
+    let ago = humantime::parse_rfc3339(&second).unwrap().elapsed().unwrap().as_millis();
+    undo(&format!("{ago}ms --trust-older")).fails_with(2);
+    undo(&format!("{ago}ms --discard")).fails_with(1);
     assert_eq!(overlay.get("/studio/2/game", &[]), Err(4));
-    let (_, entry) = refused.split_once("give --since ").unwrap();
-    undo(&format!("{} --discard", entry.split(' ').next().unwrap())).succeeds();
+    undo(&format!("{first} --trust-older --discard")).succeeds();
     assert_eq!(overlay.names("/studio"), ["/studio/1"]);
 }
 
@@ -41,13 +41,13 @@ fn what_a_late_start_has_signed_is_shown_and_a_run_with_the_right_one_names_it()
     let overlay = start();
     let (right, late) = steal(&overlay);
     let key = overlay.key.to_string();
-    let done = overlay.command().args(["key", "undo", &key, "--since", &late]).output().unwrap();
+    let words = ["key", "undo", &key, "--since", &late, "--trust-older"];
+    let done = overlay.command().args(words).output().unwrap();
     assert!(String::from_utf8_lossy(&done.stdout).contains("/studio/2 (entry"), "{done:?}");
     // This one is ours after all.
-    overlay.export("builder");
-    overlay.on("builder", "publish evil/game /studio/replay").succeeds();
+    overlay.line("publish evil/game /studio/replay").succeeds();
 
-    let undo = format!("key undo {key} --since {right}");
+    let undo = format!("key undo {key} --since {right} --trust-older");
     let left = overlay.line(&undo).fails_with(1);
     assert!(left.contains("/studio/2/game") && !left.contains("/studio/replay"), "{left}");
     assert_eq!(overlay.installed("/studio/stable"), "good");
@@ -73,7 +73,7 @@ fn a_file_of_the_thiefs_first_release_is_not_signed_for_being_older_than_another
     let overlay = start();
     let first_commit = ["publish evil/a /studio/2/a", "channel set /studio/live /studio/clip"];
     let since = steal_with(&overlay, b"evil", &first_commit);
-    for options in ["", " --discard --now"] {
+    for options in [" --trust-older", " --trust-older --discard --now"] {
         let left = overlay.line(&format!("key undo {} --since {since}{options}", overlay.key));
         assert!(left.fails_with(1).contains("/studio/2/a (entry"));
         assert_eq!(overlay.get("/studio/2/a", &[]), Err(4));
@@ -81,32 +81,28 @@ fn a_file_of_the_thiefs_first_release_is_not_signed_for_being_older_than_another
 }
 
 #[test]
-fn a_retired_release_that_cannot_be_freed_on_its_word_is_named() {
+fn a_thiefs_first_release_is_freed_whole_also_if_it_is_retired() {
     let overlay = start();
     let since = steal_with(&overlay, &vec![7; 5 << 20], &[]);
-    let undo = format!("key undo {} --since {since} --discard", overlay.key);
     for step in ["channel delete /studio/stable", "retire /studio/2"] {
         overlay.line(step).succeeds();
     }
-    assert!(overlay.line(&format!("{undo} --now")).fails_with(1).contains("/studio/2/a (entry"));
+    overlay.line(&format!("key undo {} --since {since} --discard --now", overlay.key)).succeeds();
+    assert_eq!([overlay.names("--all"), overlay.names("--all --held")].concat(), ["/studio/clip"]);
 }
 
 #[test]
-fn a_thiefs_release_is_not_signed_for_having_waited_long_before_its_move() {
+fn a_thiefs_release_is_not_signed_for_having_been_bound_before_its_move() {
     let overlay = start();
     overlay.build("evil");
     overlay.export("thief");
-    block_on(async {
-        let begun = name("/studio/2/.ridgeline/begun");
-        overlay.studio().await.registry().keep_channel(begun).await.unwrap();
-    });
     overlay.on("thief", "publish evil /studio/2").succeeds();
-    std::thread::sleep(std::time::Duration::from_secs(32));
     overlay.on("thief", "publish evil /studio/2 --channel /studio/stable").succeeds();
     overlay.revoke_key();
     overlay.add_key("");
     let since = overlay.line("channel log /studio/stable").succeeds()["moves"][0]["entry"].take();
-    let left = overlay.line(&format!("key undo {} --since {since}", overlay.key)).fails_with(1);
+    let undo = format!("key undo {} --since {since} --trust-older", overlay.key);
+    let left = overlay.line(&undo).fails_with(1);
     assert!(left.contains("/studio/2 (entry"), "{left}");
     assert_eq!(overlay.get("/studio/2/game", &[]), Err(4));
 }

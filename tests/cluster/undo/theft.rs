@@ -156,7 +156,8 @@ fn names_from_before_the_theft_come_back_with_no_record_and_no_sources() {
     overlay.add_key("");
 
     let uploaded = overlay.uploaded();
-    overlay.line(&format!("key undo {} --since {since} --discard --now", overlay.key)).succeeds();
+    let undo = format!("key undo {} --since {since} --trust-older --discard --now", overlay.key);
+    overlay.line(&undo).succeeds();
     assert_eq!((overlay.names("--all"), overlay.uploaded()), (names, uploaded));
     assert_eq!(overlay.names("--held"), ["/studio/withdrawn"]);
     assert_eq!(overlay.installed("/studio/stable"), "good");
@@ -197,7 +198,7 @@ fn a_name_under_the_channel_does_not_keep_it_from_going_back() {
     overlay.export("thief");
     overlay.on("thief", "channel delete /studio/stable").succeeds();
     overlay.on("thief", "publish evil/game /studio/stable/x --channel /studio/stable").succeeds();
-    overlay.on("thief", "publish evil/game /studio/kept").succeeds();
+    overlay.on("thief", "publish evil/data/level /studio/kept").succeeds();
     overlay.line("channel set /studio/owners /studio/kept").succeeds();
     overlay.revoke_key();
     overlay.add_key("");
@@ -254,4 +255,41 @@ fn a_release_whose_file_a_channel_keeps_out_comes_back_once_that_is_deleted() {
     overlay.line("retire /studio/other").succeeds();
     assert_eq!(overlay.line(&undo).succeeds()["left_alone"], 0);
     assert_eq!(overlay.names("--all"), names);
+}
+
+#[test]
+fn a_thiefs_name_is_found_after_its_key_was_replaced_on_trust() {
+    let overlay = start();
+    overlay.build("evil");
+    overlay.publish("/studio/game", b"ours");
+    overlay.export("thief");
+    let since = next_second();
+    overlay.on("thief", "publish evil/game /studio/setup").succeeds();
+    overlay.add_key("");
+    overlay.line(&format!("key resign --all --trust {}", overlay.key)).succeeds();
+    overlay.revoke_key();
+    let undo = format!("key undo {} --since {since}", overlay.key);
+    assert!(overlay.line(&undo).fails_with(1).contains("/studio/setup (entry"));
+    overlay.line(&format!("{undo} --discard --now")).succeeds();
+    assert_eq!([overlay.names("--all"), overlay.names("--held")].concat(), ["/studio/game"]);
+}
+
+#[test]
+fn a_discard_takes_no_name_that_may_be_from_another_machine_of_the_owners() {
+    let overlay = start();
+    ["good", "evil"].into_iter().for_each(|build| overlay.build(build));
+    ["server", "thief"].into_iter().for_each(|machine| overlay.export(machine));
+    overlay.on("thief", "publish evil/game /studio/evil").succeeds();
+    overlay.on("server", "publish good/game /studio/replays/1").succeeds();
+    overlay.revoke_key();
+    overlay.add_key("");
+    let undo = |options| overlay.line(&format!("key undo {} --since 1h {options}", overlay.key));
+    assert!(undo("--discard --now").fails_with(1).contains("Nothing was discarded"));
+    assert_eq!(overlay.names("--all"), ["/studio/evil", "/studio/replays/1"]);
+    undo("--keep /studio/replays --discard").succeeds();
+    assert_eq!(overlay.names("--held"), ["/studio/evil"]);
+    assert_eq!(overlay.get("/studio/replays/1", &[]).unwrap(), b"good");
+    // What was kept is in the record from then on.
+    undo("--discard-under /studio").succeeds();
+    assert_eq!(overlay.names("--all"), ["/studio/replays/1"]);
 }

@@ -130,6 +130,8 @@ pub struct Purged {
     pub files: Vec<(Name, Hash)>,
     /// Folders whose files go whatever their digest, such as the one of a release's blocks and deltas.
     pub folders: Vec<Name>,
+    /// Last parts of names, whose files go in any folder. All deltas from one release have the same.
+    pub file_names: Vec<String>,
 }
 
 /// Why an origin still has purged content. The later ones last longer.

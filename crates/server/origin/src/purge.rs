@@ -24,7 +24,7 @@ pub async fn page(
     purged: Purged,
     after: Option<Hash>,
 ) -> Reply {
-    if purged.files.len().max(purged.folders.len()) > PURGED_MAX {
+    if purged.files.len().max(purged.folders.len()).max(purged.file_names.len()) > PURGED_MAX {
         return Err(invalid(format_args!("a purge may name {PURGED_MAX} files")));
     }
     if after.is_none() {
@@ -90,6 +90,7 @@ struct Content {
     digests: HashSet<Hash>,
     files: HashSet<(Name, Hash)>,
     folders: HashSet<Name>,
+    file_names: HashSet<String>,
 }
 
 impl Content {
@@ -98,6 +99,7 @@ impl Content {
             digests: purged.files.iter().map(|(_, digest)| *digest).collect(),
             files: purged.files.into_iter().collect(),
             folders: purged.folders.into_iter().collect(),
+            file_names: purged.file_names.into_iter().collect(),
         }
     }
 
@@ -105,6 +107,11 @@ impl Content {
     fn names(&self, run: &Run) -> bool {
         self.files.contains(&(run.name.clone(), run.digest))
             || run.name.folders().any(|folder| self.folders.contains(&folder))
+            || run
+                .name
+                .as_str()
+                .rsplit_once('/')
+                .is_some_and(|(_, last)| self.file_names.contains(last))
     }
 
     /// Marks in a row what must go of its copy, and says why any of the content is still there.
@@ -185,6 +192,7 @@ mod tests {
         let content = Content::new(Purged {
             files: vec![(name("/a/leak"), Hash::of(b"leak"))],
             folders: vec![name("/a/parts")],
+            file_names: vec!["delta-1".into()],
         });
         let leak = ("/a/leak", "leak");
         let copy = ("/a/copy", "leak");
@@ -195,6 +203,7 @@ mod tests {
             (unfinished(), vec![other], None, false, 0..0),
             (unfinished(), vec![other, copy], erasing, true, 0..0),
             (unfinished(), vec![("/a/parts/block", "block")], erasing, true, 0..0),
+            (unfinished(), vec![("/a/next/delta-1", "delta")], erasing, true, 0..0),
             (first_is_live(), vec![other, leak], erasing, false, 1..2),
             (first_is_live(), vec![copy, leak], erasing, false, 1..2),
             (first_is_live(), vec![leak, other], None, false, 0..0),

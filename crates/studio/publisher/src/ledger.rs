@@ -87,6 +87,17 @@ impl Ledger {
     }
 }
 
+/// Tells the places that keep records apart, so that an undo can tell if a stolen key was used from
+/// several. It is a hash of the host's name and of where the keys are.
+pub(crate) fn machine_mark(config: &Config) -> u64 {
+    let place = config.keys.as_deref().unwrap_or(config.path());
+    let place = std::path::absolute(place).unwrap_or_else(|_| place.to_owned());
+    let host = gethostname::gethostname();
+    let hash =
+        Hash::of(&codec::encode(&(host.as_encoded_bytes(), place.as_os_str().as_encoded_bytes())));
+    u64::from_le_bytes(std::array::from_fn(|at| hash.0[at]))
+}
+
 /// What a machine has a record of signing.
 pub struct Vouched(Vec<Cell>);
 

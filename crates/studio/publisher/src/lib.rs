@@ -18,7 +18,6 @@ mod build;
 mod census;
 pub mod channel;
 mod error;
-mod footprint;
 mod foresee;
 mod game;
 mod item;
@@ -40,7 +39,6 @@ mod upload;
 
 pub use build::{Build, BuildError, Rules, guard_file};
 pub use error::{Error, Fault};
-pub use footprint::{Evidence, published_with};
 pub use foresee::Intent;
 pub use item::Item;
 pub use ledger::{Grounds, Vouched};

@@ -4,14 +4,12 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use ridgeline_control::{Identity, LinkError};
 use ridgeline_proof::limits::{SEGMENT_BYTES, TREE_LEAVES_MAX};
 use ridgeline_proof::{Binding, Hash, KeyId, Label, Member, Name, Role, Tables};
 use ridgeline_release::Manifest;
 use ridgeline_upload::{Request, Success};
-use tokio::time::timeout;
 
 use crate::limits::{PATIENCE, QUESTION_TIME_MAX};
 use crate::line::Lines;
@@ -79,42 +77,6 @@ impl Origins {
     /// The names of the files in that manifest.
     pub async fn files_of(&self, release: &Binding) -> Result<HashSet<Name>, Error> {
         Ok(files_in(&release.name, &self.manifest(release).await?))
-    }
-
-    /// For each origin, whether an unfinished upload of `publisher` has a file there whose name and
-    /// digest are `wanted`. Only the operator may ask.
-    pub async fn have_unfinished(
-        &self,
-        publisher: &Label,
-        wanted: impl Fn(&Name, &Hash) -> bool,
-    ) -> Vec<(Label, Result<bool, Fault>)> {
-        let ask = async |origin: &Member| {
-            (origin.id.clone(), self.has_unfinished(origin, publisher, &wanted).await)
-        };
-        join_all(self.members.iter().map(ask)).await
-    }
-
-    async fn has_unfinished(
-        &self,
-        origin: &Member,
-        publisher: &Label,
-        wanted: impl Fn(&Name, &Hash) -> bool,
-    ) -> Result<bool, Fault> {
-        let opened = timeout(QUESTION_TIME_MAX, self.lines.open(&self.identity, origin)).await;
-        let mut line = opened.or(Err(Fault::Stalled(QUESTION_TIME_MAX)))??;
-        let mut after = None;
-        loop {
-            let request = Request::Unfinished { publisher: publisher.clone(), after };
-            let Success::Files { files, next } = line.call(&request, QUESTION_TIME_MAX).await?
-            else {
-                return Err(LinkError::Malformed.into());
-            };
-            let is_found = files.iter().any(|(name, digest)| wanted(name, digest));
-            if is_found || next.is_none() {
-                return Ok(is_found);
-            }
-            after = next;
-        }
     }
 
     async fn manifest_from(&self, origin: &Member, release: &Binding) -> Result<Vec<u8>, Fault> {

@@ -16,7 +16,7 @@ use tokio::sync::Semaphore;
 
 use crate::batch::{self, Batcher};
 use crate::item::Source;
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, machine_mark};
 use crate::limits::{ATTEMPTS_MAX, PATIENCE, UPLOADS_MAX};
 use crate::line::Lines;
 use crate::plan::{self, Packing, Plan, roots_of};
@@ -134,7 +134,7 @@ impl Publisher {
             ledger: Ledger::of(config, publisher),
             patience: PATIENCE,
             packing: Packing::Shared,
-            terms: Arc::default(),
+            terms: Arc::new(Terms { machine: Some(machine_mark(config)), ..Terms::default() }),
             listener: Arc::new(|_| {}),
             lines: Lines::default(),
             batcher: Arc::default(),

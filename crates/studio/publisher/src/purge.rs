@@ -90,10 +90,12 @@ impl Origins {
 fn batches(purged: &Purged) -> Vec<Purged> {
     let mut files = purged.files.chunks(PURGED_MAX);
     let mut folders = purged.folders.chunks(PURGED_MAX);
-    let count = files.len().max(folders.len()).max(1);
+    let mut file_names = purged.file_names.chunks(PURGED_MAX);
+    let count = files.len().max(folders.len()).max(file_names.len()).max(1);
     let batch = |_| Purged {
         files: files.next().unwrap_or_default().to_vec(),
         folders: folders.next().unwrap_or_default().to_vec(),
+        file_names: file_names.next().unwrap_or_default().to_vec(),
     };
     (0..count).map(batch).collect()
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Binding, KeyId, KeyRow, Kind, Name, SignedRoot, Tables};
-use ridgeline_registry_client::{Known, Life, Refusal, Span};
-use ridgeline_release::{STATE_FOLDER, is_short_cut};
+use ridgeline_registry_client::{Known, Life, Membership, Refusal, Span};
+use ridgeline_release::is_short_cut;
 
 use crate::census::parts_of;
 use crate::item::unreadable;
@@ -149,9 +149,10 @@ impl Publisher {
     ) -> Result<Vec<Name>, Error> {
         let tables = self.tables().await?;
         let prefix = self.prefix(&tables)?;
+        let paused = self.registry().restrictions(self.label()).await?.paused_expiries;
         let mut folders = Vec::new();
         for (folder, expiry) in self.registry().expiries(prefix.trim_end_matches('/')).await? {
-            let Some(old) = expiry.key else { continue };
+            let Some(old) = expiry.key.filter(|_| !paused.contains(&folder)) else { continue };
             let is_replaced = trusted.contains(&old) || scope.covers(&tables, old);
             if is_replaced && !tables.is_revoked(old) && tables.outranks(self.key(), old) {
                 let after = Duration::from_secs(expiry.seconds);
@@ -196,29 +197,29 @@ impl Publisher {
         Ok(broken)
     }
 
-    /// Whether a release needs one of `left` whose key is revoked. With no manifest to read, it may
-    /// need any older name under it.
+    /// Whether a release needs one of `left` whose key is revoked. If the registry is in doubt and
+    /// there is no manifest to read, it may.
     async fn needs_offline(&self, release: &Name, left: &HashSet<&Name>) -> Result<bool, Error> {
         let Some(known) = self.registry().known(release).await? else { return Ok(false) };
-        let (tables, mut offline) = (self.tables().await?, Vec::new());
+        let tables = self.tables().await?;
         // One that is served anyway must not be left to a key that is about to be revoked.
         if !tables.is_revoked(known.binding.key) {
             return Ok(false);
         }
-        let note = |Known { binding: Binding { name, key, .. }, first, .. }| {
-            let may_need = first < known.first && !is_short_cut(release, &name);
+        let mut offline = Vec::new();
+        let note = |file: Known, membership: Membership| {
+            let Binding { name, key, .. } = file.binding;
+            let may_need = membership.may_be_needed() && !is_short_cut(release, &name);
             if may_need && tables.is_revoked(key) && left.contains(&name) {
-                offline.push(name);
+                offline.push((name, membership));
             }
         };
-        self.registry().survey(Span::Prefix(format!("{release}/")), note).await?;
-        if offline.is_empty() {
-            return Ok(false);
+        self.registry().members(release, note).await?;
+        if offline.is_empty() || offline.iter().any(|(_, of)| *of != Membership::InDoubt) {
+            return Ok(!offline.is_empty());
         }
         let listed = self.origins().await?.files_of(&known.binding).await.ok();
-        let parts = format!("{release}/{STATE_FOLDER}");
-        let is_listed = |name| listed.as_ref().is_none_or(|all| all.contains(name));
-        Ok(offline.iter().any(|name| name.is_within(&parts) || is_listed(name)))
+        Ok(listed.is_none_or(|listed| offline.iter().any(|(name, _)| listed.contains(name))))
     }
 
     /// Reads this machine's record of what it has signed.

@@ -146,7 +146,13 @@ impl Story<'_> {
         let theft = moves.find(|it| it["release"] == self.second.as_str());
         let since = theft.context("the thief's move is not in the log")?["entry"].to_string();
         let keys: Vec<_> = thieves.iter().map(|thief| thief.key.to_string()).collect();
-        let mut undo = vec!["key", "undo", "--since", &since, "--discard", "--now"];
+        let everything = format!("/{}", self.owner.name);
+        let mut undo = vec!["key", "undo", "--since", &since, "--now"];
+        // Names from a second machine could be the owner's, so it has to say that they are not.
+        match thieves {
+            [_] => undo.push("--discard"),
+            _ => undo.extend(["--discard-under", &everything]),
+        }
         undo.extend(keys.iter().map(String::as_str));
 
         let start = scene.recorder.now();

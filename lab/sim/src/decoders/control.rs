@@ -324,8 +324,11 @@ fn upload_requests() -> Vec<Vec<u8>> {
         Fetch::Absent(vec![root]),
     ];
     let publisher = binding().name.publisher();
-    let purged =
-        upload::Purged { files: vec![(binding().name, root)], folders: vec![binding().name] };
+    let purged = upload::Purged {
+        files: vec![(binding().name, root)],
+        folders: vec![binding().name],
+        file_names: vec!["delta-1".into()],
+    };
     let of_level_3 = [
         upload::Request::Purge { publisher: publisher.clone(), purged, after: Some(root) },
         upload::Request::Gaps { upload: Some(UPLOAD), roots: vec![root] },

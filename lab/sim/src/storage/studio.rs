@@ -161,6 +161,7 @@ impl Studio {
     /// As `retire --now` does after the purge, until all origins say at once that nothing is left.
     pub async fn erase_copies(&self, title: &Title) {
         let purged = Purged {
+            file_names: Vec::new(),
             files: vec![(title.file.name.clone(), title.file.digest)],
             folders: Vec::new(),
         };

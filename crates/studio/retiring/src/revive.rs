@@ -1,0 +1,181 @@
+//! Undoes a retire.
+
+use std::collections::HashSet;
+
+use ridgeline_config::Config;
+use ridgeline_proof::{Binding, Name, Tables};
+use ridgeline_publisher::{Error as PublishError, Origins, Publisher};
+use ridgeline_registry_client::limits::{PATIENCE, name_batches};
+use ridgeline_registry_client::{NameState, RegistryClient};
+
+use crate::Error;
+use crate::inventory::{Inventory, Recorded};
+use crate::reading::Reader;
+use crate::retire::names_of;
+use crate::revival::{Revival, needed_files};
+
+/// A request to bring back what was retired, while origins still hold it.
+#[derive(Clone, Debug)]
+pub struct Revive {
+    /// A file, a release or a folder.
+    pub name: Name,
+    /// Whether to bring back all under it too.
+    pub recursive: bool,
+    /// Whether to change nothing.
+    pub dry_run: bool,
+}
+
+/// What [`Revive::run`] did, or would do.
+#[derive(Debug)]
+pub struct Revived {
+    /// The names that came back, and those that the registry's records rule out.
+    pub revival: Revival,
+    /// Those that the origins rule out.
+    pub unstored: Unstored,
+}
+
+/// Names that cannot come back, since too few origins have their bytes.
+#[derive(Debug, Default)]
+pub struct Unstored {
+    /// They, and the releases that need them.
+    pub names: Vec<Name>,
+    /// Whether repair, or an origin that is down, cannot change that.
+    pub is_lost: bool,
+}
+
+impl Revive {
+    /// Does it. A name under a revoked key is also signed again with a key of `config`, but only if
+    /// that machine's record has it.
+    pub async fn run(&self, config: &Config, client: &RegistryClient) -> Result<Revived, Error> {
+        let tables = client.tables().await?;
+        let is_revoked = |item: &Recorded| tables.is_revoked(item.binding.key);
+        let mut reader = Reader::new(client);
+        reader.around(&self.name).await?;
+        let may_return = |_: &Inventory, release: &Recorded| {
+            let name = release.name();
+            let is_asked = *name == self.name || (self.recursive && name.is_under(&self.name));
+            is_asked && !release.is_gone() && (!release.is_live() || is_revoked(release))
+        };
+        reader.settle(&tables, may_return).await?;
+        let inventory = reader.inventory;
+        let plan = |is_vouched: &dyn Fn(&Recorded) -> bool| {
+            Revival::plan(&inventory, &tables, &self.name, self.recursive, is_vouched)
+        };
+
+        let mut revival = plan(&|_| true)?;
+        let unsigned = Vec::from_iter(revival.names.iter().filter(|item| is_revoked(item)));
+        let signer = signer(config, &unsigned).await?;
+        revival = match &signer {
+            Some(publisher) => {
+                let record = publisher.vouched().await?;
+                plan(&|item| record.contains(&item.binding))?
+            }
+            None => plan(&|_| false)?,
+        };
+        // The registry lets a name back under a channel that a revoked key has moved, for `key undo`.
+        client.check_names(&names_of(&revival.names)).await?;
+        if self.dry_run || revival.names.is_empty() {
+            return Ok(Revived { revival, unstored: Unstored::default() });
+        }
+
+        let origins = witnesses(config, client, &tables, revival.names[0].name()).await?;
+        let unstored =
+            drop_unstored(&origins, &mut revival.names).await.map_err(Error::Unchecked)?;
+        restore(client, &inventory, &revival.names).await?;
+        if let Some(publisher) = signer {
+            let unsigned = signing_order(revival.names.iter().filter(|item| is_revoked(item)));
+            publisher.take_over(unsigned).await.map_err(Error::Unsigned)?;
+        }
+        Ok(Revived { revival, unstored })
+    }
+}
+
+/// A valid key for the `unsigned` names, if there are any.
+async fn signer(config: &Config, unsigned: &[&Recorded]) -> Result<Option<Publisher>, Error> {
+    let Some(first) = unsigned.first() else { return Ok(None) };
+    match Publisher::connect_for(config, first.name(), PATIENCE).await {
+        Ok(publisher) => Ok(Some(publisher)),
+        // The held names need no new signature.
+        Err(error) if !error.is_temporary() && unsigned.iter().all(|item| item.is_live()) => {
+            tracing::warn!("cannot sign: {error}");
+            Ok(None)
+        }
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// The origins of `name`. They read the bytes back only for a publisher's key, so that comes first.
+async fn witnesses(
+    config: &Config,
+    client: &RegistryClient,
+    tables: &Tables,
+    name: &Name,
+) -> Result<Origins, PublishError> {
+    match Publisher::connect_for(config, name, PATIENCE).await {
+        Err(error) if !error.is_temporary() => {
+            Origins::new(client.identity(), tables, &name.publisher())
+        }
+        connected => connected?.origins().await,
+    }
+}
+
+/// Takes out of `chosen` the names whose bytes too few origins have, with the releases that need
+/// them. A restored registry may hold names that origins have deleted.
+pub(crate) async fn drop_unstored(
+    origins: &Origins,
+    chosen: &mut Vec<Recorded>,
+) -> Result<Unstored, PublishError> {
+    let bindings = Vec::from_iter(chosen.iter().map(|item| item.binding.clone()));
+    let (names, is_lost) = match origins.check_stored(&bindings).await {
+        Err(PublishError::Unstored { names, is_lost }) => (names, is_lost),
+        checked => return checked.map(|()| Unstored::default()),
+    };
+    let mut hit = HashSet::<Name>::from_iter(names);
+    let mut releases = Vec::new();
+    for file in chosen.iter().filter(|item| hit.contains(item.name())) {
+        let above = file.releases.iter().map(|(release, _)| release);
+        let needs_it =
+            |release: &&Name| file.may_belong_to(release) && !file.is_optional_in(release);
+        releases.extend(above.filter(needs_it).cloned());
+    }
+    hit.extend(releases);
+    let left = Vec::from_iter(chosen.extract_if(.., |item| hit.contains(item.name())));
+    Ok(Unstored { names: names_of(&left), is_lost })
+}
+
+/// Makes those of `chosen` that are held live again, under the keys that had signed them.
+pub(crate) async fn restore(
+    client: &RegistryClient,
+    inventory: &Inventory,
+    chosen: &[Recorded],
+) -> Result<(), Error> {
+    // A live release was chosen without its files, so if it is retired meanwhile it must stay so.
+    let held = chosen.iter().filter(|item| !item.is_live());
+    let (releases, files): (Vec<_>, Vec<_>) = held.partition(|item| item.is_release());
+    let releases = names_of(releases);
+    // Files that were live are listed too, so that the same change undoes a retire that came between.
+    let needed = releases.iter().flat_map(|release| needed_files(inventory, release));
+    let mut names = names_of(files.into_iter().chain(needed.filter(|file| file.is_live())));
+    names.extend(releases.iter().cloned());
+    client.restore(&names).await?;
+    if name_batches(&names).nth(1).is_none() {
+        return Ok(());
+    }
+    // A retire may have come between two changes. From now on the registry refuses it.
+    for release in releases {
+        let files = names_of(needed_files(inventory, &release));
+        let states = client.look_up(&files).await?;
+        let is_live = |state: &NameState| matches!(state, NameState::Bound(_));
+        if let Some((file, _)) = files.into_iter().zip(states).find(|(_, state)| !is_live(state)) {
+            client.retire(std::slice::from_ref(&release)).await?;
+            return Err(Error::Overtaken { release, file });
+        }
+    }
+    Ok(())
+}
+
+/// The bindings in the order in which to sign them again: files before releases.
+pub(crate) fn signing_order<'a>(chosen: impl Iterator<Item = &'a Recorded>) -> Vec<Binding> {
+    let (releases, files): (Vec<_>, Vec<_>) = chosen.partition(|item| item.is_release());
+    files.into_iter().chain(releases).map(|item| item.binding.clone()).collect()
+}

@@ -1,0 +1,387 @@
+//! Decides what to do about stolen keys.
+//!
+//! The thief and the owner used the same keys, so the registry cannot tell their names apart. A name
+//! is the owner's only if this machine's record has it, or on the owner's word. Every other name that
+//! the keys published stays offline, and is discarded only on the owner's word too.
+
+mod ages;
+mod boundary;
+mod discard;
+#[cfg(test)]
+mod tests;
+mod trail;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::ops::Range;
+
+use ridgeline_proof::catalogue::{Act, ChannelMove, Entry};
+use ridgeline_proof::{Binding, KeyId, Name, Tables};
+use ridgeline_publisher::Grounds;
+use ridgeline_registry_client::Expiry;
+
+pub(crate) use self::ages::place;
+use self::ages::{Age, Ages};
+pub use self::boundary::Since;
+pub use self::discard::Discard;
+use self::trail::{Trail, Trails};
+use crate::Error;
+use crate::inventory::{Inventory, Recorded};
+use crate::revival::{make_whole, needed_files};
+
+/// What the owner says about a theft.
+#[derive(Clone, Debug)]
+pub struct Theft {
+    /// The stolen keys. They are revoked, and of one publisher.
+    pub keys: Vec<KeyId>,
+    /// When the thief began. The keys' acts from then on are reversed.
+    pub since: Since,
+    /// Whether all that the keys did earlier is the owner's, record or none.
+    pub trusts_older: bool,
+    /// The names at and under these paths are the owner's, of whatever age.
+    pub keep: Vec<String>,
+    /// Which of the other newer names are the thief's.
+    pub discard: Discard,
+}
+
+/// What the registry knows of one publisher.
+#[derive(Clone, Debug, Default)]
+pub struct Evidence {
+    /// Its keys and channels.
+    pub tables: Tables,
+    /// Its names. Those that were gone before the theft may be left out.
+    pub inventory: Inventory,
+    /// All moves of its channels, and at least the retires and undos since the theft, oldest first.
+    pub log: Vec<(u64, Entry)>,
+    /// For the older names that have been signed again since, their binding just before the theft.
+    pub former: HashMap<Name, Binding>,
+    /// Its expiries.
+    pub expiries: BTreeMap<Name, Expiry>,
+    /// Their changes, oldest first for each folder.
+    pub expiry_log: Vec<ExpiryChange>,
+}
+
+/// One change of a folder's expiry.
+#[derive(Clone, Debug)]
+pub struct ExpiryChange {
+    /// The folder.
+    pub folder: Name,
+    /// Its expiry before.
+    pub was: Option<Expiry>,
+    /// The size of the catalogue at the time.
+    pub position: u64,
+    /// Who made it.
+    pub by: Act,
+}
+
+/// What there is to do, and what is left to the owner.
+#[derive(Clone, Debug, Default)]
+pub struct Damage {
+    /// The first entry that may be the thief's.
+    pub start: u64,
+    /// Older names, and the owner's, that the thief retired.
+    pub retired: Vec<Recorded>,
+    /// The owner's names that are, or will be, live under a revoked key.
+    pub unsigned: Vec<Recorded>,
+    /// Names that the owner had retired, and the thief brought back.
+    pub revived: Vec<Recorded>,
+    /// Where each channel that the thief changed last should point, if it should exist.
+    pub channels: BTreeMap<Name, Option<Name>>,
+    /// The seconds that each expiry which the thief changed last should have, if it should exist.
+    pub expiries: BTreeMap<Name, Option<u64>>,
+    /// The names that are the owner's only by its word, to be added to this machine's record.
+    pub claimed: Vec<(Grounds, Recorded)>,
+    /// Those of the unknown names that are to be discarded.
+    pub discard: Vec<Recorded>,
+    /// Whether [`Discard::Unknown`] was refused, since some of them may be from the owner's machines.
+    pub is_discard_refused: bool,
+
+    /// Newer names that nothing vouches for. One that was signed again since is still served.
+    pub unknown: Vec<Recorded>,
+    /// The same, but they may be older.
+    pub undated: Vec<Recorded>,
+    /// The same, but they are older. [`Theft::trusts_older`] would take them for the owner's.
+    pub unvouched: Vec<Recorded>,
+    /// Expiries that a stolen key had set before the theft, which only that would put back too.
+    pub unvouched_expiries: BTreeMap<Name, u64>,
+    /// The owner's names that only their sources can bring back.
+    pub lost: Vec<Recorded>,
+    /// What the thief changed, and a valid key has changed since to something else than it was.
+    pub overruled: Vec<(Name, Act)>,
+    /// Other revoked keys that had just changed what the thief changed.
+    pub suspects: BTreeSet<KeyId>,
+}
+
+/// Whose a name is.
+#[derive(Clone, Copy, PartialEq)]
+enum Owner {
+    /// The owner's by a record, or since no stolen key published it.
+    Proven,
+    /// The owner's by its word.
+    Claimed(Grounds),
+    /// Perhaps the thief's.
+    Unproven,
+    /// It was offline under this other revoked key, until the thief signed it.
+    Suspect(KeyId),
+    /// It is offline under another revoked key.
+    Unrelated,
+}
+
+impl Evidence {
+    /// The logged acts on channels and names, with their positions.
+    fn acts(&self) -> impl Iterator<Item = (u64, Act)> {
+        self.log.iter().filter_map(|(position, entry)| match entry {
+            Entry::Channel(ChannelMove { by, .. })
+            | Entry::Hold { by, .. }
+            | Entry::Revive { by, .. } => Some((*position, *by)),
+            _ => None,
+        })
+    }
+
+    /// What a channel points to.
+    pub fn target(&self, channel: &Name) -> Option<&Name> {
+        self.tables.channels.get(&channel.id()).map(|row| &row.release)
+    }
+}
+
+impl Theft {
+    fn has(&self, key: Option<KeyId>) -> bool {
+        key.is_some_and(|key| self.keys.contains(&key))
+    }
+
+    /// Refuses a start that is later than all that the keys have done, as a local time or a Unix time
+    /// may be. No clock is asked: this machine's may be the wrong one.
+    pub fn check_not_late(&self, evidence: &Evidence) -> Result<(), Error> {
+        let boundary = place(self.since, evidence)?;
+        let acts =
+            evidence.acts().filter(|(_, act)| self.has(act.key)).map(|(position, _)| position);
+        let names = evidence.inventory.all().filter(|item| self.has(Some(item.publish.key)));
+        let last = acts.chain(names.map(|item| item.first)).max();
+        let end = last.map_or(0, |position| position + 1);
+        let is_in_time = match self.since {
+            Since::Entry(start) => start <= end,
+            Since::Time(_) => boundary.older < end && boundary.start != u64::MAX,
+        };
+        let mut expiries = evidence.expiry_log.iter().filter(|change| self.has(change.by.key));
+        if is_in_time || boundary.older == 0 || expiries.any(|change| self.covers(change)) {
+            return Ok(());
+        }
+        Err(Error::LateStart { end })
+    }
+
+    /// Decides. `record` says on what grounds this machine's record has a binding, if it does.
+    pub fn assess(
+        &self,
+        evidence: &Evidence,
+        record: impl Fn(&Binding) -> Option<Grounds>,
+    ) -> Result<Damage, Error> {
+        let Evidence { tables, inventory, .. } = evidence;
+        let ages = Ages::new(self, evidence)?;
+        let mut damage = Damage { start: ages.boundary.start, ..Damage::default() };
+        let exposed = self.assess_channels(evidence, &mut damage);
+        self.assess_expiries(evidence, &mut damage);
+
+        let mut trails = Trails::new(tables, &self.keys);
+        for (_, entry) in evidence.log.iter().filter(|(position, _)| *position >= damage.start) {
+            match entry {
+                Entry::Hold { name, by } => trails.follow(name.clone(), true, *by),
+                Entry::Revive { name, by } => trails.follow(name.clone(), false, *by),
+                _ => {}
+            }
+        }
+        let mut offline = HashSet::new();
+        for item in inventory.all() {
+            let trail = trails.by_name.remove(item.name());
+            let was_live =
+                trail.and_then(|trail| damage.judge(item.name(), trail, &item.is_live()));
+            let should_be_live =
+                was_live.unwrap_or(item.is_live() || was_exposed(inventory, &exposed, item));
+            let age = ages.of(item);
+            let owner = self.owner(evidence, item, age, &record);
+            damage.sort(item, age, owner, should_be_live);
+            let is_owners = matches!(owner, Owner::Proven | Owner::Claimed(_));
+            if tables.is_revoked(item.binding.key) && !is_owners {
+                offline.insert(item.name());
+            } else if tables.is_revoked(item.binding.key) && should_be_live && !item.is_gone() {
+                damage.unsigned.push(item.clone());
+            }
+        }
+        damage.keep_releases_whole(inventory, &offline);
+        match self.discard.choose(inventory, &damage.unknown) {
+            Some(chosen) => damage.discard = chosen,
+            None => damage.is_discard_refused = true,
+        }
+        Ok(damage)
+    }
+
+    /// Also gives what the thief moved channels away from, each with the entries during which the
+    /// thief's move was that channel's last.
+    fn assess_channels(&self, evidence: &Evidence, damage: &mut Damage) -> Vec<(Name, Range<u64>)> {
+        let mut trails = Trails::<Option<Name>>::new(&evidence.tables, &self.keys);
+        let mut exposed = Vec::new();
+        for (position, entry) in &evidence.log {
+            let Entry::Channel(moved) = entry else { continue };
+            if *position < damage.start || moved.from == moved.to {
+                continue;
+            }
+            if let Some(Trail::Stolen { was: Some(release), .. }) =
+                trails.by_name.get(&moved.channel)
+                && moved.by.key.is_none_or(|key| !evidence.tables.is_revoked(key))
+            {
+                exposed.push((release.clone(), damage.start..*position));
+            }
+            trails.follow(moved.channel.clone(), moved.from.clone(), moved.by);
+        }
+        for (channel, trail) in trails.by_name {
+            let now = evidence.target(&channel).cloned();
+            if let Some(was) = damage.judge(&channel, trail, &now).filter(|was| *was != now) {
+                exposed.extend(was.clone().map(|release| (release, damage.start..u64::MAX)));
+                damage.channels.insert(channel, was);
+            }
+        }
+        exposed
+    }
+
+    /// Whether a change of an expiry came since the theft began.
+    fn covers(&self, change: &ExpiryChange) -> bool {
+        match self.since {
+            Since::Entry(start) => change.position >= start,
+            Since::Time(moment) => change.by.unix_seconds >= moment,
+        }
+    }
+
+    fn assess_expiries(&self, evidence: &Evidence, damage: &mut Damage) {
+        let mut trails = Trails::new(&evidence.tables, &self.keys);
+        for change in evidence.expiry_log.iter().filter(|change| self.covers(change)) {
+            trails.follow(change.folder.clone(), change.was, change.by);
+        }
+        let seconds = |expiry: Option<Expiry>| expiry.map(|expiry| expiry.seconds);
+        for (folder, trail) in trails.by_name {
+            let now = evidence.expiries.get(&folder).copied();
+            if matches!(trail, Trail::Overruled { was, .. } if seconds(was) == seconds(now)) {
+                continue;
+            }
+            let Some(was) = damage.judge(&folder, trail, &now).filter(|was| *was != now) else {
+                continue;
+            };
+            // It would retire names again, and may be the thief's from before a start that is too late.
+            match was.filter(|was| self.has(was.key) && !self.trusts_older) {
+                Some(was) => _ = damage.unvouched_expiries.insert(folder, was.seconds),
+                None => _ = damage.expiries.insert(folder, seconds(was)),
+            }
+        }
+    }
+
+    /// A name goes by the key that published it, whichever has signed it since.
+    fn owner(
+        &self,
+        evidence: &Evidence,
+        item: &Recorded,
+        age: Age,
+        record: impl Fn(&Binding) -> Option<Grounds>,
+    ) -> Owner {
+        let is_valid = |key| !evidence.tables.is_revoked(key);
+        let is_stolen = |key| self.keys.contains(&key);
+        let key = item.binding.key;
+        // The thief may have bound it to other trees. Origins check those against the digest.
+        let former = evidence.former.get(item.name()).filter(|_| is_stolen(key));
+        let former_key = former.map(|former| former.key);
+        let bindings = [&item.binding].into_iter().chain(former);
+        let recorded = Vec::from_iter(bindings.filter_map(|one| Some((one.key, record(one)?))));
+        let is_proven = if is_stolen(item.publish.key) {
+            // Trusting a key signs its names again, so one that never was has not been trusted.
+            recorded.iter().any(|&(signer, grounds)| {
+                grounds == Grounds::Own
+                    || (grounds == Grounds::Unstated && signer == item.publish.key)
+            })
+        } else {
+            let mut signers = [item.publish.key, key].into_iter().chain(former_key);
+            !recorded.is_empty() || signers.any(is_valid)
+        };
+        if is_proven && !recorded.is_empty() && record(&item.binding).is_none() {
+            // The record must have the new trees too, or the next run would not know it.
+            Owner::Claimed(Grounds::Own)
+        } else if is_proven {
+            Owner::Proven
+        } else if !is_stolen(item.publish.key) && !is_stolen(key) {
+            Owner::Unrelated
+        } else if self.keep.iter().any(|path| item.name().is_within(path)) {
+            Owner::Claimed(Grounds::Own)
+        } else if let Some(other) = former_key.filter(|key| !is_valid(*key) && !is_stolen(*key)) {
+            Owner::Suspect(other)
+        } else if age == Age::Older && self.trusts_older {
+            if recorded.is_empty() { Owner::Claimed(Grounds::Trust) } else { Owner::Proven }
+        } else {
+            Owner::Unproven
+        }
+    }
+}
+
+/// Whether a name was retired, by itself or with its release, while the thief had moved a channel
+/// away from it. That would have kept it live, so even an expiry's retire is the thief's doing.
+fn was_exposed(inventory: &Inventory, exposed: &[(Name, Range<u64>)], item: &Recorded) -> bool {
+    let Some(retired) = item.held_at() else { return false };
+    exposed.iter().any(|(target, entries)| {
+        (target == item.name() || item.may_belong_to(target))
+            && inventory.get(target).and_then(Recorded::held_at).is_some_and(|target_retired| {
+                entries.contains(&target_retired) && retired >= target_retired
+            })
+    })
+}
+
+impl Damage {
+    /// The state to go back to, if the thief has had the last word.
+    fn judge<T: PartialEq>(&mut self, name: &Name, trail: Trail<T>, now: &T) -> Option<T> {
+        match trail {
+            Trail::Stolen { was, after_suspect } => {
+                self.suspects.extend(after_suspect);
+                return Some(was);
+            }
+            Trail::Overruled { was, by } if was != *now => self.overruled.push((name.clone(), by)),
+            Trail::Overruled { .. } | Trail::Suspect(_) => {}
+        }
+        None
+    }
+
+    /// Puts a name in its lists, but for that of the unsigned ones.
+    fn sort(&mut self, item: &Recorded, age: Age, owner: Owner, should_be_live: bool) {
+        match (owner, age) {
+            (Owner::Unproven, Age::Newer) => return self.unknown.push(item.clone()),
+            _ if item.is_gone() => {}
+            (Owner::Unproven, Age::Unsure) => self.undated.push(item.clone()),
+            (Owner::Unproven, Age::Older) if should_be_live => self.unvouched.push(item.clone()),
+            (Owner::Claimed(grounds), _) => self.claimed.push((grounds, item.clone())),
+            (Owner::Suspect(key), _) if should_be_live => {
+                self.suspects.insert(key);
+                return self.lost.push(item.clone());
+            }
+            _ => {}
+        }
+        // One that stays offline comes back too, so that its hold does not run out meanwhile.
+        match (item.is_live(), should_be_live) {
+            (true, false) => self.revived.push(item.clone()),
+            (false, true) if item.is_gone() => self.lost.push(item.clone()),
+            (false, true) => self.retired.push(item.clone()),
+            (true, true) | (false, false) => {}
+        }
+    }
+
+    /// A release is neither brought back nor signed without its files. Those in `offline` are under a
+    /// revoked key, and will stay so.
+    fn keep_releases_whole(&mut self, inventory: &Inventory, offline: &HashSet<&Name>) {
+        let wanted = std::mem::take(&mut self.retired);
+        let mut coming =
+            Vec::from_iter(wanted.iter().filter_map(|item| inventory.get(item.name())));
+        make_whole(inventory, &mut coming, Recorded::is_live, |_| true);
+        self.retired = coming.iter().copied().cloned().collect();
+        let coming: HashSet<_> = coming.into_iter().map(Recorded::name).collect();
+        self.lost.extend(wanted.into_iter().filter(|item| !coming.contains(item.name())));
+
+        let will_be_live = |item: &Recorded| item.is_live() || coming.contains(item.name());
+        self.unsigned.retain(will_be_live);
+        let stays_offline = |file: &Recorded| !file.is_gone() && offline.contains(file.name());
+        let lacks_file = |item: &mut Recorded| {
+            item.is_release() && needed_files(inventory, item.name()).any(stays_offline)
+        };
+        self.lost.extend(self.unsigned.extract_if(.., lacks_file));
+    }
+}

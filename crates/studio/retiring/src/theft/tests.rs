@@ -1,0 +1,204 @@
+use super::*;
+use crate::testing::{World, full, key_id, short, short_of};
+
+/// Key 0 is stolen, and the thief begins with the next entry, on a machine of its own.
+fn steal(world: &mut World) -> Theft {
+    world.machine = Some(666);
+    world.revoke(0);
+    Theft {
+        keys: vec![key_id(0)],
+        since: Since::Entry(world.size),
+        trusts_older: false,
+        keep: Vec::new(),
+        discard: Discard::Nothing,
+    }
+}
+
+/// The record has what machine 0 published.
+fn assess(theft: &Theft, world: &World) -> Damage {
+    let record = |binding: &Binding| {
+        let item = world.evidence.inventory.get(&binding.name)?;
+        Some(Grounds::Own).filter(|_| item.publish.machine == Some(0))
+    };
+    theft.assess(&world.evidence, record).unwrap()
+}
+
+#[test]
+fn what_the_thief_changed_goes_back_and_what_it_published_stays_offline() {
+    let mut world = World::new();
+    world.release("1", &["game"]).point("stable", "1").file("old").retire("old");
+    let theft = steal(&mut world);
+    world.release("2", &["game"]).point("stable", "2").point("junk", "2").retire("1").revive("old");
+    let damage = assess(&theft, &world);
+    assert_eq!(short_of(&damage.retired), "1 1/.block-0 1/game");
+    assert_eq!(short_of(&damage.unsigned), "1 1/.block-0 1/game");
+    assert_eq!(short_of(&damage.revived), "old");
+    assert_eq!(short_of(&damage.unknown), "2 2/.block-0 2/game");
+    assert_eq!(damage.channels, [(full("stable"), Some(full("1"))), (full("junk"), None)].into());
+}
+
+#[test]
+fn a_start_that_is_too_late_signs_nothing_unless_the_owner_says_so() {
+    let mut world = World::new();
+    world.machine = Some(666);
+    world.file("evil");
+    let mut theft = steal(&mut world);
+    world.file("later").retire("evil");
+    let damage = assess(&theft, &world);
+    assert_eq!([short_of(&damage.unsigned), short_of(&damage.unvouched)], ["", "evil"]);
+    assert_eq!(
+        short_of(&damage.retired),
+        "evil",
+        "it may be the owner's, so its hold must not end"
+    );
+    theft.trusts_older = true;
+    assert_eq!(short_of(&assess(&theft, &world).unsigned), "evil");
+}
+
+#[test]
+fn a_name_goes_by_the_key_that_published_it() {
+    use Grounds::{Own, Trust, Unstated};
+    // Key 0 is stolen, 1 is valid and 2 was replaced.
+    for (published, signed, record, is_owners) in [
+        (0, 0, Some(Own), true),
+        (0, 0, Some(Unstated), true),
+        (0, 0, Some(Trust), false),
+        (0, 0, None, false),
+        (0, 1, Some(Own), true),
+        (0, 1, Some(Unstated), false),
+        (0, 1, Some(Trust), false),
+        (0, 1, None, false),
+        (1, 0, None, true),
+        (2, 0, Some(Trust), true),
+        (2, 0, None, false),
+    ] {
+        let mut world = World::new();
+        let theft = steal(&mut world);
+        world.key = published;
+        world.file("a").sign_again("a", signed).revoke(2);
+        let damage = theft.assess(&world.evidence, |_| record).unwrap();
+        assert_eq!(damage.unknown.is_empty(), is_owners, "{published} {signed} {record:?}");
+        assert_eq!(damage.unsigned.len(), usize::from(is_owners && signed == 0));
+    }
+}
+
+#[test]
+fn nothing_is_discarded_that_may_be_from_another_machine_of_the_owners() {
+    let thief = Some(666);
+    let server = Some(7);
+    // The machine of an older name, those of the newer ones, and whether they are discarded.
+    for (older, newer, is_discarded) in [
+        (Some(0), &[thief, thief][..], true),
+        (server, &[thief], true),
+        (Some(0), &[thief, server], false),
+        (server, &[server], false),
+        (Some(0), &[None], false),
+    ] {
+        let mut world = World::new();
+        world.machine = older;
+        world.file("older");
+        let theft = Theft { discard: Discard::Unknown, ..steal(&mut world) };
+        for (number, machine) in newer.iter().enumerate() {
+            world.machine = *machine;
+            world.file(&format!("new/{number}"));
+        }
+        let damage = assess(&theft, &world);
+        assert_eq!(damage.is_discard_refused, !is_discarded, "{older:?} {newer:?}");
+        assert_eq!(damage.discard.len(), if is_discarded { newer.len() } else { 0 });
+    }
+}
+
+#[test]
+fn the_owner_can_name_what_to_keep_and_what_to_discard_but_no_older_name_is_discarded() {
+    let mut world = World::new();
+    world.machine = Some(7);
+    world.file("older");
+    let mut theft = steal(&mut world);
+    world.file("evil").file("replays/1");
+    theft.keep = vec!["/studio/replays".into()];
+    theft.discard = Discard::Under(vec!["/studio".into()]);
+    let damage = assess(&theft, &world);
+    assert_eq!([short_of(&damage.unsigned), short_of(&damage.discard)], ["replays/1", "evil"]);
+}
+
+#[test]
+fn the_publish_that_ended_in_the_thiefs_first_move_is_not_taken_for_older() {
+    for was_for_the_channel in [true, false] {
+        let mut world = World::new();
+        world.machine = Some(666);
+        world.file("2/listed").file("2/neighbour").release("2", &["game", "listed"]);
+        let channel = Some(full("stable")).filter(|_| was_for_the_channel);
+        world.edit(&full("2"), |release| release.publish.channel = channel);
+        let theft = Theft { trusts_older: true, ..steal(&mut world) };
+        world.point("stable", "2");
+        let damage = assess(&theft, &world);
+        let found = [&damage.unknown, &damage.undated, &damage.unsigned].map(short_of);
+        match was_for_the_channel {
+            true => assert_eq!(found, ["2 2/.block-0 2/game", "2/listed", "2/neighbour"]),
+            false => assert_eq!(found, ["", "2 2/.block-0 2/game 2/listed", "2/neighbour"]),
+        }
+    }
+}
+
+#[test]
+fn a_release_is_not_signed_while_a_file_of_it_stays_offline() {
+    let mut world = World::new();
+    world.release("1", &["game"]).edit(&full("1/game"), |file| file.publish.machine = None);
+    let theft = steal(&mut world);
+    let damage = assess(&theft, &world);
+    assert_eq!([short_of(&damage.unsigned), short_of(&damage.lost)], ["1/.block-0", "1"]);
+}
+
+#[test]
+fn a_release_that_expired_after_the_thief_moved_its_channel_comes_back() {
+    let mut world = World::new();
+    world.release("1", &[]).release("other", &[]).point("stable", "1");
+    let theft = steal(&mut world);
+    world.file("evil").point("stable", "evil");
+    world.key = 1;
+    world.retire("1").retire("other");
+    assert_eq!(short_of(&assess(&theft, &world).retired), "1 1/.block-0");
+}
+
+#[test]
+fn an_expiry_goes_back_to_what_the_thief_found() {
+    let by = |key: Option<u32>| Some(Expiry { seconds: 30, key: key.map(key_id) });
+    let thiefs = Some(Expiry { seconds: 1, key: Some(key_id(0)) });
+    for (was, now, trusts_older, expected) in [
+        (by(None), None, false, Some(Some(30))),
+        (by(Some(1)), thiefs, false, Some(Some(30))),
+        (None, thiefs, false, Some(None)),
+        (by(Some(0)), None, false, None),
+        (by(Some(0)), None, true, Some(Some(30))),
+    ] {
+        let mut world = World::new();
+        let theft = Theft { trusts_older, ..steal(&mut world) };
+        let folder = full("replays");
+        let (position, by) = world.act();
+        world.evidence.expiry_log.push(ExpiryChange { folder: folder.clone(), was, position, by });
+        world.evidence.expiries.extend(now.map(|now| (folder.clone(), now)));
+        let damage = assess(&theft, &world);
+        assert_eq!(damage.expiries.get(&folder).copied(), expected, "{was:?} {now:?}");
+        assert_eq!(short(damage.unvouched_expiries.keys()).is_empty(), expected.is_some());
+    }
+}
+
+#[test]
+fn a_start_that_is_later_than_all_that_the_keys_did_is_refused() {
+    let mut world = World::new();
+    world.file("a").file("b");
+    let theft = steal(&mut world);
+    let end = world.size;
+    world.key = 1;
+    world.file("c");
+    for (since, is_in_time) in [
+        (Since::Entry(end), true),
+        (Since::Entry(end + 1), false),
+        (Since::Time(end - 1), true),
+        (Since::Time(end), false),
+        (Since::Time(end + 100), false),
+    ] {
+        let checked = Theft { since, ..theft.clone() }.check_not_late(&world.evidence);
+        assert_eq!(checked.is_ok(), is_in_time, "{since:?}");
+    }
+}

@@ -1,0 +1,74 @@
+# Retiring, purging and undoing by record
+
+## The problem
+
+Commands worked out a release's files from prefixes, positions, the order of bindings and the packing of trees, and a name's age from
+dates. Each wrong guess had become a special case, and all of it was in `src/`, where only a cluster could test it. Plain use still lost
+data or left it served:
+
+| What happened | The guess behind it |
+|---|---|
+| `retire --older-than 30d --now` deleted a replay that was seconds old | The leader's date had always been right |
+| `retire --now` said "deleted" while the next release's delta gave the bytes away | Only names above or below a release have its bytes |
+| `key undo` signed a thief's names | `--since` is early enough |
+| `key undo --discard` left a thief's file served | A name under a valid key is the owner's |
+| `key undo --discard` took a game server's replays | A name that this machine did not publish is the thief's |
+| A retire could not be undone after a key was replaced | Only live names need the record |
+
+None of the options below differs in speed, so they were weighed by what they can get wrong. Only the chosen ones were built.
+
+## One inventory, three decisions
+
+The crate `retiring` reads the registry's records into an inventory, and decides in three pure functions. Their tables of cases take
+0.02 s. The cluster tests that covered the same ground take 90 s, and stay for the promises.
+
+A release from before records has files *in doubt*. The first plan was to make those need `--recursive`. But then every release of 0.3
+with a large file could no longer be retired as the manual says. So its manifest is read from an origin and settles the doubt. If no
+origin gives it, the names stay, and the command fails.
+
+| Option | Why not |
+|---|---|
+| A change that names a release, and that the registry expands | A release can have a million files. Nothing else is applied meanwhile, revocations included, and the registry cannot read the manifest that settles a doubt |
+| Chosen: the command lists the names, and the registry refuses whatever would break a live release | Up to 4,096 names are one change. A larger release goes first and is deleted last, so a rerun finds the rest by its record |
+
+## Ages
+
+`--older-than` now asks the leader for the position that expiries use, which is in its running time. It needs no entry, so a full
+history does not matter. The cost is the expiry's own: a new or restored replica takes every name for new. The command says so.
+
+## What a purge takes
+
+A delta with either of its releases gives the other away, so a purge takes the deltas to and from a release. Players who have that
+release then download changed chunks whole. A publish that read its base before the purge could still bind such a delta, so the
+registry refuses that.
+
+Another name with the same digest is someone's data. It stays, and the command says "withdrew" and lists it. That is now the usual answer
+for a build whose unchanged files are in the next one. Saying "deleted" there would be wrong just when it matters: the leaked file may
+be one of them. Finding those names reads all of the publisher's live and held names, as the search for shared trees did.
+
+## Whose name is it
+
+The owner and the thief hold the same key, and no rule can tell their bytes apart. A start that is too late looks exactly like a true one.
+
+| Option | Why not |
+|---|---|
+| Refuse a start if the key was used just before it | Any bound is a guess, and a thief can wait |
+| A short-lived subkey for each run | It needs a second place that logs their issue, and relays of 0.3.1 could not check one |
+| Chosen: sign only what the record has, unless the owner gives `--trust-older` or `--keep` | An owner with no record needs a second run. Names are brought back and channels put back in the first, so no hold runs out meanwhile |
+
+`key resign --trust` adds to the record, which would then vouch for a thief's names. So a fingerprint now says on what grounds it was
+written. One of 0.3 does not, and counts only for a name that was never signed again.
+
+`--discard` had the opposite fault. Requiring a name for every discard would guess nothing, but breaks the documented command even
+where there is plainly one stranger. So each publish carries a mark of its machine, and a bare `--discard` acts only if all the names
+are from one machine that had published nothing else. That is wrong only if the owner asks to discard when the thief published nothing,
+or did so from that very machine. A thief can forge a mark, but that only makes the command refuse.
+
+## Expiries
+
+Each change is logged with the value before it, and `key undo` follows that log as it follows a channel's. A key that takes over a
+running expiry is not logged, so replacing a key overrules no thief. An expiry that a stolen key had set earlier needs `--trust-older`,
+since a thief's own would retire everything.
+
+A key for one folder cannot change or undercut another key's expiry. It can still retire by hand, so there is also a key that can only
+add. Its limit is in the registry and not in the grant, because relays and launchers of 0.3.1 refuse a grant with a field that they do not know.
