@@ -72,6 +72,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [Many small publishes: batches that form by themselves](small-publishes.md) | Stands |
 | [Signing again after a theft](signing-again.md) | Stands in part |
 | [Undoing a mistake or a theft](undoing.md) | Stands in part |
+| [Retiring, purging and undoing by record](retiring-by-record.md) | Stands |
 | [The formats of 0.4, and the record of a publish](formats-0.4.md) | Stands |
 | [What a rerun of a publish may undo](reruns.md) | Stands |
 | [Counting what edges serve](usage.md) | Stands |

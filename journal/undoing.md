@@ -1,6 +1,7 @@
 # Undoing a mistake or a theft
 
-> Overtaken in part: relays no longer keep the history that this bounds. See [compaction](compaction.md).
+> Overtaken in part: relays no longer keep the history that this bounds. See [compaction](compaction.md). Commands no longer guess
+> a release's files, an age or an owner. See [retiring by record](retiring-by-record.md).
 
 ## The problem
 

@@ -50,7 +50,10 @@ fn the_owners_content_comes_back_with_no_upload_and_a_thiefs_does_not() {
     let before = uploaded(&overlay);
     overlay.ridgeline(&["key", "add", "studio"]).succeeds();
     let report = overlay.ridgeline(&["key", "resign"]).succeeds();
-    assert_eq!(report, json!({"resigned": 1, "skipped": ["/studio/ours-too", "/studio/trojan"]}));
+    assert_eq!(
+        report,
+        json!({"resigned": 1, "skipped": ["/studio/ours-too", "/studio/trojan"], "expiries": []})
+    );
     assert!(overlay.get("/studio/ours", &[]).unwrap() == bytes);
 
     // A source file vouches where the record does not.

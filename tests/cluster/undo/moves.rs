@@ -71,8 +71,8 @@ fn a_live_stream_that_is_deleted_gives_its_history_back() {
     assert!(history() > 1000);
     overlay.line("channel delete /studio/live/now").succeeds();
     overlay.line("retire /studio/live --recursive --now").succeeds();
-    // Origins may abort the uploads, which takes 17 bytes each.
-    assert!(history() <= 3 * 17, "{}", history());
+    // Origins may abort the uploads, which takes 18 bytes each.
+    assert!(history() <= 3 * 18, "{}", history());
 }
 
 #[test]
