@@ -58,7 +58,8 @@ fn every_stored_release_installs_by_its_frames_its_deltas_and_its_preload() {
     for (_, overlay) in unpacked("releases") {
         publish_as_stored(&overlay);
         let update = |release: &str, folder: &str| {
-            overlay.line(&format!("channel set /studio/stable /studio/{release}")).succeeds();
+            let set = format!("channel set /studio/stable /studio/{release} --allow-kind-change");
+            overlay.line(&set).succeeds();
             let done =
                 overlay.line(&format!("update /studio/stable {folder} --secret secret")).succeeds();
             assert_eq!(listing(&overlay.path(folder)), listing(&overlay.path(release)));
@@ -73,9 +74,10 @@ fn every_stored_release_installs_by_its_frames_its_deltas_and_its_preload() {
         assert!(update("3", "game") < fresh[1], "the chain of deltas was not used");
         assert!(update("3", "preloaded") < 2000);
 
-        overlay.publish("/studio/3/notes", b"a plain file under the secret release's name");
+        let error = overlay.line("publish 2/game /studio/3/notes --public").fails_with(1);
+        assert!(error.contains("under the secret release /studio/3"), "{error}");
         let error = overlay.line("publish 2 /studio/4 --no-delta").fails_with(1);
-        assert!(error.contains("/studio/3 is a secret release"), "{error}");
+        assert!(error.contains("/studio/3 is secret"), "{error}");
     }
 }
 

@@ -88,7 +88,7 @@ fn a_release_that_is_published_again_gets_its_delta_back() {
     let first = cost();
     for retire in ["retire /studio/2", "retire /studio/2 --now"] {
         run(retire);
-        run("publish 2 /studio/2 --delta-from /studio/1");
+        run("publish 2 /studio/2 --delta-from /studio/1 --revive");
         assert_eq!(cost(), first, "{retire}");
     }
     overlay.revoke_key();
