@@ -11,6 +11,7 @@ mod mending;
 mod overload;
 mod piecing;
 mod protocol;
+mod quotas;
 mod refusals;
 mod releases;
 mod repair;

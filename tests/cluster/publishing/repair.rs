@@ -107,3 +107,21 @@ fn other_rot_on_each_origin_is_mended_from_what_is_good_on_the_rest() {
     }
     overlay.assert_serves_alone("/studio/a", &bytes);
 }
+
+#[test]
+fn an_origin_with_an_empty_disk_makes_no_majority_until_it_is_whole() {
+    let mut overlay = start(&[]);
+    overlay.kill("origin-1").unwrap();
+    overlay.publish("/studio/old", b"old");
+    overlay.kill("origin-2").unwrap();
+    overlay.replace_disk("origin-0", None);
+    overlay.revive("origin-1");
+    std::fs::write(overlay.path("new"), "new").unwrap();
+    let refused = overlay.line("publish new /studio/new --timeout 3").fails_with(5);
+    assert!(refused.contains("origin-0 is new"), "{refused}");
+
+    overlay.revive("origin-2");
+    overlay.settle(&["origin-0"], 2);
+    overlay.kill("origin-2").unwrap();
+    overlay.line("publish new /studio/new").succeeds();
+}

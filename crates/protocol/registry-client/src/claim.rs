@@ -10,6 +10,12 @@ impl RegistryClient {
     /// every one of them can be committed. From then on only a revocation, an abort or a minute's
     /// silence can get one of its commits refused.
     pub async fn claim(&self, upload: UploadId, bindings: &[Binding]) -> Result<(), Error> {
+        self.claim_within(upload, bindings, None).await
+    }
+
+    /// Like [`RegistryClient::claim`], within a [bound on bytes](crate::Terms::lengths_max). A registry
+    /// that is not upgraded yet leaves those to the origins.
+    pub async fn claim_within(&self, upload: UploadId, bindings: &[Binding], lengths_max: Option<u64>) -> Result<(), Error> {
         let names: Vec<_> = bindings.iter().map(|binding| binding.name.clone()).collect();
         let files: Vec<_> = bindings.iter().map(FileId::of).collect();
         let claim = UploadClaim {
@@ -20,7 +26,14 @@ impl RegistryClient {
             added: self.check_free(&names, bindings).await?,
             history_bytes: bindings.iter().map(history_bytes).sum(),
         };
-        self.change(Change::Claim(claim)).await?;
+        let bounded = match lengths_max {
+            Some(lengths_max) => self.change(Change::ClaimWithin(claim.clone(), lengths_max)).await,
+            None => Err(Refusal::NotUpgraded.into()),
+        };
+        match bounded {
+            Err(Error::Refused(Refusal::NotUpgraded)) => self.change(Change::Claim(claim)).await?,
+            claimed => claimed?,
+        }
         // A rival may have got in since the first look.
         let checked = self.check_free(&names, bindings).await;
         if matches!(checked, Err(Error::Refused(_))) {

@@ -130,6 +130,8 @@ pub enum Change {
     Begin(Name, ChannelStart),
     /// Gives the registry its next seats. They take over once enough of them vote.
     OfferSeating(SignedSeating),
+    /// Like [`Change::Claim`], within this [bound on bytes](Terms::lengths_max).
+    ClaimWithin(UploadClaim, u64),
 }
 
 /// When the names under a folder are retired.

@@ -158,6 +158,13 @@ fn percent(used: u64, most: u64) -> u64 {
     (u128::from(used) * 100).checked_div(most.into()).map_or(100, |it| it.min(1000) as u64)
 }
 
+impl Refusal {
+    /// Whether it is for the quota of bytes, and not for that of names.
+    pub fn is_over_bytes(&self) -> bool {
+        matches!(self, Self::OverQuota { wanted, quota, .. } if wanted.names <= quota.names)
+    }
+}
+
 impl Balance {
     /// Whether names that are not live now may be published. A publisher that is over a lowered
     /// quota can still sign its live names again.
@@ -169,8 +176,21 @@ impl Balance {
         self.check_history(quota)
     }
 
-    /// Whether the number of live names would fit the quota with `added`. Origins enforce the quota
-    /// of bytes and the allowance for held ones, since only they know which bytes names share.
+    /// Whether the lengths of its names count for at most `lengths_max`.
+    pub fn check_lengths(&self, quota: &Quota, lengths_max: u64) -> Result<(), Refusal> {
+        let bytes = quota.counted_bytes(self.live.bytes, self.held.bytes);
+        if bytes <= lengths_max {
+            return Ok(());
+        }
+        Err(Refusal::OverQuota {
+            publisher: quota.publisher.clone(),
+            wanted: Usage { bytes, ..self.live },
+            quota: Usage { bytes: lengths_max, ..quota.live },
+        })
+    }
+
+    /// Whether the number of live names would fit the quota with `added`. Bytes are another matter,
+    /// since only origins know which of them names share.
     pub fn check_names(&self, quota: &Quota, added: Usage) -> Result<(), Refusal> {
         let (wanted, publisher) = (self.live + added, quota.publisher.clone());
         let over = || Refusal::OverQuota { publisher, wanted, quota: quota.live };

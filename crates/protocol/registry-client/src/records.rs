@@ -48,6 +48,9 @@ pub struct Terms {
     pub machine: Option<u64>,
     /// Whether it may bring back names that the operator has purged.
     pub may_revive_purged: bool,
+    /// The most that the lengths of the publisher's names may then [count for](crate::Quota::counted_bytes).
+    /// It is the quota, or more if origins have said that names share bytes.
+    pub lengths_max: Option<u64>,
 }
 
 /// What a publisher says of a publish, in each of its commits.

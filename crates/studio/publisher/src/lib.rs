@@ -34,6 +34,7 @@ mod purge;
 mod reading;
 mod replica;
 mod resign;
+mod room;
 mod stored;
 mod upload;
 

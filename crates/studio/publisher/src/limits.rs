@@ -29,6 +29,10 @@ pub const FRAMES_AHEAD_MAX: usize = 16;
 /// took it for abandoned. Then the publish fails.
 pub const ATTEMPTS_MAX: usize = 8;
 
+/// How long an upload that fits the quota waits for rivals that have claimed the room. One that has died
+/// loses its claim after a minute. Then the publish fails.
+pub const ROOM_PATIENCE: Duration = Duration::from_secs(90);
+
 /// After the commit, slower origins get this fraction of the upload's time to finish. What they
 /// then lack, they copy from their peers.
 pub const LINGER_SHARE: f64 = 0.1;

@@ -408,6 +408,8 @@ impl Publisher {
         let id = upload.id();
         drop(upload);
         let is_hopeless = matches!(error, Error::Changed(_) | Error::Withdrawn(_))
+            // It has lost a race for the last room, and would keep the quota overfull.
+            || error.refusal().is_some_and(Refusal::is_over_bytes)
             || matches!(
                 error.refusal(),
                 Some(

@@ -11,7 +11,7 @@ use ridgeline_registry_client::{
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
-use crate::limits::{ATTEMPTS_MAX, LINGER_MIN, LINGER_SHARE};
+use crate::limits::{ATTEMPTS_MAX, LINGER_MIN, LINGER_SHARE, RETRY_PAUSE, ROOM_PATIENCE};
 use crate::mend::releases_among;
 use crate::plan::Plan;
 use crate::publisher::Mode;
@@ -43,6 +43,10 @@ pub(crate) struct Upload {
     /// `None` once a registry that is still being upgraded has refused them. It then derives the
     /// record, which must not be half stated.
     terms: Option<Terms>,
+    /// The bound on bytes for the claim, or for the only commit.
+    lengths_max: Option<u64>,
+    /// When the registry first refused that bound.
+    short_of_room_since: Option<Instant>,
     total_bytes: u64,
     origins: Vec<Standing>,
     majority: usize,
@@ -99,6 +103,8 @@ impl Upload {
             publisher: publisher.clone(),
             id,
             terms: Some(Terms::clone(&publisher.terms)),
+            lengths_max: Some(publisher.quota(tables)?.live.bytes),
+            short_of_room_since: None,
             total_bytes: plan.bytes(),
             plan,
             majority: origins.len() / 2 + 1,
@@ -127,7 +133,10 @@ impl Upload {
     pub(crate) async fn commit(&mut self) -> Result<(), Error> {
         let (plan, mut start) = (self.plan.clone(), 0);
         if commit_batches(&plan.bindings).nth(1).is_some() && !plan.signs_again() {
-            self.publisher.registry().claim(self.id, &plan.bindings).await?;
+            while let Err(error) = self.publisher.registry().claim_within(self.id, &plan.bindings, self.lengths_max).await {
+                self.find_room(error.into()).await?;
+            }
+            self.lengths_max = None;
         }
         self.list_standing_files().await?;
         for batch in commit_batches(&plan.bindings) {
@@ -161,9 +170,25 @@ impl Upload {
                 {
                     job.attempt += 1;
                 }
-                outcome => return outcome,
+                Err(error) => self.find_room(error).await?,
+                Ok(()) => return Ok(()),
             }
         }
+    }
+
+    /// Sets another bound on bytes if the registry has refused the last, and the upload fits the
+    /// quota all the same. Any other error is given back.
+    async fn find_room(&mut self, error: Error) -> Result<(), Error> {
+        if !error.refusal().is_some_and(Refusal::is_over_bytes) {
+            return Err(error);
+        }
+        match self.short_of_room_since {
+            None => self.short_of_room_since = Some(Instant::now()),
+            Some(since) if since.elapsed() < ROOM_PATIENCE => tokio::time::sleep(RETRY_PAUSE).await,
+            Some(_) => return Err(error),
+        }
+        self.lengths_max = self.publisher.weigh(&self.plan.bindings).await?;
+        Ok(())
     }
 
     async fn send_commit(&mut self, commit: Commit) -> Result<(), registry::Error> {
@@ -172,7 +197,7 @@ impl Upload {
             return client.sign_again(commit.upload, commit.bindings, commit.receipts).await;
         }
         if let Some(terms) = self.terms.clone() {
-            match client.publish(commit.clone(), terms).await {
+            match client.publish(commit.clone(), Terms { lengths_max: self.lengths_max, ..terms }).await {
                 Err(registry::Error::Refused(Refusal::NotUpgraded)) => self.terms = None,
                 outcome => return outcome,
             }

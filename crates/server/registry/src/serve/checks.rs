@@ -9,7 +9,7 @@ use ridgeline_proof::{
     Record, Revocation, Role, Signed, Time, VerifiedRoot, random_bytes,
 };
 use ridgeline_registry_client::limits::{NAMES_MAX, RECEIPT_AGE_MAX, RECEIPTS_MAX, name_batches};
-use ridgeline_registry_client::{
+use ridgeline_registry_client::{UploadClaim, 
     Change, ChangeId, Commit, Query, Refusal, Span, Statement, commit_batches,
 };
 
@@ -152,11 +152,9 @@ impl Checker<'_> {
                 Ok(Step::ListFiles { upload, statement, names })
             }
             Change::SignAgain(commit) => self.commit(commit).map(Step::SignAgain),
-            Change::Claim(claim) => {
-                let key = self.publisher_key()?;
-                let is_own = format!("{}/", claim.folder).starts_with(&key.prefix());
-                allow(is_own && claim.folder.len() <= NAME_BYTES_MAX)?;
-                Ok(Step::Claim(key.publisher().clone(), claim))
+            Change::Claim(claim) => Ok(Step::Claim(self.claimant(&claim)?, claim)),
+            Change::ClaimWithin(claim, lengths_max) => {
+                Ok(Step::ClaimWithin(self.claimant(&claim)?, claim, lengths_max))
             }
             Change::Abort(upload) => {
                 allow(self.peer.member().is_none_or(|node| node.role == Role::Origin))?;
@@ -230,6 +228,13 @@ impl Checker<'_> {
             return Err(Refusal::Malformed);
         }
         Ok(())
+    }
+
+    fn claimant(&self, claim: &UploadClaim) -> Result<Label, Refusal> {
+        let key = self.publisher_key()?;
+        let is_own = format!("{}/", claim.folder).starts_with(&key.prefix());
+        allow(is_own && claim.folder.len() <= NAME_BYTES_MAX)?;
+        Ok(key.publisher().clone())
     }
 
     fn commit(&self, commit: Commit) -> Result<Stored, Refusal> {

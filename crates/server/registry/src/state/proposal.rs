@@ -67,6 +67,7 @@ pub(crate) enum Step {
     Publish(Stored, Terms),
     ListFiles { upload: UploadId, statement: Statement, names: Vec<Name> },
     Begin(Name, ChannelStart),
+    ClaimWithin(Label, UploadClaim, u64),
 }
 
 /// Distinct names of one publisher, and the origins that gave good receipts for them, each with

@@ -25,7 +25,7 @@ pub(in crate::state) struct Reservation {
 }
 
 impl Draft<'_> {
-    pub(super) fn claim(&mut self, publisher: Label, claim: UploadClaim) -> Result<(), Failure> {
+    pub(super) fn claim(&mut self, publisher: Label, claim: UploadClaim, lengths_max: Option<u64>) -> Result<(), Failure> {
         let others = self.claims().filter(|it| it.claim.upload != claim.upload);
         let standing = others.map(|it| (it.claim.upload, it.clone())).collect();
         self.ledger.claims = Arc::new(standing);
@@ -47,6 +47,10 @@ impl Draft<'_> {
         let quota = self.quota(&publisher)?;
         balance.check_history(&quota)?;
         balance.check_room(&quota, claim.added)?;
+        if let Some(lengths_max) = lengths_max.filter(|_| claim.added.bytes > 0) {
+            balance.live = balance.live + claim.added;
+            balance.check_lengths(&quota, lengths_max)?;
+        }
         let reservation = Reservation { publisher, claim, last: self.by };
         Arc::make_mut(&mut self.ledger.claims).insert(reservation.claim.upload, reservation);
         Ok(())

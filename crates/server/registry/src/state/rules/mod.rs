@@ -155,7 +155,8 @@ impl<'a> Draft<'a> {
                 self.list_files(upload, statement, &names)
             }
             Step::SignAgain(stored) => self.commit(stored, true),
-            Step::Claim(publisher, claim) => self.claim(publisher, claim),
+            Step::Claim(publisher, claim) => self.claim(publisher, claim, None),
+Step::ClaimWithin(publisher, claim, lengths_max) => self.claim(publisher, claim, Some(lengths_max)),
             Step::Abort(publisher, uploads) => self.abort(publisher, uploads),
             Step::Incarnate(origin, last) => Ok(self.ledger.incarnate(origin, last)?),
             Step::Hold(names) => self.withdraw(names, Withdrawal::Hold),

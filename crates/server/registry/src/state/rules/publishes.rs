@@ -32,7 +32,15 @@ impl Draft<'_> {
             }
         }
         let upload = stored.upload;
+        let publisher = stored.publisher.clone();
+        let lengths_before = self.ledger.balance(&publisher).live.bytes;
         self.commit(stored, false)?;
+        let balance = self.ledger.balance(&publisher);
+        // An identical publish that came first has taken the room for both.
+        if let Some(lengths_max) = terms.lengths_max.filter(|_| balance.live.bytes > lengths_before) {
+            let balance = self.with_claims(&publisher, balance, None);
+            balance.check_lengths(&self.quota(&publisher)?, lengths_max)?;
+        }
         self.record(upload, terms, listed)
     }
 

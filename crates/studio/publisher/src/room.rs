@@ -1,0 +1,125 @@
+//! Finds out whether an upload fits the quota of bytes, in terms that the registry can check.
+//!
+//! Each origin sees only the uploads that reach it, so only the registry can say which of several
+//! get the last room. But it knows just the lengths of names, and the quota counts shared bytes once.
+//! While the lengths fit the quota, that is enough. Past that, origins weigh the upload, and it is
+//! committed on condition that the lengths have not grown since by more than the room that was left.
+
+use std::collections::BTreeSet;
+use std::time::Instant;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use ridgeline_control::LinkError;
+use ridgeline_proof::{Binding, Hash, Member};
+use ridgeline_registry_client::{Balance, Quota, Refusal, Usage};
+use ridgeline_upload::limits::WEIGHED_TREES_MAX;
+use ridgeline_upload::{ERASING_LEVEL, Request, Success, Weight};
+use tokio::time::sleep;
+
+use crate::limits::{QUESTION_TIME_MAX, RETRY_PAUSE};
+use crate::plan::roots_of;
+use crate::{Error, Fault, Origins, Publisher};
+
+impl Publisher {
+    /// The [bound](ridgeline_registry_client::Terms::lengths_max) for committing `bindings`, whose trees
+    /// a majority has. Fails if they do not fit.
+    pub(crate) async fn weigh(&self, bindings: &[Binding]) -> Result<Option<u64>, Error> {
+        // Read first, so that origins count at least the names that it does.
+        let balance = self.registry().balance(self.label().clone()).await?;
+        let quota = self.quota(&self.tables().await?)?;
+        let roots = Vec::from_iter(BTreeSet::from_iter(roots_of(bindings)));
+        let Some(weight) = self.origins().await?.weight_of(&roots).await? else { return Ok(None) };
+        let lengths = bindings.iter().map(|binding| binding.length).sum();
+        Ok(lengths_max(&quota, &balance, weight, lengths)?)
+    }
+}
+
+/// The bound for names of these `lengths` and this `weight`, if they fit. They need none if they
+/// add no byte.
+fn lengths_max(quota: &Quota, balance: &Balance, weight: Weight, lengths: u64) -> Result<Option<u64>, Refusal> {
+    if weight.added == 0 {
+        return Ok(None);
+    }
+    let bytes = weight.used.saturating_add(weight.added);
+    let Some(spare) = quota.live.bytes.checked_sub(bytes) else {
+        let wanted = Usage { names: balance.live.names.min(quota.live.names), bytes };
+        return Err(Refusal::OverQuota { publisher: quota.publisher.clone(), wanted, quota: quota.live });
+    };
+    let counted = quota.counted_bytes(balance.live.bytes, balance.held.bytes);
+    Ok(Some(counted.saturating_add(lengths).saturating_add(spare)))
+}
+
+impl Origins {
+    /// The greatest weight that the first majority gives, since one that is behind gives too little.
+    /// `None` if none of those is upgraded.
+    async fn weight_of(&self, roots: &[Hash]) -> Result<Option<Weight>, Error> {
+        let ask = async |at: usize| {
+            let began = Instant::now();
+            loop {
+                match self.weight_at(&self.members[at], roots).await {
+                    Err(fault) if !fault.is_lasting() && began.elapsed() < self.patience => {
+                        sleep(RETRY_PAUSE).await;
+                    }
+                    answer => return (at, answer),
+                }
+            }
+        };
+        let origins = self.members.len();
+        let needed = origins / 2 + 1;
+        let mut answers = FuturesUnordered::from_iter((0..origins).map(ask));
+        let mut weights = Vec::new();
+        let mut faults = Vec::new();
+        while let Some((at, answer)) = answers.next().await {
+            match answer {
+                Ok(weight) => weights.push(Some(weight)),
+                Err(Fault::Outdated) => weights.push(None),
+                Err(fault) => faults.push((self.members[at].id.clone(), fault)),
+            }
+            if weights.len() == needed {
+                let known = weights.into_iter().flatten();
+                return Ok(known.max_by_key(|weight| weight.used.saturating_add(weight.added)));
+            }
+        }
+        Err(Error::NoMajority { needed, origins, faults })
+    }
+
+    async fn weight_at(&self, origin: &Member, roots: &[Hash]) -> Result<Weight, Fault> {
+        let mut line = self.lines.open(&self.identity, origin).await?;
+        if line.level() < ERASING_LEVEL {
+            return Err(Fault::Outdated);
+        }
+        let mut total = Weight::default();
+        for roots in roots.chunks(WEIGHED_TREES_MAX) {
+            match line.call(&Request::Weight(roots.to_vec()), self.patience + QUESTION_TIME_MAX).await {
+                Ok(Success::Weight(Weight { used, added })) => {
+                    total = Weight { used, added: total.added.saturating_add(added) };
+                }
+                other => {
+                    line.close();
+                    return Err(other.err().unwrap_or(LinkError::Malformed.into()));
+                }
+            }
+        }
+        Ok(total)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ridgeline_proof::Publisher as Account;
+    use ridgeline_proof::testing::label;
+
+    use super::*;
+
+    #[test]
+    fn rivals_may_take_only_the_room_that_is_left_beside_an_upload() {
+        let account = Account { name: label("a"), group: label("main"), quota_bytes: 100, quota_names: 9, serial: 1 };
+        let balance = Balance { live: Usage { names: 5, bytes: 400 }, ..Balance::default() };
+        let bound = |used, added| lengths_max(&Quota::of(&account), &balance, Weight { used, added }, 80);
+        assert_eq!(bound(80, 5), Ok(Some(400 + 80 + 15)));
+        assert_eq!(bound(80, 20), Ok(Some(400 + 80)));
+        assert!(bound(80, 21).unwrap_err().is_over_bytes());
+        assert_eq!(bound(120, 0), Ok(None));
+    }
+}
