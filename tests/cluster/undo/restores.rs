@@ -149,8 +149,6 @@ fn a_purge_spares_a_later_publish(detours: usize, meanwhile: fn(&mut Overlay)) {
     // A new purge still counts, also at an origin that is down meanwhile.
     overlay.publish("/studio/marker", b"marker");
     await_trees(&overlay, 3.0);
-    // It may have stored that before it has heard of the restore, which would leave it unsure of the purge.
-    await_index(&overlay, "origin-0");
     overlay.kill("origin-0").unwrap();
     overlay.line("retire /studio/again --now").succeeds();
     overlay.revive("origin-0");
@@ -181,7 +179,6 @@ fn a_purge_in_one_backup_spares_it_also_on_origins_that_have_lost_their_index() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: it cannot date the purge")]
 fn an_origin_that_missed_a_second_restore_deletes_what_was_purged_since() {
     let mut overlay = start();
     overlay.publish("/studio/kept", b"kept");
@@ -197,8 +194,5 @@ fn an_origin_that_missed_a_second_restore_deletes_what_was_purged_since() {
     overlay.line("retire /studio/leak --now").succeeds();
     overlay.revive("origin-0");
     await_index(&overlay, "origin-0");
-    // Time to delete a tree.
-    std::thread::sleep(Duration::from_secs(8));
-    let trees = overlay.metrics("origin-0").unwrap().sum("origin_trees");
-    assert_eq!(trees, 1.0, "known issue: it cannot date the purge");
+    await_trees(&overlay, 1.0);
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use ridgeline_follower::{Catalogue, View};
 use ridgeline_proof::catalogue::{self, Entry, Head};
 use ridgeline_proof::merkle::Frontier;
-use ridgeline_proof::{Binding, Bulletin, Hash, Label, Name, UploadId, codec, era, lab};
+use ridgeline_proof::{Binding, Hash, Label, Name, UploadId, codec, era, lab};
 use ridgeline_upload::{Refused, leaves_of};
 use tokio::time::{sleep, timeout};
 
@@ -34,11 +34,12 @@ pub async fn run(replica: &Replica) -> Infallible {
         let known = view.as_ref().map(|view| (view.bulletin.catalogue, view.drawn));
         let stepped = match view {
             Some(view) if era != Some(view.bulletin.era) => {
-                let Bulletin { era: new, catalogue, .. } = view.bulletin;
+                let new = view.bulletin.era;
+let began_at = era_began_at(&view);
                 let doubted = era.map(|_| replica.store.summary().doubts.roots());
                 let enter = move |edit: &mut Edit| {
                     doubted.into_iter().flatten().try_for_each(|root| edit.spare(root))?;
-                    edit.enter_era(new, catalogue.size).map(drop)
+                    edit.enter_era(new, began_at).map(drop)
                 };
                 let entered = replica.blocking(move |replica| replica.store.change(enter)).await;
                 entered.inspect(|()| era = Some(new)).map(|()| true)
@@ -65,6 +66,12 @@ pub async fn run(replica: &Replica) -> Infallible {
             }
         }
     }
+}
+
+/// The place from which all entries are known to have been made in the view's era. A restore by 0.3.1
+/// left no record of that, so then only the entries that are yet to come are.
+fn era_began_at(view: &View) -> u64 {
+    view.branch().map_or(view.bulletin.catalogue.size, |branch| branch.catalogue.size)
 }
 
 /// The planted bug shows only until the catalogue is indexed, which in a test takes milliseconds.
@@ -151,8 +158,9 @@ fn step(replica: &Replica, view: &View, catalogue: &Catalogue) -> io::Result<boo
     }
     // After a restore meanwhile, the entries may be another era's.
     if bytes > 0 && replica.follower.view().is_some_and(|it| it.bulletin.era == view.bulletin.era) {
-        let (bulletin, now) = (view.bulletin, replica.store.running_time());
-        replica.store.change(move |edit| batch.apply(edit, &bulletin, from, &frontier, now))?;
+        let era = (view.bulletin.era, era_began_at(view));
+        let now = replica.store.running_time();
+        replica.store.change(move |edit| batch.apply(edit, era, from, &frontier, now))?;
     }
     Ok(bytes > 0)
 }
@@ -285,7 +293,7 @@ impl Batch {
     fn apply(
         self,
         edit: &mut Edit,
-        bulletin: &Bulletin,
+        (number, began_at): (u64, u64),
         from: Head,
         to: &Frontier,
         now: Duration,
@@ -294,7 +302,7 @@ impl Batch {
         if edit.cursor()? != from {
             return Ok(());
         }
-        let era = edit.enter_era(bulletin.era, bulletin.catalogue.size)?;
+        let era = edit.enter_era(number, began_at)?;
         self.names.iter().try_for_each(|(name, place)| edit.place_name(name, *place, now))?;
         self.aborted.iter().try_for_each(|upload| edit.abort(upload))?;
         for (
@@ -307,7 +315,7 @@ impl Batch {
             let mut place = None;
             edit.update(root, |slot| {
                 // Another backup may list a tree that a restore has spared, though it is live elsewhere now.
-                let may_be_spared = era::replaces(bulletin.era, 0)
+                let may_be_spared = era::replaces(number, 0)
                     && !slot.as_ref().is_some_and(TreeRow::is_only_an_upload);
                 if !is_own && may_be_spared {
                     return;

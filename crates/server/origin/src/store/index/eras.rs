@@ -3,7 +3,7 @@
 //! An entry does not say when it was made, and places in two catalogues cannot be compared. So an end
 //! counts in only two cases, and otherwise the tree is kept like any whose name a restore took.
 //!
-//! 1. It came after the origin first heard of this era.
+//! 1. It was made in this era.
 //! 2. The tree was last taken up in the founding's era, at no later place. Every backup descends from
 //!    that era, so what it has beyond a place was made after that era's entry there.
 
@@ -20,14 +20,14 @@ use crate::store::row::{Purpose, TreeRow};
 pub struct Era {
     number: u64,
     /// The entries from this place on were made in it.
-    heard_at: u64,
+    began_at: u64,
 }
 
 impl Era {
     /// Whether the entry at `place` is known to have been made in this era. Only such an end erases
     /// leaves from a tree that stays.
     pub fn has_made(self, place: u64) -> bool {
-        place >= self.heard_at
+        place >= self.began_at
     }
 }
 
@@ -36,12 +36,12 @@ fn is_founding(era: u64) -> bool {
 }
 
 impl Edit<'_> {
-    /// Follows this era, whose catalogue has reached `size`, unless it does so already.
-    pub fn enter_era(&mut self, number: u64, size: u64) -> Indexed<Era> {
+    /// Follows this era, which has made every entry from `began_at` on, unless it does so already.
+    pub fn enter_era(&mut self, number: u64, began_at: u64) -> Indexed<Era> {
         let cursor = self.cursor()?;
         let known = self.era.get(())?.map(|era| era.value());
-        if let Some((_, heard_at)) = known.filter(|it| it.0 == number) {
-            return Ok(Era { number, heard_at });
+        if let Some((_, began_at)) = known.filter(|it| it.0 == number) {
+            return Ok(Era { number, began_at });
         }
         if known.is_none_or(|(before, _)| !is_founding(before)) {
             self.taken_up.retain(|_, _| false)?;
@@ -63,9 +63,9 @@ impl Edit<'_> {
                 })?;
             }
         }
-        let heard_at = if is_first { 0 } else { size };
-        self.era.insert((), (number, heard_at))?;
-        Ok(Era { number, heard_at })
+        let began_at = if is_first { 0 } else { began_at };
+        self.era.insert((), (number, began_at))?;
+        Ok(Era { number, began_at })
     }
 
     /// Keeps a tree whose commit may be among the entries of the last era that were never read.

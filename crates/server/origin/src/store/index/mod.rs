@@ -28,7 +28,7 @@ type Bytes32 = &'static [u8; 32];
 type HookKey = (&'static str, u64, u64);
 
 const TREES: TableDefinition<Bytes32, &[u8]> = TableDefinition::new("trees/3");
-/// The registry's era, and the size of its catalogue from which on all entries are known to be of
+/// The registry's era, and the place in its catalogue from which on all entries are known to be of
 /// that era. That size is zero if no other era came before.
 const ERA: TableDefinition<(), (u64, u64)> = TableDefinition::new("era/1");
 /// The [`Mark`]s that are set.
