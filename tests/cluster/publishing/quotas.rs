@@ -24,7 +24,9 @@ impl Overlay {
 /// Each of three uploads has reached another two of the origins, none of which holds more than the
 /// quota. `more` gives the further files of each.
 fn only_two_of_three_racers_get_in(overlay: &mut Overlay, more: impl Fn(u64) -> Vec<Item>) {
-    let items = |racer| [more(racer), vec![file(&format!("/studio/{racer}/big"), racer, 1_000_000)]].concat();
+    let items = |racer| {
+        [more(racer), vec![file(&format!("/studio/{racer}/big"), racer, 1_000_000)]].concat()
+    };
     let mut racers = Vec::new();
     for (racer, left_out) in (0..).zip(ORIGINS) {
         overlay.kill(left_out).unwrap();
@@ -41,7 +43,11 @@ fn only_two_of_three_racers_get_in(overlay: &mut Overlay, more: impl Fn(u64) -> 
         let config = overlay.config().clone();
         let items = items(racer);
         let publish = async move {
-            Publisher::connect(&config, &label("studio")).await?.with_progress(wait).publish(items).await
+            Publisher::connect(&config, &label("studio"))
+                .await?
+                .with_progress(wait)
+                .publish(items)
+                .await
         };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         racers.push((go, std::thread::spawn(move || runtime.block_on(publish))));
@@ -80,7 +86,9 @@ fn nor_do_they_if_each_takes_several_commits() {
     overlay.line("publisher set studio --quota-bytes 25MB").succeeds();
     overlay.publish("/studio/filler", &noise(9, 22_500_000));
     overlay.settle(&ORIGINS, 2);
-    let many = |racer| (0..NAMES_MAX).map(|number| file(&format!("/studio/{racer}/{number}"), 0, 0)).collect();
+    let many = |racer| {
+        (0..NAMES_MAX).map(|number| file(&format!("/studio/{racer}/{number}"), 0, 0)).collect()
+    };
     only_two_of_three_racers_get_in(&mut overlay, many);
 }
 

@@ -15,7 +15,12 @@ impl RegistryClient {
 
     /// Like [`RegistryClient::claim`], within a [bound on bytes](crate::Terms::lengths_max). A registry
     /// that is not upgraded yet leaves those to the origins.
-    pub async fn claim_within(&self, upload: UploadId, bindings: &[Binding], lengths_max: Option<u64>) -> Result<(), Error> {
+    pub async fn claim_within(
+        &self,
+        upload: UploadId,
+        bindings: &[Binding],
+        lengths_max: Option<u64>,
+    ) -> Result<(), Error> {
         let names: Vec<_> = bindings.iter().map(|binding| binding.name.clone()).collect();
         let files: Vec<_> = bindings.iter().map(FileId::of).collect();
         let claim = UploadClaim {

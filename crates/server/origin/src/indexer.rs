@@ -35,7 +35,7 @@ pub async fn run(replica: &Replica) -> Infallible {
         let stepped = match view {
             Some(view) if era != Some(view.bulletin.era) => {
                 let new = view.bulletin.era;
-let began_at = era_began_at(&view);
+                let began_at = era_began_at(&view);
                 let doubted = era.map(|_| replica.store.summary().doubts.roots());
                 let enter = move |edit: &mut Edit| {
                     doubted.into_iter().flatten().try_for_each(|root| edit.spare(root))?;

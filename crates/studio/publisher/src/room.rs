@@ -37,14 +37,23 @@ impl Publisher {
 
 /// The bound for names of these `lengths` and this `weight`, if they fit. They need none if they
 /// add no byte.
-fn lengths_max(quota: &Quota, balance: &Balance, weight: Weight, lengths: u64) -> Result<Option<u64>, Refusal> {
+fn lengths_max(
+    quota: &Quota,
+    balance: &Balance,
+    weight: Weight,
+    lengths: u64,
+) -> Result<Option<u64>, Refusal> {
     if weight.added == 0 {
         return Ok(None);
     }
     let bytes = weight.used.saturating_add(weight.added);
     let Some(spare) = quota.live.bytes.checked_sub(bytes) else {
         let wanted = Usage { names: balance.live.names.min(quota.live.names), bytes };
-        return Err(Refusal::OverQuota { publisher: quota.publisher.clone(), wanted, quota: quota.live });
+        return Err(Refusal::OverQuota {
+            publisher: quota.publisher.clone(),
+            wanted,
+            quota: quota.live,
+        });
     };
     let counted = quota.counted_bytes(balance.live.bytes, balance.held.bytes);
     Ok(Some(counted.saturating_add(lengths).saturating_add(spare)))
@@ -91,7 +100,10 @@ impl Origins {
         }
         let mut total = Weight::default();
         for roots in roots.chunks(WEIGHED_TREES_MAX) {
-            match line.call(&Request::Weight(roots.to_vec()), self.patience + QUESTION_TIME_MAX).await {
+            match line
+                .call(&Request::Weight(roots.to_vec()), self.patience + QUESTION_TIME_MAX)
+                .await
+            {
                 Ok(Success::Weight(Weight { used, added })) => {
                     total = Weight { used, added: total.added.saturating_add(added) };
                 }
@@ -114,9 +126,16 @@ mod tests {
 
     #[test]
     fn rivals_may_take_only_the_room_that_is_left_beside_an_upload() {
-        let account = Account { name: label("a"), group: label("main"), quota_bytes: 100, quota_names: 9, serial: 1 };
+        let account = Account {
+            name: label("a"),
+            group: label("main"),
+            quota_bytes: 100,
+            quota_names: 9,
+            serial: 1,
+        };
         let balance = Balance { live: Usage { names: 5, bytes: 400 }, ..Balance::default() };
-        let bound = |used, added| lengths_max(&Quota::of(&account), &balance, Weight { used, added }, 80);
+        let bound =
+            |used, added| lengths_max(&Quota::of(&account), &balance, Weight { used, added }, 80);
         assert_eq!(bound(80, 5), Ok(Some(400 + 80 + 15)));
         assert_eq!(bound(80, 20), Ok(Some(400 + 80)));
         assert!(bound(80, 21).unwrap_err().is_over_bytes());

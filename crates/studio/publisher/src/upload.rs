@@ -133,7 +133,12 @@ impl Upload {
     pub(crate) async fn commit(&mut self) -> Result<(), Error> {
         let (plan, mut start) = (self.plan.clone(), 0);
         if commit_batches(&plan.bindings).nth(1).is_some() && !plan.signs_again() {
-            while let Err(error) = self.publisher.registry().claim_within(self.id, &plan.bindings, self.lengths_max).await {
+            while let Err(error) = self
+                .publisher
+                .registry()
+                .claim_within(self.id, &plan.bindings, self.lengths_max)
+                .await
+            {
                 self.find_room(error.into()).await?;
             }
             self.lengths_max = None;
@@ -197,7 +202,10 @@ impl Upload {
             return client.sign_again(commit.upload, commit.bindings, commit.receipts).await;
         }
         if let Some(terms) = self.terms.clone() {
-            match client.publish(commit.clone(), Terms { lengths_max: self.lengths_max, ..terms }).await {
+            match client
+                .publish(commit.clone(), Terms { lengths_max: self.lengths_max, ..terms })
+                .await
+            {
                 Err(registry::Error::Refused(Refusal::NotUpgraded)) => self.terms = None,
                 outcome => return outcome,
             }

@@ -208,7 +208,11 @@ pub(super) fn names_in(change: &Change) -> Option<usize> {
         Change::ListFiles { names, .. } => names.len(),
         Change::EndHolds(positions) => positions.len(),
         Change::AbortAll(_, uploads) => uploads.len(),
-        Change::Abort(_) | Change::Claim(_) | Change::ClaimWithin(..) | Change::KeepChannel(_) | Change::SetExpiry(..) => 1,
+        Change::Abort(_)
+        | Change::Claim(_)
+        | Change::ClaimWithin(..)
+        | Change::KeepChannel(_)
+        | Change::SetExpiry(..) => 1,
         Change::MoveChannel { .. }
         | Change::RepurposeChannel { .. }
         | Change::MoveChannelFrom(_) => MOVE_COST_NAMES,

@@ -9,8 +9,8 @@ use ridgeline_proof::{
     Record, Revocation, Role, Signed, Time, VerifiedRoot, random_bytes,
 };
 use ridgeline_registry_client::limits::{NAMES_MAX, RECEIPT_AGE_MAX, RECEIPTS_MAX, name_batches};
-use ridgeline_registry_client::{UploadClaim, 
-    Change, ChangeId, Commit, Query, Refusal, Span, Statement, commit_batches,
+use ridgeline_registry_client::{
+    Change, ChangeId, Commit, Query, Refusal, Span, Statement, UploadClaim, commit_batches,
 };
 
 use crate::state::{Action, Ledger, Proposal, Step, Stored};

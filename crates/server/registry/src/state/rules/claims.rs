@@ -25,7 +25,12 @@ pub(in crate::state) struct Reservation {
 }
 
 impl Draft<'_> {
-    pub(super) fn claim(&mut self, publisher: Label, claim: UploadClaim, lengths_max: Option<u64>) -> Result<(), Failure> {
+    pub(super) fn claim(
+        &mut self,
+        publisher: Label,
+        claim: UploadClaim,
+        lengths_max: Option<u64>,
+    ) -> Result<(), Failure> {
         let others = self.claims().filter(|it| it.claim.upload != claim.upload);
         let standing = others.map(|it| (it.claim.upload, it.clone())).collect();
         self.ledger.claims = Arc::new(standing);

@@ -156,7 +156,9 @@ impl<'a> Draft<'a> {
             }
             Step::SignAgain(stored) => self.commit(stored, true),
             Step::Claim(publisher, claim) => self.claim(publisher, claim, None),
-Step::ClaimWithin(publisher, claim, lengths_max) => self.claim(publisher, claim, Some(lengths_max)),
+            Step::ClaimWithin(publisher, claim, lengths_max) => {
+                self.claim(publisher, claim, Some(lengths_max))
+            }
             Step::Abort(publisher, uploads) => self.abort(publisher, uploads),
             Step::Incarnate(origin, last) => Ok(self.ledger.incarnate(origin, last)?),
             Step::Hold(names) => self.withdraw(names, Withdrawal::Hold),

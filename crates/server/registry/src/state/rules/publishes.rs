@@ -37,7 +37,8 @@ impl Draft<'_> {
         self.commit(stored, false)?;
         let balance = self.ledger.balance(&publisher);
         // An identical publish that came first has taken the room for both.
-        if let Some(lengths_max) = terms.lengths_max.filter(|_| balance.live.bytes > lengths_before) {
+        if let Some(lengths_max) = terms.lengths_max.filter(|_| balance.live.bytes > lengths_before)
+        {
             let balance = self.with_claims(&publisher, balance, None);
             balance.check_lengths(&self.quota(&publisher)?, lengths_max)?;
         }
