@@ -72,3 +72,15 @@ since a thief's own would retire everything.
 
 A key for one folder cannot change or undercut another key's expiry. It can still retire by hand, so there is also a key that can only
 add. Its limit is in the registry and not in the grant, because relays and launchers of 0.3.1 refuse a grant with a field that they do not know.
+
+## After a restore
+
+A restore lost later retires and rollbacks in silence, so withdrawn content was served again. Only origins are trusted and have heard of
+them, and they dropped that knowledge with their old catalogue. Each now keeps the lost part in a file, and `registry redo` applies it.
+
+| Option | Why not |
+|---|---|
+| Origins give the changes back by themselves, as they do revocations | A restore is also the way to undo a bad change, and a catalogue entry has no signature to judge it by |
+| Chosen: a command with a dry run, which the restore names | Withdrawn content is served again until the operator runs it |
+
+Origins never hear of expiries. One that was lengthened after the backup would retire what its owner meant to keep, so a restore pauses them all.

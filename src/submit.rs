@@ -14,7 +14,7 @@ use anyhow::Result;
 use ridgeline_config::Config;
 use ridgeline_config::file::{self, Access, Version};
 use ridgeline_proof::{Grant, Label, Member, Publisher, Revocation, Signed, SignedSeating};
-use ridgeline_registry_client::{Error, Refusal, RegistryClient};
+use ridgeline_registry_client::{AddOnlyGrant, Error, Refusal, RegistryClient};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
@@ -28,6 +28,7 @@ pub enum Change {
     Grant(Signed<Grant>),
     Revoke(Signed<Revocation>),
     OfferSeating(SignedSeating),
+    GrantAddOnly(Signed<AddOnlyGrant>),
 }
 
 /// Changes, in order, and where to take them. It holds no secret.
@@ -75,6 +76,7 @@ impl Parcel {
                 Change::SetMember(member) => client.set_member(member).await,
                 Change::SetPublisher(account) => client.set_publisher(account).await,
                 Change::Grant(grant) => client.grant(grant).await,
+                Change::GrantAddOnly(grant) => client.grant_add_only(grant).await,
                 Change::Revoke(revocation) => client.revoke(revocation).await,
                 Change::OfferSeating(seating) => client.offer_seating(seating).await,
             };

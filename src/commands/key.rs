@@ -3,7 +3,7 @@
 use anyhow::{Result, anyhow};
 use ridgeline_config::PublisherKey;
 use ridgeline_proof::{KeyId, Label, Name};
-use ridgeline_registry_client::Refusal;
+use ridgeline_registry_client::{AddOnlyGrant, Error, Refusal};
 use serde::Serialize;
 use serde_json::json;
 
@@ -29,6 +29,9 @@ enum Action {
         /// Limit it to the names and channels under this one, such as /studio/replays
         #[arg(long)]
         folder: Option<Name>,
+        /// Let it only publish new names there: it can retire nothing, and set no expiry or channel
+        #[arg(long, requires = "folder")]
+        add_only: bool,
     },
     /// Print a private key as one line, to be put in RIDGELINE_KEY
     Export {
@@ -51,6 +54,13 @@ enum Action {
     Undo(undo::Args),
 }
 
+/// What a new key may not do.
+#[derive(Default)]
+pub struct Limits {
+    folder: Option<Name>,
+    add_only: bool,
+}
+
 #[derive(Serialize)]
 struct Listed {
     key_id: KeyId,
@@ -58,11 +68,15 @@ struct Listed {
     #[serde(skip_serializing_if = "Option::is_none")]
     folder: Option<Name>,
     revoked: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    add_only: bool,
 }
 
 pub fn run(args: Args, context: &Context) -> Result<Report> {
     match args.action {
-        Action::Add { publisher, folder } => add(context, &publisher, folder, Vec::new()),
+        Action::Add { publisher, folder, add_only } => {
+            add(context, &publisher, Limits { folder, add_only }, Vec::new())
+        }
         Action::Export { key_id } => export(context, key_id),
         Action::Revoke { key_id } => revoke::run(context, key_id),
         Action::Undo(args) => undo::run(args, context),
@@ -76,7 +90,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
 pub fn add(
     context: &Context,
     publisher: &Label,
-    folder: Option<Name>,
+    Limits { folder, add_only }: Limits,
     mut changes: Vec<Change>,
 ) -> Result<Report> {
     let config = context.config()?;
@@ -88,12 +102,17 @@ pub fn add(
         }
         Some(_) => return Err(Exit::Usage.because(anyhow!("--folder must be under /{publisher}/"))),
     };
-    changes.push(Change::Grant(key.grant.clone()));
+    let grant = key.grant.clone();
+    changes.push(match add_only {
+        true => Change::GrantAddOnly(root.sign(&AddOnlyGrant(grant))),
+        false => Change::Grant(grant),
+    });
+    let may = if add_only { "only add" } else { "sign" };
     let delivery = submit::send(context, changes)?;
     let (id, file) = (key.id(), keys.save(publisher, &key)?);
     let file = file.to_string_lossy();
     Ok(Report::new(
-        format!("Key {id} may sign names under {under}/. It is in {file}\n{delivery}"),
+        format!("Key {id} may {may} names under {under}/. It is in {file}\n{delivery}"),
         json!({
             "publisher": publisher, "key_id": id, "folder": folder, "key_file": file,
             "parcel": delivery.parcel,
@@ -109,7 +128,19 @@ fn export(context: &Context, id: KeyId) -> Result<Report> {
 
 fn list(context: &Context, only: Option<Label>) -> Result<Report> {
     let config = context.config()?;
-    let (_, tables) = context.block_on(registry::connect(config, None))?;
+    let (tables, add_only) = context.block_on(async {
+        let (client, tables) = registry::connect(config, None).await?;
+        let mut add_only = Vec::new();
+        for account in tables.publishers.rows() {
+            match client.restrictions(&account.name).await {
+                Ok(restrictions) => add_only.extend(restrictions.add_only_keys),
+                // A key is told only about its own publisher's, and an older registry has none.
+                Err(Error::Refused(Refusal::Forbidden | Refusal::NotUpgraded)) => {}
+                Err(error) => return Err(failed(error)),
+            }
+        }
+        Ok((tables, add_only))
+    })?;
     if let Some(unknown) = only.clone().filter(|only| tables.publishers.get(only).is_none()) {
         return Err(failed(Refusal::UnknownPublisher(unknown)));
     }
@@ -117,12 +148,23 @@ fn list(context: &Context, only: Option<Label>) -> Result<Report> {
     for row in tables.keys.rows() {
         let key = row.open(&config.anchor)?;
         let (publisher, folder) = (key.publisher().clone(), key.folder().cloned());
-        keys.push(Listed { key_id: row.id, publisher, folder, revoked: row.is_revoked() });
+        let add_only = add_only.contains(&row.id);
+        keys.push(Listed {
+            key_id: row.id,
+            publisher,
+            folder,
+            revoked: row.is_revoked(),
+            add_only,
+        });
     }
     keys.retain(|key| only.as_ref().is_none_or(|only| *only == key.publisher));
     keys.sort_by_key(|key| (key.publisher.clone(), key.revoked));
-    let rows = keys.iter().map(|Listed { key_id, publisher, folder, revoked }| {
-        let state = if *revoked { "revoked" } else { "valid" };
+    let rows = keys.iter().map(|Listed { key_id, publisher, folder, revoked, add_only }| {
+        let state = match (revoked, add_only) {
+            (true, _) => "revoked",
+            (false, true) => "add-only",
+            (false, false) => "valid",
+        };
         let folder = folder.as_ref().map(Name::to_string).unwrap_or_default();
         [publisher.to_string(), key_id.to_string(), state.to_owned(), folder]
     });

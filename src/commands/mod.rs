@@ -18,6 +18,7 @@ mod publish_checks;
 mod publish_release;
 mod published;
 mod publisher;
+mod redo;
 mod registry;
 mod resign;
 mod restore;

@@ -94,7 +94,7 @@ fn add(args: Account, context: &Context) -> Result<Report> {
     key::add(
         context,
         &account.name,
-        None,
+        key::Limits::default(),
         vec![Change::SetPublisher(config.root_key()?.sign(&account))],
     )
 }

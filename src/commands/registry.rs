@@ -60,6 +60,13 @@ enum Action {
         #[command(flatten)]
         era: EraArgs,
     },
+    /// After a restore or a recovery: make again the retires and moves of channels that it lost, as
+    /// the origins heard of them. Needs the root key
+    Redo {
+        /// Say what would be done, but change nothing
+        #[arg(long)]
+        dry_run: bool,
+    },
     /// Sign the era that a restore or a recovery has asked for, where the root key is
     BeginEra {
         /// The request that `registry restore` or `recover` wrote
@@ -133,6 +140,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         Action::Backup { file } => {
             backup(context, &file).with_context(|| format!("cannot back up to {}", file.display()))
         }
+        Action::Redo { dry_run } => super::redo::run(context, dry_run),
         Action::BeginEra { request, output, above } => {
             begin_era(&request, &output, &above, context)
         }
@@ -250,8 +258,9 @@ fn report(summary: &Summary, done: bool) -> Report {
     let text = format!(
         "Era {era}, term {term}, entry {sequence}: {catalogue_entries} catalogue entries and {keys} \
          keys, of which {} revoked.\n\
-         Whatever was acknowledged after that entry is lost: publishes, channel moves, new keys, \
-         changes of members, and REVOCATIONS. Check `key list` afterwards and revoke again.\n{paused}{next}",
+         Whatever was acknowledged after that entry is lost: publishes, retires, channel moves, new keys, \
+         changes of members, and REVOCATIONS. Check `key list` afterwards and revoke again. \
+         Once the origins are back, `registry redo` makes the lost retires and moves again.\n{paused}{next}",
         revoked.len()
     );
     Report::new(text, json!({"done": done, "state": summary}))

@@ -141,7 +141,7 @@ impl<'a> Serials<'a> {
     /// replaced by a later file: one from an outdated folder was never in force.
     fn supersede(&self, change: &Change, refusal: &Refusal) -> bool {
         match refusal {
-            Refusal::KeyRevoked(_) => matches!(change, Change::Grant(_)),
+            Refusal::KeyRevoked(_) => matches!(change, Change::Grant(_) | Change::GrantAddOnly(_)),
             // A restore brings a later seating, which is in no file.
             Refusal::OldSeating(latest) => {
                 matches!(change, Change::OfferSeating(own) if own.number < *latest)
@@ -159,6 +159,9 @@ fn serial_of(change: &Change, anchor: &PublicKey) -> Option<(Subject, u64)> {
         Change::SetPublisher(it) => {
             it.open(anchor).ok().map(|it| (Subject::Publisher(it.name), it.serial))
         }
-        Change::Grant(_) | Change::Revoke(_) | Change::OfferSeating(_) => None,
+        Change::Grant(_)
+        | Change::GrantAddOnly(_)
+        | Change::Revoke(_)
+        | Change::OfferSeating(_) => None,
     }
 }

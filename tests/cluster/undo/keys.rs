@@ -186,3 +186,24 @@ fn an_expiry_outlasts_the_replacement_of_its_key() {
     let expiries = overlay.line("expire /studio").succeeds()["expiries"].take();
     assert_eq!([&expiries[0]["key_id"], &expiries[1]["key_id"]], [&json!(new), &json!(null)]);
 }
+
+#[test]
+fn a_game_servers_key_can_be_kept_from_taking_anything_offline() {
+    let overlay = start();
+    overlay.build("one");
+    overlay.line("expire /studio/replays --after 365d").succeeds();
+    for (machine, options) in [("folder", ""), ("server", " --add-only")] {
+        let key = overlay.add_key(&format!("--folder /studio/replays{options}"));
+        overlay.line(&format!("overlay export publisher studio {machine} --key {key}")).succeeds();
+    }
+    let refused = overlay.on("folder", "expire /studio/replays --after 60s").fails_with(1);
+    assert!(refused.contains("another key has set"), "{refused}");
+    for publish in ["one/game /studio/replays/1", "one /studio/replays/2"].repeat(2) {
+        overlay.on("server", &format!("publish {publish}")).succeeds();
+    }
+    for words in ["retire /studio/replays/1", "expire /studio/replays/3 --after 400d"] {
+        assert!(overlay.on("server", words).fails_with(1).contains("can only add"));
+    }
+    assert_eq!(overlay.line("key list").succeeds().to_string().matches("add_only").count(), 1);
+    assert_eq!(overlay.get("/studio/replays/1", &[]).unwrap(), b"one");
+}

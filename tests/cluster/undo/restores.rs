@@ -196,3 +196,52 @@ fn an_origin_that_missed_a_second_restore_deletes_what_was_purged_since() {
     await_index(&overlay, "origin-0");
     await_trees(&overlay, 1.0);
 }
+
+#[test]
+fn retires_and_rollbacks_that_a_restore_lost_are_made_again_and_expiries_wait() {
+    let mut overlay = start();
+    overlay.line("registry redo").fails_with(3);
+    for (build, release) in [("good", 1), ("bad", 2)] {
+        overlay.build(build);
+        overlay
+            .line(&format!("publish {build} /studio/{release} --channel /studio/stable"))
+            .succeeds();
+    }
+    for name in ["back", "clips/1", "decided"] {
+        overlay.publish(&format!("/studio/{name}"), name.as_bytes());
+    }
+    for step in [
+        "retire /studio/back",
+        "expire /studio/short --after 1s",
+        "registry backup backup",
+        "expire /studio/short --after 365d",
+        "channel set /studio/stable /studio/1 --no-estimate",
+        "retire /studio/2",
+        "retire /studio/decided",
+        "retire /studio/back --undo",
+    ] {
+        overlay.line(step).succeeds();
+    }
+    ORIGINS.iter().for_each(|id| await_index(&overlay, id));
+    // One origin has only its disk to go by.
+    overlay.kill("origin-0").unwrap();
+    restore(&mut overlay, "backup");
+    overlay.revive("origin-0");
+    assert_eq!(overlay.line("channel show /studio/stable").succeeds()["release"], "/studio/2");
+    overlay.line("retire /studio/decided").succeeds();
+    overlay.line("retire /studio/decided --undo").succeeds();
+
+    let planned = overlay.line("registry redo --dry-run").succeeds();
+    assert_eq!(overlay.line("registry redo").succeeds()["retired"], planned["retired"]);
+    assert_eq!(overlay.installed("/studio/stable"), "good");
+    assert_eq!(overlay.names("--held"), ["/studio/2"]);
+    assert_eq!(overlay.get("/studio/back", &[]).unwrap(), b"back");
+
+    // This clip is younger, so the other expiry has had its turn once it has gone.
+    overlay.publish("/studio/short/kept", b"kept");
+    overlay.publish("/studio/clips/2", b"clip");
+    overlay.line("expire /studio/clips --after 2s").succeeds();
+    eventually("the clips expire", || overlay.names("--held").contains(&"/studio/clips/2".into()));
+    assert_eq!(overlay.names("/studio/short"), ["/studio/short/kept"]);
+    assert_eq!(overlay.line("expire /studio/short").succeeds()["expiries"][0]["paused"], true);
+}

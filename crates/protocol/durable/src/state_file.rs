@@ -14,14 +14,19 @@ use crate::{folder_of, if_present, replace};
 /// file of another format is [`ErrorKind::Unsupported`].
 pub fn read<T: DeserializeOwned>(path: &Path, format: u8) -> io::Result<Option<T>> {
     let Some(bytes) = if_present(fs::read(path))? else { return Ok(None) };
-    let fail = |kind, what: &str| io::Error::new(kind, format!("{} {what}", path.display()));
+    let named =
+        |error: io::Error| io::Error::new(error.kind(), format!("{} {error}", path.display()));
+    decode(&bytes, format).map(Some).map_err(named)
+}
+
+/// The value in a file's bytes.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8], format: u8) -> io::Result<T> {
+    let fail = |kind, what: &str| io::Error::new(kind, what);
     let damaged = || fail(ErrorKind::InvalidData, "is damaged");
     let (checksum, body) = bytes.split_first_chunk().ok_or_else(damaged)?;
     match body.split_first() {
         _ if Hash::of(body).0 != *checksum => Err(damaged()),
-        Some((&found, value)) if found == format => {
-            codec::decode(value).map(Some).or(Err(damaged()))
-        }
+        Some((&found, value)) if found == format => codec::decode(value).or(Err(damaged())),
         _ => Err(fail(ErrorKind::Unsupported, "was written by a later version of Ridgeline")),
     }
 }

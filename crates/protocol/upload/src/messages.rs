@@ -121,6 +121,12 @@ pub enum Request {
     AbandonSpared(Label),
     /// Gets [`Success::Weight`] for these stored trees. Since level 3.
     Weight(Vec<Hash>),
+    /// Gets [`Success::Bytes`] of the origin's file of changes that the last restore or recovery has
+    /// lost, and none at its end or if there is no file. Only the operator may ask. Since level 3.
+    LostChanges {
+        /// Where the piece begins.
+        offset: u64,
+    },
 }
 
 /// Content that the operator has purged.

@@ -308,6 +308,14 @@ impl Follower {
         self.0.unsaved.lock().as_ref()?.fault(now)
     }
 
+    /// On an origin, the file with the changes that were lost when this era began. There is one only
+    /// if a restore or a recovery began it. `None` until the catalogue is of the latest view's era.
+    pub fn lost_changes_file(&self) -> Option<PathBuf> {
+        let era = self.view()?.bulletin.era;
+        let has_switched = era == self.0.era.load(Ordering::Acquire);
+        has_switched.then(|| crate::lost::path(&self.0.data_dir, era))
+    }
+
     /// The node's key and credential.
     pub fn identity(&self) -> &Identity {
         &self.0.identity

@@ -50,10 +50,14 @@ pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) {
         was_lone,
         compactor: Compactor::default(),
     };
+    let mut before = None;
     loop {
         let view = views.borrow_and_update().clone();
         let level = match view {
-            Some(view) => pages.step(&view).await,
+            Some(view) => {
+                keep_lost(&pages.shared, before.replace(view.clone()), &view).await;
+                pages.step(&view).await
+            }
             None => Ok(true),
         };
         match level {
@@ -64,6 +68,18 @@ pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) {
                 sleep(DISK_RETRY_PAUSE).await;
             }
         }
+    }
+}
+
+/// If `view` begins an era on an origin, keeps what that has lost. A failure must not stop the origin.
+async fn keep_lost(shared: &Arc<Shared>, before: Option<Arc<View>>, view: &Arc<View>) {
+    if shared.me.role != Role::Origin || view.bulletin.era == shared.era.load(Ordering::Acquire) {
+        return;
+    }
+    let view = view.clone();
+    let kept = in_folder(shared, move |shared| crate::lost::keep(shared, before.as_deref(), &view));
+    if let Err(error) = kept.await {
+        tracing::error!("cannot keep the retires and moves that the registry has lost: {error}");
     }
 }
 

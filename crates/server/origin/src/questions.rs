@@ -1,5 +1,9 @@
 //! What a command must know of retired content before it deletes that or brings it back.
 
+use std::fs::File;
+use std::io::{Read, Seek, SeekFrom};
+
+use ridgeline_durable::if_present;
 use ridgeline_proof::{Hash, Kind, Label, Name};
 use ridgeline_upload::limits::PIECE_BYTES;
 use ridgeline_upload::{Layout, Need, Offered, Ranges, Refused, Reply, Success};
@@ -51,6 +55,23 @@ pub async fn unfinished(replica: &Replica, publisher: Label, after: Option<Hash>
             }
         }
         Ok(Success::Files { files, next })
+    };
+    replica.blocking(read).await.map_err(disk)
+}
+
+/// A piece of the file of lost changes, from `offset` on.
+pub async fn lost_changes(replica: &Replica, offset: u64) -> Reply {
+    if offset == 0 {
+        replica.catch_up().await?;
+    }
+    let path = replica.follower.lost_changes_file().ok_or(Refused::Unavailable)?;
+    let read = move |_: &Replica| {
+        let mut piece = Vec::new();
+        if let Some(mut file) = if_present(File::open(path))? {
+            file.seek(SeekFrom::Start(offset))?;
+            file.take(PIECE_BYTES as u64).read_to_end(&mut piece)?;
+        }
+        Ok(Success::Bytes(piece))
     };
     replica.blocking(read).await.map_err(disk)
 }

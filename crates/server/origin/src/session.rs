@@ -81,6 +81,7 @@ pub async fn serve_operator(replica: &Replica, mut link: Link) -> Result<(), Lin
                 Ok(()) => read_rows(replica, &roots).await.map(questions::gaps),
                 Err(refused) => Err(refused),
             },
+            Request::LostChanges { offset } => questions::lost_changes(replica, offset).await,
             request => account_for(replica, request).await,
         };
         link.send(&reply).await?;
@@ -168,9 +169,10 @@ impl Session<'_> {
                 Ok(account) => self.replica.weight(&account.name, &self.key, roots).await,
                 Err(refused) => Err(refused),
             },
-            Request::Unfinished { .. } | Request::Purge { .. } | Request::AbandonSpared(_) => {
-                Err(Refused::NotAllowed)
-            }
+            Request::Unfinished { .. }
+            | Request::Purge { .. }
+            | Request::AbandonSpared(_)
+            | Request::LostChanges { .. } => Err(Refused::NotAllowed),
         };
         Ok(ready(reply).boxed())
     }

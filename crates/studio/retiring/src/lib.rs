@@ -17,6 +17,7 @@
 //! | [`Retire`] | [`Withdrawal::plan`] |
 //! | [`Revive`] | [`Revival::plan`] |
 //! | [`Recovery`] | [`Theft::assess`] |
+//! | [`Redo::run`] | [`Redo::plan`] |
 //!
 //! It trusts the registry's record of what each publish bound. It does not trust a manifest or a
 //! listing under a revoked key, since a thief's may have the owner's names.
@@ -25,6 +26,7 @@ mod error;
 mod inventory;
 mod reading;
 mod recovery;
+mod redo;
 mod retire;
 mod revival;
 mod revive;
@@ -36,6 +38,7 @@ mod withdrawal;
 pub use error::Error;
 pub use inventory::{Belonging, Inventory, Provenance, Recorded};
 pub use recovery::{Recovered, Recovery, Tasks};
+pub use redo::Redo;
 pub use retire::{Remains, Retire, Retired};
 pub use revival::{Broken, Revival};
 pub use revive::{Revive, Revived, Unstored};

@@ -215,6 +215,9 @@ fn registry_requests() -> Vec<Vec<u8>> {
         Change::SignAgain(commit),
         Change::Retire(vec![name("/a/b")]),
         Change::KeepChannel(name("/a/stable")),
+        Change::GrantAddOnly(
+            ridgeline_proof::testing::operator().sign(&registry::AddOnlyGrant(key.grant.clone())),
+        ),
         Change::SetExpiry(name("/a/replays"), Some(9)),
         Change::MoveChannelFrom(registry::Move {
             channel: name("/a/stable"),
@@ -234,6 +237,8 @@ fn registry_requests() -> Vec<Vec<u8>> {
             after: None,
         },
         Query::Voters,
+        Query::OlderThan(9),
+        Query::Restrictions(label("a")),
         Query::Expiries { prefix: "/a/".into() },
         Query::LogSince {
             since: 9,
@@ -266,6 +271,14 @@ fn registry_replies() -> Vec<Vec<u8>> {
         registry::Reply::Answered(Answer::Tables(CAST.tables.all_rows())),
         registry::Reply::Answered(Answer::Names(vec![NameState::Bound(binding())])),
         registry::Reply::Answered(Answer::Voters(vec![label("registry-0")])),
+        registry::Reply::Answered(Answer::Ages(registry::Ages {
+            position: 9,
+            counted: std::time::Duration::from_secs(9),
+        })),
+        registry::Reply::Answered(Answer::Restrictions(registry::Restrictions {
+            add_only_keys: vec![binding().key],
+            paused_expiries: vec![name("/a/b")],
+        })),
         registry::Reply::UnderWay,
         registry::Reply::Refused(registry::Refusal::UnknownPublisher(label("a"))),
         registry::Reply::Elsewhere(Some(CAST.members[0].addresses.control)),
@@ -334,6 +347,7 @@ fn upload_requests() -> Vec<Vec<u8>> {
         upload::Request::Gaps { upload: Some(UPLOAD), roots: vec![root] },
         upload::Request::AbandonSpared(publisher),
         upload::Request::Weight(vec![root]),
+        upload::Request::LostChanges { offset: 9 },
     ];
     let fetches_of_level_3 = [Fetch::Gaps(vec![root]), Fetch::Hashes(root)];
     [

@@ -5,7 +5,8 @@ use std::fs;
 use std::path::Path;
 
 use ridgeline_durable::folder_of;
-use ridgeline_proof::testing::operator;
+use ridgeline_proof::catalogue::lost::LostChanges;
+use ridgeline_proof::testing::{name, operator};
 use ridgeline_proof::{Hash, KeyId, Revocation, Signed, codec};
 use ridgeline_release::{Content, STATE_FOLDER};
 
@@ -14,6 +15,7 @@ use super::{Decoder, message};
 pub const ALL: &[Decoder] = &[
     Decoder { name: "seats", samples: || body(SEATS), feed: seats },
     Decoder { name: "revocations", samples: || body(REVOCATIONS), feed: revocations },
+    Decoder { name: "lost-changes", samples: lost, feed: lost_changes },
     Decoder { name: "install-details", samples: details, feed: install_details },
     Decoder { name: "install-record", samples: record, feed: install_record },
     Decoder { name: "install-replaced", samples: replaced, feed: install_replaced },
@@ -44,6 +46,21 @@ fn seats(bytes: &[u8]) -> bool {
 fn revocations(bytes: &[u8]) -> bool {
     let kept = message::<(u8, BTreeMap<KeyId, Signed<Revocation>>)>(bytes);
     kept.is_some_and(|(_, kept)| kept.values().all(|it| it.peek_unverified().is_ok()))
+}
+
+fn lost() -> Vec<Vec<u8>> {
+    let lost = LostChanges {
+        reached: (1, 9),
+        branch: 5,
+        names: [(name("/a/2"), false)].into(),
+        channels: [(name("/a/stable"), Some(name("/a/1")))].into(),
+        has_all_channels: true,
+    };
+    vec![codec::encode(&(LostChanges::FORMAT, lost))]
+}
+
+fn lost_changes(bytes: &[u8]) -> bool {
+    message::<(u8, LostChanges)>(bytes).is_some()
 }
 
 /// The format, each file's time of change, the adopted paths, and the written ones.

@@ -1,0 +1,65 @@
+//! Keeps what a restore or a recovery has lost, before an origin drops its old catalogue.
+//!
+//! The registry cannot know what came after its backup. Without this, withdrawn content would be
+//! served again, and channels would undo their rollbacks. The operator has these changes made again.
+
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
+
+use ridgeline_durable::state_file;
+use ridgeline_proof::catalogue::lost::LostChanges;
+
+use crate::View;
+use crate::follower::Shared;
+
+const FILE_PREFIX: &str = "lost-changes-";
+
+/// The file with the changes that were lost when `era` began.
+pub(crate) fn path(data_dir: &Path, era: u64) -> PathBuf {
+    data_dir.join(format!("{FILE_PREFIX}{era}"))
+}
+
+/// `view` is of a new era, and the catalogue still of the one before. `before` is the last view that
+/// this process had. Blocks.
+pub(crate) fn keep(shared: &Shared, before: Option<&View>, view: &View) -> io::Result<()> {
+    let catalogue = shared.catalogue.current();
+    let old_era = shared.era.load(Ordering::Acquire);
+    let path = path(&shared.data_dir, view.bulletin.era);
+    // The file exists if the last try to drop the catalogue was cut short.
+    let is_due = catalogue.size() > 0 && !path.exists();
+    let Some(branch) = view.branch().filter(|branch| is_due && old_era >= branch.era) else {
+        return Ok(());
+    };
+    let reached = (old_era, catalogue.size());
+    let mut lost = LostChanges { reached, branch: branch.catalogue.size, ..LostChanges::default() };
+    // Positions of two eras cannot be compared, so all of a later era may be news.
+    let mut position = if old_era == branch.era { branch.catalogue.size } else { 0 };
+    while position < catalogue.size() {
+        if catalogue.keeps(position) {
+            lost.note(catalogue.entry(position)?);
+            position += 1;
+        } else {
+            position = catalogue.next_kept(position);
+        }
+    }
+    // A compaction drops the moves of channels, but the tables have where they led.
+    let is_later = |before: &&View| {
+        let bulletin = &before.bulletin;
+        bulletin.era == old_era && (bulletin.era, bulletin.sequence) > (branch.era, branch.sequence)
+    };
+    if let Some(before) = before.filter(is_later) {
+        let rows = before.tables.channels.rows();
+        lost.channels = rows.map(|row| (row.channel.clone(), Some(row.release.clone()))).collect();
+        lost.has_all_channels = true;
+    }
+    state_file::write(&path, LostChanges::FORMAT, &lost)?;
+    for file in fs::read_dir(&shared.data_dir)? {
+        let file = file?;
+        if file.file_name().to_string_lossy().starts_with(FILE_PREFIX) && file.path() != path {
+            fs::remove_file(file.path())?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,48 @@
+//! Asks the origins what a restore or a recovery of the registry has lost.
+
+use futures_util::future::join_all;
+use ridgeline_control::{Identity, LinkError};
+use ridgeline_durable::state_file;
+use ridgeline_proof::catalogue::lost::LostChanges;
+use ridgeline_proof::{Label, Member, Role, Tables};
+use ridgeline_upload::{ERASING_LEVEL, Request, Success};
+use tokio::time::timeout;
+
+use crate::Fault;
+use crate::limits::PATIENCE;
+use crate::line::Lines;
+
+/// Each origin's answer, in every group. One that has not run through the restore, or has lost its
+/// disk, has nothing to say. It takes the `operator`'s identity.
+pub async fn lost_changes(
+    operator: &Identity,
+    tables: &Tables,
+) -> Vec<(Label, Result<Option<LostChanges>, Fault>)> {
+    let lines = Lines::default();
+    let ask = async |origin: &Member| (origin.id.clone(), ask_one(&lines, operator, origin).await);
+    join_all(tables.serving_as(Role::Origin).map(ask)).await
+}
+
+async fn ask_one(
+    lines: &Lines,
+    operator: &Identity,
+    origin: &Member,
+) -> Result<Option<LostChanges>, Fault> {
+    let opened = timeout(PATIENCE, lines.open(operator, origin)).await;
+    let mut line = opened.or(Err(Fault::Stalled(PATIENCE)))??;
+    if line.level() < ERASING_LEVEL {
+        return Err(Fault::Outdated);
+    }
+    let mut bytes = Vec::new();
+    loop {
+        match line.call(&Request::LostChanges { offset: bytes.len() as u64 }, PATIENCE).await? {
+            Success::Bytes(piece) if piece.is_empty() => break,
+            Success::Bytes(piece) => bytes.extend(piece),
+            _ => return Err(LinkError::Malformed.into()),
+        }
+    }
+    if bytes.is_empty() {
+        return Ok(None);
+    }
+    Ok(Some(state_file::decode(&bytes, LostChanges::FORMAT).map_err(LinkError::from)?))
+}

@@ -1,0 +1,225 @@
+//! Makes again the retires, undos and moves of channels that a restore or a recovery has lost.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+
+use ridgeline_proof::catalogue::Entry;
+use ridgeline_proof::catalogue::lost::LostChanges;
+use ridgeline_proof::{Label, Name, Tables};
+use ridgeline_publisher::Origins;
+use ridgeline_registry_client::{Error as RegistryError, Log, Refusal, RegistryClient, Span};
+
+use crate::Error;
+use crate::inventory::{Inventory, Recorded};
+use crate::reading::Reader;
+use crate::retire::{apply, names_of};
+use crate::revival::make_whole;
+use crate::revive::{drop_unstored, restore};
+use crate::withdrawal::{Depth, Withdrawal};
+
+/// The lost changes that still make a difference.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Redo {
+    /// Names that had been brought back.
+    pub restore: Vec<Name>,
+    /// Where channels had pointed, if they existed.
+    pub channels: BTreeMap<Name, Option<Name>>,
+    /// Names that had been retired or deleted.
+    pub retire: Vec<Name>,
+    /// Why some could not be made again.
+    pub obstacles: Vec<String>,
+}
+
+impl Redo {
+    /// Decides for one publisher. Whatever is in `decided` has been changed since the restore, and so
+    /// is left alone. So is a name that has been published since.
+    pub fn plan(
+        lost: &LostChanges,
+        publisher: &Label,
+        tables: &Tables,
+        inventory: &Inventory,
+        decided: &HashSet<Name>,
+    ) -> Self {
+        let mut redo = Self::default();
+        for item in inventory.all().filter(|item| item.first < lost.branch) {
+            match lost.names.get(item.name()).filter(|_| !decided.contains(item.name())) {
+                Some(false) if item.is_live() => redo.retire.push(item.name().clone()),
+                Some(true) if item.held_at().is_some() => redo.restore.push(item.name().clone()),
+                _ => {}
+            }
+        }
+        let present =
+            tables.channels.rows().map(|row| &row.channel).filter(|_| lost.has_all_channels);
+        for channel in lost.channels.keys().chain(present) {
+            let was = lost.channels.get(channel).and_then(Option::as_ref);
+            let now = tables.channels.get(&channel.id()).map(|row| &row.release);
+            if was != now && channel.publisher() == *publisher && !decided.contains(channel) {
+                redo.channels.insert(channel.clone(), was.cloned());
+            }
+        }
+        redo
+    }
+
+    /// Decides and, unless it is a dry run, acts for every publisher. It deletes nothing: what was
+    /// deleted is only retired. The result has what was done, and what was in the way of the rest.
+    pub async fn run(
+        operator: &RegistryClient,
+        lost: &LostChanges,
+        dry_run: bool,
+    ) -> Result<Self, Error> {
+        let tables = operator.tables().await?;
+        let mut all = Self::default();
+        let with_names: BTreeSet<_> = lost.names.keys().map(Name::publisher).collect();
+        for publisher in tables.publishers.rows().map(|account| &account.name) {
+            let mut reader = Reader::new(operator);
+            if with_names.contains(publisher) {
+                reader.all_of(publisher, u64::MAX).await?;
+                let has_doubt = |all: &Inventory, release: &Recorded| {
+                    lost.names.get(release.name()) == Some(&true) && all.has_doubt(release.name())
+                };
+                reader.settle(&tables, has_doubt).await?;
+            }
+            let decided = changed_since(operator, publisher, lost.branch).await?;
+            let mut redo = Self::plan(lost, publisher, &tables, &reader.inventory, &decided);
+            if !dry_run {
+                redo.restore_names(operator, publisher, &tables, &reader.inventory).await?;
+                redo.move_channels(operator).await?;
+                redo.retire_names(operator, &reader.inventory).await?;
+            }
+            all.restore.extend(redo.restore);
+            all.channels.extend(redo.channels);
+            all.retire.extend(redo.retire);
+            all.obstacles.extend(redo.obstacles);
+        }
+        Ok(all)
+    }
+
+    async fn restore_names(
+        &mut self,
+        operator: &RegistryClient,
+        publisher: &Label,
+        tables: &Tables,
+        inventory: &Inventory,
+    ) -> Result<(), Error> {
+        if self.restore.is_empty() {
+            return Ok(());
+        }
+        let mut chosen = Vec::from_iter(self.restore.iter().filter_map(|name| inventory.get(name)));
+        let broken = make_whole(inventory, &mut chosen, Recorded::is_live, |_| true);
+        self.obstacles.extend(broken.iter().map(|broken| format!("cannot bring back {broken}")));
+        let mut chosen = chosen.into_iter().cloned().collect();
+        let origins = Origins::new(operator.identity(), tables, publisher)?;
+        let unstored = drop_unstored(&origins, &mut chosen).await.map_err(Error::Unchecked)?;
+        let why = |name| format!("too few origins have the bytes of {name}");
+        self.obstacles.extend(unstored.names.iter().map(why));
+        self.restore = names_of(&chosen);
+        match restore(operator, inventory, &chosen).await {
+            Err(Error::Registry(RegistryError::Refused(why))) => {
+                self.restore.clear();
+                self.obstacles.push(why.to_string());
+                Ok(())
+            }
+            restored => restored,
+        }
+    }
+
+    async fn move_channels(&mut self, operator: &RegistryClient) -> Result<(), Error> {
+        for (channel, target) in self.channels.clone() {
+            let moved = match &target {
+                Some(target) => {
+                    let seen = operator.see_channel(&channel).await?;
+                    operator.move_channel_from(&seen, target, true).await
+                }
+                None => operator.delete_channels(std::slice::from_ref(&channel)).await,
+            };
+            let why = match moved {
+                Ok(()) => continue,
+                Err(RegistryError::Refused(Refusal::UnknownName(target))) => {
+                    format!("{channel} pointed to {target}, which must be published again first")
+                }
+                Err(RegistryError::Refused(why)) => format!("{channel}: {why}"),
+                Err(error) => return Err(error.into()),
+            };
+            self.channels.remove(&channel);
+            self.obstacles.push(why);
+        }
+        Ok(())
+    }
+
+    async fn retire_names(
+        &mut self,
+        operator: &RegistryClient,
+        inventory: &Inventory,
+    ) -> Result<(), Error> {
+        if self.retire.is_empty() {
+            return Ok(());
+        }
+        // The channels have just moved.
+        let tables = operator.tables().await?;
+        let chosen = self.retire.iter().filter_map(|name| inventory.get(name)).collect();
+        let plan = Withdrawal::of_chosen(inventory, &tables, chosen, Depth::Retire);
+        apply(operator, &tables, inventory, &plan, Depth::Retire).await?;
+        self.retire = names_of(&plan.names);
+        self.obstacles.extend(plan.spared.iter().map(Refusal::to_string));
+        Ok(())
+    }
+}
+
+/// The names and channels that have been retired, brought back or moved from that position on.
+async fn changed_since(
+    operator: &RegistryClient,
+    publisher: &Label,
+    since: u64,
+) -> Result<HashSet<Name>, Error> {
+    let mut changed = HashSet::new();
+    for log in [Log::Retires, Log::Channels] {
+        let note = |position, entry| match entry {
+            _ if position < since => {}
+            Entry::Hold { name, .. } | Entry::Revive { name, .. } => _ = changed.insert(name),
+            Entry::Channel(moved) if moved.from != moved.to => _ = changed.insert(moved.channel),
+            _ => {}
+        };
+        operator.log(log, Span::Prefix(format!("/{publisher}/")), since, note).await?;
+    }
+    Ok(changed)
+}
+
+#[cfg(test)]
+mod tests {
+    use ridgeline_proof::testing::label;
+
+    use super::*;
+    use crate::testing::{World, full, short};
+
+    #[test]
+    fn only_what_nobody_has_decided_since_the_restore_is_made_again() {
+        let mut world = World::new();
+        world.file("retired").file("decided").file("back").retire("back").file("good").file("bad");
+        world
+            .point("stable", "bad")
+            .point("beta", "bad")
+            .point("deleted", "bad")
+            .point("same", "good");
+        let mut lost = LostChanges { branch: world.size, ..LostChanges::default() };
+        world.file("published-since");
+        lost.names
+            .extend(["retired", "decided", "published-since"].map(|name| (full(name), false)));
+        lost.names.insert(full("back"), true);
+        lost.channels
+            .extend(["stable", "beta", "same"].map(|name| (full(name), Some(full("good")))));
+
+        let decided = [full("decided"), full("beta")].into();
+        for (has_all_channels, moved) in [(false, "stable"), (true, "deleted stable")] {
+            lost.has_all_channels = has_all_channels;
+            let evidence = &world.evidence;
+            let redo = Redo::plan(
+                &lost,
+                &label("studio"),
+                &evidence.tables,
+                &evidence.inventory,
+                &decided,
+            );
+            assert_eq!([short(&redo.retire), short(&redo.restore)], ["retired", "back"]);
+            assert_eq!(short(redo.channels.keys()), moved);
+        }
+    }
+}
