@@ -7,8 +7,10 @@ use super::figures::*;
 use super::row::Bound::{self, AtLeast, AtMost, Free};
 use super::row::Row;
 
-/// Real players who arrive one by one, each at a random offset of one patch.
-const PATCH: &str = "--real-players --late 100 --files 1 --file-size 2GB --random-offsets";
+/// Real players who arrive one by one, each at a random offset of one patch. The edge has the memory
+/// cache that is the default on 8 GiB, since that of a local cluster would not hold the patch.
+const PATCH: &str = "--real-players --late 100 --files 1 --file-size 2GB --random-offsets \
+    --set relay.memory_mib=4096";
 
 /// Six cores can send the whole flood, if each frame is sent eight times.
 const FORGERS: &str = "--attack-cores 6 --copies 8";
@@ -154,7 +156,9 @@ fn flood() -> Vec<Row> {
     let small = format!("--rig nic {TWO_CORES} {FORGERS}");
     let three = format!("--rig nic --workers 3 --receive-cores 1 {FORGERS}");
     // The attackers know the parents' address, so they match this rule too.
-    let card = format!("--rig card --steer src-ip=10.20.0.1 {FOUR_CORES} {FORGERS}");
+    let steer = "--steer src-ip=10.20.0.1";
+    // Each forged frame crosses one more link on its way to the card.
+    let card = format!("--rig card {steer} {FOUR_CORES} --attack-cores 10 --copies 8");
     let crowd = "--players 10000 --file-size 1MiB --files 512";
     let all = format!("--attack-cores 10 --copies 8 {WARM}{}", all_kinds());
     vec![
