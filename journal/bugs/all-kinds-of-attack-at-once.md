@@ -27,6 +27,6 @@ its profile. We take part of that to be the machine's: attackers slow [an edge t
 
 So it does not seem to be what the scheduler gives to bots that is lost. None was kept.
 
-**Open:** `an_edge_keeps_70_percent_under_many_kinds_of_attack_at_once`. Left to try: attackers on another machine, to tell the edge's loss from the host's.
+**Open:** `lab rows flood/all-kinds`. Left to try: attackers on another machine, to tell the edge's loss from the host's.
 
 Found by: the audit of 0.3.0.

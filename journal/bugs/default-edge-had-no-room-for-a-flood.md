@@ -19,8 +19,8 @@ HTTP gets 15,000-18,000 from two workers, and 22,600-26,500 from three on six co
 **Open:** by plain HTTP a warm edge kept 58-74%. Two cores still lose a sixth of all SYNs, and stock TCP repeats one after a second, so the workers idle. With the rig's
 receiving threads not real-time, and so never paused, one run kept 75%. The rig stays as it was. In single runs, the children's congestion control kept 52%, and
 RPS onto the workers' cores 78% of a peace that was 30% lower. Since [the workers do more of the sending](flood-fails-downloads.md) it keeps 73-91%, but a
-download still fails now and then (`the_default_edge_on_four_cores_keeps_70_percent_by_plain_http`).
+download still fails now and then (`lab rows flood/warm-http`).
 
-Three workers, if they are set, miss as before (`three_workers_on_four_cores_keep_70_percent`). [overrun](../overrun.md) has the tries for one receive core.
+Three workers, if they are set, miss as before (`lab rows flood/three-workers`). [overrun](../overrun.md) has the tries for one receive core.
 
 Found by: the audit of 0.3.0.

@@ -63,7 +63,7 @@ Peace, which the change does not touch, moved from 13,900 to 19,200 MB/s in the 
 
 **Cost:** where a flood does not overrun the receive cores, the workers take on that sending for nothing. The last two rows' medians are 6% and 1% lower.
 
-**Open:** `no_download_of_a_crowd_fails`. The flood takes about 1.5 of the four cores, and 12 GB/s takes 2.6 more. So on this rig they can lose few packets or keep 70%, and
+**Open:** `lab rows flood/crowd-http`. The flood takes about 1.5 of the four cores, and 12 GB/s takes 2.6 more. So on this rig they can lose few packets or keep 70%, and
 not both. Left to try: four receive cores, and a real card, whose frames cost far less.
 
 Found by: the audit of 0.3.0.

@@ -37,7 +37,7 @@ worker's core, which an edge that is partly warm would pay in every flood. We al
 **Fix, in part:** on [the new default](default-edge-had-no-room-for-a-flood.md), real players keep 89-95% cold. Plain HTTP has the same cause, and its downloads fail, probably when a
 request is lost five times running: 1 to 3 a run before [the workers did more of the sending](flood-fails-downloads.md), and 0 or 1 since.
 
-**Open:** `a_cold_edge_keeps_70_percent`, the same `_by_plain_http`, and `three_workers_on_four_cores_keep_70_percent`. More receive cores help, as does a link to the parents that attackers cannot reach.
+**Open:** `lab rows flood/cold`, `lab rows flood/cold-http`, and `lab rows flood/three-workers`. More receive cores help, as does a link to the parents that attackers cannot reach.
 [Several connections to a parent](../../experiments/parent-links) during a flood would win their share of the queue from players' requests, so we did not try them.
 
 Found by: the audit of 0.3.0.

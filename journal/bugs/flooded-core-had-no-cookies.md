@@ -17,6 +17,6 @@ own calls: `a_core_tries_a_cookie_again_as_soon_as_it_has_refused_the_caller_who
 
 **Cost:** up to a small packet each millisecond on a lossy connection that waits.
 
-**Open:** one run in six still missed (`a_flooded_core_keeps_70_percent`). A replica does not report its refusals, and a node whose only trial is lost by chance waits for its next caller.
+**Open:** one run in six still missed (`lab rows flood/core`). A replica does not report its refusals, and a node whose only trial is lost by chance waits for its next caller.
 
 Found by: the audit of 0.3.0.

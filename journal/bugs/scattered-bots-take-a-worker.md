@@ -18,6 +18,6 @@ connections a second. That is a sixteenth of a worker at the price of a bare con
 Neither was kept. The first fails honest downloads. The second does not cure the first seconds, and would turn away players who have been asking for a release
 that is not there yet, from 312 a second on and not from 1,250. Holding back strangers' handshakes would do the same to every newcomer by HTTPS: nothing tells them from bots.
 
-**Open:** `one_worker_keeps_70_percent_when_bots_arrive_from_16384_networks`. Left to try: charging that part, afterwards, for handshakes that no request followed.
+**Open:** `lab rows flood/scattered`. Left to try: charging that part, afterwards, for handshakes that no request followed.
 
 Found by: the audit of 0.3.0.

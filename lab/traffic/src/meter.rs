@@ -1,8 +1,8 @@
 //! Measures how much of some cores is in use, with interrupts, timers and all other kernel work.
 //!
-//! `/proc/stat` counts falling asleep and waking as work, and in a virtual machine that is dear. It
-//! makes a lightly loaded core look several times as busy as it is. So a thread of the lowest
-//! priority spins on each core, and adds up the time that is left for it.
+//! `/proc/stat` counts falling asleep and waking as work, though a busier core would not pay that,
+//! and on some virtual machines it is dear. So a thread of the lowest priority spins on each core,
+//! and adds up the time that is left for it.
 //! See journal/a-rig-that-says-when-it-is-the-limit.md.
 
 use std::process::Command;

@@ -16,7 +16,7 @@ use crate::load::{Load, Order, Player, Players, Tally, percentile};
 use crate::meter::{self, Meter};
 use crate::real_players::LineFigures;
 use crate::rig::{Arrivals, Carried, Departures, LastMile, Lines, Rig};
-use crate::verdict::{LineStrain, Strain, Verdict};
+use crate::verdict::{Strain, Verdict};
 
 /// The time between the early players, the flood, and the late players.
 const STAGGER: Duration = Duration::from_millis(250);
@@ -325,12 +325,8 @@ impl Trial {
         let lines = self.lines.zip(carried);
         let lines = lines.map(|(lines, carried)| LineFigures::new(&lines, &rates, &carried));
         let strain = self.strain(before, after, &tally, attack);
-        let line_strain = lines.as_ref().map(|lines| LineStrain {
-            filled_percent: lines.line_percent,
-            late_ms: lines.rig_late_ms,
-        });
         Ok(Figures {
-            verdict: Verdict::of(&strain, line_strain),
+            verdict: Verdict::of(&strain, lines.as_ref().map(|lines| lines.rig_late_ms)),
             strain,
             fetched_percent: None,
             cpu_seconds_per_gb: busy_cores / (megabytes_per_second / 1e3),

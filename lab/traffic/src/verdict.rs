@@ -5,11 +5,9 @@ use serde::Serialize;
 /// The share of its rate that a flood of forged packets must reach.
 const FLOOD_SHARE_MIN: f64 = 0.95;
 
-/// Cores that are busier than this, on average, hold up what runs on them.
+/// Cores that are busier than this, on average, hold up what runs on them. Players who are held up
+/// also acknowledge less often, which flatters the server even if their lines are full.
 const BUSY_PERCENT_MAX: f64 = 90.0;
-
-/// Players who get this much of their lines were not held up, however busy their cores were.
-const FULL_LINE_PERCENT: f64 = 95.0;
 
 /// How late the lines may deliver on average: a twentieth of the shortest usual round trip.
 const LATE_MS_MAX: f64 = 1.0;
@@ -39,13 +37,6 @@ pub struct Strain {
     pub out_of_descriptors: bool,
 }
 
-/// What real players' lines add to that.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct LineStrain {
-    pub filled_percent: f64,
-    pub late_ms: f64,
-}
-
 /// A trial's verdict on itself.
 #[derive(Clone, Debug, Serialize)]
 pub struct Verdict {
@@ -56,7 +47,8 @@ pub struct Verdict {
 }
 
 impl Verdict {
-    pub(crate) fn of(strain: &Strain, lines: Option<LineStrain>) -> Self {
+    /// `late_ms` is how late real players' lines ran, if there were any.
+    pub(crate) fn of(strain: &Strain, late_ms: Option<f64>) -> Self {
         let mut reasons = Vec::new();
         if strain.forged_per_second < FLOOD_SHARE_MIN * strain.forged_wanted_per_second {
             reasons.push(format!(
@@ -64,17 +56,15 @@ impl Verdict {
                 strain.forged_per_second, strain.forged_wanted_per_second
             ));
         }
-        if lines.is_none_or(|lines| lines.filled_percent < FULL_LINE_PERCENT) {
-            for (whose, percent) in
-                [("players", strain.players_busy_percent), ("parents", strain.parents_busy_percent)]
-            {
-                if percent > BUSY_PERCENT_MAX {
-                    reasons.push(format!("the {whose}' cores were {percent:.0}% busy"));
-                }
+        for (whose, percent) in
+            [("players", strain.players_busy_percent), ("parents", strain.parents_busy_percent)]
+        {
+            if percent > BUSY_PERCENT_MAX {
+                reasons.push(format!("the {whose}' cores were {percent:.0}% busy"));
             }
         }
-        if let Some(lines) = lines.filter(|lines| lines.late_ms > LATE_MS_MAX) {
-            reasons.push(format!("the lines ran {:.1} ms late", lines.late_ms));
+        if let Some(late_ms) = late_ms.filter(|&late_ms| late_ms > LATE_MS_MAX) {
+            reasons.push(format!("the lines ran {late_ms:.1} ms late"));
         }
         if strain.rig_lost_percent > LOST_PERCENT_MAX {
             reasons.push(format!("the rig lost {:.1}% of the sends", strain.rig_lost_percent));
@@ -99,22 +89,18 @@ mod tests {
         let easy =
             Strain { forged_wanted_per_second: 3e6, forged_per_second: 2.9e6, ..Strain::default() };
         let full = Strain { players_busy_percent: 96.0, ..easy };
-        let lines = |filled_percent, late_ms| Some(LineStrain { filled_percent, late_ms });
-        for (strain, lines, reason) in [
+        for (strain, late_ms, reason) in [
             (easy, None, None),
-            // A server that leaves the lines empty is slow, and the trial shows that.
-            (easy, lines(20.0, 0.3), None),
-            (full, lines(97.0, 0.3), None),
-            (full, lines(80.0, 0.3), Some("players' cores were 96% busy")),
-            (full, None, Some("players' cores were 96% busy")),
-            (easy, lines(97.0, 2.0), Some("2.0 ms late")),
+            (easy, Some(0.3), None),
+            (full, Some(0.3), Some("players' cores were 96% busy")),
+            (easy, Some(2.0), Some("2.0 ms late")),
             (Strain { forged_per_second: 2.8e6, ..easy }, None, Some("reached 2800000 of")),
             (Strain { parents_busy_percent: 99.0, ..easy }, None, Some("parents' cores")),
             (Strain { rig_lost_percent: 0.5, ..easy }, None, Some("lost 0.5%")),
             (Strain { stolen_percent: 19.0, ..easy }, None, Some("host took 19%")),
             (Strain { out_of_descriptors: true, ..easy }, None, Some("descriptors")),
         ] {
-            let verdict = Verdict::of(&strain, lines);
+            let verdict = Verdict::of(&strain, late_ms);
             assert_eq!(verdict.valid, reason.is_none(), "{verdict:?}");
             assert!(verdict.invalid_because.concat().contains(reason.unwrap_or_default()));
         }
