@@ -172,6 +172,22 @@ fn a_wrong_secret_tells_no_edge_about_a_path() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: an edge hears the hash of a joined path")]
+fn a_path_that_is_joined_to_an_absent_release_reaches_no_edge() {
+    let (overlay, config, were_sent) = tapped();
+    let client = Client::new(config).unwrap();
+    let secret = Secret::load(&overlay.path("one")).unwrap();
+    let name = "/studio/absent/levels/atlantis/map";
+    let found = Runtime::new().unwrap().block_on(SecretFile::find(
+        &client,
+        &name.parse().unwrap(),
+        &secret,
+    ));
+    assert_eq!(found.unwrap_err().status(), Status::NotFound);
+    assert!(were_sent(&[name]) == [false], "known issue: an edge hears the hash of a joined path");
+}
+
+#[test]
 fn a_path_that_is_given_apart_reaches_no_edge_even_if_its_release_is_absent() {
     let (overlay, config, were_sent) = tapped();
     let runtime = Runtime::new().unwrap();
