@@ -66,6 +66,9 @@ release are in doubt.
 | The same in steps | Every rule would need a second answer for the time in between, and again after each restore of an old backup |
 | Count a file as the release's own if it fits the order in which a publish binds | A large neighbour that sorts first and was published just before fits too. It would then be deleted on a guess |
 
+At level 2 no dates are logged. A command of 0.3.1 would then take every later name for an old one, and could delete it. So the leader
+refuses to show the dates to a link of level 2.
+
 The index gains a table of deltas by their base and of moves by their target. The first start of 0.4 fills it in one pass over the catalogue.
 
 ## Where the rest goes

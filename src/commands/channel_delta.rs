@@ -69,7 +69,8 @@ impl DeltaArgs {
             return Err(Exit::Usage.because(cause));
         }
         let publisher = Publisher::connect_for(config, release, DELTA_PATIENCE).await;
-        let publisher = publisher.map_err(publish::failed)?;
+        // Both releases are live, so a delta between them shows nothing that a purge took away.
+        let publisher = publisher.map_err(publish::failed)?.with_revival();
         let releases = Releases::new(config, DELTA_PATIENCE, self.secrets()?)?;
         let present = present.filter(|it| self.delta && *it != release);
         for base in present.into_iter().chain(&self.delta_from) {

@@ -87,7 +87,7 @@ fn a_retire_ends_a_download_which_brings_nothing_back_into_memory() {
     assert_eq!(ended, Err(io::ErrorKind::ConnectionReset));
     eventually("it is purged", || metric(&overlay, "edge-0", "relay_memory_cache_bytes") == 0.0);
 
-    overlay.publish(LEAK, &bytes);
+    overlay.publish_purged(LEAK, &bytes);
     assert!(overlay.curl("edge-0", LEAK, &[]) == (200, bytes));
 }
 

@@ -52,7 +52,7 @@ fn retiring_frees_the_disk_and_the_name_can_only_mean_the_same_bytes_again() {
 
     fs::write(overlay.path("other"), "other").unwrap();
     overlay.ridgeline(&["publish", "other", "/studio/a"]).fails_with(1);
-    overlay.publish("/studio/a", &bytes);
+    overlay.publish_purged("/studio/a", &bytes);
     assert!(overlay.get("/studio/a", &[]).unwrap() == bytes);
 }
 

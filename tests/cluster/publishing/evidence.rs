@@ -123,7 +123,7 @@ fn a_restore_does_not_make_an_old_purge_delete_what_was_published_again() {
     overlay.settle(&ORIGINS, 0);
     overlay.publish("/studio/signed", b"signed again");
     overlay.line("registry backup backup").succeeds();
-    overlay.publish("/studio/back", b"back");
+    overlay.publish_purged("/studio/back", b"back");
     for step in ["key add studio", "key resign studio --all"] {
         overlay.line(step).succeeds();
     }
@@ -178,7 +178,7 @@ fn a_purge_after_a_restore_deletes_what_the_lost_catalogue_had_published_again()
     overlay.publish("/studio/leak", b"leaked");
     overlay.line("registry backup backup").succeeds();
     overlay.line("retire /studio/leak --now").succeeds();
-    overlay.publish("/studio/leak", b"leaked");
+    overlay.publish_purged("/studio/leak", b"leaked");
     overlay.publish("/studio/marker", b"indexed after it");
     overlay.settle(&ORIGINS, 2);
     overlay.line("retire /studio/marker --now").succeeds();

@@ -130,7 +130,7 @@ impl Overlay {
         let item = Item::bytes(name(name_text), bytes.to_vec());
         let error = block_on(async {
             let publisher = studio(self).await.with_patience(Duration::from_secs(3));
-            publisher.publish(vec![item]).await.unwrap_err()
+            publisher.with_revival().publish(vec![item]).await.unwrap_err()
         });
         assert!(matches!(error, Error::NoMajority { .. }) && error.is_temporary(), "{error}");
         self.settle(&["origin-0"], trees);

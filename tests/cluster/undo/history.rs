@@ -112,30 +112,3 @@ fn an_origin_that_missed_a_compaction_deletes_what_went_meanwhile_and_keeps_the_
         assert_eq!(overlay.get(&format!("/studio/{name}"), &[]).unwrap(), name.as_bytes());
     }
 }
-
-/// Such an edge knows no gaps, so it needs the entries that its core has dropped.
-#[cfg(feature = "planted-bugs")]
-#[test]
-fn an_edge_of_the_last_version_catches_up_after_its_core_has_compacted() {
-    let mut overlay = start();
-    let old = ridgeline_overlay::local::Tweak::env("edge", "RIDGELINE_LAB", "level-0");
-    overlay.tweak(&old).unwrap();
-    overlay.revive("edge-0");
-    overlay.large_build("one");
-    overlay.line("publish one /studio/0").succeeds();
-    assert_eq!(overlay.get("/studio/0/game", &[]).unwrap(), b"one");
-
-    overlay.pause("edge-0").unwrap();
-    for line in [
-        "publish one /studio/1",
-        "retire /studio/0 --recursive --now",
-        "retire /studio/1 --recursive --now",
-    ] {
-        overlay.line(line).succeeds();
-    }
-    overlay.line("publish one /studio/2").succeeds();
-    eventually("the core compacts", || overlay.follower("core-0", "compactions") > 0.0);
-    overlay.resume("edge-0").unwrap();
-    eventually("it hears of the retire", || overlay.curl("edge-0", "/studio/0/game", &[]).0 == 404);
-    assert_eq!(overlay.get("/studio/2/game", &[]).unwrap(), b"one");
-}

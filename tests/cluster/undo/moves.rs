@@ -146,3 +146,31 @@ fn a_build_machine_with_no_key_can_see_where_a_channel_points() {
     overlay.line("overlay export publisher studio ci --no-keys").succeeds();
     assert_eq!(overlay.on("ci", "channel show /studio/stable").succeeds()["release"], "/studio/1");
 }
+
+/// Its `retire --older-than` and `key undo` go by dates that are no longer logged.
+#[cfg(feature = "planted-bugs")]
+#[test]
+fn a_command_of_the_last_version_is_not_told_that_new_names_have_no_date() {
+    use ridgeline_registry_client::{Log, Span};
+
+    let overlay = start();
+    overlay.publish("/studio/1", b"x");
+    super::interruptions::block_on(async {
+        let all = Span::Prefix("/studio/".to_owned());
+        let publisher = overlay.studio().await;
+        publisher
+            .registry()
+            .log(Log::Channels, all, 0, |_, date| panic!("{date:?}"))
+            .await
+            .unwrap();
+    });
+    let as_last_version = |words: &str| {
+        let mut command = overlay.command();
+        Outcome::of(command.env("RIDGELINE_LAB", "previous-level").args(words.split(' ')))
+    };
+    assert!(
+        as_last_version("channel log /studio/.ridgeline/dates").fails_with(1).contains("upgraded")
+    );
+    as_last_version("channel set /studio/stable /studio/1").succeeds();
+    as_last_version("channel log /studio/stable").succeeds();
+}

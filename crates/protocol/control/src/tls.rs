@@ -19,9 +19,9 @@ use rustls::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-/// The name of each [`crate::LEVEL`], from 0 up. A link is of the highest that both ends know.
-const ALPN: [&[u8]; crate::LEVEL as usize + 1] =
-    [b"ridgeline/2", b"ridgeline/3", b"ridgeline/4", b"ridgeline/5"];
+/// The levels that this build can speak, each with its name, highest first. A link is of the highest
+/// that both ends know.
+const ALPN: [(u8, &[u8]); 2] = [(crate::LEVEL, b"ridgeline/5"), (2, b"ridgeline/4")];
 
 pub(crate) struct Tls {
     pub(crate) connector: TlsConnector,
@@ -33,14 +33,8 @@ impl Tls {
         let provider = Arc::new(aws_lc_rs::default_provider());
         let verifier = Arc::new(KeyHolder(provider.signature_verification_algorithms));
         let key = raw_key(secret);
-        let known = if lab::switch("level-0") {
-            &ALPN[..1]
-        } else if lab::switch("previous-level") {
-            &ALPN[..ALPN.len() - 1]
-        } else {
-            &ALPN[..]
-        };
-        let protocols: Vec<_> = known.iter().rev().map(|name| name.to_vec()).collect();
+        let known = if lab::switch("previous-level") { &ALPN[1..] } else { &ALPN[..] };
+        let protocols: Vec<_> = known.iter().map(|(_, name)| name.to_vec()).collect();
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])
@@ -73,8 +67,10 @@ fn raw_key(secret: &SecretKey) -> Arc<CertifiedKey> {
     Arc::new(CertifiedKey::new(vec![public.into()], key))
 }
 
-pub(crate) fn level(connection: &CommonState) -> u8 {
-    ALPN.iter().position(|name| Some(*name) == connection.alpn_protocol()).unwrap_or(0) as u8
+/// `None` if the peer named no protocol.
+pub(crate) fn level(connection: &CommonState) -> Option<u8> {
+    let agreed = connection.alpn_protocol()?;
+    ALPN.iter().find(|(_, name)| *name == agreed).map(|(level, _)| *level)
 }
 
 /// The key that the peer proved it holds, once the handshake is over.

@@ -19,7 +19,6 @@
 //! | `alter-payloads`, `alter-proofs`, `invent-roots`, `stall`, `say-not-found` | A relay answers asks dishonestly |
 //! | `replay-bulletins`, `withhold-keys`, `local-for-full` | A core lies in rounds |
 //! | `receipts-outlive-disk` | The registry takes receipts from before an origin's restart |
-//! | `level-0` | A node's control links are those of version 0.2 |
 //! | `previous-level` | A program's control links are those of the release before |
 //! | `slow-sync`, `fail-sync` | A replica's syncs are slow; an origin's fail |
 //! | `no-signature-ration`, `no-root-cache`, `no-shunning`, `no-scan-resistance`, `no-read-ahead` | As named |

@@ -75,7 +75,6 @@ impl RegistryClient {
         };
         match self.change(Change::MoveChannelFrom(wanted.clone())).await {
             Err(Error::Refused(Refusal::HistoryFull { .. })) => {}
-            Err(Error::Refused(Refusal::NotUpgraded)) => return self.look_and_move(wanted).await,
             moved => return moved,
         }
         let note = |entry, moved: ChannelMove| {
@@ -85,18 +84,6 @@ impl RegistryClient {
         };
         self.log_since_binding(&seen.channel, Some(release), note).await?;
         self.change(Change::MoveChannelFrom(wanted)).await
-    }
-
-    /// The best that can be done while the registry is being upgraded.
-    async fn look_and_move(&self, wanted: Move) -> Result<(), Error> {
-        let Move { channel, release, allow_kind_change, last_entry, .. } = wanted;
-        if self.see_channel(&channel).await?.last_entry != last_entry {
-            return Err(Refusal::ChannelMoved(channel).into());
-        }
-        match allow_kind_change {
-            true => self.repurpose_channel(channel, release).await,
-            false => self.move_channel(channel, release).await,
-        }
     }
 
     /// Adds to a channel's log that it stays where it is.

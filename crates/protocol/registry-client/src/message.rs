@@ -343,7 +343,7 @@ pub struct Total {
 }
 
 /// The name under which [`Log::Channels`] has the dates of a publisher's bindings. Each was bound
-/// at the time of the last entry before it. Version 0.2 wrote none.
+/// at the time of the last entry before it. Only version 0.3 wrote them.
 pub fn dates_log(publisher: &Label) -> Name {
     format!("/{publisher}/.ridgeline/dates").parse().expect("a label can begin a name")
 }

@@ -275,9 +275,6 @@ pub const LAG_PATIENCE: Duration = Duration::from_secs(2);
 /// Enough for them all to cross a path that carries 4 KiB in each round trip.
 pub const LAG_ROUND_TRIPS: u32 = (LAG_BYTES >> 12) as u32;
 
-/// How long a client of version 0.3.0 waits for the furthest voter: a third of its time-out.
-pub const IMPATIENT_TURN_WAIT: Duration = Duration::from_secs(5);
-
 /// What a change costs beside its names, in the same unit.
 pub const CHANGE_COST_NAMES: usize = 32;
 

@@ -10,6 +10,7 @@ mod edges;
 mod files;
 mod packets;
 mod proofs;
+mod records;
 mod releases;
 mod state_files;
 mod tickets;
@@ -35,7 +36,7 @@ pub struct Decoder {
 /// The list.
 pub fn all() -> impl Iterator<Item = Decoder> {
     let of_peers = [packets::ALL, proofs::ALL, control::ALL, releases::ALL, tickets::ALL];
-    let of_disks = [files::ALL, state_files::ALL, edges::ALL, catalogue::ALL];
+    let of_disks = [files::ALL, state_files::ALL, edges::ALL, catalogue::ALL, records::ALL];
     of_peers.into_iter().chain(of_disks).flatten().copied()
 }
 

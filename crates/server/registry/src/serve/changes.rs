@@ -7,14 +7,11 @@ use ridgeline_durable::blocking;
 use ridgeline_proof::{ChannelRow, Kind, Label, Name};
 use ridgeline_registry_client::limits::{BINDINGS_BYTES_MAX, FOLDERS_PER_NAME, NAMES_MAX, folders};
 use ridgeline_registry_client::{Change, ChangeId};
-use tokio::time::timeout;
 
 use super::lines::Place;
 use super::requests::{Asker, Desk, Unanswered};
 use super::secrecy::secret_bound_by;
-use crate::limits::{
-    CHANGE_COST_NAMES, IMPATIENT_TURN_WAIT, MOVE_COST_NAMES, OVERTAKING_ENTRIES_MAX,
-};
+use crate::limits::{CHANGE_COST_NAMES, MOVE_COST_NAMES, OVERTAKING_ENTRIES_MAX};
 use crate::raft::ahead::{Holders, is_long, make_way};
 use crate::raft::pace::{self, Flow, Turn, take_turn};
 use crate::state::rules::overtaken::{Stake, vet_files};
@@ -56,13 +53,8 @@ impl Desk {
         let check = move || desk.checker(&asking, &seen).change(id, change);
         let proposal = blocking(check).await?;
         let (early, mut proposal) = blocking(move || (Encoded::new(&proposal), proposal)).await;
-        let wait = || asker.wait(take_turn(&self.node, Flow { key: proposal.key, kind }, &early));
-        // A client that cannot be told to go on waiting would time out meanwhile.
-        let turn = match asker.is_patient {
-            true => Some(wait().await?),
-            false if is_long(&early) => None,
-            false => timeout(IMPATIENT_TURN_WAIT, wait()).await.ok().transpose()?,
-        };
+        let turn =
+            asker.wait(take_turn(&self.node, Flow { key: proposal.key, kind }, &early)).await?;
         drop(early);
         let _in_line = self.vet(asker, &mut proposal, since).await?;
         self.vet_secrecy(&proposal.action).await?;
@@ -71,7 +63,7 @@ impl Desk {
         let names = names.max(change.len() * NAMES_MAX / BINDINGS_BYTES_MAX);
         let cost = (CHANGE_COST_NAMES + names).min(NAMES_MAX);
         let _in_log = asker.wait(self.backlog.acquire_many(cost as u32)).await?;
-        let _room = match matches!(turn, Some(Turn::SentAhead)) && is_long(&change) {
+        let _room = match matches!(turn, Turn::SentAhead) && is_long(&change) {
             true => None,
             false => asker.wait(make_way(&self.node, &change, Holders::Majority)).await?,
         };

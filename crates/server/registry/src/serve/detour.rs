@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use ridgeline_control::{Link, LinkError, LinkWriter, Purpose, Turns, dial, within};
 use ridgeline_proof::{Time, codec};
-use ridgeline_registry_client::Reply;
+use ridgeline_registry_client::{Refusal, Reply, Request};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
@@ -41,22 +41,25 @@ pub(super) async fn carry(node: &Node, client: Link) -> Result<(), DropReason> {
     within(CALL_TIMEOUT, leader.speak_for(&client)).await?;
     node.metrics.count_request("detour");
     let (peer, allowance) = (client.peer().clone(), client.allowance());
-    let is_level_2 = client.level().min(leader.level()) >= 2;
+    let is_leader_older = leader.level() < 3;
     let ((mut requests, to_client), (mut replies, mut to_leader)) =
         (client.split(), leader.split());
     let to_client = Mutex::new(to_client);
     let up = async {
         loop {
             let request = intake::receive(node, &peer, &mut requests).await?;
-            if is_level_2 {
-                pass_on(&codec::encode(&(Time::now() - request.began)), &mut to_leader).await?;
+            // The client knows only the level of its link to this replica.
+            let is_new = |request: Request| request.needs_level_3();
+            if is_leader_older && codec::decode(&request.frame).is_ok_and(is_new) {
+                let refusal = codec::encode(&Reply::Refused(Refusal::NotUpgraded));
+                pass_on(&refusal, &mut *to_client.lock().await).await?;
+                continue;
             }
+            pass_on(&codec::encode(&(Time::now() - request.began)), &mut to_leader).await?;
             let mut passing = pin!(pass_on(&request.frame, &mut to_leader));
             // The client cannot see this hop move.
             while timeout(UNDER_WAY_PAUSE, &mut passing).await.ok().transpose()?.is_none() {
-                if is_level_2 {
-                    pass_on(&codec::encode(&Reply::UnderWay), &mut *to_client.lock().await).await?;
-                }
+                pass_on(&codec::encode(&Reply::UnderWay), &mut *to_client.lock().await).await?;
             }
         }
     };

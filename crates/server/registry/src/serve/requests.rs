@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use ridgeline_control::{Allowance, Link, LinkError, Peer, Purpose, Turns, within};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{ChannelRow, Tables, TablesHead, Time, codec};
-use ridgeline_registry_client::{Answer, Query, Refusal, Reply, Request};
+use ridgeline_registry_client::{Answer, Log, Query, Refusal, Reply, Request, Span, dates_log};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::sleep;
 
@@ -45,8 +45,8 @@ impl From<NotLeading> for Unanswered {
 #[derive(Clone)]
 pub(super) struct Asker {
     pub(super) peer: Peer,
-    /// Whether it waits for as long as it is told that its change is under way.
-    pub(super) is_patient: bool,
+    /// That of its link.
+    level: u8,
     allowance: Allowance,
     began: Time,
 }
@@ -98,17 +98,20 @@ impl Desk {
             };
             self.node.metrics.count_request(request.kind());
             let is_backup = matches!(request, Request::Query(Query::Backup));
-            let is_patient = matches!(request, Request::Change(..)) && link.level() >= 2;
-            let asker =
-                Asker { peer: peer.clone(), is_patient, allowance: allowance.clone(), began };
+            let is_change = matches!(request, Request::Change(..));
+            let asker = Asker {
+                peer: peer.clone(),
+                level: link.level(),
+                allowance: allowance.clone(),
+                began,
+            };
             let (answering, answered) = oneshot::channel::<()>();
             let answer = async {
                 let _answering = answering;
                 self.answer(&asker, request, &mut turns).await
             };
-            let reassure = async {
-                if is_patient { self.reassure(&mut link, answered).await } else { Ok(()) }
-            };
+            let reassure =
+                async { if is_change { self.reassure(&mut link, answered).await } else { Ok(()) } };
             let (answer, reassured) = tokio::join!(biased; answer, reassure);
             reassured?;
             let has_image = is_backup && answer.is_ok();
@@ -192,6 +195,9 @@ impl Desk {
         query: Query,
     ) -> Result<Bytes, Unanswered> {
         self.checker(asker, ledger).query(&query)?;
+        if asker.level < 3 && ledger.level() >= 2 && reads_dates(&query) {
+            return Err(Refusal::NotUpgraded.into());
+        }
         Ok(encode(match query {
             Query::Tables => return Ok(self.encoded_tables(&ledger.tables)),
             Query::Challenge => {
@@ -264,6 +270,19 @@ impl Desk {
 
 fn encode(answer: Answer) -> Bytes {
     codec::encode(&Reply::Answered(answer)).into()
+}
+
+/// Whether it is how version 0.3.1 asks when names were bound. Those dates end with level 1, so its
+/// `retire --older-than` and `key undo` would take every later name for an old one.
+fn reads_dates(query: &Query) -> bool {
+    match query {
+        Query::Log { log: Log::Channels, span, .. }
+        | Query::LogSince { log: Log::Channels, span, .. } => match span {
+            Span::One(name) => *name == dates_log(&name.publisher()),
+            Span::Prefix(_) => true,
+        },
+        _ => false,
+    }
 }
 
 /// Whether a request takes one of its key's turns even if it is short. Nothing that a key's owner

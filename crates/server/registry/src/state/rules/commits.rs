@@ -19,7 +19,7 @@ impl Draft<'_> {
         self.check_receipts(&publisher, upload, &origins)?;
         let (before, count) = (self.ledger.balance(&publisher), bindings.len() as u64);
         let (mut added, mut unheld, mut history) = (Usage::default(), Usage::default(), 0);
-        let mut is_dated = self.ledger.level() == 0;
+        let mut is_dated = self.ledger.level() != 1;
         for mut binding in bindings {
             match self.names.find(&binding.name)? {
                 None | Some((_, Life::Held { .. } | Life::Gone)) if only_live => continue,

@@ -1,7 +1,7 @@
-//! Dating bindings, so that `key undo` can tell which names came after a theft.
+//! How the rules of level 1 date bindings. From level 2 on, the record of a publish has its time.
 //!
-//! A binding holds no time, and relays of version 0.2 read no new kind of entry. So the dates are
-//! the log of a channel that never exists: a name was bound at the time of the last entry before it.
+//! The dates are the log of a channel that never exists: a name was bound at the time of the last
+//! entry before it.
 
 use ridgeline_proof::Label;
 use ridgeline_proof::catalogue::{ChannelMove, Entry};

@@ -1,0 +1,107 @@
+//! The records of publishes: what replicas store, and what they are asked and answer about it.
+
+use ridgeline_proof::catalogue::Act;
+use ridgeline_proof::testing::{label, name};
+use ridgeline_proof::{Binding, UploadId};
+use ridgeline_registry_client::{
+    Answer, Change, ChangeId, ChannelStart, Commit, Committed, Event, Fact, Form, Known, Life,
+    Members, Membership, Placements, PublishId, PublishRecord, Query, Reply, Request, Run, Secrecy,
+    Span, Statement, Terms, Topic,
+};
+
+use super::{Decoder, encode_each, message};
+use crate::registry::CAST;
+
+pub const ALL: &[Decoder] = &[
+    Decoder { name: "fact", samples: facts, feed: |bytes| message::<Fact>(bytes).is_some() },
+    Decoder {
+        name: "record-request",
+        samples: requests,
+        feed: |bytes| message::<Request>(bytes).is_some(),
+    },
+    Decoder {
+        name: "record-reply",
+        samples: replies,
+        feed: |bytes| message::<Reply>(bytes).is_some(),
+    },
+];
+
+const UPLOAD: UploadId = UploadId([4; 16]);
+
+fn binding() -> Binding {
+    (**CAST.editions[1][0].file).clone()
+}
+
+fn start() -> ChannelStart {
+    ChannelStart { channel: name("/a/stable"), target: Some(name("/a/1")), last_move: Some(7) }
+}
+
+fn statement() -> Statement {
+    Statement {
+        secrecy: Secrecy::Secret,
+        game: Some(label("chess")),
+        delta_bases: vec![name("/a/1")],
+        channel: Some(start()),
+        ..Statement::new(name("/a/2"), Form::Release)
+    }
+}
+
+fn facts() -> Vec<Vec<u8>> {
+    let key = binding().key;
+    let committed = Committed {
+        publish: PublishId::new(UPLOAD, key),
+        statement: Some(statement()),
+        machine: Some(5),
+        entries: 3,
+        listed: vec![1..2, 4..6],
+    };
+    let events =
+        [Event::Committed(committed), Event::Begun(name("/a/2"), start()), Event::HoldsEnded(2)];
+    let by = Act { key: Some(key), unix_seconds: 1000 };
+    encode_each(events.map(|event| Fact { catalogue_size: 9, by, event }))
+}
+
+fn requests() -> Vec<Vec<u8>> {
+    let commit = Commit { upload: UPLOAD, bindings: vec![binding()], receipts: Vec::new() };
+    let changes = [
+        Change::Publish(commit, Terms { statement: Some(statement()), ..Terms::default() }),
+        Change::ListFiles { upload: UPLOAD, statement: statement(), names: vec![name("/a/2/b")] },
+        Change::Begin(name("/a/2"), start()),
+    ];
+    let span = Span::Prefix("/a/".into());
+    let queries = [
+        Query::Records(vec![name("/a/2")]),
+        Query::Members { release: name("/a/2"), after: None },
+        Query::DeltasFrom { base: name("/a/1"), after: Some(3) },
+        Query::Facts { topic: Topic::Starts, span: span.clone(), after: Some((name("/a/1"), 3)) },
+        Query::EarlierRuns(name("/a/2")),
+        Query::CheckUnpurged(vec![name("/a/2")]),
+        Query::Placements { span, after: None },
+    ];
+    let changes = changes.map(|change| Request::Change(ChangeId([1; 16]), change));
+    encode_each(changes.into_iter().chain(queries.map(Request::Query)))
+}
+
+fn replies() -> Vec<Vec<u8>> {
+    let known = Known { binding: binding(), first: 9, life: Life::Live };
+    let record = PublishRecord {
+        id: PublishId([2; 16]),
+        key: known.binding.key,
+        unix_seconds: Some(1000),
+        position: 9,
+        machine: None,
+        secrecy: Secrecy::Secret,
+        statement: Some(statement()),
+    };
+    let answers = [
+        Answer::Records(vec![None, Some(record)]),
+        Answer::Members(Members { names: vec![(known.clone(), Membership::InDoubt)], next: None }),
+        Answer::Placements(Placements {
+            names: vec![(known, vec![(4, Membership::Own)])],
+            next: None,
+        }),
+        Answer::Deltas(vec![(9, name("/a/2/delta"))]),
+        Answer::Runs(vec![Run { catalogue_size: 9, start: Some(start()) }]),
+    ];
+    encode_each(answers.map(Reply::Answered))
+}
