@@ -14,7 +14,8 @@ Until a tree has come it has fewer copies, and the origin rightly says that it i
 
 **Cost:** a route must lock its congestion control to impose it on repair.
 
-**Still open on hosts that do not allow BBR.** `a_far_origin_without_bbr_copies_a_tree_of_6_mib_in_time` is expected to fail. A copy could use several connections. That was not tried.
-The three seeds can still end so: in `lab check` the far leg's sender is the checker's own gate, which has CUBIC, so it always plays such a host.
+**On hosts that do not allow BBR,** one connection still carried about 40 KB/s. So a tree from a peer that is 100 ms or more away is now cut into up to eight
+stripes, each with a connection of its own (`a_far_origin_without_bbr_copies_a_tree_of_6_mib_in_time`). The peer reads the tree's header once for each.
+Piecing a tree together still uses one connection to each peer. The three seeds were not run again.
 
 Found by: the promise check.

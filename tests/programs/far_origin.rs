@@ -4,7 +4,6 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use ridgeline_bench::link::world::World;
-use ridgeline_proof::testing::may_fail;
 
 use crate::common::{Overlay, noise, run};
 
@@ -42,7 +41,5 @@ fn a_far_origin_copies_a_tree_of_6_mib_in_time() {
 
 #[test]
 fn a_far_origin_without_bbr_copies_a_tree_of_6_mib_in_time() {
-    let is_copied = copies_a_tree_of_6_mib_in_time("lock cubic");
-    let issue = "known issue: the tree is still on its way";
-    may_fail(issue, || assert!(is_copied, "{issue}"));
+    assert!(copies_a_tree_of_6_mib_in_time("lock cubic"));
 }

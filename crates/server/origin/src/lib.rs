@@ -29,6 +29,7 @@ mod seal;
 mod session;
 mod settings;
 mod store;
+mod stripes;
 mod transfer;
 mod upgrade;
 

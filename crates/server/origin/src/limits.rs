@@ -118,6 +118,15 @@ pub const REPAIR_PAUSE_MAX: Duration = Duration::from_secs(30);
 /// Fetches from peers that run side by side. Each holds two trees in memory.
 pub const REPAIR_LINKS: usize = 3;
 
+/// A peer is far from this round trip on. Each fetch from it then takes up to [`STRIPES_MAX`] connections.
+pub const FAR_ROUND_TRIP: Duration = Duration::from_millis(100);
+
+/// Enough to copy a full tree within a minute from 400 ms away, at 2% loss under CUBIC.
+pub const STRIPES_MAX: usize = 8;
+
+/// No tree is cut finer than this, since the peer reads its header for each stripe.
+pub const STRIPE_BYTES_MIN: u32 = 128 << 10;
+
 /// The longest wait for a peer to begin a tree. Repair then turns to the next peer.
 pub const PEER_TIME_MAX: Duration = Duration::from_secs(10);
 

@@ -14,16 +14,18 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
-use ridgeline_control::{Link, LinkError, LinkReader, Purpose, dial, within};
+use ridgeline_control::{Link, LinkError, Purpose, dial, within};
 use ridgeline_proof::{Hash, Label, Member, Role, Time};
 use ridgeline_upload::limits::REQUEST_TREES_MAX;
 use ridgeline_upload::{Described, ERASING_LEVEL, Fetch, Fingerprint, Need, Put, Ranges};
 use tokio::time::sleep;
 
 use crate::limits::{
-    PEER_TIME_MAX, REPAIR_LINKS, REPAIR_PAUSE, REPAIR_PAUSE_MAX, TWIN_BYTES_MIN, TWIN_PAUSE,
+    FAR_ROUND_TRIP, PEER_TIME_MAX, REPAIR_LINKS, REPAIR_PAUSE, REPAIR_PAUSE_MAX, STRIPES_MAX,
+    TWIN_BYTES_MIN, TWIN_PAUSE,
 };
 use crate::store::{Arrival, Commit, Flaw, Incoming, TreeRow, hooks, span};
+use crate::stripes::{self, Stripes};
 use crate::{Replica, piecing, transfer};
 
 pub async fn run(replica: &Replica) -> Infallible {
@@ -237,12 +239,17 @@ impl Pass<'_> {
             let sure: Vec<Hash> = within(PEER_TIME_MAX, link.call(&request)).await?;
             absent.extend(undescribed.into_iter().filter(|root| sure.contains(root)));
         }
-        let (mut reader, mut writer) = link.split();
+        let links_max = if link.round_trip() >= FAR_ROUND_TRIP { STRIPES_MAX } else { 1 };
+        let mut links = Stripes(vec![link.split()]);
         while !wanted.is_empty() {
             let mut wave = self.next_wave(&mut wanted).await.map_err(Failure::Disk)?;
-            let reads = wave.puts.iter().map(|put| (put.root, put.sent.ranges.clone()));
-            writer.send(&Fetch::Read(reads.collect())).await?;
-            wanted.extend(self.take(&mut reader, std::mem::take(&mut wave.puts), partial).await?);
+            let counts =
+                wave.puts.iter().map(|put| stripes::cut(&put.sent.ranges, links_max).len());
+            let more = (links.0.len()..counts.max().unwrap_or(1)).map(|_| self.dial(peer));
+            // It goes on with those that open.
+            links.0.extend(join_all(more).await.into_iter().flatten().map(Link::split));
+            links.ask(&wave.puts).await?;
+            wanted.extend(self.take(&mut links, std::mem::take(&mut wave.puts), partial).await?);
         }
         Ok(())
     }
@@ -273,24 +280,17 @@ impl Pass<'_> {
     /// Receives and stores trees. Gives back those that could not be made with the bytes here.
     async fn take(
         &self,
-        reader: &mut LinkReader,
+        links: &mut Stripes,
         puts: Vec<Put>,
         partial: &mut Partial,
     ) -> Result<Vec<Wanted>, Failure> {
         let (mut writing, mut outcomes) = (None, Vec::new());
         for put in puts {
-            if !within(PEER_TIME_MAX, reader.recv::<bool>()).await? {
+            let Some(incoming) = links.receive(&put).await? else {
                 partial.insert(put.root, put);
                 continue;
-            }
-            let bytes = put.sent.ranges.bytes() as usize;
-            let mut incoming = Incoming::new(put.clone()).ok_or(LinkError::Malformed)?;
-            let push = |piece: &[u8]| {
-                incoming.push(piece);
-                Ok(())
             };
-            transfer::receive(reader, bytes, push).await?;
-            self.replica.metrics.origin_bytes_repaired.inc_by(bytes as u64);
+            self.replica.metrics.origin_bytes_repaired.inc_by(put.sent.ranges.bytes().into());
             if let Some(earlier) = writing.take() {
                 outcomes.push(earlier.await?);
             }

@@ -49,6 +49,12 @@ impl Incoming {
         Self { gaps, ..self }
     }
 
+    /// The room for all the bytes that were announced, which the caller must fill.
+    pub fn fill(&mut self) -> &mut [u8] {
+        self.filled = self.own.len();
+        &mut self.own
+    }
+
     /// Adds the next bytes, which must not be more than were announced.
     pub fn push(&mut self, piece: &[u8]) {
         self.own[self.filled..][..piece.len()].copy_from_slice(piece);

@@ -1,0 +1,96 @@
+//! Reads trees from a peer, over several connections at once if it is far away.
+//!
+//! Under CUBIC, a connection over 400 ms with 2% loss carries about 40 KB/s however wide the path is.
+//! Each further connection carries as much again.
+
+use futures_util::future::try_join_all;
+use ridgeline_control::{LinkError, LinkReader, LinkWriter, within};
+use ridgeline_upload::{Fetch, Put, Ranges};
+
+use crate::limits::{PEER_TIME_MAX, STRIPE_BYTES_MIN};
+use crate::store::Incoming;
+use crate::transfer;
+
+/// Repair links to one peer. There is at least one.
+pub struct Stripes(pub Vec<(LinkReader, LinkWriter)>);
+
+impl Stripes {
+    /// Asks for the bytes that these trees are sent with.
+    pub async fn ask(&mut self, puts: &[Put]) -> Result<(), LinkError> {
+        let mut reads = vec![Vec::new(); self.0.len()];
+        for put in puts {
+            for (reads, stripe) in reads.iter_mut().zip(cut(&put.sent.ranges, self.0.len())) {
+                reads.push((put.root, stripe));
+            }
+        }
+        for ((_, writer), reads) in self.0.iter_mut().zip(reads) {
+            writer.send(&Fetch::Read(reads)).await?;
+        }
+        Ok(())
+    }
+
+    /// Receives the next of the trees that were asked for. `None` if the peer cannot send all of it.
+    pub async fn receive(&mut self, put: &Put) -> Result<Option<Incoming>, LinkError> {
+        let stripes = cut(&put.sent.ranges, self.0.len());
+        let mut incoming = Incoming::new(put.clone()).ok_or(LinkError::Malformed)?;
+        let mut rest = incoming.fill();
+        let receive = |(reader, stripe): (_, &Ranges)| {
+            let into = rest.split_off_mut(..stripe.bytes() as usize).expect("the stripes add up");
+            receive_stripe(reader, into)
+        };
+        let readers = self.0.iter_mut().map(|(reader, _)| reader);
+        let arrived = try_join_all(readers.zip(&stripes).map(receive)).await?;
+        Ok(if arrived.contains(&false) { None } else { Some(incoming) })
+    }
+}
+
+async fn receive_stripe(reader: &mut LinkReader, mut into: &mut [u8]) -> Result<bool, LinkError> {
+    if !within(PEER_TIME_MAX, reader.recv::<bool>()).await? {
+        return Ok(false);
+    }
+    let bytes = into.len();
+    let take = |piece: &[u8]| {
+        into.split_off_mut(..piece.len()).ok_or(LinkError::Malformed)?.copy_from_slice(piece);
+        Ok(())
+    };
+    transfer::receive(reader, bytes, take).await.map(|()| true)
+}
+
+/// Cuts `ranges` into at most `links` parts of equal length, in order, and at least one.
+pub fn cut(ranges: &Ranges, links: usize) -> Vec<Ranges> {
+    let length = ranges.bytes().div_ceil(links as u32).max(STRIPE_BYTES_MIN);
+    let mut stripes = vec![Vec::new()];
+    let mut room = length;
+    for mut range in ranges.iter() {
+        while !range.is_empty() {
+            if room == 0 {
+                stripes.push(Vec::new());
+                room = length;
+            }
+            let taken = room.min(range.end - range.start);
+            stripes.last_mut().expect("there is one").push(range.start..range.start + taken);
+            range.start += taken;
+            room -= taken;
+        }
+    }
+    stripes.into_iter().map(Ranges::from_iter).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stripes_hold_each_byte_once_and_in_order() {
+        let ranges = Ranges::from_iter([0..300_000, 400_000..400_001, 500_000..1_300_000]);
+        for links in 1..=8 {
+            let stripes = cut(&ranges, links);
+            assert_eq!(stripes.len(), links);
+            assert_eq!(stripes.iter().map(Ranges::bytes).sum::<u32>(), ranges.bytes());
+            assert_eq!(Ranges::from_iter(stripes.iter().flat_map(Ranges::iter)), ranges);
+        }
+        for short in [Ranges::default(), Ranges::whole(STRIPE_BYTES_MIN)] {
+            assert_eq!(cut(&short, 8), [short]);
+        }
+    }
+}
