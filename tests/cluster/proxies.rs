@@ -2,6 +2,9 @@
 
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use ridgeline_client::{Client, Config, Error, Via};
 
@@ -68,6 +71,49 @@ fn a_proxy_that_passes_only_ordinary_requests_is_enough() {
 #[test]
 fn a_proxy_may_close_an_idle_connection_just_as_it_is_used_again() {
     get_through(&start_proxy(true));
+}
+
+/// Passes one request as a virus scanner does: it has the whole response, and takes `delay` over it.
+fn scan_one_request(player: TcpStream, delay: Duration, fetched: &AtomicUsize) -> io::Result<()> {
+    let mut lines = BufReader::new(&player).lines().map_while(Result::ok);
+    let first = lines.next().unwrap_or_default();
+    lines.find(String::is_empty);
+    let mut response = b"HTTP/1.1 403 Forbidden\r\n\r\n".to_vec();
+    if let Some((edge, rest)) =
+        first.strip_prefix("GET http://").and_then(|url| url.split_once('/'))
+    {
+        let mut upstream = TcpStream::connect(edge)?;
+        write!(upstream, "GET /{rest}\r\nhost: {edge}\r\nconnection: close\r\n\r\n")?;
+        response.clear();
+        fetched.fetch_add(upstream.read_to_end(&mut response)?, Ordering::Relaxed);
+        std::thread::sleep(delay);
+    }
+    (&player).write_all(&response)
+}
+
+#[test]
+fn what_a_scanner_holds_back_is_not_fetched_twice() {
+    // It ends exactly where a request for a part of its run does.
+    let bytes = noise(3, 20 * 16384);
+    let overlay = small_overlay();
+    overlay.publish("/studio/patch", &bytes);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut config = Config::of(overlay.config()).unwrap();
+    config.proxy = Some(format!("http://{}", listener.local_addr().unwrap()));
+    config.via = Some(Via::Http);
+    let fetched = Arc::new(AtomicUsize::new(0));
+    let counter = fetched.clone();
+    std::thread::spawn(move || {
+        for player in listener.incoming().flatten() {
+            let counter = counter.clone();
+            std::thread::spawn(move || scan_one_request(player, Duration::from_secs(2), &counter));
+        }
+    });
+    let client = Client::new(config).unwrap();
+    let download = async { client.get(&"/studio/patch".parse().unwrap()).await?.to_vec().await };
+    assert!(tokio::runtime::Runtime::new().unwrap().block_on(download).unwrap() == bytes);
+    let fetched = fetched.load(Ordering::Relaxed);
+    assert!(fetched < bytes.len() * 5 / 4, "{fetched} for {}", bytes.len());
 }
 
 #[test]

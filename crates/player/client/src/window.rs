@@ -13,7 +13,7 @@ use crate::choice::{Condition, Piece, Want, Winner};
 use crate::edges::Edges;
 use crate::error::Fault;
 use crate::limits::EARLY_RETRIES_MAX;
-use crate::link::{Asked, EdgeLink};
+use crate::link::{Asked, EdgeLink, Transport};
 
 /// An ask for segments of one run.
 #[derive(Debug)]
@@ -106,7 +106,9 @@ impl Window {
                 );
                 queues.push((link.clone(), left));
             }
-            if has_room && other.is_none() && pending.rival.is_none() && pending.may_retry() {
+            // Ordinary requests travel side by side, so one that seems queued may be nearly here.
+            let may_move = has_room && link.transport() != Some(Transport::Plain);
+            if may_move && other.is_none() && pending.rival.is_none() && pending.may_retry() {
                 let piece = Piece { edge: link.edge, left, behind: behind.unwrap_or(0) };
                 other = edges.outrun(now, pending.want, piece);
                 if let Some(other) = other.take_if(|_| piece.behind > 0) {

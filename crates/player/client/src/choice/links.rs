@@ -19,6 +19,8 @@ pub struct Traffic {
     pub handshake: Option<Duration>,
     /// Whether the edge has sent anything. A frozen edge's kernel still completes handshakes.
     pub is_greeted: bool,
+    /// The HTTP requests of its opening that await a response. Each has a time limit of its own.
+    pub requests_open: u32,
     /// The asks that are open, and the bytes of segments that they may still bring.
     pub asks: usize,
     /// See `asks`.

@@ -271,7 +271,10 @@ impl Choice {
             Some(edge) => (worst > Condition::Late).then_some(edge)?,
             None if best == Condition::Late => return None,
             None => self.least_rested(&tried).or_else(|| {
-                trying.iter().all(|(_, link)| link.silent >= reconnect_after).then_some(first)
+                // Something on the way may be slow over each request, and a new link would start over.
+                let is_dead =
+                    |link: &Traffic| link.silent >= reconnect_after && link.requests_open == 0;
+                trying.iter().all(|(_, link)| is_dead(link)).then_some(first)
             })?,
         };
         if edge == first {

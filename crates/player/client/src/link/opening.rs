@@ -50,6 +50,22 @@ pub(super) struct Opening<'a> {
     pub news: &'a Notify,
 }
 
+/// Counts among the link's [open requests](crate::choice::Traffic::requests_open) while it lives.
+struct OpenRequest<'a>(&'a Mutex<Exchange>);
+
+impl<'a> OpenRequest<'a> {
+    fn new(exchange: &'a Mutex<Exchange>) -> Self {
+        exchange.lock().traffic.requests_open += 1;
+        Self(exchange)
+    }
+}
+
+impl Drop for OpenRequest<'_> {
+    fn drop(&mut self) {
+        self.0.lock().traffic.requests_open -= 1;
+    }
+}
+
 impl Opening<'_> {
     /// Fails with the first way's error once all have failed.
     pub async fn run(&self, ways: &[Way]) -> io::Result<Opened> {
@@ -137,13 +153,18 @@ impl Opening<'_> {
             async || Ok::<_, io::Error>(self.timed(self.dialler.connect(target, proxy).await?));
         Ok(match way.transport {
             Transport::Direct => boxed(connect().await?),
-            Transport::Http => boxed(dial::upgrade(connect().await?.stream, target).await?),
+            Transport::Http => {
+                let stream = connect().await?.stream;
+                let _open = OpenRequest::new(self.exchange);
+                boxed(dial::upgrade(stream, target).await?)
+            }
             Transport::Https => {
                 let stream =
                     Box::new(Box::pin(tls::secure(connect().await?.stream, target)).await?);
                 boxed(dial::upgrade(stream, target).await?)
             }
             Transport::Plain => {
+                let _open = OpenRequest::new(self.exchange);
                 let dialled = Box::pin(plain::open(self.dialler, target, proxy)).await?;
                 *held_for = dialled.round_trip + PLAIN_HELD_MAX;
                 boxed(self.timed(dialled))
