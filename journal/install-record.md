@@ -61,3 +61,15 @@ The price is that a beta which was published with neither `--game` nor `--delta-
 overlayfs copies a file of the image before it links or renames it, so keeping the old pack for undoing doubled the room. Now a long file is kept open, and undoing copies it back.
 Doing that for every file was wrong: one that is already in the writable layer can be linked for nothing, and its copy did not fit. Nothing tells the layers apart, so
 where a copy would not fit, a link is tried first. For a file of the image that fills the disk for a moment, and fails.
+
+## Behind a scanner
+
+A scanner that holds each response made a slow answer look like a silent edge. The game had 3.2 MB, and each response was 2 s late. Each row is one run on a busy machine.
+
+| Step | Time | Fetched |
+|---|--:|--:|
+| Requests start at 64 KiB and grow, and a stall allows for the scanner's delay | 87 s | 4.5 MB |
+| A link is not replaced while an HTTP request of its opening is open | 47 s | 5.5 MB |
+| Asks on such a link are not moved to a faster edge | 46 s | 3.8 MB |
+
+The last step costs a player behind a proxy the escape from an edge that is slow but not stalled. Growing costs a fast one two more round trips on each new link.
