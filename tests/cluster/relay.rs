@@ -128,7 +128,7 @@ fn no_parent_is_shunned_for_being_ahead_or_behind_when_a_name_gets_other_trees()
 
         overlay.pause(sleeper).unwrap();
         overlay.line(&format!("retire {release} --now")).succeeds();
-        overlay.publish(&name, &bytes);
+        overlay.line(&format!("publish game-{seed}/b {name} --revive")).succeeds();
         let request = format!("GET {name} HTTP/1.1\r\nHost: edge\r\nConnection: close\r\n\r\n");
         // The edge may have closed the connection, or may cut the response as that of a retired name.
         _ = connection.get_mut().write_all(request.as_bytes());
@@ -152,7 +152,8 @@ fn an_invented_root_is_a_forgery_even_of_a_name_that_just_came_back() {
     let bytes = noise(1, 12 * MIB);
     overlay.publish(name, &bytes);
     overlay.line(&format!("retire {name} --now")).succeeds();
-    overlay.publish(name, &bytes);
+    std::fs::write(overlay.path("patch"), &bytes).unwrap();
+    overlay.line(&format!("publish patch {name} --revive")).succeeds();
     // A denial waits for all entries.
     assert_eq!(overlay.curl("edge-0", "/studio/absent", &[]).0, 404);
     assert!(overlay.curl("edge-0", name, &[]) == (200, bytes));
@@ -175,7 +176,9 @@ fn an_idle_core_says_when_its_origins_are_frozen_and_when_they_are_back() {
             page.contains(words)
         };
         let fault = "a whole group of origins cannot be reached";
-        eventually("it is connected", || count(&overlay, "core-0", "relay_lost_parents") == 0);
+        // Its admission, its greeting and a heartbeat have 8 bytes each.
+        let has_greeted = |origin: &String| count(&overlay, origin, "data_sent_bytes") >= 24;
+        eventually("it is connected", || origins.iter().all(has_greeted) && !says(fault));
         origins.iter().for_each(|origin| overlay.pause(origin).unwrap());
         eventually("it says so", || says(fault));
         origins.iter().for_each(|origin| overlay.resume(origin).unwrap());
