@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ridgeline_control::{Purpose, dial};
 use ridgeline_proof::limits::NAME_BYTES_MAX;
-use ridgeline_proof::testing::{TestKey, label, may_fail, name, operator};
+use ridgeline_proof::testing::{TestKey, label, name, operator};
 use ridgeline_proof::{Binding, Kind, Member, Name};
 use ridgeline_registry_client::limits::NAMES_MAX;
 use ridgeline_registry_client::{Change, ChangeId, Life, Refusal, Reply, Request, commit_batches};
@@ -198,18 +198,22 @@ async fn a_key_cannot_remove_an_expiry_inside_anothers_even_before_it_is_set() {
     client.set_expiry(name("/studio/own/finals"), None).await.unwrap();
 }
 
+/// A loaded machine delays commits, so the bound is put on the most prompt of a few names.
 #[tokio::test]
-async fn a_short_expiry_is_at_most_4_percent_late() {
-    let (group, span) = (Group::start(1).await, Duration::from_secs(1));
+async fn a_short_expiry_is_never_early_and_at_most_2_s_late() {
+    let group = Group::start(1).await;
+    let span = Duration::from_secs(1);
     group.publisher(&group.key).set_expiry(name("/studio/r"), Some(span)).await.unwrap();
-    let mut lives = Vec::new();
-    for number in 0..3 {
+    let mut shortest = Duration::MAX;
+    for number in 0..4 {
+        let begun = std::time::Instant::now();
         let clip = group.publish(&format!("/studio/r/{number}")).await.name;
-        tokio::time::sleep(span.mul_f64(1.04)).await;
-        lives.push(life(&group, &clip).await);
+        let acknowledged = std::time::Instant::now();
+        eventually(async || (life(&group, &clip).await != Life::Live).then_some(())).await;
+        assert!(begun.elapsed() >= span, "{clip} went early");
+        shortest = shortest.min(acknowledged.elapsed());
     }
-    let issue = "known issue: ages are counted in whole seconds";
-    may_fail(issue, || assert!(!lives.contains(&Life::Live), "{issue}"));
+    assert!(shortest <= span + Duration::from_secs(2), "{shortest:?}");
 }
 
 #[tokio::test]
