@@ -21,7 +21,7 @@ pub use edges::{Edge, EdgeList, Host, KnownEdges, LearnedEdges, Measurements};
 pub use keys::{KEY_LINE_PREFIX, KEY_VARIABLE, KeyFolder, PublisherKey, read_secret, write_secret};
 pub use members::listing_order;
 pub use node::{NodeSection, Seeds};
-pub use node_versions::{downgrade_node_file, read_node_file};
+pub use node_versions::read_node_file;
 use ridgeline_proof::Label;
 pub use seats::{read_seating, write_seating};
 pub use user::Config;

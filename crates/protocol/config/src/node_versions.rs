@@ -3,8 +3,8 @@
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
+use toml::Spanned;
 use toml::de::{DeTable, DeValue};
-use toml::{Spanned, Table};
 
 use crate::ConfigError;
 use crate::file::{self, Mistake};
@@ -31,21 +31,6 @@ const DROPPED: [(&str, &str); 5] = [
 /// Reads a `node.toml` of either version. Mistakes name their line in the file as it stands.
 pub fn read_node_file<T: DeserializeOwned>(path: &Path) -> Result<T, ConfigError> {
     file::read_edited(path, upgrade, Ok)
-}
-
-/// Turns version 2's settings into version 1's, for a node that runs an earlier program.
-pub fn downgrade_node_file(file: &mut Table) {
-    let mut serve = file.remove("serve");
-    let mut set = |section: &str, key: &str, value| {
-        let section = file.entry(section).or_insert(Table::new().into());
-        section.as_table_mut().map(|section| section.insert(key.to_owned(), value));
-    };
-    set("node", "version", 1.into());
-    for (section, old, new) in MOVED {
-        if let Some(value) = serve.as_mut().and_then(|it| it.as_table_mut()?.remove(new)) {
-            set(section, old, value);
-        }
-    }
 }
 
 fn upgrade(file: &mut DeTable) -> Result<(), Mistake> {
@@ -127,6 +112,8 @@ fn integer(value: &Spanned<DeValue>) -> Option<i64> {
 
 #[cfg(test)]
 mod tests {
+    use toml::Table;
+
     use super::*;
 
     fn read(text: &str) -> Result<Table, String> {
@@ -160,14 +147,5 @@ mod tests {
             let error = read(text).unwrap_err();
             assert!(error.ends_with(&format!("line 2: {cause}")), "{error}");
         }
-    }
-
-    #[test]
-    fn a_downgraded_file_reads_the_same() {
-        let file = read("serve = { workers = 3, connections_max = 9 }").unwrap();
-        let mut old = file.clone();
-        downgrade_node_file(&mut old);
-        assert_eq!((&old["udp"]["threads"], old.get("serve")), (&3.into(), None));
-        assert_eq!(read(&old.to_string()).unwrap()["serve"], file["serve"]);
     }
 }

@@ -208,12 +208,7 @@ impl Cluster {
         let binary = tweaks.rev().find_map(|tweak| tweak.binary.as_ref());
         let binary = text(binary.unwrap_or(&self.plan.binary))?;
         let command = vec![binary, "node".to_owned(), text(&file)?];
-        self.operator.configure(
-            &id,
-            SMALL_CACHES,
-            &self.plan.settings_for(role),
-            self.plan.format_for(&id, role),
-        )?;
+        self.operator.configure(&id, SMALL_CACHES, &self.plan.settings_for(role))?;
         let index = self.processes.len();
         self.processes.push(Process {
             command: command.clone(),
@@ -250,8 +245,8 @@ impl Cluster {
         if !tweak.cpus.is_empty() {
             process.cpus.clone_from(&tweak.cpus);
         }
-        let ClusterNode { id, role, .. } = &self.listed.nodes[index];
-        self.operator.configure(id, "", &tweak.settings, self.plan.format_for(id, *role))
+        let ClusterNode { id, .. } = &self.listed.nodes[index];
+        self.operator.configure(id, "", &tweak.settings)
     }
 
     fn index(&self, id: &str) -> Result<usize> {

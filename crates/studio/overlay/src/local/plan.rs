@@ -8,7 +8,6 @@ use anyhow::{Result, ensure};
 use ridgeline_proof::{Label, Member, Role};
 
 use super::ports::Ports;
-use super::settings::Format;
 use crate::NodeSpec;
 
 /// What to start. The counts apply to a new folder: one that holds a cluster keeps its nodes.
@@ -146,11 +145,5 @@ impl Plan {
             Role::Registry => String::new(),
             _ => format!("serve.workers = {}", self.threads),
         }
-    }
-
-    /// A node that runs another program may run an earlier release.
-    pub(super) fn format_for(&self, id: &Label, role: Role) -> Format {
-        let is_other = self.tweaks.iter().any(|it| it.binary.is_some() && it.names(id, role));
-        if is_other { Format::First } else { Format::Current }
     }
 }

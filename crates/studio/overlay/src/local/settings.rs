@@ -7,33 +7,16 @@ use toml::{Table, Value};
 
 use crate::Operator;
 
-/// The version of a node's file.
-#[derive(Clone, Copy)]
-pub(super) enum Format {
-    Current,
-    /// Version 1, which every release reads.
-    First,
-}
-
 impl Operator {
     /// Lays a node's file over the TOML of `defaults`, and that of `settings` over both: tables are
-    /// merged, and other values replaced. It is left in `format`.
-    pub(super) fn configure(
-        &self,
-        id: &Label,
-        defaults: &str,
-        settings: &str,
-        format: Format,
-    ) -> Result<()> {
+    /// merged, and other values replaced.
+    pub(super) fn configure(&self, id: &Label, defaults: &str, settings: &str) -> Result<()> {
         let parse = |text: &str| text.parse().with_context(|| format!("bad settings for {id}"));
         let path = self.node_file(id);
         let (before, mut after): (Table, Table) = (file::read_toml(&path)?, parse(defaults)?);
         merge(&mut after, ridgeline_config::read_node_file(&path)?);
         merge(&mut after, parse(settings)?);
-        match format {
-            Format::Current => merge(&mut after, parse("node.version = 2")?),
-            Format::First => ridgeline_config::downgrade_node_file(&mut after),
-        }
+        merge(&mut after, parse("node.version = 2")?);
         if after != before {
             file::write_toml(&path, &format!("The settings of {id}."), &after, Access::Shared)?;
         }
