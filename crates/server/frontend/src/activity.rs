@@ -69,6 +69,11 @@ impl Activity {
         handed.content > self.taken.get()
     }
 
+    /// Whether it has been handed content, and is not known to have taken any.
+    pub fn has_read_nothing(&self, handed: Handed) -> bool {
+        self.has_unread(handed) && self.taken.get() == 0
+    }
+
     /// Whether nothing that it has asked for is still on its way.
     pub fn is_answered(&self, sender: &Sender) -> bool {
         !self.kept_waiting.get() && !self.is_responding.get() && sender.delivered()

@@ -249,8 +249,10 @@ impl Asker {
         let own = self.conduct.borrow_mut().standing(now);
         let terms = self.local.terms(now, payer, own);
         let before = self.terms.replace(terms);
+        // Time alone can put it in debt, since that is read off the wall of a host that may be busy.
+        let drops_fetches = own == Standing::Debtor && self.conduct.borrow().awaits_fetch();
         self.suspect(|suspicion| {
-            if own == Standing::Debtor {
+            if drops_fetches {
                 suspicion.confirm();
             }
         });

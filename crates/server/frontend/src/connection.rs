@@ -285,7 +285,7 @@ impl Drop for Connection {
         } else {
             self.asker.settle(now, self.activity.progress(now, self.handed()));
             self.asker.settle(now, Progress::Stalled);
-            if self.activity.has_unread(self.handed()) {
+            if self.activity.has_read_nothing(self.handed()) {
                 self.asker.suspect(Suspicion::confirm);
             }
         }

@@ -39,7 +39,7 @@ impl Suspicion {
         self.is_bot |= now - *self.unread_since.get_or_insert(now) >= UNREAD_ALLOWED_FOR;
     }
 
-    /// Notes that it has wasted too much by itself, or has left with all its content unread.
+    /// Notes that it is in debt for what was fetched for it, or has left with all its content unread.
     pub fn confirm(&mut self) {
         self.is_bot = true;
     }
