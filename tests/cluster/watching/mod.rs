@@ -38,7 +38,6 @@ fn a_crowd_of_launchers_at_one_address_is_no_flood() {
         ["edge-0", "edge-1"].map(|id| overlay.metrics(id).unwrap().sum(metric)).iter().sum::<f64>()
     };
     assert!(sum("relay_refusals") >= 200.0);
-    eprintln!("bot asks: {}", sum("serve_bot_asks"));
     // A flood takes 100 in the half second that `status` looks.
     assert!(sum("serve_bot_asks") < 100.0, "{}", sum("serve_bot_asks"));
 }

@@ -10,7 +10,7 @@ use ridgeline_proof::testing::{label, operator};
 use ridgeline_proof::{Member, Revocation, Standing};
 use ridgeline_registry::limits::SERVED_PAUSE;
 use ridgeline_registry_client::{Query, Reply, Request};
-use ridgeline_wire::served::{Amount, Item, ROWS_MAX, Served};
+use ridgeline_wire::served::{Amount, Item, ROWS_MAX, Served, Stretch};
 
 use crate::group::{Group, eventually, identity, is_revoked, key_identity};
 
@@ -19,15 +19,18 @@ async fn open(group: &Group, at: usize, who: &Identity, purpose: Purpose) -> Lin
     eventually(async || dial(who, address, purpose).await.ok()).await
 }
 
-fn report(rows: usize, bytes: i64) -> Vec<Served> {
-    vec![(label("studio"), Item::Other, Amount { bytes, downloads: 0 }); rows]
+/// The first report of a new run of a core.
+fn report(rows: usize, bytes: i64) -> (Vec<Served>, Stretch) {
+    let run = u64::from_le_bytes(ridgeline_proof::random_bytes());
+    let rows = vec![(label("studio"), Item::Other, Amount { bytes, downloads: 0 }); rows];
+    (rows, Stretch { run, counted: 0, until: 1, age_ms: 0 })
 }
 
 #[tokio::test]
 async fn a_core_gains_no_reports_by_opening_links_or_by_making_them_long() {
     let (group, longest) = (Group::start(1).await, ROWS_MAX + PUBLISHERS_MAX);
     let send =
-        async |rows| group.follow(0, Purpose::Served).await.call::<_, ()>(&report(rows, 1)).await;
+        async |rows| group.follow(0, Purpose::Served).await.call::<_, u64>(&report(rows, 1)).await;
     let began = Instant::now();
     assert!(join_all([1; 9].map(&send)).await.iter().all(Result::is_ok));
     assert!(began.elapsed() >= 8 * SERVED_PAUSE);
@@ -97,7 +100,7 @@ async fn a_negative_report_takes_nothing_from_what_was_served() {
     let group = Group::start(1).await;
     let mut link = group.follow(0, Purpose::Served).await;
     for bytes in [100, i64::MIN, 20] {
-        link.call::<_, ()>(&report(1, bytes)).await.unwrap();
+        link.call::<_, u64>(&report(1, bytes)).await.unwrap();
     }
     assert_eq!(group.operator().served(None, 0).await.unwrap()[0].bytes, 120);
 }
