@@ -1,5 +1,7 @@
 # After a crash, an expelled replica made honest ones exit
 
+Overtaken by [seats](../seats.md), which replaced this fix.
+
 ## How it showed
 
 A thief ran `registry recover --force` on an expelled replica. When the honest ones crashed, two of them exited at every

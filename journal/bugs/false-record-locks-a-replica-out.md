@@ -1,5 +1,7 @@
 # A stolen replica's false record locked an honest replica out
 
+Overtaken by [seats](../seats.md), which replaced this fix.
+
 **How it showed.** A node followed a stolen replica whose table of members said that an honest replica was expelled, under a higher
 serial. With the thief expelled and the node restarted, it still refused that replica's bulletins. A thief that stayed in the true era
 did the same with a high sequence number, or with a few false entries in the catalogue. Each needs a changed program.

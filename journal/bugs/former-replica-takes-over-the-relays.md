@@ -1,5 +1,7 @@
 # An expelled replica, or a replica's old key, took over the relays
 
+Overtaken by [seats](../seats.md), which replaced this fix.
+
 **How it showed.** Whoever had such a replica's folder ran `registry recover --force`. Relays that asked it once followed it
 for good: they served a revoked key, gave 404 for live names, and said `ok`.
 

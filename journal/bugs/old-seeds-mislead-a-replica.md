@@ -1,5 +1,7 @@
 # Old seeds misled a replica that had lost its disk
 
+Overtaken by [seats](../seats.md), which replaced this fix.
+
 ## How it showed
 
 Two replicas of five came back with old or empty disks, and with a `seeds.toml` from before the others were added. They

@@ -1,5 +1,7 @@
 # An origin that left a thief's era signed no receipts
 
+Overtaken by [seats](../seats.md), which replaced this fix.
+
 **How it showed.** An origin followed a stolen replica's recovery, and went back to the true registry. It said `ok`, but every publish was
 refused with "out of touch with the registry", until it was restarted.
 

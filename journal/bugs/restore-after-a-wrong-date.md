@@ -1,5 +1,7 @@
 # After a restore on a host whose date was ahead, no later restore was followed
 
+Overtaken by [seats](../seats.md), which replaced this fix.
+
 ## How it showed
 
 Every node refused the second registry until the true date caught up, and nothing said why.

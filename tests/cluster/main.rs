@@ -27,6 +27,7 @@ mod registry_recovery;
 mod relay;
 mod relay_disks;
 mod releases;
+mod seats;
 mod stolen_relays;
 mod stolen_replicas;
 mod succession;

@@ -64,6 +64,30 @@ fn a_leader_whose_disk_hangs_gives_way_and_says_so() {
     overlay.wait_until_healthy(leader).unwrap();
 }
 
+#[test]
+fn a_leader_whose_disk_hangs_beside_a_dead_replica_keeps_the_lead_and_the_leases() {
+    let mut overlay = Overlay::start_with(|it| (it.origins, it.cores, it.edges) = (1, 1, 1));
+    let disks = REPLICAS.map(|id| own_disk(&mut overlay, id));
+    overlay.publish("/studio/a", b"a");
+    let leader = overlay.leader(&REPLICAS);
+    let place = REPLICAS.iter().position(|id| *id == leader).unwrap();
+    overlay.kill(REPLICAS[(place + 1) % 3]).unwrap();
+    assert_eq!(overlay.curl("edge-0", "/studio/a", &[]).0, 200);
+
+    let _frozen = Frozen::new(&disks[place]);
+    let mut change = overlay.command().args(["publisher", "add", "other"]).spawn().unwrap();
+    // The time to notice the hang, and then more than a lease.
+    let mut statuses = Vec::new();
+    for _ in 0..15 {
+        thread::sleep(Duration::from_secs(1));
+        statuses.push(overlay.curl("edge-0", "/studio/a", &[]).0);
+    }
+    let health = probe::health(overlay.node(leader).unwrap().admin);
+    change.kill().and_then(|()| change.wait()).unwrap();
+    assert!(matches!(&health, Health::Unhealthy(why) if why.contains("disk")), "{health:?}");
+    assert_eq!(statuses, [200; 15]);
+}
+
 /// Every read of one file by one process hangs, as on a bad sector, until this is dropped.
 struct Unreadable(Child);
 

@@ -126,3 +126,25 @@ fn no_node_follows_a_thief_that_begins_an_era_with_no_names() {
         ..bulletin
     });
 }
+
+#[cfg(feature = "planted-bugs")]
+#[test]
+#[should_panic(expected = "known issue: the seats sign what a stolen leader has logged")]
+fn a_stolen_leader_gets_no_retire_certified_that_nobody_asked_for() {
+    let overlay = Overlay::start_with(|plan| {
+        (plan.origins, plan.cores, plan.edges) = (1, 1, 1);
+        // The switch changes only a leader.
+        plan.tweaks.push(ridgeline_overlay::local::Tweak::env(
+            "registry",
+            "RIDGELINE_LAB",
+            "obey-anyone",
+        ));
+    });
+    overlay.publish("/studio/kept", b"kept");
+    let replicas = overlay.config().registries.clone();
+    let thief =
+        ridgeline_registry_client::RegistryClient::new(identity(&overlay, STOLEN), replicas);
+    let _ = Runtime::new().unwrap().block_on(thief.retire(&["/studio/kept".parse().unwrap()]));
+    let is_kept = overlay.line("ls /studio").succeeds()["names"][0].is_object();
+    assert!(is_kept, "known issue: the seats sign what a stolen leader has logged");
+}

@@ -136,7 +136,7 @@ async fn play(scene: &Scene, cluster: &mut Cluster, new: &Path, mut random: Rng)
     require_revocation(scene, cluster, &config).await
 }
 
-/// Upgrades as docs/operating.md says, and then has each replica copy the upgraded registry.
+/// Upgrades as docs/operating.md says, switches to seats, and then has each replica copy the upgraded registry.
 fn upgrade(scene: &Scene, cluster: &mut Cluster, new: &Path, random: &mut Rng) -> Result<()> {
     let mut nodes = cluster.nodes().to_vec();
     random.shuffle(&mut nodes);
@@ -146,6 +146,14 @@ fn upgrade(scene: &Scene, cluster: &mut Cluster, new: &Path, random: &mut Rng) -
         let swap = || fs::remove_file(&link).and_then(|()| symlink(new, &link));
         replace(scene, cluster, &node.id, "upgrade", swap)?;
     }
+    let mut switch = Command::new(new);
+    let switched =
+        switch.arg("--config").arg(cluster.config_path()).args(["overlay", "seat"]).output()?;
+    ensure!(
+        switched.status.success(),
+        "overlay seat: {}",
+        String::from_utf8_lossy(&switched.stderr)
+    );
     for node in nodes.iter().filter(|node| node.role == Role::Registry) {
         std::thread::sleep(DWELL);
         replace(scene, cluster, &node.id, "empty-disk", || wipe(&node.data_dir))?;

@@ -18,6 +18,7 @@
 //! |---|---|
 //! | `alter-payloads`, `alter-proofs`, `invent-roots`, `stall`, `say-not-found` | A relay answers asks dishonestly |
 //! | `replay-bulletins`, `withhold-keys`, `local-for-full` | A core lies in rounds |
+//! | `obey-anyone` | A stolen leader logs changes of names from any node |
 //! | `receipts-outlive-disk` | The registry takes receipts from before an origin's restart |
 //! | `previous-level` | A program's control links are those of the release before |
 //! | `slow-sync`, `fail-sync` | A replica's syncs are slow; an origin's fail |

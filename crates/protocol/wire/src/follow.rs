@@ -3,12 +3,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use ridgeline_proof::catalogue::EntryProof;
 use ridgeline_proof::catalogue::compaction::{Gap, SignedCompaction, SparsePage};
 use ridgeline_proof::catalogue::withdrawals::SignedWithdrawals;
-use ridgeline_proof::catalogue::{EntryProof, Page};
 use ridgeline_proof::{
-    Attestation, Certificate, Hash, Invalid, Label, NameId, SignedSeating, TablesChanges,
-    TablesHead, codec,
+    Attestation, Certificate, Hash, Label, NameId, SignedSeating, TablesChanges, TablesHead, codec,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -70,7 +69,7 @@ impl<'de> Deserialize<'de> for Round {
 /// The reply to a [`RoundRequest`].
 pub type RoundReply = Result<Round, Elsewhere>;
 
-/// Asks for catalogue entries on a link of level 0, or for what they withdraw.
+/// Names the catalogue entries whose withdrawals are wanted.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct PageRequest {
     /// The first entry wanted.
@@ -78,9 +77,6 @@ pub struct PageRequest {
     /// The catalogue's size in the child's bulletin, which the page is proved against.
     pub size: u64,
 }
-
-/// The reply to a [`PageRequest`].
-pub type PageReply = Result<Page, Elsewhere>;
 
 /// The parent cannot answer now.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -141,7 +137,7 @@ pub struct SeatingReport {
 /// The latest seating that the registry has been given.
 pub type SeatingReply = Option<SignedSeating>;
 
-/// What a catalogue link carries from level 1 on.
+/// What a catalogue link carries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CatalogueRequest {
     /// Asks for a [`SparseReply`].
@@ -151,31 +147,12 @@ pub enum CatalogueRequest {
         /// The size of the latest that the child knows, or zero.
         after: u64,
     },
-    /// From level 2 on: asks for a [`WithdrawalsReply`].
+    /// Asks for a [`WithdrawalsReply`].
     Withdrawals(PageRequest),
-    /// From level 2 on: asks for a [`BindingsReply`].
+    /// Asks for a [`BindingsReply`].
     Bindings(BindingsRequest),
     /// Version 0.3.1 asks for records of replicas. It gets an empty list.
     Replicas,
     /// From level 3 on: asks for a [`SeatingReply`].
     Seating(SeatingReport),
-}
-
-impl CatalogueRequest {
-    /// Reads what a child of this level has sent.
-    pub fn decode(bytes: &[u8], level: u8) -> Result<Self, Invalid> {
-        if level >= 1 {
-            return codec::decode(bytes);
-        }
-        let PageRequest { from, size } = codec::decode(bytes)?;
-        Ok(Self::Page(SparseRequest { positions: from..size, gaps: Vec::new(), size }))
-    }
-}
-
-/// Encodes a page for a child of this level.
-pub fn encode_page(reply: SparseReply, level: u8) -> Vec<u8> {
-    match level {
-        0 => codec::encode::<PageReply>(&reply.map(|sparse| sparse.page)),
-        _ => codec::encode(&reply),
-    }
 }

@@ -113,13 +113,10 @@ async fn call(
     after: u64,
 ) -> Result<CompactionReply, LinkError> {
     let mut link = link_to(shared, kept, parent).await?;
-    let mut reply = None;
-    if link.level() >= 1 {
-        let (meter, stall) = (link.meter(), patience(PAGE_TIME_MAX, link.round_trip()));
-        reply =
-            meter.while_moving(stall, link.call(&CatalogueRequest::Compaction { after })).await?;
-        *kept = Some((parent, link));
-    }
+    let stall = patience(PAGE_TIME_MAX, link.round_trip());
+    let request = CatalogueRequest::Compaction { after };
+    let reply = link.meter().while_moving(stall, link.call(&request)).await?;
+    *kept = Some((parent, link));
     Ok(reply)
 }
 

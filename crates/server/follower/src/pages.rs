@@ -13,9 +13,7 @@ use ridgeline_durable::blocking;
 use ridgeline_proof::catalogue::Head;
 use ridgeline_proof::catalogue::compaction::{Compaction, SparsePage};
 use ridgeline_proof::{Bulletin, Role, Time};
-use ridgeline_wire::follow::{
-    CatalogueRequest, Elsewhere, PageReply, PageRequest, SparseReply, SparseRequest,
-};
+use ridgeline_wire::follow::{CatalogueRequest, SparseReply, SparseRequest};
 use tokio::time::{sleep, timeout};
 
 use crate::compactions::{self, Compactor};
@@ -378,20 +376,11 @@ pub(crate) async fn link_to(
     }
 }
 
-/// A parent of level 0 knows no gaps, so a catalogue that has some gets nothing from it.
 pub(crate) async fn call(
     link: &mut Link,
     request: SparseRequest,
 ) -> Result<SparseReply, LinkError> {
-    if link.level() >= 1 {
-        return link.call(&CatalogueRequest::Page(request)).await;
-    }
-    if !request.gaps.is_empty() {
-        return Ok(Err(Elsewhere::default()));
-    }
-    let whole = PageRequest { from: request.positions.start, size: request.size };
-    let reply: PageReply = link.call(&whole).await?;
-    Ok(reply.map(|page| SparsePage { page, subtrees: Vec::new() }))
+    link.call(&CatalogueRequest::Page(request)).await
 }
 
 /// Empties the catalogue. It then fills again with the gaps of `compaction`.

@@ -107,7 +107,7 @@ fn catalogue_requests() -> Vec<Vec<u8>> {
 }
 
 fn catalogue_request(bytes: &[u8]) -> bool {
-    match CatalogueRequest::decode(bytes, 1) {
+    match codec::decode(bytes) {
         Ok(CatalogueRequest::Page(SparseRequest { positions, gaps, .. })) => {
             are_ordered(&gaps, positions) && gaps.iter().all(|gap| subtrees(gap).count() <= 128)
         }

@@ -11,7 +11,7 @@ use ridgeline_proof::{
     Attestation, BoundFile, ChannelRow, Hash, Nonce, NonceTree, Row, RowProof, Table, Tables, Time,
     UploadId, VerifiedRoot, codec,
 };
-use ridgeline_wire::follow::{Elsewhere, PageReply, Round, RoundReply, RoundRequest};
+use ridgeline_wire::follow::{Elsewhere, Round, RoundReply, RoundRequest};
 
 use super::{Decoder, encode_each, message};
 use crate::limits::REPLICAS;
@@ -199,11 +199,11 @@ fn pages() -> Vec<Vec<u8>> {
     let (encoded, tree, _) = &*LOG;
     let page =
         |last| Ok(Page { entries: encoded[..=last].to_vec(), path: tree.path(last).collect() });
-    encode_each::<PageReply>([0, 2, encoded.len() - 1].map(page))
+    encode_each::<Result<Page, Elsewhere>>([0, 2, encoded.len() - 1].map(page))
 }
 
 fn page(bytes: &[u8]) -> bool {
-    let Some(Ok(page)) = message::<PageReply>(bytes) else { return false };
+    let Some(Ok(page)) = message::<Result<Page, Elsewhere>>(bytes) else { return false };
     let accepted = page.check(&Frontier::default(), &LOG.2).is_ok();
     assert!(!accepted || LOG.0.starts_with(&page.entries));
     accepted

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use ridgeline_client::Error;
+use ridgeline_client::{Client, Error};
 use ridgeline_proof::limits::LEASE;
-use ridgeline_proof::testing::name;
+use ridgeline_proof::testing::{certify, name, seating};
+use ridgeline_proof::{Attestation, Bulletin};
 use ridgeline_wire::{Ask, Refusal};
 
-use crate::edge::{TestEdge, client, fetch, honestly, impatient};
-use crate::overlay::Overlay;
+use crate::edge::{TestEdge, client, config, fetch, honestly, impatient};
+use crate::overlay::{Answer, Overlay};
 
 #[tokio::test]
 async fn not_found_never_hides_a_later_publish() {
@@ -135,4 +136,40 @@ async fn a_lease_is_not_renewed_past_a_revocation() {
     overlay.revoke(1);
     tokio::time::sleep(LEASE).await;
     assert!(matches!(reader.next().await, Err(Error::Revoked(_))));
+}
+
+#[tokio::test]
+async fn a_launcher_that_knows_the_seats_takes_no_bulletin_with_fewer_signatures() {
+    let overlay = Overlay::default();
+    let edge = TestEdge::start(&overlay, "a");
+    let (file, bytes) = overlay.publish("/studio/f", 100);
+    let launcher = || {
+        let mut config = config(&[&edge]);
+        config.seating = Some(seating(0, 2, &[0, 1, 2]));
+        config.timeout = Duration::from_secs(2);
+        Client::new(config).unwrap()
+    };
+    type Signing = fn(Bulletin) -> Attestation;
+    let signings: [(Signing, bool); 5] = [
+        (
+            |bulletin| Attestation {
+                certificate: None,
+                ..certify(bulletin, &seating(0, 2, &[0]), &[0])
+            },
+            false,
+        ),
+        (|bulletin| certify(bulletin, &seating(0, 2, &[0, 1, 2]), &[0]), false),
+        (|bulletin| certify(bulletin, &seating(0, 1, &[0]), &[0]), false),
+        (|bulletin| certify(bulletin, &seating(0, 2, &[0, 1, 2]), &[0, 2]), true),
+        (|bulletin| certify(bulletin, &seating(0, 3, &[3, 4, 5]), &[4, 5]), true),
+    ];
+    for (sign, is_enough) in signings {
+        edge.behave(move |overlay, ask| match *ask {
+            Ask::Bulletin { nonce } | Ask::LocalBulletin { nonce } => {
+                Some(Ok(Answer::Record(sign(overlay.bulletin(nonce)).encode().into())))
+            }
+            _ => honestly(overlay, ask),
+        });
+        assert_eq!(fetch(&launcher(), &file).await.ok(), Some(bytes.clone()).filter(|_| is_enough));
+    }
 }

@@ -110,6 +110,11 @@ impl Overlay {
             channels.with(ChannelRow { channel: name(channel), release: name(release) }).unwrap();
     }
 
+    /// The present state, unsigned.
+    pub fn bulletin(&self, nonces: Hash) -> Bulletin {
+        self.0.lock().attest(nonces).bulletin.peek_unverified().unwrap()
+    }
+
     /// What an edge answers. One that is not `careful` takes no notice of revocations and retires.
     pub fn answer(&self, ask: &Ask, careful: bool) -> Result<Answer, Refusal> {
         let state = self.0.lock();

@@ -1,7 +1,7 @@
 //! Whose compactions a node takes.
 
 use ridgeline_proof::catalogue::compaction::SignedCompaction;
-use ridgeline_proof::testing::{member, operator, secret};
+use ridgeline_proof::testing::{member, operator, seating, secret};
 use ridgeline_proof::{Member, Role, Standing, Time};
 
 use crate::scene::{Child, Parent, Registry, edge, scratch, within};
@@ -115,4 +115,18 @@ async fn a_restarted_edge_serves_from_its_catalogue_though_a_compaction_is_a_lit
     assert!(within(20, || child.prove_gap(0).is_some()).await);
     assert!(!within(2, || child.catalogue().size() < 10).await);
     assert!(within(20, || child.knows_withdrawals(Time::now())).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: one seat signs a compaction")]
+async fn one_seat_cannot_hide_a_live_name_in_a_gap() {
+    let registry = Registry::new();
+    registry.change().seats = Some((seating(1, 1, &[0, 1, 2]), vec![1]));
+    let core = Parent::start("core-0", Role::Core, &registry).await;
+    registry.publish(0..1000);
+    compact(&registry);
+    let edge = Child::edge([&core]);
+    assert!(within(20, || edge.caught_up()).await);
+    let is_hidden = within(20, || !edge.catalogue().keeps(0)).await;
+    assert!(!is_hidden, "known issue: one seat signs a compaction");
 }

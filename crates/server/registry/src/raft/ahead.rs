@@ -30,9 +30,6 @@ use crate::node::Node;
 use crate::serve::Lines;
 use crate::state::Encoded;
 
-/// The first level of a link that knows [`Call::Ahead`].
-const LINK_LEVEL: u8 = 2;
-
 type Append = AppendEntriesRequest<Types>;
 
 /// How an append ended, and after a conflict some ids from the replica's log. Without those, a new
@@ -133,9 +130,6 @@ pub(crate) async fn make_way<'a>(
 /// Whether `peer` is as ready for the entry as it can be. A transfer that has begun goes on even if
 /// this is dropped, so that the slowest replica is not sent the same bytes twice.
 async fn send(peers: &Peers, peer: &Member, era: u64, hash: Hash, change: &Encoded) -> bool {
-    if peers.level(&peer.id) < LINK_LEVEL {
-        return true;
-    }
     let all = || Arc::new(Semaphore::new(AHEAD_LINKS_MAX));
     let links = peers.ahead.links.lock().entry(peer.id.clone()).or_insert_with(all).clone();
     let link = links.acquire_owned().await;
@@ -151,7 +145,6 @@ async fn send(peers: &Peers, peer: &Member, era: u64, hash: Hash, change: &Encod
 
 /// The request without its long changes, once those on their way have arrived.
 pub(super) async fn shorten(peers: &Peers, peer: &Label, request: &Append) -> Option<Call> {
-    (peers.level(peer) >= LINK_LEVEL).then_some(())?;
     let (mut request, mut hashes) = (request.clone(), Vec::new());
     for (_, change) in changes(&mut request).filter(|(_, it)| is_long(it)) {
         hashes.push(std::mem::take(change).hash());

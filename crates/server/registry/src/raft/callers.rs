@@ -60,14 +60,12 @@ impl Callers {
         self.0.lock().silent_checks >= SILENT_CHECKS_UNHEALTHY
     }
 
-    /// Whether no majority has called for some checks. Every replica since version 0.3.0 probes
+    /// Whether no majority has called for some checks. Every replica probes
     /// every other, so a silence means that it cannot.
     fn check(&self, node: &Node, report: &Report) -> bool {
         let (mut heard, silence) = (self.0.lock(), node.patience(CALLS_SILENCE));
         let calls = |id: &&Label| {
-            **id == report.id
-                || heard.calls.get(*id).is_some_and(|last| last.elapsed() < silence)
-                || node.peers.known_level(id) == Some(0)
+            **id == report.id || heard.calls.get(*id).is_some_and(|last| last.elapsed() < silence)
         };
         let voters = Vec::from_iter(report.membership_config.voter_ids());
         let is_silent = 2 * voters.iter().filter(calls).count() <= voters.len();

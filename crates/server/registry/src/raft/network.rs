@@ -68,20 +68,20 @@ pub(super) enum Call {
     Confirm,
     /// Gets [`State::digest_at`] this sequence.
     Digest(u64),
-    /// Gets the round trip from the receiver to a majority, if it could lead. Since level 1.
+    /// Gets the round trip from the receiver to a majority, if it could lead.
     ToMajority,
-    /// Gets the sum of all the bytes served, if the receiver has any sums to offer. Since level 2.
+    /// Gets the sum of all the bytes served, if the receiver has any sums to offer.
     Served,
-    /// A change that is about to be logged, for the receiver to hold. Since level 2.
+    /// A change that is about to be logged, for the receiver to hold.
     Ahead(Encoded),
     /// Like `Append`, but each empty change stands for the one with the next of these hashes. Gets
-    /// an [`Appended`], or `None` unless the receiver has them all. Since level 2.
+    /// an [`Appended`], or `None` unless the receiver has them all.
     AppendShort(AppendEntriesRequest<Types>, Vec<Hash>),
-    /// Gets the pages of those sums, ahead of the reply. Since level 2.
+    /// Gets the pages of those sums, ahead of the reply.
     CopyServed,
-    /// The sender has a client, and cannot reach the receiver's publish port. Since level 2.
+    /// The sender has a client, and cannot reach the receiver's publish port.
     NoDetour,
-    /// Gets the other replicas that the receiver reaches. Since level 2.
+    /// Gets the other replicas that the receiver reaches.
     Reached,
     /// Gets the receiver's signature on this bulletin, if it is true. Since level 3.
     Endorse(Box<Bulletin>),
@@ -232,24 +232,20 @@ impl Peers {
     }
 
     pub(super) async fn to_majority(&self, peer: &Member, era: u64) -> Option<Duration> {
-        (self.level(&peer.id) >= 1).then_some(())?;
         self.poll(peer, Request::Raft(era, Call::ToMajority)).await?
     }
 
     /// The replicas that the peer reaches, and itself.
     pub(super) async fn reached_by(&self, peer: &Member, era: u64) -> Option<BTreeSet<Label>> {
-        (self.level(&peer.id) >= 2).then_some(())?;
         let others: Vec<Label> = self.poll(peer, Request::Raft(era, Call::Reached)).await?;
         Some(others.into_iter().chain([peer.id.clone()]).collect())
     }
 
     /// Tells the leader that its publish port is out of reach.
     pub(super) async fn complain(&self, leader: &Member, era: u64) {
-        if self.level(&leader.id) >= 2 {
-            let request = Request::Raft(era, Call::NoDetour);
-            // The client tries again, and so this does.
-            let _ = self.call::<()>(leader, CALL_TIMEOUT, &request).await;
-        }
+        let request = Request::Raft(era, Call::NoDetour);
+        // The client tries again, and so this does.
+        let _ = self.call::<()>(leader, CALL_TIMEOUT, &request).await;
     }
 
     /// Whether the peer would vote as asked.
@@ -296,12 +292,7 @@ impl Peers {
 
     /// The highest level that this replica is known to have.
     pub(crate) fn level(&self, peer: &Label) -> u8 {
-        self.known_level(peer).unwrap_or(0)
-    }
-
-    /// `None` until a link to it has been opened.
-    pub(super) fn known_level(&self, peer: &Label) -> Option<u8> {
-        self.levels.lock().get(peer).copied()
+        self.levels.lock().get(peer).copied().unwrap_or(0)
     }
 
     /// An older version could not apply the log, and may have founded a registry of its own.

@@ -10,8 +10,8 @@ use ridgeline_proof::catalogue::withdrawals::SignedWithdrawals;
 use ridgeline_proof::{Budget, Label, Member, Role, TablesHead, codec};
 use ridgeline_wire::follow::{
     BindingsReply, BindingsRequest, CatalogueRequest, Elsewhere, PageRequest, Round, RoundReply,
-    RoundRequest, SEATS_LEVEL, SeatingReply, SeatingReport, SparseRequest, WithdrawalsReply,
-    encode_page,
+    RoundRequest, SEATS_LEVEL, SeatingReply, SeatingReport, SparseReply, SparseRequest,
+    WithdrawalsReply,
 };
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
@@ -83,7 +83,7 @@ impl Followers {
         mut link: Link,
     ) -> Result<(), DropReason> {
         loop {
-            let request = CatalogueRequest::decode(&link.recv_bytes().await?, link.level());
+            let request = codec::decode(&link.recv_bytes().await?);
             let request = request.or(Err(DropReason::Malformed))?;
             let kind = match request {
                 CatalogueRequest::Page(_) => "page",
@@ -96,7 +96,7 @@ impl Followers {
             let allowance = self.admit(peer, kind)?;
             let _in_memory = allowance.pages.acquire().await;
             let reply = match request {
-                CatalogueRequest::Page(request) => self.page(request, link.level()).await,
+                CatalogueRequest::Page(request) => self.page(request).await,
                 CatalogueRequest::Compaction { after } => {
                     let latest = self.compaction.load_full().filter(|it| it.0 > after);
                     codec::encode(&latest.as_ref().map(|it| &it.1))
@@ -166,14 +166,14 @@ impl Followers {
 
     /// Any replica that has got far enough can answer, since the asker checks the page against
     /// its own bulletin.
-    async fn page(&self, request: SparseRequest, level: u8) -> Vec<u8> {
+    async fn page(&self, request: SparseRequest) -> Vec<u8> {
         let (SparseRequest { positions, gaps, size }, elsewhere) = (request, self.elsewhere());
         if self.node.joined().is_none() {
-            return encode_page(Err(elsewhere), level);
+            return codec::encode::<SparseReply>(&Err(elsewhere));
         }
         let (state, _reading) = (self.node.state.clone(), self.readers.acquire().await);
         let read = move || state.catalogue().sparse_page(positions, &gaps, size).or(Err(elsewhere));
-        blocking(move || encode_page(read(), level)).await
+        blocking(move || codec::encode::<SparseReply>(&read())).await
     }
 
     /// The statement names the catalogue's head, so it too misleads nobody, whatever this replica lacks.

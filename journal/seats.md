@@ -1,0 +1,101 @@
+# Seats
+
+## The problem
+
+In 0.3.1 one replica's signature spoke for the registry, its folder could begin an era, and its seeds said who votes. Three known issues
+followed, each with a test that was expected to fail. Two of five hosts that went back whole started a history of their own. A node that had
+missed an expulsion followed the thief. A thief's made-up progress locked nodes out of the true registry. About 1,100 lines weighed who had said
+what of whom, and the notes in `bugs/` that begin with "Overtaken by seats" show each patch leaving a smaller hole.
+
+## What was built
+
+The root key signs a numbered seating. A bulletin counts with a majority of its seats, and whoever has seen a seating refuses earlier ones.
+[The protocol](../docs/protocol.md#rounds-bulletins-and-leases) has the formats.
+
+**A change of seats does not begin an era.** That was the first plan. But a new era makes every relay fetch the catalogue again and every origin
+spare its trees, and all that was needed is an order. So the number orders seatings, and an era stays what it was: a break in the history.
+
+**Seats follow the voters.** Putting a seating in force when it is logged would stop delivery whenever one replica grows to two, until the
+second is installed. So it is offered, and a rule of the log (`state/seats.rs`) takes it up once enough of its seats vote. It follows that a
+folder must keep two seatings: a launcher that was given the offered one would refuse the one in force.
+
+**A quorum alone does not stop hosts that go back.** Two hosts with an old disk and an old seating are a quorum of that seating. Relays that
+know better refuse them, but they would still acknowledge a revocation. Nothing on those hosts can tell, so someone outside must.
+
+| Who tells them | Result |
+|---|---|
+| Origins put the seating's number in receipts | Stops only publishes. Publishers of 0.3.1 decode receipts, so there is no room for a field |
+| Each client knows the seating | Publishers of 0.3.1 do not |
+| Replicas listen for 3 s, as before | Fails if the others are silent |
+| **Most origins report before a replica that no majority vouches for starts** | The hosts sign and acknowledge nothing. Chosen |
+
+The first version let a replica vote once *most* origins had stored its seat. Writing the model showed the hole: one origin misses it, a second
+loses its disk, and those two are a majority. So every origin must store it. `voters_model.rs` shows that 2 of 3 storing, or 1 of 3 reporting, loses entries.
+
+**Local bulletins carry a certificate.** With one signature they could bring an edge no news, so during a publish every first request would
+have waited for a full round. A local bulletin now repeats the last certified state with that certificate. Only its age is one seat's word.
+
+**An era is signed for one attempt.** Its low 24 bits are drawn by the replica and kept in its data folder until used. Otherwise one signed
+file could start two histories under one number.
+
+**Kept:** `forks.rs` and the skipped terms, 70 lines. They are the last defence if most origins go back too, and before the switch.
+
+## What it costs
+
+| | One signature | 3 seats | 5 seats |
+|---|--:|--:|--:|
+| Checking an attestation; best of 2,000 in the test profile, on a busy machine | 83 µs | 167 µs | 258 µs |
+| Its bytes, without the path | 412 | 702 | 868 |
+| Median round at a replica, in ms; see below | 1,361 and 1,381 | 1,749 | 1,769 |
+
+The last row is from `lab sim --registry`, three far seeds for each size, with and without a seating. Its hosts are 400 ms and more apart, under faults and
+three writers. So a round takes one more round trip when the state changes during the read. Otherwise the seats answer during the leader's
+confirmation. Acknowledging a retire or a move costs nothing more.
+
+These now stop something that they did not:
+
+- Delivery needs a quorum that has *applied* the state. Before, a voter that was far behind, or whose disk hung, could still confirm a read.
+- After a recovery, one replica of three no longer delivers alone.
+- An origin that is down keeps a new replica from voting. Most origins being down keeps the registry from starting after a power cut.
+
+## Wrong guesses
+
+- An early answer was taken if its sequence equalled the read's. An empty ledger and a founded one both have sequence 0, so a new replica issued an
+  uncertified bulletin of nothing. Seed 3 of the simulation found it in its first second.
+- Origins called the replicas of their last bulletin. After a recovery that lost two of three, there is no bulletin until a new replica has joined,
+  and that waits for the origins. Seats now carry an address.
+- Any later era in a replica's folder stopped it. A rehearsed restore signs one, and the next `overlay add` would have spread it to all. Now only an
+  origin's report stops a replica that has state.
+
+## A stolen leader
+
+The seats sign what the log gives, and a thief can win an election. It can put false state into an honest replica by an entry or by a snapshot, so
+a check of entries alone proves nothing. `state/authority.rs` therefore judges the *difference between two ledgers*, wherever the second came from:
+each changed row of members, publishers and keys, and each seating, needs its author's signature, and none may go back. The ledger keeps the signatures
+on members and publishers for that. A replica with an empty disk has nothing to compare with, and takes its first snapshot on trust.
+
+Names and channels are not covered, and the README lists that. Three things are missing:
+
+1. A retire or a move is authorised by its TLS link, which proves nothing to a third party. Publishers of 0.3.1 cannot sign one, so a thief could
+   always claim such a sender. A key could be made to require signatures from its first signed change on.
+2. An expiry has no author. Each replica would have to check the age by its own running time.
+3. A snapshot skips the entries, so their signatures must go into the log of facts.
+
+Even then, with three seats a thief can show each honest replica another history, since two quorums may share only its seat. That takes four
+seats and a quorum of three.
+
+A compaction and a list of withdrawals have one signature too. Each replica scans at its own moment, so no two have the same statement to sign.
+
+## Adding witnesses
+
+Witnesses that attest freshness with no leader are meant to be an addition:
+
+- **Who they are** is a second root-signed record, `Witnesses { seating's era, number, list of Seat }`, ordered like seatings and kept beside them.
+  `Seating` does not change, so its signatures stay valid.
+- **A certificate is already a proof of a head without its nonce.** A local bulletin uses it so, with `earlier_nonces`. A witness keeps the latest
+  bulletin, its issuer's signature and its certificate, and takes no head without them.
+- **A witness signs** `{ nonces, the era and sequence that it holds, the root of its revocations }` under a label of its own. A lease then needs three
+  such words and a certified head that is at least as late as each.
+- **On the wire** the optional last field begins with the byte 1 for a certificate. The byte 2 is free for a certificate and witnesses' words, at the next level of links
+  and by a new kind of ask. `codec::tail` refuses any other byte, so an older peer never mistakes one for none.
+- Witnesses should also take over the origins' reports. There are few of them, while "every origin" gets harder as origins are added.
