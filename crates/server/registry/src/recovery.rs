@@ -67,7 +67,7 @@ impl Summary {
 /// Says what [`recover`] would keep, and changes nothing that a replica relies on.
 pub fn inspect(identity: &Identity, data_dir: &Path) -> io::Result<Summary> {
     let me = own_record(identity)?;
-    let (_lock, state) = replay(data_dir)?;
+    let (_lock, state) = replay(identity, data_dir)?;
     Ok(Summary::of(&state.ledger(), &me))
 }
 
@@ -77,7 +77,7 @@ pub fn recover(
     data_dir: &Path,
     permit: impl FnOnce(&EraRequest) -> io::Result<EraPermit>,
 ) -> io::Result<Summary> {
-    let (log, state) = replay(data_dir)?;
+    let (log, state) = replay(identity, data_dir)?;
     let ledger = state.ledger();
     let summary = begin_era(identity, &log, &state, Ledger::clone(&ledger), permit)?;
     carry_ages(data_dir, &ledger, summary.era);
@@ -103,7 +103,7 @@ pub fn found(
 ) -> io::Result<u64> {
     let me = own_record(identity)?;
     let ledger = first_ledger(&me, &open_seeds(identity, seeds)?, seating)?;
-    let ((log, state), era) = (open_empty(data_dir)?, ledger.era);
+    let ((log, state), era) = (open_empty(identity, data_dir)?, ledger.era);
     let is_alone = ledger.membership.nodes().count() == 1;
     state.replace(ledger)?;
     // One of several hears from all the others at its start, as any replica without a seal does.
@@ -121,7 +121,7 @@ pub fn restore(
     permit: impl FnOnce(&EraRequest) -> io::Result<EraPermit>,
 ) -> io::Result<Summary> {
     own_record(identity)?;
-    let (log, state) = open_empty(data_dir)?;
+    let (log, state) = open_empty(identity, data_dir)?;
     let mut ledger = state.load_image(BufReader::new(backup))?;
     if ledger.tables.keys.rows().any(|row| row.open(identity.anchor()).is_err()) {
         return Err(io::Error::other("the backup is of another overlay"));
@@ -146,9 +146,9 @@ fn open_log(data_dir: &Path) -> io::Result<Log> {
     Log::open(data_dir).map_err(cannot_open(data_dir))
 }
 
-fn open_empty(data_dir: &Path) -> io::Result<(Log, State)> {
+fn open_empty(identity: &Identity, data_dir: &Path) -> io::Result<(Log, State)> {
     let log = open_log(data_dir)?;
-    let state = State::open(data_dir).map_err(cannot_open(data_dir))?;
+    let state = State::open(data_dir, *identity.anchor()).map_err(cannot_open(data_dir))?;
     if state.ledger().applied.is_some() || log.last().is_some() {
         let folder = data_dir.display();
         return Err(io::Error::other(format!(
@@ -159,13 +159,14 @@ fn open_empty(data_dir: &Path) -> io::Result<(Log, State)> {
 }
 
 /// Applies the whole log, since any entry in it may have been acknowledged.
-fn replay(data_dir: &Path) -> io::Result<(Log, State)> {
+fn replay(identity: &Identity, data_dir: &Path) -> io::Result<(Log, State)> {
     let empty = || io::Error::other(format!("{} holds no replica's state", data_dir.display()));
     if !data_dir.is_dir() {
         return Err(empty());
     }
     let log = open_log(data_dir)?;
-    let state = State::open_for_trial(data_dir).map_err(cannot_open(data_dir))?;
+    let state =
+        State::open_for_trial(data_dir, *identity.anchor()).map_err(cannot_open(data_dir))?;
     let saved = state.ledger().applied.clone();
     saved.as_ref().ok_or_else(empty)?;
     log.fit_to(&saved).map_err(cannot_open(data_dir))?;

@@ -167,7 +167,8 @@ impl Shared {
     fn launch(&self, beginning: Beginning) -> io::Result<(Arc<Node>, Threads)> {
         let (me, data_dir) = (own_record(&self.identity)?, &self.data_dir);
         let log = Log::open(data_dir).map_err(cannot_open(data_dir))?;
-        let state = State::open(data_dir).map_err(cannot_open(data_dir))?;
+        let state =
+            State::open(data_dir, *self.identity.anchor()).map_err(cannot_open(data_dir))?;
         let node = Node::new(self.identity.clone(), me, log, state, self.metrics.clone());
         let node = Arc::new(node.map_err(cannot_open(data_dir))?);
         beginning.introduce(&node)?;

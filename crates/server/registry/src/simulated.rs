@@ -36,7 +36,7 @@ impl SimulatedReplica {
         permit: PathBuf,
     ) -> io::Result<Self> {
         let (me, metrics) = (own_record(&identity)?, Metrics::register(&mut Registry::default()));
-        let (log, state) = (Log::open(data_dir)?, State::open(data_dir)?);
+        let (log, state) = (Log::open(data_dir)?, State::open(data_dir, *identity.anchor())?);
         let node = Arc::new(Node::new(identity, me, log, state, metrics)?);
         let beginning = Beginning { seeds, seating, permit: Some(permit) };
         beginning.introduce(&node)?;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use openraft::raft::{StreamAppendResult, VoteRequest, VoteResponse};
-use ridgeline_control::{Link, LinkError, within};
+use ridgeline_control::{Link, LinkError, OUTGOING, within};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Member, codec, era};
 
@@ -14,10 +14,11 @@ use super::ahead::Appended;
 use super::machine::{Snapshot, SnapshotData};
 use super::network::{Call, Envelope, FORMAT, Request};
 use super::startup::{self, Progress};
-use super::{Types, Vote, campaigns, forks, placement, usage};
+use super::{LogId, Types, Vote, campaigns, forks, placement, usage};
 use crate::limits::{CALL_TIMEOUT, TRANSFER_TIMEOUT};
 use crate::metrics::DropReason;
 use crate::node::{Joined, Node};
+use crate::state::read_image_ledger;
 
 pub(crate) async fn serve(
     node: &Arc<Node>,
@@ -140,11 +141,32 @@ async fn answer(
         }
         Call::CopyServed => Ok(usage::send_copy(node, link).await.map(|()| Vec::new())?),
         Call::Snapshot(vote, meta) => {
-            let snapshot = SnapshotData::Received(receive_image(node, link).await?);
+            let image = receive_image(node, link).await?;
+            let checker = node.clone();
+            let last = meta.last_log_id.clone();
+            let checked = blocking(move || check_image(&checker, image, last));
+            let snapshot = SnapshotData::Received(checked.await.map_err(|error| {
+                OUTGOING.warn(format_args!("refusing a snapshot from {}: {error}", peer.id));
+                DropReason::Malformed
+            })?);
             node.metrics.snapshots_received.inc();
             encode(raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await)
         }
     }
+}
+
+/// Raft passes over an image that is no later than the state.
+fn check_image(node: &Node, image: File, last: Option<LogId>) -> io::Result<File> {
+    let own = node.state.ledger();
+    let theirs = read_image_ledger(io::BufReader::new(&image))?;
+    if theirs.applied != last
+        || last > own.applied && !own.authorises(&theirs, node.identity.anchor())
+    {
+        return Err(io::Error::other(
+            "it has records that the operator did not sign, or lacks some",
+        ));
+    }
+    (&image).rewind().map(|()| image)
 }
 
 /// The image waits in a file, so that a transfer that breaks off leaves the state as it was.

@@ -34,7 +34,8 @@ fn identity() -> Identity {
 
 /// A replica that has opened its folder, and done nothing else.
 pub(super) fn open_node(folder: &Path) -> Node {
-    let (log, state) = (Log::open(folder).unwrap(), State::open(folder).unwrap());
+    let (log, state) =
+        (Log::open(folder).unwrap(), State::open(folder, operator().public()).unwrap());
     let metrics = Metrics::register(&mut Registry::default());
     Node::new(identity(), me(), log, state, metrics).unwrap()
 }
@@ -103,7 +104,10 @@ struct Folders;
 impl StoreBuilder<Types, Log, Sending, TempDir> for Folders {
     async fn build(&self) -> Result<(TempDir, Log, Sending), StorageError<Types>> {
         let folder = tempfile::tempdir().unwrap();
-        let (log, state) = (Log::open(folder.path()).unwrap(), State::open(folder.path()).unwrap());
+        let (log, state) = (
+            Log::open(folder.path()).unwrap(),
+            State::open(folder.path(), operator().public()).unwrap(),
+        );
         Ok((folder, log, Sending(Machine { state: Arc::new(state) })))
     }
 }

@@ -112,6 +112,12 @@ impl Checker<'_> {
     /// The operator's records speak for themselves, so anyone may carry them in.
     fn action(&self, change: Change) -> Result<Action, Refusal> {
         match change {
+            Change::SetPublisher(account) if self.ledger.level() >= 2 => {
+                self.open(&account).map(|_| Action::SetSignedPublisher(account))
+            }
+            Change::SetMember(member) if self.ledger.level() >= 2 => {
+                self.open(&member).map(|_| Action::SetSignedMember(member))
+            }
             Change::SetPublisher(account) => self.open(&account).map(Action::SetPublisher),
             Change::SetMember(member) => self.open(&member).map(Action::SetMember),
             Change::OfferSeating(seating) => {

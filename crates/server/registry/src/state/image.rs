@@ -82,6 +82,20 @@ pub(super) fn read(
     logs: &Logs,
     appended: impl FnMut(u64, Vec<Entry>) -> io::Result<()>,
 ) -> io::Result<Ledger> {
+    let (ledger, first_entry, first_fact) = read_first_frame(&mut from)?;
+    let level = ledger.level();
+    read_log(&mut from, level, &logs.catalogue, first_entry, &ledger.catalogue, appended)?;
+    read_log(&mut from, level, &logs.facts, first_fact, &ledger.sections.facts, |_, _| Ok(()))?;
+    Ok(ledger)
+}
+
+/// The ledger that an image leads to.
+pub(crate) fn read_image_ledger(image: impl Read) -> io::Result<Ledger> {
+    read_first_frame(image).map(|(ledger, ..)| ledger)
+}
+
+/// The ledger, and the positions of the first entry and the first fact.
+fn read_first_frame(mut from: impl Read) -> io::Result<(Ledger, u64, u64)> {
     let mut first_fact = 0;
     let (ledger, first_entry): (Ledger, u64) = match take(&mut from, MAGIC.len() as u64).as_deref()
     {
@@ -104,10 +118,7 @@ pub(super) fn read(
             ));
         }
     };
-    let level = ledger.level();
-    read_log(&mut from, level, &logs.catalogue, first_entry, &ledger.catalogue, appended)?;
-    read_log(&mut from, level, &logs.facts, first_fact, &ledger.sections.facts, |_, _| Ok(()))?;
-    Ok(ledger)
+    Ok((ledger, first_entry, first_fact))
 }
 
 /// Reads the pages of one log, from `position` to `head`.

@@ -8,6 +8,7 @@
 //! | `names.redb` | An index of both |
 //! | `set-aside/` | A state that differed from the other replicas', kept for a post-mortem |
 
+mod authority;
 mod image;
 mod index;
 mod ledger;
@@ -39,11 +40,11 @@ use parking_lot::{Mutex, RwLock};
 use ridgeline_catalogue::Catalogue;
 use ridgeline_durable::{if_present, state_file, sync_folder};
 use ridgeline_proof::catalogue::{Entry, Head};
-use ridgeline_proof::{Bulletin, Hash, Time};
+use ridgeline_proof::{Bulletin, Hash, PublicKey, Time};
 use ridgeline_registry_client::Refusal;
 use tempfile::TempPath;
 
-pub(crate) use self::image::ImageWriter;
+pub(crate) use self::image::{ImageWriter, read_image_ledger};
 use self::index::Index;
 pub(crate) use self::index::try_redb;
 use self::ledger::Raised;
@@ -86,6 +87,7 @@ pub(crate) type Outcome = Result<(), Refusal>;
 
 /// One thread applies entries at a time. Methods that return [`io::Result`] may block.
 pub(crate) struct State {
+    anchor: PublicKey,
     folder: PathBuf,
     ledger: ArcSwap<Ledger>,
     saved: ArcSwap<Ledger>,
@@ -114,21 +116,25 @@ struct Applied {
 
 impl State {
     /// Opens the state as it was last saved.
-    pub(crate) fn open(folder: &Path) -> io::Result<Self> {
-        Self::open_with_index(folder, None)
+    pub(crate) fn open(folder: &Path, anchor: PublicKey) -> io::Result<Self> {
+        Self::open_with_index(folder, anchor, None)
     }
 
     /// Opens the state for entries that may never be committed. The index cannot forget an entry,
     /// so they go into a copy of it.
-    pub(crate) fn open_for_trial(folder: &Path) -> io::Result<Self> {
+    pub(crate) fn open_for_trial(folder: &Path, anchor: PublicKey) -> io::Result<Self> {
         let copy = tempfile::NamedTempFile::new_in(folder)?.into_temp_path();
         if folder.join(INDEX).exists() {
             std::fs::copy(folder.join(INDEX), &copy)?;
         }
-        Self::open_with_index(folder, Some(copy))
+        Self::open_with_index(folder, anchor, Some(copy))
     }
 
-    fn open_with_index(folder: &Path, trial_index: Option<TempPath>) -> io::Result<Self> {
+    fn open_with_index(
+        folder: &Path,
+        anchor: PublicKey,
+        trial_index: Option<TempPath>,
+    ) -> io::Result<Self> {
         let (ledger, is_current) = read_ledger(&folder.join("ledger"))?;
         let ledger = Arc::new(ledger);
         let logs = Logs::open(folder)?;
@@ -143,6 +149,7 @@ impl State {
             opened => (opened?, 0),
         };
         let state = Self {
+            anchor,
             folder: folder.to_owned(),
             saved: ArcSwap::new(ledger.clone()),
             ledger: ArcSwap::default(),
@@ -347,6 +354,10 @@ impl State {
         let names = Names::new(&self.logs, &index)?;
         let Draft { mut ledger, entries, facts, .. } = Draft::decide(&names, ledger, proposal)?;
         drop(names);
+        if !self.ledger().authorises(&ledger, &self.anchor) {
+            tracing::error!("the leader has logged a record that the operator did not sign");
+            return Err(Refusal::BadSignature.into());
+        }
         if !entries.is_empty() {
             index.add(self.logs.catalogue.size(), &entries)?;
         }

@@ -1,4 +1,5 @@
-//! What the log holds: changes whose signatures the leader has checked.
+//! What the log holds: changes that the leader has checked. Every replica checks the operator's
+//! records again: see [`super::authority`].
 
 use std::{fmt, io};
 
@@ -43,6 +44,10 @@ pub(crate) enum Action {
     Raise(u8),
     GrantAddOnly(KeyRow, Label),
     OfferSeating(SignedSeating),
+    /// From level 2 on, in place of `SetMember`.
+    SetSignedMember(Signed<Member>),
+    /// From level 2 on, in place of `SetPublisher`.
+    SetSignedPublisher(Signed<Publisher>),
 }
 
 /// A change to names, channels or uploads. New variants go at the end.

@@ -11,6 +11,8 @@ use ridgeline_proof::merkle::Frontier;
 use ridgeline_proof::{KeyId, Name, Seats};
 use serde::{Deserialize, Serialize};
 
+use super::authority::Signatures;
+
 /// Each entry of the log clones this, so put what is large behind an `Arc`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(from = "Vec<Section>", into = "Vec<Section>")]
@@ -22,6 +24,7 @@ pub(crate) struct Sections {
     /// The folders whose expiry came from a backup, and has not been set since.
     pub(crate) paused_expiries: Arc<BTreeSet<Name>>,
     pub(crate) seats: Seats,
+    pub(super) signatures: Arc<Signatures>,
 }
 
 /// New variants go at the end.
@@ -31,6 +34,7 @@ enum Section {
     AddOnlyKeys(Arc<BTreeSet<KeyId>>),
     PausedExpiries(Arc<BTreeSet<Name>>),
     Seats(Seats),
+    Signatures(Arc<Signatures>),
 }
 
 impl Default for Sections {
@@ -40,6 +44,7 @@ impl Default for Sections {
             add_only_keys: Arc::default(),
             paused_expiries: Arc::default(),
             seats: Seats::default(),
+            signatures: Arc::default(),
         }
     }
 }
@@ -53,6 +58,7 @@ impl From<Vec<Section>> for Sections {
                 Section::AddOnlyKeys(keys) => sections.add_only_keys = keys,
                 Section::PausedExpiries(folders) => sections.paused_expiries = folders,
                 Section::Seats(seats) => sections.seats = seats,
+                Section::Signatures(signatures) => sections.signatures = signatures,
             }
         }
         sections
@@ -72,6 +78,9 @@ impl From<Sections> for Vec<Section> {
         }
         if sections.seats.latest().is_some() {
             stored.push(Section::Seats(sections.seats));
+        }
+        if *sections.signatures != Signatures::default() {
+            stored.push(Section::Signatures(sections.signatures));
         }
         stored
     }

@@ -9,7 +9,7 @@ use std::process::Command;
 use openraft::LogIdOptionExt;
 use ridgeline_catalogue::Fate;
 use ridgeline_proof::catalogue::Entry;
-use ridgeline_proof::testing::name;
+use ridgeline_proof::testing::{name, operator};
 use ridgeline_registry_client::Membership::{InDoubt, Neighbour, Own, Part};
 use ridgeline_registry_client::{Secrecy, Span};
 
@@ -31,7 +31,7 @@ fn replay(archive: &Path) {
     let unpacked =
         Command::new("tar").arg("-xzf").arg(archive).arg("-C").arg(folder.path()).status();
     assert!(unpacked.unwrap().success());
-    let open = |name| State::open(&folder.path().join(name)).unwrap();
+    let open = |name| State::open(&folder.path().join(name), operator().public()).unwrap();
     let (saved, crashed) = (open("saved"), open("crashed"));
     assert!(crashed.ledger().catalogue.size == 0 && saved.ledger().catalogue.size > 20);
 
@@ -63,7 +63,7 @@ fn assert_every_name_has_a_record(state: &State) {
 
 /// Restores an image, and puts this version's rules in force.
 fn restored(folder: &Path, image: impl Read) -> State {
-    let state = State::open(folder).unwrap();
+    let state = State::open(folder, operator().public()).unwrap();
     let mut ledger = state.load_image(image).unwrap();
     ledger.raised.level = LEVEL;
     state.replace(ledger).unwrap();
@@ -81,7 +81,7 @@ fn the_records_of_earlier_versions_are_derived_and_outlast_a_new_backup() {
         let mut writer = ImageWriter::new(upgraded.ledger(), 0);
         let image = std::iter::from_fn(|| upgraded.image_piece(&mut writer).unwrap()).flatten();
         drop(restored(folders[1].path(), &Vec::from_iter(image)[..]));
-        let state = State::open(folders[1].path()).unwrap();
+        let state = State::open(folders[1].path(), operator().public()).unwrap();
         assert_eq!(state.ledger().digest(), upgraded.ledger().digest());
         assert_every_name_has_a_record(&state);
 

@@ -120,6 +120,8 @@ impl<'a> Draft<'a> {
             }
             Action::Revoke(key, proof) => Ok(self.ledger.revoke(key, proof)?),
             Action::SetMember(member) => Ok(self.ledger.set_member(member)?),
+            Action::SetSignedMember(signed) => Ok(self.ledger.set_signed_member(signed)?),
+            Action::SetSignedPublisher(signed) => Ok(self.ledger.set_signed_publisher(signed)?),
             Action::OfferSeating(seating) => Ok(self.ledger.offer_seating(seating)?),
             Action::CommitV1(stored) => self.commit_v1(stored, false),
             Action::SignAgainV1(stored) => self.commit_v1(stored, true),
