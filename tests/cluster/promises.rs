@@ -101,9 +101,11 @@ fn the_stories_that_catch_those_two_pass_without_them() {
 #[cfg(feature = "planted-bugs")]
 #[test]
 fn the_simulation_catches_the_planted_bugs_in_its_code() {
-    for (bug, promise) in
-        [("skip-verification", "P1"), ("lease-never-lapses", "P4"), ("one-seat-is-a-quorum", "P4")]
-    {
+    for (bug, promise) in [
+        ("skip-verification", "P1"),
+        ("lease-never-lapses", "P4"),
+        ("one-seat-is-a-quorum", "Seats"),
+    ] {
         let outcome = Outcome::of(lab("sim --seed 0 --runs 30").env("RIDGELINE_LAB", bug));
         assert_eq!(outcome.code, 1);
         let failures = outcome.json["failed"].to_string();

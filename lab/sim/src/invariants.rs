@@ -18,6 +18,9 @@ impl World<'_> {
     pub fn judge(&mut self, node: usize, deed: Deed) -> Verdict {
         match deed {
             Deed::Round { succeeded } => {
+                let view = self.relays[node].rounds.lease.view();
+                let is_true = view.is_none_or(|view| self.registry.has_had(&view.bulletin));
+                require(is_true, node, "broke Seats: it follows a state that never was")?;
                 self.count(if succeeded { "round" } else { "round failed" })
             }
             Deed::Stored(id, segment) | Deed::Answered(Waiter::Child(..), id, Ok(segment)) => {

@@ -10,7 +10,7 @@ use ridgeline_proof::testing::{TestFile, TestKey, content, label, member, name, 
 use ridgeline_proof::{
     Attestation, BoundFile, Bulletin, Certificate, ChannelRow, Hash, KeyId, KeyRow, Member, NameId,
     NoncePath, PublicKey, Publisher, Revocation, Role, Seating, SecretKey, Signed, SignedSeating,
-    Tables,
+    Tables, TablesHead,
 };
 use ridgeline_wire::Span;
 use ridgeline_wire::follow::{Elsewhere, Round, RoundReply, RoundRequest};
@@ -109,6 +109,8 @@ pub struct Registry {
     tables: Tables,
     /// When each change was acknowledged. Their number is the bulletin's sequence.
     changes: Vec<Duration>,
+    /// The tables before each change.
+    earlier: Vec<TablesHead>,
     /// By publisher, the sequence at which its file was signed again.
     resigned: [Option<u64>; PUBLISHERS],
 }
@@ -117,7 +119,7 @@ impl Registry {
     pub fn new() -> Self {
         let (revocations, changes, resigned) = Default::default();
         let (leader, tables) = (Some(REPLICAS.start), CAST.tables.clone());
-        Self { leader, revocations, tables, changes, resigned }
+        Self { leader, revocations, tables, changes, earlier: Vec::new(), resigned }
     }
 
     /// The number of changes acknowledged before `time`.
@@ -135,6 +137,12 @@ impl Registry {
         &CAST.editions[publisher][usize::from(is_resigned)]
     }
 
+    /// Whether these were the tables at that sequence.
+    pub fn has_had(&self, bulletin: &Bulletin) -> bool {
+        let earlier = self.earlier.get(bulletin.sequence as usize).copied();
+        earlier.unwrap_or_else(|| self.tables.head()) == bulletin.tables
+    }
+
     pub fn is_revoked(&self, key: KeyId) -> bool {
         self.revocations.iter().any(|&(revoked, _)| revoked == key)
     }
@@ -142,6 +150,7 @@ impl Registry {
     /// Revokes the publisher's key, or else signs its file again, or else moves a channel.
     pub fn change(&mut self, now: Duration, publisher: usize) -> &'static str {
         self.changes.push(now);
+        self.earlier.push(self.tables.head());
         let [first, second] = &CAST.editions[publisher];
         let (key, keys) = (first.key.row.id, &self.tables.keys);
         if publisher > 0 && !self.is_revoked(key) {

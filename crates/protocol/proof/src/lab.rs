@@ -10,7 +10,7 @@
 //! | `lease-never-lapses` | `--scenario cut-off` | P4 |
 //! | `count-forgotten-replies` | `--faults forgotten-ack --registries 5` | P4 |
 //! | `never-ages`, `age-from-reply` | `sim --registry` | P4, P6 |
-//! | `one-seat-is-a-quorum` | `sim` | P4 |
+//! | `one-seat-is-a-quorum` | `sim` | Seats |
 //! | `stale-not-found` | any run | P6 |
 //! | `trust-preload-by-name` | `--aim one-key` | Releases |
 //!

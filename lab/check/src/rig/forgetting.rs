@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use ridgeline_config::{ClusterNode, Config};
-use ridgeline_control::{Identity, Purpose, dial, within};
+use ridgeline_control::{Identity, LinkError, Purpose, dial, within};
 use ridgeline_proof::{KeyId, Name, Revocation, Role, random_bytes};
 use ridgeline_registry_client::{Change, ChangeId, RegistryClient, Reply, Request};
 use ridgeline_watch::probe::{self, Health};
@@ -16,7 +16,7 @@ use super::network::Network;
 use crate::limits::{COMMAND_PATIENCE, RECOVERY_PATIENCE};
 use crate::scene::persist;
 
-/// Time for a request to reach the leader's log, and a follower's.
+/// Time for a follower to sync an entry and answer, or to get the next if another client's came first.
 const REPLICATION: Duration = Duration::from_millis(400);
 
 /// Revokes `key` so that the leader and one follower store it, and has `wipe` restart that follower
@@ -44,11 +44,11 @@ pub async fn forget_an_acknowledgement(
     let names = (0..NARROW_BYTES / 100).map(|at| format!("/nobody/{at:0200}").parse());
     let names: Vec<Name> = names.collect::<Result<_, _>>()?;
     // It is refused, but only once it has been through the log.
-    bulky.send(&Request::Change(ChangeId(random_bytes()), Change::Retire(names))).await?;
-    sleep(REPLICATION).await;
+    let retire = Request::Change(ChangeId(random_bytes()), Change::Retire(names));
+    until_logged(replicas[1], bulky.send(&retire)).await?;
     let revocation = Change::Revoke(root.sign(&Revocation { key }));
-    link.send(&Request::Change(ChangeId(random_bytes()), revocation)).await?;
-    sleep(REPLICATION).await;
+    let revocation = Request::Change(ChangeId(random_bytes()), revocation);
+    until_logged(replicas[1], link.send(&revocation)).await?;
 
     let apart =
         [network.part(leader, &[forgetful, c, d], Cut::All), network.part(late, &[c, d], Cut::All)];
@@ -72,6 +72,22 @@ pub async fn forget_an_acknowledgement(
         }
     };
     Ok(!tables.is_revoked(key))
+}
+
+/// Sends a change, and waits until the log of `follower` has grown.
+async fn until_logged(
+    follower: &ClusterNode,
+    send: impl Future<Output = Result<(), LinkError>>,
+) -> Result<()> {
+    let logged = || {
+        let page = block_in_place(|| probe::metrics(follower.admin));
+        page.map(|page| page.sum("registry_log_entries")).ok()
+    };
+    let before = logged();
+    send.await?;
+    persist(Instant::now() + COMMAND_PATIENCE, || std::future::ready(logged() > before)).await;
+    sleep(REPLICATION).await;
+    Ok(())
 }
 
 /// The replicas, once all are healthy and one leads.
