@@ -44,7 +44,8 @@ registry refuses that.
 
 Another name with the same digest is someone's data. It stays, and the command says "withdrew" and lists it. That is now the usual answer
 for a build whose unchanged files are in the next one. Saying "deleted" there would be wrong just when it matters: the leaked file may
-be one of them. Finding those names reads all of the publisher's live and held names, as the search for shared trees did.
+be one of them. A release whose hold is over may have had the same file, so the deltas from that one go too. Finding those names
+reads all that the publisher has ever had. An index by digest would end that, and has not been built.
 
 ## Whose name is it
 

@@ -53,7 +53,8 @@ impl<'a> Reader<'a> {
         self.add_releases_above(&deltas).await
     }
 
-    /// Reads the publisher's live and held names that have one of these digests.
+    /// Reads the publisher's live and held names that have one of these digests. For a digest that
+    /// has none but those already here, it reads the names that had it, and their releases.
     pub(crate) async fn with_content(
         &mut self,
         publisher: &Label,
@@ -61,13 +62,19 @@ impl<'a> Reader<'a> {
     ) -> Result<(), Error> {
         let mut twins = Vec::new();
         let note = |item: Known| {
-            if item.life != Life::Gone && digests.contains(&item.binding.digest) {
+            let is_new = || self.inventory.get(&item.binding.name).is_none();
+            if digests.contains(&item.binding.digest) && item.binding.length > 0 && is_new() {
                 twins.push(item);
             }
         };
-        let all = Span::Prefix(format!("/{publisher}/"));
-        self.client.survey_between(u64::MAX..u64::MAX, all, note).await?;
-        self.add(twins).await
+        self.client.survey(Span::Prefix(format!("/{publisher}/")), note).await?;
+        let (mut former, kept): (Vec<_>, Vec<_>) =
+            twins.into_iter().partition(|twin| twin.life == Life::Gone);
+        let kept_digests: HashSet<_> = kept.iter().map(|twin| twin.binding.digest).collect();
+        former.retain(|twin| !kept_digests.contains(&twin.binding.digest));
+        let names = Vec::from_iter(former.iter().map(|twin| twin.binding.name.clone()));
+        self.add([kept, former].concat()).await?;
+        self.add_releases_above(&names).await
     }
 
     async fn add_releases_above(

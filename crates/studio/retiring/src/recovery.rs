@@ -89,7 +89,9 @@ impl Recovery {
         if !self.dry_run {
             for grounds in [Grounds::Own, Grounds::Trust] {
                 let bindings = claimed(&damage, grounds).map(|item| item.binding.clone());
-                owner.vouch_for(grounds, bindings.collect()).await?;
+                if let Err(error) = owner.vouch_for(grounds, bindings.collect()).await {
+                    tracing::warn!("{error}, so a later run will ask about these names again");
+                }
             }
             left = planned.clone();
             for _ in 0..PASSES_MAX {

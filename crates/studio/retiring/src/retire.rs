@@ -86,9 +86,9 @@ impl Retire {
         let plan = |all: &Inventory| Withdrawal::plan(all, &tables, &self.name, &reach, self.depth);
         let mut withdrawal = plan(&reader.inventory)?;
         if self.depth != Depth::Retire {
-            reader.deltas_from(&bases(&withdrawal, &reader.inventory)).await?;
             let digests = withdrawal.deleted().map(|item| item.binding.digest).collect();
             reader.with_content(&self.name.publisher(), &digests).await?;
+            reader.deltas_from(&bases(&withdrawal, &reader.inventory)).await?;
             withdrawal = plan(&reader.inventory)?;
         }
         let mut remains = Remains { names: withdrawal.keepers.clone(), origins: Vec::new() };

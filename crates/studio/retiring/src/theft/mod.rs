@@ -88,7 +88,7 @@ pub struct Damage {
     pub channels: BTreeMap<Name, Option<Name>>,
     /// The seconds that each expiry which the thief changed last should have, if it should exist.
     pub expiries: BTreeMap<Name, Option<u64>>,
-    /// The names that are the owner's only by its word, to be added to this machine's record.
+    /// The owner's names that this machine's record must gain, for a later run to know them.
     pub claimed: Vec<(Grounds, Recorded)>,
     /// Those of the unknown names that are to be discarded.
     pub discard: Vec<Recorded>,
@@ -116,7 +116,7 @@ pub struct Damage {
 enum Owner {
     /// The owner's by a record, or since no stolen key published it.
     Proven,
-    /// The owner's by its word.
+    /// The owner's, and to be recorded on these grounds.
     Claimed(Grounds),
     /// Perhaps the thief's.
     Unproven,
@@ -297,8 +297,8 @@ impl Theft {
             let mut signers = [item.publish.key, key].into_iter().chain(former_key);
             !recorded.is_empty() || signers.any(is_valid)
         };
-        if is_proven && !recorded.is_empty() && record(&item.binding).is_none() {
-            // The record must have the new trees too, or the next run would not know it.
+        if is_proven && is_stolen(item.publish.key) && record(&item.binding) != Some(Grounds::Own) {
+            // Once it is signed again, only this entry in the record would show whose it is.
             Owner::Claimed(Grounds::Own)
         } else if is_proven {
             Owner::Proven

@@ -78,6 +78,8 @@ fn a_name_goes_by_the_key_that_published_it() {
         world.file("a").sign_again("a", signed).revoke(2);
         let damage = theft.assess(&world.evidence, |_| record).unwrap();
         assert_eq!(damage.unknown.is_empty(), is_owners, "{published} {signed} {record:?}");
+        // A fingerprint of version 0.3 no longer counts once the name is signed again.
+        assert_eq!(damage.claimed.len(), usize::from(is_owners && record == Some(Unstated)));
         assert_eq!(damage.unsigned.len(), usize::from(is_owners && signed == 0));
     }
 }

@@ -54,19 +54,27 @@ pub(super) fn add(plan: &mut Withdrawal, inventory: &Inventory, tables: &Tables)
             plan.copies.push(copy.clone());
         }
     }
-    let twins = twins(plan, inventory);
+    let twins = twins(plan, inventory).filter(|twin| !twin.is_gone());
+    let twins = Vec::from_iter(twins.map(|twin| twin.name().clone()));
     plan.keepers.extend(twins);
     let deleted: HashSet<_> = plan.deleted().map(|item| item.name().clone()).collect();
     plan.keepers.retain(|name| !deleted.contains(name));
 }
 
-/// The releases that are deleted, or that have or may have a file which is.
+/// The releases that are deleted, or that have or may have a file which is. So had one whose hold is
+/// over and that had the same content, and the deltas from it are still there.
 pub(crate) fn releases_with_content(
     plan: &Withdrawal,
     inventory: &Inventory,
 ) -> BTreeMap<Name, Belonging> {
+    let deleted: HashSet<_> = plan.deleted().map(Recorded::name).collect();
+    let twins = twins(plan, inventory).filter(|twin| !deleted.contains(twin.name()));
+    let (former, kept): (Vec<_>, Vec<_>) = twins.partition(|twin| twin.is_gone());
+    // Deltas give nothing away that another name still has.
+    let kept: HashSet<_> = kept.iter().map(|twin| twin.binding.digest).collect();
+    let former = former.into_iter().filter(|twin| !kept.contains(&twin.binding.digest));
     let mut releases = BTreeMap::new();
-    for item in plan.deleted() {
+    for item in plan.deleted().chain(former) {
         if item.is_release() {
             releases.insert(item.name().clone(), Belonging::Member);
         }
@@ -98,12 +106,15 @@ fn is_someones_file(inventory: &Inventory, doomed: &HashSet<Name>, copy: &Record
     })
 }
 
-/// The live and held names with the same content as one of the user's files that is deleted.
-fn twins(plan: &Withdrawal, inventory: &Inventory) -> Vec<Name> {
-    let is_users =
+/// The names, in any state, with the same content as one that is deleted. Deltas do not count.
+fn twins<'a>(
+    plan: &Withdrawal,
+    inventory: &'a Inventory,
+) -> impl Iterator<Item = &'a Recorded> + use<'a> {
+    let is_needed =
         |item: &&Recorded| !item.releases.iter().any(|(name, _)| item.is_optional_in(name));
-    let files = plan.deleted().filter(is_users).filter(|item| item.binding.length > 0);
+    let asked = plan.names.iter().chain(&plan.gone);
+    let files = asked.filter(is_needed).filter(|item| item.binding.length > 0);
     let digests: HashSet<_> = files.map(|item| item.binding.digest).collect();
-    let is_twin = |item: &&Recorded| !item.is_gone() && digests.contains(&item.binding.digest);
-    inventory.all().filter(is_twin).map(|item| item.name().clone()).collect()
+    inventory.all().filter(move |item| digests.contains(&item.binding.digest))
 }

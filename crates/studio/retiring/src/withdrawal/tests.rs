@@ -94,6 +94,17 @@ fn a_purge_takes_every_delta_to_and_from_a_release_and_no_other() {
 }
 
 #[test]
+fn a_purge_takes_the_deltas_from_an_earlier_release_that_had_the_same_content() {
+    let mut world = World::new();
+    world.file_with("1/game", "token").file_with("2/game", "token");
+    world.release("1", &["game"]).release("2", &["game"]).release("3", &["game"]).delta("2", "3");
+    assert_eq!(taken(&world, "1", Reach::Own, Depth::Purge), "1 1/.block-0 1/game");
+    // Its hold has ended, which leaves the deltas from it.
+    world.purge("2");
+    assert_eq!(taken(&world, "1", Reach::Own, Depth::Purge), "1 1/.block-0 1/game 3/.delta");
+}
+
+#[test]
 fn a_purge_lists_what_it_may_not_take() {
     let mut world = World::new();
     world.file("1/large").release("1", &["game"]).relate("1/large", "1", Belonging::InDoubt);
