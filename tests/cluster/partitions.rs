@@ -232,7 +232,7 @@ fn a_core_that_reaches_no_replica_follows_another_core() {
     overlay.publish("/studio/new", b"new");
     overlay.revoke_key();
     eventually("the edge knows", || {
-        [("keys_revoked", 1.0), ("catalogue_entries", 2.0), ("leased", 1.0)].iter().all(
+        [("keys_revoked", 1.0), ("catalogue_entries", 1.0), ("leased", 1.0)].iter().all(
             |(gauge, value)| metric(&overlay, "edge-0", &format!("follower_{gauge}")) == *value,
         )
     });

@@ -186,7 +186,7 @@ fn relays_follow_a_restored_and_then_a_recovered_registry() {
     let restore = ["registry", "restore", "backup", &file];
     assert!(overlay.ridgeline(&restore).fails_with(1).contains("a running replica is using it"));
     REPLICAS.iter().for_each(|id| overlay.wipe(id));
-    assert_eq!(overlay.ridgeline(&restore).succeeds()["state"]["catalogue_entries"], 2);
+    assert_eq!(overlay.ridgeline(&restore).succeeds()["state"]["catalogue_entries"], 1);
     REPLICAS.iter().for_each(|id| overlay.restart(id).unwrap());
     eventually("the lost name is gone", || overlay.get("/studio/lost", &[]) == Err(3));
     overlay.publish("/studio/later", b"later");

@@ -136,8 +136,7 @@ async fn publishing_and_retiring_in_a_loop_runs_into_the_quota_and_can_be_undone
     let full = Refusal::HistoryFull { publisher: label("studio"), allowance: 2_000_000 };
     assert_eq!(refused, full);
     let entries = group.folder(0).join("catalogue/entries").metadata().unwrap().len();
-    let dates = entries - balance(&group).await.history_bytes;
-    assert!(dates <= 60 * (round + 1), "{dates}");
+    assert_eq!(entries, balance(&group).await.history_bytes);
     assert_eq!(refusal(thief.restore(&ours).await), full);
     assert_eq!(refusal(thief.abort(UploadId([9; 16])).await), full);
 

@@ -31,7 +31,7 @@ async fn of_rival_publishes_exactly_one_wins_and_it_can_be_repeated() {
 
     group.commit(&group.key, winner).await.unwrap();
     assert_eq!(state(&group, "/studio/a").await, NameState::Bound(winner[0].clone()));
-    assert_eq!(entries(&group).await, 2, "a date and a binding");
+    assert_eq!(entries(&group).await, 1, "one binding");
 }
 
 #[tokio::test]
@@ -134,7 +134,7 @@ async fn an_abort_bars_later_commits_and_keeps_earlier_ones() {
     let late = [file(&group.key, "/studio/b", b"b")];
     assert_eq!(refusal(group.commit(&group.key, &late).await), Refusal::Aborted);
     assert_eq!(state(&group, "/studio/a").await, NameState::Bound(kept));
-    assert_eq!(entries(&group).await, 3, "a date, a binding and an abort");
+    assert_eq!(entries(&group).await, 2, "a binding and an abort");
 }
 
 #[tokio::test]

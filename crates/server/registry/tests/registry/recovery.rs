@@ -29,7 +29,7 @@ async fn a_backup_brings_back_its_moment_in_a_new_era() {
     }
     assert_eq!(
         restore(&me, &folder, backup.as_slice(), group.permit()).unwrap().catalogue_entries,
-        4001
+        4000
     );
     group.start_each(0..3);
     group.wait_for_voters(3).await;
@@ -76,7 +76,7 @@ async fn one_survivor_is_recovered_and_the_old_era_cannot_come_back() {
 
     let (me, folder) = (identity(&group.replica_record(survivor)), group.folder(survivor));
     let seen = inspect(&me, &folder).unwrap();
-    assert_eq!((seen.catalogue_entries, seen.revoked), (2, vec![group.key.row.id]));
+    assert_eq!((seen.catalogue_entries, seen.revoked), (1, vec![group.key.row.id]));
     let era = recover(&me, &folder, group.permit()).unwrap().era;
     group.start_each([survivor]);
     group.wait_until_healthy().await;
@@ -89,7 +89,7 @@ async fn one_survivor_is_recovered_and_the_old_era_cannot_come_back() {
     group.start_each([stale]);
     group.wait_for_voters(3).await;
     let (_, bulletin, tables) = group.next_round().await;
-    assert_eq!((bulletin.era, bulletin.catalogue.size), (era, 2));
+    assert_eq!((bulletin.era, bulletin.catalogue.size), (era, 1));
     assert!(era > seen.era && is_revoked(&tables, &group.key));
 }
 

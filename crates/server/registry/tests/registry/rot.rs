@@ -62,7 +62,7 @@ async fn a_flipped_bit_in_an_abort_forks_nothing() {
     group.publish("/studio/a").await;
     rebuilt(&group, 1, "index_damaged").await;
     let (_, expected, _) = group.next_round().await;
-    assert_eq!(expected.catalogue.size, 3, "an abort, a date and a binding");
+    assert_eq!(expected.catalogue.size, 2, "an abort and a binding");
     for at in 0..3 {
         assert_eq!(
             eventually(async || group.round(at).await).await.0.catalogue,
