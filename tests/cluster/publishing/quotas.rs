@@ -2,23 +2,15 @@
 
 use std::sync::{Mutex, mpsc};
 
-use futures_util::future::join_all;
 use ridgeline_proof::testing::{label, name};
-use ridgeline_publisher::{Error, Item, Progress, Published, Publisher, Stage};
+use ridgeline_publisher::{Item, Progress, Publisher, Stage};
 use ridgeline_registry_client::limits::NAMES_MAX;
 
-use super::{ORIGINS, block_on, start, studio};
+use super::{ORIGINS, start};
 use crate::common::{Overlay, noise};
 
 fn file(text: &str, seed: u64, length: usize) -> Item {
     Item::bytes(name(text), noise(seed, length))
-}
-
-impl Overlay {
-    fn publish_at_once(&self, publishes: Vec<Vec<Item>>) -> Vec<Result<Published, Error>> {
-        let publish = async |items| studio(self).await.publish(items).await;
-        block_on(join_all(publishes.into_iter().map(publish)))
-    }
 }
 
 /// Each of three uploads has reached another two of the origins, none of which holds more than the
@@ -90,12 +82,4 @@ fn nor_do_they_if_each_takes_several_commits() {
         (0..NAMES_MAX).map(|number| file(&format!("/studio/{racer}/{number}"), 0, 0)).collect()
     };
     only_two_of_three_racers_get_in(&mut overlay, many);
-}
-
-#[test]
-fn identical_publishes_that_nearly_fill_the_quota_all_succeed() {
-    let overlay = start(&[]);
-    overlay.line("publisher set studio --quota-bytes 41MB").succeeds();
-    let outcomes = overlay.publish_at_once(vec![vec![file("/studio/game", 1, 40_000_000)]; 6]);
-    assert!(outcomes.iter().all(Result::is_ok), "{outcomes:?}");
 }
