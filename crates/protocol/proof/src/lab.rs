@@ -6,6 +6,7 @@
 //! | `ack-one-replica` | `--faults lone-origin`, on a seed that leaves `origin-0` alone, such as 1 | P2 |
 //! | `origin-healthy-early` | `--faults replace-disks` | P2 |
 //! | `free-shared-bytes` | any run; `sim --origins` | P2 |
+//! | `erase-a-neighbour`, `erase-without-abort` | `sim --origins` | P2 |
 //! | `found-again` | `--aim stale-seeds` | P2 |
 //! | `lease-never-lapses` | `--scenario cut-off` | P4 |
 //! | `count-forgotten-replies` | `--faults forgotten-ack --registries 5` | P4 |
@@ -21,6 +22,7 @@
 //! | `obey-anyone` | A stolen leader logs changes of names from any node |
 //! | `receipts-outlive-disk` | The registry takes receipts from before an origin's restart |
 //! | `previous-level` | A program's control links are those of the release before |
+//! | `no-holes` | An origin's file system cannot punch holes |
 //! | `slow-sync`, `fail-sync` | A replica's syncs are slow; an origin's fail |
 //! | `no-signature-ration`, `no-root-cache`, `no-shunning`, `no-scan-resistance`, `no-read-ahead` | As named |
 
