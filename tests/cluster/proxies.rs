@@ -73,8 +73,8 @@ fn a_proxy_may_close_an_idle_connection_just_as_it_is_used_again() {
     get_through(&start_proxy(true));
 }
 
-/// Passes one request as a virus scanner does: it has the whole response, and takes `delay` over it.
-fn scan_one_request(player: TcpStream, delay: Duration, fetched: &AtomicUsize) -> io::Result<()> {
+/// Passes one request as a virus scanner does: it sends nothing until the whole response has crossed a slow line.
+fn scan_one_request(player: TcpStream, fetched: &AtomicUsize) -> io::Result<()> {
     let mut lines = BufReader::new(&player).lines().map_while(Result::ok);
     let first = lines.next().unwrap_or_default();
     lines.find(String::is_empty);
@@ -86,17 +86,19 @@ fn scan_one_request(player: TcpStream, delay: Duration, fetched: &AtomicUsize) -
         write!(upstream, "GET /{rest}\r\nhost: {edge}\r\nconnection: close\r\n\r\n")?;
         response.clear();
         fetched.fetch_add(upstream.read_to_end(&mut response)?, Ordering::Relaxed);
-        std::thread::sleep(delay);
+        std::thread::sleep(Duration::from_micros(5) * response.len() as u32);
     }
     (&player).write_all(&response)
 }
 
 #[test]
 fn what_a_scanner_holds_back_is_not_fetched_twice() {
-    // It ends exactly where a request for a part of its run does.
-    let bytes = noise(3, 20 * 16384);
     let overlay = small_overlay();
-    overlay.publish("/studio/patch", &bytes);
+    // The first ends exactly where the first request for a part of its run does.
+    let files = [("/studio/short", noise(3, 64 << 10)), ("/studio/long", noise(4, 1 << 20))];
+    for (name, bytes) in &files {
+        overlay.publish(name, bytes);
+    }
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let mut config = Config::of(overlay.config()).unwrap();
     config.proxy = Some(format!("http://{}", listener.local_addr().unwrap()));
@@ -106,14 +108,17 @@ fn what_a_scanner_holds_back_is_not_fetched_twice() {
     std::thread::spawn(move || {
         for player in listener.incoming().flatten() {
             let counter = counter.clone();
-            std::thread::spawn(move || scan_one_request(player, Duration::from_secs(2), &counter));
+            std::thread::spawn(move || scan_one_request(player, &counter));
         }
     });
     let client = Client::new(config).unwrap();
-    let download = async { client.get(&"/studio/patch".parse().unwrap()).await?.to_vec().await };
-    assert!(tokio::runtime::Runtime::new().unwrap().block_on(download).unwrap() == bytes);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    for (name, bytes) in files {
+        let download = async { client.get(&name.parse().unwrap()).await?.to_vec().await };
+        assert!(runtime.block_on(download).unwrap() == bytes);
+    }
     let fetched = fetched.load(Ordering::Relaxed);
-    assert!(fetched < bytes.len() * 5 / 4, "{fetched} for {}", bytes.len());
+    assert!(fetched < 3 << 19, "{fetched}");
 }
 
 #[test]
