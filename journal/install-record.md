@@ -55,6 +55,7 @@ channel deleted the game. A beta on a fresh channel and such a second game are t
 
 The binding's digest stands for the label, so an update to a new release costs one more look-up, beside the manifest's. A change of channel costs a few for each followed channel.
 The price is that a beta which was published with neither `--game` nor `--delta-from` is refused until it has one.
+The first version also refused an install of 0.1.0 its own channel, as the stored cluster showed: that version recorded neither channels nor predecessors. Such an install now passes once.
 
 ## In a container
 

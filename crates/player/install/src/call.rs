@@ -453,7 +453,8 @@ impl Call {
     ) -> Result<Game, Error> {
         // A channel of an earlier overlay may have moved to a secret single file.
         let becomes_a_file = new.layout().single_file && !old.layout().single_file;
-        if kinship.is_same_game && !becomes_a_file {
+        let may_pass = kinship.is_same_game || record.takes_any_game_of(&self.release);
+        if may_pass && !becomes_a_file {
             return Ok(record.game.clone().after(kinship.id, self.channel.as_ref()));
         }
         let is_file = |path| matches!(disk.found.get(path), Some(Found::File { .. }));

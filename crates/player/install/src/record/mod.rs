@@ -163,6 +163,17 @@ impl Record {
         first_format::remove(&own)
     }
 
+    /// Version 0.1.0 recorded no channel, and its releases list no predecessors, so its installs take
+    /// any release of their publisher once. What that replaces is kept, since its owner is unknown.
+    pub fn takes_any_game_of(&self, release: &Name) -> bool {
+        let mut placed = self.rows.values().filter_map(|row| row.placed.as_ref());
+        self.game == Game::default()
+            && self.release.as_ref().is_some_and(|own| own.publisher() == release.publisher())
+            && placed.any(|placed| {
+                placed.owner == Owner::Unknown && matches!(placed.shipped, Shipped::File(..))
+            })
+    }
+
     /// Whether the folder at `root` has a record, though perhaps a damaged one.
     pub fn exists(root: &Path) -> bool {
         let own = root.join(STATE_FOLDER);
