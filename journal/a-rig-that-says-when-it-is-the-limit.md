@@ -55,5 +55,16 @@ The first runs with that patch gave 14 Gbit/s for 21. A local cluster's relays h
 ## A card that steers
 
 A veth chooses its queue by the sending core. A prototype ran the filter itself on CPU maps, which needed a changed product. Here the CPU maps come before the
-veth, on cores of their own, so any build runs on it, 0.3.1 included. Real-time threads of one priority do not take turns, so the rule's queues go first. With a rule on the
-parents' address, which attackers match, the cold edge kept 1%, where that prototype kept 54%. The priority is the likely cause.
+veth, on cores of their own, so any build runs on it, 0.3.1 included. Real-time threads of one priority do not take turns, so the rule's queues go first.
+
+**It does not yet agree with the other rig under a flood.** A cold edge with 16 fast players, at 3 million forged packets a second:
+
+| Rule | Kept | The prototype |
+|---|--:|--:|
+| `--rig nic` | 47% | 37% |
+| None | 6% | 36% |
+| The parents' address, which attackers match | 1% | 54% |
+| That, and TCP timestamps as a stand-in for a secret; the flood reached only 2.7 million | 11% | 78% |
+
+We first blamed the priority, but the run with no rule is as bad. The receive cores take 1.3 µs for a frame and not 0.9, and lose 55 to 65% of the frames and not 45%.
+Left to try: the card's cores hand frames over a few at a time, so the server may be fighting them for the ring's cache lines. Its threads may also be pinned to the wrong queues.
