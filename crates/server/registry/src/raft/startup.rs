@@ -452,6 +452,8 @@ async fn take_survey<'a>(node: &'a Node, beginning: &Beginning) -> io::Result<Su
         } else if !survey.is_complete() {
             survey.what_it_waits_for()
         } else if let Some(doubt) = survey.last_doubt() {
+            // Those who have answered may know by now where the others are.
+            survey.heard = Answers::new();
             doubt
         } else if survey.furthest().is_some() {
             return Ok(survey);

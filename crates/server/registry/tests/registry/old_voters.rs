@@ -88,6 +88,27 @@ async fn a_disk_from_before_two_learners_got_their_votes_overwrites_no_majority(
 }
 
 #[tokio::test]
+async fn new_replicas_with_old_seeds_find_each_other_though_their_records_come_late() {
+    let mut group = Group::start(1).await;
+    let records = [1, 2].map(|at| group.replica_record(at));
+    group.sign_record(&records[0]);
+    group.operator().offer_seating(group.sign_record(&records[1])).await.unwrap();
+    group.operator().set_member(operator().sign(&records[0])).await.unwrap();
+    group.start_each([1]);
+    let waits = |why: &String| why.contains("registry-2. The operator has seated");
+    eventually(async || group.replica(1).health().err().filter(waits)).await;
+
+    group.operator().set_member(operator().sign(&records[1])).await.unwrap();
+    let listener = tokio::net::TcpListener::bind(records[1].addresses.control).await.unwrap();
+    let caller = records[0].addresses.control.ip();
+    let is_called = async { while listener.accept().await.unwrap().1.ip() != caller {} };
+    tokio::time::timeout(std::time::Duration::from_secs(30), is_called).await.unwrap();
+    drop(listener);
+    group.start_each([2]);
+    group.wait_for_voters(3).await;
+}
+
+#[tokio::test]
 async fn two_empty_disks_of_five_and_a_replica_that_missed_the_growth_lose_nothing() {
     let mut group = Group::start(3).await;
     group.crash([2]);
