@@ -6,7 +6,7 @@ use ridgeline_proof::{Binding, UploadId};
 use ridgeline_registry_client::{
     Answer, Change, ChangeId, ChannelStart, Commit, Committed, Event, Fact, Form, Known, Life,
     Members, Membership, Placements, PublishId, PublishRecord, Query, Reply, Request, Run, Secrecy,
-    Span, Statement, Terms, Topic,
+    Span, Statement, Terms, Topic, UploadClaim, Usage,
 };
 
 use super::{Decoder, encode_each, message};
@@ -63,10 +63,19 @@ fn facts() -> Vec<Vec<u8>> {
 
 fn requests() -> Vec<Vec<u8>> {
     let commit = Commit { upload: UPLOAD, bindings: vec![binding()], receipts: Vec::new() };
+    let claim = UploadClaim {
+        upload: UPLOAD,
+        folder: "/a/2".into(),
+        content: binding().digest,
+        names: 2,
+        added: Usage { names: 2, bytes: 300 },
+        history_bytes: 500,
+    };
     let changes = [
         Change::Publish(commit, Terms { statement: Some(statement()), ..Terms::default() }),
         Change::ListFiles { upload: UPLOAD, statement: statement(), names: vec![name("/a/2/b")] },
         Change::Begin(name("/a/2"), start()),
+        Change::ClaimWithin(claim, 900),
     ];
     let span = Span::Prefix("/a/".into());
     let queries = [
