@@ -1,5 +1,7 @@
 # A registry is founded once
 
+Partly overtaken by [seats](seats.md): the root key now begins each era, and origins tell a replica of those that it has forgotten.
+
 Overtaken for a lone replica's old disk by [bugs/lone-old-disk-acknowledges-writes.md](bugs/lone-old-disk-acknowledges-writes.md).
 
 ## The problem

@@ -1,5 +1,7 @@
 # The registry's start-up rule and elections
 
+Partly overtaken by [seats](seats.md): the root key now begins each era, and origins tell a replica of those that it has forgotten.
+
 Overtaken in two places: [founding.md](founding.md) replaces "Seeds", and [distance.md](distance.md) the
 timers under "Slow disks". "All have answered" was not enough either: see
 [bugs/former-voters-fork-the-registry.md](bugs/former-voters-fork-the-registry.md).

@@ -64,6 +64,8 @@ These now stop something that they did not:
   uncertified bulletin of nothing. Seed 3 of the simulation found it in its first second.
 - Origins called the replicas of their last bulletin. After a recovery that lost two of three, there is no bulletin until a new replica has joined,
   and that waits for the origins. Seats now carry an address.
+- A starting replica asked each other one only once. Two new replicas with old seeds could then wait for each other for good, since a seating gives no
+  record to call by. It showed as a rare time-out in one test.
 - Any later era in a replica's folder stopped it. A rehearsed restore signs one, and the next `overlay add` would have spread it to all. Now only an
   origin's report stops a replica that has state.
 

@@ -54,7 +54,10 @@ fn requests() -> Vec<Vec<u8>> {
         Ask::RunOf { name: NAME, span: Span::starting(3..9), binding: BindingTag([9; 16]) };
     Request::Ask(1, run_of).encode(&mut level_2);
     Request::Ask(2, Ask::Downloaded { release: NAME }).encode(&mut level_2);
-    vec![bytes, later, level_2]
+    let mut certified = Vec::new();
+    let ask = Ask::Certified { nonce: Hash([5; 32]), may_be_local: true };
+    Request::Ask(1, ask).encode(&mut certified);
+    vec![bytes, later, level_2, certified]
 }
 
 /// A file of one short segment, which the first ask of a connection is for.
