@@ -8,6 +8,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 
 | Decision | Today |
 |---|---|
+| [Level 2 of the data port: say it, so that nobody has to guess](data-port-level-2.md) | Stands |
 | [Transport: TCP for all bulk data](transport.md) | Stands in part |
 | [Sending to real players](real-players.md) | Stands |
 | [Runs: one pool of memory, one worker, one proof](runs.md) | Stands in part |
@@ -50,6 +51,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 
 | Decision | Today |
 |---|---|
+| [Seats](seats.md) | Stands |
 | [Key validation: one tree of nonces, not a second signature](key-validation.md) | Stands in part |
 | [Replicas that are far apart, and bulletins that stay near](distance.md) | Stands |
 | [The catalogue: every relay knows every name](catalogue.md) | Stands in part |
@@ -64,6 +66,8 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 
 | Decision | Today |
 |---|---|
+| [Erasing one file from a shared tree](erasing-leaves.md) | Stands |
+| [Who gets the last room in a quota](quota-races.md) | Stands |
 | [The tree store: packs, an index, and the page cache](tree-store.md) | Stands |
 | [Replication: receipts from a majority, then one commit](replication.md) | Stands in part |
 | [What a receipt promises](receipts.md) | Stands |
@@ -101,6 +105,8 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 
 | Decision | Today |
 |---|---|
+| [A rig that says when it is the limit](a-rig-that-says-when-it-is-the-limit.md) | Stands |
+| [Tests in tiers](test-tiers.md) | Stands |
 | [The baseline](baseline.md) | A record |
 | [Measuring without flattering ourselves](benchmarks.md) | Stands |
 | [Checking the promises](promise-checker.md) | Stands in part |
