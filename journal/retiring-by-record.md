@@ -60,16 +60,27 @@ The owner and the thief hold the same key, and no rule can tell their bytes apar
 `key resign --trust` adds to the record, which would then vouch for a thief's names. So a fingerprint now says on what grounds it was
 written. One of 0.3 does not, and counts only for a name that was never signed again.
 
-`--discard` had the opposite fault. Requiring a name for every discard would guess nothing, but breaks the documented command even
-where there is plainly one stranger. So each publish carries a mark of its machine, and a bare `--discard` acts only if all the names
-are from one machine that had published nothing else. That is wrong only if the owner asks to discard when the thief published nothing,
-or did so from that very machine. A thief can forge a mark, but that only makes the command refuse.
+`--discard` had the opposite fault: it took a name that this machine had not published for the thief's.
+
+| Option | Why not |
+|---|---|
+| Discard if all such names are from one machine that had published nothing else | This was built first. It deleted the replays of a new game server whenever the thief had only retired things, or had used that server. A build machine with a new host name for each job is always such a machine |
+| Discard what an earlier run has listed | A script that runs both would still take the owner's names |
+| Chosen: discard only under names that the owner gives | A script for 0.3.1 has to change. Its bare `--discard` leaves the names offline, which harms nobody, so it warns and does not fail |
+
+Each publish still carries a mark of its machine, which the list shows. A thief can forge it, so no decision rests on it.
+
+Signing cannot do without `--trust-older` either. An owner's release whose record is gone, and a thief's first release before a start that is too
+late, leave the same catalogue: a release from another machine, on a channel that the stolen key later moved away.
 
 ## Expiries
 
 Each change is logged with the value before it, and `key undo` follows that log as it follows a channel's. A key that takes over a
 running expiry is not logged, so replacing a key overrules no thief. An expiry that a stolen key had set earlier needs `--trust-older`,
 since a thief's own would retire everything.
+
+A routine replacement hands a thief's expiry to the next key, and its retires then count as that key's. They cannot be told from retires by hand,
+so `key undo` brings back all that a key retired in that folder while the expiry was in force. The other choice loses data when the holds end.
 
 A key for one folder cannot change or undercut another key's expiry. It can still retire by hand, so there is also a key that can only
 add. Its limit is in the registry and not in the grant, because relays and launchers of 0.3.1 refuse a grant with a field that they do not know.
@@ -83,5 +94,8 @@ them, and they dropped that knowledge with their old catalogue. Each now keeps t
 |---|---|
 | Origins give the changes back by themselves, as they do revocations | A restore is also the way to undo a bad change, and a catalogue entry has no signature to judge it by |
 | Chosen: a command with a dry run, which the restore names | Withdrawn content is served again until the operator runs it |
+
+At first a second restore replaced that file. It forgot the first one's retires. Worse, restoring a later backup after the wrong one made the redo
+go back to the wrong one's channels. An origin now lays the changes of the era that ends over what it had kept before.
 
 Origins never hear of expiries. One that was lengthened after the backup would retire what its owner meant to keep, so a restore pauses them all.

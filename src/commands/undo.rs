@@ -8,9 +8,7 @@ use ridgeline_config::Config;
 use ridgeline_proof::{KeyId, Label, Name, Tables};
 use ridgeline_publisher::Publisher;
 use ridgeline_registry_client::{Life, Refusal};
-use ridgeline_retiring::{
-    Damage, Discard, Error, Recorded, Recovered, Recovery, Since, Tasks, Theft,
-};
+use ridgeline_retiring::{Damage, Error, Recorded, Recovered, Recovery, Since, Tasks, Theft};
 use serde_json::json;
 
 use super::expire::span;
@@ -41,12 +39,12 @@ pub struct Args {
     /// Sign the names at and under this one as yours, whatever their age. May be repeated
     #[arg(long, value_name = "NAME", value_parser = parse_path)]
     keep: Vec<String>,
-    /// Retire the newer names that this machine has no record of, if they are all from one machine
-    /// that had not published before
-    #[arg(long)]
+    /// Discards nothing, since the newer names may be from other machines of yours. Give
+    /// --discard-under
+    #[arg(long, hide = true)]
     discard: bool,
-    /// Retire those of them that are at or under this name, whichever machines they are from. May be
-    /// repeated
+    /// Retire the newer names at or under this one that this machine has no record of, as the
+    /// thief's. May be repeated
     #[arg(long, value_name = "NAME", value_parser = parse_path)]
     discard_under: Vec<String>,
     /// Delete what is discarded at once, and free its names for other content. Needs the root key
@@ -97,19 +95,18 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     if args.now {
         registry::as_operator_for(config, "--now")?;
     }
-    let discard = if args.discard {
-        Discard::Unknown
-    } else if args.discard_under.is_empty() {
-        Discard::Nothing
-    } else {
-        Discard::Under(args.discard_under.clone())
-    };
+    if args.discard {
+        tracing::warn!(
+            "nothing is discarded, since the newer names may be from other machines of yours; give \
+             --discard-under NAME for those that are the thief's"
+        );
+    }
     let theft = Theft {
         keys: args.key_id.clone(),
         since: args.since.since,
         trusts_older: args.trust_older,
         keep: args.keep.clone(),
-        discard,
+        discard: args.discard_under.clone(),
     };
     let recovery = Recovery { theft, frees: args.now, dry_run: args.dry_run };
     context.block_on(async {
@@ -150,7 +147,8 @@ fn report(args: &Args, tables: &Tables, recovered: &Recovered) -> Result<Report>
     let mut text = describe(args, done, damage);
     text += &excerpt(
         "Left offline, since they are newer and this machine has no record of them. Publish those \
-         that are yours again from their sources or give --keep, and then --discard the rest:",
+         that are yours again from their sources or give --keep, and --discard-under for the \
+         thief's:",
         &with_entries(offline.iter().copied().filter(|item| item.life == Life::Live)),
     );
     text += &excerpt(
@@ -185,7 +183,7 @@ fn report(args: &Args, tables: &Tables, recovered: &Recovered) -> Result<Report>
         "not_restored": names(&damage.lost), "unknown": Vec::from_iter(unknown),
         "undated": names(&damage.undated), "unvouched": names(&damage.unvouched),
         "left_alone": damage.overruled.len(), "dry_run": args.dry_run,
-        "discarded": (args.discard || !args.discard_under.is_empty()) && !damage.is_discard_refused,
+        "discarded": !args.discard_under.is_empty(),
     });
     Ok(Report::new(text, json))
 }
@@ -220,8 +218,6 @@ fn describe(args: &Args, done: &Tasks, damage: &Damage) -> String {
 fn doubts(damage: &Damage, served: &[&Recorded]) -> String {
     let expiries = damage.unvouched_expiries.iter();
     let expiries = Vec::from_iter(expiries.map(|(folder, seconds)| expiry(folder, Some(*seconds))));
-    let refusal = "Nothing was discarded, since the newer names may be from machines of yours too. \
-                   Give --keep for yours, and --discard-under for the thief's.\n";
     [
         excerpt(
             "Not signed, since this machine has no record of them. They are older than --since, and \
@@ -236,7 +232,8 @@ fn doubts(damage: &Damage, served: &[&Recorded]) -> String {
         ),
         excerpt(
             "Not signed, since they may be from before the theft or from after. Give --keep for \
-             yours, or give --since the first entry that is the thief's:",
+             yours, or give --since the first entry that is the thief's. Until then --now discards \
+             nothing:",
             &with_entries(&damage.undated),
         ),
         excerpt(
@@ -246,10 +243,9 @@ fn doubts(damage: &Damage, served: &[&Recorded]) -> String {
         ),
         excerpt(
             "Still served, since a valid key has signed them again, but a stolen key published them \
-             since then. Give --keep for yours, and discard the thief's:",
+             since then. Give --keep for yours, and --discard-under for the thief's:",
             &with_entries(served.iter().copied()),
         ),
-        if damage.is_discard_refused { refusal.to_owned() } else { String::new() },
     ]
     .concat()
 }
@@ -278,11 +274,15 @@ fn names(items: &[Recorded]) -> Vec<&Name> {
     items.iter().map(Recorded::name).collect()
 }
 
-/// Each name with the entry that first bound it, oldest first.
+/// Each name with the entry that first bound it and the mark of its machine, oldest first.
 fn with_entries<'a>(items: impl IntoIterator<Item = &'a Recorded>) -> Vec<String> {
     let mut items = Vec::from_iter(items);
     items.sort_by_key(|item| item.first);
-    items.iter().map(|item| format!("{} (entry {})", item.name(), item.first)).collect()
+    let describe = |item: &Recorded| {
+        let machine = item.publish.machine.map(|mark| format!(", machine {:08x}", mark >> 32));
+        format!("{} (entry {}{})", item.name(), item.first, machine.unwrap_or_default())
+    };
+    items.into_iter().map(describe).collect()
 }
 
 fn newest_first(items: &[Recorded]) -> Vec<String> {

@@ -159,7 +159,7 @@ fn discarding_a_thiefs_first_release_leaves_the_older_names_under_it() {
     overlay.revoke_key();
     overlay.add_key("");
     let since = overlay.line("channel log /studio/stable").succeeds()["moves"][0]["entry"].take();
-    let undo = format!("key undo {} --since {since} --discard --now", overlay.key);
+    let undo = format!("key undo {} --since {since} --discard-under /studio --now", overlay.key);
     assert!(overlay.line(&undo).fails_with(1).contains("/studio/replays/a (entry "));
     assert_eq!(overlay.get("/studio/replays/a", &[]), Err(4));
     overlay.line(&format!("{undo} --trust-older")).succeeds();

@@ -299,6 +299,34 @@ fn a_delta_does_not_outlive_a_release_that_is_deleted_while_it_is_made() {
 
 #[test]
 fn a_retire_takes_a_delta_that_came_after_it_began() {
+    const ORIGINS: [&str; 3] = ["origin-0", "origin-1", "origin-2"];
+    let overlay = start();
+    // With a name in doubt, it lists the release's members and then waits for the manifest.
+    overlay.publish("/studio/1/notes", b"notes");
+    let manifest = Item::bytes(name("/studio/1"), "manifest").of_kind(Kind::Release);
+    block_on(async { overlay.studio().await.publish(vec![manifest]).await.unwrap() });
+    let listings = || {
+        let metrics = overlay.metrics("registry-0").unwrap();
+        metrics.sum_where("registry_requests", "kind", "members")
+    };
+    let before = listings();
+    ORIGINS.iter().for_each(|id| overlay.pause(id).unwrap());
+    let mut command = overlay.command();
+    command.args(["retire", "/studio/1"]).stdout(Stdio::null()).stderr(Stdio::null());
+    let mut retire = command.spawn().unwrap();
+    eventually("it has listed the names", || listings() > before);
+    kill_process(Pid::from_child(&retire), Signal::STOP).unwrap();
+    ORIGINS.iter().for_each(|id| overlay.resume(id).unwrap());
+    let delta = Item::bytes(name("/studio/1/.ridgeline/late"), "delta");
+    let published = block_on(async { overlay.studio().await.publish(vec![delta]).await });
+    kill_process(Pid::from_child(&retire), Signal::CONT).unwrap();
+    retire.wait().unwrap();
+    published.unwrap();
+    assert_eq!(overlay.names("--all"), ["/studio/1/notes"]);
+}
+
+#[test]
+fn freeing_a_release_takes_a_delta_that_came_after_it_began() {
     let overlay = start();
     overlay.build("one");
     overlay.line("publish one /studio/1").succeeds();

@@ -261,3 +261,20 @@ fn abort_uploads_reaches_a_publishers_earlier_group() {
     std::thread::sleep(Duration::from_secs(5));
     assert!(bytes(&overlay) == 0.0, "the earlier group keeps the upload: {freed}");
 }
+
+#[test]
+fn deleting_a_release_leaves_a_held_one_inside_that_needs_none_of_its_files() {
+    let overlay = start();
+    ["one", "inner"].into_iter().for_each(|build| overlay.build(build));
+    for step in [
+        "publish one /studio/1",
+        "publish inner /studio/1/data",
+        "retire /studio/1/data",
+        "retire /studio/1 --now",
+        "retire /studio/1/data --undo",
+    ] {
+        overlay.line(step).succeeds();
+    }
+    eventually("its file is gone", || overlay.get("/studio/1/data/level", &[]) == Err(3));
+    assert_eq!(overlay.get("/studio/1/data/game", &[]).unwrap(), b"inner");
+}

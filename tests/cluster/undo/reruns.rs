@@ -30,9 +30,9 @@ fn a_span_that_has_moved_on_does_not_sign_what_an_earlier_run_left_offline() {
     // Later on, the span that meant `first` means this.
     let ago = humantime::parse_rfc3339(&second).unwrap().elapsed().unwrap().as_millis();
     undo(&format!("{ago}ms --trust-older")).fails_with(2);
-    undo(&format!("{ago}ms --discard")).fails_with(1);
+    undo(&format!("{ago}ms --discard-under /studio")).fails_with(1);
     assert_eq!(overlay.get("/studio/2/game", &[]), Err(4));
-    undo(&format!("{first} --trust-older --discard")).succeeds();
+    undo(&format!("{first} --trust-older --discard-under /studio")).succeeds();
     assert_eq!(overlay.names("/studio"), ["/studio/1"]);
 }
 
@@ -73,7 +73,7 @@ fn a_file_of_the_thiefs_first_release_is_not_signed_for_being_older_than_another
     let overlay = start();
     let first_commit = ["publish evil/a /studio/2/a", "channel set /studio/live /studio/clip"];
     let since = steal_with(&overlay, b"evil", &first_commit);
-    for options in [" --trust-older", " --trust-older --discard --now"] {
+    for options in [" --trust-older", " --trust-older --discard-under /studio --now"] {
         let left = overlay.line(&format!("key undo {} --since {since}{options}", overlay.key));
         assert!(left.fails_with(1).contains("/studio/2/a (entry"));
         assert_eq!(overlay.get("/studio/2/a", &[]), Err(4));
@@ -87,7 +87,9 @@ fn a_thiefs_first_release_is_freed_whole_also_if_it_is_retired() {
     for step in ["channel delete /studio/stable", "retire /studio/2"] {
         overlay.line(step).succeeds();
     }
-    overlay.line(&format!("key undo {} --since {since} --discard --now", overlay.key)).succeeds();
+    overlay
+        .line(&format!("key undo {} --since {since} --discard-under /studio --now", overlay.key))
+        .succeeds();
     assert_eq!([overlay.names("--all"), overlay.names("--all --held")].concat(), ["/studio/clip"]);
 }
 

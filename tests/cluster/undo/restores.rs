@@ -245,3 +245,100 @@ fn retires_and_rollbacks_that_a_restore_lost_are_made_again_and_expiries_wait() 
     assert_eq!(overlay.names("/studio/short"), ["/studio/short/kept"]);
     assert_eq!(overlay.line("expire /studio/short").succeeds()["expiries"][0]["paused"], true);
 }
+
+/// Restores a backup once the origins have heard of everything, and waits until they follow it.
+fn restore_with_origins(overlay: &mut Overlay, backup: &str) {
+    ORIGINS.iter().for_each(|id| await_index(overlay, id));
+    restore(overlay, backup);
+    eventually("every origin answers", || {
+        let planned = overlay.command().args(["registry", "redo", "--dry-run"]).output().unwrap();
+        let said = String::from_utf8_lossy(&planned.stdout);
+        planned.status.success() && !said.contains("did not answer")
+    });
+}
+
+/// Monday's backup has a bad release on the channel. Tuesday's has its rollback, and a new channel.
+fn with_two_backups() -> Overlay {
+    let overlay = start();
+    ["good", "bad"].into_iter().for_each(|build| overlay.build(build));
+    for step in [
+        "publish good /studio/1 --channel /studio/stable",
+        "publish bad /studio/2 --channel /studio/stable",
+        "publish good/game /studio/back",
+        "retire /studio/back",
+        "registry backup monday",
+        "channel set /studio/stable /studio/1 --no-estimate",
+        "channel set /studio/beta /studio/1 --no-estimate",
+        "retire /studio/2",
+        "retire /studio/back --undo",
+        "registry backup tuesday",
+    ] {
+        overlay.line(step).succeeds();
+    }
+    overlay
+}
+
+fn redo_after_restores(backups: [&str; 2]) {
+    let mut overlay = with_two_backups();
+    let state = |overlay: &Overlay| {
+        (overlay.line("channel list").succeeds(), overlay.names("/studio"), overlay.names("--held"))
+    };
+    let before = state(&overlay);
+    backups.iter().for_each(|backup| restore_with_origins(&mut overlay, backup));
+    overlay.line("registry redo").succeeds();
+    assert_eq!(state(&overlay), before);
+}
+
+#[test]
+fn a_second_restore_forgets_nothing_that_the_first_has_lost() {
+    redo_after_restores(["monday", "monday"]);
+}
+
+#[test]
+fn a_redo_does_not_go_back_to_a_backup_that_was_restored_by_mistake() {
+    redo_after_restores(["monday", "tuesday"]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a restore serves retired content")]
+fn a_restore_serves_nothing_that_was_retired_after_the_backup() {
+    let mut overlay = with_two_backups();
+    restore_with_origins(&mut overlay, "monday");
+    eventually("the edge has followed", || overlay.get("/studio/back", &[]) == Err(3));
+    eventually("it serves again", || overlay.get("/studio/1/game", &[]).is_ok());
+    let served = overlay.get("/studio/2/game", &[]);
+    assert!(served.is_err(), "known issue: a restore serves retired content");
+}
+
+#[test]
+fn a_redo_needs_no_core_so_retired_content_need_never_be_served() {
+    let mut overlay = with_two_backups();
+    overlay.kill("core-0").unwrap();
+    restore_with_origins(&mut overlay, "monday");
+    assert!(overlay.get("/studio/2/game", &["--timeout", "2"]).is_err());
+    overlay.line("registry redo").succeeds();
+    overlay.revive("core-0");
+    eventually("it serves again", || {
+        assert!(overlay.get("/studio/2/game", &["--timeout", "2"]).is_err());
+        overlay.get("/studio/1/game", &[]).is_ok()
+    });
+}
+
+#[test]
+fn a_purge_that_a_restore_lost_is_made_again_with_the_deltas_from_it() {
+    let mut overlay = start();
+    for build in ["1", "2"] {
+        overlay.build(build);
+        overlay
+            .line(&format!("publish {build} /studio/{build} --channel /studio/stable"))
+            .succeeds();
+    }
+    let all = overlay.names("/studio/2 --all");
+    overlay.line("registry backup backup").succeeds();
+    overlay.line("retire /studio/1 --now").succeeds();
+    let left = overlay.names("--all");
+    assert!(left.len() < all.len(), "a delta has gone");
+    restore_with_origins(&mut overlay, "backup");
+    overlay.line("registry redo").succeeds();
+    assert_eq!(overlay.names("--all"), left);
+}

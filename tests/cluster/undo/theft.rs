@@ -2,8 +2,12 @@
 
 use std::time::{Duration, SystemTime};
 
+use ridgeline_config::Config;
+use ridgeline_proof::testing::{label, name};
+use ridgeline_publisher::{Item, Publisher};
 use serde_json::json;
 
+use super::interruptions::block_on;
 use super::start;
 use crate::common::{eventually, noise};
 
@@ -71,14 +75,14 @@ fn all_that_a_stolen_key_did_is_undone() {
     assert!(overlay.line(&undo).fails_with(1).contains("/studio/beta to /studio/game/2"));
     assert_eq!(overlay.installed("/studio/stable"), "two");
     assert_eq!(overlay.get("/studio/game/3/game", &[]), Err(4));
-    overlay.line(&format!("{undo} --discard --now")).succeeds();
+    overlay.line(&format!("{undo} --discard-under /studio --now")).succeeds();
     assert_eq!(
         (overlay.names("--all"), overlay.line("channel list").succeeds()),
         (names, channels)
     );
     assert_eq!(overlay.names("/studio --held"), ["/studio/withdrawn", "/studio/withdrawn-too"]);
     assert_eq!((overlay.uploaded(), overlay.account()["bytes"].take()), (uploaded, live_bytes));
-    let again = overlay.line(&format!("{undo} --discard --now")).succeeds();
+    let again = overlay.line(&format!("{undo} --discard-under /studio --now")).succeeds();
     assert_eq!((&again["resigned"], &again["unknown"]), (&json!(0), &json!([])));
 
     // The names that the thief took are the owner's again, also for a player who had the thief's.
@@ -119,7 +123,7 @@ fn a_studio_needs_the_root_key_only_for_its_new_key() {
     assert_eq!(revoked["revoked"], true);
     overlay.add_key("");
     overlay.export("studio");
-    let undo = format!("key undo {} --since 1h --discard", overlay.key);
+    let undo = format!("key undo {} --since 1h --discard-under /studio", overlay.key);
     overlay.on("studio", &format!("{undo} --now")).fails_with(1);
     overlay.on("studio", &undo).succeeds();
     assert_eq!(overlay.installed("/studio/stable"), "good");
@@ -156,7 +160,10 @@ fn names_from_before_the_theft_come_back_with_no_record_and_no_sources() {
     overlay.add_key("");
 
     let uploaded = overlay.uploaded();
-    let undo = format!("key undo {} --since {since} --trust-older --discard --now", overlay.key);
+    let undo = format!(
+        "key undo {} --since {since} --trust-older --discard-under /studio --now",
+        overlay.key
+    );
     overlay.line(&undo).succeeds();
     assert_eq!((overlay.names("--all"), overlay.uploaded()), (names, uploaded));
     assert_eq!(overlay.names("--held"), ["/studio/withdrawn"]);
@@ -203,7 +210,7 @@ fn a_name_under_the_channel_does_not_keep_it_from_going_back() {
     overlay.revoke_key();
     overlay.add_key("");
 
-    let undo = format!("key undo {} --since 1h --discard --now", overlay.key);
+    let undo = format!("key undo {} --since 1h --discard-under /studio --now", overlay.key);
     let report = overlay.line(&undo).fails_with(1);
     let (done, not_done) = report.split_once("are not put right").unwrap();
     assert!(done.contains("/studio/stable/x") && !done.contains("/studio/kept"), "{report}");
@@ -270,7 +277,7 @@ fn a_thiefs_name_is_found_after_its_key_was_replaced_on_trust() {
     overlay.revoke_key();
     let undo = format!("key undo {} --since {since}", overlay.key);
     assert!(overlay.line(&undo).fails_with(1).contains("/studio/setup (entry"));
-    overlay.line(&format!("{undo} --discard --now")).succeeds();
+    overlay.line(&format!("{undo} --discard-under /studio --now")).succeeds();
     assert_eq!([overlay.names("--all"), overlay.names("--held")].concat(), ["/studio/game"]);
 }
 
@@ -284,12 +291,90 @@ fn a_discard_takes_no_name_that_may_be_from_another_machine_of_the_owners() {
     overlay.revoke_key();
     overlay.add_key("");
     let undo = |options| overlay.line(&format!("key undo {} --since 1h {options}", overlay.key));
-    assert!(undo("--discard --now").fails_with(1).contains("Nothing was discarded"));
+    assert_eq!(undo("--discard --now").succeeds()["discarded"], false);
     assert_eq!(overlay.names("--all"), ["/studio/evil", "/studio/replays/1"]);
-    undo("--keep /studio/replays --discard").succeeds();
+    undo("--keep /studio/replays --discard-under /studio").succeeds();
     assert_eq!(overlay.names("--held"), ["/studio/evil"]);
     assert_eq!(overlay.get("/studio/replays/1", &[]).unwrap(), b"good");
     // What was kept is in the record from then on.
     undo("--discard-under /studio").succeeds();
     assert_eq!(overlay.names("--all"), ["/studio/replays/1"]);
+}
+
+#[test]
+fn a_discard_that_names_nothing_takes_nothing_from_a_new_machine_of_the_owners() {
+    let overlay = start();
+    overlay.build("good");
+    overlay.export("server");
+    // The thief has published nothing, or has done so from this very machine.
+    overlay.on("server", "publish good/game /studio/replays/1").succeeds();
+    overlay.revoke_key();
+    overlay.add_key("");
+    let undo = |options| overlay.line(&format!("key undo {} --since 1h {options}", overlay.key));
+    for options in ["--discard", "--discard --now"] {
+        let outcome = undo(options);
+        assert_eq!(overlay.names("--all"), ["/studio/replays/1"], "{options}");
+        assert!(outcome.stderr.contains("nothing is discarded"), "{outcome:?}");
+        assert_eq!(outcome.succeeds()["discarded"], false);
+    }
+    undo("--keep /studio/replays").succeeds();
+    assert_eq!(overlay.get("/studio/replays/1", &[]).unwrap(), b"good");
+}
+
+#[test]
+fn a_newer_name_that_the_thief_retired_does_not_wait_for_its_hold_to_end() {
+    let overlay = start();
+    overlay.build("good");
+    ["server", "thief"].into_iter().for_each(|machine| overlay.export(machine));
+    overlay.on("server", "publish good/game /studio/replays/1").succeeds();
+    overlay.on("thief", "retire /studio/replays --recursive").succeeds();
+    overlay.revoke_key();
+    overlay.add_key("");
+    overlay.line(&format!("key undo {} --since 1h", overlay.key)).succeeds();
+    assert_eq!(overlay.names("--all"), ["/studio/replays/1"]);
+    assert_eq!(overlay.get("/studio/replays/1", &[]), Err(4));
+}
+
+#[test]
+fn what_a_thiefs_expiry_retired_after_the_next_key_took_it_over_comes_back() {
+    let overlay = start();
+    overlay.export("thief");
+    overlay.on("thief", "expire /studio/replays --after 1s").succeeds();
+    overlay.add_key("");
+    overlay.line(&format!("key resign --all --trust {}", overlay.key)).succeeds();
+    overlay.revoke_key();
+    overlay.publish("/studio/replays/1", b"ours");
+    eventually("it expires", || overlay.names("--held") == ["/studio/replays/1"]);
+    let undo = format!("key undo {} --since 1h", overlay.key);
+    overlay.line(&undo).succeeds();
+    assert_eq!(overlay.names("--all"), ["/studio/replays/1"]);
+    // What is retired from then on is the owner's doing.
+    overlay.line("retire /studio/replays/1").succeeds();
+    assert_eq!(overlay.line(&undo).succeeds()["restored"], json!([]));
+}
+
+#[test]
+fn a_part_that_a_thief_adds_to_a_release_does_not_keep_it_offline() {
+    let overlay = start();
+    overlay.build("good");
+    overlay.line("publish good /studio/1 --channel /studio/stable").succeeds();
+    let names = overlay.names("--all");
+    overlay.export("thief");
+    let since = next_second();
+    block_on(async {
+        let config = Config::load(&overlay.path("thief/ridgeline.toml")).unwrap();
+        let thief = Publisher::connect(&config, &label("studio")).await.unwrap();
+        thief.publish(vec![Item::bytes(name("/studio/1/.ridgeline/junk"), "junk")]).await.unwrap();
+    });
+    overlay.revoke_key();
+    overlay.add_key("");
+    let undo = format!("key undo {} --since {since}", overlay.key);
+    overlay.line(&undo).succeeds();
+    assert_eq!(overlay.installed("/studio/stable"), "good");
+    overlay.line(&format!("{undo} --discard-under /studio")).succeeds();
+    assert_eq!(overlay.names("--all"), names);
+    overlay.line("retire /studio/1/.ridgeline/junk --now").succeeds();
+    for step in ["channel delete /studio/stable", "retire /studio/1", "retire /studio/1 --undo"] {
+        overlay.line(step).succeeds();
+    }
 }

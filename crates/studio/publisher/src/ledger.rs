@@ -87,8 +87,8 @@ impl Ledger {
     }
 }
 
-/// Tells the places that keep records apart, so that an undo can tell if a stolen key was used from
-/// several. It is a hash of the host's name and of where the keys are.
+/// Tells the places that keep records apart, so that an undo can show which names came from
+/// which. It is a hash of the host's name and of where the keys are.
 pub(crate) fn machine_mark(config: &Config) -> u64 {
     let place = config.keys.as_deref().unwrap_or(config.path());
     let place = std::path::absolute(place).unwrap_or_else(|_| place.to_owned());

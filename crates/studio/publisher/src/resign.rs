@@ -209,7 +209,10 @@ impl Publisher {
         let mut offline = Vec::new();
         let note = |file: Known, membership: Membership| {
             let Binding { name, key, .. } = file.binding;
-            let may_need = membership.may_be_needed() && !is_short_cut(release, &name);
+            // The release was whole without it, and a thief can add one.
+            let is_late_part = membership == Membership::Part && file.first > known.first;
+            let may_need =
+                membership.may_be_needed() && !is_short_cut(release, &name) && !is_late_part;
             if may_need && tables.is_revoked(key) && left.contains(&name) {
                 offline.push((name, membership));
             }

@@ -106,6 +106,12 @@ impl Recorded {
         release.join(STATE_FOLDER).is_ok_and(|parts| self.name().is_under(&parts))
     }
 
+    /// Whether it is a part that was bound after `release`, which was whole without it. A thief can
+    /// add one.
+    pub(crate) fn is_late_part_of(&self, release: &Recorded) -> bool {
+        self.first > release.first && self.is_part_of(release.name())
+    }
+
     /// Whether players of `release` can do without it, as they can without a delta.
     pub(crate) fn is_optional_in(&self, release: &Name) -> bool {
         is_short_cut(release, self.name())

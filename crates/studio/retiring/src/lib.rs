@@ -42,5 +42,5 @@ pub use redo::Redo;
 pub use retire::{Remains, Retire, Retired};
 pub use revival::{Broken, Revival};
 pub use revive::{Revive, Revived, Unstored};
-pub use theft::{Damage, Discard, Evidence, ExpiryChange, Since, Theft};
+pub use theft::{Damage, Evidence, ExpiryChange, Since, Theft};
 pub use withdrawal::{Cutoff, Depth, Reach, Withdrawal};

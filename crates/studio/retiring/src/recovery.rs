@@ -116,6 +116,10 @@ impl Recovery {
     async fn assess(&self, evidence: &Evidence, owner: &Publisher) -> Result<Damage, Error> {
         let record = owner.vouched().await?;
         let mut damage = self.theft.assess(evidence, |binding| record.grounds(binding))?;
+        // A release may be all that casts doubt on its older files, and a freed one leaves no trace.
+        if self.frees && !damage.undated.is_empty() {
+            damage.discard.clear();
+        }
         damage.discard.retain(|item| depth_for(evidence, item, self.frees).concerns(item));
         Ok(damage)
     }

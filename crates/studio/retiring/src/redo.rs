@@ -59,8 +59,8 @@ impl Redo {
         redo
     }
 
-    /// Decides and, unless it is a dry run, acts for every publisher. It deletes nothing: what was
-    /// deleted is only retired. The result has what was done, and what was in the way of the rest.
+    /// Decides and, unless it is a dry run, acts for every publisher. What was deleted is only retired,
+    /// but for the deltas of live releases. The result has what was done, and what was in the way of the rest.
     pub async fn run(
         operator: &RegistryClient,
         lost: &LostChanges,
@@ -155,10 +155,25 @@ impl Redo {
         }
         // The channels have just moved.
         let tables = operator.tables().await?;
-        let chosen = self.retire.iter().filter_map(|name| inventory.get(name)).collect();
+        let leaving: HashSet<_> = self.retire.iter().collect();
+        // Only a purge of its base takes a delta from a release that stays, and nothing else may.
+        let was_purged = |item: &&Recorded| {
+            inventory.releases_of(item).any(|(release, _)| {
+                let stays = release.is_live() && !leaving.contains(release.name());
+                stays && item.is_optional_in(release.name())
+            })
+        };
+        let all = self.retire.iter().filter_map(|name| inventory.get(name));
+        let (deltas, chosen): (Vec<_>, Vec<_>) = all.partition(was_purged);
         let plan = Withdrawal::of_chosen(inventory, &tables, chosen, Depth::Retire);
         apply(operator, &tables, inventory, &plan, Depth::Retire).await?;
+        let deltas = names_of(deltas);
         self.retire = names_of(&plan.names);
+        match operator.purge(&deltas).await {
+            Ok(()) => self.retire.extend(deltas),
+            Err(RegistryError::Refused(why)) => self.obstacles.push(why.to_string()),
+            Err(error) => return Err(error.into()),
+        }
         self.obstacles.extend(plan.spared.iter().map(Refusal::to_string));
         Ok(())
     }

@@ -147,12 +147,8 @@ impl Story<'_> {
         let since = theft.context("the thief's move is not in the log")?["entry"].to_string();
         let keys: Vec<_> = thieves.iter().map(|thief| thief.key.to_string()).collect();
         let everything = format!("/{}", self.owner.name);
-        let mut undo = vec!["key", "undo", "--since", &since, "--now"];
-        // Names from a second machine could be the owner's, so it has to say that they are not.
-        match thieves {
-            [_] => undo.push("--discard"),
-            _ => undo.extend(["--discard-under", &everything]),
-        }
+        let mut undo =
+            vec!["key", "undo", "--since", &since, "--now", "--discard-under", &everything];
         undo.extend(keys.iter().map(String::as_str));
 
         let start = scene.recorder.now();

@@ -26,6 +26,16 @@ impl LostChanges {
     /// The format of the state file that an origin keeps this in, and sends as it is.
     pub const FORMAT: u8 = 1;
 
+    /// Takes what an earlier restore had lost, which came after all that has been noted so far.
+    pub fn take_over(&mut self, earlier: Self) {
+        self.names.extend(earlier.names);
+        if earlier.has_all_channels {
+            self.channels.clear();
+            self.has_all_channels = true;
+        }
+        self.channels.extend(earlier.channels);
+    }
+
     /// Takes the next of the lost entries.
     pub fn note(&mut self, entry: Entry) {
         match entry {

@@ -150,12 +150,13 @@ pub(crate) fn needed_files<'a>(
     inventory: &'a Inventory,
     release: &Name,
 ) -> impl Iterator<Item = &'a Recorded> {
-    let is_public =
-        inventory.get(release).is_some_and(|top| top.publish.secrecy == Secrecy::Public);
+    let top = inventory.get(release);
+    let is_public = top.is_some_and(|top| top.publish.secrecy == Secrecy::Public);
     // A release may have been deleted, and published again without this delta.
     let from_nothing = delta_name(release, None).ok().filter(|_| is_public);
     inventory.under(release).filter(move |file| {
         let was_dropped = file.is_gone() && Some(file.name()) == from_nothing.as_ref();
-        file.may_belong_to(release) && !file.is_optional_in(release) && !was_dropped
+        let is_late = top.is_some_and(|top| file.is_late_part_of(top));
+        file.may_belong_to(release) && !file.is_optional_in(release) && !was_dropped && !is_late
     })
 }

@@ -6,7 +6,6 @@
 
 mod ages;
 mod boundary;
-mod discard;
 #[cfg(test)]
 mod tests;
 mod trail;
@@ -17,12 +16,11 @@ use std::ops::Range;
 use ridgeline_proof::catalogue::{Act, ChannelMove, Entry};
 use ridgeline_proof::{Binding, KeyId, Name, Tables};
 use ridgeline_publisher::Grounds;
-use ridgeline_registry_client::Expiry;
+use ridgeline_registry_client::{Expiry, Life};
 
 pub(crate) use self::ages::place;
 use self::ages::{Age, Ages};
 pub use self::boundary::Since;
-pub use self::discard::Discard;
 use self::trail::{Trail, Trails};
 use crate::Error;
 use crate::inventory::{Inventory, Recorded};
@@ -39,8 +37,9 @@ pub struct Theft {
     pub trusts_older: bool,
     /// The names at and under these paths are the owner's, of whatever age.
     pub keep: Vec<String>,
-    /// Which of the other newer names are the thief's.
-    pub discard: Discard,
+    /// The other newer names at and under these paths are the thief's. Nothing else can tell them
+    /// from those of the owner's other machines.
+    pub discard: Vec<String>,
 }
 
 /// What the registry knows of one publisher.
@@ -78,7 +77,7 @@ pub struct ExpiryChange {
 pub struct Damage {
     /// The first entry that may be the thief's.
     pub start: u64,
-    /// Older names, and the owner's, that the thief retired.
+    /// Names that the thief retired, and that are not to be discarded.
     pub retired: Vec<Recorded>,
     /// The owner's names that are, or will be, live under a revoked key.
     pub unsigned: Vec<Recorded>,
@@ -92,8 +91,6 @@ pub struct Damage {
     pub claimed: Vec<(Grounds, Recorded)>,
     /// Those of the unknown names that are to be discarded.
     pub discard: Vec<Recorded>,
-    /// Whether [`Discard::Unknown`] was refused, since some of them may be from the owner's machines.
-    pub is_discard_refused: bool,
 
     /// Newer names that nothing vouches for. One that was signed again since is still served.
     pub unknown: Vec<Recorded>,
@@ -124,6 +121,21 @@ enum Owner {
     Suspect(KeyId),
     /// It is offline under another revoked key.
     Unrelated,
+}
+
+/// A thief's expiry that ran on under another key.
+struct Inherited<'a> {
+    folder: &'a Name,
+    /// The entries that were made while it was in force.
+    entries: Range<u64>,
+}
+
+impl Inherited<'_> {
+    /// Its retires count as that other key's, and so look like those that were made by hand.
+    fn may_have_retired(&self, item: &Recorded) -> bool {
+        let Life::Held { position, by } = item.life else { return false };
+        by.key.is_some() && self.entries.contains(&position) && item.name().is_under(self.folder)
+    }
 }
 
 impl Evidence {
@@ -179,6 +191,7 @@ impl Theft {
         let mut damage = Damage { start: ages.boundary.start, ..Damage::default() };
         let exposed = self.assess_channels(evidence, &mut damage);
         self.assess_expiries(evidence, &mut damage);
+        let inherited = self.inherited_expiries(evidence);
 
         let mut trails = Trails::new(tables, &self.keys);
         for (_, entry) in evidence.log.iter().filter(|(position, _)| *position >= damage.start) {
@@ -189,15 +202,27 @@ impl Theft {
             }
         }
         let mut offline = HashSet::new();
+        let mut unknown_held = Vec::new();
         for item in inventory.all() {
             let trail = trails.by_name.remove(item.name());
             let was_live =
                 trail.and_then(|trail| damage.judge(item.name(), trail, &item.is_live()));
-            let should_be_live =
-                was_live.unwrap_or(item.is_live() || was_exposed(inventory, &exposed, item));
+            let should_be_live = was_live.unwrap_or_else(|| {
+                item.is_live()
+                    || was_exposed(inventory, &exposed, item)
+                    || inherited.iter().any(|expiry| expiry.may_have_retired(item))
+            });
             let age = ages.of(item);
             let owner = self.owner(evidence, item, age, &record);
             damage.sort(item, age, owner, should_be_live);
+            if owner == Owner::Unproven && age == Age::Newer {
+                let is_offline = tables.is_revoked(item.binding.key);
+                if self.discard.iter().any(|path| item.name().is_within(path)) {
+                    damage.discard.push(item.clone());
+                } else if should_be_live && is_offline && item.held_at().is_some() {
+                    unknown_held.push(item);
+                }
+            }
             let is_owners = matches!(owner, Owner::Proven | Owner::Claimed(_));
             if tables.is_revoked(item.binding.key) && !is_owners {
                 offline.insert(item.name());
@@ -206,10 +231,12 @@ impl Theft {
             }
         }
         damage.keep_releases_whole(inventory, &offline);
-        match self.discard.choose(inventory, &damage.unknown) {
-            Some(chosen) => damage.discard = chosen,
-            None => damage.is_discard_refused = true,
-        }
+        // They may be from another machine of the owner's, so their holds must not run out. But a
+        // thief's release must bring back nothing that the owner has retired.
+        let names: HashSet<_> = unknown_held.iter().map(|item| item.name()).collect();
+        let can_return = |file: &Recorded| names.contains(file.name());
+        make_whole(inventory, &mut unknown_held, Recorded::is_live, can_return);
+        damage.retired.extend(unknown_held.into_iter().cloned());
         Ok(damage)
     }
 
@@ -269,6 +296,32 @@ impl Theft {
                 None => _ = damage.expiries.insert(folder, seconds(was)),
             }
         }
+    }
+
+    /// The thief's expiries that another key took over, as it does when it replaces the stolen one.
+    fn inherited_expiries<'a>(&self, evidence: &'a Evidence) -> Vec<Inherited<'a>> {
+        let is_taken_over = |expiry: Option<&Expiry>| {
+            expiry.is_some_and(|expiry| expiry.key.is_some() && !self.has(expiry.key))
+        };
+        let mut inherited = Vec::new();
+        let mut thiefs_since = HashMap::new();
+        for change in evidence.expiry_log.iter().filter(|change| self.covers(change)) {
+            let folder = &change.folder;
+            if let Some(start) = thiefs_since.remove(folder)
+                && is_taken_over(change.was.as_ref())
+            {
+                inherited.push(Inherited { folder, entries: start..change.position });
+            }
+            if self.has(change.by.key) {
+                thiefs_since.insert(folder, change.position);
+            }
+        }
+        for (folder, start) in thiefs_since {
+            if is_taken_over(evidence.expiries.get(folder)) {
+                inherited.push(Inherited { folder, entries: start..u64::MAX });
+            }
+        }
+        inherited
     }
 
     /// A name goes by the key that published it, whichever has signed it since.

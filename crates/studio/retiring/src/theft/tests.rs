@@ -10,7 +10,7 @@ fn steal(world: &mut World) -> Theft {
         since: Since::Entry(world.size),
         trusts_older: false,
         keep: Vec::new(),
-        discard: Discard::Nothing,
+        discard: Vec::new(),
     }
 }
 
@@ -85,29 +85,17 @@ fn a_name_goes_by_the_key_that_published_it() {
 }
 
 #[test]
-fn nothing_is_discarded_that_may_be_from_another_machine_of_the_owners() {
-    let thief = Some(666);
-    let server = Some(7);
-    // The machine of an older name, those of the newer ones, and whether they are discarded.
-    for (older, newer, is_discarded) in [
-        (Some(0), &[thief, thief][..], true),
-        (server, &[thief], true),
-        (Some(0), &[thief, server], false),
-        (server, &[server], false),
-        (Some(0), &[None], false),
-    ] {
-        let mut world = World::new();
-        world.machine = older;
-        world.file("older");
-        let theft = Theft { discard: Discard::Unknown, ..steal(&mut world) };
-        for (number, machine) in newer.iter().enumerate() {
-            world.machine = *machine;
-            world.file(&format!("new/{number}"));
-        }
-        let damage = assess(&theft, &world);
-        assert_eq!(damage.is_discard_refused, !is_discarded, "{older:?} {newer:?}");
-        assert_eq!(damage.discard.len(), if is_discarded { newer.len() } else { 0 });
-    }
+fn a_newer_name_that_the_thief_retired_comes_back_only_if_that_serves_nothing() {
+    let mut world = World::new();
+    world.file("evil/withdrawn").retire("evil/withdrawn");
+    let mut theft = steal(&mut world);
+    world.release("1", &["game"]).file("signed").sign_again("signed", 1).file("junk");
+    world.revive("evil/withdrawn").release("evil", &["withdrawn"]);
+    world.retire("1").retire("signed").retire("junk").retire("evil");
+    theft.discard = vec!["/studio/junk".into()];
+    let damage = assess(&theft, &world);
+    assert_eq!(short_of(&damage.retired), "1 1/.block-0 1/game");
+    assert_eq!(short_of(&damage.unsigned), "");
 }
 
 #[test]
@@ -118,7 +106,7 @@ fn the_owner_can_name_what_to_keep_and_what_to_discard_but_no_older_name_is_disc
     let mut theft = steal(&mut world);
     world.file("evil").file("replays/1");
     theft.keep = vec!["/studio/replays".into()];
-    theft.discard = Discard::Under(vec!["/studio".into()]);
+    theft.discard = vec!["/studio".into()];
     let damage = assess(&theft, &world);
     assert_eq!([short_of(&damage.unsigned), short_of(&damage.discard)], ["replays/1", "evil"]);
 }

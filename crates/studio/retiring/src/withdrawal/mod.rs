@@ -261,7 +261,9 @@ fn is_needed(tables: &Tables, release: &Recorded, file: &Recorded, belonging: Be
     }
     // It is offline, and may be a thief's.
     let is_suspect = tables.is_revoked(file.binding.key) && !tables.is_revoked(release.binding.key);
-    let can_do_without = belonging == Belonging::Unlisted || file.is_optional_in(release.name());
+    let can_do_without = belonging == Belonging::Unlisted
+        || file.is_optional_in(release.name())
+        || file.is_late_part_of(release);
     !(is_suspect && can_do_without)
 }
 

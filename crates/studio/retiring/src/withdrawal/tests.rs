@@ -141,3 +141,13 @@ fn a_name_that_a_valid_key_has_signed_is_not_freed() {
     world.revoke(0);
     assert_eq!(taken(&world, "a", Reach::Own, Depth::Free), "a");
 }
+
+#[test]
+fn a_rerun_that_can_read_the_manifest_takes_the_blocks_that_the_first_run_left() {
+    let mut world = World::new();
+    world.file("1/large").release("1", &[]).relate("1/large", "1", Belonging::InDoubt).retire("1");
+    assert_eq!(taken(&world, "1/large", Reach::Own, Depth::Purge), "1/large");
+    world.purge("1/large");
+    world.evidence.inventory.settle(&full("1"), &[full("1/large")].into());
+    assert_eq!(taken(&world, "1/large", Reach::Own, Depth::Purge), "1/.block-0");
+}
