@@ -58,16 +58,22 @@ pub(crate) async fn rebut(
     confirmed: &Confirmed,
 ) -> Rebuttal {
     let bulletin = confirmed.bulletin();
+    let seating = confirmed.seating().map(|signed| &**signed);
     let ask = async {
-        let shown = codec::decode::<EntryProof>(shown).ok().filter(|_| denier.level() >= 1)?;
+        let shown = codec::decode::<EntryProof>(shown).ok()?;
         // Otherwise two edges could name any dead position, and hide the name for good.
         shown.check(&name.id(), &bulletin.catalogue).ok()?;
-        let bytes = denier.ask(Ask::Gap { position: shown.position }).part().await.ok()?;
+        let position = shown.position;
+        let (ask, level) = match seating {
+            Some(_) => (Ask::CertifiedGap { position }, 2),
+            None => (Ask::Gap { position }, 1),
+        };
+        if denier.level() < level {
+            return None;
+        }
+        let bytes = denier.ask(ask).part().await.ok()?;
         let proof: GapProof = codec::decode(&bytes).ok()?;
-        Some((
-            shown.position,
-            proof.check(&shared.config.anchor, bulletin.era, shown.position).ok()?,
-        ))
+        Some((position, proof.check(&shared.config.anchor, seating, bulletin.era, position).ok()?))
     };
     match timeout(OTHER_EDGE_WITHIN, ask).await {
         Ok(Some((_, size))) if size > bulletin.catalogue.size => {

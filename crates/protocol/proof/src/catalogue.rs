@@ -8,6 +8,7 @@ pub mod withdrawals;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use self::sworn::{Cosignature, Cosignatures, Signers};
 use crate::hash::Domain;
 use crate::limits::ENTRY_BYTES_MAX;
 use crate::merkle::{self, Frontier};

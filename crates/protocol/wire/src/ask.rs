@@ -180,6 +180,12 @@ pub enum Ask {
         /// Whether a `LocalBulletin` will do.
         may_be_local: bool,
     },
+    /// Like [`Ask::Gap`], and the answer ends with the other seats' signatures. Only for a relay of
+    /// level 2.
+    CertifiedGap {
+        /// The binding's place in the catalogue.
+        position: u64,
+    },
 }
 
 impl Ask {
@@ -188,9 +194,10 @@ impl Ask {
     const RUN_OF: u8 = 7;
     const DOWNLOADED: u8 = 8;
     const CERTIFIED: u8 = 9;
+    const CERTIFIED_GAP: u8 = 10;
 
     /// The first kind that this build does not know.
-    pub(crate) const KINDS: u8 = 10;
+    pub(crate) const KINDS: u8 = 11;
 
     /// The longest encoding.
     pub const ENCODED_BYTES_MAX: usize = 65;
@@ -240,6 +247,9 @@ impl Ask {
             Self::Channel { channel, table } => put(4, &[&channel.0, &table.0]),
             Self::Members { table, page } => put(5, &[&table.0, &page.to_be_bytes()]),
             Self::Gap { position } => put(Self::GAP, &[&[8], &position.to_be_bytes()]),
+            Self::CertifiedGap { position } => {
+                put(Self::CERTIFIED_GAP, &[&[8], &position.to_be_bytes()])
+            }
             Self::RunOf { name, span, binding } => {
                 let first = span.first.to_be_bytes();
                 put(Self::RUN_OF, &[&[53], &name.0, &first, &[span.count], &binding.0]);
@@ -268,6 +278,9 @@ impl Ask {
             }
             [Self::GAP] if take(from)? == [8] => {
                 Self::Gap { position: u64::from_be_bytes(take(from)?) }
+            }
+            [Self::CERTIFIED_GAP] if take(from)? == [8] => {
+                Self::CertifiedGap { position: u64::from_be_bytes(take(from)?) }
             }
             [Self::RUN_OF] if take(from)? == [53] => Self::RunOf {
                 name: NameId(take(from)?),

@@ -102,8 +102,24 @@ pub type SparseReply = Result<SparsePage, Elsewhere>;
 /// The parent's latest compaction, if it is later than the child's.
 pub type CompactionReply = Option<SignedCompaction>;
 
+/// Encodes a [`CompactionReply`] for a child of this level.
+pub fn encode_compaction(reply: Option<&SignedCompaction>, level: u8) -> Vec<u8> {
+    if level < SEATS_LEVEL {
+        return codec::encode(&reply.map(|signed| signed.clone().with(None)));
+    }
+    codec::encode(&reply)
+}
+
 /// The names that the first of the wanted entries withdraw, if a replica in reach has those.
 pub type WithdrawalsReply = Option<SignedWithdrawals>;
+
+/// Encodes a [`WithdrawalsReply`] for a child of this level.
+pub fn encode_withdrawals(reply: WithdrawalsReply, level: u8) -> Vec<u8> {
+    if level < SEATS_LEVEL {
+        return codec::encode(&reply.map(|signed| signed.with(None)));
+    }
+    codec::encode(&reply)
+}
 
 /// The most names in a [`BindingsRequest`].
 pub const BINDINGS_MAX: usize = 64;

@@ -47,8 +47,13 @@ pub struct Scan {
 impl Scan {
     /// Begins a scan of `catalogue`, which has no gaps itself.
     pub fn new(catalogue: &Catalogue, earlier: &[Gap]) -> Self {
+        Self::up_to(catalogue.size(), earlier)
+    }
+
+    /// The same for a catalogue as it was at `size`. The `earlier` scan must not be of a greater one.
+    pub fn up_to(size: u64, earlier: &[Gap]) -> Self {
         let earlier = earlier.iter().rev().cloned().collect();
-        Self { earlier, next: 0, size: catalogue.size(), gaps: Vec::new(), open: None }
+        Self { earlier, next: 0, size, gaps: Vec::new(), open: None }
     }
 
     /// Reads a page. At the end, gives the gaps and the size from which they hold.

@@ -120,13 +120,13 @@ async fn call(
     Ok(reply)
 }
 
-/// The latest compaction that is known, unless a restore or its signer's removal has voided it.
+/// The latest compaction that is known, unless a restore or its signers' removal has voided it.
 pub(crate) fn latest(shared: &Shared, view: &View) -> Option<Arc<Compaction>> {
     shared.compaction.load_full().filter(|it| is_valid(it, view))
 }
 
 fn is_valid(compaction: &Compaction, view: &View) -> bool {
-    compaction.era() == view.bulletin.era && view.tables.admits(compaction.replica())
+    compaction.era() == view.bulletin.era && view.believes(compaction.signers())
 }
 
 /// When a follower takes up a compaction.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use ridgeline_proof::catalogue::Signers;
 use ridgeline_proof::limits::LEASE;
 use ridgeline_proof::{
     Branch, Bulletin, Confirmed, GrantedKey, KeyId, PublicKey, Role, Seats, SignedSeating, Tables,
@@ -29,6 +30,11 @@ pub struct View {
 }
 
 impl View {
+    /// Whether a compaction or a list of withdrawals with these signers counts.
+    pub(crate) fn believes(&self, signers: &Signers) -> bool {
+        self.tables.admits(&signers.issuer) && signers.suffice(self.seating.as_deref())
+    }
+
     /// The state that this era began from, on the root key's word. `None` if no restore or recovery
     /// under seats began it.
     pub fn branch(&self) -> Option<Branch> {

@@ -1,6 +1,6 @@
 //! An edge that is behind asks which names the entries that it lacks withdraw, and serves the others.
 //!
-//! Only a replica's signature shows that none is left out, so a core passes each question on.
+//! Only the seats' signatures show that none is left out, so a core passes each question on.
 
 use std::sync::atomic::Ordering;
 
@@ -33,11 +33,11 @@ async fn learn(shared: &Shared, link: &mut Standby, from: u64, view: &View) -> O
     let (head, ours) = (view.bulletin.catalogue, shared.catalogue.current().head());
     let request = CatalogueRequest::Withdrawals(PageRequest { from, size: head.size });
     let signed = link.ask::<WithdrawalsReply>(shared, request).await?;
-    let (withdrawals, replica) = signed.check(shared.identity.anchor(), from, &head).ok()?;
+    let (withdrawals, signers) = signed.check(shared.identity.anchor(), from, &head).ok()?;
     // The lock keeps a bulletin of a new era from coming between.
     let rounds = shared.rounds.lock();
     let is_same_era = rounds.lease.view()?.bulletin.era == view.bulletin.era;
-    if !is_same_era || !view.tables.admits(&replica) {
+    if !is_same_era || !view.believes(&signers) {
         return None;
     }
     let (count, mut is_taken) = (withdrawals.names.len() as u64, false);

@@ -9,6 +9,7 @@
 //! | `reads`, `freshness` | How a replica knows that its state is current, or how old it is |
 //! | `compare` | Checking the state against the other replicas' |
 //! | `certify` | Gathering the seats' signatures on a bulletin, and giving its own |
+//! | `cosign` | The same for compactions and withdrawals |
 //! | `directory` | What a replica knows of the others when its disk is old or empty |
 //! | [`recovery`] | The operator's ways back from a lost majority |
 //!
@@ -18,6 +19,7 @@
 mod allocator;
 mod certify;
 mod compare;
+mod cosign;
 mod directory;
 mod freshness;
 pub mod limits;

@@ -216,6 +216,13 @@ pub const SCAN_PAUSE: Duration = Duration::from_millis(500);
 /// so each new entry costs at most this many reads.
 pub const SCAN_GROWTH: u64 = 8;
 
+/// Scans whose gaps a replica keeps in memory, at up to 4 MiB each. Another seat may ask for a size that
+/// is a little below its own, and a scan with no earlier one reads every entry.
+pub const SCANS_KEPT: usize = 8;
+
+/// Calls to one seat for its signature on a compaction or on withdrawals. Further ones go without it.
+pub const COSIGN_CALLS_MAX: usize = 64;
+
 /// The pause after a report of what was served, for all the links of one core.
 pub const SERVED_PAUSE: Duration = Duration::from_millis(250);
 

@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::certify::Certifier;
 use crate::compare::{self, Verdict};
+use crate::cosign::Cosigner;
 use crate::directory::Directory;
 use crate::freshness::Freshness;
 use crate::limits::{HEARTBEAT, RAFT_LEASE, UNSAVED_BYTES_MAX, WRITE_TIMEOUT};
@@ -42,6 +43,7 @@ pub(crate) struct Node {
     pub(crate) state: Arc<State>,
     pub(crate) directory: Arc<Directory>,
     pub(crate) certifier: Certifier,
+    pub(crate) cosigner: Cosigner,
     pub(crate) peers: Peers,
     pub(crate) memory: Arc<Memory>,
     pub(crate) metrics: Metrics,
@@ -119,6 +121,7 @@ impl Node {
             state,
             directory,
             certifier: Certifier::default(),
+            cosigner: Cosigner::default(),
             peers,
             memory,
             metrics,

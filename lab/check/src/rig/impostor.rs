@@ -176,7 +176,11 @@ impl Impostor {
 /// The ask without the parts that tie it to one bulletin.
 fn timeless(ask: Ask) -> Ask {
     match ask {
-        Ask::Run { .. } | Ask::RunOf { .. } | Ask::Gap { .. } | Ask::Downloaded { .. } => ask,
+        Ask::Run { .. }
+        | Ask::RunOf { .. }
+        | Ask::Gap { .. }
+        | Ask::CertifiedGap { .. }
+        | Ask::Downloaded { .. } => ask,
         Ask::Members { page, .. } => Ask::Members { page, table: Hash::ZERO },
         Ask::Binding { name, page, .. } | Ask::Entry { name, page, .. } => {
             Ask::Binding { name, page, catalogue_size: 0 }

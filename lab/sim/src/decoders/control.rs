@@ -1,8 +1,11 @@
 //! Messages on control links, whose senders may hold a stolen key or a captured relay's.
 
 use ridgeline_control::{Credential, Purpose};
-use ridgeline_proof::catalogue::compaction::{GapProof, SignedCompaction, are_ordered, subtrees};
+use ridgeline_proof::catalogue::compaction::{
+    GapProof, SignedCompaction, Statement, are_ordered, subtrees,
+};
 use ridgeline_proof::catalogue::withdrawals::{SignedWithdrawals, Withdrawals};
+use ridgeline_proof::catalogue::{Cosignature, Cosignatures};
 use ridgeline_proof::catalogue::{Entry, EntryProof, Head, leaf};
 use ridgeline_proof::testing::{label, member, name, operator, seating, secret};
 use ridgeline_proof::{
@@ -137,8 +140,18 @@ fn signed_compaction() -> SignedCompaction {
     SignedCompaction::sign(signer, 7, 900, vec![3..70, 71..800, 810..811])
 }
 
+fn cosignatures(statement: &impl ridgeline_proof::Record) -> Option<Cosignatures> {
+    Some(Cosignatures(vec![Cosignature::sign(&secret("registry-1"), statement)]))
+}
+
+/// Without and with another seat's signature.
+fn signed_compactions() -> [SignedCompaction; 2] {
+    let statement = Statement::new(7, 900, signed_compaction().peek_unverified().1);
+    [signed_compaction(), signed_compaction().with(cosignatures(&statement))]
+}
+
 fn compactions() -> Vec<Vec<u8>> {
-    encode_each([signed_compaction()])
+    encode_each(signed_compactions())
 }
 
 fn compaction(bytes: &[u8]) -> bool {
@@ -161,7 +174,8 @@ fn withdrawals() -> Withdrawals {
 fn withdrawals_replies() -> Vec<Vec<u8>> {
     let replica = member("registry-0", Role::Registry, ([127, 0, 0, 1], 1).into());
     let signer = (&secret("registry-0"), operator().sign(&replica));
-    encode_each([Some(SignedWithdrawals::sign(signer, &withdrawals()))])
+    let signed = SignedWithdrawals::sign(signer, &withdrawals());
+    encode_each([Some(signed.clone()), Some(signed.with(cosignatures(&withdrawals())))])
 }
 
 fn withdrawals_reply(bytes: &[u8]) -> bool {
@@ -193,13 +207,14 @@ fn seating_reply(bytes: &[u8]) -> bool {
 }
 
 fn gap_proofs() -> Vec<Vec<u8>> {
-    encode_each(signed_compaction().check(&operator().public()).expect("just signed").prove(100))
+    let checked = signed_compactions().map(|signed| signed.check(&operator().public()));
+    encode_each(checked.into_iter().flat_map(|checked| checked.expect("just signed").prove(100)))
 }
 
 fn gap_proof(bytes: &[u8]) -> bool {
     let Some(proof) = message::<GapProof>(bytes) else { return false };
-    assert!(proof.check(&operator().public(), 7, 70).is_err(), "a kept entry is in no gap");
-    proof.check(&operator().public(), 7, 100).is_ok()
+    assert!(proof.check(&operator().public(), None, 7, 70).is_err(), "a kept entry is in no gap");
+    proof.check(&operator().public(), None, 7, 100).is_ok()
 }
 
 fn registry_requests() -> Vec<Vec<u8>> {

@@ -57,7 +57,9 @@ fn requests() -> Vec<Vec<u8>> {
     let mut certified = Vec::new();
     let ask = Ask::Certified { nonce: Hash([5; 32]), may_be_local: true };
     Request::Ask(1, ask).encode(&mut certified);
-    vec![bytes, later, level_2, certified]
+    let mut gap = Vec::new();
+    Request::Ask(1, Ask::CertifiedGap { position: 9 }).encode(&mut gap);
+    vec![bytes, later, level_2, certified, gap]
 }
 
 /// A file of one short segment, which the first ask of a connection is for.

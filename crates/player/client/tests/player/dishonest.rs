@@ -4,8 +4,9 @@ use std::collections::HashMap;
 use std::mem::discriminant;
 
 use ridgeline_client::Error;
-use ridgeline_proof::catalogue::compaction::SignedCompaction;
-use ridgeline_proof::testing::{member, name, operator, secret};
+use ridgeline_proof::catalogue::compaction::{SignedCompaction, Statement};
+use ridgeline_proof::catalogue::{Cosignature, Cosignatures};
+use ridgeline_proof::testing::{certify, member, name, operator, seating, secret};
 use ridgeline_proof::{Role, codec};
 use ridgeline_wire::{Ask, Refusal};
 
@@ -214,20 +215,49 @@ async fn one_edge_of_a_region_cannot_serve_a_retired_name() {
 }
 
 /// An edge that has dropped the first two of three entries.
-fn compacted(is_forged: bool) -> impl FnMut(&Overlay, &Ask) -> Reply {
+fn compacted(is_forged: bool, cosigners: &[&str]) -> impl FnMut(&Overlay, &Ask) -> Reply + use<> {
     let replica = member("registry-0", Role::Registry, ([127, 0, 0, 1], 1).into());
     let (signer, gap) = ((&secret("registry-0"), operator().sign(&replica)), 0..2);
-    let signed = SignedCompaction::sign(signer, 0, 3, vec![gap]);
+    let statement = Statement::new(0, 3, std::slice::from_ref(&gap));
+    let others = cosigners.iter().map(|id| Cosignature::sign(&secret(id), &statement)).collect();
+    let signed = SignedCompaction::sign(signer, 0, 3, vec![gap]).with(Some(Cosignatures(others)));
     let compaction = signed.check(&operator().public()).unwrap();
     move |overlay, ask| match ask {
         Ask::Entry { .. } | Ask::Run { .. } => Some(Err(Refusal::NotFound)),
-        Ask::Gap { position } => {
+        Ask::Gap { position } | Ask::CertifiedGap { position } => {
             let mut proof = codec::encode(&compaction.prove(*position)?);
             proof[10] ^= u8::from(is_forged);
             Some(Ok(Answer::Record(proof.into())))
         }
         _ => honestly(overlay, ask),
     }
+}
+
+/// Answers with the bulletins of three seats, and otherwise as `rest` does.
+fn seated(mut rest: impl FnMut(&Overlay, &Ask) -> Reply) -> impl FnMut(&Overlay, &Ask) -> Reply {
+    move |overlay, ask| match *ask {
+        Ask::Bulletin { nonce } | Ask::LocalBulletin { nonce } => {
+            let certified = certify(overlay.bulletin(nonce), &seating(0, 1, &[0, 1, 2]), &[0, 1]);
+            Some(Ok(Answer::Record(certified.encode().into())))
+        }
+        _ => rest(overlay, ask),
+    }
+}
+
+#[tokio::test]
+async fn a_gap_beats_a_binding_only_with_a_quorum_of_seats() {
+    let overlay = Overlay::default();
+    let denier = TestEdge::start(&overlay, "a");
+    let other = TestEdge::start(&overlay, "b");
+    let (name, bytes) = overlay.publish("/studio/f", 100);
+    overlay.retire(&name);
+    overlay.publish("/studio/later", 1);
+    other.behave(seated(|overlay, ask| Some(overlay.answer(ask, false))));
+
+    denier.behave(seated(compacted(false, &[])));
+    assert_eq!(fetch(&client(&[&denier, &other]), &name).await.unwrap(), bytes);
+    denier.behave(seated(compacted(false, &["registry-2"])));
+    assert!(matches!(fetch(&client(&[&denier, &other]), &name).await, Err(Error::NotFound(_))));
 }
 
 #[tokio::test]
@@ -239,8 +269,8 @@ async fn a_signed_gap_beats_a_binding_and_a_forged_one_does_not() {
     overlay.publish("/studio/later", 1);
     other.behave(|overlay, ask| Some(overlay.answer(ask, false)));
 
-    denier.behave(compacted(true));
+    denier.behave(compacted(true, &[]));
     assert_eq!(fetch(&client(&[&denier, &other]), &name).await.unwrap(), bytes);
-    denier.behave(compacted(false));
+    denier.behave(compacted(false, &[]));
     assert!(matches!(fetch(&client(&[&denier, &other]), &name).await, Err(Error::NotFound(_))));
 }

@@ -159,7 +159,9 @@ impl Overlay {
                 codec::encode(&members.page((*page).into(), MEMBERS_PER_PAGE))
             }
             Ask::Downloaded { .. } => Vec::new(),
-            Ask::Gap { .. } | Ask::RunOf { .. } => return Err(Refusal::NotFound),
+            Ask::Gap { .. } | Ask::CertifiedGap { .. } | Ask::RunOf { .. } => {
+                return Err(Refusal::NotFound);
+            }
             Ask::Key { .. } | Ask::Channel { .. } | Ask::Members { .. } => {
                 return Err(Refusal::Stale);
             }

@@ -1,17 +1,17 @@
 //! Compactions: the registry's word on which entries of the catalogue a relay can do without.
 //!
 //! A relay keeps only hashes for those *gaps*, so positions, roots and proofs stay as they are. The
-//! hashes cannot show that a gap hides no live name and no retire. Only the signature says so.
+//! hashes cannot show that a gap hides no live name and no retire. Only the signatures say so.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::catalogue::Page;
 use crate::catalogue::sworn::Sworn;
+use crate::catalogue::{Cosignatures, Page, Signers};
 use crate::hash::Domain;
 use crate::merkle::{self, Tree};
-use crate::{Hash, Invalid, Member, PublicKey, Record, Signed, codec};
+use crate::{Hash, Invalid, Member, PublicKey, Record, Seating, Signed, codec};
 
 const GAP: Domain = Domain::new("ridgeline/1 catalogue gap");
 
@@ -32,6 +32,13 @@ pub struct Statement {
     root: Hash,
 }
 
+impl Statement {
+    /// That these are the gaps of the catalogue of `size` entries.
+    pub fn new(era: u64, size: u64, gaps: &[Gap]) -> Self {
+        Self { era, size, gaps: gaps.len() as u64, root: tree(gaps).root() }
+    }
+}
+
 impl Record for Statement {
     const DOMAIN: &'static str = "ridgeline/1 compaction";
 }
@@ -42,6 +49,8 @@ pub struct SignedCompaction {
     sworn: Sworn<Statement>,
     #[serde(deserialize_with = "codec::at_most::<GAPS_MAX, _, _>")]
     gaps: Vec<Gap>,
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "codec::tail")]
+    cosignatures: Option<Cosignatures>,
 }
 
 impl SignedCompaction {
@@ -52,8 +61,13 @@ impl SignedCompaction {
         size: u64,
         gaps: Vec<Gap>,
     ) -> Self {
-        let statement = Statement { era, size, gaps: gaps.len() as u64, root: tree(&gaps).root() };
-        Self { sworn: Sworn { statement: key.sign(&statement), replica }, gaps }
+        let statement = key.sign(&Statement::new(era, size, &gaps));
+        Self { sworn: Sworn { statement, replica }, gaps, cosignatures: None }
+    }
+
+    /// The same with these signatures of other seats, or with none for a peer that knows of no seats.
+    pub fn with(self, cosignatures: Option<Cosignatures>) -> Self {
+        Self { cosignatures, ..self }
     }
 
     /// The size and the gaps, for one who has checked them before.
@@ -61,9 +75,9 @@ impl SignedCompaction {
         (self.sworn.statement.peek_unverified().map_or(u64::MAX, |it| it.size), &self.gaps)
     }
 
-    /// Checks that a replica signed exactly these gaps. Says nothing of its standing now.
+    /// Checks that its signers signed exactly these gaps. The caller must see whether they suffice.
     pub fn check(self, anchor: &PublicKey) -> Result<Compaction, Invalid> {
-        let (statement, replica) = self.sworn.check(anchor)?;
+        let (statement, signers) = self.sworn.check(anchor, self.cosignatures.as_ref())?;
         if self.gaps.len() > GAPS_MAX || !are_ordered(&self.gaps, 0..statement.size) {
             return Err(Invalid::Malformed);
         }
@@ -71,16 +85,16 @@ impl SignedCompaction {
         if (self.gaps.len() as u64, tree.root()) != (statement.gaps, statement.root) {
             return Err(Invalid::BadPath);
         }
-        Ok(Compaction { signed: self, statement, replica, tree })
+        Ok(Compaction { signed: self, statement, signers, tree })
     }
 }
 
-/// A compaction whose signature has been checked.
+/// A compaction whose signatures have been checked.
 #[derive(Debug)]
 pub struct Compaction {
     signed: SignedCompaction,
     statement: Statement,
-    replica: Member,
+    signers: Signers,
     tree: Tree,
 }
 
@@ -106,8 +120,8 @@ impl Compaction {
     }
 
     /// Who signed it.
-    pub fn replica(&self) -> &Member {
-        &self.replica
+    pub fn signers(&self) -> &Signers {
+        &self.signers
     }
 
     /// To be sent or stored.
@@ -120,7 +134,8 @@ impl Compaction {
         let index = self.gaps().partition_point(|gap| gap.end <= position);
         let gap = self.gaps().get(index).filter(|gap| gap.contains(&position))?.clone();
         let (sworn, path) = (self.signed.sworn.clone(), self.tree.path(index).collect());
-        Some(GapProof { sworn, gap, index: index as u64, path })
+        let cosignatures = self.signed.cosignatures.clone();
+        Some(GapProof { sworn, gap, index: index as u64, path, cosignatures })
     }
 }
 
@@ -131,13 +146,29 @@ pub struct GapProof {
     gap: Gap,
     index: u64,
     path: Vec<Hash>,
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "codec::tail")]
+    cosignatures: Option<Cosignatures>,
 }
 
 impl GapProof {
+    /// The same for an asker that knows of no seats.
+    pub fn without_cosignatures(self) -> Self {
+        Self { cosignatures: None, ..self }
+    }
+
     /// Checks that `position` is in a gap of the catalogue of `era`. Gives the size from which that
     /// holds: in a smaller catalogue the entry may still be its name's latest.
-    pub fn check(&self, anchor: &PublicKey, era: u64, position: u64) -> Result<u64, Invalid> {
-        let (statement, _) = self.sworn.check(anchor)?;
+    pub fn check(
+        &self,
+        anchor: &PublicKey,
+        seating: Option<&Seating>,
+        era: u64,
+        position: u64,
+    ) -> Result<u64, Invalid> {
+        let (statement, signers) = self.sworn.check(anchor, self.cosignatures.as_ref())?;
+        if !signers.suffice(seating) {
+            return Err(Invalid::WrongSigner);
+        }
         if statement.era != era || !self.gap.contains(&position) {
             return Err(Invalid::Malformed);
         }

@@ -7,9 +7,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::catalogue::Head;
 use crate::catalogue::sworn::Sworn;
-use crate::{Hash, Invalid, Member, NameId, PublicKey, Record, SecretKey, Signed};
+use crate::catalogue::{Cosignatures, Head, Signers};
+use crate::{Hash, Invalid, Member, NameId, PublicKey, Record, SecretKey, Signed, codec};
 
 /// The start of a name's hash. A name that shares it with a withdrawn one only waits for the entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,26 +40,35 @@ impl Record for Withdrawals {
 
 /// [`Withdrawals`] as they are sent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SignedWithdrawals(Sworn<Withdrawals>);
+pub struct SignedWithdrawals {
+    sworn: Sworn<Withdrawals>,
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "codec::tail")]
+    cosignatures: Option<Cosignatures>,
+}
 
 impl SignedWithdrawals {
     /// Signs them as `replica`.
     pub fn sign((key, replica): (&SecretKey, Signed<Member>), withdrawals: &Withdrawals) -> Self {
-        Self(Sworn { statement: key.sign(withdrawals), replica })
+        Self { sworn: Sworn { statement: key.sign(withdrawals), replica }, cosignatures: None }
     }
 
-    /// Checks that a replica signed them, for entries from `from` on of the catalogue at `head`.
-    /// Says nothing of its standing now.
+    /// The same with these signatures of other seats, or with none for a peer that knows of no seats.
+    pub fn with(self, cosignatures: Option<Cosignatures>) -> Self {
+        Self { cosignatures, ..self }
+    }
+
+    /// Checks that they are signed, for entries from `from` on of the catalogue at `head`.
+    /// The caller must see whether the signers suffice.
     pub fn check(
         &self,
         anchor: &PublicKey,
         from: u64,
         head: &Head,
-    ) -> Result<(Withdrawals, Member), Invalid> {
-        let (withdrawals, replica) = self.0.check(anchor)?;
+    ) -> Result<(Withdrawals, Signers), Invalid> {
+        let (withdrawals, signers) = self.sworn.check(anchor, self.cosignatures.as_ref())?;
         let Range { start, end } = withdrawals.positions;
         let is_asked =
             withdrawals.head == *head && start == from && start < end && end <= head.size;
-        is_asked.then_some((withdrawals, replica)).ok_or(Invalid::Malformed)
+        is_asked.then_some((withdrawals, signers)).ok_or(Invalid::Malformed)
     }
 }

@@ -57,10 +57,17 @@ impl Catalogue {
 
     /// What the first entries from `from` on withdraw, in a whole catalogue of `size` entries.
     pub fn withdrawals(&self, from: u64, size: u64) -> io::Result<Withdrawals> {
-        self.check_within(from.saturating_add(1)..size)?;
+        self.withdrawals_of(from..size, size)
+    }
+
+    /// The same, going no further than `positions`. Given those of another copy's answer, it repeats that.
+    pub fn withdrawals_of(&self, positions: Range<u64>, size: u64) -> io::Result<Withdrawals> {
+        let Range { start: from, end: until } = positions;
+        self.check_within(from.saturating_add(1)..until)?;
+        self.check_within(until..size)?;
         let (head, mut names, mut end) = (Head::of(&self.frontier(size)?), Vec::new(), from);
         for _ in 0..WITHDRAWALS_READS_MAX {
-            let entries = self.entries(end..size)?;
+            let entries = self.entries(end..until)?;
             let withdrawn = entries.iter().filter_map(|entry| match entry {
                 // It could hide a file of a channel.
                 Entry::Revive { name, .. } => Some(name),
@@ -68,7 +75,7 @@ impl Catalogue {
             });
             names.extend(withdrawn.map(|name| ShortId::from(name.id())));
             end += entries.len() as u64;
-            if end == size || names.len() >= WITHDRAWALS_NAMES {
+            if end == until || names.len() >= WITHDRAWALS_NAMES {
                 break;
             }
         }

@@ -1,6 +1,6 @@
 //! Whose compactions a node takes.
 
-use ridgeline_proof::catalogue::compaction::SignedCompaction;
+use ridgeline_proof::catalogue::compaction::{SignedCompaction, Statement};
 use ridgeline_proof::testing::{member, operator, seating, secret};
 use ridgeline_proof::{Member, Role, Standing, Time};
 
@@ -11,7 +11,9 @@ fn compact(registry: &Registry) {
     let mut state = registry.change();
     let (key, replica) = (secret(state.signer.id.as_str()), operator().sign(&state.signer));
     let (size, gaps) = (state.catalogue.size(), Vec::from_iter(std::iter::once(0..600)));
-    state.compaction = Some(SignedCompaction::sign((&key, replica), state.era, size, gaps));
+    let cosignatures = state.cosign(&Statement::new(state.era, size, &gaps));
+    let signed = SignedCompaction::sign((&key, replica), state.era, size, gaps);
+    state.compaction = Some(signed.with(cosignatures));
 }
 
 #[tokio::test]
@@ -118,7 +120,6 @@ async fn a_restarted_edge_serves_from_its_catalogue_though_a_compaction_is_a_lit
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: one seat signs a compaction")]
 async fn one_seat_cannot_hide_a_live_name_in_a_gap() {
     let registry = Registry::new();
     registry.change().seats = Some((seating(1, 1, &[0, 1, 2]), vec![1]));
@@ -128,5 +129,9 @@ async fn one_seat_cannot_hide_a_live_name_in_a_gap() {
     let edge = Child::edge([&core]);
     assert!(within(20, || edge.caught_up()).await);
     let is_hidden = within(20, || !edge.catalogue().keeps(0)).await;
-    assert!(!is_hidden, "known issue: one seat signs a compaction");
+    assert!(!is_hidden && edge.prove_gap(0).is_none());
+
+    registry.change().cosigners = vec![2];
+    compact(&registry);
+    assert!(within(40, || !edge.catalogue().keeps(0)).await);
 }

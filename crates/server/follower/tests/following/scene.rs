@@ -10,15 +10,15 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use ridgeline_control::{Admission, Credential, Identity, Link, LinkError, Listener, Purpose};
 use ridgeline_follower::{Catalogue, Follower, Observer};
-use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::catalogue::compaction::SignedCompaction;
 use ridgeline_proof::catalogue::withdrawals::SignedWithdrawals;
+use ridgeline_proof::catalogue::{Cosignature, Cosignatures, Entry};
 use ridgeline_proof::testing::{
     TestKey, bulletin, member, name, operator, replica, seating, secret,
 };
 use ridgeline_proof::{
-    Attestation, Binding, Bulletin, Certificate, KeyId, Member, NoncePath, Role, Seat, Seating,
-    SignedSeating, Tables, codec,
+    Attestation, Binding, Bulletin, Certificate, KeyId, Member, NoncePath, Record, Role, Seat,
+    Seating, SignedSeating, Tables, codec,
 };
 use ridgeline_wire::follow::{
     BindingsReply, CatalogueRequest, Elsewhere, PageRequest, Round, RoundReply, RoundRequest,
@@ -46,7 +46,16 @@ pub struct State {
     pub seats: Option<(SignedSeating, Vec<usize>)>,
     /// Whether its bulletins have a certificate at all.
     pub is_certified: bool,
+    /// The other replicas that sign its withdrawals and compactions.
+    pub cosigners: Vec<usize>,
     _folder: TempDir,
+}
+
+impl State {
+    pub fn cosign(&self, statement: &impl Record) -> Option<Cosignatures> {
+        let sign = |&at: &usize| Cosignature::sign(&secret(replica(at).id.as_str()), statement);
+        Some(Cosignatures(self.cosigners.iter().map(sign).collect()))
+    }
 }
 
 #[derive(Clone)]
@@ -68,6 +77,7 @@ impl Registry {
             compaction: None,
             seats: None,
             is_certified: true,
+            cosigners: Vec::new(),
             _folder: folder,
         })))
     }
@@ -108,9 +118,10 @@ impl Registry {
     }
 
     fn withdrawals(&self, PageRequest { from, size }: PageRequest) -> WithdrawalsReply {
-        let State { signer, catalogue, .. } = &*self.0.lock();
+        let state @ State { signer, catalogue, .. } = &*self.0.lock();
         let signer = (&secret(signer.id.as_str()), operator().sign(signer));
-        Some(SignedWithdrawals::sign(signer, &catalogue.withdrawals(from, size).ok()?))
+        let withdrawals = catalogue.withdrawals(from, size).ok()?;
+        Some(SignedWithdrawals::sign(signer, &withdrawals).with(state.cosign(&withdrawals)))
     }
 
     fn round(&self, RoundRequest { nonce, have, .. }: RoundRequest) -> Round {

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use ridgeline_proof::limits::LEASE;
-use ridgeline_proof::testing::{member, name};
+use ridgeline_proof::testing::{member, name, seating};
 use ridgeline_proof::{Member, Role, Standing, Time};
 
 use crate::scene::{Child, Parent, Registry, edge, two_cores, within};
@@ -65,6 +65,19 @@ async fn those_of_another_catalogue_or_of_a_former_replica_are_not_believed() {
     cores[1].take_withdrawals_from(&registry);
     assert!(within(20, || edge.knows_withdrawals(too_late)).await);
     assert!(will_withdraw(&edge, 0));
+}
+
+#[tokio::test]
+async fn one_seat_cannot_say_which_names_are_withdrawn() {
+    let (registry, _replica, _core, edge) = stalled_after_ten_names().await;
+    registry.change().seats = Some((seating(1, 2, &[0, 1, 2]), vec![1]));
+    registry.retire(0..1);
+    let too_late = Time::now() + LEASE;
+    assert!(within(20, || !edge.caught_up()).await);
+    assert!(!within(4, || edge.knows_withdrawals(too_late) || will_withdraw(&edge, 0)).await);
+
+    registry.change().cosigners = vec![2];
+    assert!(within(20, || edge.knows_withdrawals(too_late) && will_withdraw(&edge, 0)).await);
 }
 
 #[tokio::test]

@@ -12,6 +12,7 @@ use super::network::{Call, Envelope, FORMAT, Request};
 use super::restarts::{Answer, Incarnations};
 use super::startup::Progress;
 use super::{LogEntry, Vote, seat};
+use crate::cosign::Subject;
 use crate::state::{Action, Encoded, Ledger, LedgerV1, Page, Proposal, Stored};
 
 /// Valid Raft requests and replies, a log entry, a change and a ledger, encoded.
@@ -61,6 +62,8 @@ pub fn samples() -> Vec<Vec<u8>> {
             sender: sender.clone(),
             request: Request::Seating(Some(seating(0, 1, &[0, 1, 2]))),
         }),
+        request(Call::Cosign(Subject::Compaction { size: 900 })),
+        request(Call::Cosign(Subject::Withdrawals { positions: 3..800, size: 900 })),
     ]
 }
 

@@ -14,6 +14,7 @@ use openraft::raft::{
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 use ridgeline_control::{Identity, Link, LinkError, OUTGOING, Purpose, dial, within};
+use ridgeline_proof::catalogue::Cosignature;
 use ridgeline_proof::{Bulletin, Hash, Label, Member, Signature, SignedSeating};
 use ridgeline_wire::follow::SEATS_LEVEL;
 use serde::de::DeserializeOwned;
@@ -29,6 +30,7 @@ use super::memory::{Memory, Sender};
 use super::restarts::{Answer, Incarnation, Verdict};
 use super::startup::Progress;
 use super::{LogId, Types, Vote};
+use crate::cosign::Subject;
 use crate::directory::Directory;
 use crate::limits::{CALL_TIMEOUT, IDLE_LINKS_MAX, TRANSFER_TIMEOUT, install_timeout};
 use crate::serve::send_image;
@@ -85,6 +87,8 @@ pub(super) enum Call {
     Reached,
     /// Gets the receiver's signature on this bulletin, if it is true. Since level 3.
     Endorse(Box<Bulletin>),
+    /// Gets the receiver's signature on what it finds in its own catalogue, if it is ready. Since level 3.
+    Cosign(Subject),
 }
 
 /// The links to the other replicas. Clones share them.
@@ -211,12 +215,34 @@ impl Peers {
         bulletin: Bulletin,
         turn: OwnedSemaphorePermit,
     ) -> Option<Signature> {
+        let request = Request::Raft(bulletin.era, Call::Endorse(Box::new(bulletin)));
+        self.signature(seat, CALL_TIMEOUT, request, turn).await
+    }
+
+    /// The same for a statement that the seat must read its catalogue for.
+    pub(crate) async fn cosignature(
+        &self,
+        seat: &Member,
+        era: u64,
+        subject: Subject,
+        turn: OwnedSemaphorePermit,
+    ) -> Option<Cosignature> {
+        let request = Request::Raft(era, Call::Cosign(subject));
+        self.signature(seat, TRANSFER_TIMEOUT, request, turn).await
+    }
+
+    async fn signature<S: DeserializeOwned + Send + 'static>(
+        &self,
+        seat: &Member,
+        limit: Duration,
+        request: Request,
+        turn: OwnedSemaphorePermit,
+    ) -> Option<S> {
         let peers = self.clone();
         let seat = seat.clone();
         let call = tokio::spawn(async move {
             let _turn = turn;
-            let request = Request::Raft(bulletin.era, Call::Endorse(Box::new(bulletin)));
-            peers.call(&seat, CALL_TIMEOUT, &request).await
+            peers.call(&seat, limit, &request).await
         });
         call.await.ok()?.ok()?.1
     }

@@ -128,6 +128,7 @@ async fn answer(
             &node.confirm_early().await.ok().and_then(|ledger| ledger.applied.clone()),
         )),
         Call::Endorse(bulletin) => Ok(codec::encode(&node.endorse(joined, &bulletin).await)),
+        Call::Cosign(subject) => Ok(codec::encode(&node.cosign(&peer.id, subject).await)),
         Call::Digest(sequence) => Ok(codec::encode(&node.state.digest_at(sequence))),
         Call::ToMajority => Ok(codec::encode(&placement::bid(node, &joined.report()))),
         Call::Served => {

@@ -6,17 +6,19 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use ridgeline_control::{Credential, Link, LinkReader, LinkWriter, Purpose, within};
 use ridgeline_durable::blocking;
+use ridgeline_proof::catalogue::compaction::Compaction;
 use ridgeline_proof::catalogue::withdrawals::SignedWithdrawals;
 use ridgeline_proof::{Budget, Label, Member, Role, TablesHead, codec};
 use ridgeline_wire::follow::{
     BindingsReply, BindingsRequest, CatalogueRequest, Elsewhere, PageRequest, Round, RoundReply,
     RoundRequest, SEATS_LEVEL, SeatingReply, SeatingReport, SparseReply, SparseRequest,
-    WithdrawalsReply,
+    WithdrawalsReply, encode_compaction, encode_withdrawals,
 };
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::compactions;
 use super::rounds::{self, Attested, Waiter};
+use crate::cosign::Subject;
 use crate::limits::{
     BULK_THREADS, LOCAL_ROUNDS_PER_SECOND, PAGES_PER_MEMBER_MAX, ROUND_NONCES_MAX,
     ROUNDS_PER_SECOND, ROUNDS_PIPELINED_MAX, TRANSFER_TIMEOUT,
@@ -98,11 +100,11 @@ impl Followers {
             let reply = match request {
                 CatalogueRequest::Page(request) => self.page(request).await,
                 CatalogueRequest::Compaction { after } => {
-                    let latest = self.compaction.load_full().filter(|it| it.0 > after);
-                    codec::encode(&latest.as_ref().map(|it| &it.1))
+                    let latest = self.compaction.load_full().filter(|latest| latest.size() > after);
+                    encode_compaction(latest.as_deref().map(Compaction::signed), link.level())
                 }
                 CatalogueRequest::Withdrawals(request) => {
-                    codec::encode(&self.withdrawals(request).await)
+                    encode_withdrawals(self.withdrawals(request).await, link.level())
                 }
                 CatalogueRequest::Bindings(request) => codec::encode(&self.bindings(request).await),
                 CatalogueRequest::Replicas => codec::encode::<[()]>(&[]),
@@ -179,13 +181,21 @@ impl Followers {
     /// The statement names the catalogue's head, so it too misleads nobody, whatever this replica lacks.
     async fn withdrawals(&self, PageRequest { from, size }: PageRequest) -> WithdrawalsReply {
         self.node.joined()?;
-        let (node, _reading) = (self.node.clone(), self.readers.acquire().await);
-        blocking(move || {
-            let Credential::Node(replica) = node.identity.credential() else { return None };
-            let withdrawals = node.state.catalogue().withdrawals(from, size).ok()?;
-            Some(SignedWithdrawals::sign((node.identity.secret(), replica.clone()), &withdrawals))
-        })
-        .await
+        let node = &self.node;
+        let Credential::Node(replica) = node.identity.credential() else { return None };
+        let withdrawals = {
+            let _reading = self.readers.acquire().await;
+            let state = node.state.clone();
+            blocking(move || state.catalogue().withdrawals(from, size)).await.ok()?
+        };
+        let signer = (node.identity.secret(), replica.clone());
+        let signed = SignedWithdrawals::sign(signer, &withdrawals);
+        let Some(seating) = node.state.ledger().seats().in_force.clone() else {
+            return Some(signed);
+        };
+        let subject = Subject::Withdrawals { positions: withdrawals.positions.clone(), size };
+        let cosignatures = node.gather_cosignatures(&seating, &subject, &withdrawals).await?;
+        Some(signed.with(Some(cosignatures)))
     }
 
     /// As for a page, the asker checks each proof against its own bulletin.

@@ -319,6 +319,10 @@ impl Directory for Followed {
             }
             Ask::Gap { position } => {
                 let proof = self.follower.prove_gap(position).ok_or(Refusal::NotFound);
+                proof.map(|proof| codec::encode(&proof.without_cosignatures()).into()).into()
+            }
+            Ask::CertifiedGap { position } => {
+                let proof = self.follower.prove_gap(position).ok_or(Refusal::NotFound);
                 proof.map(|proof| codec::encode(&proof).into()).into()
             }
             Ask::Downloaded { release } => self.consult(now, move |this, now, reach| {
