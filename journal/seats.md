@@ -69,6 +69,27 @@ These now stop something that they did not:
 - Any later era in a replica's folder stopped it. A rehearsed restore signs one, and the next `overlay add` would have spread it to all. Now only an
   origin's report stops a replica that has state.
 
+## Compactions and withdrawals
+
+Both had one signature, so any stolen replica could hide live names in a gap, or leave a retire out of a list. A signed gap also made a
+launcher give up a true binding. The obstacle was that each replica scans at its own moment, so no two had the same statement to sign.
+
+| Option | Result |
+|---|---|
+| Log the compaction, and put its hash in the bulletin | Each replica must still scan before it applies the entry, which would hold up the log. Launchers of 0.3.1 decode the bulletin |
+| All scan at sizes from a fixed ladder | A replica that skips a step, because its scan was slow, has nothing in common with the others |
+| **The issuer names a size, and the others scan at that size** | Gaps depend only on the size. Chosen |
+
+A scan can take minutes, so the issuer asks again twice a second, and begins no later scan meanwhile. A replica that is due a scan uses one
+that it made for another if that is recent enough. At worst each replica scans once for every replica; that has not been measured.
+Each cosignature adds about 100 bytes, and a list of withdrawals takes one more round trip between replicas.
+
+The first version had each seat answer the edge's question about withdrawals for itself. But an answer ends with a read, and reads end
+elsewhere in a replica that has packed more. So the issuer names the exact entries.
+
+A stolen replica can still keep one thread of each other replica scanning, and so delay compactions. Gaps that a node dropped before it
+knew the seats stay dropped.
+
 ## A stolen leader
 
 The seats sign what the log gives, and a thief can win an election. It can put false state into an honest replica by an entry or by a snapshot, so
@@ -85,8 +106,6 @@ Names and channels are not covered, and the README lists that. Three things are 
 
 Even then, with three seats a thief can show each honest replica another history, since two quorums may share only its seat. That takes four
 seats and a quorum of three.
-
-A compaction and a list of withdrawals have one signature too. Each replica scans at its own moment, so no two have the same statement to sign.
 
 ## Adding witnesses
 

@@ -57,16 +57,36 @@ impl Catalogue {
 
     /// What the first entries from `from` on withdraw, in a whole catalogue of `size` entries.
     pub fn withdrawals(&self, from: u64, size: u64) -> io::Result<Withdrawals> {
-        self.withdrawals_of(from..size, size)
+        self.read_withdrawals(from..size, size, |reads, names| {
+            reads == WITHDRAWALS_READS_MAX || names >= WITHDRAWALS_NAMES
+        })
     }
 
-    /// The same, going no further than `positions`. Given those of another copy's answer, it repeats that.
+    /// The same for exactly the `positions` of another copy's answer. That one may have packed other
+    /// entries, so its reads end elsewhere.
     pub fn withdrawals_of(&self, positions: Range<u64>, size: u64) -> io::Result<Withdrawals> {
+        let most = WITHDRAWALS_READS_MAX as u64 * SLOTS_PER_READ;
+        if positions.end.saturating_sub(positions.start) > most {
+            return Err(io::Error::new(
+                ErrorKind::InvalidInput,
+                "no answer covers so many entries",
+            ));
+        }
+        self.read_withdrawals(positions, size, |_, _| false)
+    }
+
+    /// Stops early once so many reads and names are enough.
+    fn read_withdrawals(
+        &self,
+        positions: Range<u64>,
+        size: u64,
+        is_enough: impl Fn(usize, usize) -> bool,
+    ) -> io::Result<Withdrawals> {
         let Range { start: from, end: until } = positions;
         self.check_within(from.saturating_add(1)..until)?;
         self.check_within(until..size)?;
         let (head, mut names, mut end) = (Head::of(&self.frontier(size)?), Vec::new(), from);
-        for _ in 0..WITHDRAWALS_READS_MAX {
+        for reads in 1.. {
             let entries = self.entries(end..until)?;
             let withdrawn = entries.iter().filter_map(|entry| match entry {
                 // It could hide a file of a channel.
@@ -75,7 +95,7 @@ impl Catalogue {
             });
             names.extend(withdrawn.map(|name| ShortId::from(name.id())));
             end += entries.len() as u64;
-            if end == until || names.len() >= WITHDRAWALS_NAMES {
+            if end == until || is_enough(reads, names.len()) {
                 break;
             }
         }
