@@ -199,3 +199,23 @@ fn rot_in_a_slot_that_a_checkpoint_had_covered_is_found_when_it_is_needed_again(
     let catalogue = Catalogue::open(folder.path()).unwrap();
     assert_eq!(catalogue.truncate(30_000).unwrap_err().kind(), ErrorKind::InvalidData);
 }
+
+#[test]
+fn a_copy_that_has_packed_its_entries_repeats_the_withdrawals_of_one_that_has_not() {
+    let retire = |n| codec::encode(&Entry::Retire(name(&format!("/fern/{n}")))).into();
+    let mut all = entries(0..10_000);
+    all.extend((0..10_000).map(retire));
+    let folders = [tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap()];
+    let copies = folders.each_ref().map(|folder| Catalogue::open_archive(folder.path()).unwrap());
+    for copy in &copies {
+        copy.append(&all).unwrap();
+        copy.sync().unwrap();
+    }
+    copies[1].pack(15_000).unwrap();
+    for (issuer, other) in [(&copies[0], &copies[1]), (&copies[1], &copies[0])] {
+        for from in [0, 9_000, 14_000, 19_999] {
+            let issued = issuer.withdrawals(from, 20_000).unwrap();
+            assert_eq!(other.withdrawals_of(issued.positions.clone(), 20_000).unwrap(), issued);
+        }
+    }
+}
