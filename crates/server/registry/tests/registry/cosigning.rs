@@ -15,7 +15,7 @@ async fn make_dead_entries(group: &Group, folder: &str, count: usize) {
         group.commit(&group.key, batch).await.unwrap();
     }
     let names = Vec::from_iter(bindings.into_iter().map(|binding| binding.name));
-    group.publisher(&group.key).purge(&names).await.unwrap();
+    group.operator().purge(&names).await.unwrap();
 }
 
 /// Waits for the replica to give a compaction that drops at least so many entries.
