@@ -45,6 +45,8 @@ fn for_a_single_file_in_the_folder_or_on_the_channel_of_a_secret_one() {
         "publish one/game /studio/zips/1 --secret secret --channel /studio/zip",
     ]);
     assert_refused(&overlay, "publish one/game /studio/zips/2");
+    overlay.line("channel set /studio/demo /studio/demos/0").succeeds();
+    assert_refused(&overlay, "publish one/game /studio/zips/2 --channel /studio/demo");
     let on_channel = "publish one/game /studio/elsewhere/2 --channel /studio/zip";
     assert_refused(&overlay, &format!("{on_channel} --allow-kind-change"));
     overlay.line("channel set /studio/zip /studio/demos/0 --allow-kind-change").succeeds();

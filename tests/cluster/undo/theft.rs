@@ -378,3 +378,35 @@ fn a_part_that_a_thief_adds_to_a_release_does_not_keep_it_offline() {
         overlay.line(step).succeeds();
     }
 }
+
+/// Nothing may be published under a secret release, and a thief can aim that rule at an undo.
+#[test]
+fn a_thiefs_secret_release_or_name_under_one_keeps_nothing_from_coming_back() {
+    let overlay = start();
+    overlay.build("one");
+    for step in [
+        "secret new secret",
+        "publish one/game /studio/replays/1",
+        "publish one /studio/game --channel /studio/stable --secret secret",
+    ] {
+        overlay.line(step).succeeds();
+    }
+    overlay.export("thief");
+    for step in [
+        "channel delete /studio/stable",
+        "retire /studio/game",
+        "retire /studio/replays/1",
+        "publish one/game /studio/game/planted --public",
+        "publish one /studio/replays --secret secret",
+    ] {
+        overlay.on("thief", step).succeeds();
+    }
+    let stolen = overlay.key;
+    overlay.line(&format!("key revoke {stolen}")).succeeds();
+    overlay.add_key("");
+    let since = overlay.line("channel log /studio/stable").succeeds()["moves"][1]["entry"].take();
+    overlay.line(&format!("key undo {stolen} --since {since}")).succeeds();
+    overlay.line("update /studio/stable install --secret secret").succeeds();
+    assert_eq!(overlay.get("/studio/replays/1", &[]), Ok(b"one".into()));
+    assert_eq!(overlay.get("/studio/game/planted", &[]), Err(4));
+}

@@ -112,8 +112,9 @@ impl Desk {
             }
             Step::Restore(wanted) => {
                 let (wanted, mut places) = (wanted.clone(), Vec::new());
+                // A commit beside it could put a name under a secret release that comes back.
                 for publisher in BTreeSet::<Label>::from_iter(wanted.iter().map(Name::publisher)) {
-                    places.push(asker.wait(lines.beside_others(publisher)).await?);
+                    places.push(asker.wait(lines.alone(publisher)).await?);
                 }
                 self.read(move |it, names| vetting::vet_restore(it, names, &wanted)).await?;
                 return Ok(places);

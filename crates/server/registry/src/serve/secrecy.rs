@@ -9,7 +9,7 @@ use ridgeline_registry_client::limits::name_batches;
 use ridgeline_registry_client::{Declaration, Refusal, Secrecy};
 
 use super::requests::{Desk, Unanswered};
-use crate::state::rules::secrecy::{self, Unmarked};
+use crate::state::rules::secrecy::{self, Arrival, Unmarked};
 use crate::state::{Action, Step, Stored};
 
 /// What has been found of each publisher's unmarked secrets since this replica started.
@@ -32,7 +32,7 @@ impl Desk {
             Step::Publish(stored, terms) => {
                 self.vet_names(names_of(stored)).await?;
                 if let Some(release) = secret_bound_by(step) {
-                    self.vet_folder(release).await?;
+                    self.vet_folder(release, Arrival::New).await?;
                 }
                 match &terms.statement {
                     Some(statement) => self.vet_disclosure(statement.into()).await,
@@ -60,7 +60,7 @@ impl Desk {
         self.vet_disclosure(declared.clone()).await?;
         self.vet_names(vec![declared.name.clone()]).await?;
         if declared.secrecy == Secrecy::Secret {
-            self.vet_folder(&declared.name).await?;
+            self.vet_folder(&declared.name, Arrival::New).await?;
         }
         if allow_kind_change {
             return Ok(());
@@ -76,30 +76,30 @@ impl Desk {
         // Every folder of a name is looked up, so very deep names are read a few at a time.
         for batch in name_batches(&wanted) {
             let batch = batch.to_vec();
-            self.read(move |_, names| secrecy::vet_names(names, &batch, |_| true)).await?;
+            self.read(move |ledger, names| secrecy::vet_names(ledger, names, &batch, Arrival::New))
+                .await?;
         }
         Ok(())
     }
 
-    /// What earlier versions published under their secret releases can always be brought back.
     async fn vet_restore(&self, wanted: &[Name]) -> Result<(), Unanswered> {
         let wanted = wanted.to_vec();
-        let secrets = self.read(move |_, names| {
-            secrecy::vet_names(names, &wanted, secrecy::is_stated)?;
+        let secrets = self.read(move |ledger, names| {
+            secrecy::vet_names(ledger, names, &wanted, Arrival::Restored)?;
             Ok(secrecy::stated_secrets(names, &wanted)?)
         });
         for release in secrets.await? {
-            self.vet_folder(&release).await?;
+            self.vet_folder(&release, Arrival::Restored).await?;
         }
         Ok(())
     }
 
-    async fn vet_folder(&self, release: &Name) -> Result<(), Unanswered> {
+    async fn vet_folder(&self, release: &Name, arrival: Arrival) -> Result<(), Unanswered> {
         let mut after = None;
         loop {
             let release = release.clone();
             let page =
-                self.read(move |_, names| secrecy::vet_folder(names, &release, after.as_ref()));
+                self.read(move |ledger, names| secrecy::vet_folder(ledger, names, &release, after.as_ref(), arrival));
             after = page.await?;
             if after.is_none() {
                 return Ok(());

@@ -95,6 +95,24 @@ async fn a_secret_release_and_a_name_under_it_are_never_live_together() {
 }
 
 #[tokio::test]
+async fn a_secret_release_does_not_come_back_while_a_name_is_published_under_it() {
+    let group = Group::start(3).await;
+    let client = group.publisher(&group.key);
+    for round in 0..20 {
+        let release = format!("/studio/{round}");
+        group.commit_as(secret(&release, Form::Release)).await.unwrap();
+        let names = with_mark(&release);
+        client.retire(&names).await.unwrap();
+        let bindings = vec![file(&group.key, &format!("{release}/balance.cfg"), b"new")];
+        let challenge = client.challenge().await.unwrap();
+        let receipts = ["origin-0", "origin-1"].map(|id| receipt(id, challenge, &bindings)).into();
+        let outcomes =
+            tokio::join!(client.restore(&names), client.commit(UPLOAD, bindings, receipts));
+        assert_ne!(outcomes.0.is_ok(), outcomes.1.is_ok(), "round {round}: {outcomes:?}");
+    }
+}
+
+#[tokio::test]
 async fn a_public_publish_after_a_secret_one_must_be_confirmed() {
     let group = Group::start(1).await;
     group.commit_as(public("/studio/replays/1", Form::File)).await.unwrap();

@@ -25,16 +25,22 @@ pub(super) fn secret_before(name: &Name, form: Form, past: &impl Past) -> io::Re
     let text = name.as_str();
     let folders = text.rmatch_indices('/').map(|(at, _)| &text[..=at]);
     for folder in folders.filter(|folder| *folder != "/") {
-        let mut secrets = past.secrets_under(folder)?;
         let has_public = past.has_public_under(folder)?;
         if has_public && folder == folder_of(name) {
-            secrets.retain(|secret| folder_of(secret) == folder);
+            return secret_beside(name, past);
         }
+        let mut secrets = past.secrets_under(folder)?;
         if has_public || !secrets.is_empty() {
             return Ok(secrets.pop());
         }
     }
     Ok(None)
+}
+
+/// A secret in the very folder of `name`. A public file there must be confirmed, whatever its channel.
+pub(super) fn secret_beside(name: &Name, past: &impl Past) -> io::Result<Option<Name>> {
+    let folder = folder_of(name);
+    Ok(past.secrets_under(folder)?.into_iter().rfind(|secret| folder_of(secret) == folder))
 }
 
 fn folder_of(name: &Name) -> &str {

@@ -11,11 +11,11 @@ mod past;
 use std::collections::{HashMap, HashSet};
 use std::io;
 
-use ridgeline_proof::{Kind, Name};
+use ridgeline_proof::{Binding, Kind, Name};
 use ridgeline_registry_client::{Declaration, Form, Life, PublishRecord, Refusal, Secrecy};
 use ridgeline_release::{block_name, secret_mark_name};
 
-use self::decisions::{Shape, is_change_of_kind, secret_before};
+use self::decisions::{Shape, is_change_of_kind, secret_before, secret_beside};
 use self::past::Indexed;
 pub(crate) use self::past::Unmarked;
 use super::Failure;
@@ -23,17 +23,39 @@ use crate::limits::SECRECY_MOVES_MAX;
 use crate::state::records::is_part;
 use crate::state::{Ledger, Names};
 
-/// Refuses to make a name live under a secret release that is live, or is `wanted` too. Only those
-/// for whose record `counts` holds are considered.
+/// How names are to become live.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Arrival {
+    /// By a publish.
+    New,
+    /// From a hold. What earlier versions published under their secret releases can always come back.
+    Restored,
+}
+
+impl Arrival {
+    /// Whether a live name can stand in the way. What a revoked key has left must not keep `key undo`
+    /// from bringing the owner's names back.
+    fn heeds(self, ledger: &Ledger, live: &Binding) -> bool {
+        self == Self::New || !ledger.tables.is_revoked(live.key)
+    }
+}
+
+/// Refuses to make a name live under a secret release that is live, or is `wanted` too.
 pub(crate) fn vet_names(
+    ledger: &Ledger,
     names: &Names,
     wanted: &[Name],
-    counts: impl Fn(&PublishRecord) -> bool,
+    arrival: Arrival,
 ) -> Result<(), Failure> {
+    let counts = |record: &PublishRecord| arrival == Arrival::New || is_stated(record);
     let coming = HashSet::<&Name>::from_iter(wanted);
     let hides_names = |folder: &Name| -> io::Result<bool> {
         let Some((top, life)) = names.find(folder)? else { return Ok(false) };
-        if top.kind != Kind::Release || (life != Life::Live && !coming.contains(folder)) {
+        let is_there = match life {
+            Life::Live => arrival.heeds(ledger, &top),
+            _ => coming.contains(folder),
+        };
+        if top.kind != Kind::Release || !is_there {
             return Ok(false);
         }
         Ok(names.record(folder)?.is_some_and(|record| is_secret(&record) && counts(&record)))
@@ -55,9 +77,11 @@ pub(crate) fn vet_names(
 /// Refuses to make the secret `release` live above a live name that is not its own. It reads the page
 /// of names past `after`, and returns the name to go on from.
 pub(crate) fn vet_folder(
+    ledger: &Ledger,
     names: &Names,
     release: &Name,
     after: Option<&Name>,
+    arrival: Arrival,
 ) -> Result<Option<Name>, Failure> {
     if names.live(release)?.is_some() {
         return Ok(None);
@@ -69,7 +93,8 @@ pub(crate) fn vet_folder(
         has_begun |= names.find(first)?.is_some();
     }
     let page = names.list(&format!("{release}/"), after)?;
-    let mut live = page.bindings.into_iter().map(|binding| binding.name);
+    let heeded = page.bindings.into_iter().filter(|binding| arrival.heeds(ledger, binding));
+    let mut live = heeded.map(|binding| binding.name);
     match live.find(|name| !has_begun || !is_part(release, name)) {
         Some(name) => Err(Refusal::NotAlone { name, release: release.clone() }.into()),
         None => Ok(page.next),
@@ -91,10 +116,14 @@ pub(crate) fn vet_disclosure(
         Some(_) => return Ok(()),
         None => {}
     }
+    let past = Indexed { names, unmarked };
     let channel = declared.channel.as_ref();
     let secret = match channel.and_then(|channel| ledger.tables.channels.get(&channel.id())) {
-        Some(row) => secret_on_channel(names, &row.channel, &row.release)?,
-        None => secret_before(&declared.name, declared.form, &Indexed { names, unmarked })?,
+        Some(row) => match secret_on_channel(names, &row.channel, &row.release)? {
+            None if declared.form == Form::File => secret_beside(&declared.name, &past)?,
+            secret => secret,
+        },
+        None => secret_before(&declared.name, declared.form, &past)?,
     };
     secret.map_or(Ok(()), |secret| Err(Refusal::FollowsSecret(secret).into()))
 }
@@ -189,7 +218,7 @@ pub(crate) fn stated_secrets(names: &Names, wanted: &[Name]) -> io::Result<Vec<N
 }
 
 /// Whether its publish was held to these rules. An earlier version may have put names under it.
-pub(crate) fn is_stated(record: &PublishRecord) -> bool {
+fn is_stated(record: &PublishRecord) -> bool {
     record.statement.is_some()
 }
 
