@@ -1,10 +1,9 @@
 //! Asking, before anything of a publish is sent, whether the registry's rules on secrecy allow it.
 
 use ridgeline_proof::Name;
-use ridgeline_proof::catalogue::Entry;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Form, Log, Query, Refusal, RegistryClient, Secrecy, Span, Statement};
+use crate::{Error, Form, Query, RegistryClient, Secrecy, Statement};
 
 /// What the rules on secrecy need to know of a publish. It has no path of any file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,28 +40,14 @@ impl Declaration {
 }
 
 impl RegistryClient {
-    /// Fails as the publish's commit, or its channel's move, would for a reason of secrecy.
+    /// Fails as the publish's commit, or its channel's move, would for a reason of secrecy. A leader
+    /// of 0.3.1 cannot tell, so under one it always fails.
     pub async fn check_secrecy(
         &self,
         declared: &Declaration,
         allow_kind_change: bool,
     ) -> Result<(), Error> {
         let query = Query::CheckSecrecy { declared: declared.clone(), allow_kind_change };
-        match self.query(query).await {
-            Err(Error::Refused(Refusal::NotUpgraded)) => self.check_by_marks(declared).await,
-            answer => answer.map(drop),
-        }
-    }
-
-    /// A leader that has yet to be upgraded enforces nothing, so any secret of the publisher counts.
-    async fn check_by_marks(&self, declared: &Declaration) -> Result<(), Error> {
-        if !declared.is_public_by_default() {
-            return Ok(());
-        }
-        let mut secret = None;
-        let note = |_, entry: Entry| secret = entry.name().and_then(|mark| mark.folders().nth(1));
-        let all = Span::Prefix(format!("/{}/", declared.name.publisher()));
-        self.log(Log::Secrets, all, 0, note).await?;
-        secret.map_or(Ok(()), |secret| Err(Refusal::FollowsSecret(secret).into()))
+        self.query(query).await.map(drop)
     }
 }

@@ -5,7 +5,7 @@ use ridgeline_proof::testing::{label, name};
 use ridgeline_proof::{Binding, UploadId};
 use ridgeline_registry_client::{
     Answer, Change, ChangeId, ChannelStart, Commit, Committed, Event, Fact, Form, Known, Life,
-    Members, Membership, Placements, PublishId, PublishRecord, Query, Reply, Request, Run, Secrecy,
+    Members, Membership, Placements, PublishId, PublishRecord, Query, Refusal, Reply, Request, Run, Secrecy,
     Span, Statement, Terms, Topic, UploadClaim, Usage,
 };
 
@@ -86,6 +86,7 @@ fn requests() -> Vec<Vec<u8>> {
         Query::EarlierRuns(name("/a/2")),
         Query::CheckUnpurged(vec![name("/a/2")]),
         Query::Placements { span, after: None },
+        Query::CheckSecrecy { declared: (&statement()).into(), allow_kind_change: true },
     ];
     let changes = changes.map(|change| Request::Change(ChangeId([1; 16]), change));
     encode_each(changes.into_iter().chain(queries.map(Request::Query)))
@@ -112,5 +113,10 @@ fn replies() -> Vec<Vec<u8>> {
         Answer::Deltas(vec![(9, name("/a/2/delta"))]),
         Answer::Runs(vec![Run { catalogue_size: 9, start: Some(start()) }]),
     ];
-    encode_each(answers.map(Reply::Answered))
+    let refusals = [
+        Refusal::UnderSecret { name: name("/a/2/b"), release: name("/a/2") },
+        Refusal::NotAlone { name: name("/a/2/b"), release: name("/a/2") },
+        Refusal::FollowsSecret(name("/a/2")),
+    ];
+    encode_each(answers.map(Reply::Answered).into_iter().chain(refusals.map(Reply::Refused)))
 }
