@@ -21,14 +21,18 @@ such a name was allowed, one name could have two contents.
 | **Refuse every name under it, and stop there** | Chosen. `--allow-public-files` went, since a launcher with the secret could not find what it allowed |
 
 The leader refuses a commit or a restore that would make both live. The commit of a secret manifest is vetted alone among its publisher's, so
-no name can come in between.
+no name can come in between. So is every restore: beside a commit, both passed in the first race that was tried. A restore takes no notice of what a
+revoked key has left live. One name of a thief's under a retired secret release had kept `key undo` from bringing anything back.
 
 ## The release and the path are given apart
 
 The joined form cannot be made safe. To a player, `/studio/game/levels/map` under a retired `/studio/game` looks the same as a public file in a folder that was never
-a name, and a launcher with a secret must be able to read those. Refusing the joined form would not help either, since it would then be sent as an ordinary
-name every time. A marker whose name is keyed by the secret would find new releases blindly, but not absent ones, which is the case that is left. So the joined form
-stays, stops as early as it can, and the command says what to write instead.
+a name, and a launcher with a secret must be able to read those. A marker whose name is keyed by the secret would find new releases blindly, but not absent ones.
+
+At first the joined form stayed, with a warning. A launcher that used it then passed every test, and leaked on the day that its release was not served.
+It also gave the release's file, with exit 0, where 0.3.1 had published another under that very name. So it is now refused at the first secret release
+in it, and no working program can depend on it. Refusing it only under releases of 0.3.1 would have ended the second fault alone. What is left is a name
+that somebody types while its release is absent.
 
 ## What counts as a forgotten secret
 
@@ -38,14 +42,15 @@ stays, stops as early as it can, and the command says what to write instead.
 | A secret closes its folder at every depth | One secret `/studio/game-1` would stop every upload of a replay |
 | **The channel's record, or else the nearest used folder's** | Chosen. It needs no new state: the marks are indexed already |
 
-A publish to a channel that has only been public passes. That is no gap, since a secret release is refused on such a channel: a job for it cannot have had
+A publish to a channel that has only been public passes, unless it is a file whose own folder has had a secret. That is no gap, since a secret release is refused on such a channel: a job for it cannot have had
 `--secret` and worked. A publisher's first secret can still be forgotten, and nothing could show that.
 
 Secret releases of 0.2.0 have no mark. Writing one would need a publisher's key or a new kind of entry. Each has a delta from nothing, and the index lists those, so a leader
 goes through a publisher's once and remembers the result.
 
 These are the leader's refusals and not rules of the log, so they can be corrected without a new level. A commit with no statement is not asked to confirm anything:
-0.3.1 checks for itself, and loose files from Rust have no option to forget.
+0.3.1 checks for itself, and loose files from Rust have no option to forget. Under a leader of 0.3.1 the command publishes nothing. A stand-in that looked only at marks
+missed the secrets of 0.2.0, and stopped every replay of a publisher who had a secret.
 
 ## Deltas
 

@@ -154,17 +154,10 @@ pub fn run(mut args: Args, context: &Context) -> Result<Report> {
 
 /// What the arguments ask for.
 async fn address(finder: &Finder, args: &Args) -> Result<Address> {
-    if let Some(path) = &args.path {
-        return Ok(Address::new(args.name.clone(), path));
+    match &args.path {
+        Some(path) => Ok(Address::new(args.name.clone(), path)),
+        None => finder.address_of(&args.name).await.map_err(update::failed),
     }
-    let address = finder.split(&args.name).await.map_err(update::failed)?;
-    if let Address { name, path: Some(path) } = &address {
-        tracing::warn!(
-            "taking this as `{name} --path {path:?}`; write it so, or edges hear of the path \
-             whenever they do not serve that release"
-        );
-    }
-    Ok(address)
 }
 
 /// Says so if a name that was not `found` is a channel's.

@@ -110,6 +110,7 @@ fn a_c_program_preloads_a_secret_game_and_opens_it_with_the_secret() {
     let secret = fs::read_to_string(overlay.path("secret")).unwrap();
     let with = |secret: &str, words: &str| {
         let mut command = launcher.command(&words.split(' ').collect::<Vec<_>>());
+        command.env("FILE_IN_RELEASE", "data.pak");
         let output = command.env("SECRET", secret).env("RATE_LIMIT", "9000000").output().unwrap();
         (output.status.code().unwrap(), output.stdout)
     };
@@ -131,8 +132,8 @@ fn a_c_program_preloads_a_secret_game_and_opens_it_with_the_secret() {
     assert!(fs::read(overlay.path("game/data.pak")).unwrap() == data);
 
     let info = format!("file 500000 {}\n", Hash::of(&data));
-    assert_eq!(with(&secret, "stat /studio/1/data.pak"), (0, info.into()));
-    assert!(with(&secret, "read /studio/1/data.pak 16000 50000").1 == data[16_000..66_000]);
-    assert_eq!(with(&secret, "get /studio/1/data.pak copy").0, 0);
+    assert_eq!(with(&secret, "stat /studio/1"), (0, info.into()));
+    assert!(with(&secret, "read /studio/1 16000 50000").1 == data[16_000..66_000]);
+    assert_eq!(with(&secret, "get /studio/1 copy").0, 0);
     assert!(fs::read(overlay.path("copy")).unwrap() == data);
 }

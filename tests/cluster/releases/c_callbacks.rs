@@ -90,7 +90,7 @@ fn a_secret_that_is_forgotten_during_a_read_opens_nothing_afterwards() {
     let overlay = small();
     make(&overlay.path("build"), &[("news", file("news"))]);
     overlay.line("secret new secret").succeeds();
-    overlay.line("publish build /studio/1 --secret secret").succeeds();
+    overlay.line("publish build/news /studio/1/news --secret secret").succeeds();
     let secret = CString::new(std::fs::read(overlay.path("secret")).unwrap()).unwrap();
     let client = Opened::new(&overlay);
     client.set_secret(Some(&secret));
@@ -104,5 +104,5 @@ fn a_secret_that_is_forgotten_during_a_read_opens_nothing_afterwards() {
         }
     });
     assert_eq!(first, (Status::Ok, *b"news"));
-    assert_eq!(client.read(c"/studio/1/news", &|| {}).0, Status::NotFound);
+    assert_eq!(client.read(c"/studio/1/news", &|| {}).0, Status::Error);
 }

@@ -12,7 +12,7 @@ use ridgeline_ffi::{
     ridgeline_close, ridgeline_get_in, ridgeline_open, ridgeline_read, ridgeline_read_in,
     ridgeline_set_secret,
 };
-use ridgeline_install::{Error, SecretFile};
+use ridgeline_install::{Address, Error, Finder, Found};
 
 use super::{Thing, make, small};
 use crate::common::{BINARY, eventually, noise, text};
@@ -29,10 +29,12 @@ fn a_read_after_a_name_was_freed_gives_the_file_that_it_stands_for_now() {
         assert_eq!(ridgeline_set_secret(client.as_ref(), secret.as_ptr()), Status::Ok);
     }
     let read = || {
-        let (name, mut bytes) = (c"/studio/1/b".as_ptr(), vec![0; 1000]);
+        let (release, path) = (c"/studio/1".as_ptr(), c"b".as_ptr());
+        let mut bytes = vec![0; 1000];
+        let buffer = bytes.as_mut_ptr();
         // SAFETY: the client is open, and the buffer has that length.
         let status = unsafe {
-            ridgeline_read(client.as_ref(), name, 0, bytes.as_mut_ptr(), 1000, None, null_mut())
+            ridgeline_read_in(client.as_ref(), release, path, 0, buffer, 1000, None, null_mut())
         };
         (status == Status::Ok).then_some(bytes).ok_or(status)
     };
@@ -45,8 +47,10 @@ fn a_read_after_a_name_was_freed_gives_the_file_that_it_stands_for_now() {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let held = runtime.block_on(async {
         let client = Client::new(Config::of(overlay.config()).unwrap()).unwrap();
-        let (name, secret) = ("/studio/1/b".parse(), secret.to_str().unwrap().parse());
-        SecretFile::find(&client, &name.unwrap(), &secret.unwrap()).await.unwrap().unwrap()
+        let finder = Finder::new(client, Some(secret.to_str().unwrap().parse().unwrap()));
+        let found = finder.find(&Address::new("/studio/1".parse().unwrap(), "b")).await;
+        let Ok(Found::File(file)) = found else { panic!("it is no secret file") };
+        file
     });
 
     overlay.revoke_key();
@@ -54,7 +58,7 @@ fn a_read_after_a_name_was_freed_gives_the_file_that_it_stands_for_now() {
     overlay.line("retire /studio/1 --recursive --now --free").succeeds();
     publish("good", [("b", 3), ("c", 4)]);
     eventually("the edge has heard", || {
-        overlay.get("/studio/1/b", &["--secret", "secret"]).is_ok()
+        overlay.get("/studio/1", &["--secret", "secret", "--path", "b"]).is_ok()
     });
     eventually("the read succeeds", || {
         read().inspect(|bytes| assert!(*bytes == noise(3, 1000), "another file's bytes")).is_ok()
@@ -119,6 +123,9 @@ fn a_release_and_a_path_are_given_apart() {
         assert_eq!(ridgeline_set_secret(session, secret.as_ptr()), Status::Ok);
         assert_eq!(read(path), Status::Ok);
         assert_eq!(read(c"absent".as_ptr()), Status::NotFound);
+        let joined = c"/studio/1/levels/map".as_ptr();
+        let refused = ridgeline_read(session, joined, 0, buffer, 100, None, null_mut());
+        assert_eq!(refused, Status::BadArgument);
         let got = ridgeline_get_in(session, release, path, stored.as_ptr(), None, null_mut());
         assert_eq!(got, Status::Ok);
         // The manifest that it has kept is of no use without the secret.

@@ -50,7 +50,7 @@ fn a_secret_file_is_stored_under_the_lock_and_through_a_link() {
 
 /// Earlier versions allowed such names.
 #[test]
-fn names_under_a_secret_releases_are_read_by_giving_the_path_apart() {
+fn names_under_a_secret_release_are_read_by_giving_the_path_apart() {
     let overlay = small();
     make(&overlay.path(""), &[("game/exe", file("game")), ("add-on/level", file("level"))]);
     overlay.line("secret new one").succeeds();
@@ -58,9 +58,11 @@ fn names_under_a_secret_releases_are_read_by_giving_the_path_apart() {
     overlay.line("publish add-on /studio/1/same --secret one").succeeds();
     overlay.line("publish add-on /studio/1/other --secret two").succeeds();
     overlay.line("publish add-on/level /studio/1/notes --public").succeeds();
+    overlay.line("publish add-on/level /studio/1/exe --secret one").succeeds();
     publish_unstated(&overlay, "game", "/studio/1", "one");
 
     for (name, path, secret) in [
+        ("exe", ".", "one"),
         ("notes", ".", "one"),
         ("notes", ".", "two"),
         ("same", "level", "one"),
@@ -70,10 +72,15 @@ fn names_under_a_secret_releases_are_read_by_giving_the_path_apart() {
         assert_eq!(got, Ok(b"level".into()), "{name} with {secret}");
     }
     overlay.line("get /studio/1/other --path . -o whole --secret two").succeeds();
-    assert_eq!(overlay.get("/studio/1/exe", &["--secret", "one"]), Ok(b"game".into()));
-    assert_eq!(overlay.get("/studio/1/absent", &["--secret", "one"]), Err(3));
+    assert_eq!(overlay.get("/studio/1", &["--secret", "one", "--path", "exe"]), Ok(b"game".into()));
+    // As one name, it could mean either.
+    for name in ["exe", "notes", "other/level"] {
+        let refusal =
+            overlay.line(&format!("get /studio/1/{name} -o x --secret one")).fails_with(2);
+        assert!(refusal.contains(&format!("/studio/1 --path {name:?}")), "{refusal}");
+    }
     assert_eq!(overlay.get("/studio/1/other", &["--secret", "two", "--path", "absent"]), Err(3));
-    assert_eq!(overlay.get("/studio/1/exe", &["--secret", "two"]), Err(1));
+    assert_eq!(overlay.get("/studio/1", &["--secret", "two", "--path", "exe"]), Err(1));
 }
 
 /// Publishes a secret release with no statement, as version 0.3.1 does.
@@ -144,7 +151,7 @@ fn tapped() -> (Overlay, Config, impl Fn(&[&str]) -> Vec<bool>) {
 }
 
 /// Asks in vain for `paths` of /studio/1, each as one name. Gives which of them an edge hears of.
-fn betrayed<const N: usize>(secret: &str, status: Status, paths: [&str; N]) -> Vec<bool> {
+fn betrayed<const N: usize>(secret: &str, paths: [&str; N]) -> Vec<bool> {
     let (overlay, config, were_sent) = tapped();
     let client = Client::new(config).unwrap();
     let secret = Secret::load(&overlay.path(secret)).unwrap();
@@ -152,7 +159,7 @@ fn betrayed<const N: usize>(secret: &str, status: Status, paths: [&str; N]) -> V
     let names = paths.map(|path| format!("/studio/1{path}"));
     for name in &names {
         let found = runtime.block_on(SecretFile::find(&client, &name.parse().unwrap(), &secret));
-        assert_eq!(found.unwrap_err().status(), status);
+        assert_eq!(found.unwrap_err().status(), Status::BadArgument);
     }
     let mut sent =
         were_sent(&Vec::from_iter(names.iter().map(String::as_str).chain(["/studio/1"])));
@@ -163,12 +170,12 @@ fn betrayed<const N: usize>(secret: &str, status: Status, paths: [&str; N]) -> V
 #[test]
 fn an_absent_path_tells_no_edge_about_the_secret_folders_above_it() {
     let paths = ["/levels", "/levels/atlantis", "/levels/atlantis/map.fr", "/sequel"];
-    assert_eq!(betrayed("one", Status::NotFound, paths), [false; 4]);
+    assert_eq!(betrayed("one", paths), [false; 4]);
 }
 
 #[test]
 fn a_wrong_secret_tells_no_edge_about_a_path() {
-    assert_eq!(betrayed("two", Status::Error, ["/levels", "/levels/atlantis/map"]), [false; 2]);
+    assert_eq!(betrayed("two", ["/levels", "/levels/atlantis/map"]), [false; 2]);
 }
 
 #[test]
@@ -219,7 +226,7 @@ fn the_command_asks_no_edge_whether_a_secret_path_is_a_channel() {
     fs::write(overlay.config_path(), settings).unwrap();
     let options = ["--secret", "one", "--edge", "edge-0"];
     let name = "/studio/1/levels/atlantis/map.fr";
-    assert_eq!(overlay.get(name, &options), Err(3));
+    assert_eq!(overlay.get(name, &options), Err(2));
     let apart = [&options[..], &["--path", "levels/atlantis/map.fr"]].concat();
     assert_eq!(overlay.get("/studio/1", &apart), Err(3));
     assert_eq!(were_sent(&["/studio/1", name]), [true, false]);
@@ -254,8 +261,8 @@ fn a_finder_downloads_a_manifest_once_for_all_its_files() {
     let (client, secret) = client_and_secret(&overlay);
     let finder = Finder::new(client.clone(), Some(secret));
     let received_after = async |number| {
-        let name = format!("/studio/game/1/levels/{number}").parse().unwrap();
-        finder.find(&finder.split(&name).await.unwrap()).await.unwrap();
+        let address = Address::new("/studio/game/1".parse().unwrap(), &format!("levels/{number}"));
+        finder.find(&address).await.unwrap();
         client.bytes_received()
     };
     Runtime::new().unwrap().block_on(async {
@@ -285,7 +292,7 @@ fn an_edge_that_stays_busy_keeps_nothing_from_a_player_with_a_secret() {
     let overlay = small();
     make(&overlay.path(""), &[("game/exe", file("game"))]);
     overlay.line("secret new one").succeeds();
-    overlay.line("publish game /studio/game/1 --secret one").succeeds();
+    overlay.line("publish game/exe /studio/game/1/exe --secret one").succeeds();
     overlay.line("publish game/exe /studio/news/today --public").succeeds();
 
     let mut config = Config::load(&overlay.path("cluster/ridgeline.toml")).unwrap();

@@ -202,6 +202,7 @@ fn a_secret_build_costs_within_a_twentieth_of_a_plain_one_and_a_tenth_if_the_sec
     }
     // Its patches may only copy.
     let changed = costs("changed", ["--secret one", "--secret two"], " --previous-secret one");
+    assert!(changed[0] <= plain[0] + plain[0] / 20, "{changed:?} {plain:?}");
     assert!(changed[1] <= plain[1] + plain[1] / 10, "{changed:?} {plain:?}");
     overlay.line("get /studio/changed-2 -o old --secret one").fails_with(1);
     let refusal =
@@ -269,13 +270,15 @@ fn one_file_of_a_secret_release_or_a_secret_file_is_fetched_whole_by_range_and_r
     overlay.line("publish 1 /studio/1 --secret one").succeeds();
     overlay.line("publish 1/spoilers/pack /studio/replay --secret one").succeeds();
     assert_eq!(overlay.get("/studio/news", &["--secret", "one"]).unwrap(), b"plain");
-    assert_eq!(overlay.get("/studio/1/absent", &["--secret", "one"]), Err(3));
+    assert_eq!(overlay.get("/studio/1", &["--secret", "one", "--path", "absent"]), Err(3));
 
     let pack = fs::read(overlay.path("1/spoilers/pack")).unwrap();
-    for name in ["/studio/1/spoilers/pack", "/studio/replay"] {
-        assert!(overlay.get(name, &["--secret", "one"]).unwrap() == pack);
-        assert_eq!(overlay.get(name, &["--secret", "two"]), Err(1));
-        assert_eq!(overlay.get(name, &["--secret", "one", "--range", "9000000-"]), Err(2));
+    for (name, path) in [("/studio/1", &["--path", "spoilers/pack"][..]), ("/studio/replay", &[])] {
+        let get = |options: &[&str]| overlay.get(name, &[path, options].concat());
+        assert!(get(&["--secret", "one"]).unwrap() == pack);
+        assert_eq!(get(&["--secret", "two"]), Err(1));
+        assert_eq!(get(&["--secret", "one", "--range", "9000000-"]), Err(2));
+        let name = [&[name], path].concat().join(" ");
         let got = overlay
             .line(&format!("get {name} -o part --secret one --range 70001-1070000"))
             .succeeds();

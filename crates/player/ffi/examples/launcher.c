@@ -5,7 +5,7 @@
  *
  * It reads these environment variables: SECRET opens secret releases, RATE_LIMIT is in bytes a
  * second, REGION is tried first, REPLACE allows another game, and STOP_AFTER_BYTES makes it cancel
- * itself. */
+ * itself. FILE_IN_RELEASE makes stat, read and get take that file of the release NAME. */
 
 #include <inttypes.h>
 #include <stdio.h>
@@ -28,7 +28,10 @@ static ridgeline_status print_range(ridgeline_client *client, char **words, uint
     uint64_t offset = strtoull(words[1], NULL, 10);
     size_t length = (size_t)strtoull(words[2], NULL, 10);
     uint8_t *buffer = (uint8_t *)malloc(length);
-    ridgeline_status status = ridgeline_read(client, words[0], offset, buffer, length, show, stop);
+    const char *file = getenv("FILE_IN_RELEASE");
+    ridgeline_status status =
+        file ? ridgeline_read_in(client, words[0], file, offset, buffer, length, show, stop)
+             : ridgeline_read(client, words[0], offset, buffer, length, show, stop);
     if (status == RIDGELINE_OK) fwrite(buffer, 1, length, stdout);
     free(buffer);
     return status;
@@ -36,12 +39,20 @@ static ridgeline_status print_range(ridgeline_client *client, char **words, uint
 
 static ridgeline_status print_info(ridgeline_client *client, const char *name) {
     ridgeline_info info;
-    ridgeline_status status = ridgeline_stat(client, name, &info, NULL, NULL);
+    const char *file = getenv("FILE_IN_RELEASE");
+    ridgeline_status status = file ? ridgeline_stat_in(client, name, file, &info, NULL, NULL)
+                                   : ridgeline_stat(client, name, &info, NULL, NULL);
     if (status != RIDGELINE_OK) return status;
     printf("%s %" PRIu64 " ", info.is_release ? "release" : "file", info.length);
     for (size_t i = 0; i < sizeof info.digest; i++) printf("%02x", info.digest[i]);
     puts("");
     return status;
+}
+
+static ridgeline_status store(ridgeline_client *client, char **words, uint64_t *stop) {
+    const char *file = getenv("FILE_IN_RELEASE");
+    return file ? ridgeline_get_in(client, words[0], file, words[1], show, stop)
+                : ridgeline_get(client, words[0], words[1], show, stop);
 }
 
 static ridgeline_status print_release(ridgeline_client *client, const char *channel) {
@@ -72,8 +83,7 @@ static ridgeline_status run(ridgeline_client *client, const char *verb, int coun
     if (!strcmp(verb, "stat") && count == 1) return print_info(client, words[0]);
     if (!strcmp(verb, "channel") && count == 1) return print_release(client, words[0]);
     if (!strcmp(verb, "read") && count == 3) return print_range(client, words, &stop);
-    if (!strcmp(verb, "get") && count == 2)
-        return ridgeline_get(client, words[0], words[1], show, &stop);
+    if (!strcmp(verb, "get") && count == 2) return store(client, words, &stop);
     if (!strcmp(verb, "update") && count == 2)
         return ridgeline_update(client, words[0], words[1], show, &stop);
     if (!strcmp(verb, "size") && count == 2) return print_size(client, words);

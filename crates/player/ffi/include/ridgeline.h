@@ -118,8 +118,8 @@ ridgeline_status ridgeline_get(const ridgeline_client *client, const char *name,
 
 /* The same three for one file of a release, such as "maps/harbor.pak", or with "." for that name
  * itself. Use these for a secret release: no edge ever hears of the file's path. With a secret set,
- * the calls above take RELEASE/path too, but while edges do not serve the release they are sent its
- * hash. A client keeps the manifests of the last four secret releases that it has opened. */
+ * the calls above refuse a name that lies under a secret release.
+ * A client keeps the manifests of the last four secret releases that it has opened. */
 ridgeline_status ridgeline_stat_in(const ridgeline_client *client, const char *release,
                                    const char *file, ridgeline_info *info,
                                    ridgeline_progress progress, void *user);

@@ -49,7 +49,6 @@ pub struct Session {
 
 /// What a call asks for.
 pub(crate) enum Target {
-    /// With a secret, it may be `RELEASE/path`.
     Name(Name),
     Address(Address),
 }
@@ -240,7 +239,7 @@ impl Session {
     async fn find(&self, target: &Target) -> Result<Found, Failure> {
         let finder = self.settings.lock().finder.clone();
         let address = match target {
-            Target::Name(name) => finder.split(name).await?,
+            Target::Name(name) => finder.address_of(name).await?,
             Target::Address(address) => address.clone(),
         };
         Ok(finder.find(&address).await?)

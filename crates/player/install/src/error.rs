@@ -17,6 +17,18 @@ pub enum Error {
     /// The name is a single file.
     #[error("{0} is a single file, not a release")]
     NotARelease(Name),
+    /// A name was given that lies under a secret release.
+    #[error(
+        "{release} is a secret release, so give it and a path in it apart: `{release} --path \
+         {path:?}`, or a call that takes both. For a name that an earlier version published under \
+         it, give that whole name and the path \".\""
+    )]
+    JoinedPath {
+        /// The release.
+        release: Name,
+        /// The rest of the name.
+        path: String,
+    },
     /// The release has no such file.
     #[error("{release} has no file {path:?}")]
     NoSuchPath {
@@ -126,7 +138,7 @@ impl Error {
     pub fn status(&self) -> Status {
         match self {
             Self::Download(error) => error.status(),
-            Self::NotARelease(_) | Self::NotInstalled(_) | Self::EmptyPath => Status::BadArgument,
+            Self::NotARelease(_) | Self::JoinedPath { .. } | Self::NotInstalled(_) | Self::EmptyPath => Status::BadArgument,
             Self::Retired { .. } | Self::NoSuchPath { .. } | Self::NotKept(_) => Status::NotFound,
             Self::NoSpace { .. } => Status::DiskFull,
             Self::Disk { cause, .. } => Status::of_disk(cause),

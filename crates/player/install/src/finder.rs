@@ -36,16 +36,6 @@ impl Address {
         let is_whole = path.is_empty() || path == ".";
         Self { name: release, path: if is_whole { None } else { Some(path.to_owned()) } }
     }
-
-    fn whole(name: &Name) -> Self {
-        Self { name: name.clone(), path: None }
-    }
-
-    /// `name` as a path in `release`, which is above it.
-    fn within(release: &Name, name: &Name) -> Self {
-        let path = &name.as_str()[release.as_str().len() + 1..];
-        Self { name: release.clone(), path: Some(path.to_owned()) }
-    }
 }
 
 /// What an [`Address`] stands for.
@@ -110,59 +100,39 @@ impl Finder {
         }
     }
 
-    /// Takes `RELEASE/path` apart at the first secret release above it, if there is a secret. Any
-    /// other name stays whole.
+    /// The address of a name that was given with no path. With a secret, it refuses one that lies under
+    /// a secret release, before any edge hears of it.
     ///
-    /// That means asking for each folder of the name in turn. If edges do not serve the release, nothing
-    /// shows where it ends, and they are asked for the rest too. [`Address::new`] has no such limit.
-    pub async fn split(&self, name: &Name) -> Result<Address, Error> {
-        if self.secret.is_none() {
-            return Ok(Address::whole(name));
-        }
-        if let Some(release) = self.kept_where(|release| name.is_under(release.name())) {
-            return Ok(Address::within(release.name(), name));
-        }
-        // Most folders are absent, and one busy edge must not hold up a name that is there.
-        if let Some(release) = self.secret_release_above(name, Denial::Quick).await? {
-            return Ok(Address::within(&release, name));
-        }
-        match self.client.open_optional(name).await {
-            Ok(_) => Ok(Address::whole(name)),
-            // A failure must not rest on one edge's word.
-            Err(NotFound(_) | Revoked(_)) => {
-                let release = self.secret_release_above(name, Denial::Confirmed).await?;
-                Ok(release.map_or(Address::whole(name), |release| Address::within(&release, name)))
+    /// `RELEASE/path` could mean that release's file, or another that an earlier version published under
+    /// this name. And while edges do not serve the release, nothing shows where its name ends, so a
+    /// program that relied on this form would then send them the path's hash.
+    pub async fn address_of(&self, name: &Name) -> Result<Address, Error> {
+        if self.secret.is_some() {
+            for folder in Vec::from_iter(name.folders()).into_iter().rev() {
+                if self.is_secret_release(&folder).await? {
+                    let path = name.as_str()[folder.as_str().len() + 1..].to_owned();
+                    return Err(Error::JoinedPath { release: folder, path });
+                }
             }
-            Err(error) => Err(error.into()),
         }
+        Ok(Address { name: name.clone(), path: None })
     }
 
-    /// Asks for nothing under a release that is secret, or that is revoked and so may be.
-    async fn secret_release_above(
-        &self,
-        name: &Name,
-        denial: Denial,
-    ) -> Result<Option<Name>, Error> {
-        for folder in Vec::from_iter(name.folders()).into_iter().rev() {
-            let opened = match denial {
-                Denial::Quick => match self.client.open_optional(&folder).await {
-                    Err(Revoked(_)) => self.client.open(&folder).await,
-                    opened => opened,
-                },
-                Denial::Confirmed => self.client.open(&folder).await,
-            };
-            match opened {
-                Ok(file) => {
-                    let fetcher = Fetcher::new(self.client.clone(), Default::default());
-                    if self.secret_release(fetcher, file).await?.is_some() {
-                        return Ok(Some(folder));
-                    }
-                }
-                Err(NotFound(_)) => {}
-                Err(error) => return Err(error.into()),
-            }
-        }
-        Ok(None)
+    /// Fails if `folder` is revoked, since it may be one.
+    async fn is_secret_release(&self, folder: &Name) -> Result<bool, Error> {
+        // Most folders are absent, and one busy edge must not hold up a name that is there.
+        let opened = match self.client.open_optional(folder).await {
+            Err(Revoked(_)) => self.client.open(folder).await,
+            opened => opened,
+        };
+        let file = match opened {
+            Ok(file) if file.binding().kind == Kind::Release => file,
+            Ok(_) | Err(NotFound(_)) => return Ok(false),
+            Err(error) => return Err(error.into()),
+        };
+        let fetcher = Fetcher::new(self.client.clone(), Default::default());
+        let start = fetcher.read_header(&file, file.len().min(MANIFEST_BYTES_MAX)).await?;
+        Ok(Header::decode(&start)?.admit(None).is_err())
     }
 
     /// `None` if `file` is public. Fails if it is secret, and our secret does not open it.
@@ -171,8 +141,9 @@ impl Finder {
             return Ok(None);
         }
         // A name that was freed or signed again has another binding.
-        let is_current = |release: &Release| release.bound.file().binding() == file.binding();
-        if let Some(release) = self.kept_where(is_current) {
+        let is_current = |release: &&Release| release.bound.file().binding() == file.binding();
+        let kept = self.kept.lock().unwrap().iter().find(is_current).cloned();
+        if let Some(release) = kept {
             return Ok(Some(release));
         }
         let start = fetcher.read_header(&file, file.len().min(MANIFEST_BYTES_MAX)).await?;
@@ -189,16 +160,4 @@ impl Finder {
         kept.truncate(KEPT_RELEASES_MAX);
         Ok(Some(release))
     }
-
-    fn kept_where(&self, fits: impl Fn(&Release) -> bool) -> Option<Release> {
-        self.kept.lock().unwrap().iter().find(|release| fits(release)).cloned()
-    }
-}
-
-/// When to believe that a name is absent.
-#[derive(Clone, Copy)]
-enum Denial {
-    /// On one edge's word, if no other answers soon.
-    Quick,
-    Confirmed,
 }

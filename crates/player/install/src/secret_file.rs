@@ -6,7 +6,6 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use ridgeline_client::Error::NotFound;
 use ridgeline_client::{Client, File, Part, Status};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Hash, KeyId, Kind, Name};
@@ -28,19 +27,17 @@ pub struct SecretFile {
 }
 
 impl SecretFile {
-    /// Finds `name`, which may be `RELEASE/path`. `None` if it is published, and is not secret or is
-    /// a whole release. Prefer [`Finder::find`]: [`Finder::split`] says what this can tell an edge.
+    /// Finds the single file `name`. `None` if it is published, and is not secret or is a whole
+    /// release. For a file of a release, use [`Finder::find`].
     pub async fn find(
         client: &Client,
         name: &Name,
         secret: &Secret,
     ) -> Result<Option<Self>, Error> {
         let finder = Finder::new(client.clone(), Some(secret.clone()));
-        match finder.find(&finder.split(name).await?).await {
-            Ok(Found::File(file)) => Ok(Some(Self { name: name.clone(), ..*file })),
-            Ok(Found::Release { .. } | Found::Name(_)) => Ok(None),
-            Err(Error::NoSuchPath { .. }) => Err(NotFound(name.clone()).into()),
-            Err(error) => Err(error),
+        match finder.find(&finder.address_of(name).await?).await? {
+            Found::File(file) => Ok(Some(*file)),
+            Found::Release { .. } | Found::Name(_) => Ok(None),
         }
     }
 
@@ -66,7 +63,7 @@ impl SecretFile {
         Ok(())
     }
 
-    /// The name that it was found by. That of an [`crate::Address`] lacks the path.
+    /// Its own name, or that of the release that it is in.
     pub fn name(&self) -> &Name {
         &self.name
     }
