@@ -138,7 +138,10 @@ impl Error {
     pub fn status(&self) -> Status {
         match self {
             Self::Download(error) => error.status(),
-            Self::NotARelease(_) | Self::JoinedPath { .. } | Self::NotInstalled(_) | Self::EmptyPath => Status::BadArgument,
+            Self::NotARelease(_)
+            | Self::JoinedPath { .. }
+            | Self::NotInstalled(_)
+            | Self::EmptyPath => Status::BadArgument,
             Self::Retired { .. } | Self::NoSuchPath { .. } | Self::NotKept(_) => Status::NotFound,
             Self::NoSpace { .. } => Status::DiskFull,
             Self::Disk { cause, .. } => Status::of_disk(cause),

@@ -5,8 +5,8 @@ use ridgeline_proof::testing::{label, name};
 use ridgeline_proof::{Binding, UploadId};
 use ridgeline_registry_client::{
     Answer, Change, ChangeId, ChannelStart, Commit, Committed, Event, Fact, Form, Known, Life,
-    Members, Membership, Placements, PublishId, PublishRecord, Query, Refusal, Reply, Request, Run, Secrecy,
-    Span, Statement, Terms, Topic, UploadClaim, Usage,
+    Members, Membership, Placements, PublishId, PublishRecord, Query, Refusal, Reply, Request, Run,
+    Secrecy, Span, Statement, Terms, Topic, UploadClaim, Usage,
 };
 
 use super::{Decoder, encode_each, message};

@@ -98,8 +98,9 @@ impl Desk {
         let mut after = None;
         loop {
             let release = release.clone();
-            let page =
-                self.read(move |ledger, names| secrecy::vet_folder(ledger, names, &release, after.as_ref(), arrival));
+            let page = self.read(move |ledger, names| {
+                secrecy::vet_folder(ledger, names, &release, after.as_ref(), arrival)
+            });
             after = page.await?;
             if after.is_none() {
                 return Ok(());
