@@ -1,7 +1,7 @@
 //! A bulletin needs a quorum of seats: gathering their signatures, and giving this seat's own.
 //!
 //! The replica that issues a bulletin makes sure that it is fresh. Each other seat signs only that it
-//! has had exactly this state, and that the state hides no change of keys which it has long known.
+//! has had exactly this state, and that the state hides no change which it has long known.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -11,6 +11,7 @@ use futures_util::stream::FuturesUnordered;
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use ridgeline_control::OUTGOING;
+use ridgeline_proof::limits::LEASE;
 use ridgeline_proof::{Bulletin, Certificate, Hash, Label, Seat, Signature, Time};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -134,14 +135,55 @@ impl Node {
             Some(())
         };
         timeout(self.patience(CALL_TIMEOUT), caught_up).await.ok()??;
+        self.sign_if_recent(bulletin, Time::now())
+    }
+
+    fn sign_if_recent(&self, bulletin: &Bulletin, now: Time) -> Option<Signature> {
         let ledger = self.trusted_ledger().ok()?;
         let (own, replaced) = self.state.bulletin_at(bulletin.sequence, bulletin.nonces)?;
-        let is_old = replaced.is_some_and(|at| Time::now() - at > self.patience(ENDORSED_LAG_MAX));
-        let hides_keys = is_old && own.tables.keys != ledger.tables.keys.head();
-        if own != *bulletin || hides_keys {
+        let hides_keys = own.tables.keys != ledger.tables.keys.head();
+        // An honest replica read its state after the nonces were drawn, so an older one gives no lease.
+        let lag_max = if hides_keys { self.patience(ENDORSED_LAG_MAX) } else { LEASE };
+        if own != *bulletin || replaced.is_some_and(|at| now > at + lag_max) {
             return None;
         }
         let seating = ledger.seats().in_force.as_ref()?;
         Some(Certificate::endorse(self.identity.secret(), seating, bulletin))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use openraft::EntryPayload;
+    use ridgeline_proof::testing::seating;
+
+    use super::*;
+    use crate::compare::Verdict;
+    use crate::raft::founding::first_ledger;
+    use crate::raft::storage_tests::open_node;
+    use crate::raft::{LogEntry, LogId};
+
+    /// Otherwise one stolen replica could hide retires and moves of channels for as long as it liked.
+    #[tokio::test]
+    async fn a_seat_signs_no_state_that_it_left_over_a_lease_ago() {
+        let folder = tempfile::tempdir().unwrap();
+        let node = open_node(folder.path());
+        node.verdict.send_replace(Verdict::Agreed);
+        let seats = Some(seating(0, 1, &[0, 1, 2]));
+        node.state.replace(first_ledger(&node.me, &[], seats).unwrap()).unwrap();
+        let earlier = node.state.ledger();
+        let last = earlier.applied.clone().unwrap();
+        let log_id = LogId::new(last.leader_id, last.index + 1);
+        let before = Time::now();
+        node.state.apply(LogEntry { log_id, payload: EntryPayload::Blank }).unwrap().unwrap();
+
+        let signs =
+            |ledger: &Ledger, now| node.sign_if_recent(&ledger.bulletin(Hash::ZERO), now).is_some();
+        let late = Time::now() + LEASE + Duration::from_millis(1);
+        assert!(signs(&earlier, before + LEASE));
+        assert!(!signs(&earlier, late));
+        assert!(signs(&node.state.ledger(), late));
     }
 }

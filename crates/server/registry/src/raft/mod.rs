@@ -22,7 +22,7 @@ mod seal;
 pub(crate) mod server;
 pub(crate) mod startup;
 #[cfg(test)]
-mod storage_tests;
+pub(crate) mod storage_tests;
 pub(crate) mod usage;
 pub(crate) mod voters;
 

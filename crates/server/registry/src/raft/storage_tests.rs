@@ -33,7 +33,7 @@ fn identity() -> Identity {
 }
 
 /// A replica that has opened its folder, and done nothing else.
-pub(super) fn open_node(folder: &Path) -> Node {
+pub(crate) fn open_node(folder: &Path) -> Node {
     let (log, state) =
         (Log::open(folder).unwrap(), State::open(folder, operator().public()).unwrap());
     let metrics = Metrics::register(&mut Registry::default());
