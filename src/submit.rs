@@ -47,6 +47,16 @@ pub struct Delivery {
     pub parcel: Option<PathBuf>,
 }
 
+/// The context of an error that concerns only a seating.
+#[derive(Debug)]
+pub struct SeatsUnchanged;
+
+impl fmt::Display for SeatsUnchanged {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("the nodes' records are in force, but the seats stay as they were")
+    }
+}
+
 /// Commits the changes, or writes them to the outbox if the config file names one.
 pub fn send(context: &Context, changes: Vec<Change>) -> Result<Delivery> {
     let config = context.config()?;
@@ -70,7 +80,9 @@ impl Parcel {
         is_due: impl Fn(&Change) -> bool,
         is_superseded: impl Fn(&Change, &Refusal) -> bool,
     ) -> Result<usize> {
-        let (mut committed, mut refused) = (0, None);
+        let mut committed = 0;
+        let mut refused_record = None;
+        let mut refused_seating = None;
         for change in self.changes.iter().filter(|it| is_due(it)) {
             let outcome = match change.clone() {
                 Change::SetMember(member) => client.set_member(member).await,
@@ -83,15 +95,20 @@ impl Parcel {
             match outcome {
                 Ok(()) => committed += 1,
                 Err(Error::Refused(refusal)) if is_superseded(change, &refusal) => {}
-                Err(Error::Refused(refusal))
-                    if matches!(change, Change::SetMember(_) | Change::OfferSeating(_)) =>
-                {
-                    refused.get_or_insert(refusal);
+                Err(Error::Refused(refusal)) if matches!(change, Change::SetMember(_)) => {
+                    refused_record.get_or_insert(refusal);
+                }
+                Err(Error::Refused(refusal)) if matches!(change, Change::OfferSeating(_)) => {
+                    refused_seating.get_or_insert(refusal);
                 }
                 Err(error) => return Err(crate::registry::failed(error)),
             }
         }
-        refused.map_or(Ok(committed), |refusal| Err(crate::registry::failed(refusal)))
+        match (refused_record, refused_seating) {
+            (Some(refusal), _) => Err(crate::registry::failed(refusal)),
+            (None, Some(refusal)) => Err(crate::registry::failed(refusal).context(SeatsUnchanged)),
+            (None, None) => Ok(committed),
+        }
     }
 
     /// Files are numbered, so that a shell lists them in the order that they were signed. No number

@@ -26,7 +26,7 @@ use self::roster::{Roster, Turn};
 use crate::context::Context;
 use crate::exit::Exit;
 use crate::output::Report;
-use crate::submit::{self, Change, Delivery};
+use crate::submit::{self, Change, Delivery, SeatsUnchanged};
 
 /// What the systemd unit lets a node write.
 const DATA_ROOT: &str = "/var/lib/ridgeline";
@@ -72,7 +72,7 @@ enum Action {
     /// Send every node's record again, after a change that did not reach the registry
     Sync,
     /// Switch an overlay that version 0.3 made to bulletins that most replicas sign. It cannot be undone
-    Seat,
+    Seat(seats::Args),
     /// Deliver changes that were signed offline
     #[cfg(unix)]
     Submit {
@@ -169,7 +169,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         Action::Rotate(node) => rotate(&node, context),
         Action::Readdress { id, outgoing } => readdress(&id, outgoing, context),
         Action::Sync => sync(context),
-        Action::Seat => seats::switch(context),
+        Action::Seat(args) => seats::run(&args, context),
         #[cfg(unix)]
         Action::Submit { files, node, force } => deliver(&files, &node, force, context),
         Action::Export(what) => export(what, context),
@@ -197,6 +197,7 @@ fn add(node: NewNode, context: &Context) -> Result<Report> {
     let ports = ports.unwrap_or_default();
     let operator = open(context)?;
     let _turn = operator.take_turn()?;
+    seats::note_in_force(&operator, context);
     let spec = NodeSpec { id, role, region, host, outgoing, port, ports, group, https, admin_host };
     let data = data.or(operator.data_root()?).unwrap_or_else(|| DATA_ROOT.into());
     report_issued(&operator, &operator.add(&spec, &data)?, context)
@@ -221,6 +222,9 @@ fn report_issued(operator: &Operator, member: &Member, context: &Context) -> Res
     let delivery = announce(operator, [member], context)
         .with_context(|| format!("{id} is issued; send its record with `overlay sync`"))?;
     warn_of_weak_points(&operator.members()?);
+    if member.role != Role::Registry {
+        seats::warn_of_pending(operator);
+    }
     let copy = format!("Copy {} to the host of {id}, and start it.", folder.display());
     let text = format!("{copy}\n{}{delivery}", seeds_advice(member));
     Ok(Report::new(text, json!({"member": member, "folder": folder, "parcel": delivery.parcel})))
@@ -280,7 +284,7 @@ fn set_standing(operator: &Operator, member: Member, context: &Context) -> Resul
     let outcome = announce(operator, [&member], context);
     // After a time-out the record may be in force, so its serial must not be used again.
     match &outcome {
-        Err(error) if Exit::of(error) != Exit::Unavailable => {
+        Err(error) if Exit::of(error) != Exit::Unavailable && !error.is::<SeatsUnchanged>() => {
             operator.take_back(&member, before)?
         }
         _ => operator.follow(&member)?,
@@ -333,6 +337,7 @@ fn deliver(files: &[PathBuf], node: &Path, force: bool, context: &Context) -> Re
 fn export(what: Export, context: &Context) -> Result<Report> {
     let operator = open(context)?;
     seats::note_pending(&operator, context);
+    seats::warn_of_pending(&operator);
     let config = match what {
         Export::Launcher { dir, region } => operator.export_launcher(&dir, region),
         Export::Publisher { name, dir, no_keys: true, .. } => {
@@ -371,7 +376,7 @@ fn announce<'a>(
     let mut changes = Vec::new();
     // It goes first, since a replica's new key or its expulsion may leave too few to commit more.
     if members.iter().any(|member| member.role == Role::Registry) {
-        changes.extend(operator.seating()?.map(Change::OfferSeating));
+        changes.extend(seats::offer(operator)?);
     }
     changes.extend(members.into_iter().map(|member| Change::SetMember(operator.sign(member))));
     submit::send(context, changes)

@@ -1,8 +1,14 @@
 //! The switch to seats, and the seatings that the operator's commands sign.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 
-use ridgeline_config::{Config, read_seating};
+use ridgeline_config::{Config, file, read_seating};
+use ridgeline_control::Identity;
+use ridgeline_proof::Hash;
+use ridgeline_registry_client::RegistryClient;
+use tokio::runtime::Runtime;
 
 use crate::common::{Overlay, eventually};
 
@@ -66,4 +72,166 @@ fn exports_get_a_seating_only_once_it_is_in_force() {
     fs::write(overlay.path("launcher/seats.toml"), "body = 'a slip'").unwrap();
     let refusal = overlay.line("--config launcher/ridgeline.toml get /studio/a -o a").fails_with(1);
     assert!(refusal.contains("seats.toml"), "{refusal}");
+}
+
+fn start(registries: usize, origins: usize) -> Overlay {
+    Overlay::start_with(|plan| {
+        (plan.registries, plan.origins, plan.cores, plan.edges) = (registries, origins, 1, 1);
+    })
+}
+
+fn wait_for_voters(overlay: &Overlay, voters: f64) {
+    let counted = || overlay.metrics("registry-0").unwrap().sum("registry_voters");
+    eventually("the voters have changed", || counted() == voters);
+}
+
+/// The seats of the latest seating that the registry has been given.
+fn offered_seats(overlay: &Overlay) -> Vec<String> {
+    let root = Identity::operator(overlay.config().root_key().unwrap());
+    let client = RegistryClient::new(root, overlay.config().registries.clone());
+    let seats = Runtime::new().unwrap().block_on(client.seats()).unwrap();
+    seats.latest().unwrap().seats.iter().map(|seat| seat.id.to_string()).collect()
+}
+
+/// What a backup of the operator's folder has of the members and the seats.
+struct FolderBackup(Vec<(PathBuf, Vec<u8>)>);
+
+impl FolderBackup {
+    fn files(overlay: &Overlay) -> Vec<PathBuf> {
+        let mut files = file::list(&overlay.path("cluster/members")).unwrap();
+        files.push(overlay.path("cluster/seats.toml"));
+        files.push(overlay.path("cluster/seats-latest.toml"));
+        files
+    }
+
+    fn take(overlay: &Overlay) -> Self {
+        let with_bytes = |path: PathBuf| (path.clone(), fs::read(path).unwrap());
+        Self(Self::files(overlay).into_iter().map(with_bytes).collect())
+    }
+
+    fn put_back(&self, overlay: &Overlay) {
+        Self::files(overlay).iter().for_each(|path| fs::remove_file(path).unwrap());
+        self.0.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    }
+}
+
+#[test]
+fn a_node_that_is_added_after_a_growth_does_not_go_by_the_lone_seat() {
+    let mut overlay = start(1, 1);
+    overlay.add_node("registry-1", "--role registry --region region-0");
+    wait_for_voters(&overlay, 2.0);
+    overlay.publish("/studio/a", b"a");
+    overlay.add_node("edge-1", "--role edge --region region-0");
+    assert_eq!(seats_in(&overlay, "cluster/nodes/edge-1/seats.toml").unwrap().len(), 2);
+}
+
+#[test]
+fn a_folder_that_is_offline_is_told_when_new_seats_have_taken_over() {
+    let mut overlay = start(1, 1);
+    overlay.take_the_root_key_offline();
+    let mut layout = overlay.layout();
+    layout.push(overlay.new_line("registry-1", "registry"));
+    overlay.apply(&layout, &["--yes"]).succeeds();
+    let submit = "overlay submit cluster/outbox/000001.toml --as cluster/nodes/core-0/node.toml";
+    overlay.line(submit).succeeds();
+    overlay.start_issued("registry-1");
+    wait_for_voters(&overlay, 2.0);
+
+    let export = "overlay export launcher launcher";
+    assert!(overlay.line(export).stderr.contains("overlay seat --in-force"));
+    overlay.line("overlay seat --in-force").succeeds();
+    assert!(!overlay.line(export).stderr.contains("overlay seat"));
+    for folder in ["launcher", "cluster/nodes/edge-0"] {
+        assert_eq!(seats_in(&overlay, &format!("{folder}/seats.toml")).unwrap().len(), 2);
+    }
+}
+
+#[test]
+fn a_folder_from_a_backup_takes_no_seat_from_a_replica_that_it_lacks() {
+    let mut overlay = start(2, 1);
+    let backup = FolderBackup::take(&overlay);
+    overlay.add_node("registry-2", "--role registry --region region-0");
+    wait_for_voters(&overlay, 3.0);
+    backup.put_back(&overlay);
+
+    let expulsion = overlay.line("overlay expel registry-1 --force");
+    assert!(offered_seats(&overlay).contains(&"registry-2".to_owned()));
+    assert!(expulsion.stderr.contains("registry-2"), "{}", expulsion.stderr);
+    expulsion.succeeds();
+    overlay.line("overlay seat").fails_with(1);
+
+    overlay.line("overlay expel registry-2 --force").succeeds();
+    assert_eq!(offered_seats(&overlay), ["registry-0"]);
+}
+
+#[test]
+fn a_folder_from_a_backup_gives_an_expelled_replica_no_seat_again() {
+    let overlay = start(4, 1);
+    let backup = FolderBackup::take(&overlay);
+    overlay.line("overlay expel registry-3 --force").succeeds();
+    backup.put_back(&overlay);
+    overlay.line("overlay drain registry-1 --force").succeeds();
+    overlay.line("overlay expel registry-2 --force").succeeds();
+    assert!(!offered_seats(&overlay).contains(&"registry-3".to_owned()));
+
+    overlay.line("overlay expel registry-3 --force").succeeds();
+    assert_eq!(offered_seats(&overlay), ["registry-0"]);
+}
+
+#[test]
+fn a_folder_that_has_missed_a_restore_unseats_the_replica_that_it_expels() {
+    let mut overlay = start(3, 1);
+    let backup = FolderBackup::take(&overlay);
+    overlay.line("registry backup backup").succeeds();
+    let replicas = ["registry-0", "registry-1", "registry-2"];
+    replicas.iter().for_each(|id| overlay.wipe(id));
+    overlay.line("registry restore backup cluster/nodes/registry-0/node.toml").succeeds();
+    replicas.iter().for_each(|id| overlay.restart(id).unwrap());
+    overlay.wait_until_healthy("registry-0").unwrap();
+    wait_for_voters(&overlay, 3.0);
+    backup.put_back(&overlay);
+
+    overlay.line("overlay expel registry-2 --force").succeeds();
+    assert_eq!(offered_seats(&overlay), ["registry-0", "registry-1"]);
+}
+
+#[test]
+fn an_expulsion_is_not_taken_back_because_its_seating_was_refused() {
+    let overlay = start(3, 1);
+    overlay.line("registry backup backup").succeeds();
+    let file = overlay.path("cluster/nodes/registry-0/node.toml");
+    let settings = fs::read_to_string(&file).unwrap().replace("data/registry-0", "data/rehearsal");
+    fs::write(file.with_file_name("rehearsal.toml"), settings).unwrap();
+    overlay.line("registry restore backup cluster/nodes/registry-0/rehearsal.toml").succeeds();
+
+    let refusal = overlay.line("overlay expel registry-2 --force").fails_with(1);
+    assert!(overlay.operator().members().unwrap().iter().any(|member| member.is_expelled()));
+    assert!(refusal.contains("records are in force"), "{refusal}");
+    fs::remove_file(overlay.path("cluster/seats-latest.toml")).unwrap();
+    overlay.line("overlay sync").succeeds();
+    assert_eq!(offered_seats(&overlay), ["registry-0", "registry-1"]);
+}
+
+#[test]
+fn after_a_power_cut_the_replicas_start_without_an_origin_that_is_expelled_meanwhile() {
+    let mut overlay = start(2, 2);
+    overlay.publish("/studio/a", b"a");
+    overlay.kill("origin-1").unwrap();
+    let replicas = ["registry-0", "registry-1"];
+    replicas.iter().for_each(|id| overlay.kill(id).unwrap());
+    for id in replicas {
+        let folder = overlay.node(id).unwrap().data_dir.canonicalize().unwrap();
+        let seal = Hash::of(folder.as_os_str().as_encoded_bytes());
+        let user = fs::metadata(&folder).unwrap().uid();
+        fs::remove_file(format!("/dev/shm/ridgeline-{user}/{seal}")).unwrap();
+        overlay.restart(id).unwrap();
+    }
+    let log = overlay.path("cluster/logs/registry-0.log");
+    eventually("it waits", || fs::read_to_string(&log).unwrap().contains("most origins"));
+
+    overlay.line("overlay expel origin-1 --force").fails_with(5);
+    replicas.iter().for_each(|id| overlay.restart(id).unwrap());
+    overlay.wait_until_healthy("registry-0").unwrap();
+    overlay.line("overlay expel origin-1 --force").succeeds();
+    overlay.publish("/studio/b", b"b");
 }

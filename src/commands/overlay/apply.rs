@@ -28,9 +28,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     let (operator, roster) =
         open_with_roster(if args.yes { Turn::Wait } else { Turn::Skip }, context)?;
     // The folder's other records may be as far behind, so no step that is planned from them is safe.
-    if let Some(Member { id, .. }) = roster.unrecorded().find(|row| {
-        !row.is_expelled() || roster.record(&row.id).is_some_and(|it| !it.is_expelled())
-    }) {
+    if let Some(Member { id, .. }) = roster.missed().next() {
         bail!(
             "the registry has a record of {id} that this folder lacks: use the latest folder, or \
              `overlay expel {id}` and give its successor a new id"

@@ -34,13 +34,17 @@ pub enum Turn {
 }
 
 impl Roster {
+    /// It also brings the folder's note of the seats in force up to date.
     pub fn read(operator: &Operator, turn: Turn, context: &Context) -> Result<Self> {
         let (config, mut tables) = (operator.config(), None);
         let _lock = (turn == Turn::Wait).then(|| operator.take_turn()).transpose()?;
         if config.outbox.is_none() {
             let client = crate::registry::as_operator(config)?.with_patience(TABLE_TIME_MAX);
             match context.block_on(async { Ok(client.tables().await) })? {
-                Ok(read) => tables = Some(read),
+                Ok(read) => {
+                    tables = Some(read);
+                    super::seats::note_in_force_by(client, operator, context);
+                }
                 Err(error) => tracing::warn!("going by the folder's records alone: {error}"),
             }
         }
@@ -66,6 +70,13 @@ impl Roster {
         let rows = self.tables.iter().flat_map(|tables| tables.members.rows());
         rows.filter(|row| {
             self.record(&row.id).is_none_or(|it| it != *row && it.serial <= row.serial)
+        })
+    }
+
+    /// Those of them that matter: all but nodes that are expelled, and that the folder does not think present.
+    pub fn missed(&self) -> impl Iterator<Item = &Member> {
+        self.unrecorded().filter(|row| {
+            !row.is_expelled() || self.record(&row.id).is_some_and(|own| !own.is_expelled())
         })
     }
 

@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context as _, Result, bail, ensure};
 use ridgeline_overlay::Operator;
+use ridgeline_proof::{Role, Seats};
+use ridgeline_registry_client::RegistryClient;
 use serde_json::json;
 
+use super::roster::Turn;
 use crate::context::Context;
 use crate::output::Report;
 use crate::registry::{as_operator, failed};
@@ -14,9 +17,42 @@ use crate::submit::{self, Change};
 /// How long the registry has to name its seats, where a command can do without: a far call.
 const SEATS_TIME_MAX: Duration = Duration::from_secs(2);
 
-pub fn switch(context: &Context) -> Result<Report> {
+#[derive(clap::Args)]
+pub struct Args {
+    /// With the root key offline: note that the latest seats have taken over, once all of them vote
+    // Off, because nodes and launchers that are given a seating refuse every earlier one.
+    #[arg(long)]
+    in_force: bool,
+}
+
+pub fn run(args: &Args, context: &Context) -> Result<Report> {
+    if args.in_force { confirm(context) } else { switch(context) }
+}
+
+/// An offline folder cannot ask the registry, so it takes the operator's word.
+fn confirm(context: &Context) -> Result<Report> {
     let operator = super::open(context)?;
     let _turn = operator.take_turn()?;
+    ensure!(
+        operator.config().outbox.is_some(),
+        "--in-force is for settings with an `outbox`. These ask the registry by themselves"
+    );
+    let seating = operator.seating()?.context("the overlay has no seats yet")?;
+    operator.note_in_force(&seating)?;
+    let seats = Vec::from_iter(seating.seats.iter().map(|seat| seat.id.as_str()));
+    let text = format!("Exports and nodes' folders now go by the seats of: {}.", seats.join(", "));
+    Ok(Report::new(text, json!({"seats": seats, "quorum": seating.quorum()})))
+}
+
+fn switch(context: &Context) -> Result<Report> {
+    let (operator, roster) = super::open_with_roster(Turn::Wait, context)?;
+    if let Some(replica) = roster.missed().find(|row| row.role == Role::Registry) {
+        let id = &replica.id;
+        bail!(
+            "the registry has a record of {id} that this folder lacks: use the latest folder, or \
+             `overlay expel {id}` first"
+        );
+    }
     let is_online = operator.config().outbox.is_none();
     let ask = || {
         let client = as_operator(operator.config())?;
@@ -50,21 +86,53 @@ pub fn switch(context: &Context) -> Result<Report> {
 
 /// Asks the registry which seating is in force, and keeps that. If it cannot, an earlier one serves.
 pub fn note_in_force(operator: &Operator, context: &Context) {
-    let note = || {
-        let client = as_operator(operator.config())?.with_patience(SEATS_TIME_MAX);
-        let seats = context.block_on(async { Ok(client.seats().await?) })?;
-        seats.in_force.map_or(Ok(()), |in_force| operator.note_in_force(&in_force))
-    };
     if operator.config().outbox.is_none()
-        && let Err(error) = note()
+        && let Ok(client) = as_operator(operator.config())
     {
+        note_in_force_by(client, operator, context);
+    }
+}
+
+/// The same, with a client that may have a link already.
+pub fn note_in_force_by(client: RegistryClient, operator: &Operator, context: &Context) {
+    let client = client.with_patience(SEATS_TIME_MAX);
+    let seats = context.block_on(async { Ok(client.seats().await?) });
+    let note =
+        |seats: Seats| seats.in_force.map_or(Ok(()), |seating| operator.note_in_force(&seating));
+    if let Err(error) = seats.and_then(note) {
         tracing::debug!("the seats in force are not known: {error:#}");
     }
 }
 
 /// The same, if the folder has signed a later seating than it knows to be in force.
 pub fn note_pending(operator: &Operator, context: &Context) {
-    if operator.seating().ok() != operator.config().seating().ok() {
+    if is_pending(operator) {
         note_in_force(operator, context);
     }
+}
+
+/// Says so if an offline folder hands out an earlier seating than it has signed.
+pub fn warn_of_pending(operator: &Operator) {
+    if operator.config().outbox.is_some() && is_pending(operator) {
+        tracing::warn!(
+            "this seats.toml is from before the last change of replicas. Once every active replica \
+             votes, run `ridgeline overlay seat --in-force`, and export or copy it again"
+        );
+    }
+}
+
+/// The seating to send with a change of replicas, if this folder can sign one.
+pub fn offer(operator: &Operator) -> Result<Option<Change>> {
+    if let Some(id) = operator.missed_replica()? {
+        tracing::warn!(
+            "the seats stay as they are, since this folder has missed a change of {id}: use the \
+             latest folder, or `overlay expel {id}`"
+        );
+        return Ok(None);
+    }
+    Ok(operator.seating()?.map(Change::OfferSeating))
+}
+
+fn is_pending(operator: &Operator) -> bool {
+    operator.seating().ok() != operator.config().seating().ok()
 }

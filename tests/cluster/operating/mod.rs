@@ -18,7 +18,7 @@ fn start([registries, origins, cores, edges]: [usize; 4]) -> Overlay {
 
 impl Overlay {
     /// From now on, changes wait in `cluster/outbox`.
-    fn take_the_root_key_offline(&self) {
+    pub fn take_the_root_key_offline(&self) {
         let settings = fs::read_to_string(self.config_path()).unwrap();
         fs::write(self.config_path(), format!("outbox = 'outbox'\n{settings}")).unwrap();
     }

@@ -104,9 +104,13 @@ impl Directory {
         let hearsay = Vec::from_iter(self.known.lock().hearsay.values().cloned());
         let named = ledger.tables.members.rows().chain(&hearsay);
         let origins = named.filter(|member| member.role == Role::Origin);
-        let present = origins.filter(|origin| !self.latest(origin).is_expelled());
-        let present = BTreeSet::from_iter(present.map(|origin| &origin.id));
-        present.is_empty() || 2 * self.known.lock().origins.len() > present.len()
+        let standings = BTreeMap::from_iter(
+            origins.map(|origin| (&origin.id, self.latest(origin).is_expelled())),
+        );
+        let present = standings.values().filter(|is_expelled| !**is_expelled).count();
+        // One that no record names counts too, since it may have replaced those that are named.
+        let counts = |id: &&Label| standings.get(id) != Some(&true);
+        present == 0 || 2 * self.known.lock().origins.keys().filter(counts).count() > present
     }
 
     /// Whether a replica may get a vote. Every origin must first have stored a seating that names it, so
@@ -195,5 +199,36 @@ impl Directory {
             (members.head().root, addresses.collect())
         };
         addresses.get_or_insert_with(gather).1.contains(&address)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ridgeline_proof::Standing;
+    use ridgeline_proof::testing::{member, operator};
+
+    use super::*;
+
+    /// It has heard of no seating since its expulsion.
+    #[test]
+    fn an_expelled_origin_that_still_runs_counts_toward_no_majority() {
+        let folder = tempfile::tempdir().unwrap();
+        let anchor = operator().public();
+        let directory =
+            Directory::new(anchor, Arc::new(State::open(folder.path(), anchor).unwrap()));
+        let origins = [0, 1, 2, 3].map(|number| {
+            member(&format!("origin-{number}"), Role::Origin, ([127, 0, 0, 1], 7000).into())
+        });
+        directory.learn(&origins);
+        directory.learn([&Member {
+            standing: Standing::Expelled,
+            serial: 9,
+            ..origins[0].clone()
+        }]);
+        directory.hear_origin(&origins[0], None);
+        directory.hear_origin(&origins[1], None);
+        assert!(!directory.has_heard_origins());
+        directory.hear_origin(&origins[2], None);
+        assert!(directory.has_heard_origins());
     }
 }

@@ -331,8 +331,11 @@ impl Operator {
     /// Rewrites the files that list nodes of this role.
     fn follow_change(&self, role: Role) -> Result<()> {
         let members = self.members()?;
-        let mut children = members.iter().filter(|member| member.role.follows() == role);
-        children.try_for_each(|child| self.write_seeds(child, &members))?;
+        // After a power cut, replicas wait for most of the origins that they know of.
+        let lists_it = |member: &&Member| {
+            member.role.follows() == role || (member.role, role) == (Role::Registry, Role::Origin)
+        };
+        members.iter().filter(lists_it).try_for_each(|node| self.write_seeds(node, &members))?;
         self.update_lists()
     }
 

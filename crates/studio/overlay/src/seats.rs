@@ -8,7 +8,9 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use ridgeline_config::{NodeSection, read_seating, write_seating};
 use ridgeline_proof::limits::SEATS_MAX;
-use ridgeline_proof::{Era, EraPermit, EraRequest, Member, Role, Seating, SignedSeating, era};
+use ridgeline_proof::{
+    Era, EraPermit, EraRequest, Label, Member, Role, Seat, Seating, SignedSeating, era,
+};
 
 use crate::Operator;
 
@@ -87,22 +89,52 @@ impl Operator {
 
     fn update_seating(&self) -> Result<Option<SignedSeating>> {
         let Some(last) = self.last_seating()? else { return Ok(None) };
+        if self.missed_replica()?.is_some() {
+            return Ok(Some(last));
+        }
         self.sign_seating(last.era, Some(last)).map(Some)
     }
 
-    /// The latest that this folder has signed. One from a backup may have missed a restore, and then
-    /// takes the era from the registry.
-    fn last_seating(&self) -> Result<Option<SignedSeating>> {
-        let signed = read_seating(&self.latest_file(), &self.config().anchor)?;
-        let era = signed.as_ref().map(|signed| signed.era_number());
+    /// A replica whose addition, new key or expulsion this folder has missed, as one from a backup may
+    /// have. It then signs no seating, which would leave out a voter or seat a thief again.
+    pub fn missed_replica(&self) -> Result<Option<Label>> {
+        let signed = self.last_signed()?;
         let in_force = self.config().seating()?;
-        Ok(in_force.filter(|in_force| Some(in_force.era_number()) > era).or(signed))
+        let Some(in_force) = in_force.filter(|in_force| in_force.is_later_than(signed.as_ref()))
+        else {
+            return Ok(None);
+        };
+        let members = self.members()?;
+        let is_unknown = |seat: &&Seat| members.iter().all(|member| member.id != seat.id);
+        if let Some(seat) = in_force.replicas().find(is_unknown) {
+            return Ok(Some(seat.id.clone()));
+        }
+        // With no seating of its own to compare, a replica that has no seat may be a new one.
+        let has_lost_its_seat = |member: &Member| {
+            let is_present = member.role == Role::Registry && !member.is_expelled();
+            signed.is_some() && is_present && !in_force.lists(member)
+        };
+        Ok(members.into_iter().find(has_lost_its_seat).map(|member| member.id))
+    }
+
+    /// The latest that is known. A folder from a backup takes the era and the number from the registry.
+    fn last_seating(&self) -> Result<Option<SignedSeating>> {
+        let signed = self.last_signed()?;
+        let in_force = self.config().seating()?;
+        Ok(in_force.filter(|in_force| in_force.is_later_than(signed.as_ref())).or(signed))
+    }
+
+    fn last_signed(&self) -> Result<Option<SignedSeating>> {
+        Ok(read_seating(&self.latest_file(), &self.config().anchor)?)
     }
 
     fn sign_seating(&self, era: Option<Era>, last: Option<SignedSeating>) -> Result<SignedSeating> {
         let members = self.members()?;
         let mut seating = Seating::of(era, last.as_ref().map_or(0, |last| last.number), &members);
         if let Some(last) = last.filter(|last| **last == seating) {
+            if last.is_later_than(self.last_signed()?.as_ref()) {
+                write_seating(&self.latest_file(), &last)?;
+            }
             return Ok(last);
         }
         ensure!(!seating.seats.is_empty(), "the overlay has no active registry replica");

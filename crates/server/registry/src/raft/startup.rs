@@ -487,7 +487,8 @@ const SILENT_SEAT_CURES: &str = "The operator has seated them, and no majority h
     `ridgeline overlay expel ID --force`, and restart this replica with its new seeds.toml and seats.toml";
 
 const ORIGIN_CURES: &str = "waiting to hear from most origins, which know whether the registry has \
-    had other replicas since. Start them. If they were replaced, give this replica the latest seeds.toml";
+    had other replicas since. Start them. If one is gone for good, run `ridgeline overlay expel ID \
+    --force`. Then, or if they were replaced, restart this replica with its latest seeds.toml";
 
 const NO_STATE_CURES: &str = "If others run, give this one the latest seeds.toml. If every disk is \
     lost, use `ridgeline registry restore`. A new overlay is founded by the replica that has \

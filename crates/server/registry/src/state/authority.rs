@@ -174,6 +174,17 @@ mod tests {
         apply(&state, Action::SetSignedMember(operator().sign(&expelled))).unwrap();
     }
 
+    /// A stolen leader can also empty a replica: it makes itself the only voter, and outvotes it.
+    #[test]
+    #[should_panic(expected = "known issue: an empty replica takes its first snapshot on trust")]
+    fn an_empty_replica_takes_no_member_that_the_operator_did_not_sign() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut invented = Ledger::clone(&founded(folder.path()).ledger());
+        invented.set_member(replica(7)).unwrap();
+        let is_taken = Ledger::default().authorises(&invented, &operator().public());
+        assert!(!is_taken, "known issue: an empty replica takes its first snapshot on trust");
+    }
+
     #[test]
     fn a_snapshot_may_skip_signed_records_and_takes_none_back() {
         let folder = tempfile::tempdir().unwrap();
