@@ -51,11 +51,16 @@ channel deleted the game. A beta on a fresh channel and such a second game are t
 | A label in the manifest | Launchers of 0.3.1 refuse a manifest with more fields |
 | The publisher's name as the default label | All of a studio's games are then one, as before |
 | Keep the guess where no label is given | The loss stays the default |
-| A label in `RELEASE/.ridgeline/game`, and without one the list of predecessors | Chosen. Old launchers never ask for the file |
+| A label in `RELEASE/.ridgeline/game`, and without one only the list of predecessors | Built first. It refused every beta that an earlier version had published on a fresh channel, and a player cannot give a launcher a flag. It also let in a sequel that had a delta from the game, which the guess refuses |
+| That label, and without one the guess, which then deletes nothing unless the two share a predecessor | Chosen. Old launchers never ask for the file |
 
 The binding's digest stands for the label, so an update to a new release costs one more look-up, beside the manifest's. A change of channel costs a few for each followed channel.
-The price is that a beta which was published with neither `--game` nor `--delta-from` is refused until it has one.
-The first version also refused an install of 0.1.0 its own channel, as the stored cluster showed: that version recorded neither channels nor predecessors. Such an install now passes once.
+The price is room: a player who joins a beta that has neither `--game` nor `--delta-from` keeps the files that differ, like those whose owner is unknown.
+
+## As root
+
+The first version gave the owner whatever was root's in the install's own folders when a call ended. A killed call left staged files that the owner could not write,
+and the owner could be given any file of root's that they were able to move there. Now each thing is given away as it is made, through its handle.
 
 ## In a container
 

@@ -1,5 +1,9 @@
 //! An update must not put another game in the installed one's place, however alike the two are.
 
+use serde_json::json;
+
+use super::player::kept;
+use super::replaced::restored;
 use super::{Thing, file, make, small};
 use crate::common::{Overlay, noise};
 
@@ -26,8 +30,8 @@ impl Overlay {
 #[test]
 fn another_game_with_the_same_paths_replaces_the_install_only_when_asked() {
     let overlay = small();
-    overlay.publish_alike("fern", "");
-    overlay.publish_alike("moss", "");
+    overlay.publish_alike("fern", " --game fern");
+    overlay.publish_alike("moss", " --game moss");
     overlay.line("publisher add rival").succeeds();
     overlay.line("publish fern /rival/fern-1 --channel /rival/fern").succeeds();
     overlay.line("update /studio/fern game").succeeds();
@@ -51,7 +55,8 @@ fn a_beta_that_follows_the_game_needs_no_flag_and_a_followed_channel_may_change_
     overlay.line("publish 2 /studio/2 --channel /studio/fern --no-delta").succeeds();
     overlay.publish_alike("beta", " --delta-from /studio/2");
 
-    overlay.line("update /studio/beta game").succeeds();
+    let report = overlay.line("update /studio/beta game").succeeds();
+    assert_eq!((&report["restorable"], &report["displaced"]), (&json!([]), &json!([])));
     overlay.assert_installed("beta");
     overlay.line("update /studio/fern game").succeeds();
     overlay.assert_installed("2");
@@ -69,4 +74,48 @@ fn an_install_remembers_the_game_that_its_release_named() {
 
     overlay.line("update /studio/final game").succeeds();
     overlay.assert_other_game("update /studio/sequel game", "final");
+}
+
+/// No release from before version 0.4 names a game, and a player cannot give a launcher a flag.
+#[test]
+fn a_beta_that_names_no_game_needs_no_flag_and_what_it_replaces_is_kept() {
+    for (options_of_stable, options_of_beta) in
+        [("", ""), (" --game fern", ""), ("", " --game fern")]
+    {
+        let overlay = small();
+        make(&overlay.path("stable"), &[("dropped", file("only in stable"))]);
+        overlay.publish_alike("stable", options_of_stable);
+        overlay.publish_alike("beta", options_of_beta);
+        overlay.update();
+
+        let report = overlay.line("update /studio/beta game").succeeds();
+        overlay.assert_installed("beta");
+        // It might have been another game on the same engine.
+        assert_eq!(kept(&overlay, &report), ["only in stable"]);
+        assert_eq!(restored(&overlay, "game.exe"), b"stable");
+
+        overlay.release("2", &[("game.exe", file("2"))]);
+        let report = overlay.update();
+        overlay.assert_installed("2");
+        assert_eq!((&report["restorable"], &report["displaced"]), (&json!([]), &json!([])));
+    }
+}
+
+#[test]
+fn a_release_that_names_no_game_and_keeps_little_is_another_game_though_it_has_a_delta() {
+    let overlay = small();
+    let pak = |seed| Thing::File(noise(seed, 50_000));
+    let build = |program, pack| {
+        vec![("readme", file("1")), ("crash.exe", file("1")), (program, file("1")), pack]
+    };
+    overlay.release("1", &build("fern.exe", ("1.pak", pak(1))));
+    overlay.update();
+    make(&overlay.path("sequel"), &build("moss.exe", ("2.pak", pak(2))));
+    make(&overlay.path("addon"), &[("readme", file("2")), ("addon.pak", pak(3))]);
+    for (name, options) in [("sequel", " --delta-from /studio/1"), ("addon", "")] {
+        let names = format!("/studio/{name}-1 --channel /studio/{name}");
+        overlay.line(&format!("publish {name} {names}{options}")).succeeds();
+        overlay.assert_other_game(&format!("update /studio/{name} game"), "1");
+        overlay.assert_other_game(&format!("get /studio/{name}-1 -o game"), "1");
+    }
 }

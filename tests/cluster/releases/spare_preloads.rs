@@ -79,7 +79,7 @@ fn a_false_delta_does_not_fail_a_preload_that_lacks_the_secret() {
                 == *release
         });
     }
-    let report = overlay.line("update /studio/next game --secret secret --replace").succeeds();
+    let report = overlay.line("update /studio/next game --secret secret").succeeds();
     assert!(downloaded(&report) < 25_000, "{report}");
     overlay.assert_installed("next");
 }

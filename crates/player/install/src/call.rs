@@ -13,7 +13,7 @@ use crate::commit::{self, Committed, Prepared};
 use crate::error::Error;
 use crate::fetch::{Fetcher, optional};
 use crate::found::{Disk, Found};
-use crate::game::{Game, Kinship};
+use crate::game::{Game, Kinship, Relation};
 use crate::kept::Kept;
 use crate::lenders::Lenders;
 use crate::limits::{PRELOAD_KEPT_ONE_IN, PRELOAD_SPENT_ONE_IN, PRELOADS_MAX};
@@ -26,6 +26,7 @@ use crate::rate::RateLimit;
 use crate::record::{Record, Shipped};
 use crate::release::Release;
 use crate::replaced::Store;
+use crate::resemblance::resembles;
 use crate::site::Site;
 use crate::stage::{self, Gaps, Sound};
 use crate::threads::{Ask, blocking};
@@ -407,10 +408,14 @@ impl Call {
         let store = || site.store_manifests(encoded.wanted(), old.and(encoded.previous()));
         // Before the survey, so that a pause during it loses no download.
         let stored = self.mode.commits().then(store);
-        let record = Record::read(&site.root)?;
+        let mut record = Record::read(&site.root)?;
         let manifests = [manifest, old.unwrap_or(manifest)];
         let disk = Disk::survey(site, &record, manifests, !self.mode.verifies(), watcher)?;
         let game = self.game_after(&record, &disk, manifests, kinship)?;
+        if kinship.relation == Relation::Unstated && !self.options.replacing {
+            // It only looks like the same game.
+            record.disown_files_changed_by(manifest);
+        }
         let changes = Changes::plan(&record.rows, &disk, manifest);
 
         let mut replaced = Store::read(&site.root)?;
@@ -439,7 +444,8 @@ impl Call {
             gaps = Some(copied);
         }
         let was_install = record.release.is_some() && !record.is_passing;
-        let is_passing = self.mode == Mode::Download && !was_install;
+        // What is kept of replaced files is of no use without the install's manifest.
+        let is_passing = self.mode == Mode::Download && !was_install && replaced.is_empty();
         Ok(Findings { changes, gaps, game, is_passing })
     }
 
@@ -453,7 +459,13 @@ impl Call {
     ) -> Result<Game, Error> {
         // A channel of an earlier overlay may have moved to a secret single file.
         let becomes_a_file = new.layout().single_file && !old.layout().single_file;
-        let may_pass = kinship.is_same_game || record.takes_any_game_of(&self.release);
+        let may_pass = match kinship.relation {
+            Relation::SameGame => true,
+            Relation::OtherGame => false,
+            Relation::CommonPredecessor | Relation::Unstated => {
+                resembles(&record.rows, disk, [new, old])
+            }
+        };
         if may_pass && !becomes_a_file {
             return Ok(record.game.clone().after(kinship.id, self.channel.as_ref()));
         }

@@ -55,7 +55,7 @@ pub enum Error {
     /// Nothing says that the release is a version of the installed game, which it would delete.
     /// See [`crate::Install::replacing`].
     #[error(
-        "{folder} holds {installed}, and {release} was published as another game, which would delete it"
+        "{folder} holds {installed}, and {release} seems to be another game, which would delete it"
     )]
     OtherGame {
         /// The install's folder.

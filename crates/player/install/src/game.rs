@@ -1,7 +1,7 @@
 //! Tells another version of the installed game from another game, which would delete it.
 //!
-//! It goes only by what the studio has said: where a channel points, which game a release names,
-//! and which releases it follows. Two games can have the same paths and most of the same bytes.
+//! It goes by what the studio has said: where a channel points, which game a release names, and which
+//! releases it follows. Where that leaves a doubt, [`crate::resemblance`] has a say too.
 
 use std::collections::BTreeSet;
 
@@ -29,11 +29,22 @@ pub(crate) struct Game {
 pub(crate) struct Kinship {
     /// The release's own [`Game::id`].
     pub id: Option<Hash>,
-    pub is_same_game: bool,
+    pub relation: Relation,
+}
+
+/// What the studio has said of a release and an install.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Relation {
+    SameGame,
+    OtherGame,
+    /// At most one names a game, and they share a predecessor. A sequel may have one too.
+    CommonPredecessor,
+    /// At most one names a game, and nothing links them. So it is with a beta from before version 0.4.
+    Unstated,
 }
 
 impl Kinship {
-    pub const SAME: Self = Self { id: None, is_same_game: true };
+    pub const SAME: Self = Self { id: None, relation: Relation::SameGame };
 }
 
 /// Releases that are known to be of one game, and the ids that those have.
@@ -63,18 +74,19 @@ impl Game {
             return Ok(Kinship::SAME);
         }
         let id = id_of(fetcher, release).await?;
-        let is_same_game = match installed {
-            None => true,
-            Some(_) if channel.is_some_and(|channel| self.channels.contains(channel)) => true,
+        let is_followed = channel.is_some_and(|channel| self.channels.contains(channel));
+        let relation = match installed {
+            None => Relation::SameGame,
+            Some(_) if is_followed => Relation::SameGame,
             // Anyone can name another publisher's game or releases.
-            Some(installed) if installed.publisher() != release.publisher() => false,
+            Some(installed) if installed.publisher() != release.publisher() => Relation::OtherGame,
             Some(installed) => {
                 let ours = self.family(fetcher, installed);
                 let (ours, theirs) = try_join(ours, Family::of(fetcher, release)).await?;
-                ours.is_same_as(&theirs)
+                ours.relation_to(&theirs)
             }
         };
-        Ok(Kinship { id, is_same_game })
+        Ok(Kinship { id, relation })
     }
 
     /// The families of `installed`, and of what the followed channels point to now.
@@ -105,11 +117,15 @@ impl Family {
     }
 
     /// Labels decide where both have one, since a sequel may be published as a delta from its game.
-    fn is_same_as(&self, other: &Self) -> bool {
-        if self.ids.is_empty() || other.ids.is_empty() {
-            !self.releases.is_disjoint(&other.releases)
+    fn relation_to(&self, other: &Self) -> Relation {
+        if !self.ids.is_disjoint(&other.ids) {
+            Relation::SameGame
+        } else if !self.ids.is_empty() && !other.ids.is_empty() {
+            Relation::OtherGame
+        } else if self.releases.is_disjoint(&other.releases) {
+            Relation::Unstated
         } else {
-            !self.ids.is_disjoint(&other.ids)
+            Relation::CommonPredecessor
         }
     }
 }
@@ -132,18 +148,18 @@ mod tests {
     }
 
     #[test]
-    fn labels_decide_and_without_them_a_common_release_does() {
+    fn labels_decide_and_without_them_a_common_release_is_a_hint() {
         let cases = [
-            (family(Some("fern"), &[1]), family(Some("fern"), &[2]), true),
-            (family(Some("fern"), &[1]), family(Some("moss"), &[2, 1]), false),
-            (family(None, &[1]), family(Some("fern"), &[2, 1]), true),
-            (family(None, &[3, 1]), family(None, &[2, 1]), true),
-            (family(Some("fern"), &[1]), family(None, &[2]), false),
-            (family(None, &[1]), family(None, &[2]), false),
+            (family(Some("fern"), &[1]), family(Some("fern"), &[2]), Relation::SameGame),
+            (family(Some("fern"), &[1]), family(Some("moss"), &[2, 1]), Relation::OtherGame),
+            (family(None, &[1]), family(Some("fern"), &[2, 1]), Relation::CommonPredecessor),
+            (family(None, &[3, 1]), family(None, &[2, 1]), Relation::CommonPredecessor),
+            (family(Some("fern"), &[1]), family(None, &[2]), Relation::Unstated),
+            (family(None, &[1]), family(None, &[2]), Relation::Unstated),
         ];
         for (ours, theirs, expected) in cases {
-            assert_eq!(ours.is_same_as(&theirs), expected, "{ours:?} and {theirs:?}");
-            assert_eq!(theirs.is_same_as(&ours), expected, "{theirs:?} and {ours:?}");
+            assert_eq!(ours.relation_to(&theirs), expected, "{ours:?} and {theirs:?}");
+            assert_eq!(theirs.relation_to(&ours), expected, "{theirs:?} and {ours:?}");
         }
     }
 }

@@ -60,6 +60,7 @@ mod record;
 mod release;
 mod replaced;
 mod request;
+mod resemblance;
 mod running;
 mod secret_file;
 mod site;

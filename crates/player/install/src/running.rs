@@ -32,7 +32,7 @@ pub(crate) fn check(work: &Work, changes: &Changes) -> Result<(), Error> {
 }
 
 /// Whether `path` is a Windows program.
-fn is_exe(path: &str) -> bool {
+pub(crate) fn is_exe(path: &str) -> bool {
     Path::new(path).extension().is_some_and(|it| it.eq_ignore_ascii_case("exe"))
 }
 

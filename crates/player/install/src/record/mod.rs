@@ -79,7 +79,7 @@ pub(crate) enum Owner {
     Install,
     /// They were there before a release had them, as when a mod is bundled.
     Player,
-    /// Version 0.3.0 and earlier did not record it, or the record was damaged.
+    /// Version 0.3.0 and earlier did not record it, the record was damaged, or the file may be another game's.
     Unknown,
 }
 
@@ -163,15 +163,16 @@ impl Record {
         first_format::remove(&own)
     }
 
-    /// Version 0.1.0 recorded no channel, and its releases list no predecessors, so its installs take
-    /// any release of their publisher once. What that replaces is kept, since its owner is unknown.
-    pub fn takes_any_game_of(&self, release: &Name) -> bool {
-        let mut placed = self.rows.values().filter_map(|row| row.placed.as_ref());
-        self.game == Game::default()
-            && self.release.as_ref().is_some_and(|own| own.publisher() == release.publisher())
-            && placed.any(|placed| {
-                placed.owner == Owner::Unknown && matches!(placed.shipped, Shipped::File(..))
-            })
+    /// Gives up the right to delete the files that `next` changes or drops, so that they are kept.
+    pub fn disown_files_changed_by(&mut self, next: &Manifest) {
+        for (path, row) in &mut self.rows {
+            if let Some(Placed { owner: owner @ Owner::Install, shipped: Shipped::File(digest, _) }) =
+                &mut row.placed
+                && !matches!(next.get(path), Some(Node::File { content, .. }) if content.digest == *digest)
+            {
+                *owner = Owner::Unknown;
+            }
+        }
     }
 
     /// Whether the folder at `root` has a record, though perhaps a damaged one.
