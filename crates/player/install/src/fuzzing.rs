@@ -2,7 +2,10 @@
 
 use std::path::Path;
 
+use ridgeline_proof::Name;
+
 use crate::record::Record;
+use crate::site::Site;
 
 /// Whether the install at `root` has a record that can be read, of either format.
 pub fn read_record(root: &Path) -> bool {
@@ -17,4 +20,9 @@ pub fn read_details(root: &Path) -> bool {
 /// Whether the install at `root` has a list of replaced files that can be read.
 pub fn read_replaced(root: &Path) -> bool {
     crate::replaced::Store::read(root).is_ok_and(|store| !store.is_empty())
+}
+
+/// Whether the install at `root` has a bookmark of an update to `release` that can be read.
+pub fn read_progress(root: &Path, release: &Name) -> bool {
+    crate::progress::follow_bookmark(Site::view(root).bookmark("update", release), 1000)
 }

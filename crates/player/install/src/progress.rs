@@ -79,6 +79,17 @@ pub(crate) struct Bookmark {
     pub subject: Hash,
 }
 
+/// Whether the bookmark can be read. A download that has so many bytes `left` goes on from it to its end.
+#[cfg(feature = "testing")]
+pub(crate) fn follow_bookmark(bookmark: Bookmark, left: u64) -> bool {
+    let is_read = bookmark.read().is_some();
+    let meter = Watcher::default().resume(bookmark, 0, left);
+    meter.count(left / 2);
+    meter.count(left);
+    meter.finish();
+    is_read
+}
+
 impl Bookmark {
     fn read(&self) -> Option<(u64, u64)> {
         let (subject, done, total): (Hash, u64, u64) =

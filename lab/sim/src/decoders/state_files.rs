@@ -19,6 +19,7 @@ pub const ALL: &[Decoder] = &[
     Decoder { name: "install-details", samples: details, feed: install_details },
     Decoder { name: "install-record", samples: record, feed: install_record },
     Decoder { name: "install-replaced", samples: replaced, feed: install_replaced },
+    Decoder { name: "install-progress", samples: progress, feed: install_progress },
 ];
 
 const SEATS: &[u8] = include_bytes!("../../../../tests/fixtures/seats-1");
@@ -95,4 +96,14 @@ fn replaced() -> Vec<Vec<u8>> {
 fn install_replaced(bytes: &[u8]) -> bool {
     let file = format!("{STATE_FOLDER}/replaced/1.list");
     in_folder(&file, bytes, ridgeline_install::fuzzing::read_replaced)
+}
+
+/// The format, which download it is, and how many of how many bytes were shown as done.
+fn progress() -> Vec<Vec<u8>> {
+    vec![codec::encode(&(1_u8, Hash::of(b"update /studio/1"), 2500_u64, 3000_u64))]
+}
+
+fn install_progress(bytes: &[u8]) -> bool {
+    let read = |root: &Path| ridgeline_install::fuzzing::read_progress(root, &name("/studio/1"));
+    in_folder(&format!("{STATE_FOLDER}/progress"), bytes, read)
 }
