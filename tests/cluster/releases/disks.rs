@@ -2,9 +2,11 @@
 
 use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use ridgeline_install::Error;
+use ridgeline_proof::Hash;
 use serde_json::json;
 
 use super::player::{kept, update_meanwhile};
@@ -266,4 +268,47 @@ fn what_root_writes_in_a_players_install_is_the_players() {
     }
     let mode = |path| overlay.path(path).metadata().unwrap().mode();
     assert_eq!(mode("game/.ridgeline/record"), mode("game/data/a"), "the umask decides");
+}
+
+/// The paths under `folder` that are root's.
+fn owned_by_root(folder: &Path) -> Vec<PathBuf> {
+    let paths = walkdir::WalkDir::new(folder).into_iter().map(|found| found.unwrap().into_path());
+    paths.filter(|path| path.symlink_metadata().unwrap().uid() == 0).collect()
+}
+
+#[test]
+fn an_update_that_root_began_leaves_nothing_of_roots_when_it_is_killed() {
+    let overlay = small();
+    overlay.release("1", &[("a", file("1")), ("b", file("1"))]);
+    overlay.update();
+    run("chown", &["-R", "61001:61000", text(&overlay.path("game"))]);
+    overlay.release("2", &[("a", file("2")), ("b", file("2"))]);
+    overlay.kill_update_at("game/b");
+    assert_eq!(owned_by_root(&overlay.path("game")), [] as [PathBuf; 0]);
+}
+
+#[test]
+fn root_gives_away_and_overwrites_no_file_that_the_installs_owner_has_planted() {
+    let overlay = small();
+    overlay.release("1", &[("a", file("1"))]);
+    overlay.update();
+    run("chown", &["-R", "61001:61000", text(&overlay.path("game"))]);
+    // The owner of a folder can rename root's files in it, and some systems let anyone link one.
+    let moved = ["chain/secret", "preload-1/secret", "install.lock"];
+    let own = overlay.path("game/.ridgeline");
+    fs::remove_file(own.join("install.lock")).unwrap();
+    make(&own, &moved.map(|path| (path, file("root's"))));
+    let opened = moved.map(|path| fs::File::open(own.join(path)).unwrap());
+    make(&overlay.path("etc"), &[("linked", file("root's")), ("pointed at", file("root's"))]);
+    let staged = |path: &str| own.join("stage").join(&Hash::of(path.as_bytes()).to_string()[..32]);
+    fs::hard_link(overlay.path("etc/linked"), staged("a")).unwrap();
+    std::os::unix::fs::symlink(overlay.path("etc/pointed at"), staged("b")).unwrap();
+    let before = listing(&overlay.path("etc"));
+
+    overlay.release("2", &[("a", file("2")), ("b", file("2"))]);
+    overlay.update();
+    overlay.assert_installed("2");
+    let owners = opened.map(|file| file.metadata().unwrap().uid());
+    assert_eq!((owners, listing(&overlay.path("etc"))), ([0; 3], before));
+    assert_eq!(owned_by_root(&overlay.path("etc")).len(), 3);
 }

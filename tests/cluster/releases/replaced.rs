@@ -1,16 +1,20 @@
 //! Files whose owner the record does not give are kept when they are replaced, in a patch's room.
 
 use std::collections::BTreeMap;
+use std::ffi::CString;
 use std::fs;
+use std::ptr::{null, null_mut};
 use std::time::UNIX_EPOCH;
 
+use ridgeline_client::Status;
 use ridgeline_durable::state_file;
+use ridgeline_ffi::{ridgeline_close, ridgeline_open, ridgeline_restore};
 use ridgeline_proof::Hash;
 use serde::Serialize;
 use serde_json::json;
 
 use super::{CHANNEL, MIB, Thing, file, listing, small};
-use crate::common::{Overlay, noise};
+use crate::common::{Overlay, noise, text};
 
 /// A path in the record of versions up to 0.3.1.
 #[derive(Serialize)]
@@ -117,5 +121,87 @@ fn a_damaged_install_gives_no_wrong_file_and_gives_the_right_one_once_it_is_repa
     super::rot(&overlay.path("game/pack"), 1000);
     assert!(overlay.line("restore game pack").fails_with(1).contains("repair it first"));
     overlay.line("verify game").succeeds();
+    assert!(restored(&overlay, "pack") == original);
+}
+
+#[test]
+fn what_a_get_has_replaced_can_be_restored() {
+    let overlay = small();
+    let original = noise(1, MIB);
+    overlay.install_unrecorded(&[("pack", Thing::File(original.clone()))]);
+    overlay.release("2", &[("pack", Thing::File([&original[..], b"more"].concat()))]);
+    overlay.line("get /studio/2 -o game").succeeds();
+    assert!(restored(&overlay, "pack") == original);
+}
+
+#[test]
+fn a_version_that_cannot_be_restored_does_not_hold_back_a_later_one() {
+    let overlay = small();
+    overlay.install_unrecorded(&[("mod", file("first"))]);
+    overlay.release("2", &[("mod", file("second"))]);
+    overlay.update();
+    fs::write(overlay.path("game/.ridgeline/record"), "").unwrap();
+    overlay.release("3", &[("mod", file("third"))]);
+    overlay.update();
+    fs::remove_file(overlay.path("game/.ridgeline/replaced/1.chunks")).unwrap();
+
+    overlay.line("restore game mod").fails_with(1);
+    assert_eq!(fs::read(overlay.path("game/.ridgeline/displaced/1/mod")).unwrap(), b"second");
+}
+
+#[test]
+#[expect(unsafe_code, reason = "the C library takes raw pointers")]
+fn the_c_library_restores_one_file_or_all_that_it_can() {
+    let overlay = small();
+    let original = noise(1, MIB);
+    let pack = ("a", Thing::File(original.clone()));
+    overlay.install_unrecorded(&[pack, ("b", file("my b")), ("c/d", file("my d"))]);
+    let pack = ("a", Thing::File([&original[..], b"more"].concat()));
+    overlay.release("2", &[pack, ("b", file("2")), ("c/d", file("2"))]);
+    overlay.update();
+    let config = CString::new(text(overlay.config_path())).unwrap();
+    let folder = CString::new(text(&overlay.path("game"))).unwrap();
+    let mut client = null_mut();
+    // SAFETY: each pointer is null, a string or room for a pointer.
+    assert_eq!(unsafe { ridgeline_open(config.as_ptr(), null(), 0, &raw mut client) }, Status::Ok);
+    // SAFETY: the client is open, and each pointer is null or a string.
+    let restore = |path| unsafe { ridgeline_restore(client.as_ref(), folder.as_ptr(), path) };
+    let displaced = overlay.path("game/.ridgeline/displaced");
+    let take_restored = || {
+        let mut things = listing(&displaced.join("1"));
+        things.retain(|_, thing| *thing != Thing::Folder);
+        fs::remove_dir_all(&displaced).unwrap();
+        things
+    };
+    let mut expected = listing(&overlay.path("1"));
+    expected.remove("c");
+
+    assert_eq!(restore(c"none".as_ptr()), Status::NotFound);
+    assert_eq!(restore(c"c/d".as_ptr()), Status::Ok);
+    assert_eq!(take_restored(), [("c/d".into(), expected["c/d"].clone())].into());
+    assert_eq!(restore(null()), Status::Ok);
+    assert_eq!(take_restored(), expected);
+
+    super::rot(&overlay.path("game/a"), 1000);
+    assert_ne!(restore(null()), Status::Ok);
+    expected.remove("a");
+    assert_eq!(take_restored(), expected);
+    // SAFETY: it is open, and not used again.
+    unsafe { ridgeline_close(client) };
+}
+
+/// A launcher of 0.3.1 that runs on the install displaces the file, and stores none of its chunks.
+#[test]
+fn chunks_that_are_only_in_a_displaced_file_are_found() {
+    let overlay = small();
+    let original = noise(1, MIB);
+    overlay.install_unrecorded(&[("pack", Thing::File(original.clone()))]);
+    overlay.release("2", &[("pack", Thing::File([&original[..], b"more"].concat()))]);
+    overlay.update();
+    let home = overlay.path("game/.ridgeline/displaced/1");
+    fs::create_dir_all(&home).unwrap();
+    fs::rename(overlay.path("game/pack"), home.join("pack")).unwrap();
+    overlay.release("3", &[("pack", file("3"))]);
+    overlay.update();
     assert!(restored(&overlay, "pack") == original);
 }

@@ -152,7 +152,8 @@ ridgeline_status ridgeline_repair(const ridgeline_client *client, const char *fo
 
 /* Makes again the file at path, relative to the install, if an update replaced it while it may have
  * been the player's. It goes under .ridgeline/displaced in the folder. With path NULL, that is done
- * for every such file, which can take as much room as the game. It needs no network. */
+ * for every such file, which can take as much room as the game. If one fails, the others are
+ * still made. It needs no network. */
 ridgeline_status ridgeline_restore(const ridgeline_client *client, const char *folder,
                                    const char *path);
 

@@ -218,10 +218,11 @@ impl Session {
             Some(path) => [path.to_owned()].into(),
             None => replaced_files(folder)?.into_iter().map(|file| file.path).collect(),
         };
+        let mut first_error = None;
         for path in paths {
-            self.runtime.block_on(restore(folder, &path))?;
+            first_error = first_error.or(self.runtime.block_on(restore(folder, &path)).err());
         }
-        Ok(())
+        first_error.map_or(Ok(()), |error| Err(error.into()))
     }
 
     fn install(&self, folder: &Path, gauge: Gauge) -> Install {

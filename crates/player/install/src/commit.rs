@@ -15,7 +15,6 @@ use ridgeline_release::{Entry, Manifest, Node, portable};
 
 use crate::changes::{Action, Changes, Fate, parent};
 use crate::error::{Error, at};
-use crate::ownership;
 use crate::record::{Owner, Placed, Record, Row, Shipped, Stamp};
 use crate::site::Site;
 use crate::spelling::{self, ShortNames};
@@ -188,7 +187,6 @@ impl Commit<'_> {
                 self.undo.rename(&staged, &full)?;
             }
         }
-        ownership::inherit(&full);
         let shipped = Shipped::of(node, stamp.map(|stamp| stamp.renewed(&full)));
         let row = self.record.rows.get_mut(path).expect("each action's path has a row");
         row.placed = Some(Placed { owner: Owner::Install, shipped });

@@ -7,6 +7,7 @@ use std::path::Path;
 use ridgeline_proof::Hash;
 
 use crate::error::{Error, at};
+use crate::ownership;
 
 /// Held until it is dropped.
 #[derive(Debug)]
@@ -47,7 +48,7 @@ impl Drop for Lock {
 
 /// NFS locks only a file that is open for writing, but other disks also lock another user's.
 fn open(path: &Path) -> io::Result<File> {
-    match File::create_new(path) {
+    match ownership::create_file(path) {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => {
             File::options().read(true).write(true).open(path).or_else(|_| File::open(path))
         }

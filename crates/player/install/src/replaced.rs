@@ -15,6 +15,7 @@ use ridgeline_release::{
     Chunk, ChunkReader, Content, Manifest, Places, STATE_FOLDER, placed, total_length,
 };
 use serde::{Deserialize, Serialize};
+use walkdir::WalkDir;
 
 use crate::changes::{Changes, Fate};
 use crate::error::{Error, at};
@@ -154,8 +155,7 @@ impl Store {
         self.latest += 1;
         let path = self.path("chunks");
         let write = || {
-            fs::create_dir_all(&self.folder)?;
-            ownership::inherit(&self.folder);
+            ownership::create_folders(&self.folder)?;
             sync_folder(folder_of(&self.folder))?;
             let changed = "a file changed while it was being copied; update again";
             write_chunks(&path, &batch.chunks, sources)?.ok_or_else(|| io::Error::other(changed))
@@ -207,6 +207,7 @@ pub fn replaced_files(folder: &Path) -> Result<Vec<ReplacedFile>, Error> {
 
 /// Makes again what was at `path` before an update replaced it, and says where under
 /// `.ridgeline/displaced` that is now. It needs no network, and changes no installed file.
+/// If several versions were replaced and one cannot be made, it makes the others and then fails.
 pub async fn restore(folder: &Path, path: &str) -> Result<Vec<PathBuf>, Error> {
     let path = path.replace(std::path::MAIN_SEPARATOR, "/");
     request::on_install(folder, move |site| restore_in(site, &path)).await
@@ -225,18 +226,38 @@ fn restore_in(site: &Site, path: &str) -> Result<Vec<PathBuf>, Error> {
     sources.extend(files.map(|(path, content)| (site.root.join(path), placed(&content.chunks))));
     let scratch = site.volume(path).scratch().map_err(at(&site.root))?.join("restored");
     let mut restored = Vec::new();
-    for Recipe { executable, content, .. } in recipes {
-        let digest = write_chunks(&scratch, &content.chunks, &sources).map_err(at(&scratch))?;
+    for Recipe { executable, content, .. } in &recipes {
+        let write = |sources: &Places| write_chunks(&scratch, &content.chunks, sources);
+        let mut digest = write(&sources).map_err(at(&scratch))?;
+        if digest.is_none() {
+            add_displaced_files(site, &mut sources);
+            digest = write(&sources).map_err(at(&scratch))?;
+        }
         if digest != Some(content.digest) {
-            return Err(Error::CannotRestore(path.into()));
+            continue;
         }
         if site.volume(path).holds_modes() {
-            set_executable(&scratch, executable).map_err(at(&scratch))?;
+            set_executable(&scratch, *executable).map_err(at(&scratch))?;
         }
         let home = site.home_for(path).map_err(at(&site.root))?;
         fs::rename(&scratch, &home).map_err(at(&home))?;
-        ownership::inherit(&home);
         restored.push(home);
     }
+    if restored.len() < recipes.len() {
+        return Err(Error::CannotRestore(path.into()));
+    }
     Ok(restored)
+}
+
+/// A launcher of 0.3.1 stores no chunks, but it displaces the files that had them.
+fn add_displaced_files(site: &Site, sources: &mut Places) {
+    let mut files = Vec::new();
+    for found in WalkDir::new(site.first_volume().displaced()).into_iter().flatten() {
+        if found.file_type().is_file()
+            && let Ok(content) = File::open(found.path()).and_then(Content::of)
+        {
+            files.push((found.into_path(), content));
+        }
+    }
+    sources.extend(files.iter().map(|(path, content)| (path.clone(), placed(&content.chunks))));
 }

@@ -17,10 +17,11 @@ use crate::error::{Error, at};
 use crate::inode::identity;
 use crate::kept::{Base, Kept};
 use crate::lock::Lock;
+use crate::ownership::{create_file, create_folders};
+use crate::preload;
 use crate::progress::Bookmark;
 use crate::record::{FIRST_FORMAT_FILES, Record};
 use crate::volume::{Volume, clear_unless, keep_only_files};
-use crate::{ownership, preload};
 
 pub(crate) const RECORD: &str = "record";
 pub(crate) const MANIFEST: &str = "manifest";
@@ -54,15 +55,13 @@ impl Site {
         let mut site = Self::view(root);
         let own = site.own.clone();
         if !own.exists() {
-            fs::create_dir_all(&own).map_err(at(&own))?;
-            ownership::inherit(&own);
+            // A new install is its maker's, wherever it is.
+            fs::create_dir_all(root).and_then(|()| create_folders(&own)).map_err(at(&own))?;
         }
         clear_unless(&own.join(LOCK), Metadata::is_file).map_err(at(&own))?;
         let lock = Lock::take(&own.join(LOCK))?.ok_or_else(|| Error::Busy(root.to_owned()))?;
         site.lock = Some((lock, turn));
-        site.clear_strays()
-            .and_then(|()| fs::create_dir_all(site.first.stage()))
-            .map_err(at(&own))?;
+        site.clear_strays().and_then(|()| create_folders(&site.first.stage())).map_err(at(&own))?;
         Ok(site)
     }
 
@@ -208,7 +207,7 @@ impl Site {
         let mut stages = HashMap::<_, u64>::new();
         files.for_each(|(staged, bytes)| *stages.entry(folder_of(staged)).or_default() += bytes);
         for (stage, needed) in stages {
-            fs::create_dir_all(stage).map_err(at(stage))?;
+            create_folders(stage).map_err(at(stage))?;
             // Some disks cannot say, or say that they have no size. A write will tell if one is full.
             let space = fs4::statvfs(stage).ok().filter(|space| space.total_space() > 0);
             let free = space.map_or(u64::MAX, |space| space.available_space());
@@ -239,28 +238,13 @@ impl Site {
             !parents.any(blocked) && to.symlink_metadata().is_err()
         };
         let to = homes.find(is_free).expect("the numbers never end").join(path);
-        let missing = Vec::from_iter(to.ancestors().skip(1).take_while(|folder| !folder.exists()));
-        fs::create_dir_all(folder_of(&to))?;
-        missing.into_iter().rev().for_each(ownership::inherit);
+        create_folders(folder_of(&to))?;
         Ok(to)
     }
 
     /// Deletes replaced files, and what trials have left.
     pub fn tidy(&self) {
         self.volumes().for_each(Volume::tidy);
-    }
-
-    /// Runs [`ownership::inherit`] on all that a later call may write to.
-    fn give_to_owner(&self) {
-        for found in fs::read_dir(&self.own).into_iter().flatten().flatten() {
-            if found.file_name().to_string_lossy().starts_with(preload::PREFIX) {
-                ownership::inherit_with_files(&found.path());
-            }
-        }
-        ownership::inherit(&self.own.join(LOCK));
-        ownership::inherit_with_files(&self.chain_folder());
-        self.volumes().skip(1).map(Volume::own).for_each(ownership::inherit);
-        self.volumes().for_each(|volume| ownership::inherit_with_files(&volume.stage()));
     }
 
     /// Removes our own files, apart from what is kept of the player's.
@@ -279,7 +263,6 @@ impl Drop for Site {
     fn drop(&mut self) {
         if self.lock.is_some() {
             self.tidy();
-            self.give_to_owner();
         }
     }
 }
@@ -287,9 +270,7 @@ impl Drop for Site {
 /// Makes an empty file with the umask's mode. One that is there may be another user's, so it goes.
 pub(crate) fn create_anew(path: &Path) -> io::Result<File> {
     if_present(fs::remove_file(path))?;
-    let file = File::create_new(path)?;
-    ownership::inherit(path);
-    Ok(file)
+    create_file(path)
 }
 
 fn write_synced(path: &Path, bytes: &[u8]) -> io::Result<()> {

@@ -10,9 +10,11 @@ use ridgeline_release::{Chunk, ChunkReader, Content, Node, Places, placed};
 use crate::error::{Error, at};
 use crate::found::Disk;
 use crate::limits::BLOCK_BYTES;
+use crate::ownership::open_to_write;
 use crate::progress::{Meter, Step};
+use crate::site::create_anew;
 use crate::survey::digest;
-use crate::wanted::{Sink, Wanted, open_to_write};
+use crate::wanted::{Sink, Wanted};
 use crate::work::Work;
 
 /// A file to build.
@@ -95,7 +97,7 @@ pub(crate) fn check(work: &Work, entries: &[usize]) -> Result<Result<Sound, Vec<
         if if_present(read).map_err(at(&staged))? == Some(content.digest) {
             return Ok(None);
         }
-        File::create(&staged).map(|_| Some(entry)).map_err(at(&staged))
+        create_anew(&staged).map(|_| Some(entry)).map_err(at(&staged))
     });
     let wrong: Vec<_> = wrong.filter_map(Result::transpose).collect::<Result<_, _>>()?;
     if !wrong.is_empty() {

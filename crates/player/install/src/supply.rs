@@ -1,6 +1,7 @@
 //! Carries out a plan, into the staged files.
 
 use std::fs;
+use std::io::Write;
 use std::sync::Arc;
 
 use ridgeline_durable::if_present;
@@ -13,6 +14,7 @@ use crate::piece::Piece;
 use crate::plan::{Application, Plan};
 use crate::progress::{Meter, Step};
 use crate::release::Release;
+use crate::site::create_anew;
 use crate::stage::{self, Gaps, Sound};
 use crate::threads::blocking;
 use crate::wanted::{Sink, Wanted};
@@ -81,7 +83,8 @@ async fn follow(
             }
             let Some(target) = make(local.gather(piece.source())) else { return Ok(()) };
             wanted.write(piece.target(), &target)?;
-            keep.map_or(Ok(()), |path| fs::write(&path, target).map_err(at(&path)))
+            let Some(path) = keep else { return Ok(()) };
+            create_anew(&path).and_then(|mut file| file.write_all(&target)).map_err(at(&path))
         };
         optional(download::run(&release.fetcher, sources, meter, apply).await)?;
     }

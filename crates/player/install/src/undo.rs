@@ -8,8 +8,9 @@ use std::io::{self, ErrorKind, Seek};
 use std::path::{Path, PathBuf};
 
 use crate::error::{Error, at};
-use crate::layers;
+use crate::site::create_anew;
 use crate::volume::{Volume, set_executable};
+use crate::{layers, ownership};
 
 enum Done {
     Renamed {
@@ -115,7 +116,7 @@ impl Undo {
     }
 
     pub fn make_folder(&mut self, path: &Path) -> io::Result<()> {
-        fs::create_dir(path).map(|()| self.done.push(Done::MadeFolder(path.into())))
+        ownership::create_folder(path).map(|()| self.done.push(Done::MadeFolder(path.into())))
     }
 
     /// Returns whether it is gone. A folder stays if it holds anything, or is a mount point.
@@ -165,14 +166,14 @@ impl Undo {
                 copied.and_then(|()| fs::rename(spare, &path)).map_err(at(&path))
             }
             Done::MadeFolder(path) => fs::remove_dir(&path).map_err(at(&path)),
-            Done::RemovedFolder(path) => fs::create_dir(&path).map_err(at(&path)),
+            Done::RemovedFolder(path) => ownership::create_folder(&path).map_err(at(&path)),
             Done::SetMode(path, mode) => fs::set_permissions(&path, mode).map_err(at(&path)),
         })
     }
 }
 
 fn copy(mut from: &File, to: &Path) -> io::Result<()> {
-    let mut file = File::create(to)?;
+    let mut file = create_anew(to)?;
     from.rewind()?;
     io::copy(&mut from, &mut file)?;
     file.set_permissions(from.metadata()?.permissions())?;

@@ -10,7 +10,10 @@ use std::sync::OnceLock;
 
 use ridgeline_durable::{folder_of, if_present};
 use ridgeline_release::LOCAL_FOLDER;
-use tempfile::TempDir;
+use tempfile::{Builder, TempDir};
+
+use crate::inode;
+use crate::ownership::{create_folder, create_folders};
 
 /// A part of an install within which files can be renamed.
 #[derive(Debug)]
@@ -42,8 +45,10 @@ impl Volume {
 
     /// A new folder for trials and for replaced files. [`Volume::tidy`] deletes it.
     pub fn scratch(&self) -> io::Result<PathBuf> {
-        fs::create_dir_all(self.all_scratch())?;
-        Ok(tempfile::tempdir_in(self.all_scratch())?.keep())
+        create_folders(&self.all_scratch())?;
+        let made =
+            Builder::new().disable_cleanup(true).make_in(self.all_scratch(), create_folder)?;
+        Ok(made.path().to_owned())
     }
 
     /// Removes what does not belong in our own folders, and follows no link. Earlier versions let a
@@ -55,7 +60,8 @@ impl Volume {
         }
         clear_unless(&self.displaced(), Metadata::is_dir)?;
         clear_unless(&self.all_scratch(), Metadata::is_dir)?;
-        keep_only_files(&self.stage())
+        // A staged file is written in place, which would change the file that it is a hard link to.
+        keep_only(&self.stage(), |found| found.is_file() && !inode::is_linked(found))
     }
 
     /// Windows cannot delete a running launcher's old program, so a later call does.
@@ -122,9 +128,13 @@ pub(crate) fn clear_unless(path: &Path, belongs: fn(&Metadata) -> bool) -> io::R
 
 /// Leaves at `folder` nothing, or a folder of regular files.
 pub(crate) fn keep_only_files(folder: &Path) -> io::Result<()> {
+    keep_only(folder, Metadata::is_file)
+}
+
+fn keep_only(folder: &Path, belongs: fn(&Metadata) -> bool) -> io::Result<()> {
     clear_unless(folder, Metadata::is_dir)?;
     let mut found = if_present(fs::read_dir(folder))?.into_iter().flatten();
-    found.try_for_each(|it| clear_unless(&it?.path(), Metadata::is_file))
+    found.try_for_each(|entry| clear_unless(&entry?.path(), belongs))
 }
 
 /// Whoever may read an executable may run it, so the umask still decides.

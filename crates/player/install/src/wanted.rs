@@ -9,6 +9,7 @@ use ridgeline_release::{Chunk, Places, split};
 
 use crate::error::{Error, at};
 use crate::limits::WRITE_BUFFER_BYTES;
+use crate::ownership::open_to_write;
 
 #[derive(Debug)]
 pub(crate) struct Wanted {
@@ -99,9 +100,4 @@ impl<'a> Sink<'a> {
         *position = offset + bytes.len() as u64;
         file.write_all(bytes)
     }
-}
-
-/// Opens or makes a file, and keeps what it holds.
-pub(crate) fn open_to_write(path: &Path) -> io::Result<File> {
-    File::options().write(true).create(true).truncate(false).open(path)
 }
