@@ -1,6 +1,6 @@
 //! Has origins erase every copy of purged content, and waits until they have.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use ridgeline_control::LinkError;
@@ -30,28 +30,14 @@ impl Origins {
     /// has ended the names.
     pub async fn purge(&self, publisher: &Label, purged: &Purged) -> Vec<(Label, Left)> {
         let batches = batches(purged);
-        let began = Instant::now();
-        loop {
-            // Each round asks them all, since repair can copy the bytes back to one that was done.
-            let ask = async |origin: &Member| {
-                let left = self.purge_once(origin, publisher, &batches).await.err()?;
-                Some((origin.id.clone(), left))
-            };
-            let answers = join_all(self.members.iter().map(ask)).await;
-            let left = Vec::from_iter(answers.into_iter().flatten());
-            let is_worth_waiting = |(_, left): &(Label, Left)| match left {
-                Left::Kept(Kept::Erasing) => began.elapsed() < self.patience,
-                // An origin that has just started has yet to call its peers and the registry.
-                Left::Kept(Kept::OldPeer) | Left::Unknown(Fault::Refused(Refused::Unavailable)) => {
-                    began.elapsed() < QUESTION_TIME_MAX
-                }
-                _ => false,
-            };
-            if !left.iter().any(is_worth_waiting) {
-                return left;
-            }
-            sleep(CENSUS_PAUSE).await;
-        }
+        let ask = async |origin: &Member| {
+            let left = self.purge_once(origin, publisher, &batches).await.err()?;
+            Some((origin.id.clone(), left))
+        };
+        let round = async || {
+            Vec::from_iter(join_all(self.members.iter().map(&ask)).await.into_iter().flatten())
+        };
+        repeat_until_erased(self.patience, round).await
     }
 
     async fn purge_once(
@@ -86,6 +72,35 @@ impl Origins {
     }
 }
 
+/// Repeats a round that asks every origin, and gives the last one's answers.
+///
+/// Repair can copy the bytes to an origin that has just answered, from a peer that erases them before
+/// it answers in turn. So nothing is known to be left only once two rounds in a row have said so.
+async fn repeat_until_erased(
+    patience: Duration,
+    mut round: impl AsyncFnMut() -> Vec<(Label, Left)>,
+) -> Vec<(Label, Left)> {
+    let began = Instant::now();
+    let is_worth_waiting = |(_, left): &(Label, Left)| match left {
+        Left::Kept(Kept::Erasing) => began.elapsed() < patience,
+        // An origin that has just started has yet to call its peers and the registry.
+        Left::Kept(Kept::OldPeer) | Left::Unknown(Fault::Refused(Refused::Unavailable)) => {
+            began.elapsed() < QUESTION_TIME_MAX
+        }
+        _ => false,
+    };
+    loop {
+        let mut left = round().await;
+        if left.is_empty() {
+            left = round().await;
+        }
+        if !left.iter().any(is_worth_waiting) {
+            return left;
+        }
+        sleep(CENSUS_PAUSE).await;
+    }
+}
+
 /// At least one batch, each of which fits a request.
 fn batches(purged: &Purged) -> Vec<Purged> {
     let mut files = purged.files.chunks(PURGED_MAX);
@@ -98,4 +113,33 @@ fn batches(purged: &Purged) -> Vec<Purged> {
         file_names: file_names.next().unwrap_or_default().to_vec(),
     };
     (0..count).map(batch).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use ridgeline_proof::testing::label;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_copy_that_repair_brings_back_during_a_round_is_found() {
+        let erasing = Some(Kept::Erasing);
+        // What each round finds. All must be asked, and the last is the outcome.
+        let cases = [
+            vec![None, None],
+            vec![erasing, None, erasing, None, None],
+            vec![None, Some(Kept::Disk)],
+            vec![Some(Kept::Spared)],
+        ];
+        for case in cases {
+            let mut answers = case.iter();
+            let round = async || {
+                let why = answers.next().expect("a round too many");
+                Vec::from_iter(why.map(|why| (label("origin-0"), why.into())))
+            };
+            let left = repeat_until_erased(Duration::MAX, round).await;
+            assert_eq!(answers.len(), 0, "{case:?}");
+            assert_eq!(left.is_empty(), case.last() == Some(&None), "{case:?}");
+        }
+    }
 }
