@@ -38,8 +38,9 @@ impl Store {
             found += self.salvage_range(range)?;
         }
         // Only now, since a tree in the last range may borrow from the first.
-        self.shared.unlisted.lock().drain(..ranges.len());
         self.shared.packs.release(&ranges);
+        // Last, since a purge takes this to mean that what a crash left unerased is off the disk.
+        self.shared.unlisted.lock().drain(..ranges.len());
         Ok(found)
     }
 

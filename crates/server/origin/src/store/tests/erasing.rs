@@ -89,6 +89,37 @@ fn a_copy_never_replaces_one_that_has_a_leaf_which_it_lacks() {
     assert_eq!(tree.read(&store, 1), Some(contents[1].clone()));
 }
 
+/// A purge is answered once no salvage is awaited, so by then the bytes must be gone.
+#[test]
+fn salvage_finishes_an_erasure_that_a_crash_cut_short_before_it_says_that_it_is_done() {
+    let folder = tempfile::tempdir().unwrap();
+    let contents = Vec::from_iter((0..400).map(|seed| content(seed, 100)));
+    let tree = shared("/studio/a", &contents);
+    let store = open(&folder);
+    tree.upload(&store);
+    let pack = first_pack(folder.path());
+    let before = fs::read(&pack).unwrap();
+    let root = tree.put.root;
+    let mut row = store.rows(&[root]).unwrap().remove(0).unwrap();
+    row.leaves.ended = (1..contents.len()).step_by(2).map(|run| tree.leaves_of(run)).collect();
+    let erased = store.erased(&root, &row).unwrap();
+    store.change(move |edit| edit.update(root, |row| *row = erased)).unwrap();
+    drop(store);
+    let after = fs::read(&pack).unwrap();
+    assert!(after != before);
+    fs::write(&pack, before).unwrap();
+
+    let store = open(&folder);
+    assert!(store.awaits_salvage());
+    std::thread::scope(|scope| {
+        let salvage = scope.spawn(|| store.salvage().unwrap());
+        while store.awaits_salvage() && !salvage.is_finished() {
+            std::hint::spin_loop();
+        }
+        assert!(fs::read(&pack).unwrap() == after);
+    });
+}
+
 #[test]
 fn zeros_stand_in_for_a_hole_and_touch_nothing_else() {
     let pack = tempfile::NamedTempFile::new().unwrap();
