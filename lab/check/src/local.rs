@@ -64,12 +64,13 @@ async fn play(
     episodes.retain(|&episode| aim.is_none_or(|aim| aim.allows(episode)));
     let tracks = Track::all(&episodes, (scenario, shape), aim.map_or(&[], Aim::nodes), random);
     let mut script = scenario.script(rig.nodes.iter().map(|node| node.id.clone()), random);
-    let (shipping, secret, sharer, rotator, replacer) = tokio::try_join!(
+    let (shipping, secret, sharer, rotator, replacer, heir) = tokio::try_join!(
         Shipping::prepare(&load, false, random.fork()),
         Shipping::prepare(&load, true, random.fork()),
         Publisher::add(&rig.scene, "sharer"),
         Publisher::add(&rig.scene, "rotator"),
-        Publisher::add(&rig.scene, "replacer")
+        Publisher::add(&rig.scene, "replacer"),
+        Publisher::add(&rig.scene, "heir")
     )?;
     if let Some(aim) = aim {
         script = aim.script(rig).await?.unwrap_or(script);
@@ -105,13 +106,14 @@ async fn play(
         }
         anyhow::Ok(remains)
     };
-    let (outcome, shipped, shipped_secretly, rotator, replacer, ()) = tokio::join!(
+    let (outcome, shipped, shipped_secretly, rotator, replacer, (), ()) = tokio::join!(
         faults,
         shipping.play(random.fork()),
         secret.play(random.fork()),
         sharing::change_keys(&load, rotator, random.fork()),
         replacing::play(&load, replacer, random.fork()),
-        retiring::play(load.clone(), sharer.clone(), random.fork())
+        retiring::play(load.clone(), sharer.clone(), random.fork()),
+        sharing::outlive(&load, &heir, random.fork())
     );
     load.finish().await;
     for mut attacker in flood.into_iter().flatten() {
@@ -134,7 +136,7 @@ async fn play(
     if aim.is_none_or(|aim| aim.origins() == HASTY) {
         require_deletion(rig, origins(rig), &shipping.retired_seeds()).await;
     }
-    let publishers = [&load.studio, &theft.owner, &sharer, &rotator];
+    let publishers = [&load.studio, &theft.owner, &sharer, &rotator, &heir];
     require_purge(rig, publishers.into_iter().chain(&replacer).chain(&publisher)).await;
     Ok(())
 }

@@ -41,6 +41,23 @@ pub async fn change_keys(load: &Load, old: Publisher, mut random: Rng) -> Result
     tokio::join!(revoke, load.publish_surely(&new, &borrower)).1.map(|()| new)
 }
 
+/// Each lender is deleted only once its borrower is acknowledged, at least once and until the load
+/// stops. On a slow machine a borrower loses every [`race`], so that no bytes are shared there.
+///
+/// No other story may use `publisher`, whose uploads must not be aborted.
+pub async fn outlive(load: &Load, publisher: &Publisher, mut random: Rng) {
+    let publisher = publisher.killed_after(WRITE_PATIENCE);
+    for number in 0.. {
+        let [lender, borrower] = titles(&publisher, number, &mut random);
+        if publisher.publish_off_the_record(&lender).await && publisher.publish(&borrower).await {
+            publisher.retire_now(&lender.name).await;
+        }
+        if load.stop.run_until_cancelled(sleep(PUBLISHER_PAUSE * 3)).await.is_none() {
+            break;
+        }
+    }
+}
+
 /// A lender and its borrower.
 fn titles(publisher: &Publisher, number: u32, random: &mut Rng) -> [Title; 2] {
     let lender = publisher.title(&format!("lender-{number}"), random.u64(120_000..200_000), random);
