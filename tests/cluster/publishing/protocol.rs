@@ -145,9 +145,17 @@ fn unfinished_trees_count_against_the_quota() {
 
 /// Uploads one file to a majority and gets its receipts, but does not commit.
 async fn hold_receipts(overlay: &Overlay, name: &str) -> (UploadId, Binding, Vec<Signed<Receipt>>) {
+    hold_receipts_of(overlay, &ORIGINS[..2], name).await
+}
+
+async fn hold_receipts_of(
+    overlay: &Overlay,
+    origins: &[&str],
+    name: &str,
+) -> (UploadId, Binding, Vec<Signed<Receipt>>) {
     let challenge = studio(overlay).await.registry().challenge().await.unwrap();
     let (upload, mut binding, mut receipts) = (UploadId(random_bytes()), None, Vec::new());
-    for origin in &ORIGINS[..2] {
+    for origin in origins {
         let mut raw = Raw::open(overlay, origin, upload).await;
         let tree = raw.tree(name, Hash::of(BYTES));
         raw.put(&tree, BYTES).await.unwrap();
@@ -158,6 +166,31 @@ async fn hold_receipts(overlay: &Overlay, name: &str) -> (UploadId, Binding, Vec
         receipts.push(receipt);
     }
     (upload, binding.unwrap(), receipts)
+}
+
+#[test]
+#[should_panic(expected = "known issue: the bound is the publisher's own word")]
+fn racing_commits_that_state_no_bound_take_no_more_room_than_there_is() {
+    let overlay = start(&[]);
+    overlay.line(&format!("publisher set studio --quota-bytes {}", 2 * BYTES.len())).succeeds();
+    let committed = block_on(async {
+        let mut racers = Vec::new();
+        for left_out in ORIGINS {
+            let majority = Vec::from_iter(ORIGINS.into_iter().filter(|id| *id != left_out));
+            let name = format!("/studio/{left_out}");
+            racers.push(hold_receipts_of(&overlay, &majority, &name).await);
+        }
+        let publisher = studio(&overlay).await;
+        let mut committed = 0;
+        for (upload, binding, receipts) in racers {
+            match publisher.registry().commit(upload, vec![binding], receipts).await {
+                Err(Error::Refused(Refusal::OverQuota { .. })) => {}
+                outcome => committed += outcome.map(|()| 1).unwrap(),
+            }
+        }
+        committed
+    });
+    assert!(committed <= 2, "known issue: the bound is the publisher's own word");
 }
 
 #[test]
