@@ -31,7 +31,11 @@ good leaves of a tree of several files. A gap that a name needs is then repaired
 ## What failed on the way
 
 - The simulation found that repair can bring a second copy back. An origin that lacked the tree said that nothing was left, and then
-  copied it from a peer that had yet to erase. Now all origins must say so in one round, and one that is fetching such a tree does not.
+  copied it from a peer that had yet to erase. One that is fetching such a tree no longer says so. It can still begin just after its answer,
+  from a peer that answers later, so all origins must say so in two rounds in a row.
+- An end from before a restore erased nothing, but nothing recorded that it was in doubt. So the file went with its tree when the last neighbour
+  was purged, or with a purge of the same bytes under another name, though a later backup listed it. The index now keeps such leaves as *doubted*.
+- Salvage said that it was done before it had freed what a crash left unerased, so a purge could be answered too soon.
 - A freed leaf of zeros passes its check, since a hole reads as zeros. Salvage in a running origin could then not retain the record,
   and would have dropped the neighbours. It asks for each leaf by itself.
 - A restore brings back holds that had ended. With gaps, such a tree would have counted as missing for good, although its live

@@ -8,6 +8,7 @@ use ridgeline_overlay::local::Tweak;
 use ridgeline_proof::Hash;
 use ridgeline_proof::testing::{label, name};
 use ridgeline_publisher::{Item, Origins, Purged};
+use serde_json::json;
 
 use super::{ORIGINS, block_on, hold_for, start, studio};
 use crate::common::{Overlay, eventually, noise};
@@ -216,6 +217,43 @@ fn an_old_purge_in_a_backup_erases_no_file_that_a_later_backup_lists() {
     }
     overlay.restore("tuesday");
     assert!(overlay.get("/studio/leak", &[]).unwrap() == bytes_of("/studio/leak"));
+}
+
+#[test]
+fn purging_its_last_neighbour_deletes_no_file_that_a_later_backup_lists() {
+    let mut overlay = with_the_leak_erased(&[hold_for(3600)]);
+    overlay.line("registry backup monday").succeeds();
+    overlay.publish_in_one_tree();
+    overlay.settle(&ORIGINS, 1);
+    overlay.line("registry backup tuesday").succeeds();
+    overlay.restore("monday");
+    for neighbour in ["/studio/left", "/studio/right"] {
+        overlay.line(&format!("retire {neighbour} --now")).succeeds();
+    }
+    for id in ORIGINS {
+        assert_eq!(FILES.map(|file| overlay.stores(id, file)), [false, true, false], "{id}");
+    }
+    overlay.restore("tuesday");
+    assert!(overlay.get("/studio/leak", &[]).unwrap() == bytes_of("/studio/leak"));
+}
+
+#[test]
+fn a_purge_of_the_same_bytes_spares_a_file_that_a_later_backup_lists_until_it_is_told() {
+    let mut overlay = with_the_leak_erased(&[hold_for(3600)]);
+    overlay.line("registry backup monday").succeeds();
+    overlay.publish_in_one_tree();
+    overlay.settle(&ORIGINS, 1);
+    overlay.restore("monday");
+    overlay.publish("/studio/twin", &bytes_of("/studio/leak"));
+    overlay.settle(&ORIGINS, 2);
+    let purge_twin = || overlay.line("retire /studio/twin --now").succeeds();
+    assert_eq!(purge_twin()["bytes_may_be_on"], json!(ORIGINS));
+    overlay.settle(&ORIGINS, 1);
+    assert!(ORIGINS.iter().all(|id| overlay.stores(id, "/studio/leak")));
+
+    overlay.line("publisher abort-uploads studio --spared").succeeds();
+    assert_eq!(purge_twin()["bytes_may_be_on"], json!([]));
+    overlay.assert_only_the_leak_is_gone();
 }
 
 #[test]

@@ -156,8 +156,8 @@ pub enum Kept {
     OldPeer,
     /// They are part of a name that a restore of the registry may have taken.
     #[error(
-        "has them under another name, which a later backup of the registry may list, until the \
-         hold is over or you run `publisher abort-uploads --spared`"
+        "has them under another name, which a later backup of the registry may list, until you \
+         run `publisher abort-uploads --spared`"
     )]
     Spared,
     /// Freed bytes could neither be punched out nor overwritten.

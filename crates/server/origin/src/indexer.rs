@@ -141,8 +141,10 @@ fn step(replica: &Replica, view: &View, catalogue: &Catalogue) -> io::Result<boo
         tracing::warn!("the registry was restored from a backup; indexing the catalogue again");
         return replica.store.change(|edit| edit.rewind()).map(|()| true);
     }
+    let is_same_era =
+        || replica.follower.view().is_some_and(|now| now.bulletin.era == view.bulletin.era);
     if !replica.knows_leaves() {
-        return upgrade::learn_leaves(replica, view, catalogue).map(|()| true);
+        return upgrade::learn_leaves(&replica.store, catalogue, is_same_era).map(|()| true);
     }
     let (mut batch, mut bytes) = (Batch::default(), 0);
     while frontier.size() < end && bytes < INDEX_BATCH_BYTES {
@@ -157,7 +159,7 @@ fn step(replica: &Replica, view: &View, catalogue: &Catalogue) -> io::Result<boo
         frontier.push(catalogue::leaf(&encoded), |_, _| {});
     }
     // After a restore meanwhile, the entries may be another era's.
-    if bytes > 0 && replica.follower.view().is_some_and(|it| it.bulletin.era == view.bulletin.era) {
+    if bytes > 0 && is_same_era() {
         let era = (view.bulletin.era, era_began_at(view));
         let now = replica.store.running_time();
         replica.store.change(move |edit| batch.apply(edit, era, from, &frontier, now))?;
@@ -323,13 +325,17 @@ impl Batch {
                 let mut row = slot.take().unwrap_or_else(|| TreeRow::new(publisher));
                 row.names = row.names.saturating_add_signed(names);
                 row.holds = row.holds.saturating_add_signed(holds);
-                row.dropped = !row.is_needed() && is_news;
-                row.spared = !row.is_needed() && !is_news;
                 row.leaves.count = leaf_count;
                 for (leaves, fate, at) in fates {
                     let is_in_doubt = fate == Fate::Ended && !era.has_made(at);
-                    row.leaves.set(&leaves.into(), if is_in_doubt { Fate::Unbound } else { fate });
+                    row.leaves.set(&leaves.into(), if is_in_doubt { Fate::Doubted } else { fate });
                 }
+                // An end in this era says nothing of a neighbour that ended before the restore.
+                let has_doubted_neighbour =
+                    ended_at.is_some_and(|at| era.has_made(at)) && row.has_doubted_leaves();
+                let is_unwanted = is_news && !has_doubted_neighbour;
+                row.dropped = !row.is_needed() && is_unwanted;
+                row.spared = !row.is_needed() && !is_unwanted;
                 *slot = (row.is_needed() || row.stored.is_some()).then_some(row);
                 place = begun_at.filter(|_| slot.is_some());
             })?;

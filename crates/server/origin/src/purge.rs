@@ -133,7 +133,9 @@ impl Content {
             if !is_copy || run.length == 0 || !unbound.touch(leaves.clone()) {
                 continue;
             }
-            match row.spared && !is_named {
+            let is_spared =
+                row.spared || row.is_needed() && row.leaves.doubted.touch(leaves.clone());
+            match is_spared && !is_named {
                 true => why = Some(Kept::Spared),
                 false => doomed.push(leaves),
             }
@@ -187,6 +189,12 @@ mod tests {
         row
     }
 
+    fn second_is_doubted() -> TreeRow {
+        let mut row = first_is_live();
+        row.leaves.set(&(1..2).into(), Fate::Doubted);
+        row
+    }
+
     #[test]
     fn a_purge_takes_every_unbound_copy_and_nothing_that_another_name_may_need() {
         let content = Content::new(Purged {
@@ -207,6 +215,8 @@ mod tests {
             (first_is_live(), vec![other, leak], erasing, false, 1..2),
             (first_is_live(), vec![copy, leak], erasing, false, 1..2),
             (first_is_live(), vec![leak, other], None, false, 0..0),
+            (second_is_doubted(), vec![other, leak], erasing, false, 1..2),
+            (second_is_doubted(), vec![other, copy], Some(Kept::Spared), false, 0..0),
             (spared(), vec![leak], erasing, true, 0..0),
             (spared(), vec![other, leak], erasing, false, 1..2),
             (spared(), vec![copy, leak], Some(Kept::Spared), false, 1..2),

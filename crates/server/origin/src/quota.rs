@@ -35,7 +35,7 @@ pub struct Admitted {
     charges: usize,
 }
 
-/// What becomes of the trees that a later backup of the registry may list.
+/// What becomes of the trees and leaves that a later backup of the registry may list.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Spared {
     Keep,
@@ -234,10 +234,12 @@ impl Replica {
             let Some(&last) = roots.last() else { break };
             after = Some(last);
             let give_up = move |row: &mut Option<TreeRow>| {
-                let Some(row) = row.as_mut().filter(|row| !row.is_needed()) else { return };
-                if !row.spared || spared == Spared::Delete {
+                let Some(row) = row else { return };
+                if !row.is_needed() && (!row.spared || spared == Spared::Delete) {
                     row.dropped = true;
                     row.spared = false;
+                } else if spared == Spared::Delete && row.has_doubted_leaves() {
+                    row.leaves.purge(&row.leaves.doubted.clone());
                 }
             };
             self.store.change(move |edit| {

@@ -6,7 +6,7 @@
 use std::convert::Infallible;
 use std::io;
 
-use ridgeline_follower::{Catalogue, View};
+use ridgeline_follower::Catalogue;
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{Hash, codec};
 use ridgeline_upload::{Need, Put, Ranges, leaves_of};
@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use crate::Replica;
 use crate::limits::{REVIEW_BATCH, UPGRADE_BATCH, UPGRADE_PAUSE};
-use crate::store::{Arrival, Commit, Edit, Fate, Incoming, Mark};
+use crate::store::{Arrival, Commit, Edit, Fate, Incoming, Mark, Store};
 
 pub async fn run(replica: &Replica) -> Infallible {
     let mut after = None;
@@ -47,11 +47,16 @@ fn upgrade(replica: &Replica, root: Hash) -> io::Result<Option<Commit>> {
 }
 
 /// Notes in the rows of an earlier version which leaves their names use, from each name's binding.
-/// The catalogue must be the one that the index reflects, and the index must not move. Blocks.
-pub fn learn_leaves(replica: &Replica, view: &View, catalogue: &Catalogue) -> io::Result<()> {
+/// The catalogue must be the one that the index reflects, and the index must not move. `is_same_era`
+/// says whether the registry has not been restored since the call began. Blocks.
+pub fn learn_leaves(
+    store: &Store,
+    catalogue: &Catalogue,
+    is_same_era: impl Fn() -> bool,
+) -> io::Result<()> {
     let mut after = None;
     loop {
-        let names = replica.store.read(|index| index.names_after(after.as_ref(), REVIEW_BATCH))?;
+        let names = store.read(|index| index.names_after(after.as_ref(), REVIEW_BATCH))?;
         let Some((last, _)) = names.last() else { break };
         after = Some(last.clone());
         let mut bindings = Vec::new();
@@ -61,20 +66,18 @@ pub fn learn_leaves(replica: &Replica, view: &View, catalogue: &Catalogue) -> io
                 false => None,
             };
             // After a restore meanwhile, the entry may be another era's.
-            let is_same_era =
-                replica.follower.view().is_some_and(|now| now.bulletin.era == view.bulletin.era);
             match entry {
-                Some(Entry::Bind(binding)) if binding.name == name && is_same_era => {
+                Some(Entry::Bind(binding)) if binding.name == name && is_same_era() => {
                     let fate = if place.hold.is_some() { Fate::Held } else { Fate::Live };
                     bindings.push((binding, fate));
                 }
                 _ => {
                     tracing::warn!("the index disagrees with the catalogue; indexing it again");
-                    return replica.store.change(|edit| edit.rewind());
+                    return store.change(|edit| edit.rewind());
                 }
             }
         }
-        replica.store.change(move |edit: &mut Edit| {
+        store.change(move |edit: &mut Edit| {
             for (binding, fate) in &bindings {
                 for (tree, leaves) in leaves_of(binding) {
                     edit.update(tree.root, |row| {
@@ -87,5 +90,5 @@ pub fn learn_leaves(replica: &Replica, view: &View, catalogue: &Catalogue) -> io
             Ok(())
         })?;
     }
-    replica.store.change(|edit| edit.set_mark(Mark::LeavesUnknown, false))
+    store.change(|edit| edit.set_mark(Mark::LeavesUnknown, false))
 }

@@ -19,7 +19,7 @@ pub enum Urgency {
 }
 
 /// What the catalogue says of a tree's leaves. A leaf is in at most one of the sets. One that is in
-/// none was never bound, or its name may only have been lost in a restore, so it stays.
+/// none was never bound, or is an empty file's, and stays for as long as its tree does.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leaves {
     /// How many the tree has, or zero until a binding has said so.
@@ -32,6 +32,8 @@ pub struct Leaves {
     pub ended: Ranges,
     /// How soon those must go.
     pub urgency: Urgency,
+    /// Those whose name ended before a restore, which may have lost a later publish of it.
+    pub doubted: Ranges,
 }
 
 /// What an entry of the catalogue makes of a name's leaves.
@@ -41,8 +43,10 @@ pub enum Fate {
     Live,
     /// It is held.
     Held,
-    /// No name has them, but they are not known to be unwanted.
+    /// No name has them, and there is nothing to erase.
     Unbound,
+    /// No name has them, but one in a later backup may.
+    Doubted,
     /// They may be erased.
     Ended,
 }
@@ -64,6 +68,7 @@ impl Leaves {
             (Fate::Live, &mut self.live),
             (Fate::Held, &mut self.held),
             (Fate::Ended, &mut self.ended),
+            (Fate::Doubted, &mut self.doubted),
         ];
         for (of_set, set) in sets {
             *set = if of_set == fate { set.union(leaves) } else { set.without(leaves) };
@@ -73,9 +78,14 @@ impl Leaves {
         }
     }
 
+    /// Calls off the erasure of the ended leaves, since the registry has been restored.
+    pub fn doubt_ends(&mut self) {
+        self.set(&self.ended.clone(), Fate::Doubted);
+    }
+
     /// Ends, on the operator's word, those of `leaves` that no name needs.
     pub fn purge(&mut self, leaves: &Ranges) {
-        self.ended = self.ended.union(&leaves.without(&self.bound()));
+        self.set(&leaves.without(&self.bound()), Fate::Ended);
         self.urgency = Urgency::Now;
     }
 }

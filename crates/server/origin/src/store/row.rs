@@ -147,6 +147,11 @@ impl TreeRow {
         self.stored.as_ref().map(|copy| self.leaves.ended.without(&copy.gaps)).unwrap_or_default()
     }
 
+    /// Whether the copy has a file that a later backup of the registry may list.
+    pub fn has_doubted_leaves(&self) -> bool {
+        self.stored.as_ref().is_some_and(|copy| !copy.gaps.cover(&self.leaves.doubted))
+    }
+
     /// Whether the copy may have bytes that no live or held name needs.
     pub fn has_unbound_leaves(&self) -> bool {
         let all = Ranges::from(0..self.leaves.count);

@@ -10,6 +10,7 @@ use ridgeline_upload::{Chunk, Layout, Need, Put, Ranges, Run, Sketch};
 use super::*;
 
 mod erasing;
+mod migration;
 mod odd_uploads;
 
 /// A file that fits one tree.

@@ -10,7 +10,6 @@
 use redb::ReadableTable;
 use ridgeline_proof::Hash;
 use ridgeline_proof::era::FOUNDINGS;
-use ridgeline_upload::Ranges;
 
 use super::{Edit, Indexed, corrupt};
 use crate::store::row::{Purpose, TreeRow};
@@ -58,9 +57,7 @@ impl Edit<'_> {
             self.roots_where(is_upload)?.into_iter().try_for_each(|root| self.spare(root))?;
             // Entries of the last era that were never read may have bound ended leaves again.
             for root in self.roots_where(|row| !row.leaves.ended.is_empty())? {
-                self.update(root, |row| {
-                    row.iter_mut().for_each(|row| row.leaves.ended = Ranges::default())
-                })?;
+                self.update(root, |row| row.iter_mut().for_each(|row| row.leaves.doubt_ends()))?;
             }
         }
         let began_at = if is_first { 0 } else { began_at };
