@@ -90,12 +90,26 @@ elsewhere in a replica that has packed more. So the issuer names the exact entri
 A stolen replica can still keep one thread of each other replica scanning, and so delay compactions. Gaps that a node dropped before it
 knew the seats stay dropped.
 
+## Folders that are behind
+
+A seating's number is the sum of the replicas' serials, so that a folder from a backup would sign one too low to be taken. But an expulsion adds 1,024. Such a folder
+then outranked the true one, with a seating that left out voters. Where it was refused instead, the command took back an expulsion that was in force.
+
+Every command that changes a node now first asks for the seating in force. The root key signed that, so the folder can compare its records with it, and signs no seating
+while they differ. Carrying over the seats that it lacks was the other choice, but after a restore it could not have expelled those. The registry cannot make this
+check, since a seating comes before the expulsion that explains it. The same question gives a new node the present seats. An offline folder has only the operator's word.
+
+A seat at first signed any of its last 16,384 states unless the keys had changed, which let one thief hide retires without leading. The bound is now a lease.
+It costs an honest replica nothing: a state that was replaced longer ago was read for nonces whose lease has ended.
+
 ## A stolen leader
 
 The seats sign what the log gives, and a thief can win an election. It can put false state into an honest replica by an entry or by a snapshot, so
 a check of entries alone proves nothing. `state/authority.rs` therefore judges the *difference between two ledgers*, wherever the second came from:
 each changed row of members, publishers and keys, and each seating, needs its author's signature, and none may go back. The ledger keeps the signatures
 on members and publishers for that. A replica with an empty disk has nothing to compare with, and takes its first snapshot on trust.
+By reading, a thief can bring that about: the voters are not signed, so it logs itself as the only one, and its digest then outvotes an honest replica, which starts over.
+Counting seats in place of voters would not help, since it could give two honest replicas different entries and side with one.
 
 Names and channels are not covered, and the README lists that. A retire or a move is authorised by its TLS link, which proves nothing to a
 third party. The cure has five parts. The first is in [`experiments/signed-changes`](../experiments/signed-changes/README.md). It is not in the product, since
