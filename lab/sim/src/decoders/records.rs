@@ -4,9 +4,9 @@ use ridgeline_proof::catalogue::Act;
 use ridgeline_proof::testing::{label, name};
 use ridgeline_proof::{Binding, UploadId};
 use ridgeline_registry_client::{
-    Answer, Change, ChangeId, ChannelStart, Commit, Committed, Event, Fact, Form, Known, Life,
-    Members, Membership, Placements, PublishId, PublishRecord, Query, Refusal, Reply, Request, Run,
-    Secrecy, Span, Statement, Terms, Topic, UploadClaim, Usage,
+    Answer, Change, ChangeId, ChannelStart, Commit, Committed, Event, Expiry, Fact, Form, Known,
+    Life, Members, Membership, Placements, PublishId, PublishRecord, Query, Refusal, Reply,
+    Request, Run, Secrecy, Span, Statement, Terms, Topic, UploadClaim, Usage,
 };
 
 use super::{Decoder, encode_each, message};
@@ -55,8 +55,16 @@ fn facts() -> Vec<Vec<u8>> {
         entries: 3,
         listed: vec![1..2, 4..6],
     };
-    let events =
-        [Event::Committed(committed), Event::Begun(name("/a/2"), start()), Event::HoldsEnded(2)];
+    let events = [
+        Event::Committed(committed),
+        Event::Begun(name("/a/2"), start()),
+        Event::HoldsEnded(2),
+        Event::ExpiryChanged {
+            folder: name("/a/replays"),
+            was: Some(Expiry { seconds: 9, key: Some(key) }),
+        },
+        Event::Purged { release: name("/a/1"), delta: name("/a/r/delta") },
+    ];
     let by = Act { key: Some(key), unix_seconds: 1000 };
     encode_each(events.map(|event| Fact { catalogue_size: 9, by, event }))
 }
