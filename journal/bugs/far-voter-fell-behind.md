@@ -1,5 +1,8 @@
 # A far voter fell behind, and one crash stopped delivery
 
+Partly overtaken by [the seats](../seats.md). Commands of 0.3.0 are no longer served, so only a voter that was away falls behind. But it must now
+apply a state before it signs it, so `confirm_early` no longer keeps delivery going once seats are in force, and the test of that is expected to fail.
+
 **Showed:** With two replicas near and one 400 ms away, with 2% loss and CUBIC, the leader was killed after a few large
 publishes. Every edge answered 503 for 43 to 120 s. Ninety small publishes, ten at a time, left that voter half a minute behind too.
 

@@ -6,6 +6,7 @@ use std::{fs, thread};
 
 use ridgeline_bench::link::world::{Place, World};
 use ridgeline_proof::limits::LEASE;
+use ridgeline_proof::testing::may_fail;
 
 use crate::common::{Outcome, Overlay, eventually, run, text};
 
@@ -139,9 +140,27 @@ fn delivery_outlasts_the_leader_after_a_full_commit_by_the_last_version() {
     let (_world, mut overlay) = start_with_one_far_voter();
     overlay.publish("/studio/a", b"a");
     Outcome::of(full_commit(&overlay).env("RIDGELINE_LAB", "previous-level")).succeeds();
+    assert_delivery_outlasts_the_leader(&mut overlay);
+}
+
+/// Commits wait for every voter that is heard, so only one that was away can be behind. This is a
+/// known issue: a seat signs only a state that it has applied.
+#[test]
+fn delivery_outlasts_a_leader_whose_far_voter_is_behind() {
+    let (_world, mut overlay) = start_with_one_far_voter();
+    overlay.publish("/studio/a", b"a");
+    overlay.pause("registry-2").unwrap();
+    publish_a_full_commit(&overlay).succeeds();
+    overlay.resume("registry-2").unwrap();
+    let entries = overlay.metrics("registry-2").unwrap().sum("registry_catalogue_entries");
+    assert!(entries < 1000.0, "the far voter is not behind");
+    may_fail("delivery stopped", || assert_delivery_outlasts_the_leader(&mut overlay));
+}
+
+fn assert_delivery_outlasts_the_leader(overlay: &mut Overlay) {
     let entries = |it: &Overlay, id| it.metrics(id).unwrap().sum("registry_catalogue_entries");
     let near = ["registry-0", "registry-1"];
-    eventually("both have it", || near.iter().all(|id| entries(&overlay, id) > 1000.0));
+    eventually("both have it", || near.iter().all(|id| entries(overlay, id) > 1000.0));
     let leader = overlay.leader(&near);
     overlay.kill(leader).unwrap();
     let (killed, mut served) = (Instant::now(), Instant::now());
