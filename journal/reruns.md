@@ -27,18 +27,32 @@ the two further entries and the search of names are gone. The decision is one pu
 | Option | Why not |
 |---|---|
 | Refuse only when the channel's move would be refused | A job with no channel would still serve a leaked build again |
-| Refuse every retired name | Publishing a retired name again is the documented way back once its hold is over, and a plain retire is no secret's deletion |
-| **Refuse what the operator purged, unless `--revive` is given** | Chosen |
+| Refuse only what the operator purged | Built first. But a plain retire is all that a publisher without the root key can do about a leak, and a rerun undid it with exit 0 |
+| Refuse every retired name in a commit | A long publish could not bind files again that expired while it was uploaded |
+| **Refuse what the operator purged, and a publish whose own name is retired, unless `--revive` is given** | Chosen |
 
 The catalogue shows a purge of a held name just as it shows the end of a hold. So the end of a hold now logs a fact, and every other
 deletion counts as a purge. Holds that ended before the upgrade have no fact, and need `--revive` too, which errs towards not serving.
 
 The publisher asks before it uploads, so that origins are not sent the bytes again, and the commit's rule checks once more. Commands of
-0.3.1 cannot give the option, so their commits are not refused.
+0.3.1 cannot give the option, so they can bring back no purged name. They state no name either, and can still publish a retired one again.
+
+## Many runs of one name
+
+A retire reads the facts under a name while nothing else is applied, and only the history's quota bounded them. A rerun saw the first
+512, so a thief could hide the owner's. Valid keys can now log 512 starts and 8,192 commits under a name, and a rerun sees them all.
+The facts of a revoked key do not count, or a thief could use a name up for good.
 
 ## What it costs
 
 A publish with `--if-at` now logs its start too: one more change, made while the build is checked. A commit makes one more look-up in the index for each name.
+
+Neither that nor the records show in processor time. These are release builds on a busy machine, with the clusters of `up` taking turns: the median and range of five rounds, in ms.
+
+| Publish | Command, 0.3.1 | Command, with records | Three replicas, 0.3.1 | Three replicas, with records |
+|---|--:|--:|--:|--:|
+| One file of 1 kB | 64 (57-66) | 61 (60-62) | 25 (24-27) | 24 (22-27) |
+| 5,000 such files | 1,151 (1,016-1,575) | 1,051 (1,015-1,502) | 630 (380-820) | 630 (350-750) |
 
 ## History for live video
 

@@ -37,7 +37,7 @@ pub struct Args {
     /// The game that this release is a build of. By default, that of the channel's release
     #[arg(long, value_name = "LABEL")]
     game: Option<Label>,
-    /// Publish it even if `retire --now` has deleted it
+    /// Publish it even if it is retired, or `retire --now` has deleted it
     // It has no gain to measure. Off, because a job that is run again would serve a deleted build.
     // Turn it on to take back a deletion. See journal/reruns.md.
     #[arg(long)]

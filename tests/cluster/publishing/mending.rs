@@ -97,7 +97,7 @@ fn a_held_release_whose_trees_are_lost_stays_retired_until_they_are_mended() {
     overlay.line("publish v2 /studio/2 --delta-from /studio/1").succeeds();
     overlay.line("retire /studio/2").succeeds();
     overlay.rot_everywhere(&pack);
-    let publish = "publish v2 /studio/2 --channel /studio/stable --timeout 8";
+    let publish = "publish v2 /studio/2 --channel /studio/stable --timeout 8 --revive";
     let refused = overlay.line(publish).fails_with(1);
     assert!(refused.contains("no origin has a good copy of /studio/2/game"), "{refused}");
     overlay.line("ls /studio/2").fails_with(3);

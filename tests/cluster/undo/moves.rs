@@ -59,6 +59,72 @@ fn a_rerun_of_a_publish_serves_no_build_that_was_withdrawn() {
 }
 
 #[test]
+fn a_rerun_of_a_publish_brings_back_nothing_that_was_retired() {
+    let overlay = start();
+    overlay.build("one");
+    for job in ["one /studio/1", "one/game /studio/clip"] {
+        let (_, name) = job.split_once(' ').unwrap();
+        overlay.line(&format!("publish {job}")).succeeds();
+        overlay.line(&format!("retire {name}")).succeeds();
+        for options in ["", " --dry-run", " --channel /studio/new"] {
+            let refused = overlay.line(&format!("publish {job}{options}")).fails_with(1);
+            assert!(refused.contains("--revive"), "{refused}");
+        }
+        assert!(overlay.names("--all").is_empty());
+    }
+    overlay.line("publish one /studio/1 --revive").succeeds();
+    assert_eq!(overlay.get("/studio/1/game", &[]).unwrap(), b"one");
+}
+
+#[cfg(feature = "planted-bugs")]
+#[test]
+fn a_rerun_overwrites_no_rollback_while_the_leader_is_of_the_last_version() {
+    use ridgeline_overlay::local::Tweak;
+
+    let overlay = Overlay::start_with(|plan| {
+        (plan.registries, plan.cores, plan.edges) = (1, 1, 1);
+        plan.tweaks.push(Tweak::env("registry", "RIDGELINE_LAB", "previous-level"));
+    });
+    overlay.build("one");
+    for release in ["/studio/1", "/studio/2"] {
+        overlay.line(&format!("publish one {release} --channel /studio/stable")).succeeds();
+    }
+    let publish = "publish one /studio/3 --channel /studio/stable";
+    overlay.line(&format!("{publish} --exclude *")).fails_with(1);
+    overlay.line("channel set /studio/stable /studio/1").succeeds();
+    let refused = overlay.line(publish).fails_with(1);
+    assert!(refused.contains("moved it to /studio/1"), "{refused}");
+    assert_eq!(overlay.stable(), "/studio/1");
+}
+
+/// It could not decode the real one, and would take the registry for unreachable.
+#[cfg(feature = "planted-bugs")]
+#[test]
+fn a_command_of_the_last_version_gets_only_refusals_that_it_knows() {
+    let overlay = start();
+    overlay.build("one");
+    overlay.revoke_key();
+    overlay.add_key("--folder /studio/clips --add-only");
+    let mut command = overlay.command();
+    command.current_dir(overlay.path("")).env("RIDGELINE_LAB", "previous-level");
+    command.args("publish one/game /studio/clips/1 --channel /studio/clips/now".split(' '));
+    let refused = Outcome::of(&mut command).fails_with(1);
+    assert!(refused.contains("this credential may not do that"), "{refused}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: an ended match keeps its channel")]
+fn a_match_that_has_expired_leaves_no_channel() {
+    let overlay = start();
+    fs::write(overlay.path("list"), "1.ts").unwrap();
+    overlay.line("publish list /studio/live/1.m3u8 --channel /studio/live/now").succeeds();
+    overlay.publish("/studio/live/1.ts", b"the last piece");
+    overlay.line("expire /studio/live --after 1s").succeeds();
+    eventually("the piece expires", || overlay.names("").iter().all(|name| !name.ends_with(".ts")));
+    assert!(overlay.names("").is_empty(), "known issue: an ended match keeps its channel");
+}
+
+#[test]
 fn a_live_stream_that_is_deleted_gives_its_history_back() {
     let overlay = start();
     let history = || overlay.account()["history_bytes"].as_u64().unwrap();

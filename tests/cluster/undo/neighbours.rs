@@ -98,7 +98,7 @@ fn a_release_does_without_a_delta_that_is_left_under_a_revoked_key() {
         overlay.revoke_key();
         overlay.add_key("");
         let undo = "retire /studio/2 --undo";
-        for step in ["publish one /studio/2", undo, "retire /studio/2", undo, undo] {
+        for step in ["publish one /studio/2 --revive", undo, "retire /studio/2", undo, undo] {
             overlay.line(step).succeeds();
         }
         assert_whole(&overlay, "/studio/2");

@@ -237,7 +237,7 @@ fn a_held_release_that_is_published_again_leaves_no_unfinished_upload() {
         overlay.line(step).succeeds();
     }
     overlay.line("retire /studio/2").succeeds();
-    overlay.line("publish one /studio/2").succeeds();
+    overlay.line("publish one /studio/2 --revive").succeeds();
     std::thread::sleep(Duration::from_secs(5));
     assert_eq!(overlay.account()["unfinished_bytes"], 0, "a tree that no name has");
     overlay.line("get /studio/2 -o install").succeeds();

@@ -46,7 +46,8 @@ pub struct Terms {
     pub statement: Option<Statement>,
     /// Tells apart the machines that use one key. It is the publisher's own word.
     pub machine: Option<u64>,
-    /// Whether it may bring back names that the operator has purged.
+    /// Whether it may bring back names that the operator has purged, and the statement's name if that
+    /// is retired.
     pub may_revive_purged: bool,
     /// The most that the lengths of the publisher's names may then [count for](crate::Quota::counted_bytes).
     /// It is the quota, or more if origins have said that names share bytes.

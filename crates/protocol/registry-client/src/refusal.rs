@@ -35,10 +35,19 @@ pub enum Error {
     Write(std::io::Error),
 }
 
-/// Why the registry said no.
+/// Why the registry said no. New variants go at the end.
 #[derive(
-    Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error, strum::IntoStaticStr,
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    thiserror::Error,
+    strum::IntoStaticStr,
+    strum::EnumDiscriminants,
 )]
+#[strum_discriminants(name(RefusalKind), vis(), derive(PartialOrd))]
 #[strum(serialize_all = "snake_case")]
 #[expect(missing_docs, reason = "each variant's message describes it")]
 pub enum Refusal {
@@ -158,4 +167,18 @@ pub enum Refusal {
          given up, delete seats-latest.toml and run `overlay sync`"
     )]
     UnusedEra,
+    #[error("{0} is retired; to serve it again, run `retire {0} --undo`, or pass --revive")]
+    Retired(Name),
+    #[error(
+        "{0} has been published too many times; use another name, or move a channel to it with \
+         `channel set`"
+    )]
+    TooManyRuns(Name),
+}
+
+impl Refusal {
+    /// Whether a program whose links are below level 3 cannot decode it. A variant's position tells.
+    pub fn needs_level_3(&self) -> bool {
+        RefusalKind::from(self) >= RefusalKind::AddOnly
+    }
 }

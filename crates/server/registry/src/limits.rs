@@ -163,6 +163,15 @@ pub const COMPARE_PAUSE: Duration = Duration::from_millis(250);
 /// Entries in one page of the log of channels or of retires.
 pub const LOG_PAGE_ENTRIES: usize = 512;
 
+/// Starts that valid keys can log for the publish of one name. The next is refused.
+pub const STARTS_PER_NAME_MAX: usize = 512;
+
+/// The same for its commits and lists of files. The largest release takes about 4,000.
+pub const COMMITS_PER_NAME_MAX: usize = 8192;
+
+/// Different starts in an answer about a name's earlier runs. With more, the question is refused.
+pub const RUNS_MAX: usize = 2 * STARTS_PER_NAME_MAX;
+
 /// How many of a folder's names are read in search of a public one. If none of them is, the folder
 /// counts as unused, and a public file in it may need `--public`.
 pub const PUBLIC_SEARCH_NAMES_MAX: usize = 256;

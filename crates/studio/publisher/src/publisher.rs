@@ -165,8 +165,8 @@ impl Publisher {
         Self { terms: Arc::new(terms), batcher: Arc::default(), ..self }
     }
 
-    /// Lets it publish names again that the operator has purged. Otherwise it refuses them, since a
-    /// job that is run again must not undo that.
+    /// Lets it publish names again that the operator has purged, and a [stated](Self::with_statement)
+    /// name that is retired. Otherwise it refuses them, since a job that is run again must not undo that.
     pub fn with_revival(self) -> Self {
         let terms = Terms { may_revive_purged: true, ..Terms::clone(&self.terms) };
         Self { terms: Arc::new(terms), batcher: Arc::default(), ..self }
@@ -260,7 +260,7 @@ impl Publisher {
         let balance = async { Ok(self.registry.balance(self.label.clone()).await?) };
         let states = async { Ok(self.registry.look_up(&names).await?) };
         let (tables, balance, states) = tokio::try_join!(biased; self.tables(), balance, states)?;
-        self.check_unpurged(&states).await?;
+        self.check_revival(&ours, &states).await?;
 
         // The registry gives a held name its old trees back, unless their key is revoked.
         let repacked = ours.iter().zip(&states).filter(|(ours, state)| {
@@ -307,15 +307,25 @@ impl Publisher {
     }
 
     /// The commit would be refused too, but only after origins had been sent the bytes again.
-    async fn check_unpurged(&self, states: &[NameState]) -> Result<(), Error> {
+    async fn check_revival(&self, ours: &[Binding], states: &[NameState]) -> Result<(), Error> {
         if self.terms.may_revive_purged {
             return Ok(());
         }
-        let retired = states.iter().filter_map(|state| match state {
-            NameState::Retired(binding) => Some(binding.name.clone()),
-            _ => None,
-        });
-        Ok(self.registry.check_unpurged(&Vec::from_iter(retired)).await?)
+        let mut retired = Vec::new();
+        for (ours, state) in ours.iter().zip(states) {
+            let NameState::Retired(old) = state else { continue };
+            if !old.same_content(ours) {
+                return Err(Refusal::Conflict(old.name.clone()).into());
+            }
+            retired.push(old.name.clone());
+        }
+        self.registry.check_unpurged(&retired).await?;
+        match &self.terms.statement {
+            Some(Statement { name, .. }) if retired.contains(name) => {
+                Err(Refusal::Retired(name.clone()).into())
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Uploads and commits a plan, or in a dry run weighs it. Gives the bytes for each origin.
@@ -415,6 +425,7 @@ impl Publisher {
                 Some(
                     Refusal::Conflict(_)
                         | Refusal::Purged(_)
+                        | Refusal::Retired(_)
                         | Refusal::ChannelClash(_)
                         | Refusal::UnknownName(_)
                 )

@@ -181,7 +181,7 @@ impl Publisher {
                 .and_then(|()| fs::write(file, content.bytes()))
                 .ok()?;
         }
-        self.run(&["publish", &source, top.as_str(), "--public"]).await
+        self.run(&["publish", &source, top.as_str(), "--public", "--revive"]).await
     }
 
     /// Publishes `folder` as `release`, unless `doom` comes first and kills the command.

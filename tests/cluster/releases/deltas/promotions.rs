@@ -107,7 +107,7 @@ fn a_delta_whose_name_has_other_bytes_does_not_stop_a_release_from_being_publish
     let delta = delta_name(&name("/studio/2"), Some(&name("/studio/1"))).unwrap();
     overlay.publish(delta.as_str(), b"by another version");
     overlay.line("retire /studio/2").succeeds();
-    let again = overlay.line("publish 2 /studio/2 --delta-from /studio/1");
+    let again = overlay.line("publish 2 /studio/2 --delta-from /studio/1 --revive");
     assert!(again.stderr.contains("no delta from /studio/1"), "{}", again.stderr);
     assert_eq!(again.succeeds()["downloads"]["updates"], serde_json::json!([]));
 }

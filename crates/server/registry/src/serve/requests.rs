@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use ridgeline_control::{Allowance, Link, LinkError, Peer, Purpose, Turns, within};
+use ridgeline_control::{Allowance, Link, LinkError, OUTGOING, Peer, Purpose, Turns, within};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{ChannelRow, Tables, TablesHead, Time, codec};
 use ridgeline_registry_client::{Answer, Log, Query, Refusal, Reply, Request, Span, dates_log};
@@ -115,7 +115,8 @@ impl Desk {
             let (answer, reassured) = tokio::join!(biased; answer, reassure);
             reassured?;
             let has_image = is_backup && answer.is_ok();
-            let reply = answer.unwrap_or_else(|why| codec::encode(&self.excuse(why)).into());
+            let reply =
+                answer.unwrap_or_else(|why| codec::encode(&self.excuse(&asker, why)).into());
             allowance.wait(meter.while_moving(TRANSFER_TIMEOUT, link.send_bytes(&reply))).await??;
             drop(turns);
             if has_image {
@@ -146,10 +147,14 @@ impl Desk {
         }
     }
 
-    fn excuse(&self, why: Unanswered) -> Reply {
+    fn excuse(&self, asker: &Asker, why: Unanswered) -> Reply {
         match why {
             Unanswered::Refused(refusal) => {
                 self.node.metrics.count_refusal(&refusal);
+                if asker.level < 3 && refusal.needs_level_3() {
+                    OUTGOING.warn(format_args!("refusing a command of version 0.3: {refusal}"));
+                    return Reply::Refused(Refusal::Forbidden);
+                }
                 Reply::Refused(refusal)
             }
             Unanswered::NotLeading => Reply::Elsewhere(

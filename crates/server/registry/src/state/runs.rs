@@ -4,36 +4,42 @@ use std::io;
 
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{KeyId, Name, codec};
-use ridgeline_registry_client::{Event, Log, Run, Span, Topic, starts_log};
+use ridgeline_registry_client::{Event, Log, Refusal, Run, Span, Topic, starts_log};
 
 use super::index::Reference;
+use super::rules::Failure;
 use super::sheets::{Effect, Mention};
 use super::{Ledger, Names};
+use crate::limits::RUNS_MAX;
 
 /// The topics under which a publish's facts are filed by its name. Those facts count as history.
 const TOPICS: [Topic; 2] = [Topic::Starts, Topic::Commits];
 
 impl Names<'_> {
-    /// One page of each kind of trace, from the oldest on.
-    pub(crate) fn earlier_runs(&self, ledger: &Ledger, name: &Name) -> io::Result<Vec<Run>> {
+    /// The oldest trace of each start. A later one with the same start tells nothing more.
+    pub(crate) fn earlier_runs(&self, ledger: &Ledger, name: &Name) -> Result<Vec<Run>, Failure> {
         let freed = self.last(name, Effect::Frees)?;
-        let mut runs = Vec::new();
+        let mut runs = Vec::<Run>::new();
         let mut add = |key: Option<KeyId>, run: Run| {
             let is_thiefs = key.is_some_and(|key| ledger.tables.is_revoked(key))
                 && freed.is_some_and(|freed| run.catalogue_size <= freed);
-            if !is_thiefs {
-                runs.push(run);
+            if is_thiefs || runs.len() > RUNS_MAX {
+                return;
+            }
+            match runs.iter_mut().find(|kept| kept.start == run.start) {
+                Some(kept) => kept.catalogue_size = kept.catalogue_size.min(run.catalogue_size),
+                None => runs.push(run),
             }
         };
         for topic in TOPICS {
-            for (_, fact) in self.facts(topic, &Span::One(name.clone()), None)? {
+            self.visit_facts(topic, name, |fact| {
                 let start = match fact.event {
                     Event::Begun(_, start) => Some(start),
                     Event::Committed(commit) => commit.statement.and_then(|stated| stated.channel),
                     _ => None,
                 };
                 add(fact.by.key, Run { catalogue_size: fact.catalogue_size, start });
-            }
+            })?;
         }
         if let Some(log) = starts_log(name) {
             for (position, entry) in self.log(Log::Channels, (&Span::One(log), 0), None)? {
@@ -44,6 +50,9 @@ impl Names<'_> {
         }
         if self.find(name)?.is_some() {
             add(None, Run { catalogue_size: self.first(name)?, start: None });
+        }
+        if runs.len() > RUNS_MAX {
+            return Err(Refusal::TooManyRuns(name.clone()).into());
         }
         Ok(runs)
     }

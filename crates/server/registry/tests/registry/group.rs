@@ -20,7 +20,9 @@ use ridgeline_proof::{
     era, random_bytes,
 };
 use ridgeline_registry::{Replica, Settings};
-use ridgeline_registry_client::{Error, Query, Refusal, RegistryClient, Reply, Request};
+use ridgeline_registry_client::{
+    Commit, Error, Query, Refusal, RegistryClient, Reply, Request, Terms,
+};
 use ridgeline_wire::follow::{
     CatalogueRequest, RoundReply, RoundRequest, SeatingReply, SeatingReport,
 };
@@ -257,6 +259,19 @@ impl Group {
         let challenge = client.challenge().await?;
         let receipts = ["origin-0", "origin-2"].map(|origin| receipt(origin, challenge, bindings));
         client.commit(UPLOAD, bindings.to_vec(), receipts.into()).await
+    }
+
+    /// Commits names again that the operator has purged.
+    pub async fn revive(&self, key: &TestKey, bindings: &[Binding]) {
+        let client = self.publisher(key);
+        let challenge = client.challenge().await.unwrap();
+        let receipts = ["origin-0", "origin-2"].map(|origin| receipt(origin, challenge, bindings));
+        let commit =
+            Commit { upload: UPLOAD, bindings: bindings.to_vec(), receipts: receipts.into() };
+        client
+            .publish(commit, Terms { may_revive_purged: true, ..Terms::default() })
+            .await
+            .unwrap();
     }
 
     pub async fn publish(&self, name: &str) -> Binding {

@@ -49,7 +49,7 @@ async fn a_retired_release_gains_no_delta_unless_it_is_being_published_again() {
 
     client.claim(UPLOAD, &[delta.clone(), manifest.clone()].concat()).await.unwrap();
     group.commit(&group.key, &delta).await.unwrap();
-    group.commit(&group.key, &manifest).await.unwrap();
+    group.revive(&group.key, &manifest).await;
     group.publish("/studio/1/.ridgeline/later").await;
 }
 

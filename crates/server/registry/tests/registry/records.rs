@@ -1,10 +1,11 @@
 //! The record of each publish.
 
+use futures_util::{StreamExt, stream};
 use ridgeline_proof::testing::{TestKey, name};
 use ridgeline_proof::{Binding, Kind, Name, UploadId};
 use ridgeline_registry_client::Membership::{InDoubt, Leftover, Listed, Neighbour, Own, Part};
 use ridgeline_registry_client::{
-    Commit, Error, Form, Membership, Refusal, Secrecy, Statement, Terms,
+    ChannelStart, Commit, Error, Form, Membership, Refusal, Secrecy, Statement, Terms,
 };
 use ridgeline_release::delta_name;
 
@@ -173,4 +174,48 @@ async fn deltas_are_found_by_their_base() {
         group.publish(name.as_str()).await;
     }
     assert_eq!(group.operator().deltas_from(&name(RELEASE)).await.unwrap(), wanted);
+}
+
+#[tokio::test]
+async fn a_commit_of_the_last_version_serves_no_purged_name_again() {
+    let group = Group::start(1).await;
+    let leak = [group.publish("/studio/leak").await];
+    group.operator().purge(&[leak[0].name.clone()]).await.unwrap();
+    let refused = refusal(group.commit(&group.key, &leak).await);
+    assert_eq!(refused, Refusal::Purged(leak[0].name.clone()));
+}
+
+#[tokio::test]
+async fn no_commit_of_a_retired_release_is_taken_unasked() {
+    let group = Group::start(1).await;
+    let key = &group.key;
+    group.commit_stated(key, &["file", ""]).await.unwrap();
+    group.publisher(key).retire(&[name(RELEASE), name("/studio/1/file")]).await.unwrap();
+    for paths in [["file"], [""]] {
+        assert_eq!(
+            refusal(group.commit_stated(key, &paths).await),
+            Refusal::Retired(name(RELEASE))
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_thiefs_starts_are_bounded_and_hide_none_of_the_owners() {
+    let group = Group::start(1).await;
+    let release = name(RELEASE);
+    let start = |last_move| ChannelStart {
+        channel: name("/studio/stable"),
+        target: None,
+        last_move: Some(last_move),
+    };
+    let thief = group.publisher(&group.key);
+    let attempts = (0..600).map(|last_move| thief.begin(&release, start(last_move)));
+    let outcomes: Vec<_> = stream::iter(attempts).buffer_unordered(8).collect().await;
+    group.revoke(&group.key).await;
+
+    let owner = group.publisher(&group.grant("studio", 1).await);
+    owner.begin(&release, start(1000)).await.unwrap();
+    let runs = owner.earlier_runs(&release).await.unwrap();
+    assert_eq!(runs.last().unwrap().start, Some(start(1000)));
+    assert_eq!(outcomes.iter().flatten().count(), 512);
 }

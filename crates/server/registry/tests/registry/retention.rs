@@ -7,7 +7,7 @@ use ridgeline_proof::{Binding, Kind};
 use ridgeline_registry_client::{AddOnlyGrant, Event, Fact, Refusal, Span, Topic};
 use ridgeline_release::delta_name;
 
-use crate::group::{Group, eventually, file, refusal};
+use crate::group::{Group, UPLOAD, eventually, file, refusal};
 
 const DAY: Duration = Duration::from_hours(24);
 
@@ -78,6 +78,9 @@ async fn a_key_that_can_only_add_changes_nothing_that_is_there() {
         group.commit(&key, &new).await.unwrap();
     }
     let server = group.publisher(&key);
+    // As a publish of several commits does.
+    let many = [file(&key, "/studio/replays/many", b"many")];
+    server.claim_within(UPLOAD, &many, Some(u64::MAX)).await.unwrap();
     let again = |old: &Binding| [file(&key, old.name.as_str(), old.name.as_str().as_bytes())];
     for outcome in [
         server.retire(&[new[0].name.clone()]).await,
@@ -111,8 +114,8 @@ async fn a_delta_can_be_purged_from_a_live_release_and_none_is_bound_from_a_purg
     operator.purge(&[base.name.clone(), delta]).await.unwrap();
     let refused = refusal(group.commit(&group.key, &parts).await);
     assert_eq!(refused, Refusal::UnknownName(base.name.clone()));
-    release(&group, "/studio/1").await;
-    group.commit(&group.key, &parts).await.unwrap();
+    group.revive(&group.key, &[base]).await;
+    group.revive(&group.key, &parts).await;
 }
 
 #[tokio::test]

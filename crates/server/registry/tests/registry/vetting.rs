@@ -166,7 +166,9 @@ async fn a_file_that_was_freed_alone_is_a_part_of_its_release_again() {
 
     let new = group.grant("studio", 1).await;
     group.commit(&new, &[file(&new, part[0].as_str(), b"/studio/game/1/a.pak")]).await.unwrap();
-    release(&group, &new, game.as_str()).await;
+    group
+        .revive(&new, &[Binding { kind: Kind::Release, ..file(&new, game.as_str(), b"manifest") }])
+        .await;
     let client = group.publisher(&new);
     client.move_channel(name("/studio/stable"), game).await.unwrap();
     assert!(matches!(refusal(root.purge(&part).await), Refusal::PartOfRelease { .. }));

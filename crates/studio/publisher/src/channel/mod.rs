@@ -18,7 +18,8 @@ mod rerun;
 
 use ridgeline_proof::Name;
 use ridgeline_registry_client::{
-    ChannelStart, Error as RegistryError, Life, Refusal, RegistryClient, Run, Sighting, Span,
+    ChannelStart, Error as RegistryError, Life, Log, Refusal, RegistryClient, Run, Sighting, Span,
+    starts_log,
 };
 
 use self::rerun::{Situation, Verdict, judge};
@@ -39,7 +40,7 @@ pub enum MoveError {
     Overtaken { seen: Box<Sighting>, release: Name },
     #[error(
         "{release} stays retired, and {} stays where it is: since that publish began, {}. To serve \
-         it again, publish it with no channel",
+         it again, publish it with --revive and no channel",
         .seen.channel,
         .seen.describe()
     )]
@@ -148,6 +149,7 @@ impl Announcement {
             return Ok(());
         }
         match self.client.begin(&self.release, self.start()).await {
+            Err(error @ RegistryError::Refused(Refusal::TooManyRuns(_))) => Err(error.into()),
             // A full history and the like are for the publish to report.
             Ok(()) | Err(RegistryError::Refused(_)) => Ok(()),
             Err(error) => Err(error.into()),
@@ -182,12 +184,19 @@ fn start_of(seen: &Sighting) -> ChannelStart {
     ChannelStart { channel: seen.channel.clone(), target: seen.release.clone(), last_move }
 }
 
-/// A leader that has yet to be upgraded can only say when the name was bound.
+/// A leader that has yet to be upgraded has only the name's binding, and the starts that were logged as
+/// entries of a channel.
 async fn earlier_runs(client: &RegistryClient, release: &Name) -> Result<Vec<Run>, RegistryError> {
     match client.earlier_runs(release).await {
         Err(RegistryError::Refused(Refusal::NotUpgraded)) => {
             let known = client.known(release).await?;
-            Ok(Vec::from_iter(known.map(|known| Run { catalogue_size: known.first, start: None })))
+            let mut traces = Vec::from_iter(known.map(|known| known.first));
+            if let Some(log) = starts_log(release) {
+                let note = |position, _| traces.push(position);
+                client.log(Log::Channels, Span::One(log), 0, note).await?;
+            }
+            let run = |catalogue_size| Run { catalogue_size, start: None };
+            Ok(traces.into_iter().map(run).collect())
         }
         runs => runs,
     }

@@ -12,7 +12,9 @@ impl Draft<'_> {
         let Some(key) = self.by.key.filter(is_add_only) else { return Ok(()) };
         let stored = match step {
             Step::Commit(stored) | Step::Publish(stored, _) => stored,
-            Step::Claim(..) | Step::ListFiles { .. } | Step::Abort(..) => return Ok(()),
+            Step::Claim(..) | Step::ClaimWithin(..) | Step::ListFiles { .. } | Step::Abort(..) => {
+                return Ok(());
+            }
             _ => return Err(Refusal::AddOnly(key).into()),
         };
         // A key that has signed another's name again takes it offline by revoking itself.

@@ -148,9 +148,7 @@ impl<'a> Draft<'a> {
         self.check_only_adds(&step)?;
         self.check_bases(&step)?;
         match step {
-            Step::Commit(stored) => {
-                self.publish(stored, Terms { may_revive_purged: true, ..Terms::default() })
-            }
+            Step::Commit(stored) => self.publish(stored, Terms::default()),
             Step::Begin(name, start) => self.begin(name, start),
             Step::Publish(stored, terms) => self.publish(stored, terms),
             Step::ListFiles { upload, statement, names } => {

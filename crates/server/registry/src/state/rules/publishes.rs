@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use ridgeline_proof::{Binding, Name, UploadId};
 use ridgeline_registry_client::{
-    ChannelStart, Committed, Event, PublishId, Refusal, Statement, Terms,
+    ChannelStart, Committed, Event, Life, PublishId, Refusal, Span, Statement, Terms, Topic,
 };
 
 use super::{Draft, Failure};
+use crate::limits::{COMMITS_PER_NAME_MAX, STARTS_PER_NAME_MAX};
 use crate::state::Names;
 use crate::state::proposal::Stored;
 use crate::state::records::merged;
@@ -18,23 +19,25 @@ impl Draft<'_> {
         if self.ledger.level() < 2 {
             return self.commit(stored, false);
         }
-        let mut listed = Vec::new();
+        let mut known = Vec::new();
         for Binding { name, .. } in &stored.bindings {
             // Nearly every name is new, and then costs only this look-up.
-            if !self.names.mentions(name)? {
-                continue;
-            }
-            if !terms.may_revive_purged {
-                check_unpurged(self.names, [name])?;
-            }
-            if terms.statement.as_ref().is_some_and(|statement| statement.name != *name) {
-                listed.extend(self.first_binding(name)?);
+            if self.names.mentions(name)? {
+                known.push(name.clone());
             }
         }
         let upload = stored.upload;
         let publisher = stored.publisher.clone();
         let lengths_before = self.ledger.balance(&publisher).live.bytes;
         self.commit(stored, false)?;
+        // After the commit's own refusals, since no revival would help with other content.
+        self.check_revival(&known, &terms)?;
+        let mut listed = Vec::new();
+        if let Some(statement) = &terms.statement {
+            for name in known.iter().filter(|name| **name != statement.name) {
+                listed.extend(self.first_binding(name)?);
+            }
+        }
         let balance = self.ledger.balance(&publisher);
         // An identical publish that came first has taken the room for both.
         if let Some(lengths_max) = terms.lengths_max.filter(|_| balance.live.bytes > lengths_before)
@@ -48,6 +51,7 @@ impl Draft<'_> {
     pub(super) fn begin(&mut self, name: Name, start: ChannelStart) -> Result<(), Failure> {
         let publisher = name.publisher();
         self.check_history(&publisher)?;
+        self.check_room_under(&name, Topic::Starts, STARTS_PER_NAME_MAX)?;
         let length = self.note(Event::Begun(name, start));
         self.ledger.balance_mut(&publisher).history_bytes += length;
         Ok(())
@@ -65,6 +69,39 @@ impl Draft<'_> {
             listed.push(self.first_binding(name)?.ok_or_else(unknown)?);
         }
         self.record(upload, Terms { statement: Some(statement), ..Terms::default() }, listed)
+    }
+
+    /// A plain retire counts only for the name that is published. The files of a new release may have
+    /// expired while it was uploaded, and it needs them.
+    fn check_revival(&self, known: &[Name], terms: &Terms) -> Result<(), Failure> {
+        if terms.may_revive_purged {
+            return Ok(());
+        }
+        check_unpurged(self.names, known)?;
+        if let Some(Statement { name, .. }) = &terms.statement
+            && self.names.find(name)?.is_some_and(|(_, life)| life != Life::Live)
+        {
+            return Err(Refusal::Retired(name.clone()).into());
+        }
+        Ok(())
+    }
+
+    /// Bounds the facts under a name, which a retire reads while no other change can be applied. A
+    /// thief cannot use a name up: the facts of a revoked key do not count.
+    fn check_room_under(&self, name: &Name, topic: Topic, max: usize) -> Result<(), Failure> {
+        let filed = self.names.rows.facts(topic, &Span::One(name.clone()), None, usize::MAX)?;
+        if filed.len() < max {
+            return Ok(());
+        }
+        let mut counted = 0;
+        for position in filed {
+            let key = self.names.logs.fact(position)?.by.key;
+            counted += usize::from(!key.is_some_and(|key| self.ledger.tables.is_revoked(key)));
+        }
+        if counted >= max {
+            return Err(Refusal::TooManyRuns(name.clone()).into());
+        }
+        Ok(())
     }
 
     fn first_binding(&self, name: &Name) -> Result<Option<Range<u64>>, Failure> {
@@ -87,6 +124,9 @@ impl Draft<'_> {
         }
         let publish = PublishId::new(upload, self.by.key.ok_or(Refusal::Forbidden)?);
         let Terms { statement, machine, .. } = terms;
+        if let Some(statement) = &statement {
+            self.check_room_under(&statement.name, Topic::Commits, COMMITS_PER_NAME_MAX)?;
+        }
         let publisher = statement.as_ref().map(|statement| statement.name.publisher());
         let commit = Committed { publish, statement, machine, entries, listed: merged(listed) };
         let length = self.note(Event::Committed(commit));
