@@ -80,21 +80,29 @@ fn a_rerun_of_a_publish_brings_back_nothing_that_was_retired() {
 #[test]
 fn a_rerun_overwrites_no_rollback_while_the_leader_is_of_the_last_version() {
     use ridgeline_overlay::local::Tweak;
+    use ridgeline_proof::testing::name;
+    use ridgeline_publisher::Item;
+    use ridgeline_publisher::channel::{Announcement, MoveError};
 
     let overlay = Overlay::start_with(|plan| {
         (plan.registries, plan.cores, plan.edges) = (1, 1, 1);
         plan.tweaks.push(Tweak::env("registry", "RIDGELINE_LAB", "previous-level"));
     });
-    overlay.build("one");
-    for release in ["/studio/1", "/studio/2"] {
-        overlay.line(&format!("publish one {release} --channel /studio/stable")).succeeds();
-    }
-    let publish = "publish one /studio/3 --channel /studio/stable";
-    overlay.line(&format!("{publish} --exclude *")).fails_with(1);
-    overlay.line("channel set /studio/stable /studio/1").succeeds();
-    let refused = overlay.line(publish).fails_with(1);
-    assert!(refused.contains("moved it to /studio/1"), "{refused}");
-    assert_eq!(overlay.stable(), "/studio/1");
+    super::interruptions::block_on(async {
+        let publisher = overlay.studio().await;
+        let client = publisher.registry();
+        let stable = name("/studio/stable");
+        for release in ["/studio/1", "/studio/2"].map(name) {
+            publisher.publish(vec![Item::bytes(release.clone(), b"x".to_vec())]).await.unwrap();
+            client.move_channel(stable.clone(), release).await.unwrap();
+        }
+        let release = name("/studio/3");
+        let begin = async || Announcement::begin(client, &stable, &release, None).await.unwrap();
+        begin().await.record().await.unwrap();
+        begin().await.foresee().unwrap();
+        client.move_channel(stable.clone(), name("/studio/1")).await.unwrap();
+        assert!(matches!(begin().await.foresee(), Err(MoveError::Overtaken { .. })));
+    });
 }
 
 /// It could not decode the real one, and would take the registry for unreachable.
@@ -102,12 +110,15 @@ fn a_rerun_overwrites_no_rollback_while_the_leader_is_of_the_last_version() {
 #[test]
 fn a_command_of_the_last_version_gets_only_refusals_that_it_knows() {
     let overlay = start();
-    overlay.build("one");
     overlay.revoke_key();
     overlay.add_key("--folder /studio/clips --add-only");
+    overlay.publish("/studio/clips/1", b"x");
+    overlay.export("server");
     let mut command = overlay.command();
     command.current_dir(overlay.path("")).env("RIDGELINE_LAB", "previous-level");
-    command.args("publish one/game /studio/clips/1 --channel /studio/clips/now".split(' '));
+    command.args(
+        "channel set /studio/clips/now /studio/clips/1 --config server/ridgeline.toml".split(' '),
+    );
     let refused = Outcome::of(&mut command).fails_with(1);
     assert!(refused.contains("this credential may not do that"), "{refused}");
 }
