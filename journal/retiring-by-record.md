@@ -66,7 +66,7 @@ written. One of 0.3 does not, and counts only for a name that was never signed a
 |---|---|
 | Discard if all such names are from one machine that had published nothing else | This was built first. It deleted the replays of a new game server whenever the thief had only retired things, or had used that server. A build machine with a new host name for each job is always such a machine |
 | Discard what an earlier run has listed | A script that runs both would still take the owner's names |
-| Chosen: discard only under names that the owner gives | A script for 0.3.1 has to change. Its bare `--discard` leaves the names offline, which harms nobody, so it warns and does not fail |
+| Chosen: discard only under names that the owner gives | A script for 0.3.1 has to change. Its bare `--discard` leaves the names offline, and exits 1 if there are any, since it has not done what it was asked |
 
 Each publish still carries a mark of its machine, which the list shows. A thief can forge it, so no decision rests on it.
 

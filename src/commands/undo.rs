@@ -39,8 +39,8 @@ pub struct Args {
     /// Sign the names at and under this one as yours, whatever their age. May be repeated
     #[arg(long, value_name = "NAME", value_parser = parse_path)]
     keep: Vec<String>,
-    /// Discards nothing, since the newer names may be from other machines of yours. Give
-    /// --discard-under
+    /// Discards nothing, since the newer names may be from other machines of yours. Fails if
+    /// any is left. Give --discard-under
     #[arg(long, hide = true)]
     discard: bool,
     /// Retire the newer names at or under this one that this machine has no record of, as the
@@ -95,12 +95,6 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     if args.now {
         registry::as_operator_for(config, "--now")?;
     }
-    if args.discard {
-        tracing::warn!(
-            "nothing is discarded, since the newer names may be from other machines of yours; give \
-             --discard-under NAME for those that are the thief's"
-        );
-    }
     let theft = Theft {
         keys: args.key_id.clone(),
         since: args.since.since,
@@ -137,14 +131,14 @@ fn publisher_with(config: &Config, tables: &Tables, keys: &[KeyId]) -> Result<La
 
 /// Fails unless nothing is left to do.
 fn report(args: &Args, tables: &Tables, recovered: &Recovered) -> Result<Report> {
-    let Recovered { done, left, obstacles, damage, trusted, remains } = recovered;
+    let Recovered { done, left, obstacles, damage, trusted, unfreed, remains } = recovered;
     let discarded =
         |item: &Recorded| [done, left].iter().any(|tasks| tasks.discard.contains(item.name()));
     let unknown = damage.unknown.iter().filter(|item| item.life != Life::Gone && !discarded(item));
     let is_served =
         |item: &&Recorded| item.life == Life::Live && !tables.is_revoked(item.binding.key);
     let (served, offline): (Vec<_>, Vec<_>) = unknown.partition(is_served);
-    let mut text = describe(args, done, damage);
+    let mut text = describe(args, recovered);
     text += &excerpt(
         "Left offline, since they are newer and this machine has no record of them. Publish those \
          that are yours again from their sources or give --keep, and --discard-under for the \
@@ -159,6 +153,11 @@ fn report(args: &Args, tables: &Tables, recovered: &Recovered) -> Result<Report>
     text += &retire::describe(remains);
 
     let mut trouble = doubts(damage, &served);
+    let would_discard = |item: &&Recorded| args.now || item.life == Life::Live;
+    if args.discard && served.iter().chain(&offline).any(would_discard) {
+        trouble += "The undo discards nothing with a bare --discard, since the newer names may be from \
+                    other machines of yours. Give --discard-under NAME for those that are the thief's.\n";
+    }
     if *left != Tasks::default() {
         trouble += &format!(
             "{} names, {} channels and {} expiries are not put right; mend the cause and run this \
@@ -183,12 +182,13 @@ fn report(args: &Args, tables: &Tables, recovered: &Recovered) -> Result<Report>
         "not_restored": names(&damage.lost), "unknown": Vec::from_iter(unknown),
         "undated": names(&damage.undated), "unvouched": names(&damage.unvouched),
         "left_alone": damage.overruled.len(), "dry_run": args.dry_run,
-        "discarded": !args.discard_under.is_empty(),
+        "discarded": !args.discard_under.is_empty(), "not_freed": unfreed,
     });
     Ok(Report::new(text, json))
 }
 
-fn describe(args: &Args, done: &Tasks, damage: &Damage) -> String {
+fn describe(args: &Args, recovered: &Recovered) -> String {
+    let Recovered { done, damage, unfreed, .. } = recovered;
     let (moved, deleted) = moves(done);
     let moved = Vec::from_iter(moved.iter().map(|(channel, to)| format!("{channel} to {to}")));
     let expiries =
@@ -203,7 +203,14 @@ fn describe(args: &Args, done: &Tasks, damage: &Damage) -> String {
         excerpt("Channels put back:", &moved),
         excerpt("Channels deleted:", &deleted),
         excerpt("Expiries put back:", &expiries),
-        excerpt(format!("{fate}, as the thief's:"), &Vec::from_iter(&done.discard)),
+        excerpt(
+            format!("{fate}, as the thief's:"),
+            &Vec::from_iter(done.discard.difference(unfreed)),
+        ),
+        excerpt(
+            "Deleted as the thief's, but not freed, since a valid key has signed them:",
+            &Vec::from_iter(unfreed),
+        ),
         excerpt("Not brought back; publish these again from their sources:", &names(&damage.lost)),
         excerpt(
             "Left alone, since a valid key changed them after the thief. If the thief has that key \

@@ -87,9 +87,8 @@ fn a_thiefs_first_release_is_freed_whole_also_if_it_is_retired() {
     for step in ["channel delete /studio/stable", "retire /studio/2"] {
         overlay.line(step).succeeds();
     }
-    overlay
-        .line(&format!("key undo {} --since {since} --discard-under /studio --now", overlay.key))
-        .succeeds();
+    let undo = format!("key undo {} --since {since} --discard-under /studio --now", overlay.key);
+    assert_eq!(overlay.line(&undo).succeeds()["not_freed"], serde_json::json!([]));
     assert_eq!([overlay.names("--all"), overlay.names("--all --held")].concat(), ["/studio/clip"]);
 }
 

@@ -277,7 +277,8 @@ fn a_thiefs_name_is_found_after_its_key_was_replaced_on_trust() {
     overlay.revoke_key();
     let undo = format!("key undo {} --since {since}", overlay.key);
     assert!(overlay.line(&undo).fails_with(1).contains("/studio/setup (entry"));
-    overlay.line(&format!("{undo} --discard-under /studio --now")).succeeds();
+    let discarded = overlay.line(&format!("{undo} --discard-under /studio --now")).succeeds();
+    assert_eq!(discarded["not_freed"], json!(["/studio/setup"]));
     assert_eq!([overlay.names("--all"), overlay.names("--held")].concat(), ["/studio/game"]);
 }
 
@@ -291,7 +292,7 @@ fn a_discard_takes_no_name_that_may_be_from_another_machine_of_the_owners() {
     overlay.revoke_key();
     overlay.add_key("");
     let undo = |options| overlay.line(&format!("key undo {} --since 1h {options}", overlay.key));
-    assert_eq!(undo("--discard --now").succeeds()["discarded"], false);
+    assert!(undo("--discard --now").fails_with(1).contains("--discard-under"));
     assert_eq!(overlay.names("--all"), ["/studio/evil", "/studio/replays/1"]);
     undo("--keep /studio/replays --discard-under /studio").succeeds();
     assert_eq!(overlay.names("--held"), ["/studio/evil"]);
@@ -314,10 +315,10 @@ fn a_discard_that_names_nothing_takes_nothing_from_a_new_machine_of_the_owners()
     for options in ["--discard", "--discard --now"] {
         let outcome = undo(options);
         assert_eq!(overlay.names("--all"), ["/studio/replays/1"], "{options}");
-        assert!(outcome.stderr.contains("nothing is discarded"), "{outcome:?}");
-        assert_eq!(outcome.succeeds()["discarded"], false);
+        assert!(outcome.fails_with(1).contains("Give --discard-under"), "{options}");
     }
-    undo("--keep /studio/replays").succeeds();
+    // No name is left that it would have discarded.
+    assert_eq!(undo("--keep /studio/replays --discard").succeeds()["discarded"], false);
     assert_eq!(overlay.get("/studio/replays/1", &[]).unwrap(), b"good");
 }
 

@@ -66,6 +66,8 @@ pub struct Recovered {
     pub damage: Damage,
     /// The names that were taken for the owner's only since they are older.
     pub trusted: Vec<Recorded>,
+    /// Those of the discarded names that are deleted but not freed, since a valid key signed them.
+    pub unfreed: BTreeSet<Name>,
     /// What is left of the deleted names.
     pub remains: Remains,
 }
@@ -110,7 +112,12 @@ impl Recovery {
             planned.keep_done(&left, &evidence, &damage);
         }
         let Repair { obstacles, remains, .. } = repair;
-        Ok(Recovered { done: planned, left, obstacles, damage, trusted, remains })
+        let is_only_purged = |name: &&Name| {
+            let item = evidence.inventory.get(name);
+            item.is_some_and(|item| depth_for(&evidence, item, self.frees) == Depth::Purge)
+        };
+        let unfreed = planned.discard.iter().filter(is_only_purged).cloned().collect();
+        Ok(Recovered { done: planned, left, obstacles, damage, trusted, unfreed, remains })
     }
 
     async fn assess(&self, evidence: &Evidence, owner: &Publisher) -> Result<Damage, Error> {

@@ -97,6 +97,24 @@ async fn a_key_that_can_only_add_changes_nothing_that_is_there() {
 }
 
 #[tokio::test]
+async fn a_key_that_can_only_add_adds_parts_to_its_own_releases_alone() {
+    let group = Group::start(1).await;
+    let key = TestKey::limited("/studio/replays", 1);
+    let grant = operator().sign(&AddOnlyGrant(key.row.grant.clone()));
+    group.operator().grant_add_only(grant).await.unwrap();
+    release(&group, "/studio/replays/other").await;
+    let part = [file(&key, "/studio/replays/other/.ridgeline/game", b"part")];
+    assert_eq!(refusal(group.commit(&key, &part).await), Refusal::AddOnly(key.row.id));
+
+    let own = Binding { kind: Kind::Release, ..file(&key, "/studio/replays/own", b"manifest") };
+    group.commit(&key, &[own]).await.unwrap();
+    group
+        .commit(&key, &[file(&key, "/studio/replays/own/.ridgeline/game", b"part")])
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
 async fn a_delta_can_be_purged_from_a_live_release_and_none_is_bound_from_a_purged_base() {
     let group = Group::start(1).await;
     let studio = group.publisher(&group.key);
