@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use ridgeline_control::Identity;
 use ridgeline_proof::testing::{TestKey, label, name, operator, secret};
 use ridgeline_proof::{Binding, Name, Publisher, Receipt, UploadId};
-use ridgeline_registry_client::{Error, Refusal, RegistryClient};
+use ridgeline_registry_client::{Commit, Error, Refusal, RegistryClient, Terms};
 use tokio::time::sleep;
 
 use crate::hosts::{millis, publisher_identity};
@@ -82,7 +82,8 @@ impl Studio {
             challenge: client.challenge().await?,
             bindings: Receipt::hash_bindings(&bindings),
         });
-        client.commit(upload, bindings, vec![receipt]).await
+        let terms = Terms { may_revive_purged: true, ..Terms::default() };
+        client.publish(Commit { upload, bindings, receipts: vec![receipt] }, terms).await
     }
 }
 

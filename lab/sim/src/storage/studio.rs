@@ -13,7 +13,7 @@ use ridgeline_proof::testing::{TestKey, label, operator};
 use ridgeline_proof::{
     Binding, Challenge, Member, Name, Publisher, Receipt, Revocation, Signed, Time, UploadId,
 };
-use ridgeline_registry_client::{Error, Refusal, RegistryClient};
+use ridgeline_registry_client::{Commit, Error, Refusal, RegistryClient, Terms};
 use ridgeline_upload::{Need, Offered, Purged, Put, Refused, Reply, Request, Success};
 use tokio::time::{sleep, timeout};
 
@@ -131,7 +131,9 @@ impl Studio {
     pub async fn commit(&self, Upload { id, title, receipts }: Upload) -> Result<bool, Error> {
         use Refusal::{Aborted, KeyRevoked, StaleReceipts, TooFewReceipts};
         let binding = Binding::clone(&title.file);
-        match self.client(&title.key).commit(id, vec![binding], receipts).await {
+        let commit = Commit { upload: id, bindings: vec![binding], receipts };
+        let terms = Terms { may_revive_purged: true, ..Terms::default() };
+        match self.client(&title.key).publish(commit, terms).await {
             Err(Error::Refused(
                 why @ (Aborted | KeyRevoked(_) | StaleReceipts | TooFewReceipts { .. }),
             )) => {
