@@ -19,7 +19,9 @@ use crate::connection::Connection;
 use crate::door::Door;
 use crate::eviction::{self, Claim, Holder, Loss};
 use crate::frontend::{Protocol, Shared};
-use crate::limits::{CONNECTION_BYTES, CONNECTIONS_MAX, EVICTION_SAMPLE, SWEEP_EVERY};
+use crate::limits::{
+    CONNECTION_BYTES, CONNECTIONS_MAX, EVICTION_SAMPLE, SAMPLES_FOR_A_FIRST_PLACE, SWEEP_EVERY,
+};
 use crate::metrics::Cut;
 use crate::placement;
 use crate::scheduler::{Payer, Standing, Terms};
@@ -230,8 +232,12 @@ impl Worker {
         };
         // The table is full, so its keys have few gaps.
         let keys = std::iter::repeat_with(|| fastrand::usize(..places));
-        let sample = keys.filter_map(|key| Some((key, claim(&table.get(key)?.connection))));
-        let Some(key) = eviction::choose(holder(payer), sample.take(EVICTION_SAMPLE)) else {
+        let mut drawn = keys.filter_map(|key| Some((key, claim(&table.get(key)?.connection))));
+        let newcomer = holder(payer);
+        let samples = if newcomer.places.address == 0 { SAMPLES_FOR_A_FIRST_PLACE } else { 1 };
+        let chosen = (0..samples)
+            .find_map(|_| eviction::choose(newcomer, drawn.by_ref().take(EVICTION_SAMPLE)));
+        let Some(key) = chosen else {
             return false;
         };
         if table.len() >= places || !table[key].connection.is_downloading(now) {

@@ -26,6 +26,10 @@ pub const CONNECTION_BYTES: u64 = 256 << 10;
 /// keeps a newcomer out once in 65,000 tries.
 pub const EVICTION_SAMPLE: usize = 16;
 
+/// Samples drawn before an address that holds no place is refused. If only a quarter of the table
+/// would yield to it, one sample misses that once in 100 tries, and three once in a million.
+pub const SAMPLES_FOR_A_FIRST_PLACE: usize = 3;
+
 /// Bytes sent before a connection counts as established: more than a peer takes without reading.
 pub const ESTABLISHED_AFTER_BYTES: u64 = 256 * 1024;
 
