@@ -136,10 +136,10 @@ fn the_one_far_voter_is_not_left_behind_by_many_small_commits() {
 }
 
 #[test]
-fn delivery_outlasts_the_leader_after_a_full_commit_by_the_last_version() {
+fn delivery_outlasts_the_leader_after_a_full_commit() {
     let (_world, mut overlay) = start_with_one_far_voter();
     overlay.publish("/studio/a", b"a");
-    Outcome::of(full_commit(&overlay).env("RIDGELINE_LAB", "previous-level")).succeeds();
+    publish_a_full_commit(&overlay).succeeds();
     assert_delivery_outlasts_the_leader(&mut overlay);
 }
 
