@@ -15,11 +15,12 @@ use ridgeline_proof::{BoundFile, Member, NameId, Role, codec};
 use ridgeline_wire::follow::{BINDINGS_MAX, BindingsReply, BindingsRequest, CatalogueRequest};
 
 use crate::View;
-use crate::errands::{self, Standby};
+use crate::children::pass_on;
 use crate::follower::Shared;
 use crate::limits::{
     BORROW_PAUSE, BORROWED_BYTES_MAX, BORROWED_HEADS_MAX, BORROWED_WANTED_MAX, WITHDRAWALS_PAUSE,
 };
+use crate::upstream::Caller;
 
 /// In place of a catalogue's size: that of the latest bulletin.
 const LATEST: u64 = u64::MAX;
@@ -115,24 +116,26 @@ pub(crate) async fn borrow(shared: &Shared) {
     if shared.me.role == Role::Origin {
         return std::future::pending().await;
     }
-    let (mut link, mut pause) = (Standby::default(), BORROW_PAUSE);
+    let mut caller = Caller::default();
+    let mut pause = BORROW_PAUSE;
     loop {
-        let view = link.wait(shared, pause).await;
+        let view = shared.until_behind(&mut caller, pause).await;
         pause = BORROW_PAUSE;
-        if fetch(shared, &mut link, &view).await.is_none() {
-            link.move_on();
+        if fetch(shared, &mut caller, &view).await.is_none() {
+            caller.move_on(1);
             pause = WITHDRAWALS_PAUSE;
         }
     }
 }
 
 /// `None` if the parent fails to give a single one of the names that are wanted.
-async fn fetch(shared: &Shared, link: &mut Standby, view: &View) -> Option<()> {
-    let Some((head, names)) = shared.completeness.lock().loans.take_wanted() else {
+async fn fetch(shared: &Shared, caller: &mut Caller, view: &View) -> Option<()> {
+    let Some((head, names)) = shared.names.completeness.lock().loans.take_wanted() else {
         return Some(());
     };
     let request = BindingsRequest { size: head.size, names: names.clone() };
-    let BindingsReply(proofs) = link.ask(shared, CatalogueRequest::Bindings(request)).await;
+    let BindingsReply(proofs) =
+        caller.ask(&shared.upstream, &CatalogueRequest::Bindings(request)).await?;
     let check = move |((name, _), proof): ((NameId, u64), Option<EntryProof>)| {
         let proof = proof?;
         let file = Arc::new(proof.check(&name, &head).ok()?);
@@ -145,7 +148,9 @@ async fn fetch(shared: &Shared, link: &mut Standby, view: &View) -> Option<()> {
     if proven.is_empty() || rounds.lease.view()?.bulletin.era != view.bulletin.era {
         return None;
     }
-    shared.update_completeness(|it| proven.into_iter().for_each(|one| it.loans.keep(head, one)));
+    shared
+        .names
+        .update_completeness(|it| proven.into_iter().for_each(|one| it.loans.keep(head, one)));
     Some(())
 }
 
@@ -155,9 +160,9 @@ pub(crate) async fn lend(
     child: &Member,
     request: BindingsRequest,
 ) -> BindingsReply {
-    if shared.applied() < request.size {
-        return errands::pass_on(shared, child, CatalogueRequest::Bindings(request)).await;
+    if shared.names.applied() < request.size {
+        return pass_on(shared, child, CatalogueRequest::Bindings(request)).await;
     }
-    let catalogue = shared.catalogue.current();
+    let catalogue = shared.names.catalogue.current();
     BindingsReply(blocking(move || catalogue.prove_bindings(&request.names, request.size)).await)
 }

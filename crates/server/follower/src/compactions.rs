@@ -18,10 +18,10 @@ use crate::View;
 use crate::follower::{Shared, lease_now};
 use crate::limits::{
     COMPACTION_DELAY, COMPACTION_GAIN, COMPACTION_POLL, COMPACTION_POLL_OTHERS,
-    COMPACTION_SYNC_PAGES, FLIGHT_TIME_MAX, PAGE_TIME_MAX,
+    COMPACTION_SYNC_PAGES, FLIGHT_TIME_MAX,
 };
-use crate::pages::{KeptLink, link_to};
 use crate::saved::Saved;
+use crate::upstream::Caller;
 
 /// Gives a stored catalogue's compaction, or an empty catalogue if that is not of the saved era.
 pub(crate) fn reopen(
@@ -35,35 +35,37 @@ pub(crate) fn reopen(
     }
 }
 
-/// Keeps `shared.compaction` current.
+/// Keeps `shared.names.compaction` current.
 pub(crate) async fn listen(shared: &Arc<Shared>) {
     let own = async {
-        let mut link = None;
+        let mut caller = Caller::patient();
         loop {
             sleep(COMPACTION_POLL).await;
-            ask(shared, &mut link, 0).await;
+            ask(shared, &mut caller).await;
         }
     };
     // A parent that lies can withhold a compaction, so the others are asked too.
     let others = async {
-        for turn in 1.. {
+        for places in 1.. {
             sleep(COMPACTION_POLL_OTHERS).await;
-            ask(shared, &mut None, turn).await;
+            let mut caller = Caller::patient();
+            caller.move_on(places);
+            ask(shared, &mut caller).await;
         }
     };
     tokio::join!(biased; own, others);
 }
 
-/// Asks for a later compaction: from the parent of the rounds, or the one so many `places` after it.
-pub(crate) async fn ask(shared: &Arc<Shared>, link: &mut KeptLink, places: usize) {
-    let (view, route) = (shared.views.borrow().clone(), shared.rounds.lock().route().clone());
-    let parent = route.in_order().nth(places % route.parents().len().max(1));
-    let Some((view, parent)) = view.zip(parent) else { return };
+/// Asks for a later compaction.
+pub(crate) async fn ask(shared: &Arc<Shared>, caller: &mut Caller) {
+    let Some(view) = shared.published.view() else { return };
+    let Some(parent) = caller.parent(&shared.upstream) else { return };
     if view.bulletin.catalogue.size < COMPACTION_ENTRIES_MIN {
         return;
     }
     let after = latest(shared, &view).map_or(0, |it| it.size());
-    let signed = match call(shared, link, parent, after).await {
+    let request = CatalogueRequest::Compaction { after };
+    let signed = match caller.ask_at::<CompactionReply>(&shared.upstream, parent, &request).await {
         Ok(Some(signed)) => signed,
         Ok(None) => return,
         Err(error) => return tracing::debug!("no compaction from {parent}: {error}"),
@@ -77,7 +79,7 @@ pub(crate) async fn ask(shared: &Arc<Shared>, link: &mut KeptLink, places: usize
     {
         // Another parent may have answered meanwhile.
         if latest(shared, &view).is_none_or(|known| known.size() < new.size()) {
-            shared.compaction.store(Some(Arc::new(new)));
+            shared.names.compaction.store(Some(Arc::new(new)));
         }
     } else {
         shared.metrics.compactions_refused.inc();
@@ -106,23 +108,9 @@ async fn vouches(
     Ok(is_followed && era == compaction.era() && catalogue.size >= compaction.size())
 }
 
-async fn call(
-    shared: &Shared,
-    kept: &mut KeptLink,
-    parent: SocketAddr,
-    after: u64,
-) -> Result<CompactionReply, LinkError> {
-    let mut link = link_to(shared, kept, parent).await?;
-    let stall = patience(PAGE_TIME_MAX, link.round_trip());
-    let request = CatalogueRequest::Compaction { after };
-    let reply = link.meter().while_moving(stall, link.call(&request)).await?;
-    *kept = Some((parent, link));
-    Ok(reply)
-}
-
 /// The latest compaction that is known, unless a restore or its signers' removal has voided it.
 pub(crate) fn latest(shared: &Shared, view: &View) -> Option<Arc<Compaction>> {
-    shared.compaction.load_full().filter(|it| is_valid(it, view))
+    shared.names.compaction.load_full().filter(|it| is_valid(it, view))
 }
 
 fn is_valid(compaction: &Compaction, view: &View) -> bool {
@@ -145,7 +133,7 @@ impl Compactor {
         let now = Time::now();
         self.waiting.take_if(|(it, _)| !is_valid(it, view));
         if self.waiting.is_none() {
-            let least = self.weighed.max(shared.catalogue.current().compacted_size());
+            let least = self.weighed.max(shared.names.catalogue.current().compacted_size());
             self.waiting = latest(shared, view).filter(|it| it.size() > least).zip(Some(now));
         }
         let (compaction, seen) = self.waiting.as_ref()?;
@@ -154,11 +142,11 @@ impl Compactor {
 
     /// Does one piece of work on a catalogue that is level with `view`. Returns whether there is more.
     pub(crate) async fn step(&mut self, shared: &Arc<Shared>, view: &View) -> bool {
-        let (shared, catalogue) = (shared.clone(), shared.catalogue.current());
+        let (shared, catalogue) = (shared.clone(), shared.names.catalogue.current());
         let work: Box<dyn FnOnce(&Shared) -> _ + Send> = match self.rewrite.take() {
             Some(rewrite) => Box::new(move |shared| rewrite.step(shared)),
             None => {
-                let read = catalogue.size().min(shared.needed_from.load(Ordering::Relaxed));
+                let read = catalogue.size().min(shared.names.needed_from.load(Ordering::Relaxed));
                 let ripe = self.ripe(&shared, view).filter(|it| it.size() <= read);
                 let Some(compaction) = ripe else { return false };
                 (self.waiting, self.weighed) = (None, compaction.size());
@@ -169,7 +157,7 @@ impl Compactor {
             }
         };
         let work = |shared: &Shared| work(shared).unwrap_or_else(|it| give_up(shared, &it));
-        self.rewrite = blocking(move || shared.write(|| work(&shared)).flatten()).await;
+        self.rewrite = blocking(move || shared.folder.write(|| work(&shared)).flatten()).await;
         self.rewrite.is_some()
     }
 }
@@ -177,7 +165,7 @@ impl Compactor {
 /// The catalogue stays as it is, and the next compaction is tried.
 fn give_up(shared: &Shared, error: &io::Error) -> Option<Rewrite> {
     tracing::warn!("cannot compact the catalogue: {error}");
-    let _ = shared.catalogue.current().drop_successor();
+    let _ = shared.names.catalogue.current().drop_successor();
     None
 }
 
@@ -196,12 +184,15 @@ struct Rewrite {
 
 impl Rewrite {
     fn begin(shared: &Shared, compaction: &Compaction) -> io::Result<Self> {
-        Ok(Self { successor: shared.catalogue.current().successor(Some(compaction))?, pages: 0 })
+        Ok(Self {
+            successor: shared.names.catalogue.current().successor(Some(compaction))?,
+            pages: 0,
+        })
     }
 
     /// Copies a page, and after the last one puts the successor in place.
     fn step(self, shared: &Shared) -> io::Result<Option<Self>> {
-        let (Self { successor, pages }, catalogue) = (self, shared.catalogue.current());
+        let (Self { successor, pages }, catalogue) = (self, shared.names.catalogue.current());
         let head = catalogue.head();
         let (positions, gaps) = successor.next_page(head.size);
         let SparsePage { page, subtrees } = catalogue.sparse_page(positions, &gaps, head.size)?;
@@ -214,7 +205,7 @@ impl Rewrite {
             return Ok(Some(Self { successor, pages: pages + 1 }));
         }
         let (before, after) = (catalogue.kept(head.size), successor.kept(head.size));
-        shared.catalogue.replace(successor)?;
+        shared.names.catalogue.replace(successor)?;
         shared.metrics.compactions.inc();
         tracing::info!("compacted the catalogue from {before} entries to {after}");
         Ok(None)

@@ -1,40 +1,40 @@
 //! The handle that the rest of a node uses.
 
-use std::collections::{HashMap, HashSet, VecDeque};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 use std::time::Duration;
 use std::{fmt, io};
 
-use arc_swap::{ArcSwap, ArcSwapOption};
-use parking_lot::{Mutex, RwLock};
-use ridgeline_control::{Admission, Identity, Link, Purpose};
+use parking_lot::Mutex;
+use ridgeline_control::{Admission, Identity, Link};
 use ridgeline_metrics::Registry;
 use ridgeline_proof::catalogue::Entry;
-use ridgeline_proof::catalogue::compaction::{Compaction, GapProof};
+use ridgeline_proof::catalogue::compaction::GapProof;
 use ridgeline_proof::limits::LEASE;
 use ridgeline_proof::{
-    Attestation, Budget, GrantedKey, Hash, KeyId, Label, Member, NameId, Role, SignedSeating,
-    Tables, Time, random_bytes,
+    Attestation, GrantedKey, Hash, KeyId, Member, NameId, SignedSeating, Tables, Time, random_bytes,
 };
 use ridgeline_wire::served::FileCount;
 use ridgeline_wire::{Answer, Priority, Refusal, Waiter};
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use crate::completeness::Completeness;
-use crate::errands::Errands;
-use crate::limits::{BORROW_PAUSE, FLIGHT_TIME_MAX, LATE_REPLIES_MAX, nonces_max};
-use crate::metrics::{self, Metrics};
-use crate::saved::{self, Saved, Unsaved};
-use crate::served::Unreported;
-use crate::{
-    Borrowed, CatalogueCopy, Lease, Pace, Permits, Rounds, Scope, View, children, compactions,
-    driver, pages,
+use crate::children::{self, Children};
+use crate::folder::Folder;
+use crate::limits::{
+    BORROW_PAUSE, FLIGHT_TIME_MAX, LATE_REPLIES_MAX, WITHDRAWALS_PAUSE, nonces_max,
 };
+use crate::metrics::{self, Metrics};
+use crate::names::Names;
+use crate::published::Published;
+use crate::saved::{self, Saved};
+use crate::served::Unreported;
+use crate::upstream::{Caller, Upstream};
+use crate::{Borrowed, CatalogueCopy, Lease, Pace, Rounds, Scope, View, compactions, driver};
 
 /// Hears what a [`Follower`] learns. Each method runs on a thread where it may block.
 pub trait Observer: Send + Sync + 'static {
@@ -76,56 +76,19 @@ pub(crate) enum Joined {
 pub(crate) struct Shared {
     pub identity: Identity,
     pub me: Member,
-    pub data_dir: PathBuf,
-    pub seeds: Vec<SocketAddr>,
-    pub saved: Mutex<Saved>,
-    /// Its lock is never held across a sync.
-    pub unsaved: Mutex<Option<Unsaved>>,
-    pub catalogue: CatalogueCopy,
-    /// The latest that is known, which is at least as late as the catalogue's own.
-    pub compaction: ArcSwapOption<Compaction>,
-    /// A copy of `saved.era`, whose lock is held across a sync.
-    pub era: AtomicU64,
-    pub refilling: AtomicBool,
-    /// See [`Follower::keep_entries_from`].
-    pub needed_from: AtomicU64,
-    pub unreported: Unreported,
+    pub folder: Folder,
+    pub names: Names,
+    pub upstream: Upstream,
     pub rounds: Mutex<Rounds<Joined>>,
     /// Tells the driver that `rounds` has something new.
     pub poke: Notify,
     /// See [`LATE_REPLIES_MAX`].
     pub late_replies: Semaphore,
-    pub permits: ArcSwap<Permits>,
-    pub views: watch::Sender<Option<Arc<View>>>,
-    /// Follows each change of `views`. It wakes its waiters in order, as a simulation needs.
-    pub viewed: Notify,
-    /// One view for each of the latest versions of the tables, newest first.
-    pub recent: ArcSwap<VecDeque<Arc<View>>>,
-    /// For a core: the round trip to each replica.
-    pub distances: Mutex<HashMap<SocketAddr, Duration>>,
-    pub member_addresses: ArcSwap<HashSet<IpAddr>>,
-    /// One entry for each child that has shown a credential.
-    pub child_budgets: Mutex<HashMap<(Label, Purpose), Budget>>,
-    /// For a core: its link for pages that only a child needs.
-    pub borrowing: tokio::sync::Mutex<pages::KeptLink>,
-    pub errands: Errands,
+    pub published: Published,
+    pub children: Children,
+    pub unreported: Unreported,
     pub metrics: Metrics,
     pub stopping: CancellationToken,
-    /// Ends the tasks that write to the data folder.
-    pub leaving: CancellationToken,
-    /// Whether the folder is another process's. Whoever writes there holds it shared.
-    has_left: RwLock<bool>,
-    /// Change it with [`Shared::update_completeness`].
-    pub completeness: Mutex<Completeness>,
-    /// See [`Follower::withdrawals_foreseen`].
-    pub withdrawals_foreseen: AtomicU64,
-    /// Copies of what `completeness` says, for readers that take no lock. Zero is no time.
-    applied: AtomicU64,
-    complete_as_of: AtomicU64,
-    withdrawals_as_of: AtomicU64,
-    foresees_withdrawals: AtomicBool,
-    has_borrowed: AtomicBool,
-    applied_changed: Notify,
     thread: Mutex<Option<JoinHandle<()>>>,
 }
 
@@ -136,52 +99,17 @@ impl fmt::Debug for Shared {
 }
 
 impl Shared {
-    /// Does work that writes to the data folder, unless that has been left to another process.
-    pub fn write<T>(&self, work: impl FnOnce() -> T) -> Option<T> {
-        let has_left = self.has_left.read_recursive();
-        (!*has_left).then(work)
-    }
-
-    pub fn applied(&self) -> u64 {
-        self.applied.load(Ordering::Acquire)
-    }
-
-    pub fn set_applied(&self, size: u64) {
-        self.update_completeness(|it| it.set_applied(size));
-    }
-
-    pub fn update_completeness(&self, update: impl FnOnce(&mut Completeness)) {
-        let mut completeness = self.completeness.lock();
-        update(&mut completeness);
-        let (size, as_of) = (completeness.applied(), completeness.as_of());
-        let nanos = |time: Option<Time>| time.map_or(0, Time::as_nanos);
-        self.foresees_withdrawals.store(completeness.foresees_withdrawals(), Ordering::Release);
-        self.has_borrowed.store(!completeness.loans.is_empty(), Ordering::Release);
-        self.withdrawals_as_of.store(nanos(completeness.withdrawals_as_of()), Ordering::Release);
-        self.complete_as_of.store(nanos(as_of), Ordering::Release);
-        if self.applied.swap(size, Ordering::AcqRel) != size {
-            self.applied_changed.notify_waiters();
-        }
-    }
-
-    pub async fn until_applied(&self, size: u64) {
+    /// Waits until the catalogue is behind, for `pause` at least, and gives the view that shows it.
+    pub async fn until_behind(&self, caller: &mut Caller, pause: Duration) -> Arc<View> {
+        sleep(pause).await;
         loop {
-            let changed = self.applied_changed.notified();
-            if self.applied() >= size {
-                return;
+            match self.published.view() {
+                Some(view) if self.names.completeness.lock().is_behind(view.drawn) => return view,
+                Some(view) if lease_now() < view.drawn + LEASE => {
+                    caller.stand_by(&self.upstream).await;
+                }
+                _ => sleep(WITHDRAWALS_PAUSE).await,
             }
-            changed.await;
-        }
-    }
-
-    /// Waits for a view whose round began at `drawn` or later.
-    pub async fn view_since(&self, drawn: Time) -> Arc<View> {
-        loop {
-            let changed = self.viewed.notified();
-            if let Some(view) = self.views.borrow().as_ref().filter(|view| view.drawn >= drawn) {
-                return view.clone();
-            }
-            changed.await;
         }
     }
 
@@ -226,44 +154,23 @@ impl Follower {
         let mut lease = Lease::new(saved.anchor, saved.mark, saved.revoked.clone());
         lease.seats = saved.seats.clone();
         let mut rounds = Rounds::new(lease, Pace::of(me.role), random_bytes());
-        rounds.set_parents(driver::with_seeds(saved.parents.clone(), &seeds));
+        let upstream = Upstream::new(identity.clone(), seeds);
+        rounds.set_parents(upstream.with_seeds(saved.parents.clone()));
+        upstream.follow(rounds.route());
         Ok(Self(Arc::new_cyclic(|shared| Shared {
             me: me.clone(),
             identity: identity.clone(),
-            data_dir: data_dir.to_owned(),
-            seeds,
-            era: AtomicU64::new(saved.era),
-            refilling: AtomicBool::new(false),
-            needed_from: AtomicU64::new(if me.role == Role::Origin { 0 } else { u64::MAX }),
-            unreported: Unreported::default(),
-            saved: Mutex::new(saved),
-            unsaved: Mutex::default(),
-            catalogue: CatalogueCopy::new(catalogue),
-            compaction: ArcSwapOption::from_pointee(compaction),
-            permits: ArcSwap::from_pointee(rounds.lease.permits().clone()),
+            names: Names::new(me.role, saved.era, catalogue, compaction),
+            folder: Folder::new(data_dir, saved),
+            upstream,
+            published: Published::new(rounds.lease.permits().clone()),
             rounds: Mutex::new(rounds),
             poke: Notify::new(),
             late_replies: Semaphore::new(LATE_REPLIES_MAX),
-            views: watch::Sender::default(),
-            viewed: Notify::new(),
-            recent: ArcSwap::default(),
-            distances: Mutex::default(),
-            member_addresses: ArcSwap::default(),
-            child_budgets: Mutex::default(),
-            borrowing: Default::default(),
-            errands: Errands::default(),
+            children: Children::default(),
+            unreported: Unreported::default(),
             metrics: metrics::register(metrics, shared.clone()),
             stopping: CancellationToken::new(),
-            leaving: CancellationToken::new(),
-            has_left: RwLock::default(),
-            completeness: Mutex::default(),
-            applied: AtomicU64::new(0),
-            complete_as_of: AtomicU64::new(0),
-            withdrawals_as_of: AtomicU64::new(0),
-            foresees_withdrawals: AtomicBool::new(false),
-            has_borrowed: AtomicBool::new(false),
-            withdrawals_foreseen: AtomicU64::new(0),
-            applied_changed: Notify::new(),
             thread: Mutex::default(),
         })))
     }
@@ -289,9 +196,9 @@ impl Follower {
     /// Syncs the data folder, and writes to it no more. Rounds, the lease and purges go on, and new
     /// entries go only to [`Observer::overheard`]. Blocks until that is so.
     pub fn leave_folder(&self) {
-        self.0.leaving.cancel();
+        self.0.folder.leaving.cancel();
         saved::save(&self.0);
-        *self.0.has_left.write() = true;
+        self.0.folder.leave();
     }
 
     /// Stops following and syncs the catalogue. Blocks until that is done.
@@ -305,15 +212,15 @@ impl Follower {
 
     /// What is wrong with the data folder, if its syncs have long failed or hung.
     pub fn disk_fault(&self, now: Time) -> Option<String> {
-        self.0.unsaved.lock().as_ref()?.fault(now)
+        self.0.folder.unsaved.lock().as_ref()?.fault(now)
     }
 
     /// On an origin, the file with the changes that were lost when this era began. There is one only
     /// if a restore or a recovery began it. `None` until the catalogue is of the latest view's era.
     pub fn lost_changes_file(&self) -> Option<PathBuf> {
         let era = self.view()?.bulletin.era;
-        let has_switched = era == self.0.era.load(Ordering::Acquire);
-        has_switched.then(|| crate::lost::path(&self.0.data_dir, era))
+        let has_switched = era == self.0.names.era.load(Ordering::Acquire);
+        has_switched.then(|| crate::lost::path(&self.0.folder.path, era))
     }
 
     /// The node's key and credential.
@@ -323,49 +230,49 @@ impl Follower {
 
     /// The newest state known, however old that is.
     pub fn view(&self) -> Option<Arc<View>> {
-        self.0.views.borrow().clone()
+        self.0.published.view()
     }
 
     /// Changes with every round.
     pub fn watch(&self) -> watch::Receiver<Option<Arc<View>>> {
-        self.0.views.subscribe()
+        self.0.published.watch()
     }
 
     /// The newest of the last few versions of the tables that `wanted` accepts. Takes no lock.
     pub fn recent_view(&self, wanted: impl Fn(&View) -> bool) -> Option<Arc<View>> {
-        self.0.recent.load().iter().find(|view| wanted(view)).cloned()
+        self.0.published.recent_view(wanted)
     }
 
     /// Waits for the first round after a start.
     pub async fn first_view(&self) -> Arc<View> {
-        self.0.view_since(Time::ZERO).await
+        self.0.published.view_since(Time::ZERO).await
     }
 
     /// Whether the lease holds. `now` is a recent [`Time::now`]. Reads the wall clock, and takes no
     /// lock.
     pub fn leased(&self, now: Time) -> bool {
-        self.0.permits.load().leased(now.counting_pauses())
+        self.0.published.permits().leased(now.counting_pauses())
     }
 
     /// Whether the lease holds and `key` is valid; see [`Permits::granted`]. Takes no lock.
     pub fn may_use(&self, now: Time, key: KeyId) -> Result<(), Refusal> {
-        self.0.permits.load().granted(now.counting_pauses(), key).map(drop)
+        self.0.published.permits().granted(now.counting_pauses(), key).map(drop)
     }
 
     /// Like [`Follower::may_use`], and gives the key.
     pub fn granted(&self, now: Time, key: KeyId) -> Result<GrantedKey, Refusal> {
-        self.0.permits.load().granted(now.counting_pauses(), key).cloned()
+        self.0.published.permits().granted(now.counting_pauses(), key).cloned()
     }
 
     /// The local copy of the catalogue. Trust it only up to [`Follower::applied`].
     pub fn catalogue(&self) -> &CatalogueCopy {
-        &self.0.catalogue
+        &self.0.names.catalogue
     }
 
     /// For an origin: says how far it has read the catalogue, so that no compaction drops what it has
     /// yet to read. If one already has, the catalogue is fetched again, whole.
     pub fn keep_entries_from(&self, position: u64) {
-        self.0.needed_from.store(position, Ordering::Relaxed);
+        self.0.names.needed_from.store(position, Ordering::Relaxed);
     }
 
     /// Takes what an edge has served of each file, to be reported to the registry.
@@ -375,7 +282,7 @@ impl Follower {
 
     /// Proves that the entry at `position` is overtaken, if a compaction says so.
     pub fn prove_gap(&self, position: u64) -> Option<GapProof> {
-        self.0.compaction.load().as_ref()?.prove(position)
+        self.0.names.compaction.load().as_ref()?.prove(position)
     }
 
     /// How many entries are known to be the registry's and have been seen by the observer.
@@ -383,15 +290,14 @@ impl Follower {
     /// It falls to zero before the catalogue is emptied, so to call a name absent, check this both
     /// before and after the look-up.
     pub fn applied(&self) -> u64 {
-        self.0.applied()
+        self.0.names.applied()
     }
 
     /// The catalogue has every entry that was acknowledged before this time, which is on the clock of
     /// [`Time::counting_pauses`]. `None` until it catches up after a start, or after it was emptied.
     /// Takes no lock.
     pub fn complete_as_of(&self) -> Option<Time> {
-        let nanos = self.0.complete_as_of.load(Ordering::Acquire);
-        (nanos > 0).then(|| Time::from_nanos(nanos))
+        self.0.names.complete_as_of()
     }
 
     /// Whether that time is less than a [`LEASE`] before `now`, a recent [`Time::now`]. If so, the
@@ -403,26 +309,24 @@ impl Follower {
     /// Whether each name that was withdrawn over a [`LEASE`] before `now` is so in the catalogue, or is
     /// one that it [will withdraw](Follower::will_withdraw). Takes no lock.
     pub fn knows_withdrawals(&self, now: Time) -> bool {
-        let nanos = self.0.withdrawals_as_of.load(Ordering::Acquire);
-        nanos > 0 && now.counting_pauses() < Time::from_nanos(nanos) + LEASE
+        self.0.names.withdrawals_as_of().is_some_and(|then| now.counting_pauses() < then + LEASE)
     }
 
     /// Whether an edge has heard that an entry which it has yet to apply withdraws this name. Ask before
     /// looking the name up. Takes a lock only while there is some such name.
     pub fn will_withdraw(&self, name: NameId) -> bool {
-        self.0.foresees_withdrawals.load(Ordering::Acquire)
-            && self.0.completeness.lock().will_withdraw(name.into())
+        self.0.names.will_withdraw(name)
     }
 
     /// A count that rises just after [`Follower::will_withdraw`] has become true of a name.
     pub fn withdrawals_foreseen(&self) -> u64 {
-        self.0.withdrawals_foreseen.load(Ordering::Acquire)
+        self.0.names.withdrawals_foreseen.load(Ordering::Acquire)
     }
 
     /// Has a relay that is behind fetch a name's latest binding ahead of its pages, proved against a recent
     /// bulletin's catalogue of `size` entries, or else against the latest. It has one at position `known`.
     pub fn borrow(&self, name: NameId, known: u64, size: Option<u64>) {
-        let mut completeness = self.0.completeness.lock();
+        let mut completeness = self.0.names.completeness.lock();
         if !completeness.will_withdraw(name.into()) {
             completeness.loans.want((name, known), size);
         }
@@ -432,22 +336,19 @@ impl Follower {
     /// every entry up to it. Ask before looking the name up, and believe it only if the catalogue has a
     /// binding that is no later. Takes a lock only while something is borrowed.
     pub fn borrowed(&self, name: NameId, size: Option<u64>) -> Option<Borrowed> {
-        let known =
-            self.0.has_borrowed.load(Ordering::Acquire).then(|| self.0.completeness.lock())?;
-        let is_live = known.foresees(size.unwrap_or(0)) && !known.will_withdraw(name.into());
-        known.loans.get(name, size).filter(|_| is_live)
+        self.0.names.borrowed(name, size)
     }
 
     /// Whether entries that have yet to come may sign this revoked key's names again, while it was
     /// known to be valid less than a [`LEASE`] ago.
     pub fn may_be_replaced(&self, now: Time, key: KeyId) -> bool {
-        self.0.permits.load().was_lately_valid(now.counting_pauses(), key) && !self.caught_up()
+        self.0.published.permits().was_lately_valid(now.counting_pauses(), key) && !self.caught_up()
     }
 
     /// Whether the catalogue has been emptied and has yet to catch up, so that it may lack names
     /// that it had when [`Follower::fresh`] returned.
     pub fn is_refilling(&self) -> bool {
-        self.0.refilling.load(Ordering::Acquire)
+        self.0.names.refilling.load(Ordering::Acquire)
     }
 
     /// Whether the lease holds and the catalogue is as long as the latest bulletin says.
@@ -460,7 +361,7 @@ impl Follower {
     /// it lacks was not acknowledged before the call. Many calls share one round.
     pub async fn catch_up(&self) -> Arc<View> {
         let view = self.next_view().await;
-        self.0.until_applied(view.bulletin.catalogue.size).await;
+        self.0.names.until_applied(view.bulletin.catalogue.size).await;
         view
     }
 
@@ -468,8 +369,8 @@ impl Follower {
     /// withdraw](Follower::will_withdraw).
     pub async fn foresee(&self) {
         let size = self.next_view().await.bulletin.catalogue.size;
-        while !self.0.completeness.lock().foresees(size) {
-            tokio::time::sleep(BORROW_PAUSE).await;
+        while !self.0.names.completeness.lock().foresees(size) {
+            sleep(BORROW_PAUSE).await;
         }
     }
 
@@ -478,7 +379,7 @@ impl Follower {
         if self.0.rounds.lock().hurry(Scope::Full) {
             self.0.poke.notify_one();
         }
-        self.0.view_since(asked).await
+        self.0.published.view_since(asked).await
     }
 
     /// [`Follower::catch_up`], for as long as one round may take.
@@ -510,6 +411,6 @@ impl Follower {
     /// Admits the addresses of members that are not expelled, and none before the first round.
     pub fn admission(&self) -> Admission {
         let shared = self.0.clone();
-        Admission::members(move |ip| shared.member_addresses.load().contains(&ip.to_canonical()))
+        Admission::members(move |ip| shared.published.is_member(ip))
     }
 }

@@ -27,9 +27,9 @@ pub(crate) fn path(data_dir: &Path, era: u64) -> PathBuf {
 /// `view` is of a new era, and the catalogue still of the one before. `before` is the last view that
 /// this process had. Blocks.
 pub(crate) fn keep(shared: &Shared, before: Option<&View>, view: &View) -> io::Result<()> {
-    let catalogue = shared.catalogue.current();
-    let old_era = shared.era.load(Ordering::Acquire);
-    let path = path(&shared.data_dir, view.bulletin.era);
+    let catalogue = shared.names.catalogue.current();
+    let old_era = shared.names.era.load(Ordering::Acquire);
+    let path = path(&shared.folder.path, view.bulletin.era);
     // The file exists if the last try to drop the catalogue was cut short.
     let is_due = catalogue.size() > 0 && !path.exists();
     let Some(branch) = view.branch().filter(|branch| is_due && old_era >= branch.era) else {
@@ -73,7 +73,7 @@ pub(crate) fn keep(shared: &Shared, before: Option<&View>, view: &View) -> io::R
         }
     }
     state_file::write(&path, LostChanges::FORMAT, &lost)?;
-    for file in fs::read_dir(&shared.data_dir)? {
+    for file in fs::read_dir(&shared.folder.path)? {
         let file = file?;
         if file.file_name().to_string_lossy().starts_with(FILE_PREFIX) && file.path() != path {
             fs::remove_file(file.path())?;
@@ -84,16 +84,17 @@ pub(crate) fn keep(shared: &Shared, before: Option<&View>, view: &View) -> io::R
 
 /// What was lost when `era` began. `None` once a compaction may have dropped what has overtaken that.
 fn earlier_loss(shared: &Shared, era: u64) -> Option<LostChanges> {
-    let read = state_file::read::<LostChanges>(&path(&shared.data_dir, era), LostChanges::FORMAT);
+    let read =
+        state_file::read::<LostChanges>(&path(&shared.folder.path, era), LostChanges::FORMAT);
     let warn = |error: &_| tracing::warn!("cannot read what the last restore had lost: {error}");
     let earlier = read.inspect_err(warn).ok()??;
-    let catalogue = shared.catalogue.current();
+    let catalogue = shared.names.catalogue.current();
     (earlier.branch..catalogue.size()).all(|position| catalogue.keeps(position)).then_some(earlier)
 }
 
 /// Visits the entries at those of these positions that the catalogue has.
 fn visit(shared: &Shared, positions: Range<u64>, mut each: impl FnMut(Entry)) -> io::Result<()> {
-    let catalogue = shared.catalogue.current();
+    let catalogue = shared.names.catalogue.current();
     let mut position = positions.start;
     while position < positions.end.min(catalogue.size()) {
         if catalogue.keeps(position) {

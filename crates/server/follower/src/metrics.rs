@@ -46,11 +46,11 @@ struct Gauges(Weak<Shared>);
 impl Collector for Gauges {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let Some(shared) = self.0.upgrade() else { return Ok(()) };
-        let (now, view) = (lease_now(), shared.views.borrow().clone());
+        let (now, view) = (lease_now(), shared.published.view());
         let age = now - view.as_ref().map_or(Time::ZERO, |view| view.drawn);
         let size = view.map_or(0, |view| view.bulletin.catalogue.size);
-        let (leased, applied) = (shared.permits.load().leased(now), shared.applied());
-        let catalogue = shared.catalogue.current();
+        let (leased, applied) = (shared.published.permits().leased(now), shared.names.applied());
+        let catalogue = shared.names.catalogue.current();
         let kept = catalogue.kept(catalogue.size());
         let purged = {
             let lease = &shared.rounds.lock().lease;

@@ -18,7 +18,7 @@ pub(crate) async fn measure(shared: &Shared) {
     }
     let (mut before, mut pause) = (HashMap::new(), NEARNESS_INTERVAL / 16);
     loop {
-        let view = shared.view_since(Time::ZERO).await;
+        let view = shared.published.view_since(Time::ZERO).await;
         let mut latest = HashMap::new();
         for replica in view.tables.serving_as(Role::Registry) {
             let address = replica.addresses.control_for(&shared.me.addresses);
@@ -30,8 +30,8 @@ pub(crate) async fn measure(shared: &Shared) {
         let least = |(address, time): (&SocketAddr, &Duration)| {
             (*address, *before.get(address).map_or(time, |before| time.min(before)))
         };
-        *shared.distances.lock() = latest.iter().map(least).collect();
-        let view = shared.view_since(Time::ZERO).await;
+        shared.upstream.set_distances(latest.iter().map(least).collect());
+        let view = shared.published.view_since(Time::ZERO).await;
         choose_parents(shared, &mut shared.rounds.lock(), &view.tables);
         sleep(pause).await;
         (before, pause) = (latest, NEARNESS_INTERVAL.min(4 * pause));

@@ -7,11 +7,11 @@ use ridgeline_control::{patience, within};
 use ridgeline_durable::blocking;
 use ridgeline_proof::catalogue::{Head, Page, leaf};
 use ridgeline_proof::merkle;
-use ridgeline_wire::follow::{SparseReply, SparseRequest};
+use ridgeline_wire::follow::{CatalogueRequest, SparseReply, SparseRequest};
 
 use crate::follower::Shared;
 use crate::limits::PAGE_TIME_MIN;
-use crate::pages::{KeptLink, call, link_to};
+use crate::upstream::Caller;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Obstacle {
@@ -24,19 +24,19 @@ pub(crate) enum Obstacle {
 /// `None` if `parent` is silent, is behind too, or gives the page after all.
 pub(crate) async fn find(
     shared: &Arc<Shared>,
-    link: &mut KeptLink,
+    caller: &mut Caller,
     parent: SocketAddr,
     head: Head,
 ) -> Option<Obstacle> {
-    let catalogue = shared.catalogue.current();
+    let catalogue = shared.names.catalogue.current();
     let ((positions, gaps), size) = (catalogue.next_page(head.size), head.size);
     let one = |at: u64| SparseRequest { positions: at..at + 1, gaps: Vec::new(), size };
     // No compaction drops the last entry.
-    let last = ask(shared, link, parent, one(size - 1)).await?.ok()?.page;
+    let last = ask(shared, caller, parent, one(size - 1)).await?.ok()?.page;
     is_proof(&last, size - 1, head).then_some(())?;
 
     let next = positions.start;
-    if let Ok(sparse) = ask(shared, link, parent, one(next)).await?
+    if let Ok(sparse) = ask(shared, caller, parent, one(next)).await?
         && is_proof(&sparse.page, next, head)
         && sparse
             .page
@@ -45,7 +45,7 @@ pub(crate) async fn find(
     {
         return Some(Obstacle::OtherHistory);
     }
-    let page = ask(shared, link, parent, SparseRequest { positions, gaps, size }).await?;
+    let page = ask(shared, caller, parent, SparseRequest { positions, gaps, size }).await?;
     page.is_err().then_some(Obstacle::Dropped)
 }
 
@@ -58,13 +58,12 @@ fn is_proof(page: &Page, position: u64, head: Head) -> bool {
 
 async fn ask(
     shared: &Shared,
-    kept: &mut KeptLink,
+    caller: &mut Caller,
     parent: SocketAddr,
     request: SparseRequest,
 ) -> Option<SparseReply> {
-    let mut link = link_to(shared, kept, parent).await.ok()?;
-    let limit = patience(PAGE_TIME_MIN, link.round_trip());
-    let reply = within(limit, call(&mut link, request)).await.ok()?;
-    *kept = Some((parent, link));
-    Some(reply)
+    let request = CatalogueRequest::Page(request);
+    caller.open(&shared.upstream, parent).await.ok()?;
+    let limit = patience(PAGE_TIME_MIN, caller.round_trip());
+    within(limit, caller.ask_at(&shared.upstream, parent, &request)).await.ok()
 }

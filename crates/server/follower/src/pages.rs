@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ridgeline_catalogue::Catalogue;
 use ridgeline_catalogue::limits::{COMPACTION_ENTRIES_MIN, PAGE_BYTES};
-use ridgeline_control::{Link, LinkError, Purpose, dial, patience, within};
+use ridgeline_control::{LinkError, patience, within};
 use ridgeline_durable::blocking;
 use ridgeline_proof::catalogue::Head;
 use ridgeline_proof::catalogue::compaction::{Compaction, SparsePage};
@@ -18,29 +18,25 @@ use tokio::time::{sleep, timeout};
 
 use crate::compactions::{self, Compactor};
 use crate::follower::Shared;
-use crate::home::{Home, may_be_starting};
 use crate::limits::{
-    COMPACTION_DELAY, DISK_RETRY_PAUSE, HOME_PATIENCE, PAGE_TIME_MIN, RETRY_PAUSE_MAX,
-    SHORTCUT_GAIN,
+    COMPACTION_DELAY, DISK_RETRY_PAUSE, PAGE_TIME_MIN, RETRY_PAUSE_MAX, SHORTCUT_GAIN,
 };
 use crate::obstacle::{self, Obstacle};
 use crate::parents::leader_address;
 use crate::race::{Suppliers, warn_if_late};
 use crate::saved::Saved;
-use crate::sources::Sources;
+use crate::shortlist::{Outcome, Shortlist, may_be_starting};
 use crate::{Mark, Observer, View};
 
 pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) {
     let (shared, observer) = (shared.clone(), observer.clone());
-    let mut views = shared.views.subscribe();
+    let mut views = shared.published.watch();
     let was_lone = shared.rounds.lock().lease.mark().is_some_and(|mark| mark.replicas == 1);
     let mut pages = Pages {
         shared,
         observer,
         suppliers: Suppliers::default(),
-        sources: None,
-        home: None,
-        link: None,
+        shortlists: None,
         progress: Progress::Unasked,
         failing_since: None,
         obstacle: None,
@@ -71,7 +67,9 @@ pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) {
 
 /// If `view` begins an era on an origin, keeps what that has lost. A failure must not stop the origin.
 async fn keep_lost(shared: &Arc<Shared>, before: Option<Arc<View>>, view: &Arc<View>) {
-    if shared.me.role != Role::Origin || view.bulletin.era == shared.era.load(Ordering::Acquire) {
+    if shared.me.role != Role::Origin
+        || view.bulletin.era == shared.names.era.load(Ordering::Acquire)
+    {
         return;
     }
     let view = view.clone();
@@ -86,11 +84,7 @@ struct Pages {
     observer: Arc<dyn Observer>,
     suppliers: Suppliers,
     /// Chosen at the first page after a start or a rewind, and emptied once the catalogue is level.
-    sources: Option<Sources>,
-    /// The same, for the parents that come after those.
-    home: Option<Home>,
-    /// For those two, and for asking for a compaction.
-    link: KeptLink,
+    shortlists: Option<[Shortlist; 2]>,
     progress: Progress,
     /// Since when no request has given a full page.
     failing_since: Option<Time>,
@@ -118,7 +112,7 @@ impl Pages {
     /// Does one piece of work. Returns whether there is no more until the next view.
     async fn step(&mut self, view: &View) -> io::Result<bool> {
         let Bulletin { era, catalogue: head, .. } = view.bulletin;
-        let catalogue = self.shared.catalogue.current();
+        let catalogue = self.shared.names.catalogue.current();
         let ours = catalogue.head();
         let obstacle = self.obstacle.take();
         let is_lone = Mark::of(&view.bulletin, &view.tables).replicas == 1;
@@ -128,7 +122,7 @@ impl Pages {
             true => ours != head,
             false => obstacle == Some(Obstacle::OtherHistory) && may_be_false,
         };
-        let restored = era != self.shared.era.load(Ordering::Acquire);
+        let restored = era != self.shared.names.era.load(Ordering::Acquire);
         let lacks_needed = catalogue.compacted_size() > self.needed_from();
         if diverged || restored || lacks_needed || catalogue.is_damaged() {
             if ours.size > 0 {
@@ -138,28 +132,29 @@ impl Pages {
             }
             if diverged {
                 // It may speak of the entries that are about to go.
-                self.shared.compaction.store(None);
+                self.shared.names.compaction.store(None);
             }
             (self.progress, self.was_lone) = (Progress::Unasked, is_lone);
             return self.start_over(era, None).await;
         }
         // A bulletin of a new era may have come meanwhile, and has then set this to zero.
-        if self.shared.views.borrow().as_ref().is_some_and(|view| view.bulletin.era == era)
+        if self.shared.published.view().is_some_and(|view| view.bulletin.era == era)
             && ours.size >= catalogue.compacted_size()
         {
-            self.shared.set_applied(ours.size);
+            self.shared.names.set_applied(ours.size);
         }
         if ours == head {
-            self.shared.refilling.store(false, Ordering::Release);
-            (self.sources, self.progress) = (Some(Sources::default()), Progress::Following);
-            (self.home, self.failing_since) = (Some(Home::default()), None);
+            self.shared.names.refilling.store(false, Ordering::Release);
+            self.shortlists = Some(Default::default());
+            self.progress = Progress::Following;
+            self.failing_since = None;
             self.was_lone = is_lone;
             return Ok(!self.compactor.step(&self.shared, view).await);
         }
         if self.progress == Progress::Unasked {
             self.progress = Progress::CatchingUp;
             if head.size - ours.size >= COMPACTION_ENTRIES_MIN {
-                let asking = compactions::ask(&self.shared, &mut self.link, 0);
+                let asking = compactions::ask(&self.shared, &mut self.suppliers.caller);
                 let _ = timeout(PAGE_TIME_MIN, asking).await;
             }
         }
@@ -193,21 +188,22 @@ impl Pages {
 
     fn is_serving(&self) -> bool {
         self.progress == Progress::Following
-            || self.shared.completeness.lock().withdrawals_as_of().is_some()
+            || self.shared.names.completeness.lock().withdrawals_as_of().is_some()
     }
 
     /// Asks the parent of the rounds, which is up, and every second time another, since it may lie.
     async fn inquire(&mut self, head: Head) -> Option<Obstacle> {
-        let route = self.shared.rounds.lock().route().clone();
-        let places = if self.inquiries.is_multiple_of(2) { 0 } else { self.inquiries / 2 };
+        let caller = &mut self.suppliers.caller;
+        caller.move_on(if self.inquiries.is_multiple_of(2) { 0 } else { self.inquiries / 2 });
         self.inquiries += 1;
-        let parent = route.in_order().nth(places % route.parents().len().max(1))?;
-        obstacle::find(&self.shared, &mut self.link, parent, head).await
+        let parent = caller.parent(&self.shared.upstream);
+        caller.start_over();
+        obstacle::find(&self.shared, caller, parent?, head).await
     }
 
     /// The first entry that no compaction may drop.
     fn needed_from(&self) -> u64 {
-        self.shared.needed_from.load(Ordering::Relaxed)
+        self.shared.names.needed_from.load(Ordering::Relaxed)
     }
 
     fn has_long_failed(&self) -> bool {
@@ -219,7 +215,7 @@ impl Pages {
     }
 
     async fn start_over(&mut self, era: u64, from: Option<Arc<Compaction>>) -> io::Result<bool> {
-        (self.sources, self.home, self.compactor, self.failing_since) = Default::default();
+        (self.shortlists, self.compactor, self.failing_since) = Default::default();
         if from.is_some() {
             self.progress = Progress::CatchingUp;
         }
@@ -230,72 +226,48 @@ impl Pages {
     }
 
     async fn fetch(&mut self, view: &View, from: u64) -> io::Result<()> {
-        let (head, now) = (view.bulletin.catalogue, Time::now());
-        let choose = || Sources::new(&self.shared.me, &view.tables, head.size - from, now);
-        let mut sources = self.sources.take().unwrap_or_else(choose);
-        let mut home = self.home.take().unwrap_or_else(|| {
-            let current = self.shared.rounds.lock().route().current();
-            Home::new(&self.shared.me, &view.tables, current, head.size - from, now)
+        let head = view.bulletin.catalogue;
+        let now = Time::now();
+        let Shared { me, upstream, .. } = &*self.shared;
+        let mut shortlists = self.shortlists.take().unwrap_or_else(|| {
+            let missing = head.size - from;
+            [
+                Shortlist::of_cores(me, &view.tables, missing, now),
+                Shortlist::of_region(me, &view.tables, upstream.route().current(), missing, now),
+            ]
         });
-        let outcome = match (sources.next(now), home.next(now)) {
-            (Some(core), _) => self.fetch_from_core(&mut sources, core, head).await,
-            (None, Some(parent)) => self.fetch_at_home(&mut home, parent, head).await,
-            (None, None) => self.fetch_from_parent(view).await,
+        let first = shortlists.iter_mut().find_map(|list| Some((list.next(now)?, list)));
+        let outcome = match first {
+            Some((parent, list)) => self.fetch_from_shortlist(list, parent, head).await,
+            None => self.fetch_from_parent(view).await,
         };
-        (self.sources, self.home) = (Some(sources), Some(home));
+        self.shortlists = Some(shortlists);
         outcome
     }
 
-    async fn fetch_at_home(
+    async fn fetch_from_shortlist(
         &mut self,
-        home: &mut Home,
+        list: &mut Shortlist,
         parent: SocketAddr,
         head: Head,
     ) -> io::Result<()> {
-        // A frozen parent shows in the handshake, and is not given a page's time.
-        let reply = match within(PAGE_TIME_MIN, link_to(&self.shared, &mut self.link, parent)).await
-        {
-            Ok(link) => {
-                self.link = Some((parent, link));
-                self.ask(parent, head.size, HOME_PATIENCE).await
-            }
-            Err(error) => Err(error),
+        let is_edge = self.shared.me.role == Role::Edge;
+        let outcome = match self.ask(parent, head.size, list.page_time()).await {
+            Ok(Ok(page)) => match append(&self.shared, &self.observer, page, head).await? {
+                true => Outcome::Page,
+                false => Outcome::Failed,
+            },
+            // Only a core is worth waiting for. A replica that is behind may stay so.
+            Ok(Err(_)) if is_edge || list.is_of_cores() => Outcome::NotReady,
+            Err(error) if is_edge && may_be_starting(&error) => Outcome::NotReady,
+            _ => Outcome::Failed,
         };
-        let (full, is_filling) = match reply {
-            Ok(Ok(page)) => (append(&self.shared, &self.observer, page, head).await?, false),
-            reply => {
-                let is_alive = reply.err().is_none_or(|error| may_be_starting(&error));
-                (false, is_alive && self.shared.me.role == Role::Edge)
-            }
-        };
-        self.note_page(full);
-        if is_filling {
-            home.ask_later();
-            sleep(RETRY_PAUSE_MAX).await;
-        } else if !full {
-            self.shared.metrics.page_failures.inc();
-            home.give_up();
-        }
-        Ok(())
-    }
-
-    async fn fetch_from_core(
-        &mut self,
-        sources: &mut Sources,
-        core: SocketAddr,
-        head: Head,
-    ) -> io::Result<()> {
-        let (full, answered) = match self.ask(core, head.size, PAGE_TIME_MIN).await {
-            Ok(Ok(page)) => (append(&self.shared, &self.observer, page, head).await?, false),
-            reply => (false, reply.is_ok()),
-        };
-        self.note_page(full);
-        if full || answered {
-            sources.heard(Time::now());
-        } else {
+        self.note_page(outcome == Outcome::Page);
+        list.note(Time::now(), outcome);
+        if outcome == Outcome::Failed {
             self.shared.metrics.page_failures.inc();
         }
-        if !full {
+        if outcome == Outcome::NotReady || outcome == Outcome::Failed && list.is_of_cores() {
             sleep(RETRY_PAUSE_MAX).await;
         }
         Ok(())
@@ -303,11 +275,8 @@ impl Pages {
 
     async fn fetch_from_parent(&mut self, view: &View) -> io::Result<()> {
         let (head, shared) = (view.bulletin.catalogue, &self.shared);
-        if let Some(kept) = self.link.take() {
-            self.suppliers.keep_link(kept);
-        }
-        let (of_rounds, catalogue) =
-            (shared.rounds.lock().route().clone(), shared.catalogue.current());
+        let of_rounds = shared.upstream.route();
+        let catalogue = shared.names.catalogue.current();
         let (positions, gaps) = catalogue.next_page(head.size);
         let request = SparseRequest { positions, gaps, size: head.size };
         let mut race = self.suppliers.race(shared, &of_rounds, request);
@@ -341,13 +310,15 @@ impl Pages {
         size: u64,
         limit: Duration,
     ) -> Result<SparseReply, LinkError> {
-        let mut link = link_to(&self.shared, &mut self.link, to).await?;
-        let (positions, gaps) = self.shared.catalogue.current().next_page(size);
-        let limit = patience(limit, link.round_trip());
-        let reply = within(limit, call(&mut link, SparseRequest { positions, gaps, size })).await;
-        let reply = reply.inspect_err(|error| warn_if_late(to, error))?;
-        self.link = Some((to, link));
-        Ok(reply)
+        let upstream = &self.shared.upstream;
+        let caller = &mut self.suppliers.caller;
+        // A frozen parent shows in the handshake, and is not given a page's time.
+        within(PAGE_TIME_MIN, caller.open(upstream, to)).await?;
+        let (positions, gaps) = self.shared.names.catalogue.current().next_page(size);
+        let request = CatalogueRequest::Page(SparseRequest { positions, gaps, size });
+        let limit = patience(limit, caller.round_trip());
+        let reply = within(limit, caller.ask_at(upstream, to, &request)).await;
+        reply.inspect_err(|error| warn_if_late(to, error))
     }
 }
 
@@ -358,29 +329,7 @@ async fn in_folder<T: Send + 'static>(
 ) -> io::Result<T> {
     let shared = shared.clone();
     let left = || Err(io::Error::other("the folder has been left to another process"));
-    blocking(move || shared.write(|| work(&shared)).unwrap_or_else(left)).await
-}
-
-/// A catalogue link that is kept for the next request, and where it leads.
-pub(crate) type KeptLink = Option<(SocketAddr, Link)>;
-
-/// Takes the kept link if it leads to `parent`, or else opens one.
-pub(crate) async fn link_to(
-    shared: &Shared,
-    kept: &mut KeptLink,
-    parent: SocketAddr,
-) -> Result<Link, LinkError> {
-    match kept.take() {
-        Some((address, link)) if address == parent => Ok(link),
-        _ => dial(&shared.identity, parent, Purpose::Catalogue).await,
-    }
-}
-
-pub(crate) async fn call(
-    link: &mut Link,
-    request: SparseRequest,
-) -> Result<SparseReply, LinkError> {
-    link.call(&CatalogueRequest::Page(request)).await
+    blocking(move || shared.folder.write(|| work(&shared)).unwrap_or_else(left)).await
 }
 
 /// Empties the catalogue. It then fills again with the gaps of `compaction`.
@@ -390,21 +339,21 @@ fn rewind(
     era: u64,
     compaction: Option<&Compaction>,
 ) -> io::Result<()> {
-    shared.set_applied(0);
-    let catalogue = shared.catalogue.current();
+    shared.names.set_applied(0);
+    let catalogue = shared.names.catalogue.current();
     let was_used = catalogue.size() > 0 || catalogue.is_damaged();
     if catalogue.size() > 0 {
-        shared.refilling.store(true, Ordering::Release);
+        shared.names.refilling.store(true, Ordering::Release);
         catalogue.truncate(0)?;
         observer.rewound();
     }
     // Reads that are under way may still mark this one as damaged.
     if was_used || compaction.is_some() || catalogue.compaction().is_some() {
-        shared.catalogue.replace(catalogue.successor(compaction)?)?;
+        shared.names.catalogue.replace(catalogue.successor(compaction)?)?;
     }
     let mark = shared.rounds.lock().lease.mark();
-    shared.saved.lock().update(&shared.data_dir, |saved| Saved { era, mark, ..saved })?;
-    shared.era.store(era, Ordering::Release);
+    shared.folder.saved.lock().update(&shared.folder.path, |saved| Saved { era, mark, ..saved })?;
+    shared.names.era.store(era, Ordering::Release);
     Ok(())
 }
 
@@ -417,7 +366,8 @@ async fn append(
 ) -> io::Result<bool> {
     let observer = observer.clone();
     let work = move |shared: &Shared| {
-        let (catalogue, SparsePage { page, subtrees }) = (shared.catalogue.current(), &sparse);
+        let (catalogue, SparsePage { page, subtrees }) =
+            (shared.names.catalogue.current(), &sparse);
         let is_full = is_full(&catalogue, &sparse, &head);
         let Ok(entries) = catalogue.append_sparse(page, subtrees, &head)? else { return Ok(false) };
         observer.appended(&entries);

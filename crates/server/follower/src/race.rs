@@ -11,16 +11,16 @@ use std::time::Duration;
 
 use ridgeline_control::{Link, LinkError, OUTGOING, patience};
 use ridgeline_proof::Time;
-use ridgeline_wire::follow::{SparseReply, SparseRequest};
+use ridgeline_wire::follow::{CatalogueRequest, SparseReply, SparseRequest};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::follower::Shared;
 use crate::limits::{
-    PAGE_HOMING_INTERVAL, PAGE_LATE, PAGE_LINKS_KEPT, PAGE_RACE_REST, PAGE_TIME_MAX, PAGE_TIME_MIN,
+    PAGE_HOMING_INTERVAL, PAGE_LATE, PAGE_RACE_REST, PAGE_TIME_MAX, PAGE_TIME_MIN,
 };
-use crate::pages::{KeptLink, call, link_to};
 use crate::parents::Route;
+use crate::upstream::Caller;
 
 type Outcome = Result<(Link, SparseReply), LinkError>;
 
@@ -28,10 +28,7 @@ type Outcome = Result<(Link, SparseReply), LinkError>;
 #[derive(Default)]
 pub(crate) struct Suppliers {
     route: Route,
-    /// Idle links, the last used first.
-    links: VecDeque<(SocketAddr, Link)>,
-    /// To the parent that last answered.
-    round_trip: Duration,
+    pub caller: Caller,
     /// When pages may next go back to a parent that the rounds prefer.
     homing_at: Time,
     /// No second parent is asked before this.
@@ -76,17 +73,6 @@ impl Suppliers {
         race.ask_next();
         race
     }
-
-    fn take_link(&mut self, parent: SocketAddr) -> KeptLink {
-        self.links.remove(self.links.iter().position(|(address, _)| *address == parent)?)
-    }
-
-    /// Keeps an idle link for the next request.
-    pub fn keep_link(&mut self, kept: (SocketAddr, Link)) {
-        self.round_trip = kept.1.round_trip();
-        self.links.push_front(kept);
-        self.links.truncate(PAGE_LINKS_KEPT);
-    }
 }
 
 /// The requests for one page. Dropping it ends those that are under way.
@@ -114,7 +100,7 @@ impl Race<'_> {
                 ended = self.asking.join_next() => {
                     let (parent, outcome) = ended?.expect("a request neither panics nor is aborted");
                     let Ok((link, reply)) = outcome else { return Some((parent, None)) };
-                    self.suppliers.keep_link((parent, link));
+                    self.suppliers.caller.keep_link(parent, link);
                     return Some((parent, Some(reply)));
                 }
                 () = sleep(self.next_at - Time::now()), if has_room => {
@@ -152,16 +138,17 @@ impl Race<'_> {
 
     fn ask_next(&mut self) {
         let Some(parent) = self.unasked.pop_front() else { return };
-        let Suppliers { route, round_trip, rested, .. } = &*self.suppliers;
+        let Suppliers { route, caller, rested, .. } = &*self.suppliers;
         let stall = route.doubled(PAGE_TIME_MIN, PAGE_TIME_MAX);
-        self.next_at = (Time::now() + patience(PAGE_LATE, *round_trip / 2)).max(*rested);
-        let (shared, request) = (self.shared.clone(), self.request.clone());
-        let mut kept = self.suppliers.take_link(parent);
+        self.next_at = (Time::now() + patience(PAGE_LATE, caller.round_trip() / 2)).max(*rested);
+        let shared = self.shared.clone();
+        let request = CatalogueRequest::Page(self.request.clone());
+        let kept = self.suppliers.caller.take_link(parent);
         self.asking.spawn(async move {
             let asking = async {
-                let mut link = link_to(&shared, &mut kept, parent).await?;
+                let mut link = shared.upstream.link(parent, kept).await?;
                 let (meter, stall) = (link.meter(), patience(stall, link.round_trip()));
-                let reply = meter.while_moving(stall, call(&mut link, request)).await;
+                let reply = meter.while_moving(stall, link.call(&request)).await;
                 Ok((link, reply.inspect_err(|error| warn_if_late(parent, error))?))
             };
             (parent, asking.await)

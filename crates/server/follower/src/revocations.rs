@@ -26,11 +26,11 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
     if shared.me.role == Role::Edge {
         return std::future::pending().await;
     }
-    let path = shared.data_dir.join(FILE);
+    let path = shared.folder.path.join(FILE);
     let read = blocking(move || state_file::read(&path, FORMAT)).await;
     let read = read.inspect_err(|error| tracing::warn!("{error}; learning the revocations again"));
     let mut kept: Kept = read.ok().flatten().unwrap_or_default();
-    let (mut views, mut saved, mut settled) = (shared.views.subscribe(), kept.len(), None);
+    let (mut views, mut saved, mut settled) = (shared.published.watch(), kept.len(), None);
     loop {
         let view = views.borrow_and_update().clone();
         if let Some(view) = view.filter(|view| Some(view.bulletin.tables.keys) != settled) {
@@ -56,8 +56,9 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
 
 async fn save(shared: &Arc<Shared>, kept: Kept) -> io::Result<()> {
     let shared = shared.clone();
-    let write =
-        move || shared.write(|| state_file::write(&shared.data_dir.join(FILE), FORMAT, &kept));
+    let write = move || {
+        shared.folder.write(|| state_file::write(&shared.folder.path.join(FILE), FORMAT, &kept))
+    };
     let written = blocking(write).await.unwrap_or(Ok(()));
     written.inspect_err(|error| OUTGOING.warn(format_args!("cannot save the revocations: {error}")))
 }

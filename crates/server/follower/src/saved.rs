@@ -117,18 +117,24 @@ pub(crate) fn save_learned(shared: &Shared) -> Option<io::Error> {
         Saved { revoked, parents, mark: lease.mark(), seats: lease.seats.clone(), ..saved }
     };
     try_to_save(shared, || {
-        let mut saved = shared.saved.try_lock_for(SAVE_WAIT_MAX).ok_or(ErrorKind::TimedOut)?;
-        saved.update(&shared.data_dir, learned)
+        let mut saved =
+            shared.folder.saved.try_lock_for(SAVE_WAIT_MAX).ok_or(ErrorKind::TimedOut)?;
+        saved.update(&shared.folder.path, learned)
     })
 }
 
 /// Syncs that and the catalogue.
 pub(crate) fn save(shared: &Shared) {
-    let since =
-        shared.unsaved.lock().get_or_insert(Unsaved { since: Time::now(), error: None }).since;
-    let errors = [save_learned(shared), try_to_save(shared, || shared.catalogue.current().sync())];
+    let since = shared
+        .folder
+        .unsaved
+        .lock()
+        .get_or_insert(Unsaved { since: Time::now(), error: None })
+        .since;
+    let errors =
+        [save_learned(shared), try_to_save(shared, || shared.names.catalogue.current().sync())];
     let error = errors.into_iter().flatten().next();
-    *shared.unsaved.lock() = error.is_some().then_some(Unsaved { since, error });
+    *shared.folder.unsaved.lock() = error.is_some().then_some(Unsaved { since, error });
 }
 
 pub(crate) async fn keep_saved(shared: &Arc<Shared>) {
@@ -140,8 +146,8 @@ pub(crate) async fn keep_saved(shared: &Arc<Shared>) {
 }
 
 fn try_to_save(shared: &Shared, work: impl FnOnce() -> io::Result<()>) -> Option<io::Error> {
-    let error = shared.write(work)?.err()?;
-    tracing::error!("cannot save the state in {}: {error}", shared.data_dir.display());
+    let error = shared.folder.write(work)?.err()?;
+    tracing::error!("cannot save the state in {}: {error}", shared.folder.path.display());
     Some(error)
 }
 

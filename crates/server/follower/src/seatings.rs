@@ -19,8 +19,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::follower::{Shared, lease_now};
 use crate::limits::{SAVE_WAIT_MAX, SEATING_PAUSE, SEATING_PAUSE_UNLEASED, SEATING_TIME_MAX};
-use crate::pages::{KeptLink, link_to};
 use crate::saved;
+use crate::upstream::Caller;
 
 const FILE: &str = "seats";
 const FORMAT: u8 = 1;
@@ -43,7 +43,7 @@ pub(crate) async fn exchange(shared: &Arc<Shared>) {
     if shared.me.role != Role::Origin {
         return std::future::pending().await;
     }
-    let mut links = BTreeMap::<SocketAddr, KeptLink>::new();
+    let mut links = BTreeMap::<SocketAddr, Caller>::new();
     let mut stored = None;
     loop {
         let latest = shared.rounds.lock().lease.seats.latest().cloned();
@@ -60,7 +60,7 @@ pub(crate) async fn exchange(shared: &Arc<Shared>) {
             |(&address, link)| within(SEATING_TIME_MAX, tell(shared, link, address, &report));
         let news = join_all(links.iter_mut().map(tell)).await;
         if !news.iter().any(|is_news| matches!(is_news, Ok(true))) {
-            let is_leased = shared.permits.load().leased(lease_now());
+            let is_leased = shared.published.permits().leased(lease_now());
             sleep(if is_leased { SEATING_PAUSE } else { SEATING_PAUSE_UNLEASED }).await;
         }
     }
@@ -90,16 +90,17 @@ fn replicas(shared: &Shared) -> BTreeSet<SocketAddr> {
 /// Returns whether the replica had a later seating.
 async fn tell(
     shared: &Shared,
-    kept: &mut KeptLink,
+    caller: &mut Caller,
     replica: SocketAddr,
     report: &SeatingReport,
 ) -> Result<bool, LinkError> {
-    let mut link = link_to(shared, kept, replica).await?;
-    if link.level() < SEATS_LEVEL {
+    if caller.open(&shared.upstream, replica).await? < SEATS_LEVEL {
+        // It may be upgraded before the next report.
+        caller.take_link(replica);
         return Ok(false);
     }
-    let reply: SeatingReply = link.call(&CatalogueRequest::Seating(report.clone())).await?;
-    *kept = Some((replica, link));
+    let request = CatalogueRequest::Seating(report.clone());
+    let reply: SeatingReply = caller.ask_at(&shared.upstream, replica, &request).await?;
     let Some(theirs) = reply.filter(|theirs| theirs.is_later_than(report.latest.as_ref())) else {
         return Ok(false);
     };

@@ -115,7 +115,7 @@ pub(crate) async fn relay<Turn: Future<Output = Result<(), LinkError>>>(
 }
 
 fn pass_on(shared: &Shared, Report(mut rows): Report) -> Result<(), LinkError> {
-    let view = shared.views.borrow().clone().ok_or(LinkError::Closed)?;
+    let view = shared.published.view().ok_or(LinkError::Closed)?;
     rows.retain(|(publisher, ..)| view.tables.publishers.get(publisher).is_some());
     let replicas = view.tables.serving_as(Role::Registry);
     let replicas =
@@ -143,7 +143,7 @@ async fn keep_sending(shared: Arc<Shared>, to: Receiver) {
 
 async fn send(shared: &Shared, to: Receiver, kept: &mut Option<(SocketAddr, Link)>) -> bool {
     let address = match to {
-        Receiver::Parent => shared.rounds.lock().route().current(),
+        Receiver::Parent => shared.upstream.route().current(),
         Receiver::Replica(address) => Some(address),
     };
     let Some(address) = address else { return false };
@@ -189,7 +189,9 @@ async fn sort_files(shared: &Arc<Shared>) {
     blocking(move || {
         let (mut releases, mut tally) = (Releases::new(), Tally::default());
         tally.extend(
-            files.values().map(|(file, count)| row(&shared.catalogue, &mut releases, file, *count)),
+            files
+                .values()
+                .map(|(file, count)| row(&shared.names.catalogue, &mut releases, file, *count)),
         );
         shared.unreported.tally.lock().extend(tally.take());
     })

@@ -22,22 +22,23 @@ use crate::race::Suppliers;
 /// Returns if it cannot go on, and the catalogue then ceases to be current.
 pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) -> Option<()> {
     // A page may still be on its way to the disk.
-    while shared.write(|| ()).is_some() {
+    while shared.folder.write(|| ()).is_some() {
         sleep(RETRY_PAUSE_MIN).await;
     }
-    let (catalogue, era) = (shared.catalogue.current(), shared.era.load(Ordering::Acquire));
+    let (catalogue, era) =
+        (shared.names.catalogue.current(), shared.names.era.load(Ordering::Acquire));
     if catalogue.size() < catalogue.compacted_size() || catalogue.is_damaged() {
         return None;
     }
     let mut frontier = blocking(move || catalogue.frontier(catalogue.size())).await.ok()?;
-    let (mut views, mut suppliers, mut bytes) = (shared.views.subscribe(), Suppliers::default(), 0);
+    let (mut views, mut suppliers, mut bytes) = (shared.published.watch(), Suppliers::default(), 0);
     while bytes < TAIL_BYTES_MAX {
         let bulletin = views.borrow_and_update().as_ref()?.bulletin;
         let head = (bulletin.era == era).then_some(bulletin.catalogue)?;
         if frontier.size() >= head.size && Head::of(&frontier) != head {
             return None;
         }
-        shared.set_applied(frontier.size());
+        shared.names.set_applied(frontier.size());
         if frontier.size() == head.size {
             views.changed().await.expect("`shared` holds the sender");
         } else if let Some(page) = fetch(shared, &mut suppliers, &frontier, head).await {
@@ -64,7 +65,7 @@ async fn fetch(
     frontier: &Frontier,
     head: Head,
 ) -> Option<Page> {
-    let (positions, route) = (frontier.size()..head.size, shared.rounds.lock().route().clone());
+    let (positions, route) = (frontier.size()..head.size, shared.upstream.route());
     let is_full = |page: &Page| {
         frontier.size() + page.entries.len() as u64 == head.size || length(page) >= PAGE_BYTES
     };
@@ -99,7 +100,7 @@ fn apply(
     let mut known = 0;
     for (entry, encoded) in entries.iter().zip(&page.entries) {
         frontier.push(leaf(encoded), |_, _| {});
-        if entry.name().is_some_and(|name| shared.catalogue.may_contain(&name.id())) {
+        if entry.name().is_some_and(|name| shared.names.catalogue.may_contain(&name.id())) {
             known += encoded.len();
         }
     }
