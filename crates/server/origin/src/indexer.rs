@@ -21,6 +21,9 @@ use crate::limits::{CATCH_UP_TIME_MAX, INDEX_BATCH_BYTES, INDEX_PAUSE, RETRY_PAU
 use crate::store::{Edit, Fate, Indexed, Mark, NamePlace, TreeRow};
 use crate::{Replica, upgrade};
 
+#[cfg(test)]
+mod tests;
+
 pub async fn run(replica: &Replica) -> Infallible {
     if lab::planted("origin-healthy-early") {
         take_as_long_as_a_large_catalogue(replica).await;
@@ -325,7 +328,10 @@ impl Batch {
                 let mut row = slot.take().unwrap_or_else(|| TreeRow::new(publisher));
                 row.names = row.names.saturating_add_signed(names);
                 row.holds = row.holds.saturating_add_signed(holds);
-                row.leaves.count = leaf_count;
+                let is_from_a_backup = fates.first().is_some_and(|(.., at)| !era.has_made(*at));
+                if std::mem::replace(&mut row.leaves.count, leaf_count) == 0 && is_from_a_backup {
+                    row.leaves.doubt_unbound();
+                }
                 for (leaves, fate, at) in fates {
                     let is_in_doubt = fate == Fate::Ended && !era.has_made(at);
                     row.leaves.set(&leaves.into(), if is_in_doubt { Fate::Doubted } else { fate });

@@ -32,7 +32,7 @@ pub struct Leaves {
     pub ended: Ranges,
     /// How soon those must go.
     pub urgency: Urgency,
-    /// Those whose name ended before a restore, which may have lost a later publish of it.
+    /// Those that had no name at a restore, which may have lost a later commit of one.
     pub doubted: Ranges,
 }
 
@@ -78,9 +78,14 @@ impl Leaves {
         }
     }
 
-    /// Calls off the erasure of the ended leaves, since the registry has been restored.
-    pub fn doubt_ends(&mut self) {
-        self.set(&self.ended.clone(), Fate::Doubted);
+    /// Those that are neither bound nor doubted.
+    pub fn unclaimed(&self) -> Ranges {
+        Ranges::from(0..self.count).union(&self.ended).without(&self.bound()).without(&self.doubted)
+    }
+
+    /// Keeps every leaf that no name has, since a restore may have lost a commit that bound it.
+    pub fn doubt_unbound(&mut self) {
+        self.set(&self.unclaimed(), Fate::Doubted);
     }
 
     /// Ends, on the operator's word, those of `leaves` that no name needs.

@@ -55,9 +55,9 @@ impl Edit<'_> {
             let is_upload =
                 |it: &TreeRow| it.purpose() == Purpose::Unfinished && !it.pins.is_empty();
             self.roots_where(is_upload)?.into_iter().try_for_each(|root| self.spare(root))?;
-            // Entries of the last era that were never read may have bound ended leaves again.
-            for root in self.roots_where(|row| !row.leaves.ended.is_empty())? {
-                self.update(root, |row| row.iter_mut().for_each(|row| row.leaves.doubt_ends()))?;
+            // Entries of the last era that were never read may have bound any leaf.
+            for root in self.roots_where(|row| !row.leaves.unclaimed().is_empty())? {
+                self.update(root, |row| row.iter_mut().for_each(|row| row.leaves.doubt_unbound()))?;
             }
         }
         let began_at = if is_first { 0 } else { began_at };

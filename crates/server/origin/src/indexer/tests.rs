@@ -1,0 +1,40 @@
+use ridgeline_proof::testing::TestKey;
+
+use super::*;
+use crate::store::Store;
+
+/// A tree's second leaf is bound at place 0 and purged at place 1, in these eras. Its first leaf is
+/// that of a file whose commit this catalogue never had.
+fn purge_the_only_name(bound_in: (u64, u64), purged_in: (u64, u64)) -> TreeRow {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(folder.path(), 0).unwrap();
+    let binding =
+        Binding::clone(&TestKey::new("studio", 0).sign_file_at("/studio/first", b"first", 1).file);
+    let root = binding.trees[0].root;
+    let copy = crate::store::Placement::sample();
+    let row = TreeRow { stored: Some(copy), ..TreeRow::new(binding.name.publisher()) };
+    store.change(move |edit| edit.update(root, |slot| *slot = Some(row))).unwrap();
+    for (position, change, era) in [(0, 1, bound_in), (1, -1, purged_in)] {
+        let mut batch = Batch::default();
+        batch.count(position, &binding, NamePlace { binding: 0, hold: None }, change);
+        let apply = move |edit: &mut Edit| {
+            let from = edit.cursor()?;
+            batch.apply(edit, era, from, &Frontier::default(), Duration::ZERO)
+        };
+        store.change(apply).unwrap();
+    }
+    store.rows(&[root]).unwrap().remove(0).unwrap()
+}
+
+#[test]
+fn a_purge_after_a_restore_spares_the_neighbours_whose_commit_was_lost() {
+    let founded = (1, 0);
+    let restored = (era::FOUNDINGS.end, 1);
+    assert!(purge_the_only_name(founded, founded).dropped);
+    // An origin that had read the lost commit indexes the binding again. One that had not does not.
+    for bound_in in [restored, founded] {
+        let row = purge_the_only_name(bound_in, restored);
+        assert!(row.spared && !row.dropped, "{bound_in:?}");
+        assert_eq!(row.to_erase(), (1..2).into());
+    }
+}
