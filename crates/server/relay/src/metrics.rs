@@ -51,6 +51,8 @@ metrics! {
         shuns: Counter,
         /// Parents that are shunned for a forgery, summed over the workers.
         shunned_parents: Gauge,
+        /// Parents that sent a proof of other trees and may only be behind, summed over the workers.
+        doubted_parents: Gauge,
         /// Parents that cannot be reached, summed over the workers.
         lost_parents: Gauge,
         /// Origin groups with no reachable origin, or 1 for no reachable core, summed over the workers.

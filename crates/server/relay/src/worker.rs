@@ -43,8 +43,8 @@ pub struct Worker {
     watches_parents: bool,
     /// Whether it also watches other regions' cores, because none of its own can be reached.
     watches_foreign: Cell<bool>,
-    /// Its parts of the gauges of shunned parents, lost parents and lost groups.
-    counted: Cell<(i64, i64, i64)>,
+    /// Its parts of the gauges of shunned, doubted and lost parents, and of lost groups.
+    counted: Cell<[usize; 4]>,
 }
 
 impl Worker {
@@ -257,10 +257,15 @@ impl Worker {
     pub(crate) fn count_parents(&self, now: Time) {
         let (fetcher, metrics) = (self.fetcher.borrow(), &self.relay.metrics);
         let lost = fetcher.parents().filter(|(id, ..)| !fetcher.is_reachable(*id)).count();
-        let counts = (fetcher.shunned(now) as i64, lost as i64, fetcher.lost_groups() as i64);
-        let before = self.counted.replace(counts);
-        metrics.shunned_parents.inc_by(counts.0 - before.0);
-        metrics.lost_parents.inc_by(counts.1 - before.1);
-        metrics.lost_groups.inc_by(counts.2 - before.2);
+        let counts = [
+            (&metrics.shunned_parents, fetcher.shunned(now)),
+            (&metrics.doubted_parents, fetcher.doubted(now)),
+            (&metrics.lost_parents, lost),
+            (&metrics.lost_groups, fetcher.lost_groups()),
+        ];
+        let before = self.counted.replace(counts.map(|(_, count)| count));
+        for ((gauge, count), before) in counts.into_iter().zip(before) {
+            gauge.inc_by(count as i64 - before as i64);
+        }
     }
 }

@@ -189,6 +189,13 @@ impl Fetcher {
                     }
                     // It had no way to say that it has another binding.
                     Err(invalid) if !was_told_binding && fits_another_binding(invalid, trees) => {
+                        if parent.doubt(now) {
+                            tracing::warn!(
+                                "{} sent a proof of other trees than the name has here. It forges, \
+                                 unless the name has just been signed or published again: {invalid}",
+                                parent.member.id
+                            );
+                        }
                         self.handle_refusal(now, id, header.id, Refusal::Stale)
                     }
                     Err(invalid) => return Err(invalid.into()),

@@ -37,6 +37,11 @@ impl Fetcher {
         self.parents.all.iter().filter(|parent| parent.current && parent.forging.holds(now)).count()
     }
 
+    /// How many have lately sent what is a forgery, unless they or this relay are behind.
+    pub fn doubted(&self, now: Time) -> usize {
+        self.parents.all.iter().filter(|parent| parent.current && parent.doubt.holds(now)).count()
+    }
+
     fn drop_unwanted(&mut self, now: Time, id: ParentId) {
         let is_open =
             |(rival, ask): (ParentId, u32)| self.parents.all[rival.0].asked.contains_key(&ask);

@@ -461,6 +461,20 @@ fn a_run_across_two_trees_of_which_the_second_differs_is_no_forgery_unless_the_b
 }
 
 #[test]
+fn a_parent_that_invents_a_root_is_reported_even_if_it_claims_the_older_level() {
+    let mut edge = Edge::new();
+    let (run, forger, id, span) = edge.want(0);
+    let mut frames = edge.frames(id, span);
+    frames[HEADER_BYTES + 32] ^= 1;
+    edge.hear(forger, &frames);
+    let ask = edge.asks().pop().unwrap();
+    edge.answer(ask);
+    assert!(edge.is_whole(&run));
+    assert_eq!(edge.fetcher.doubted(edge.now), 1);
+    assert_eq!(edge.fetcher.doubted(edge.now + crate::limits::SHUN_FIRST), 0);
+}
+
+#[test]
 fn a_parent_that_invents_a_root_or_a_key_is_shunned_and_another_is_asked() {
     for altered in [HEADER_BYTES, HEADER_BYTES + 32] {
         let mut edge = Edge::new().greeted();
