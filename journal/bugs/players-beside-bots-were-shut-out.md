@@ -20,16 +20,16 @@ At first one false name was enough to lose those turns, so an update that looked
 **Cost.** A few debtors with many quiet connections can now use all of the debtors' sixteenth. Debtors can open up to 1,250 connections a
 second between them, as addresses in doubt already could.
 
-**Still open.** Bots that connect faster, or during a wider flood, are rationed, and a player at their address then mostly gets a reset.
+**Second fix.** A debtor that passed 312 a second fell to one a second, while the rest of the sixteenth went unused. Now the debtors that connect share all of it, so one
+that is alone keeps 1,250 a second, however fast its bots are (`a_player_gets_in_beside_bots_at_its_address_that_flood`). Every flood of connections can now cost that sixteenth of one worker.
+
+**Still open.** Beside faster bots, or when many debtors share the part, a player's try can still be refused
+(`a_player_gets_in_beside_bots_at_its_address_that_outrun_the_debtors_part`). With XDP it is only dropped, and its kernel tries again.
 Nothing tells the two apart before a connection is read, and reading every one is the cost that the ration exists to avoid.
-`a_player_gets_in_beside_bots_at_its_address_that_flood` shows it.
 
 No full fix exists: an edge that reads *n* connections a second from an address that opens *r* gives each try a chance of *n* / *r*, and the
-bots choose *r*. Two partial ones were weighed, and not built:
-
-- A rationed debtor could keep its 312 a second. A player with 20 tries would then mostly get in beside 3,000 a second. Every flood of
-  connections would cost up to a sixteenth of a worker more, where edges already miss the promised 70%.
-- Many carriers give each subscriber a block of source ports, which could each have a ration. That needs the kernel's filter to keep rations
+bots choose *r*. One more partial fix was weighed, and not built.
+Many carriers give each subscriber a block of source ports, which could each have a ration. That needs the kernel's filter to keep rations
   by port, gives a bot with a whole address one for every block, and does nothing where ports are drawn at random.
 
 Found by: the audit of 0.3.0.

@@ -54,8 +54,8 @@ pub const WASTE_EARNED: f64 = 4.0;
 /// who has as large a part of those places gets 503.
 pub const SMALL_PART: u32 = 16;
 
-/// A debtor is not rationed while its connections cost one part in this many of such a small part, and
-/// those of all debtors and of all who are in doubt cost no more than the whole of it.
+/// However many debtors connect, each may use one part in this many of such a small part, while the
+/// connections of all debtors and of all who are in doubt cost no more than the whole of it.
 pub const UNRATIONED_PARTS: u32 = 4;
 
 /// A ticket's share, against a network's.

@@ -19,6 +19,9 @@ const PORTS: u32 = 3;
 /// Each connection that the filter lets through renews a ration for this long, until the debt is gone.
 const RATION_LASTS: Duration = LAP_TIME.saturating_mul(3);
 
+/// Connections that come this far apart cost a small part of a worker.
+const SMALL_PART_INTERVAL: Duration = CONNECTION_COST.saturating_mul(SMALL_PART);
+
 /// The connections that everyone in a prefix may open between them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ration {
@@ -54,9 +57,10 @@ struct Entry {
     rationed_until: Time,
     /// When the filter was last told its ration, and what.
     announced: Option<(Time, u32)>,
+    /// The last lap in which it connected in debt.
+    connected_in: Option<u64>,
     /// The workers that have served it in this lap, and in the one before, as bits.
-    workers: [u64; 2],
-    lap: u64,
+    workers: ByLap,
 }
 
 /// When it is full, the account that has been used least is forgotten.
@@ -64,11 +68,37 @@ pub struct Ledger {
     entries: Cache<Payer, Entry>,
     /// When the connections of all who are in doubt will have cost no more than their part.
     doubted_due: Time,
+    /// The debtors that have connected in this lap, and in the one before.
+    connecting: ByLap,
+}
+
+/// A number for this lap of the line, and one for the lap before.
+#[derive(Default)]
+struct ByLap {
+    numbers: [u64; 2],
+    lap: u64,
+}
+
+impl ByLap {
+    fn at(&mut self, now: Time) -> &mut [u64; 2] {
+        let lap = now.as_nanos() / LAP_TIME.as_nanos() as u64;
+        self.numbers = match lap.saturating_sub(self.lap) {
+            0 => self.numbers,
+            1 => [0, self.numbers[0]],
+            _ => [0, 0],
+        };
+        self.lap = self.lap.max(lap);
+        &mut self.numbers
+    }
 }
 
 impl Default for Ledger {
     fn default() -> Self {
-        Self { entries: Cache::new(ACCOUNTS_MAX), doubted_due: Time::ZERO }
+        Self {
+            entries: Cache::new(ACCOUNTS_MAX),
+            doubted_due: Time::ZERO,
+            connecting: ByLap::default(),
+        }
     }
 }
 
@@ -98,16 +128,10 @@ impl Ledger {
 
     /// The terms on which `worker` serves a connection whose own record says `own`.
     pub fn terms(&mut self, now: Time, payer: Payer, own: Standing, worker: usize) -> Terms {
-        let lap = now.as_nanos() / LAP_TIME.as_nanos() as u64;
         let workers = self.with(payer.network(), |entry| {
-            entry.workers = match lap.saturating_sub(entry.lap) {
-                0 => entry.workers,
-                1 => [0, entry.workers[0]],
-                _ => [0, 0],
-            };
-            entry.lap = entry.lap.max(lap);
-            entry.workers[0] |= 1 << (worker % 64);
-            (entry.workers[0] | entry.workers[1]).count_ones()
+            let [current, before] = entry.workers.at(now);
+            *current |= 1 << (worker % 64);
+            (*current | *before).count_ones()
         });
         let is_debtor = match own {
             Standing::Unknown => self.debtor(now, payer).is_some(),
@@ -125,24 +149,29 @@ impl Ledger {
         admission
     }
 
-    /// A debtor may open as many connections as its players' downloads pay for, and one more, each
-    /// second and on each port.
+    /// A debtor may open its share of a small part, as many connections as its players' downloads pay
+    /// for, and one more, each second. All that it is denied is also denied to the players at its address.
     fn decide(&mut self, now: Time, payer: Payer) -> Admission {
         let Some(debtor @ Payer::Prefix(network, prefix_len)) = self.debtor(now, payer) else {
             return self.decide_without_debt(now, payer);
         };
-        if self.spares(now, debtor) {
-            return Admission { is_admitted: true, ration: None };
-        }
+        let debtors = self.count_connecting(now, debtor);
+        let is_spared = self.spares(now, debtor, debtors);
+        let share = self.filtered_share(now, debtors);
         self.with(debtor, |entry| {
+            let is_rationed = entry.announced.is_some_and(|(at, _)| now - at < RATION_LASTS);
+            if is_spared && !is_rationed {
+                return Admission { is_admitted: true, ration: None };
+            }
             let paid_for = entry.account.income().div_duration_f64(CONNECTION_COST) as u32;
-            let per_second = paid_for.saturating_add(1);
-            let until = entry.rationed_until.max(now) + Duration::from_secs(1) / per_second / PORTS;
+            let own = paid_for.saturating_add(1);
+            let until = entry.rationed_until.max(now) + Duration::from_secs(1) / own / PORTS;
             // The filter only delays a connection, and this ends it, so a crowd gets a long grace.
-            let is_admitted = until - now <= QUIET_MAX;
-            if is_admitted {
+            let is_paid_for = !is_spared && until - now <= QUIET_MAX;
+            if is_paid_for {
                 entry.rationed_until = until;
             }
+            let per_second = own.saturating_add(share);
             let is_news = entry
                 .announced
                 .is_none_or(|(at, told)| now - at >= LAP_TIME || per_second / 2 > told);
@@ -151,28 +180,45 @@ impl Ledger {
             }
             let lasts = RATION_LASTS;
             let ration = is_news.then_some(Ration { network, prefix_len, per_second, lasts });
-            Admission { is_admitted, ration }
+            Admission { is_admitted: is_spared || is_paid_for, ration }
         })
     }
 
-    /// Lets a debtor's connection in while that costs little, since a ration also shuts out the players at
-    /// its address. Those who are in doubt come first, and one who has been rationed stays so.
-    fn spares(&mut self, now: Time, debtor: Payer) -> bool {
-        let cost = CONNECTION_COST * SMALL_PART;
+    /// Notes that `debtor` connects, and gives the number of debtors that have lately done so.
+    fn count_connecting(&mut self, now: Time, debtor: Payer) -> u32 {
+        self.connecting.at(now);
+        let lap = self.connecting.lap;
+        let is_new = self.with(debtor, |entry| entry.connected_in.replace(lap) != Some(lap));
+        let [current, before] = self.connecting.at(now);
+        *current += u64::from(is_new);
+        *current.max(before) as u32
+    }
+
+    /// Lets a debtor's connection in if the small part has room for it. Those who are in doubt come
+    /// first, and a debtor that is not alone leaves some to the other `debtors`.
+    fn spares(&mut self, now: Time, debtor: Payer, debtors: u32) -> bool {
         let is_spared = self.doubted_due - now < LAP_TIME / 2
             && self.with(debtor, |entry| {
-                let is_rationed = entry.announced.is_some_and(|(at, _)| now - at < RATION_LASTS);
-                let is_spared = !is_rationed && entry.unrationed_until - now < LAP_TIME;
+                let is_spared = entry.unrationed_until - now < LAP_TIME;
                 if is_spared {
-                    entry.unrationed_until =
-                        entry.unrationed_until.max(now) + cost * UNRATIONED_PARTS;
+                    let interval = SMALL_PART_INTERVAL * debtors.min(UNRATIONED_PARTS);
+                    entry.unrationed_until = entry.unrationed_until.max(now) + interval;
                 }
                 is_spared
             });
         if is_spared {
-            self.doubted_due = self.doubted_due.max(now) + cost;
+            self.doubted_due = self.doubted_due.max(now) + SMALL_PART_INTERVAL;
         }
         is_spared
+    }
+
+    /// The connections a second from the small part that the filter lets each debtor open. It is a little
+    /// less than will be spared: a player that the filter holds back tries again, and one that is refused may not.
+    fn filtered_share(&self, now: Time, debtors: u32) -> u32 {
+        if self.doubted_due - now > LAP_TIME * 3 / 4 {
+            return 0;
+        }
+        Duration::from_millis(875).div_duration_f64(SMALL_PART_INTERVAL) as u32 / debtors
     }
 
     /// Thousands of addresses can each waste too little to be in debt. So those who have lately done
@@ -189,7 +235,7 @@ impl Ledger {
                 let ration = Ration { network, prefix_len, per_second: 0, lasts: DEBT_FORGIVEN_IN };
                 return Admission { is_admitted: false, ration: Some(ration) };
             }
-            self.doubted_due = self.doubted_due.max(now) + CONNECTION_COST * SMALL_PART;
+            self.doubted_due = self.doubted_due.max(now) + SMALL_PART_INTERVAL;
         }
         Admission { is_admitted: true, ration: None }
     }
