@@ -21,8 +21,11 @@ honest network. A bot that never reads keeps its place for 5 s, unless its netwo
 between two requests, and one of our own client, which resumes, goes before a response
 (`strangers_who_stay_cut_no_response_short_while_others_are_between_requests`).
 
-**Still open, and no full fix exists.** If the large holders have only HTTP responses under way, newcomers from small networks who stay, and
-come faster than downloads end, still reset some (`strangers_who_stay_close_no_download`, which is expected to fail). Take a table that a few
+**Third fix: refuse.** A response that is being read is never closed for a newcomer now (`strangers_who_stay_close_no_download`). When the spare places are full,
+a latecomer that is between requests gives way, and otherwise the newcomer is refused. Two rules keep that from being a cheap lock-out. A large holder's response that trickles at under 64 kbit/s still
+goes, so the table costs bots 2 Gbit/s. And half of the spare places are only for networks that hold under four, so filling them takes over a hundred networks.
+
+No rule avoids both harms. Take a table that a few
 networks fill with slow downloads. Up to any time T, honest carriers and bots can send the very same packets. The table is bounded, so
 an edge either resets a download before T, which is this bug, or refuses every further newcomer until T, which is the lock-out by three addresses.
 

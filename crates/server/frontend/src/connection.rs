@@ -244,9 +244,10 @@ impl Connection {
     }
 
     /// What closing it would cost its player.
-    pub fn loss(&self) -> Loss {
+    pub fn loss(&self, now: Time) -> Loss {
         match self.is_http.get() {
             true if self.activity.is_answered(&self.sender) => Loss::Nothing,
+            true if self.activity.trickles(now) => Loss::Trickle,
             true => Loss::Response,
             false => Loss::Time,
         }

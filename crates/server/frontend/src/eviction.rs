@@ -2,11 +2,12 @@
 //!
 //! Refusing every newcomer would let a flood lock everyone out by holding the table. So one goes
 //! that is not downloading, a debtor's first, or a download of whoever holds far more places than the newcomer.
+//! An HTTP response that is being read never goes: the newcomer gets a spare place, or is refused.
 
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use crate::limits::LAP_TIME;
+use crate::limits::{FEW_PLACES, LAP_TIME};
 use crate::scheduler::{Payer, Places};
 
 /// Whose a connection is, and the places that they hold without the newcomer.
@@ -24,6 +25,12 @@ impl Holder {
         let held = |it: Self| if is_neighbour { it.places.address } else { it.places.network };
         held(self) > 2 * (held(other) + 1)
     }
+
+    /// How far it may fill the `spare` places. Half are kept for networks that hold few, so that it
+    /// takes hundreds of networks to use them up.
+    pub fn part_of(self, spare: usize) -> usize {
+        if self.places.network < FEW_PLACES { spare } else { spare / 2 }
+    }
 }
 
 /// What closing a connection would cost its player.
@@ -33,8 +40,21 @@ pub(crate) enum Loss {
     Nothing,
     /// Our own client goes on from where it was, here or elsewhere.
     Time,
-    /// An HTTP response would be cut short.
+    /// An HTTP response would be cut short, whose reader takes less than any line carries.
+    Trickle,
+    /// Any other HTTP response would be cut short.
     Response,
+}
+
+/// What a sample of the table has for a newcomer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Room {
+    /// The place of this connection, which is not downloading.
+    PlaceOf(usize),
+    /// A spare place, or if none is free, the place of this download.
+    SpareOr(usize),
+    /// A spare place. Those who hold far more have only responses, which must not be cut short.
+    Spare,
 }
 
 /// What an open connection has to show for its place.
@@ -59,6 +79,12 @@ impl Claim {
         self.holder.far_outweighs(newcomer) || !(self.is_downloading || is_spared)
     }
 
+    /// Whether it may be closed for a newcomer who is owed a spare place, and finds none free.
+    pub fn frees_a_spare_place(&self) -> bool {
+        let has_had_its_chance = self.content > 0 || self.quiet_for >= 2 * LAP_TIME;
+        self.loss == Loss::Nothing && has_had_its_chance
+    }
+
     fn strength(&self) -> impl Ord + use<> {
         let Self { holder: Holder { places, .. }, is_debtor, is_downloading, .. } = *self;
         let share = Reverse((places.network, places.address));
@@ -66,23 +92,25 @@ impl Claim {
     }
 }
 
-/// The key of the weakest claim that yields to `newcomer`, if any does.
+/// Finds the weakest claim that yields to `newcomer`, if any does.
 pub(crate) fn choose(
     newcomer: Holder,
     claims: impl Iterator<Item = (usize, Claim)>,
-) -> Option<usize> {
-    let yielding = Vec::from_iter(claims.filter(|(_, claim)| claim.yields_to(newcomer)));
+) -> Option<Room> {
+    let mut yielding = Vec::from_iter(claims.filter(|(_, claim)| claim.yields_to(newcomer)));
     let (key, weakest) = yielding.iter().min_by_key(|(_, claim)| claim.strength())?;
     if !weakest.is_downloading {
-        return Some(*key);
+        return Some(Room::PlaceOf(*key));
     }
+    yielding.retain(|(_, claim)| claim.loss != Loss::Response);
     // All are downloads. Each newcomer closes one, so were it any of the largest holder's, none
     // would last long enough to finish. Of holders that are about as large, one goes that loses
     // nothing, or else a debtor's, or else the least advanced of those that lose least.
     let is_large = |holder| !yielding.iter().any(|(_, it)| it.holder.far_outweighs(holder));
     let large = yielding.iter().filter(|(_, claim)| is_large(claim.holder));
     let harm = |it: &Claim| (it.loss > Loss::Nothing, !it.is_debtor, it.loss, it.content);
-    large.min_by_key(|(_, claim)| harm(claim)).map(|(key, _)| *key)
+    let least_harmed = large.min_by_key(|(_, claim)| harm(claim));
+    Some(least_harmed.map_or(Room::Spare, |(key, _)| Room::SpareOr(*key)))
 }
 
 #[cfg(test)]
@@ -96,7 +124,7 @@ mod tests {
     }
 
     fn download(holder: Holder) -> Claim {
-        let (quiet_for, loss) = (Duration::ZERO, Loss::Response);
+        let (quiet_for, loss) = (Duration::ZERO, Loss::Trickle);
         Claim { holder, is_debtor: false, is_downloading: true, loss, content: 1 << 20, quiet_for }
     }
 
@@ -105,7 +133,18 @@ mod tests {
     }
 
     fn chosen<const N: usize>(newcomer: Holder, claims: [Claim; N]) -> Option<usize> {
-        choose(newcomer, claims.into_iter().enumerate())
+        match choose(newcomer, claims.into_iter().enumerate())? {
+            Room::PlaceOf(key) | Room::SpareOr(key) => Some(key),
+            Room::Spare => panic!("none of these is a response that is being read"),
+        }
+    }
+
+    #[test]
+    fn a_response_that_is_being_read_never_goes() {
+        let response = Claim { loss: Loss::Response, ..download(holder(1, 900)) };
+        let room = |held| choose(holder(9, held), [response].into_iter().enumerate());
+        assert_eq!([0, 500].map(room), [Some(Room::Spare), None]);
+        assert_eq!(chosen(holder(9, 0), [response, download(holder(2, 100))]), Some(1));
     }
 
     #[test]
@@ -125,7 +164,7 @@ mod tests {
     }
 
     #[test]
-    fn a_client_that_can_resume_goes_before_a_response_unless_its_holder_is_far_smaller() {
+    fn a_client_that_can_resume_goes_before_a_trickle_unless_its_holder_is_far_smaller() {
         let own = |held| Claim { loss: Loss::Time, content: 1 << 30, ..download(holder(2, held)) };
         assert_eq!(chosen(holder(9, 0), [download(holder(1, 900)), own(800)]), Some(1));
         assert_eq!(chosen(holder(9, 0), [download(holder(1, 900)), own(100)]), Some(0));

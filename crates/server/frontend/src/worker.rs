@@ -1,6 +1,7 @@
 //! One thread's table of connections, from their arrival to the node's shutdown.
 
 use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::net::{IpAddr, TcpStream};
 use std::pin::pin;
@@ -17,7 +18,7 @@ use tokio::time::sleep;
 
 use crate::connection::Connection;
 use crate::door::Door;
-use crate::eviction::{self, Claim, Holder, Loss};
+use crate::eviction::{self, Claim, Holder, Loss, Room};
 use crate::frontend::{Protocol, Shared};
 use crate::limits::{
     CONNECTION_BYTES, CONNECTIONS_MAX, EVICTION_SAMPLE, SAMPLES_FOR_A_FIRST_PLACE, SWEEP_EVERY,
@@ -91,6 +92,8 @@ struct Entry {
 pub(crate) struct Worker {
     local: Rc<Local>,
     table: RefCell<Slab<Entry>>,
+    /// The keys of those who last found the table full, as many as it has spare places.
+    latecomers: RefCell<VecDeque<usize>>,
 }
 
 impl Worker {
@@ -106,7 +109,7 @@ impl Worker {
             number,
             shared,
         });
-        Rc::new(Self { local, table: RefCell::default() })
+        Rc::new(Self { local, table: RefCell::default(), latecomers: RefCell::default() })
     }
 
     /// Serves until `stop_by` names a time, then drains until that time.
@@ -212,8 +215,7 @@ impl Worker {
         slot.insert(Entry { connection, task: task.abort_handle() });
     }
 
-    /// Finds room in a full table for a connection from `payer`, if one of a sample yields to it. That one
-    /// is closed, unless it is a download and a spare place is free.
+    /// Finds room in a full table for a connection from `payer`, if a sample of the table has any.
     fn make_room(&self, now: Time, payer: Payer) -> bool {
         let (mut table, shared) = (self.table.borrow_mut(), &self.local.shared);
         let places = shared.capacity + shared.spare_places;
@@ -225,7 +227,7 @@ impl Worker {
                 holder: holder(asker.payer()),
                 is_debtor: asker.is_debtor(),
                 is_downloading,
-                loss: if is_downloading { connection.loss() } else { Loss::Nothing },
+                loss: if is_downloading { connection.loss(now) } else { Loss::Nothing },
                 content: asker.content(),
                 quiet_for: now - sender.last_write(),
             }
@@ -237,12 +239,30 @@ impl Worker {
         let samples = if newcomer.places.address == 0 { SAMPLES_FOR_A_FIRST_PLACE } else { 1 };
         let chosen = (0..samples)
             .find_map(|_| eviction::choose(newcomer, drawn.by_ref().take(EVICTION_SAMPLE)));
-        let Some(key) = chosen else {
-            return false;
+        let allowed = shared.capacity + newcomer.part_of(shared.spare_places);
+        let mut latecomers = self.latecomers.borrow_mut();
+        let closed = match chosen {
+            None => return false,
+            Some(Room::SpareOr(_) | Room::Spare) if table.len() < allowed => None,
+            Some(Room::PlaceOf(key) | Room::SpareOr(key)) => Some(key),
+            // Taking a latecomer's place would be a way into the half that is kept from it.
+            Some(Room::Spare) if table.len() > allowed => return false,
+            Some(Room::Spare) => {
+                let count = latecomers.len().min(EVICTION_SAMPLE);
+                latecomers.rotate_left(count);
+                let is_done = |entry: &Entry| claim(&entry.connection).frees_a_spare_place();
+                let mut sample = latecomers.iter().take(count);
+                let Some(at) = sample.position(|&key| table.get(key).is_some_and(is_done)) else {
+                    return false;
+                };
+                latecomers.remove(at)
+            }
         };
-        if table.len() >= places || !table[key].connection.is_downloading(now) {
+        if let Some(key) = closed {
             self.cut(&table.remove(key), Cut::Evicted);
         }
+        latecomers.truncate(shared.spare_places - 1);
+        latecomers.push_front(table.vacant_key());
         true
     }
 

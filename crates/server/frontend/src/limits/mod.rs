@@ -30,6 +30,14 @@ pub const EVICTION_SAMPLE: usize = 16;
 /// would yield to it, one sample misses that once in 100 tries, and three once in a million.
 pub const SAMPLES_FOR_A_FIRST_PLACE: usize = 3;
 
+/// A network that holds fewer places than this with one worker may take the last of its spare ones.
+pub const FEW_PLACES: usize = 4;
+
+/// An HTTP response trickles if its reader takes less than this in [`PATIENCE`], which is 64 kbit/s,
+/// though the edge never kept it waiting. Only then can it lose its place to a smaller network. So
+/// holding the default table takes bots 2 Gbit/s.
+pub const TRICKLE_BYTES: u64 = 160_000;
+
 /// Bytes sent before a connection counts as established: more than a peer takes without reading.
 pub const ESTABLISHED_AFTER_BYTES: u64 = 256 * 1024;
 

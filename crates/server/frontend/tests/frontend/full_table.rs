@@ -146,12 +146,21 @@ fn strangers_who_stay_cut_no_response_short_while_others_are_between_requests() 
 }
 
 #[test]
-#[should_panic(expected = "known issue: a full edge gives downloads' places away")]
 fn strangers_who_stay_close_no_download() {
     let (edge, mut players) = filled(carriers, "Range: bytes=0-");
     begin_responses(&edge, &mut players);
     let _strangers = strangers(&edge, PLACES / 8);
-    assert!(all_finish(&mut players), "known issue: a full edge gives downloads' places away");
+    assert!(all_finish(&mut players));
+}
+
+#[test]
+fn a_newcomer_is_refused_once_the_spare_places_have_responses_too() {
+    let (edge, mut players) = filled(carriers, "Range: bytes=0-");
+    begin_responses(&edge, &mut players);
+    let mut latecomers = strangers(&edge, PLACES / 16);
+    begin_responses(&edge, &mut latecomers);
+    assert!(dial_from([127, 10, 0, 1], edge.http()).read(&mut [0]).is_err());
+    assert!(all_finish(&mut players) && all_finish(&mut latecomers));
 }
 
 #[test]
