@@ -58,7 +58,7 @@ impl Span {
             .then(|| Self::starting(self.first..self.indexes().end.min(segments)))
     }
 
-    fn decode(from: &mut impl Buf) -> Result<Self, Invalid> {
+    pub(crate) fn decode(from: &mut impl Buf) -> Result<Self, Invalid> {
         let first = u32::from_be_bytes(take(from)?);
         let [count] = take(from)?;
         let span = Self::starting(first..first.saturating_add(count.into()));

@@ -1,10 +1,11 @@
 //! What players and relays ask each other, and how it is framed. No sockets and no clocks.
 //!
 //! Every exchange on the data path is one [`Ask`] and its answer, in the [`frame`]s of a TCP
-//! connection. The asker trusts no answer until `ridgeline_proof` has verified it.
+//! connection or in [`datagram`]s. The asker trusts no answer until `ridgeline_proof` has verified it.
 
 mod ask;
 mod asker;
+pub mod datagram;
 pub mod follow;
 pub mod frame;
 mod path;

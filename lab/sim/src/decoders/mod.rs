@@ -6,6 +6,7 @@
 
 mod catalogue;
 mod control;
+mod datagrams;
 mod edges;
 mod files;
 mod packets;
@@ -37,7 +38,7 @@ pub struct Decoder {
 pub fn all() -> impl Iterator<Item = Decoder> {
     let of_peers = [packets::ALL, proofs::ALL, control::ALL, releases::ALL, tickets::ALL];
     let of_disks = [files::ALL, state_files::ALL, edges::ALL, catalogue::ALL, records::ALL];
-    of_peers.into_iter().chain(of_disks).flatten().copied()
+    of_peers.into_iter().chain([datagrams::ALL]).chain(of_disks).flatten().copied()
 }
 
 /// Decodes a message, and checks that its encoding is then stable.
