@@ -1,38 +1,36 @@
-//! One TCP connection: it ties its asker's account to what its sender does.
+//! One TCP connection: it ties a [`Session`] to what its sender does.
 
 use std::cell::Cell;
 use std::io;
 use std::net::IpAddr;
+use std::ops::Deref;
 use std::rc::Rc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
 use ridgeline_proof::Time;
-use ridgeline_relay::{Directory, Listed, Payload};
+use ridgeline_relay::Payload;
 use ridgeline_wire::frame::{ALIVE_EVERY, IN_LINE_FOR};
-use ridgeline_wire::{Refusal, Span};
 use tokio::net::TcpStream;
 
 use crate::activity::{Activity, Handed};
-use crate::asker::Asker;
 use crate::eviction::Loss;
-use crate::frontend::{Protocol, Shared};
+use crate::frontend::Protocol;
 use crate::limits::{
     DEBTORS_PAUSE_MAX, ESTABLISHED_AFTER_BYTES, FIRST_ANSWER_WITHIN, LAP_TIME, PATIENCE, QUIET_MAX,
     REQUEST_BYTES,
 };
 use crate::metrics::{Cut, PortMetrics};
 use crate::readings::Intake;
-use crate::scheduler::{Cost, Progress};
+use crate::scheduler::Progress;
 use crate::sender::Sender;
 use crate::served::Meter;
+use crate::session::{Recourse, Session};
 use crate::suspicion::Suspicion;
 use crate::worker::Local;
 
 pub(crate) struct Connection {
-    pub local: Rc<Local>,
-    pub peer: IpAddr,
-    pub asker: Asker,
+    session: Session,
     pub sender: Sender,
     pub intake: Intake,
     pub meter: Meter,
@@ -44,10 +42,18 @@ pub(crate) struct Connection {
     has_asked: Cell<bool>,
     /// When it opened, until it has made a valid request or been counted as silent.
     silent_since: Cell<Option<Time>>,
-    /// Whether its session may run without a turn.
+    /// Whether its task may run without a turn.
     may_start: Cell<bool>,
     /// It comes after `sender`, so that a cut is counted only once the socket is closed.
     tally: Tally,
+}
+
+impl Deref for Connection {
+    type Target = Session;
+
+    fn deref(&self) -> &Session {
+        &self.session
+    }
 }
 
 struct Tally {
@@ -75,10 +81,9 @@ impl Connection {
         metrics.accepted.inc();
         metrics.connections.inc();
         Self {
-            peer,
-            asker: Asker::new(local.clone(), now, peer),
-            sender: Sender::new(local.clone(), stream, protocol, now),
-            intake: Intake::new(local.reader.clone()),
+            session: Session::new(local.clone(), now, peer),
+            sender: Sender::new(local, stream, protocol, now),
+            intake: Intake::default(),
             meter: Meter::default(),
             activity: Activity::default(),
             is_http: (!matches!(protocol, Protocol::Asks)).into(),
@@ -87,16 +92,7 @@ impl Connection {
             silent_since: Some(now).into(),
             may_start: matches!(protocol, Protocol::Asks).into(),
             tally: Tally { port: metrics, cut: Cell::new(None) },
-            local,
         }
-    }
-
-    pub fn shared(&self) -> &Shared {
-        &self.local.shared
-    }
-
-    pub fn directory(&self) -> &dyn Directory {
-        self.local.shared.relay.directory()
     }
 
     pub fn written(&self) -> u64 {
@@ -108,26 +104,25 @@ impl Connection {
         self.written() >= ESTABLISHED_AFTER_BYTES || self.asker.is_member()
     }
 
-    /// Polls the connection's `session`, and charges for it. No HTTP is read before its first turn,
+    /// Polls the connection's `task`, and charges for it. No HTTP is read before its first turn,
     /// so no handshake is made, and a debtor does nothing at all between turns. A hello costs less
     /// than the connection did, and a player that is not greeted would only open another.
     pub fn poll_charged(
         &self,
         cx: &mut Context,
-        session: impl FnOnce(&mut Context) -> Poll<()>,
+        task: impl FnOnce(&mut Context) -> Poll<()>,
     ) -> Poll<()> {
         let (started, written) = (Time::now(), self.written());
         if self.asker.is_debtor() || !self.may_start.get() {
             ready!(self.poll_credit(cx, started));
             self.may_start.set(true);
         }
-        let polled = session(cx);
+        let polled = task(cx);
         if self.asker.is_debtor() {
             self.asker.spend(REQUEST_BYTES);
         }
-        let (now, sent_bytes) = (Time::now(), self.written() - written);
-        let fetched_bytes = self.intake.take_missed_bytes();
-        self.asker.charge(now, Cost { time: now - started, sent_bytes, fetched_bytes });
+        let now = Time::now();
+        self.charge(now, now - started, self.written() - written);
         polled
     }
 
@@ -150,39 +145,21 @@ impl Connection {
         self.asker.note_request();
     }
 
-    /// The bytes that it may send before others get a turn.
-    pub fn poll_credit(&self, cx: &Context, now: Time) -> Poll<usize> {
-        self.asker.poll_credit(cx, now)
-    }
-
     /// Whether it is a player whose turn is over, in a line that moves slowly.
     pub fn has_long_wait(&self) -> bool {
         !self.asker.is_member() && self.asker.may_wait_over(ALIVE_EVERY / 2)
     }
 
-    /// Whether a download that starts with `span` can begin. One that would wait for longer than its
-    /// client does is refused at once, so that those under way finish and it can try another edge.
-    pub fn may_begin(&self, _: Time, listed: &Listed, span: Span) -> Result<(), Refusal> {
-        let Local { reader, shared, .. } = &*self.local;
-        let (patience, is_miss_too_slow) = match self.is_http.get() {
-            true => (PATIENCE, reader.backlog() > PATIENCE),
-            false => (IN_LINE_FOR, reader.is_overloaded()),
-        };
-        let must_wait = self.asker.expected_wait() > patience
-            || (is_miss_too_slow && !reader.has(&listed.file, span));
-        if must_wait && !self.asker.is_member() {
-            shared.metrics.serve.turned_away.inc_by((!self.asker.is_debtor()).into());
-            return Err(Refusal::Busy);
-        }
-        Ok(())
+    /// What its peer can do if a download is refused.
+    pub fn recourse(&self) -> Recourse {
+        if self.is_http.get() { Recourse::None } else { Recourse::OtherEdge }
     }
 
     /// Records that `bytes` of `payload` are about to be handed to this connection. Its name was live in
     /// the directory's `edition`.
     pub fn hand(&self, now: Time, payload: &Payload, bytes: usize, edition: u64) {
-        self.asker.note_content(bytes);
+        self.note_content(bytes);
         self.meter.add(now, bytes, self.written());
-        self.shared().metrics.serve.content_bytes.inc_by(bytes as u64);
         self.sender.note_payload(payload, bytes, edition);
     }
 

@@ -4,8 +4,8 @@
 //! It owns the listeners, the connections and the worker threads. It trusts the relay, which hands
 //! it only verified payloads, and nothing that arrives on a socket.
 //!
-//! A connection goes from `door` (accepting) and `worker` (time-outs, eviction) through `session`
-//! (TLS) to `asks` or `http`. Its `asker` is charged for all that it causes, and the [`scheduler`],
+//! A connection goes from `door` (accepting) and `worker` (time-outs, eviction) through `protocols`
+//! (TLS) to `asks` or `http`. Its `session` decides what it may have, whatever the transport. Its `asker` is charged for all that it causes, and the [`scheduler`],
 //! which `turns` runs, decides who goes next. Every byte leaves through `sender`, which is where a revocation stops it.
 
 mod access_log;
@@ -22,6 +22,7 @@ pub mod limits;
 mod metrics;
 mod pace;
 mod placement;
+mod protocols;
 mod readings;
 pub mod scheduler;
 mod sender;

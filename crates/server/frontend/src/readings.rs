@@ -1,53 +1,43 @@
 //! What a connection has asked for, read in order and piece by piece, for asks and HTTP alike.
 //!
 //! Hits are opened one at a time. After a miss the pieces behind it are opened too, so that their
-//! round trips overlap, as far as the relay's [`Allowance`] goes. With none, a piece is read only
+//! round trips overlap, as far as the session's allowance goes. With none, a piece is read only
 //! when the socket has room for it, so it leaves memory as soon as it has come.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use ridgeline_proof::limits::{RUN_BYTES, SEGMENT_BYTES};
-use ridgeline_proof::{BoundFile, Time, lab};
-use ridgeline_relay::limits::READ_AHEAD_BYTES_MAX;
-use ridgeline_relay::{
-    Allowance, Directory, Fate, Listed, Need, Payload, Reader, Reading, Speed, Worker,
-};
+use ridgeline_proof::{BoundFile, Time};
+use ridgeline_relay::{Directory, Fate, Listed, Need, Payload, Reading, Speed};
 use ridgeline_wire::{Refusal, Span};
 
 use crate::connection::Connection;
-use crate::limits::{
-    HITS_TO_END_READ_AHEAD, READ_AHEAD_BYTES_MEMBER, READ_AHEAD_BYTES_OVERLOADED, TURN_BYTES_MAX,
-    TURN_BYTES_MIN,
-};
+use crate::limits::{HITS_TO_END_READ_AHEAD, TURN_BYTES_MAX, TURN_BYTES_MIN};
 
-/// A connection as the relay's reader.
+/// What a connection has been handed and has yet to write.
 pub(crate) struct Intake {
-    reader: Rc<Reader>,
     /// The connection's count of written bytes when it was last handed content, and how much.
     handed: Cell<(u64, usize)>,
 }
 
+impl Default for Intake {
+    fn default() -> Self {
+        Self { handed: (u64::MAX, 0).into() }
+    }
+}
+
 impl Intake {
-    pub fn new(worker: Rc<Worker>) -> Self {
-        Self { reader: Reader::new(worker), handed: (u64::MAX, 0).into() }
-    }
-
-    /// The bytes that were asked of a parent or the disk for it since the last call.
-    pub fn take_missed_bytes(&self) -> u64 {
-        self.reader.take_missed_bytes()
-    }
-
     /// Content counts as taken only when more is, since a socket takes its first bytes at any rate.
-    fn note_handed(&self, now: Time, written: u64, bytes: usize) {
+    fn note_handed(&self, now: Time, to: &Connection, bytes: usize) {
+        let written = to.written();
         let (_, before) = self.handed.replace((written, self.unwritten(written) + bytes));
         if self.handed.get().1 == bytes {
-            self.reader.note_taken(now, before);
+            to.reader.note_taken(now, before);
         }
     }
 
@@ -275,9 +265,9 @@ impl Queued {
         to: &Connection,
         open: usize,
     ) -> Poll<Result<Reading, Refusal>> {
-        let (reader, span) = (&to.intake.reader, Span::starting(self.indexes.clone()));
+        let (reader, span) = (&to.reader, Span::starting(self.indexes.clone()));
         // The ask may have waited here for some time.
-        to.directory().may_use(now, self.listed.file.key)?;
+        to.may_have(now, &self.listed.file)?;
         if open == 0 && to.sender.is_slow() {
             ready!(poll_room(cx, to, open));
         }
@@ -286,7 +276,7 @@ impl Queued {
         {
             return Poll::Ready(Ok(reading));
         }
-        let (allowance, owed) = (allowance(now, to), open + to.intake.unwritten(to.written()));
+        let (allowance, owed) = (to.allowance(now), open + to.intake.unwritten(to.written()));
         // A run's worth of small files is opened whatever the player's rate.
         let short_max = if to.asker.is_debtor() { SEGMENT_BYTES } else { RUN_BYTES };
         let is_due = self.is_short && open < short_max;
@@ -326,27 +316,6 @@ fn poll_room(cx: &mut Context, to: &Connection, open: usize) -> Poll<usize> {
     Poll::Pending
 }
 
-fn allowance(now: Time, to: &Connection) -> Allowance {
-    let up_to = |most: usize| {
-        let own = to.intake.reader.allowance(now);
-        Allowance { ahead: own.ahead.min(most), ..own }
-    };
-    match () {
-        _ if lab::switch("no-read-ahead") => up_to(1),
-        // A child relay's asks are paced by its own readers, so they are read as they come.
-        _ if to.asker.is_member() => {
-            Allowance { ahead: READ_AHEAD_BYTES_MEMBER, piece: RUN_BYTES, is_on_trust: false }
-        }
-        _ if to.asker.is_debtor() => Allowance::default(),
-        _ if to.local.reader.backlog().is_zero() => up_to(usize::MAX),
-        // Misses are served in order, so what a network has open is its share of the queue.
-        _ if to.local.reader.is_overloaded() => {
-            up_to(READ_AHEAD_BYTES_OVERLOADED / to.asker.neighbours())
-        }
-        _ => up_to(READ_AHEAD_BYTES_MAX / to.asker.neighbours()),
-    }
-}
-
 impl Piece {
     fn poll(
         &mut self,
@@ -363,13 +332,13 @@ impl Piece {
         // One whose socket keeps up is slow only because it waits for turns.
         let keeps_up = to.sender.write_bytes() == RUN_BYTES || to.asker.is_member();
         let (most, speed) = match self.reading.bytes_left() > SEGMENT_BYTES && !keeps_up {
-            true => to.intake.reader.appetite(now),
+            true => to.reader.appetite(now),
             false => (usize::MAX, Speed::Fast),
         };
         let most = if to.sender.is_slow() { to.sender.room() } else { most };
         let payload = ready!(self.reading.poll_payload(cx, now, (bytes_max.min(most), speed)))?;
         self.has_begun = true;
-        to.intake.note_handed(now, to.written(), weight(payload.len()));
+        to.intake.note_handed(now, to, weight(payload.len()));
         Poll::Ready(Ok(Part::Payload(payload)))
     }
 }

@@ -1,81 +1,172 @@
-//! A connection's life: perhaps TLS, then HTTP or asks, and an orderly close.
+//! What a node keeps of one asker, whatever carries its bytes: its account, what is read for it and
+//! what it has been served. It has no socket.
+//!
+//! Every transport follows the same steps. [`Session::may_begin`] admits a download,
+//! [`Session::poll_credit`] waits for the payer's turn, [`Session::may_have`] is checked before each
+//! piece of content, and [`Session::note_content`] and [`Session::charge`] account for it.
 
+use std::net::IpAddr;
+use std::ops::Range;
 use std::rc::Rc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
-use bytes::BytesMut;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use bytes::Bytes;
+use ridgeline_proof::limits::RUN_BYTES;
+use ridgeline_proof::{BoundFile, Time, lab};
+use ridgeline_relay::limits::READ_AHEAD_BYTES_MAX;
+use ridgeline_relay::{Allowance, Directory, Listed, Lookup, Reader};
+use ridgeline_wire::frame::IN_LINE_FOR;
+use ridgeline_wire::{Ask, Refusal, Span};
 
-use crate::connection::Connection;
-use crate::frontend::Protocol;
-use crate::limits::SWEEP_EVERY;
-use crate::metrics::Cut;
-use crate::sender::Wire;
-use crate::{asks, http};
+use crate::access_log::Access;
+use crate::asker::Asker;
+use crate::frontend::Shared;
+use crate::limits::{PATIENCE, READ_AHEAD_BYTES_MEMBER, READ_AHEAD_BYTES_OVERLOADED};
+use crate::scheduler::Cost;
+use crate::worker::Local;
 
-pub(crate) async fn serve(connection: Rc<Connection>, protocol: Protocol) {
-    let (mut wire, connection) = (Wire(connection.clone()), &connection);
-    // Boxed, so that a connection has room only for what it speaks.
-    let ending = match protocol {
-        Protocol::Asks => Box::pin(speak_asks(connection, &mut wire, BytesMut::new())).await,
-        Protocol::Http => Box::pin(speak_http(connection, wire)).await,
-        Protocol::Https(tls) => {
-            let session = async {
-                speak_http(connection, tls.accept(wire).await.or(Err(Cut::Handshake))?).await
-            };
-            Box::pin(session).await
+/// What an asker can do if it is refused.
+#[derive(Clone, Copy)]
+pub(crate) enum Recourse {
+    /// Our own client tries another edge.
+    OtherEdge,
+    /// A plain HTTP client can only wait.
+    None,
+}
+
+pub(crate) struct Session {
+    pub local: Rc<Local>,
+    pub peer: IpAddr,
+    pub asker: Asker,
+    pub reader: Rc<Reader>,
+}
+
+impl Session {
+    pub fn new(local: Rc<Local>, now: Time, peer: IpAddr) -> Self {
+        Self {
+            peer,
+            asker: Asker::new(local.clone(), now, peer),
+            reader: Reader::new(local.reader.clone()),
+            local,
         }
-    };
-    match ending {
-        Ok(()) => {
-            linger(connection).await;
-            if connection.is_http.get() && connection.sender.has_input() {
-                discard_input(Wire(connection.clone())).await;
+    }
+
+    pub fn shared(&self) -> &Shared {
+        &self.local.shared
+    }
+
+    pub fn directory(&self) -> &dyn Directory {
+        self.local.shared.relay.directory()
+    }
+
+    /// Whether the asker may stay, given the credential that it shows.
+    pub fn greet(&self, now: Time, credential: &[u8]) -> Result<(), Refusal> {
+        if !self.directory().is_ready(now) {
+            return Err(Refusal::Unavailable);
+        }
+        if !self.asker.show(now, credential) {
+            tracing::debug!("{} is refused: it shows no child's credential", self.peer);
+            return Err(Refusal::NotFound);
+        }
+        Ok(())
+    }
+
+    /// Answers any ask but one for a run.
+    pub fn record(&self, now: Time, ask: Ask) -> Lookup<Bytes> {
+        self.directory().record(now, ask, self.asker.priority())
+    }
+
+    /// Whether a download that starts with `span` can begin. One that would wait for longer than its
+    /// client does is refused at once, so that those under way finish and it can try another edge.
+    pub fn may_begin(
+        &self,
+        listed: &Listed,
+        span: Span,
+        recourse: Recourse,
+    ) -> Result<(), Refusal> {
+        let Local { reader, shared, .. } = &*self.local;
+        let (patience, is_miss_too_slow) = match recourse {
+            Recourse::None => (PATIENCE, reader.backlog() > PATIENCE),
+            Recourse::OtherEdge => (IN_LINE_FOR, reader.is_overloaded()),
+        };
+        let must_wait = self.asker.expected_wait() > patience
+            || (is_miss_too_slow && !reader.has(&listed.file, span));
+        if must_wait && !self.asker.is_member() {
+            shared.metrics.serve.turned_away.inc_by((!self.asker.is_debtor()).into());
+            return Err(Refusal::Busy);
+        }
+        Ok(())
+    }
+
+    /// The bytes that it may send before others get a turn.
+    pub fn poll_credit(&self, cx: &Context, now: Time) -> Poll<usize> {
+        self.asker.poll_credit(cx, now)
+    }
+
+    /// Whether content of `file` may be read for this asker, or handed to its transport, at this moment.
+    /// It is called for every burst of datagrams, so it must be quick.
+    pub fn may_have(&self, now: Time, file: &BoundFile) -> Result<(), Refusal> {
+        self.directory().may_use(now, file.key)
+    }
+
+    /// Records content that is handed to the transport.
+    pub fn note_content(&self, bytes: usize) {
+        self.asker.note_content(bytes);
+        self.shared().metrics.serve.content_bytes.inc_by(bytes as u64);
+    }
+
+    /// Records that an ask is refused.
+    pub fn note_refusal(&self, why: Refusal) {
+        match why {
+            Refusal::Stale if self.asker.is_member() => self.asker.note_failure(),
+            Refusal::Busy | Refusal::Unavailable => self.asker.note_failure(),
+            _ => self.asker.note_refusal(),
+        }
+        self.shared().metrics.count_refusal(why.into());
+    }
+
+    /// Records an ask of a kind that this build does not know, and gives the answer to it.
+    pub fn refuse_unknown_ask(&self) -> Refusal {
+        self.asker.note_refusal();
+        self.shared().metrics.count_refusal("unknown_ask");
+        Refusal::Unavailable
+    }
+
+    /// Writes asks for these bytes of `file` to the access log, if there is one.
+    pub fn log_asks(&self, file: &BoundFile, bytes: Range<u64>) {
+        if let Some(log) = &self.shared().access_log {
+            let length = bytes.end - bytes.start;
+            let name = file.name.clone();
+            log.note(self.peer, Access::Asks { name, offset: bytes.start, length });
+        }
+    }
+
+    /// Charges its payer for the worker's `time`, for `sent_bytes`, and for what has been fetched for it.
+    pub fn charge(&self, now: Time, time: Duration, sent_bytes: u64) {
+        let fetched_bytes = self.reader.take_missed_bytes();
+        self.asker.charge(now, Cost { time, sent_bytes, fetched_bytes });
+    }
+
+    /// How much may be fetched ahead of it.
+    pub fn allowance(&self, now: Time) -> Allowance {
+        let up_to = |most: usize| {
+            let own = self.reader.allowance(now);
+            Allowance { ahead: own.ahead.min(most), ..own }
+        };
+        match () {
+            _ if lab::switch("no-read-ahead") => up_to(1),
+            // A child relay's asks are paced by its own readers, so they are read as they come.
+            _ if self.asker.is_member() => {
+                Allowance { ahead: READ_AHEAD_BYTES_MEMBER, piece: RUN_BYTES, is_on_trust: false }
             }
+            _ if self.asker.is_debtor() => Allowance::default(),
+            _ if self.local.reader.backlog().is_zero() => up_to(usize::MAX),
+            // Misses are served in order, so what a network has open is its share of the queue.
+            _ if self.local.reader.is_overloaded() => {
+                up_to(READ_AHEAD_BYTES_OVERLOADED / self.asker.neighbours())
+            }
+            _ => up_to(READ_AHEAD_BYTES_MAX / self.asker.neighbours()),
         }
-        Err(reason) => connection.cut(reason),
-    }
-}
-
-async fn speak_http(
-    connection: &Rc<Connection>,
-    stream: impl AsyncRead + AsyncWrite + Unpin,
-) -> Result<(), Cut> {
-    connection.set_http(true);
-    let (mut stream, upgraded) = http::serve(connection, stream).await?;
-    match upgraded {
-        Some(early) => speak_asks(connection, &mut stream, early).await,
-        // This fails only if the peer has gone, which `linger` sees too.
-        None => stream.shutdown().await.or(Ok(())),
-    }
-}
-
-async fn speak_asks(
-    connection: &Rc<Connection>,
-    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
-    early: BytesMut,
-) -> Result<(), Cut> {
-    connection.set_http(false);
-    asks::serve(connection, stream, early).await?;
-    if stream.shutdown().await.is_ok() {
-        discard_input(stream).await;
-    }
-    Ok(())
-}
-
-/// Closing with requests unread would reset the connection, and the peer could lose its last answers.
-async fn discard_input(stream: impl AsyncRead + Unpin) {
-    let mut unread = Vec::new();
-    let _ =
-        tokio::time::timeout(SWEEP_EVERY * 5, stream.take(1 << 16).read_to_end(&mut unread)).await;
-}
-
-/// A closed socket's bytes could no longer be taken back, so it stays open, and in the worker's
-/// table, until the peer has them.
-async fn linger(connection: &Connection) {
-    let mut pause = Duration::from_millis(1);
-    while !connection.sender.delivered() {
-        tokio::time::sleep(pause).await;
-        pause = (pause * 4).min(SWEEP_EVERY);
     }
 }

@@ -24,12 +24,11 @@ use crate::limits::{
     CONNECTION_BYTES, CONNECTIONS_MAX, EVICTION_SAMPLE, SAMPLES_FOR_A_FIRST_PLACE, SWEEP_EVERY,
 };
 use crate::metrics::Cut;
-use crate::placement;
 use crate::scheduler::{Payer, Standing, Terms};
 use crate::served::Counts;
-use crate::session;
 use crate::splice::Pipe;
 use crate::turns::Turns;
+use crate::{placement, protocols};
 
 /// A connection that one worker has accepted for another.
 pub(crate) type Handed = (TcpStream, IpAddr, Protocol);
@@ -207,8 +206,8 @@ impl Worker {
         let slot = table.vacant_entry();
         let (key, this, own) = (slot.key(), self.clone(), connection.clone());
         let task = spawn_local(async move {
-            let mut session = pin!(session::serve(own.clone(), protocol));
-            poll_fn(|cx| own.poll_charged(cx, |cx| session.as_mut().poll(cx))).await;
+            let mut serving = pin!(protocols::serve(own.clone(), protocol));
+            poll_fn(|cx| own.poll_charged(cx, |cx| serving.as_mut().poll(cx))).await;
             this.table.borrow_mut().remove(key);
             this.count().fetch_sub(1, Relaxed);
         });
@@ -221,7 +220,7 @@ impl Worker {
         let places = shared.capacity + shared.spare_places;
         let holder = |payer| Holder { payer, places: self.local.turns.scheduler().places(payer) };
         let claim = |connection: &Connection| {
-            let Connection { asker, sender, .. } = connection;
+            let asker = &connection.asker;
             let is_downloading = connection.is_downloading(now);
             Claim {
                 holder: holder(asker.payer()),
@@ -229,7 +228,7 @@ impl Worker {
                 is_downloading,
                 loss: if is_downloading { connection.loss(now) } else { Loss::Nothing },
                 content: asker.content(),
-                quiet_for: now - sender.last_write(),
+                quiet_for: now - connection.sender.last_write(),
             }
         };
         // The table is full, so its keys have few gaps.

@@ -5,15 +5,15 @@ use bytes::Bytes;
 use ridgeline_proof::{lab, random_bytes};
 
 /// Whether it takes asks for runs, says that it is alive, and never answers.
-pub(super) fn stalls() -> bool {
+pub(crate) fn stalls() -> bool {
     lab::switch("stall")
 }
 
-pub(super) fn denies() -> bool {
+pub(crate) fn denies() -> bool {
     lab::switch("say-not-found")
 }
 
-pub(super) fn proof(honest: Bytes) -> Bytes {
+pub(crate) fn proof(honest: Bytes) -> Bytes {
     let altered = match () {
         _ if lab::switch("invent-roots") => 0..32,
         _ if lab::switch("alter-proofs") => honest.len() - 32..honest.len(),
@@ -22,7 +22,7 @@ pub(super) fn proof(honest: Bytes) -> Bytes {
     [&honest[..altered.start], &random_bytes::<32>(), &honest[altered.end..]].concat().into()
 }
 
-pub(super) fn payload(honest: &[u8]) -> Option<Vec<u8>> {
+pub(crate) fn payload(honest: &[u8]) -> Option<Vec<u8>> {
     let mut altered = lab::switch("alter-payloads").then(|| honest.to_vec())?;
     *altered.first_mut()? ^= 1;
     Some(altered)

@@ -1,6 +1,6 @@
 //! Ridgeline's own protocol on one connection: a hello, then asks and their answers.
 
-mod dishonest;
+pub(crate) mod dishonest;
 mod output;
 mod runs;
 
@@ -25,7 +25,6 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep, interval_at, sleep, timeout};
 
 use self::output::Output;
-use crate::access_log::Access;
 use crate::connection::Connection;
 use crate::limits::{INPUT_BYTES, LAP_TIME, LOOKUPS_OPEN_MAX, PATIENCE, ROUND_WAIT_MAX};
 use crate::metrics::Cut;
@@ -47,12 +46,15 @@ pub(crate) async fn serve(
         }
     };
     let mut output = Output::default();
-    if let Err(why) = admit(connection, credential) {
+    if let Err(why) = connection.greet(Time::now(), &credential) {
+        if why == Refusal::Unavailable {
+            connection.note_heard();
+        }
         refuse(connection, &mut output, CONNECTION, why);
         return poll_fn(|cx| output.poll_flush(cx, stream)).await.or(Err(Cut::Broken));
     }
     output.signal(Header::ALIVE);
-    let mut session = Session {
+    let mut exchange = Exchange {
         connection,
         input,
         output,
@@ -68,7 +70,7 @@ pub(crate) async fn serve(
         is_stalling: false,
     };
     let mut alive = pin!(sleep(ALIVE_EVERY));
-    poll_fn(|cx| session.poll(cx, stream, alive.as_mut())).await
+    poll_fn(|cx| exchange.poll(cx, stream, alive.as_mut())).await
 }
 
 fn every(period: Duration) -> Interval {
@@ -77,30 +79,9 @@ fn every(period: Duration) -> Interval {
     ticks
 }
 
-fn admit(connection: &Connection, credential: Bytes) -> Result<(), Refusal> {
-    if !connection.directory().is_ready(Time::now()) {
-        connection.note_heard();
-        return Err(Refusal::Unavailable);
-    }
-    if !connection.asker.show(Time::now(), &credential) {
-        tracing::debug!("{} is refused: it shows no child's credential", connection.peer);
-        return Err(Refusal::NotFound);
-    }
-    Ok(())
-}
-
 fn refuse(to: &Connection, output: &mut Output, id: u32, why: Refusal) {
-    note_refusal(to, why);
+    to.note_refusal(why);
     output.signal(Header::refused(id, why));
-}
-
-pub(crate) fn note_refusal(to: &Connection, why: Refusal) {
-    match why {
-        Refusal::Stale if to.asker.is_member() => to.asker.note_failure(),
-        Refusal::Busy | Refusal::Unavailable => to.asker.note_failure(),
-        _ => to.asker.note_refusal(),
-    }
-    to.shared().metrics.count_refusal(why.into());
 }
 
 /// What an ask for a run wants of the file that it names.
@@ -123,7 +104,8 @@ impl Wanted {
 
 type Finding<'a> = LocalBoxFuture<'a, Result<Listed, Refusal>>;
 
-struct Session<'a> {
+/// The asks that are open on a connection.
+struct Exchange<'a> {
     connection: &'a Rc<Connection>,
     input: BytesMut,
     output: Output,
@@ -146,7 +128,7 @@ struct Session<'a> {
     is_stalling: bool,
 }
 
-impl<'a> Session<'a> {
+impl<'a> Exchange<'a> {
     fn poll(
         &mut self,
         cx: &mut Context,
@@ -213,9 +195,7 @@ impl<'a> Session<'a> {
                 Request::Ask(id, ask) => self.take_ask(cx, now, id, ask),
                 Request::Level(level) => self.take_level(level),
                 Request::Unknown(id) => {
-                    self.connection.asker.note_refusal();
-                    self.connection.shared().metrics.count_refusal("unknown_ask");
-                    self.output.signal(Header::refused(id, Refusal::Unavailable));
+                    self.output.signal(Header::refused(id, self.connection.refuse_unknown_ask()));
                 }
                 Request::Cancel(id) => {
                     self.files.retain(|(open, ..)| *open != id);
@@ -241,7 +221,7 @@ impl<'a> Session<'a> {
         let (connection, directory) = (self.connection, self.connection.directory());
         connection.shared().metrics.serve.asks.inc();
         let Some((name, span, binding)) = ask.as_run() else {
-            let mut record = directory.record(now, ask, connection.asker.priority());
+            let mut record = connection.record(now, ask);
             match record.poll_unpin(cx) {
                 Poll::Ready(record) => self.answer(id, record),
                 Poll::Pending => self.records.push((id, record)),
@@ -297,8 +277,9 @@ impl<'a> Session<'a> {
                     connection.directory().note_disputed(listed.file.name_id());
                 }
             })?;
+            connection.may_have(now, &listed.file)?;
             if !self.has_begun {
-                connection.may_begin(now, &listed, span)?;
+                connection.may_begin(&listed, span, connection.recourse())?;
             }
             Ok((listed, span))
         });
@@ -309,13 +290,10 @@ impl<'a> Session<'a> {
         self.has_begun = true;
         connection.asker.note_found();
         self.asked.open(id, listed.file.clone());
-        if let Some(log) = &connection.shared().access_log {
-            let (file, indexes) = (&listed.file, span.indexes());
-            let (name, offset) =
-                (file.name.clone(), u64::from(indexes.start) * SEGMENT_BYTES as u64);
-            let length = payload_bytes(file.length, indexes.start, indexes.len() as u32) as u64;
-            log.note(connection.peer, Access::Asks { name, offset, length });
-        }
+        let indexes = span.indexes();
+        let offset = u64::from(indexes.start) * SEGMENT_BYTES as u64;
+        let length = payload_bytes(listed.file.length, indexes.start, indexes.len() as u32);
+        connection.log_asks(&listed.file, offset..offset + length as u64);
         // A child's asks keep their order, since it races them to find a stalled parent.
         let is_short = is_short(&span.indexes()) && !connection.asker.is_member();
         if is_short { &mut self.short } else { &mut self.long }.push(

@@ -61,7 +61,7 @@ fn add(
         Part::Proof(proof) => output.frame(id, Kind::Proof, &dishonest::proof(proof), last),
         Part::Payload(payload) => {
             // A refusal is kinder than the reset that holding these bytes would bring.
-            to.directory().may_use(now, payload.key())?;
+            to.may_have(now, payload.file())?;
             to.hand(now, &payload, payload.len(), edition);
             match dishonest::payload(&payload) {
                 Some(altered) => output.frame(id, Kind::Data, &altered, last),

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use super::body::{Body, Piece};
 use super::routes::{Response, bare, set};
-use crate::asks::{Wanted, note_refusal};
+use crate::asks::Wanted;
 use crate::connection::Connection;
 use crate::limits::QUIET_MAX;
 
@@ -37,7 +37,7 @@ pub(super) async fn respond(
     };
     let mut response = bare(StatusCode::OK);
     *response.body_mut() = answer.unwrap_or_else(|why| {
-        note_refusal(connection, why);
+        connection.note_refusal(why);
         frame(Header::refused(id, why), &[]).into()
     });
     set(&mut response, CONTENT_TYPE, "application/octet-stream");

@@ -63,7 +63,7 @@ impl Body {
         });
         if let Some(indexes) = first {
             let span = Span::starting(indexes.clone());
-            connection.may_begin(Time::now(), &runs.listed, span)?;
+            connection.may_begin(&runs.listed, span, connection.recourse())?;
             let first = poll_fn(|cx| runs.poll_take(cx, indexes.clone(), Stage::Opening));
             let given_up = pin!(timeout(QUIET_MAX, has_left(&connection)));
             let Either::Left((first, _)) = select(first, given_up).await else {
@@ -82,7 +82,7 @@ impl Body {
         span: Span,
         around: impl FnOnce(Bytes) -> Vec<Piece>,
     ) -> Result<Self, Refusal> {
-        connection.may_begin(Time::now(), &listed, span)?;
+        connection.may_begin(&listed, span, connection.recourse())?;
         let mut runs = Runs::new(connection, listed.clone());
         runs.readings.push(0, listed, span.indexes(), true);
         match poll_fn(|cx| runs.poll_part(cx, Time::now())).await? {
