@@ -47,7 +47,17 @@ fn an_overlay_is_upgraded_node_by_node_and_then_switched_once() {
         let stored = overlay.node(id).unwrap().data_dir.join("seats");
         eventually("the node has stored the seats", || stored.exists());
     }
+    let move_unsigned = || {
+        let mut command = overlay.command();
+        command.env("RIDGELINE_LAB", "previous-level");
+        crate::common::Outcome::of(command.args(["channel", "set", "/studio/stable", "/studio/a"]))
+    };
+    move_unsigned().succeeds();
+    overlay.line("overlay seat --signed-changes").succeeds();
+    overlay.line("overlay seat").succeeds();
     overlay.publish("/studio/b", b"b");
+    overlay.line("channel set /studio/stable /studio/b").succeeds();
+    move_unsigned().fails_with(1);
 }
 
 #[test]

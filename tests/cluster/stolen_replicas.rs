@@ -129,7 +129,6 @@ fn no_node_follows_a_thief_that_begins_an_era_with_no_names() {
 
 #[cfg(feature = "planted-bugs")]
 #[test]
-#[should_panic(expected = "known issue: the seats sign what a stolen leader has logged")]
 fn a_stolen_leader_gets_no_retire_certified_that_nobody_asked_for() {
     let overlay = Overlay::start_with(|plan| {
         (plan.origins, plan.cores, plan.edges) = (1, 1, 1);
@@ -146,5 +145,5 @@ fn a_stolen_leader_gets_no_retire_certified_that_nobody_asked_for() {
         ridgeline_registry_client::RegistryClient::new(identity(&overlay, STOLEN), replicas);
     let _ = Runtime::new().unwrap().block_on(thief.retire(&["/studio/kept".parse().unwrap()]));
     let is_kept = overlay.line("ls /studio").succeeds()["names"][0].is_object();
-    assert!(is_kept, "known issue: the seats sign what a stolen leader has logged");
+    assert!(is_kept, "the seats sign what a stolen leader has logged");
 }

@@ -23,10 +23,15 @@ pub struct Args {
     // Off, because nodes and launchers that are given a seating refuse every earlier one.
     #[arg(long)]
     in_force: bool,
+    /// Also refuse every change that its author has not signed, for good. Upgrade all origins and publishers first
+    // It keeps a stolen leader from retiring names and moving channels: see journal/stolen-leader.md. A new
+    // overlay has it from the start. It is off for an upgraded one, because programs of 0.3.1 cannot sign.
+    #[arg(long, conflicts_with = "in_force")]
+    signed_changes: bool,
 }
 
 pub fn run(args: &Args, context: &Context) -> Result<Report> {
-    if args.in_force { confirm(context) } else { switch(context) }
+    if args.in_force { confirm(context) } else { switch(args, context) }
 }
 
 /// An offline folder cannot ask the registry, so it takes the operator's word.
@@ -44,7 +49,7 @@ fn confirm(context: &Context) -> Result<Report> {
     Ok(Report::new(text, json!({"seats": seats, "quorum": seating.quorum()})))
 }
 
-fn switch(context: &Context) -> Result<Report> {
+fn switch(args: &Args, context: &Context) -> Result<Report> {
     let (operator, roster) = super::open_with_roster(Turn::Wait, context)?;
     if let Some(replica) = roster.missed().find(|row| row.role == Role::Registry) {
         let id = &replica.id;
@@ -62,7 +67,11 @@ fn switch(context: &Context) -> Result<Report> {
     if is_online && let Some(in_force) = ask()?.in_force {
         operator.note_in_force(&in_force)?;
     }
-    let seating = operator.switch_to_seats()?;
+    let seating = if args.signed_changes {
+        operator.require_signed_changes()?
+    } else {
+        operator.switch_to_seats()?
+    };
     let delivery = submit::send(context, vec![Change::OfferSeating(seating.clone())])?;
     let in_force = match is_online {
         true => ask()?.in_force,
@@ -79,6 +88,12 @@ fn switch(context: &Context) -> Result<Report> {
         }
         None => "Too few of them vote yet. Start them, and run this again.",
     };
+    if !seating.signed_changes {
+        tracing::warn!(
+            "a stolen leader can still retire names and move channels. Once every origin and publisher \
+             is upgraded, run `ridgeline overlay seat --signed-changes`"
+        );
+    }
     let quorum = seating.quorum();
     let text = format!("A bulletin needs {quorum} of: {}.\n{next}\n{delivery}", seats.join(", "));
     Ok(Report::new(text, json!({"seats": seats, "quorum": quorum, "parcel": delivery.parcel})))

@@ -230,7 +230,15 @@ fn a_build_machine_with_no_key_can_see_where_a_channel_points() {
 fn a_command_of_the_last_version_is_not_told_that_new_names_have_no_date() {
     use ridgeline_registry_client::{Log, Span};
 
-    let overlay = start();
+    // An upgraded overlay, which does not yet need signed changes.
+    let overlay = Overlay::start_with(|plan| {
+        (plan.registries, plan.cores, plan.edges) = (1, 1, 1);
+        plan.tweaks.push(ridgeline_overlay::local::Tweak::env(
+            "edge",
+            "RIDGELINE_LAB",
+            "previous-level",
+        ));
+    });
     overlay.publish("/studio/1", b"x");
     super::interruptions::block_on(async {
         let all = Span::Prefix("/studio/".to_owned());

@@ -24,17 +24,24 @@ pub enum Credential {
 impl Credential {
     /// Checks that the operator issued this credential for `key`.
     pub(crate) fn check(&self, anchor: &PublicKey, key: &PublicKey) -> Result<Peer, Invalid> {
+        let (peer, issued_for) = self.open(anchor)?;
+        if issued_for == *key { Ok(peer) } else { Err(Invalid::WrongSigner) }
+    }
+
+    /// Checks that the operator issued it. Says to whom, and for which key.
+    pub fn open(&self, anchor: &PublicKey) -> Result<(Peer, PublicKey), Invalid> {
         let peer = match self {
             Self::Node(member) => Peer::Node(member.open(anchor)?),
             Self::Publisher(grant) => Peer::Publisher(GrantedKey::check(grant, anchor)?),
             Self::Operator => Peer::Operator,
         };
-        let holds = match &peer {
-            Peer::Node(member) => member.key == *key && !member.is_expelled(),
-            Peer::Publisher(granted) => granted.public() == key,
-            Peer::Operator => anchor == key,
+        let key = match &peer {
+            Peer::Node(member) if member.is_expelled() => return Err(Invalid::WrongSigner),
+            Peer::Node(member) => member.key,
+            Peer::Publisher(granted) => *granted.public(),
+            Peer::Operator => *anchor,
         };
-        holds.then_some(peer).ok_or(Invalid::WrongSigner)
+        Ok((peer, key))
     }
 }
 

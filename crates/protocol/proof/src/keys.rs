@@ -122,8 +122,13 @@ pub struct Signed<T> {
 impl<T: Record> Signed<T> {
     /// Checks the signature over the bytes as received, then parses those bytes.
     pub fn open(&self, signer: &PublicKey) -> Result<T, Invalid> {
-        signer.verify(&message::<T>(&self.body), &self.signature)?;
+        self.check(signer)?;
         self.peek_unverified()
+    }
+
+    /// Checks the signature alone.
+    pub fn check(&self, signer: &PublicKey) -> Result<(), Invalid> {
+        signer.verify(&message::<T>(&self.body), &self.signature)
     }
 
     /// The same bytes, for a field that holds either kind of record. They open as only one.

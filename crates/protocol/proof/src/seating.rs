@@ -89,6 +89,8 @@ pub struct Seating {
     /// The drained replicas. They certify nothing, but may have the latest state.
     #[serde(deserialize_with = "codec::at_most::<SEATS_MAX, _, _>")]
     pub drained: Vec<Seat>,
+    /// Whether every change needs its author's signature. No later seating of the era can take that back.
+    pub signed_changes: bool,
 }
 
 impl Record for Seating {
@@ -102,7 +104,8 @@ impl Seating {
         number: u64,
         members: impl IntoIterator<Item = &'a Member>,
     ) -> Self {
-        let mut seating = Self { era, number, seats: Vec::new(), drained: Vec::new() };
+        let mut seating =
+            Self { era, number, seats: Vec::new(), drained: Vec::new(), signed_changes: true };
         for replica in members.into_iter().filter(|member| member.role == Role::Registry) {
             match replica.standing {
                 Standing::Active => seating.seats.push(Seat::of(replica)),

@@ -5,15 +5,20 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use ridgeline_control::Identity;
 use ridgeline_proof::{
     Binding, Challenge, Grant, Label, Member, Name, Publisher, Receipt, Revocation, Signed, Tables,
     UploadId, random_bytes,
 };
+use tokio::time::Instant;
 
 use crate::limits::{NAMES_MAX, PATIENCE, name_batches};
 use crate::transport::Transport;
-use crate::{Answer, Change, ChangeId, Commit, Error, Listing, NameState, Query, Request, Usage};
+use crate::{
+    Answer, Change, ChangeId, Commit, Error, Listing, Moment, NameState, Query, Refusal, Request,
+    Usage,
+};
 
 /// A client of the registry. Clones share their links, and calls may run side by side.
 #[derive(Clone)]
@@ -21,6 +26,8 @@ pub struct RegistryClient {
     transport: Arc<Transport>,
     patience: Duration,
     has_outbox: bool,
+    /// What orders are signed from, and when the registry said so.
+    pub(crate) last_moment: Arc<Mutex<Option<(Instant, Moment)>>>,
 }
 
 impl RegistryClient {
@@ -30,6 +37,7 @@ impl RegistryClient {
             transport: Arc::new(Transport::new(identity, replicas)),
             patience: PATIENCE,
             has_outbox: false,
+            last_moment: Arc::default(),
         }
     }
 
@@ -164,7 +172,20 @@ impl RegistryClient {
 
     pub(crate) async fn change(&self, change: Change) -> Result<(), Error> {
         self.check_may_change()?;
-        let request = Request::Change(ChangeId(random_bytes()), change);
+        let id = ChangeId(random_bytes());
+        let last = *self.last_moment.lock();
+        let outcome = self.send(id, change.clone()).await;
+        // Within an era it is signed only once, or a stolen leader could have it done twice.
+        if let (Err(Error::Refused(Refusal::StaleOrder)), Some((_, last))) = (&outcome, last)
+            && self.moment().await?.is_some_and(|now| now.era != last.era)
+        {
+            return self.send(id, change).await;
+        }
+        outcome
+    }
+
+    async fn send(&self, id: ChangeId, change: Change) -> Result<(), Error> {
+        let request = self.request(id, change).await?;
         match self.transport.call(&request, self.patience).await? {
             Answer::Done => Ok(()),
             _ => Err(Error::Unexpected),

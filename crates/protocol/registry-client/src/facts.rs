@@ -10,7 +10,8 @@ use ridgeline_proof::catalogue::Act;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Answer, ChannelStart, Error, Expiry, PublishId, Query, RegistryClient, Span, Statement,
+    Answer, ChannelStart, Error, Expiry, PublishId, Query, RegistryClient, SignedOrder, Span,
+    Statement,
 };
 
 /// One line of the log of facts.
@@ -49,6 +50,9 @@ pub enum Event {
     ///
     /// [`Entry::Retire`]: ridgeline_proof::catalogue::Entry::Retire
     HoldsEnded(u64),
+    /// The operator's order to purge or free names, which origins ask for before they delete. It is the
+    /// last fact of its change.
+    PurgeOrdered(SignedOrder),
 }
 
 /// One commit of a publish.
@@ -91,7 +95,7 @@ impl Event {
             Self::ExpiryChanged { folder, .. } => vec![(Topic::Expiries, folder)],
             Self::Purged { delta, .. } => vec![(Topic::PurgedBases, delta)],
             Self::Begun(name, _) => vec![(Topic::Starts, name)],
-            Self::Committed(_) | Self::HoldsEnded(_) => Vec::new(),
+            Self::Committed(_) | Self::HoldsEnded(_) | Self::PurgeOrdered(_) => Vec::new(),
         }
     }
 

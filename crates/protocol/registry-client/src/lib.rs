@@ -1,6 +1,7 @@
 //! The messages of `Purpose::Registry` links, and a client that finds the leader and sends them.
 //!
-//! The client trusts any peer that holds a registry credential: replicas fail, but do not lie.
+//! The client believes the answers of any peer that holds a registry credential. It signs its changes,
+//! so that no replica can make one up.
 //! Every change carries an id that the registry remembers, so a retry never applies it twice.
 
 mod acts;
@@ -10,6 +11,7 @@ mod client;
 mod facts;
 pub mod limits;
 mod message;
+mod order;
 mod quota;
 mod records;
 mod refusal;
@@ -27,6 +29,7 @@ pub use message::{
     Answer, Change, ChangeId, Commit, Expiry, Known, Life, Listing, Log, Move, NameState, Query,
     Reply, Request, Span, Survey, Total, UploadClaim, dates_log, starts_log,
 };
+pub use order::{Moment, Order, SignedOrder};
 pub use quota::{Balance, Quota, Usage};
 pub use records::{
     ChannelStart, Form, Members, Membership, Placements, PublishId, PublishRecord, Run, Secrecy,

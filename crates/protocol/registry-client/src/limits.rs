@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use postcard::ser_flavors::Size;
 use ridgeline_control::limits::REQUEST_FRAME_BYTES_MAX;
-use ridgeline_proof::limits::NAME_BYTES_MAX;
+use ridgeline_proof::limits::{ENTRY_BYTES_MAX, NAME_BYTES_MAX};
 use ridgeline_proof::{Binding, Name};
 
 /// The most names in one commit, retire, look-up or page of a listing. The registry refuses a
@@ -79,6 +79,13 @@ pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often a client looks whether a long request or reply is moving. Time in which it is does not
 /// count against [`PATIENCE`].
 pub(crate) const PROGRESS_PAUSE: Duration = Duration::from_secs(1);
+
+/// For how long a client signs its orders from the same moment. Even a registry that logs 2,000
+/// changes a second takes an order for 16 s.
+pub(crate) const MOMENT_AGE_MAX: Duration = Duration::from_secs(3);
+
+/// The most names in one purge, so that its order fits in a fact.
+pub(crate) const PURGED_NAMES_MAX: usize = ENTRY_BYTES_MAX / NAME_BYTES_MAX / 2;
 
 /// The pause between attempts, short beside an election.
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(40);

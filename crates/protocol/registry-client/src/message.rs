@@ -13,8 +13,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::limits::NAMES_MAX;
 use crate::{
-    AddOnlyGrant, Ages, Balance, ChannelStart, Declaration, Fact, Members, Placements,
-    PublishRecord, Refusal, Restrictions, Run, Statement, Terms, Topic, Usage,
+    AddOnlyGrant, Ages, Balance, ChannelStart, Declaration, Fact, Members, Moment, Placements,
+    PublishRecord, Refusal, Restrictions, Run, SignedOrder, Statement, Terms, Topic, Usage,
 };
 
 fn batch<'de, T: Deserialize<'de>, D: Deserializer<'de>>(from: D) -> Result<Vec<T>, D::Error> {
@@ -132,6 +132,8 @@ pub enum Change {
     OfferSeating(SignedSeating),
     /// Like [`Change::Claim`], within this [bound on bytes](Terms::lengths_max).
     ClaimWithin(UploadClaim, u64),
+    /// Another change, with its author's signature.
+    Ordered(SignedOrder),
 }
 
 /// When the names under a folder are retired.
@@ -327,6 +329,10 @@ pub enum Query {
     },
     /// Asks for [`Answer::Seats`].
     Seats,
+    /// Asks for [`Answer::Moment`].
+    Moment,
+    /// Asks for the [`Answer::PurgeOrder`] behind the catalogue entry at this position.
+    PurgeOrder(u64),
 }
 
 /// What edges say that they have served of one publisher's content.
@@ -461,6 +467,10 @@ pub enum Answer {
     Placements(Placements),
     /// The seating that is in force, and any that waits.
     Seats(Seats),
+    /// What to sign an order from.
+    Moment(Moment),
+    /// The operator's order, if one made the entry.
+    PurgeOrder(Option<SignedOrder>),
 }
 
 /// One page of the names that stand for some content, in byte order.

@@ -174,6 +174,10 @@ pub enum Refusal {
          `channel set`"
     )]
     TooManyRuns(Name),
+    #[error("this overlay takes only signed changes, which need version 0.4 or later")]
+    Unsigned,
+    #[error("the registry has moved on since this change was signed; try again")]
+    StaleOrder,
 }
 
 impl Refusal {

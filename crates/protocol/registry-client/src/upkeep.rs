@@ -6,10 +6,14 @@ use std::time::Duration;
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{Label, Name, Seats, SignedSeating, UploadId};
 
-use crate::limits::{NAMES_MAX, name_batches};
+use crate::limits::{NAMES_MAX, PURGED_NAMES_MAX, name_batches};
 use crate::{
     Answer, Balance, Change, Error, Expiry, Known, Log, Query, RegistryClient, Span, Total,
 };
+
+fn purge_batches(names: &[Name]) -> impl Iterator<Item = &[Name]> {
+    Vec::from_iter(names.chunks(PURGED_NAMES_MAX).flat_map(name_batches)).into_iter()
+}
 
 impl RegistryClient {
     /// Makes held names live again, in order, each under the key that had signed it. Live names are
@@ -20,14 +24,14 @@ impl RegistryClient {
 
     /// Withdraws live or held names with no hold. Operator only.
     pub async fn purge(&self, names: &[Name]) -> Result<(), Error> {
-        self.in_batches(name_batches(names), Change::Purge).await
+        self.in_batches(purge_batches(names), Change::Purge).await
     }
 
     /// Purges names that only revoked keys have signed, and lets them be bound to other content.
     /// Operator only. Relays may serve the old content for a while after a revocation, so first wait
     /// out [`ridgeline_proof::limits::REVOCATION_WINDOW`].
     pub async fn free(&self, names: &[Name]) -> Result<(), Error> {
-        self.in_batches(name_batches(names), Change::Free).await
+        self.in_batches(purge_batches(names), Change::Free).await
     }
 
     /// Has the names under `folder` retired once they have been live for `after`, or never.

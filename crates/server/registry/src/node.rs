@@ -241,6 +241,14 @@ impl Node {
         }
     }
 
+    /// Whether it leads and has applied all of the earlier terms, as far as it knows without asking.
+    pub(crate) fn leads(&self) -> bool {
+        let report = self.joined().map(|joined| joined.report());
+        report.is_some_and(|report| {
+            leads_in_term_of(&self.state.ledger(), &report) && is_in_touch(&report)
+        })
+    }
+
     /// The replica to send a client to, if another is known to lead.
     pub(crate) fn other_leader(&self) -> Option<Member> {
         let report = self.joined()?.report();

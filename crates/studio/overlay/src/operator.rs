@@ -59,7 +59,7 @@ impl Operator {
     pub fn create(folder: &Path, specs: &[NodeSpec], data_root: &Path) -> Result<Self> {
         let operator = Self::create_without_seats(folder, specs, data_root)?;
         if specs.iter().any(|spec| spec.role == Role::Registry) {
-            operator.note_in_force(&operator.switch_to_seats()?)?;
+            operator.note_in_force(&operator.require_signed_changes()?)?;
         }
         Ok(operator)
     }

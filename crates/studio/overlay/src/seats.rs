@@ -33,6 +33,13 @@ impl Operator {
         self.sign_seating(last.as_ref().and_then(|last| last.era), last)
     }
 
+    /// The same, and from then on every change needs its author's signature. There is no way back.
+    pub fn require_signed_changes(&self) -> Result<SignedSeating> {
+        let _writing = self.lock_records();
+        let last = self.last_seating()?;
+        self.sign_seating_with(last.as_ref().and_then(|last| last.era), last, true)
+    }
+
     /// Answers a replica's request for an era, which is also above `above_era`.
     pub fn begin_era(&self, request: &EraRequest, above_era: u64) -> Result<EraPermit> {
         let _writing = self.lock_records();
@@ -129,8 +136,19 @@ impl Operator {
     }
 
     fn sign_seating(&self, era: Option<Era>, last: Option<SignedSeating>) -> Result<SignedSeating> {
+        let signed_changes = last.as_ref().is_some_and(|last| last.signed_changes);
+        self.sign_seating_with(era, last, signed_changes)
+    }
+
+    fn sign_seating_with(
+        &self,
+        era: Option<Era>,
+        last: Option<SignedSeating>,
+        signed_changes: bool,
+    ) -> Result<SignedSeating> {
         let members = self.members()?;
         let mut seating = Seating::of(era, last.as_ref().map_or(0, |last| last.number), &members);
+        seating.signed_changes = signed_changes;
         if let Some(last) = last.filter(|last| **last == seating) {
             if last.is_later_than(self.last_signed()?.as_ref()) {
                 write_seating(&self.latest_file(), &last)?;

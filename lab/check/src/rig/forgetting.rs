@@ -44,7 +44,8 @@ pub async fn forget_an_acknowledgement(
     let names = (0..NARROW_BYTES / 100).map(|at| format!("/nobody/{at:0200}").parse());
     let names: Vec<Name> = names.collect::<Result<_, _>>()?;
     // It is refused, but only once it has been through the log.
-    let retire = Request::Change(ChangeId(random_bytes()), Change::Retire(names));
+    let signer = RegistryClient::new(operator.clone(), vec![address]);
+    let retire = signer.request(ChangeId(random_bytes()), Change::Retire(names)).await?;
     until_logged(replicas[1], bulky.send(&retire)).await?;
     let revocation = Change::Revoke(root.sign(&Revocation { key }));
     let revocation = Request::Change(ChangeId(random_bytes()), revocation);

@@ -5,8 +5,8 @@ use ridgeline_proof::testing::{label, name};
 use ridgeline_proof::{Binding, UploadId};
 use ridgeline_registry_client::{
     Answer, Change, ChangeId, ChannelStart, Commit, Committed, Event, Expiry, Fact, Form, Known,
-    Life, Members, Membership, Placements, PublishId, PublishRecord, Query, Refusal, Reply,
-    Request, Run, Secrecy, Span, Statement, Terms, Topic, UploadClaim, Usage,
+    Life, Members, Membership, Moment, Placements, PublishId, PublishRecord, Query, Refusal, Reply,
+    Request, Run, Secrecy, SignedOrder, Span, Statement, Terms, Topic, UploadClaim, Usage,
 };
 
 use super::{Decoder, encode_each, message};
@@ -59,6 +59,7 @@ fn facts() -> Vec<Vec<u8>> {
         Event::Committed(committed),
         Event::Begun(name("/a/2"), start()),
         Event::HoldsEnded(2),
+        Event::PurgeOrdered(order()),
         Event::ExpiryChanged {
             folder: name("/a/replays"),
             was: Some(Expiry { seconds: 9, key: Some(key) }),
@@ -67,6 +68,13 @@ fn facts() -> Vec<Vec<u8>> {
     ];
     let by = Act { key: Some(key), unix_seconds: 1000 };
     encode_each(events.map(|event| Fact { catalogue_size: 9, by, event }))
+}
+
+const MOMENT: Moment = Moment { era: 1, sequence: 7, catalogue_size: 9 };
+
+fn order() -> SignedOrder {
+    let author = ridgeline_control::Identity::operator(ridgeline_proof::testing::operator());
+    SignedOrder::sign(&author, ChangeId([1; 16]), MOMENT, Change::Purge(vec![name("/a/2")]))
 }
 
 fn requests() -> Vec<Vec<u8>> {
@@ -84,6 +92,7 @@ fn requests() -> Vec<Vec<u8>> {
         Change::ListFiles { upload: UPLOAD, statement: statement(), names: vec![name("/a/2/b")] },
         Change::Begin(name("/a/2"), start()),
         Change::ClaimWithin(claim, 900),
+        Change::Ordered(order()),
     ];
     let span = Span::Prefix("/a/".into());
     let queries = [
@@ -91,6 +100,8 @@ fn requests() -> Vec<Vec<u8>> {
         Query::Members { release: name("/a/2"), after: None },
         Query::DeltasFrom { base: name("/a/1"), after: Some(3) },
         Query::Facts { topic: Topic::Starts, span: span.clone(), after: Some((name("/a/1"), 3)) },
+        Query::Moment,
+        Query::PurgeOrder(9),
         Query::EarlierRuns(name("/a/2")),
         Query::CheckUnpurged(vec![name("/a/2")]),
         Query::Placements { span, after: None },
@@ -118,6 +129,8 @@ fn replies() -> Vec<Vec<u8>> {
             names: vec![(known, vec![(4, Membership::Own)])],
             next: None,
         }),
+        Answer::Moment(MOMENT),
+        Answer::PurgeOrder(Some(order())),
         Answer::Deltas(vec![(9, name("/a/2/delta"))]),
         Answer::Runs(vec![Run { catalogue_size: 9, start: Some(start()) }]),
     ];

@@ -15,7 +15,7 @@ use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 use ridgeline_control::{Identity, Link, LinkError, OUTGOING, Purpose, dial, within};
 use ridgeline_proof::catalogue::Cosignature;
-use ridgeline_proof::{Bulletin, Hash, Label, Member, Signature, SignedSeating};
+use ridgeline_proof::{Bulletin, Hash, Label, Member, Signature, Signed, SignedSeating};
 use ridgeline_wire::follow::SEATS_LEVEL;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -34,7 +34,7 @@ use crate::cosign::Subject;
 use crate::directory::Directory;
 use crate::limits::{CALL_TIMEOUT, IDLE_LINKS_MAX, TRANSFER_TIMEOUT, install_timeout};
 use crate::serve::send_image;
-use crate::state::{Encoded, ImageWriter, State, link_level_for};
+use crate::state::{Age, Encoded, ImageWriter, State, link_level_for};
 
 /// A request on a Raft link. Each reply is a [`Sender`] and then the answer. A replica that cannot
 /// answer closes the link.
@@ -89,6 +89,8 @@ pub(super) enum Call {
     Endorse(Box<Bulletin>),
     /// Gets the receiver's signature on what it finds in its own catalogue, if it is ready. Since level 3.
     Cosign(Subject),
+    /// Gets the receiver's word on which entries are so many seconds old. Since level 3.
+    Age(u64),
 }
 
 /// The links to the other replicas. Clones share them.
@@ -206,6 +208,10 @@ impl Peers {
 
     pub(crate) async fn digest(&self, peer: &Member, era: u64, at: u64) -> Option<(u64, Hash)> {
         self.poll(peer, Request::Raft(era, Call::Digest(at))).await?
+    }
+
+    pub(crate) async fn age(&self, seat: &Member, era: u64, seconds: u64) -> Option<Signed<Age>> {
+        self.poll(seat, Request::Raft(era, Call::Age(seconds))).await
     }
 
     /// As in [`Peers::poll`], the call is finished even if its caller stops. It holds `turn` until then.

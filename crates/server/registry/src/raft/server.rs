@@ -18,6 +18,7 @@ use super::{LogId, Types, Vote, campaigns, forks, placement, usage};
 use crate::limits::{CALL_TIMEOUT, TRANSFER_TIMEOUT};
 use crate::metrics::DropReason;
 use crate::node::{Joined, Node};
+use crate::serve::sign_age;
 use crate::state::read_image_ledger;
 
 pub(crate) async fn serve(
@@ -129,6 +130,7 @@ async fn answer(
         )),
         Call::Endorse(bulletin) => Ok(codec::encode(&node.endorse(joined, &bulletin).await)),
         Call::Cosign(subject) => Ok(codec::encode(&node.cosign(&peer.id, subject).await)),
+        Call::Age(seconds) => Ok(codec::encode(&sign_age(node, seconds))),
         Call::Digest(sequence) => Ok(codec::encode(&node.state.digest_at(sequence))),
         Call::ToMajority => Ok(codec::encode(&placement::bid(node, &joined.report()))),
         Call::Served => {

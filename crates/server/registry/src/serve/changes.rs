@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ridgeline_durable::blocking;
 use ridgeline_proof::{ChannelRow, Kind, Label, Name};
 use ridgeline_registry_client::limits::{BINDINGS_BYTES_MAX, FOLDERS_PER_NAME, NAMES_MAX, folders};
-use ridgeline_registry_client::{Change, ChangeId};
+use ridgeline_registry_client::{Change, ChangeId, Refusal, SignedOrder};
 
 use super::lines::Place;
 use super::requests::{Asker, Desk, Unanswered};
@@ -31,12 +31,18 @@ impl Desk {
         if ledger.has_done(id) {
             return Ok(());
         }
+        if ledger.needs_orders() && change.needs_order() && asker.order.is_none() {
+            return Err(Refusal::Unsigned.into());
+        }
         let Some(names) = names_in(&change) else {
             let proposal = self.checker(asker, &ledger).change(id, change)?;
             return match proposal.action {
                 // Anyone may repeat a revocation, so a thief could otherwise fill the log.
                 Action::Revoke(key, _) if ledger.tables.is_revoked(key) => Ok(()),
-                _ => Ok(self.node.propose(&ledger, Encoded::new(&proposal)).await??),
+                _ => Ok(self
+                    .node
+                    .propose(&ledger, for_log(&proposal, asker.order.as_deref()))
+                    .await??),
             };
         };
         let since = match &change {
@@ -52,13 +58,16 @@ impl Desk {
         let (desk, asking, seen) = (self.clone(), asker.clone(), ledger.clone());
         let check = move || desk.checker(&asking, &seen).change(id, change);
         let proposal = blocking(check).await?;
-        let (early, mut proposal) = blocking(move || (Encoded::new(&proposal), proposal)).await;
+        let order = asker.order.clone();
+        let (early, mut proposal) =
+            blocking(move || (for_log(&proposal, order.as_deref()), proposal)).await;
         let turn =
             asker.wait(take_turn(&self.node, Flow { key: proposal.key, kind }, &early)).await?;
         drop(early);
         let _in_line = self.vet(asker, &mut proposal, since).await?;
         self.vet_secrecy(&proposal.action).await?;
-        let change = blocking(move || Encoded::new(&proposal)).await;
+        let order = asker.order.clone();
+        let change = blocking(move || for_log(&proposal, order.as_deref())).await;
         // A binding of many trees weighs as much as the names that would fill its bytes.
         let names = names.max(change.len() * NAMES_MAX / BINDINGS_BYTES_MAX);
         let cost = (CHANGE_COST_NAMES + names).min(NAMES_MAX);
@@ -169,6 +178,14 @@ impl Desk {
     }
 }
 
+/// A change that was signed is logged so, and each replica works out the proposal for itself.
+fn for_log(proposal: &Proposal, order: Option<&SignedOrder>) -> Encoded {
+    let Some(order) = order else { return Encoded::new(proposal) };
+    let unix_seconds = if let Action::Dated(date, _) = proposal.action { date } else { 0 };
+    let action = Action::Ordered(unix_seconds, order.clone());
+    Encoded::new(&Proposal { id: proposal.id, key: proposal.key, action })
+}
+
 /// How many names a change is about. `None` for the operator's records and an origin's start, which
 /// are small and urgent, and wait behind nothing.
 pub(super) fn names_in(change: &Change) -> Option<usize> {
@@ -197,7 +214,7 @@ pub(super) fn names_in(change: &Change) -> Option<usize> {
             // Every folder of a name is looked up.
             names.len().max(names.iter().map(folders).sum::<usize>() / FOLDERS_PER_NAME)
         }
-        Change::Begin(..) => 1,
+        Change::Begin(..) | Change::Ordered(_) => 1,
         Change::ListFiles { names, .. } => names.len(),
         Change::EndHolds(positions) => positions.len(),
         Change::AbortAll(_, uploads) => uploads.len(),

@@ -1,4 +1,7 @@
-//! Who may ask for what, and the signatures on a change. Only the leader checks these.
+//! Who may ask for what, and the signatures on a change.
+//!
+//! Every replica checks an order again when it applies it. So what holds for the rules holds here: once a
+//! version is released, what it does with a change depends only on the ledger.
 
 use std::collections::HashSet;
 
@@ -17,7 +20,7 @@ use crate::state::{Action, Ledger, Proposal, Step, Stored};
 
 /// Issues challenges and tells their age. Only this process can read its own clock.
 #[derive(Clone, Copy)]
-pub(super) struct Stopwatch(u64);
+pub(crate) struct Stopwatch(u64);
 
 impl Stopwatch {
     pub(super) fn new() -> Self {
@@ -48,15 +51,15 @@ impl Stopwatch {
 }
 
 /// One peer's rights, by a current ledger.
-pub(super) struct Checker<'a> {
-    pub(super) anchor: &'a PublicKey,
-    pub(super) ledger: &'a Ledger,
-    pub(super) peer: &'a Peer,
-    pub(super) stopwatch: Stopwatch,
-    /// When the request began to arrive, which on a slow path is long before its end.
-    pub(super) now: Time,
+pub(crate) struct Checker<'a> {
+    pub(crate) anchor: &'a PublicKey,
+    pub(crate) ledger: &'a Ledger,
+    pub(crate) peer: &'a Peer,
+    /// The leader's clock, and when the request began to arrive, which on a slow path is long before its
+    /// end. `None` for an order in the log, whose trees and the age of whose receipts are not checked again.
+    pub(crate) arrival: Option<(Stopwatch, Time)>,
     /// The date, for the logs that people read.
-    pub(super) unix_seconds: u64,
+    pub(crate) unix_seconds: u64,
 }
 
 impl Checker<'_> {
@@ -89,7 +92,8 @@ impl Checker<'_> {
             Query::Backup | Query::Voters | Query::Served { publisher: None, .. } => {
                 allow(*self.peer == Peer::Operator)
             }
-            Query::Incarnation => self.origin().map(drop),
+            Query::Moment => Ok(()),
+            Query::Incarnation | Query::PurgeOrder(_) => self.origin().map(drop),
             Query::CheckNames(names) => self.may_change_all(names),
             Query::CheckSecrecy { declared, .. } => match &declared.channel {
                 Some(channel) => self.may_point(channel, &declared.name),
@@ -99,7 +103,7 @@ impl Checker<'_> {
         }
     }
 
-    pub(super) fn change(&self, id: ChangeId, change: Change) -> Result<Proposal, Refusal> {
+    pub(crate) fn change(&self, id: ChangeId, change: Change) -> Result<Proposal, Refusal> {
         // A revocation is taken from anyone, so that revoking a key twice succeeds twice.
         let mut key = None;
         if !matches!(change, Change::Revoke(_)) {
@@ -207,6 +211,7 @@ impl Checker<'_> {
             | Change::OfferSeating(_)
             | Change::Grant(_)
             | Change::GrantAddOnly(_)
+            | Change::Ordered(_)
             | Change::Revoke(_) => Err(Refusal::Malformed),
         }
     }
@@ -260,7 +265,7 @@ impl Checker<'_> {
         // Small files that share a tree come one after another.
         let mut checked = None;
         for tree in bindings.iter().flat_map(|binding| &binding.trees) {
-            if checked.replace(tree) != Some(tree) {
+            if self.arrival.is_some() && checked.replace(tree) != Some(tree) {
                 VerifiedRoot::check(tree, key).or(Err(Refusal::BadSignature))?;
             }
         }
@@ -280,7 +285,9 @@ impl Checker<'_> {
             |receipt: &Receipt| (receipt.upload, receipt.bindings) == (commit.upload, bindings);
         let signer = |receipt: Receipt| {
             let size = self.ledger.catalogue.size;
-            let is_fresh = self.stopwatch.is_fresh(self.now, size, receipt.challenge);
+            let is_fresh = self
+                .arrival
+                .is_none_or(|(stopwatch, now)| stopwatch.is_fresh(now, size, receipt.challenge));
             is_fresh.then_some((receipt.origin, receipt.incarnation)).ok_or(Refusal::StaleReceipts)
         };
         commit.receipts.iter().filter_map(open).filter(fitting).map(signer).collect()
@@ -317,7 +324,7 @@ impl Checker<'_> {
     }
 
     fn may_change(&self, name: &Name) -> Result<(), Refusal> {
-        if lab::switch("obey-anyone") {
+        if lab::switch("obey-anyone") && self.arrival.is_some() {
             return Ok(());
         }
         if *self.peer == Peer::Operator || self.publisher_key()?.may_sign(name) {

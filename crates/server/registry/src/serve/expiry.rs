@@ -9,9 +9,11 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use ridgeline_durable::{blocking, state_file};
-use ridgeline_proof::{Name, Time, random_bytes};
+use ridgeline_proof::{Name, Signed, Time, random_bytes};
 use ridgeline_registry_client::limits::name_batches;
 use ridgeline_registry_client::{Ages as Older, ChangeId, Expiry};
 use serde::{Deserialize, Serialize};
@@ -21,7 +23,7 @@ use crate::limits::{AGES_SAVE_PAUSE, EXPIRY_CHECKS, EXPIRY_PAUSE, EXPIRY_REST_FA
 use crate::node::Node;
 use crate::raft::ahead::{Holders, make_way};
 use crate::raft::pace::{Flow, Kind, Turn, take_turn};
-use crate::state::{Action, Encoded, Ledger, Proposal, Step};
+use crate::state::{Action, Age, Encoded, Ledger, Proposal, Step};
 
 /// It is in the catalogue's folder, so it is set aside with that.
 const FILE: &str = "catalogue/ages";
@@ -75,6 +77,44 @@ pub(super) fn older_than(node: &Node, ledger: &Ledger, age: Duration) -> Older {
         return Older { position: 0, counted: Duration::ZERO };
     }
     Older { position: ages.older_than(age), counted: ages.now }
+}
+
+/// This seat's word on which entries are so many seconds old.
+pub(crate) fn sign_age(node: &Node, seconds: u64) -> Signed<Age> {
+    let ledger = node.state.ledger();
+    let before = older_than(node, &ledger, Duration::from_secs(seconds)).position;
+    node.identity.secret().sign(&Age { seat: node.me.id.clone(), era: ledger.era, seconds, before })
+}
+
+/// Which entries are old enough for an expiry.
+struct Due {
+    before: u64,
+    /// The seats' words for that, once they have been asked.
+    words: Option<Vec<Signed<Age>>>,
+}
+
+impl Due {
+    /// Cuts it back to what a quorum of seats agrees to, if the overlay needs that.
+    async fn ask_seats(&mut self, node: &Node, seconds: u64) {
+        let ledger = node.state.ledger();
+        let Some(seating) = &ledger.seats().in_force else { return };
+        if !ledger.needs_orders() {
+            return;
+        }
+        let others = seating.seats.iter().filter(|seat| seat.id != node.me.id);
+        let others = others.filter_map(|seat| ledger.tables.members.get(&seat.id));
+        let mut answers = FuturesUnordered::from_iter(
+            others.map(|seat| node.peers.age(seat, ledger.era, seconds)),
+        );
+        let mut words = vec![sign_age(node, seconds)];
+        while ledger.agreed_position(seating, seconds, &words) < self.before
+            && let Some(answer) = answers.next().await
+        {
+            words.extend(answer);
+        }
+        self.before = self.before.min(ledger.agreed_position(seating, seconds, &words));
+        self.words = Some(words);
+    }
 }
 
 /// Lets the ages of one era hold in the next, which begins with the catalogue of `last`. Blocks.
@@ -164,18 +204,20 @@ async fn expire_all(node: &Arc<Node>) -> io::Result<()> {
 /// Goes through a folder once. Only what is due goes into the log. Says how long it waited for other
 /// replicas and changes, which is no work to rest from.
 async fn expire(node: &Arc<Node>, of: &(Name, Expiry), before: u64) -> io::Result<Duration> {
-    let change = |names| {
+    let mut old = Due { before, words: None };
+    let change = |names, old: &Due| {
         let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        let action = Action::Dated(unix_seconds, Step::Expire { of: of.clone(), before, names });
+        let step = Step::Expire { of: of.clone(), before: old.before, names };
+        let action = match old.words.clone() {
+            Some(words) => Action::Aged(unix_seconds, step, words),
+            None => Action::Dated(unix_seconds, step),
+        };
         Encoded::new(&Proposal { id: ChangeId(random_bytes()), key: of.1.key, action })
     };
-    let due = |mut names: Vec<Name>| {
-        // Only the nearest expiry acts on a name, so the retire is the doing of that one's key. None
-        // acts on a name that has its own.
-        let expiries = node.state.ledger().raised.expiries.clone();
-        let inner = Vec::from_iter(expiries.keys().filter(|it| it.is_under(&of.0)));
-        names.retain(|name| !inner.iter().any(|it| name.is_within(it.as_str())));
-        let (state, all) = (node.state.clone(), change(names));
+    let due = |mut names: Vec<Name>, old: &Due| {
+        names.retain(node.state.ledger().expires_by(&of.0));
+        let state = node.state.clone();
+        let all = change(names, old);
         blocking(move || {
             let entries = state.foresee(&all)?;
             io::Result::Ok(Vec::from_iter(entries.iter().filter_map(|it| it.name().cloned())))
@@ -188,18 +230,24 @@ async fn expire(node: &Arc<Node>, of: &(Name, Expiry), before: u64) -> io::Resul
         let names;
         (names, after) = page.await?;
         for batch in name_batches(&names) {
-            let names = due(batch.to_vec()).await?;
+            let mut names = due(batch.to_vec(), &old).await?;
+            if !names.is_empty() && old.words.is_none() {
+                let began = node.now();
+                old.ask_seats(node, of.1.seconds).await;
+                waited += node.now() - began;
+                names = due(names, &old).await?;
+            }
             if names.is_empty() {
                 continue;
             }
-            let (early, began) = (change(names.clone()), node.now());
+            let (early, began) = (change(names.clone(), &old), node.now());
             let turn = take_turn(node, Flow { key: of.1.key, kind: Kind::Expiry }, &early).await;
             // No release or channel may come between the last look and the log.
             let _alone = node.publishers.alone(of.0.publisher()).await;
             let seen = node.state.ledger();
-            let still_due = due(names.clone()).await?;
+            let still_due = due(names.clone(), &old).await?;
             let is_same = still_due == names;
-            let change = if is_same { early } else { change(still_due) };
+            let change = if is_same { early } else { change(still_due, &old) };
             let _room = match is_same && matches!(turn, Turn::SentAhead) {
                 true => None,
                 false => make_way(node, &change, Holders::Majority).await,

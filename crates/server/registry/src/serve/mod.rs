@@ -20,7 +20,8 @@ use ridgeline_control::{Link, LinkError, Listener, Purpose};
 use ridgeline_durable::blocking;
 use tokio::sync::Semaphore;
 
-pub(crate) use self::expiry::{Ages, carry_ages};
+pub(crate) use self::checks::Checker;
+pub(crate) use self::expiry::{Ages, carry_ages, sign_age};
 use self::followers::Followers;
 pub(crate) use self::lines::Lines;
 use self::requests::Desk;

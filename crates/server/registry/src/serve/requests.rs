@@ -7,8 +7,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use ridgeline_control::{Allowance, Link, LinkError, OUTGOING, Peer, Purpose, Turns, within};
 use ridgeline_durable::blocking;
-use ridgeline_proof::{ChannelRow, Tables, TablesHead, Time, codec};
-use ridgeline_registry_client::{Answer, Log, Query, Refusal, Reply, Request, Span, dates_log};
+use ridgeline_proof::{ChannelRow, Invalid, PublicKey, Tables, TablesHead, Time, codec};
+use ridgeline_registry_client::{
+    Answer, Change, Log, Query, Refusal, Reply, Request, SignedOrder, Span, dates_log,
+};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::sleep;
 
@@ -49,6 +51,8 @@ pub(super) struct Asker {
     level: u8,
     allowance: Allowance,
     began: Time,
+    /// The change as the peer has signed it.
+    pub(super) order: Option<Arc<SignedOrder>>,
 }
 
 impl Asker {
@@ -90,8 +94,11 @@ impl Desk {
         loop {
             let Received { frame, began, mut turns } =
                 intake::receive(&self.node, &peer, link.reader()).await?;
-            let decode = move || codec::decode::<Request>(&frame);
-            let Ok(request) = (if turns.is_some() { blocking(decode).await } else { decode() })
+            let anchor = *self.node.identity.anchor();
+            let sender = peer.clone();
+            let decode = move || open_request(&frame, &sender, &anchor);
+            let Ok((request, order)) =
+                (if turns.is_some() { blocking(decode).await } else { decode() })
             else {
                 within(TRANSFER_TIMEOUT, link.send(&Reply::Refused(Refusal::Malformed))).await?;
                 return Err(DropReason::Malformed);
@@ -104,6 +111,7 @@ impl Desk {
                 level: link.level(),
                 allowance: allowance.clone(),
                 began,
+                order: order.map(Arc::new),
             };
             let (answering, answered) = oneshot::channel::<()>();
             let answer = async {
@@ -173,12 +181,15 @@ impl Desk {
         let ledger = match request {
             // Each replica has figures of its own.
             Request::Query(Query::Served { .. }) => self.node.read_current().await?,
+            // An order may be from any recent moment, so this need not wait for the other replicas.
+            Request::Query(Query::Moment) if self.node.leads() => self.node.trusted_ledger()?,
             _ => self.node.confirm().await?,
         };
         if turns.is_none() && is_costly(&request) {
             *turns = Some(asker.allowance.take_turns(1).await.or(Err(NotLeading))?);
         }
-        let needs_rules = matches!(request, Request::Change(..) | Request::Query(Query::Seats));
+        let needs_rules =
+            matches!(request, Request::Change(..) | Request::Query(Query::Seats | Query::Moment));
         if needs_rules && request.needs_level_3() && ledger.level() < 2 {
             // The new rules are then a moment away, and the client asks again.
             let is_due = self.node.is_raise_due(&ledger);
@@ -199,6 +210,10 @@ impl Desk {
         ledger: &Ledger,
         query: Query,
     ) -> Result<Bytes, Unanswered> {
+        // Its ledger may be too old to judge the asker by, and every bulletin says as much.
+        if matches!(query, Query::Moment) {
+            return Ok(encode(Answer::Moment(ledger.moment())));
+        }
         self.checker(asker, ledger).query(&query)?;
         if asker.level < 3 && ledger.level() >= 2 && reads_dates(&query) {
             return Err(Refusal::NotUpgraded.into());
@@ -209,6 +224,10 @@ impl Desk {
                 Answer::Challenge(self.stopwatch.challenge(Time::now(), ledger.catalogue.size))
             }
             Query::Backup => Answer::Done,
+            Query::PurgeOrder(position) => {
+                let state = self.node.state.clone();
+                Answer::PurgeOrder(self.read(move |_, _| Ok(state.purge_order(position)?)).await?)
+            }
             Query::Seats => Answer::Seats(ledger.seats().clone()),
             Query::Voters => Answer::Voters(ledger.membership.voter_ids().collect()),
             Query::Expiries { prefix } => {
@@ -267,9 +286,28 @@ impl Desk {
     }
 
     pub(super) fn checker<'a>(&'a self, asker: &'a Asker, ledger: &'a Ledger) -> Checker<'a> {
-        let (anchor, stopwatch) = (self.node.identity.anchor(), self.stopwatch);
+        let anchor = self.node.identity.anchor();
+        let arrival = Some((self.stopwatch, asker.began));
         let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-        Checker { anchor, ledger, peer: &asker.peer, stopwatch, now: asker.began, unix_seconds }
+        Checker { anchor, ledger, peer: &asker.peer, arrival, unix_seconds }
+    }
+}
+
+/// Decodes a request, and takes a change out of its order, which must be the sender's own.
+fn open_request(
+    frame: &[u8],
+    sender: &Peer,
+    anchor: &PublicKey,
+) -> Result<(Request, Option<SignedOrder>), Invalid> {
+    match codec::decode(frame)? {
+        Request::Change(id, Change::Ordered(signed)) => {
+            let (author, order) = signed.open(anchor)?;
+            if author != *sender || order.id != id || !order.change.needs_order() {
+                return Err(Invalid::WrongSigner);
+            }
+            Ok((Request::Change(id, order.change), Some(signed)))
+        }
+        request => Ok((request, None)),
     }
 }
 
@@ -299,6 +337,7 @@ fn is_costly(request: &Request) -> bool {
             query,
             Query::Tables
                 | Query::Challenge
+                | Query::Moment
                 | Query::Usage(_)
                 | Query::Balance(_)
                 | Query::Incarnation

@@ -80,6 +80,7 @@ impl Ledger {
             .is_some_and(|old| old.is_later_than(new.in_force.as_ref()));
         let mut seatings = new.in_force.iter().chain(&new.offered);
         !goes_back
+            && (next.needs_orders() || !self.needs_orders())
             && seatings.all(|seating| seating.covers(next.era) && seating.check(anchor).is_ok())
     }
 }
@@ -168,7 +169,8 @@ mod tests {
             Action::OfferSeating(SignedSeating::sign(&thief, alone)),
         ] {
             let shown = format!("{forged:?}");
-            assert_eq!(apply(&state, forged), Err(Refusal::BadSignature), "{shown}");
+            let outcome = apply(&state, forged);
+            assert!(matches!(outcome, Err(Refusal::BadSignature | Refusal::Unsigned)), "{shown}");
         }
         assert_eq!(state.ledger().digest(), before);
         apply(&state, Action::SetSignedMember(operator().sign(&expelled))).unwrap();

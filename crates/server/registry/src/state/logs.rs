@@ -6,7 +6,7 @@ use std::path::Path;
 use ridgeline_catalogue::Catalogue;
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::codec;
-use ridgeline_registry_client::Fact;
+use ridgeline_registry_client::{Event, Fact, SignedOrder};
 use serde::Serialize;
 
 use super::Ledger;
@@ -85,6 +85,16 @@ impl Logs {
 
     pub(super) fn fact(&self, position: u64) -> io::Result<Fact> {
         decode_fact(&self.facts.encoded(position)?)
+    }
+
+    /// The order to purge that made the catalogue's entry at `position`. It may be an earlier entry's.
+    pub(super) fn purge_order(&self, position: u64) -> io::Result<Option<SignedOrder>> {
+        let count = self.facts_before(position.saturating_add(1), self.facts.size())?;
+        let Some(last) = count.checked_sub(1) else { return Ok(None) };
+        Ok(match self.fact(last)?.event {
+            Event::PurgeOrdered(order) => Some(order),
+            _ => None,
+        })
     }
 
     /// How many of the first `size` facts a replica has for certain, if its catalogue has `entries`.

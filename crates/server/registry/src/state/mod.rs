@@ -14,6 +14,7 @@ mod index;
 mod ledger;
 mod logs;
 mod names;
+mod orders;
 mod pages;
 mod proposal;
 mod quotas;
@@ -41,7 +42,7 @@ use ridgeline_catalogue::Catalogue;
 use ridgeline_durable::{if_present, state_file, sync_folder};
 use ridgeline_proof::catalogue::{Entry, Head};
 use ridgeline_proof::{Bulletin, Hash, PublicKey, Time};
-use ridgeline_registry_client::Refusal;
+use ridgeline_registry_client::{Refusal, SignedOrder};
 use tempfile::TempPath;
 
 pub(crate) use self::image::{ImageWriter, read_image_ledger};
@@ -51,6 +52,7 @@ use self::ledger::Raised;
 pub(crate) use self::ledger::{Ledger, LedgerV1};
 use self::logs::Logs;
 pub(crate) use self::names::Names;
+pub(crate) use self::orders::Age;
 pub(crate) use self::proposal::{Action, Encoded, Proposal, Step, Stored};
 pub(crate) use self::quotas::watch_quotas;
 use self::rules::{Draft, Failure};
@@ -238,6 +240,11 @@ impl State {
         })
     }
 
+    /// The operator's order behind an entry of the catalogue. Call it within [`State::read`].
+    pub(crate) fn purge_order(&self, position: u64) -> io::Result<Option<SignedOrder>> {
+        self.logs.purge_order(position)
+    }
+
     /// The entries that an expiry should append now.
     pub(crate) fn foresee(&self, proposal: &Encoded) -> io::Result<Vec<Entry>> {
         self.read(|ledger, names| {
@@ -260,8 +267,7 @@ impl State {
                 }
                 EntryPayload::Normal(change) => {
                     self.unsaved_bytes.fetch_add(change.len(), Ordering::Relaxed);
-                    let changed = Failure::split(self.change(ledger.clone(), change.decode()?))?;
-                    outcome = changed.map(|changed| ledger = changed);
+                    outcome = self.apply_change(&mut ledger, change)?;
                 }
             }
             ledger.applied = Some(entry.log_id.clone());
@@ -348,11 +354,27 @@ impl State {
         self.ledger.store(ledger);
     }
 
+    fn apply_change(&self, ledger: &mut Ledger, change: &Encoded) -> io::Result<Outcome> {
+        let proposal = match change.decode() {
+            // A later version logs a `Raise` first, so this is a stolen leader's.
+            Err(_) if ledger.needs_orders() => return Ok(Err(Refusal::Malformed)),
+            decoded => decoded?,
+        };
+        let id = proposal.id;
+        let is_order = matches!(proposal.action, Action::Ordered(..));
+        let changed = Failure::split(self.change(ledger.clone(), proposal))?;
+        if is_order && changed.is_err() {
+            ledger.note_refused(id);
+        }
+        Ok(changed.map(|changed| *ledger = changed))
+    }
+
     /// Changes nothing unless it succeeds, or the catalogue's disk fails.
     fn change(&self, ledger: Ledger, proposal: Proposal) -> Result<Ledger, Failure> {
         let index = self.index.load();
         let names = Names::new(&self.logs, &index)?;
-        let Draft { mut ledger, entries, facts, .. } = Draft::decide(&names, ledger, proposal)?;
+        let Draft { mut ledger, entries, facts, .. } =
+            orders::decide(&names, ledger, proposal, &self.anchor)?;
         drop(names);
         if !self.ledger().authorises(&ledger, &self.anchor) {
             tracing::error!("the leader has logged a record that the operator did not sign");

@@ -1,5 +1,5 @@
-//! What the log holds: changes that the leader has checked. Every replica checks the operator's
-//! records again: see [`super::authority`].
+//! What the log holds: changes that the leader has checked. Every replica checks their authors
+//! again: see [`super::authority`] and [`super::orders`].
 
 use std::{fmt, io};
 
@@ -9,9 +9,11 @@ use ridgeline_proof::{
     SignedSeating, UploadId, codec,
 };
 use ridgeline_registry_client::{
-    ChangeId, ChannelStart, Expiry, Move, Statement, Terms, UploadClaim,
+    ChangeId, ChannelStart, Expiry, Move, SignedOrder, Statement, Terms, UploadClaim,
 };
 use serde::{Deserialize, Serialize};
+
+use super::orders::Age;
 
 /// A change on its way through the log. Whatever depends on the order of changes is checked again
 /// when it is applied.
@@ -48,6 +50,10 @@ pub(crate) enum Action {
     SetSignedMember(Signed<Member>),
     /// From level 2 on, in place of `SetPublisher`.
     SetSignedPublisher(Signed<Publisher>),
+    /// A change as its author signed it, with the leader's clock. Each replica works out the action.
+    Ordered(u64, SignedOrder),
+    /// Like `Dated`, for a [`Step::Expire`], with the word of a quorum of seats on the names' age.
+    Aged(u64, Step, Vec<Signed<Age>>),
 }
 
 /// A change to names, channels or uploads. New variants go at the end.

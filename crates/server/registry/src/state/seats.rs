@@ -18,7 +18,10 @@ impl Ledger {
         if latest == Some(&seating) {
             return Ok(());
         }
-        if let Some(latest) = latest.filter(|latest| !seating.is_later_than(Some(latest))) {
+        let outranks = |latest: &&SignedSeating| {
+            !seating.is_later_than(Some(latest)) || latest.signed_changes && !seating.signed_changes
+        };
+        if let Some(latest) = latest.filter(outranks) {
             return Err(Refusal::OldSeating(latest.number));
         }
         if !seating.covers(self.era) {

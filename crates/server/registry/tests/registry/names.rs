@@ -5,7 +5,7 @@ use ridgeline_control::{Purpose, dial};
 use ridgeline_proof::testing::{TestKey, label, name, operator, secret};
 use ridgeline_proof::{Binding, Challenge, Kind, Member, Receipt, Standing, UploadId};
 use ridgeline_registry_client::{
-    Answer, Change, ChangeId, NameState, Refusal, Reply, Request, Usage, commit_batches,
+    Answer, Change, ChangeId, NameState, Refusal, Reply, Usage, commit_batches,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -204,7 +204,8 @@ async fn a_late_copy_of_a_channel_move_does_not_undo_a_later_one() {
         dial(&key_identity(&group.key), address.unwrap(), Purpose::Registry).await.unwrap();
     for (id, release) in [(1, &one), (2, &two), (1, &one)] {
         let change = Change::MoveChannel { channel: channel.clone(), release: release.clone() };
-        link.send(&Request::Change(ChangeId([id; 16]), change)).await.unwrap();
+        let request = group.publisher(&group.key).request(ChangeId([id; 16]), change).await;
+        link.send(&request.unwrap()).await.unwrap();
         let reply = Reply::receive(&mut link).await.unwrap();
         assert!(matches!(reply, Reply::Answered(Answer::Done)));
     }
@@ -256,7 +257,9 @@ async fn receipts_stay_fresh_while_their_commit_crosses_a_slow_detour() {
         ["origin-0", "origin-1"].map(|it| receipt(it, *challenge.as_ref().unwrap(), &bindings));
     let commit =
         ridgeline_registry_client::Commit { upload: UPLOAD, bindings, receipts: receipts.into() };
-    link.send(&Request::Change(ChangeId([1; 16]), Change::Commit(commit))).await.unwrap();
+    let request =
+        group.publisher(&group.key).request(ChangeId([1; 16]), Change::Commit(commit)).await;
+    link.send(&request.unwrap()).await.unwrap();
     let reply = Reply::receive(&mut link).await.unwrap();
     assert!(began.elapsed() > ridgeline_registry_client::limits::RECEIPT_AGE_MAX);
     assert!(matches!(reply, Reply::Answered(Answer::Done)), "{reply:?}");

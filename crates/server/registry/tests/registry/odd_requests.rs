@@ -185,6 +185,7 @@ async fn no_request_stops_a_replica_or_reaches_another_publishers_names() {
         links.push(dial(asker, address, Purpose::Registry).await.unwrap());
     }
 
+    let signers = Vec::from_iter(askers.iter().map(|asker| group.client(asker.clone())));
     let mut odd = Odd(Rng::with_seed(1));
     for number in 0..2000_u128 {
         let any = odd.0.usize(..askers.len());
@@ -203,6 +204,10 @@ async fn no_request_stops_a_replica_or_reaches_another_publishers_names() {
         if text.len() > 3000 && !admitted.contains(&who) {
             continue;
         }
+        let request = match request {
+            Request::Change(id, change) => signers[who].request(id, change).await.unwrap(),
+            query => query,
+        };
         if let Reply::Answered(answer) = ask(&mut links[who], &request).await {
             assert!(admitted.contains(&who), "{who}: {text}");
             assert!(is_operator || !format!("{answer:?}").contains("other"), "{text}");

@@ -7,7 +7,7 @@ use ridgeline_proof::limits::NAME_BYTES_MAX;
 use ridgeline_proof::testing::{TestKey, label, name, operator};
 use ridgeline_proof::{Binding, Kind, Member, Name};
 use ridgeline_registry_client::limits::NAMES_MAX;
-use ridgeline_registry_client::{Change, ChangeId, Life, Refusal, Reply, Request, commit_batches};
+use ridgeline_registry_client::{Change, ChangeId, Life, Refusal, Reply, commit_batches};
 
 use crate::group::{
     Group, UPLOAD, account, eventually, file, files, identity, key_identity, receipt, refusal,
@@ -48,7 +48,9 @@ async fn very_deep_names_are_retired_a_few_at_a_time() {
 
     let address = group.replica_record(0).addresses.publish.unwrap();
     let mut link = dial(&key_identity(&group.key), address, Purpose::Registry).await.unwrap();
-    link.send(&Request::Change(ChangeId([1; 16]), Change::Retire(names.clone()))).await.unwrap();
+    let retire =
+        group.publisher(&group.key).request(ChangeId([1; 16]), Change::Retire(names.clone())).await;
+    link.send(&retire.unwrap()).await.unwrap();
     let reply = Reply::receive(&mut link).await.unwrap();
     assert!(matches!(reply, Reply::Refused(Refusal::Malformed)), "{reply:?}");
 

@@ -130,7 +130,8 @@ impl<'a> Draft<'a> {
             Action::MoveChannelV1 { channel, release } => {
                 self.move_channel_v1(ChannelRow { channel, release })
             }
-            Action::Dated(unix_seconds, step) => {
+            Action::Ordered(..) => Err(Refusal::Malformed.into()),
+            Action::Dated(unix_seconds, step) | Action::Aged(unix_seconds, step, _) => {
                 self.by.unix_seconds = unix_seconds;
                 self.ledger.recent.widen();
                 self.step(step)
@@ -186,7 +187,7 @@ impl<'a> Draft<'a> {
     }
 
     /// Lists a fact, and returns its length. Only the rules of level 2 may call this.
-    fn note(&mut self, event: Event) -> u64 {
+    pub(super) fn note(&mut self, event: Event) -> u64 {
         let fact = Fact { catalogue_size: self.names.catalogue.size(), by: self.by, event };
         let length = codec::encode(&fact).len() as u64;
         self.facts.push(fact);

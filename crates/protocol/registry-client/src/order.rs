@@ -1,0 +1,122 @@
+//! Orders: changes that carry their author's signature, so that every replica can check who asked.
+
+use ridgeline_control::{Credential, Identity, Peer};
+use ridgeline_proof::{Invalid, PublicKey, Record, Signed};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::limits::MOMENT_AGE_MAX;
+use crate::{Answer, Change, ChangeId, Error, Query, Refusal, RegistryClient, Request};
+
+/// How far the registry has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Moment {
+    /// The era.
+    pub era: u64,
+    /// The last entry of the log that was applied.
+    pub sequence: u64,
+    /// The size of the catalogue.
+    pub catalogue_size: u64,
+}
+
+/// What an author signs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Order {
+    /// Whose key signs.
+    pub author: Credential,
+    /// The id of the request that carries it.
+    pub id: ChangeId,
+    /// It holds from here on, for as many entries as the registry remembers ids. So it is done once at most.
+    pub from: Moment,
+    /// What is to be done.
+    pub change: Change,
+}
+
+impl Record for Order {
+    const DOMAIN: &'static str = "ridgeline/1 order";
+}
+
+/// An [`Order`] and its author's signature.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SignedOrder(Signed<Order>);
+
+impl SignedOrder {
+    /// Signs a change.
+    pub fn sign(author: &Identity, id: ChangeId, from: Moment, change: Change) -> Self {
+        Self(author.secret().sign(&Order { author: author.credential().clone(), id, from, change }))
+    }
+
+    /// Checks the author's credential and signature, but not the author's rights.
+    pub fn open(&self, anchor: &PublicKey) -> Result<(Peer, Order), Invalid> {
+        let order = self.0.peek_unverified()?;
+        let (author, key) = order.author.open(anchor)?;
+        self.0.check(&key)?;
+        Ok((author, order))
+    }
+}
+
+impl PartialEq for SignedOrder {
+    fn eq(&self, other: &Self) -> bool {
+        ridgeline_proof::codec::encode(self) == ridgeline_proof::codec::encode(other)
+    }
+}
+
+impl Eq for SignedOrder {}
+
+impl Change {
+    /// Whether it is sent in an order. The others are records whose signature every replica checks.
+    pub fn needs_order(&self) -> bool {
+        !matches!(
+            self,
+            Self::SetPublisher(_)
+                | Self::Grant(_)
+                | Self::Revoke(_)
+                | Self::SetMember(_)
+                | Self::OfferSeating(_)
+        )
+    }
+}
+
+impl RegistryClient {
+    /// The request for a change. It is signed if it needs that, and the registry can read orders.
+    pub async fn request(&self, id: ChangeId, change: Change) -> Result<Request, Error> {
+        let from = match change {
+            // Origins take these as a word on earlier bindings only.
+            Change::Purge(_) | Change::Free(_) => self.moment().await?,
+            _ if change.needs_order() => self.recent_moment().await?,
+            _ => None,
+        };
+        let Some(from) = from else { return Ok(Request::Change(id, change)) };
+        let order = SignedOrder::sign(self.identity(), id, from, change);
+        Ok(Request::Change(id, Change::Ordered(order)))
+    }
+
+    /// The order to purge or free that the registry gives as the cause of this catalogue entry. Origins only.
+    pub async fn purge_order(&self, position: u64) -> Result<Option<SignedOrder>, Error> {
+        match self.query(Query::PurgeOrder(position)).await? {
+            Answer::PurgeOrder(order) => Ok(order),
+            _ => Err(Error::Unexpected),
+        }
+    }
+
+    async fn recent_moment(&self) -> Result<Option<Moment>, Error> {
+        let last = *self.last_moment.lock();
+        match last {
+            Some((at, moment)) if at.elapsed() < MOMENT_AGE_MAX => Ok(Some(moment)),
+            _ => self.moment().await,
+        }
+    }
+
+    /// `None` until every replica is upgraded.
+    pub(crate) async fn moment(&self) -> Result<Option<Moment>, Error> {
+        match self.query(Query::Moment).await {
+            Ok(Answer::Moment(moment)) => {
+                *self.last_moment.lock() = Some((Instant::now(), moment));
+                Ok(Some(moment))
+            }
+            Ok(_) => Err(Error::Unexpected),
+            Err(Error::Refused(Refusal::NotUpgraded)) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+}
