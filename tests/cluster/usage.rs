@@ -254,6 +254,53 @@ fn only_a_call_that_brings_a_release_is_a_download_and_it_is_one() {
 }
 
 #[test]
+fn an_update_that_is_killed_and_finished_is_one_download() {
+    let overlay =
+        Overlay::start_with(|it| (it.registries, it.origins, it.cores, it.edges) = (1, 1, 1, 1));
+    fs::create_dir(overlay.path("build")).unwrap();
+    let publish = |version: &str| {
+        fs::write(overlay.path("build/a"), version).unwrap();
+        overlay.line(&format!("publish build /studio/{version} --channel /studio/now")).succeeds();
+    };
+    let kill = |line: &str, fault, path| {
+        let status = overlay.faulty(&Vec::from_iter(line.split(' ')), fault, path).status();
+        assert_eq!(status.unwrap().code(), None, "{line}");
+    };
+    let update = "update /studio/now game";
+    let cases = [
+        ("1", "KILL_AT", "game/.ridgeline/manifest", update),
+        ("2", "KILL_AFTER", "game/.ridgeline/manifest", update),
+        ("3", "KILL_AT", "game/a", "verify game"),
+    ];
+    for (version, fault, path, rerun) in cases {
+        publish(version);
+        kill(update, fault, path);
+        overlay.line(rerun).succeeds();
+        overlay.line(update).succeeds();
+    }
+    // A killed repair does not make a download of the update that finishes it.
+    fs::remove_file(overlay.path("game/a")).unwrap();
+    kill("verify game", "KILL_AT", "game/a");
+    overlay.line(update).succeeds();
+    // The next call may be for another release.
+    publish("4");
+    kill(update, "KILL_AFTER", "game/.ridgeline/manifest");
+    publish("5");
+    overlay.line(update).succeeds();
+    publish("6");
+    kill("get /studio/6 -o copy", "KILL_AT", "copy/.ridgeline/manifest");
+    overlay.line("get /studio/6 -o copy").succeeds();
+
+    // The edge reports in order, so this figure comes last.
+    overlay.publish("/studio/mark", b"mark");
+    overlay.get("/studio/mark", &[]).unwrap();
+    eventually("a later figure has come", || of(&usage(&overlay, "")[0], "/studio/mark").0 > 0.0);
+    let all = usage(&overlay, "");
+    let downloads = (1..=6).map(|version| of(&all[0], &format!("/studio/{version}")).1);
+    assert_eq!(Vec::from_iter(downloads), [1.0; 6]);
+}
+
+#[test]
 fn a_report_that_waits_at_a_frozen_core_is_counted_once() {
     let overlay =
         Overlay::start_with(|it| (it.registries, it.origins, it.cores, it.edges) = (1, 1, 1, 1));

@@ -193,6 +193,21 @@ fn a_disk_that_has_filled_up_takes_an_update_that_fits_in_place_of_earlier_downl
 }
 
 #[test]
+fn no_call_on_a_full_disk_deletes_staged_bytes_that_a_replaced_file_needs() {
+    let overlay = small();
+    let _game = small_disk(&overlay);
+    let original = super::replaced::kill_while_bytes_move(&overlay);
+    overlay.release("3", &[("a", file("3"))]);
+    for option in [" --dry-run", " --download-only", ""] {
+        fs::write(overlay.path("game/video"), vec![1; 16 * MIB]).unwrap_err();
+        overlay.line(&format!("update /studio/stable game{option}"));
+    }
+    fs::remove_file(overlay.path("game/video")).unwrap();
+    overlay.update();
+    assert!(super::replaced::restored(&overlay, "a") == original);
+}
+
+#[test]
 fn a_disk_that_has_no_room_for_more_files_is_not_blamed_on_their_names() {
     let overlay = small();
     let _game = small_disk(&overlay);

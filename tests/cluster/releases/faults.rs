@@ -17,7 +17,7 @@ impl Overlay {
         self.faulty(&["update", CHANNEL, "game"], fault, value)
     }
 
-    fn faulty(&self, arguments: &[&str], fault: &str, value: &str) -> Command {
+    pub(crate) fn faulty(&self, arguments: &[&str], fault: &str, value: &str) -> Command {
         let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/releases/faults.c");
         let library = self.path("faults.so");
         run("cc", &["-shared", "-fPIC", "-o", text(&library), source]);

@@ -98,13 +98,47 @@ fn a_replaced_file_takes_the_room_of_its_patches_and_outlives_them_all() {
     assert!(overlay.line("restore game same").fails_with(3).contains("no earlier version"));
 }
 
-#[test]
-fn bytes_that_a_killed_update_was_moving_to_another_file_outlive_a_change_of_release() {
-    let overlay = small();
+/// Kills an update once the bytes of `a` are only in a staged file. Gives those bytes.
+pub fn kill_while_bytes_move(overlay: &Overlay) -> Vec<u8> {
     let original = noise(1, MIB);
     overlay.install_unrecorded(&[("a", Thing::File(original.clone()))]);
     overlay.release("2", &[("a", file("2")), ("b", Thing::File(original.clone()))]);
     overlay.kill_update_at("game/b");
+    original
+}
+
+#[test]
+fn bytes_that_are_only_in_a_staged_file_can_be_restored_at_once() {
+    let overlay = small();
+    let original = kill_while_bytes_move(&overlay);
+    assert!(restored(&overlay, "a") == original);
+}
+
+#[test]
+fn bytes_that_are_only_in_a_staged_file_outlive_a_damaged_record() {
+    let overlay = small();
+    let original = kill_while_bytes_move(&overlay);
+    fs::write(overlay.path("game/.ridgeline/record"), "").unwrap();
+    overlay.release("3", &[("a", file("3"))]);
+    overlay.update();
+    assert!(restored(&overlay, "a") == original);
+}
+
+#[test]
+fn bytes_that_are_only_in_a_staged_file_outlive_a_backup_by_hard_links_and_a_preload() {
+    let overlay = small();
+    let original = kill_while_bytes_move(&overlay);
+    crate::common::run("cp", &["-al", text(&overlay.path("game")), text(&overlay.path("backup"))]);
+    overlay.release("3", &[("a", file("3"))]);
+    overlay.line("update /studio/stable game --download-only").succeeds();
+    overlay.update();
+    assert!(restored(&overlay, "a") == original);
+}
+
+#[test]
+fn bytes_that_a_killed_update_was_moving_to_another_file_outlive_a_change_of_release() {
+    let overlay = small();
+    let original = kill_while_bytes_move(&overlay);
     overlay.release("3", &[("a", file("3"))]);
     overlay.update();
     overlay.assert_installed("3");

@@ -31,7 +31,7 @@ use crate::site::Site;
 use crate::stage::{self, Gaps, Sound};
 use crate::threads::{Ask, blocking};
 use crate::work::Work;
-use crate::{layers, preflight, request, running, supply};
+use crate::{layers, notice, preflight, request, running, supply};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Mode {
@@ -419,8 +419,9 @@ impl Call {
         let changes = Changes::plan(&record.rows, &disk, manifest);
 
         let mut replaced = Store::read(&site.root)?;
-        let is_abandoned = record.is_unfinished && record.release.as_ref() != Some(&self.release);
-        if is_abandoned && self.mode.commits() {
+        // Staged files are deleted or overwritten only after this, and only by a call that commits.
+        let may_have_been_killed = record.is_unfinished || record.release.is_none();
+        if may_have_been_killed && self.mode.commits() {
             site.tidy();
             replaced.rescue_staged(site, &disk)?;
         }
@@ -493,6 +494,9 @@ impl Call {
         // The game may have been started during the download.
         running::check(work, &changes)?;
         let before = Record::read(&work.site.root)?;
+        if before.release.as_ref() != Some(&self.release) && !changes.actions.is_empty() {
+            notice::owe(&work.site.root, &self.release)?;
+        }
         let signers = signer.map_or_else(|| before.signers.clone(), |key| vec![key]);
         let release = Some(self.release.clone());
         let next = Record { release, signers, game, is_passing, ..Record::default() };

@@ -26,3 +26,8 @@ pub fn read_replaced(root: &Path) -> bool {
 pub fn read_progress(root: &Path, release: &Name) -> bool {
     crate::progress::follow_bookmark(Site::view(root).bookmark("update", release), 1000)
 }
+
+/// Whether the install at `root` has a note of an uncounted download that can be read.
+pub fn read_notice(root: &Path) -> bool {
+    crate::notice::read(root).is_some()
+}

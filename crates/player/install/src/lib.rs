@@ -47,6 +47,7 @@ mod lenders;
 mod limits;
 mod lock;
 mod manifest;
+mod notice;
 mod outcome;
 mod ownership;
 mod piece;

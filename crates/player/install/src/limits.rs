@@ -93,3 +93,6 @@ pub const HELD_FILE_BYTES_MIN: u64 = 1 << 20;
 
 /// At most so many are, which leaves most of the usual 1,024 descriptors to the launcher.
 pub const HELD_FILES_MAX: usize = 256;
+
+/// How long a finished update waits to hear from an edge, before it leaves its report to the next call.
+pub const NOTICE_PROBE_WAIT_MAX: Duration = Duration::from_secs(10);

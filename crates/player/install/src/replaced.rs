@@ -114,7 +114,7 @@ impl Store {
         Batch { chunks: self.needed(&recipes, leaving, staying), recipes }
     }
 
-    /// A killed commit may have left a chunk only in a staged file, which another release deletes.
+    /// A killed commit may have left a chunk only in a staged file, which the next update may delete.
     pub fn rescue_staged(&mut self, site: &Site, disk: &Disk) -> Result<(), Error> {
         if self.is_empty() {
             return Ok(());
@@ -221,16 +221,14 @@ fn restore_in(site: &Site, path: &str) -> Result<Vec<PathBuf>, Error> {
     if recipes.is_empty() {
         return Err(Error::NotKept(path.into()));
     }
-    let manifest = read_manifest(&site.old_manifest());
-    let files = manifest.files();
-    sources.extend(files.map(|(path, content)| (site.root.join(path), placed(&content.chunks))));
+    add_listed_files(site, &site.old_manifest(), &mut sources);
     let scratch = site.volume(path).scratch().map_err(at(&site.root))?.join("restored");
     let mut restored = Vec::new();
     for Recipe { executable, content, .. } in &recipes {
         let write = |sources: &Places| write_chunks(&scratch, &content.chunks, sources);
         let mut digest = write(&sources).map_err(at(&scratch))?;
         if digest.is_none() {
-            add_displaced_files(site, &mut sources);
+            add_unlisted_files(site, &mut sources);
             digest = write(&sources).map_err(at(&scratch))?;
         }
         if digest != Some(content.digest) {
@@ -249,10 +247,19 @@ fn restore_in(site: &Site, path: &str) -> Result<Vec<PathBuf>, Error> {
     Ok(restored)
 }
 
-/// A launcher of 0.3.1 stores no chunks, but it displaces the files that had them.
-fn add_displaced_files(site: &Site, sources: &mut Places) {
+fn add_listed_files(site: &Site, manifest: &Path, sources: &mut Places) {
+    let manifest = read_manifest(manifest);
+    let files = manifest.files();
+    sources.extend(files.map(|(path, content)| (site.root.join(path), placed(&content.chunks))));
+}
+
+/// A killed update leaves chunks in staged files, and in the files of its release. A launcher of 0.3.1
+/// stores no chunks, but it displaces the files that had them.
+fn add_unlisted_files(site: &Site, sources: &mut Places) {
+    add_listed_files(site, &site.new_manifest(), sources);
     let mut files = Vec::new();
-    for found in WalkDir::new(site.first_volume().displaced()).into_iter().flatten() {
+    let folders = [site.first_volume().stage(), site.first_volume().displaced()];
+    for found in folders.iter().flat_map(WalkDir::new).flatten() {
         if found.file_type().is_file()
             && let Ok(content) = File::open(found.path()).and_then(Content::of)
         {

@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 use crate::call::{Call, Mode, Options};
 use crate::error::Error;
 use crate::limits::MOVES_FOLLOWED_MAX;
+use crate::notice;
 use crate::outcome::Outcome;
 use crate::progress::Watcher;
 use crate::record::Record;
@@ -81,14 +82,15 @@ impl Request {
         let carry_out = async {
             let (found, channel) = self.find_release().await?;
             *release = Some(found.clone());
-            let is_download = matches!(self.mode, Mode::Update | Mode::Download)
-                && !is_installed(folder, &found).await;
+            if self.mode.commits() {
+                notice::send_earlier(&self.options.client, folder).await;
+            }
             let options = self.options.clone();
             let call =
                 Call { options, site: site.clone(), release: found, channel, mode: self.mode };
             let outcome = call.run(watcher).await?;
-            if is_download && outcome.changed.len() + outcome.removed.len() > 0 {
-                self.options.client.count_download(&outcome.release).await;
+            if self.mode.commits() {
+                notice::send(&self.options.client, folder, &outcome.release).await;
             }
             Ok(outcome)
         };
@@ -151,11 +153,6 @@ pub(crate) async fn lock_new(folder: &Path, watcher: &Watcher) -> Result<Arc<Sit
 async fn lock(folder: &Path, watcher: &Watcher) -> Result<Arc<Site>, Error> {
     let (turn, folder) = (Turn::wait(folder, &watcher.cancelled).await, folder.to_owned());
     blocking(move || Site::open(&folder, turn).map(Arc::new)).await
-}
-
-async fn is_installed(folder: &Path, release: &Name) -> bool {
-    let record = read_record(folder).await;
-    record.is_ok_and(|record| !record.is_unfinished && record.release.as_ref() == Some(release))
 }
 
 async fn read_record(folder: &Path) -> Result<Record, Error> {

@@ -115,7 +115,9 @@ fn plan<'a>(work: &'a Work, disk: &Disk, write: bool) -> Result<Vec<Job<'a>>, Er
             && !disk.has(entry)
         {
             let staged = work.site.staged(&entry.path);
-            let resumed = leftovers.remove(&staged);
+            // Writing to a staged file would change the file that it is a hard link to.
+            let is_linked = || staged.metadata().is_ok_and(|found| crate::inode::is_linked(&found));
+            let resumed = leftovers.contains(&staged) && !is_linked() && leftovers.remove(&staged);
             jobs.push(Job { entry: index, content, staged, resumed });
         }
     }

@@ -12,7 +12,6 @@ use ridgeline_durable::{folder_of, if_present};
 use ridgeline_release::LOCAL_FOLDER;
 use tempfile::{Builder, TempDir};
 
-use crate::inode;
 use crate::ownership::{create_folder, create_folders};
 
 /// A part of an install within which files can be renamed.
@@ -60,8 +59,7 @@ impl Volume {
         }
         clear_unless(&self.displaced(), Metadata::is_dir)?;
         clear_unless(&self.all_scratch(), Metadata::is_dir)?;
-        // A staged file is written in place, which would change the file that it is a hard link to.
-        keep_only(&self.stage(), |found| found.is_file() && !inode::is_linked(found))
+        keep_only_files(&self.stage())
     }
 
     /// Windows cannot delete a running launcher's old program, so a later call does.
@@ -128,13 +126,9 @@ pub(crate) fn clear_unless(path: &Path, belongs: fn(&Metadata) -> bool) -> io::R
 
 /// Leaves at `folder` nothing, or a folder of regular files.
 pub(crate) fn keep_only_files(folder: &Path) -> io::Result<()> {
-    keep_only(folder, Metadata::is_file)
-}
-
-fn keep_only(folder: &Path, belongs: fn(&Metadata) -> bool) -> io::Result<()> {
     clear_unless(folder, Metadata::is_dir)?;
     let mut found = if_present(fs::read_dir(folder))?.into_iter().flatten();
-    found.try_for_each(|entry| clear_unless(&entry?.path(), belongs))
+    found.try_for_each(|entry| clear_unless(&entry?.path(), Metadata::is_file))
 }
 
 /// Whoever may read an executable may run it, so the umask still decides.
