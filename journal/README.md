@@ -87,6 +87,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 |---|---|
 | [Release format 2: blocks with two encodings, deltas over chunks, and AES-SIV](deltas-and-secrets.md) | Stands in part |
 | [Secrecy is recorded, and a secret path is not a name](secrecy.md) | Stands |
+| [A folder has one owner](folder-owners.md) | Stands |
 | [Releases: 8 KiB chunks, a manifest that patches itself, and zstd in a pack](release-encoding.md) | Stands in part |
 | [What `update` may change, and how it backs out](safe-updates.md) | Stands in part |
 | [One row for each path of an install](install-record.md) | Stands |

@@ -34,6 +34,25 @@ It also gave the release's file, with exit 0, where 0.3.1 had published another 
 in it, and no working program can depend on it. Refusing it only under releases of 0.3.1 would have ended the second fault alone. What is left is a name
 that somebody types while its release is absent.
 
+### No blind way to ask for a joined name
+
+A second attempt looked for a question that shows an edge nothing of a path unless all above it is public. Take two overlays that differ in one name:
+`/studio/game/map` is a public file in the first, and nothing under `/studio/game` exists in the second. The launcher must fetch the file in the first, and
+must not let an edge confirm that name in the second. So either its question hides the name from everyone, or it first learns which overlay it is in, from
+something that the edge cannot forge.
+
+| Option | Why it fails |
+|---|---|
+| Ask folder by folder, from the top, whether anything is under it | The answer "yes" is unsigned. The edge that wants the hash says "yes" every time |
+| The same, with a name under the folder as proof | Anyone could then walk the folders and find unreleased names, which is a worse leak |
+| A signed entry for each folder | Relays of 0.3.1 cannot decode one. A marker that publishers bind is missing for all stored names, and a folder key cannot bind one above its folder. It also costs a round trip for each folder |
+| Send a few bits of the hash, and get all names that share them | Each bit confirms a guess twice as well. With few enough bits the answer is much of the catalogue |
+| A signed filter of all names | Tens of megabytes at 50 million names, and it changes with each publish |
+| Private information retrieval | It hides the name, but an edge must read its whole catalogue for each question. False names would cost it that much |
+| With a secret, refuse any name whose folders are all absent | That is `/studio/game/1.4`, the usual name of a release |
+
+So the form stays refused wherever it can be recognised. No working launcher can use it, and the leak needs a name that is typed by hand.
+
 ## What counts as a forgotten secret
 
 | Option | Result |

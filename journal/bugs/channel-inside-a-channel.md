@@ -4,7 +4,7 @@
 
 **Cause:** the registry kept names from under a channel that serves files, but not channels.
 
-**Fix:** the leader refuses either channel, whichever comes second. One that leads to nothing served does not count, so that a thief's cannot block the owner's.
+**Fix:** the leader refuses either channel, whichever comes second. At first one whose release had a revoked key did not count: see [who owns a folder](../folder-owners.md).
 Pairs that exist stay, since either may be in use.
 
 **Test:** `no_channel_is_under_one_that_serves_files`.

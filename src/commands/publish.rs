@@ -10,7 +10,7 @@ use ridgeline_config::Config;
 use ridgeline_proof::{Label, Name};
 use ridgeline_publisher::channel::{Announcement, MoveError};
 use ridgeline_publisher::{Build, Error, Item, Progress, Published, Publisher, Stage, guard_file};
-use ridgeline_registry_client::{Form, Refusal, Statement};
+use ridgeline_registry_client::{Error as RegistryError, Form, Refusal, Statement};
 use ridgeline_release::{game_name, is_short_cut};
 use serde_json::json;
 use tempfile::TempDir;
@@ -142,7 +142,11 @@ async fn announce(args: &Args, announcement: &Announcement) -> Result<()> {
     announcement.make(args.checks.allow_kind_change).await.map_err(|error| match error {
         MoveError::Registry(error) => {
             let channel = announcement.start().channel;
-            let context = format!("{} is published, but {channel} may not have moved", args.name);
+            let outcome = match error {
+                RegistryError::Refused(_) => "has not moved",
+                _ => "may not have moved",
+            };
+            let context = format!("{} is published, but {channel} {outcome}", args.name);
             registry::failed(error).context(context)
         }
         error => error.into(),

@@ -83,7 +83,8 @@ fn names_under_a_secret_release_are_read_by_giving_the_path_apart() {
     assert_eq!(overlay.get("/studio/1", &["--secret", "two", "--path", "exe"]), Err(1));
 }
 
-/// Publishes a secret release with no statement, as version 0.3.1 does.
+/// Publishes a secret release with no statement and no mark, as version 0.2.0 did. Only then does the
+/// registry let it stand above other names.
 fn publish_unstated(overlay: &Overlay, folder: &str, release: &str, secret: &str) {
     let release: Name = release.parse().unwrap();
     let listing = Listing::read(&overlay.path(folder), |_, _| false).unwrap();
@@ -96,7 +97,9 @@ fn publish_unstated(overlay: &Overlay, folder: &str, release: &str, secret: &str
             Bytes::Memory(bytes) => Item::bytes(part.name.clone(), bytes.clone()),
             other => unreachable!("a first secret release has no part like {other:?}"),
         };
-        let mut items = Vec::from_iter(draft.parts.iter().map(item));
+        let mark = ridgeline_release::secret_mark_name(&release).unwrap();
+        let mut items =
+            Vec::from_iter(draft.parts.iter().filter(|part| part.name != mark).map(item));
         let publisher = Publisher::connect(overlay.config(), &release.publisher()).await.unwrap();
         items.push(Item::bytes(release, draft.published_manifest.clone()).of_kind(Kind::Release));
         publisher.publish(items).await.unwrap();

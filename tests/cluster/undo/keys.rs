@@ -204,6 +204,10 @@ fn a_game_servers_key_can_be_kept_from_taking_anything_offline() {
     for words in ["retire /studio/replays/1", "expire /studio/replays/3 --after 400d"] {
         assert!(overlay.on("server", words).fails_with(1).contains("can only add"));
     }
+    let with_channel = "publish one/game /studio/replays/4 --channel /studio/replays/latest";
+    let refused = overlay.on("server", with_channel).fails_with(1);
+    assert!(refused.contains("can only add") && !refused.contains("moved"), "{refused}");
+    assert!(overlay.get("/studio/replays/4", &[]).is_err());
     assert_eq!(overlay.line("key list").succeeds().to_string().matches("add_only").count(), 1);
     assert_eq!(overlay.get("/studio/replays/1", &[]).unwrap(), b"one");
 }

@@ -178,6 +178,16 @@ pub enum Refusal {
     Unsigned,
     #[error("the registry has moved on since this change was signed; try again")]
     StaleOrder,
+    #[error(
+        "{release} is another key's release, and a key for one folder cannot add {part} to it; use \
+         that key, or one for the whole publisher"
+    )]
+    AnothersRelease { part: Name, release: Name },
+    #[error(
+        "key {key} has published a name that players would take for a part of this release; use \
+         another name, or first run `retire {part}`"
+    )]
+    ForeignPart { part: Name, key: KeyId },
 }
 
 impl Refusal {

@@ -10,11 +10,12 @@ use ridgeline_registry_client::{Change, ChangeId, Refusal, SignedOrder};
 
 use super::lines::Place;
 use super::requests::{Asker, Desk, Unanswered};
-use super::secrecy::secret_bound_by;
+use super::secrecy::{may_bind_secret, names_of};
 use crate::limits::{CHANGE_COST_NAMES, MOVE_COST_NAMES, OVERTAKING_ENTRIES_MAX};
 use crate::raft::ahead::{Holders, is_long, make_way};
 use crate::raft::pace::{self, Flow, Turn, take_turn};
 use crate::state::rules::overtaken::{Stake, vet_files};
+use crate::state::rules::parts::may_intrude;
 use crate::state::rules::vetting::{self, Search};
 use crate::state::{Action, Encoded, Proposal, Step};
 
@@ -66,6 +67,7 @@ impl Desk {
         drop(early);
         let _in_line = self.vet(asker, &mut proposal, since).await?;
         self.vet_secrecy(&proposal.action).await?;
+        self.vet_parts(&proposal).await?;
         let order = asker.order.clone();
         let change = blocking(move || for_log(&proposal, order.as_deref())).await;
         // A binding of many trees weighs as much as the names that would fill its bytes.
@@ -89,7 +91,7 @@ impl Desk {
     ) -> Result<Vec<Place>, Unanswered> {
         let Action::Dated(_, step) = action else { return Ok(Vec::new()) };
         let (key, lines) = (*key, &self.node.publishers);
-        let binds_secret = secret_bound_by(step).is_some();
+        let binds_secret = may_bind_secret(step);
         let row = match step {
             Step::MoveChannel { row, .. } => row.clone(),
             Step::MoveChannelFrom(it) => {
@@ -100,14 +102,15 @@ impl Desk {
                 if let Some(Stake::Files(releases, since)) = &mut stake {
                     *since = self.catch_up(releases, *since).await?;
                 }
-                let place = match binds_secret {
+                let wanted = names_of(stored);
+                let adds_part = may_intrude(&self.node.state.ledger(), key, &wanted);
+                let place = match binds_secret || adds_part {
                     true => asker.wait(lines.alone(stored.publisher.clone())).await?,
                     false => asker.wait(lines.beside_others(stored.publisher.clone())).await?,
                 };
                 while let Some(left) = stake {
                     stake = self.read(move |it, names| left.vet(it, names)).await?;
                 }
-                let wanted = Vec::from_iter(stored.bindings.iter().map(|it| it.name.clone()));
                 self.read(move |it, names| vetting::vet_signing(it, names, &wanted)).await?;
                 return Ok(vec![place]);
             }

@@ -99,7 +99,14 @@ impl Checker<'_> {
                 Some(channel) => self.may_point(channel, &declared.name),
                 None => self.may_change(&declared.name),
             },
-            Query::CheckChannel { channel, release, .. } => self.may_point(channel, release),
+            Query::CheckChannel { channel, release, .. } => {
+                match self.publisher_key().map(GrantedKey::id) {
+                    Ok(key) if self.ledger.sections.add_only_keys.contains(&key) => {
+                        Err(Refusal::AddOnly(key))
+                    }
+                    _ => self.may_point(channel, release),
+                }
+            }
         }
     }
 

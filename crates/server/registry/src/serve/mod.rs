@@ -8,6 +8,7 @@ mod expiry;
 mod followers;
 mod intake;
 mod lines;
+mod parts;
 mod requests;
 mod rounds;
 mod secrecy;

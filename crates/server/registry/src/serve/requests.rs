@@ -161,7 +161,7 @@ impl Desk {
                 self.node.metrics.count_refusal(&refusal);
                 if asker.level < 3 && refusal.needs_level_3() {
                     OUTGOING.warn(format_args!("refusing a command of version 0.3: {refusal}"));
-                    return Reply::Refused(Refusal::Forbidden);
+                    return Reply::Refused(for_older_command(refusal));
                 }
                 Reply::Refused(refusal)
             }
@@ -308,6 +308,16 @@ fn open_request(
             Ok((Request::Change(id, order.change), Some(signed)))
         }
         request => Ok((request, None)),
+    }
+}
+
+/// The nearest refusal that a command of 0.3.1 can read.
+fn for_older_command(refusal: Refusal) -> Refusal {
+    match refusal {
+        Refusal::UnderSecret { release: taken, .. }
+        | Refusal::NotAlone { name: taken, .. }
+        | Refusal::ForeignPart { part: taken, .. } => Refusal::Conflict(taken),
+        _ => Refusal::Forbidden,
     }
 }
 

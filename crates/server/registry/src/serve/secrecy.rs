@@ -4,9 +4,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use ridgeline_proof::{Label, Name};
+use ridgeline_proof::{Kind, Label, Name};
 use ridgeline_registry_client::limits::name_batches;
-use ridgeline_registry_client::{Declaration, Refusal, Secrecy};
+use ridgeline_registry_client::{Declaration, Secrecy, Terms};
+use ridgeline_release::secret_mark_name;
 
 use super::requests::{Desk, Unanswered};
 use crate::state::rules::secrecy::{self, Arrival, Unmarked};
@@ -15,9 +16,19 @@ use crate::state::{Action, Step, Stored};
 /// What has been found of each publisher's unmarked secrets since this replica started.
 pub(super) type UnmarkedSecrets = Mutex<HashMap<Label, Arc<Unmarked>>>;
 
-/// The secret release whose manifest a step binds. No other commit of its publisher may be vetted
+/// Whether a step may bind a secret release's manifest. No other commit of its publisher may be vetted
 /// beside that one, since it could put a name under the release.
-pub(super) fn secret_bound_by(step: &Step) -> Option<&Name> {
+pub(super) fn may_bind_secret(step: &Step) -> bool {
+    match step {
+        Step::Commit(stored) | Step::Publish(stored, Terms { statement: None, .. }) => {
+            stored.bindings.iter().any(|binding| binding.kind == Kind::Release)
+        }
+        _ => secret_bound_by(step).is_some(),
+    }
+}
+
+/// The release whose manifest a step binds, if it states that this is secret.
+fn secret_bound_by(step: &Step) -> Option<&Name> {
     let Step::Publish(stored, terms) = step else { return None };
     let statement = terms.statement.as_ref()?;
     let binds_it = stored.bindings.iter().any(|binding| binding.name == statement.name);
@@ -29,18 +40,15 @@ impl Desk {
     pub(super) async fn vet_secrecy(&self, action: &Action) -> Result<(), Unanswered> {
         let Action::Dated(_, step) = action else { return Ok(()) };
         match step {
-            Step::Publish(stored, terms) => {
+            Step::Publish(stored, Terms { statement: Some(statement), .. }) => {
                 self.vet_names(names_of(stored)).await?;
                 if let Some(release) = secret_bound_by(step) {
                     self.vet_folder(release, Arrival::New).await?;
                 }
-                match &terms.statement {
-                    Some(statement) => self.vet_disclosure(statement.into()).await,
-                    None => Ok(()),
-                }
+                self.vet_disclosure(statement.into()).await
             }
-            Step::Commit(stored) => self.vet_names(names_of(stored)).await.map_err(for_any_client),
-            Step::Restore(wanted) => self.vet_restore(wanted).await.map_err(for_any_client),
+            Step::Commit(stored) | Step::Publish(stored, _) => self.vet_unstated(stored).await,
+            Step::Restore(wanted) => self.vet_restore(wanted).await,
             Step::MoveChannel { row, allow_kind_change: false } => {
                 self.vet_kind(row.channel.clone(), row.release.clone()).await
             }
@@ -82,11 +90,26 @@ impl Desk {
         Ok(())
     }
 
+    /// A commit with no statement shows by a release's mark that this is secret.
+    async fn vet_unstated(&self, stored: &Stored) -> Result<(), Unanswered> {
+        let wanted = names_of(stored);
+        self.vet_names(wanted.clone()).await?;
+        for release in stored.bindings.iter().filter(|binding| binding.kind == Kind::Release) {
+            let Ok(mark) = secret_mark_name(&release.name) else { continue };
+            let is_marked = wanted.contains(&mark)
+                || self.read(move |_, names| Ok(secrecy::is_live(names, &mark)?)).await?;
+            if is_marked {
+                self.vet_folder(&release.name, Arrival::New).await?;
+            }
+        }
+        Ok(())
+    }
+
     async fn vet_restore(&self, wanted: &[Name]) -> Result<(), Unanswered> {
         let wanted = wanted.to_vec();
         let secrets = self.read(move |ledger, names| {
             secrecy::vet_names(ledger, names, &wanted, Arrival::Restored)?;
-            Ok(secrecy::stated_secrets(names, &wanted)?)
+            Ok(secrecy::secrets_among(names, &wanted)?)
         });
         for release in secrets.await? {
             self.vet_folder(&release, Arrival::Restored).await?;
@@ -131,16 +154,6 @@ impl Desk {
     }
 }
 
-fn names_of(stored: &Stored) -> Vec<Name> {
+pub(super) fn names_of(stored: &Stored) -> Vec<Name> {
     stored.bindings.iter().map(|binding| binding.name.clone()).collect()
-}
-
-/// Version 0.3.1 sends these changes too, and can read only the refusals that it had.
-fn for_any_client(why: Unanswered) -> Unanswered {
-    match why {
-        Unanswered::Refused(
-            Refusal::UnderSecret { name, release } | Refusal::NotAlone { name, release },
-        ) => Refusal::PartOfRelease { name, release }.into(),
-        other => other,
-    }
 }

@@ -149,20 +149,31 @@ impl Names<'_> {
         let position = self.first(name)?;
         let publish = self.binder(name, position)?;
         if let Some(statement) = &publish.statement {
-            let mut listed = Vec::new();
-            self.visit_facts(Topic::Commits, &statement.name, |fact| match fact.event {
-                // What is listed after the release is bound does not count.
-                Event::Committed(commit)
-                    if commit.publish == publish.id && fact.catalogue_size <= position =>
-                {
-                    listed.extend(commit.listed);
-                }
-                _ => {}
-            })?;
-            release.listed = merged(listed);
+            // What is listed after the release is bound does not count.
+            release.listed = self.listed_by(publish.id, &statement.name, position)?;
         }
         release.bound = Some((position, publish));
         Ok(release)
+    }
+
+    /// What a publish of `name` had listed when the catalogue had `size` entries, by the positions of the
+    /// first bindings, in order.
+    pub(super) fn listed_by(
+        &self,
+        publish: PublishId,
+        name: &Name,
+        size: u64,
+    ) -> io::Result<Vec<Range<u64>>> {
+        let mut listed = Vec::new();
+        self.visit_facts(Topic::Commits, name, |fact| match fact.event {
+            Event::Committed(commit)
+                if commit.publish == publish && fact.catalogue_size <= size =>
+            {
+                listed.extend(commit.listed);
+            }
+            _ => {}
+        })?;
+        Ok(merged(listed))
     }
 
     /// One page of the names under a release.
@@ -316,7 +327,7 @@ pub(super) fn is_part(release: &Name, name: &Name) -> bool {
     release.join(STATE_FOLDER).is_ok_and(|parts| name.is_under(&parts))
 }
 
-fn covers(ranges: &[Range<u64>], position: u64) -> bool {
+pub(super) fn covers(ranges: &[Range<u64>], position: u64) -> bool {
     let next = ranges.partition_point(|range| range.end <= position);
     ranges.get(next).is_some_and(|range| range.contains(&position))
 }

@@ -11,6 +11,7 @@ mod names;
 mod odd_requests;
 mod old_voters;
 mod overtaken;
+mod owners;
 mod records;
 mod recovery;
 mod retention;

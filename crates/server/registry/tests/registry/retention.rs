@@ -104,7 +104,7 @@ async fn a_key_that_can_only_add_adds_parts_to_its_own_releases_alone() {
     group.operator().grant_add_only(grant).await.unwrap();
     release(&group, "/studio/replays/other").await;
     let part = [file(&key, "/studio/replays/other/.ridgeline/game", b"part")];
-    assert_eq!(refusal(group.commit(&key, &part).await), Refusal::AddOnly(key.row.id));
+    assert!(matches!(refusal(group.commit(&key, &part).await), Refusal::AnothersRelease { .. }));
 
     let own = Binding { kind: Kind::Release, ..file(&key, "/studio/replays/own", b"manifest") };
     group.commit(&key, &[own]).await.unwrap();

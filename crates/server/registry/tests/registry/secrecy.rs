@@ -66,9 +66,9 @@ async fn nothing_but_its_parts_is_published_under_a_secret_release() {
             Refusal::UnderSecret { name: statement.name.clone(), release: release.clone() };
         assert_eq!(group.refusal_of(statement).await, expected);
     }
-    // A publisher of 0.3.1 states nothing, and knows no new refusal.
+    // A publisher of 0.3.1 states nothing.
     let loose = [file(&group.key, "/studio/game/loose", b"x")];
-    let expected = Refusal::PartOfRelease { name: loose[0].name.clone(), release };
+    let expected = Refusal::UnderSecret { name: loose[0].name.clone(), release };
     assert_eq!(refusal(group.commit(&group.key, &loose).await), expected);
     group.publish("/studio/game/.ridgeline/delta-0123").await;
     group.publish("/studio/game-notes").await;
@@ -85,7 +85,9 @@ async fn a_secret_release_and_a_name_under_it_are_never_live_together() {
 
     client.retire(&earlier).await.unwrap();
     group.commit_as(game).await.unwrap();
-    let is_refused = |outcome| matches!(refusal(outcome), Refusal::PartOfRelease { .. });
+    let is_refused = |outcome| {
+        matches!(refusal(outcome), Refusal::UnderSecret { .. } | Refusal::NotAlone { .. })
+    };
     assert!(is_refused(client.restore(&earlier).await));
     let game = with_mark("/studio/game");
     client.retire(&game).await.unwrap();

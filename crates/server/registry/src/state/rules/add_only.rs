@@ -1,15 +1,12 @@
 //! Keys that can only add names, such as those of game servers.
 
-use ridgeline_proof::Kind;
 use ridgeline_registry_client::{Life, Refusal};
 
-use super::holds::PARTS_FOLDER;
 use super::{Draft, Failure};
 use crate::state::proposal::Step;
 
 impl Draft<'_> {
-    /// Refuses such a key whatever could take a name offline, bring one back, move a channel or
-    /// add a part to another key's release.
+    /// Refuses such a key whatever could take a name offline, bring one back or move a channel.
     pub(super) fn check_only_adds(&self, step: &Step) -> Result<(), Failure> {
         let is_add_only = |key: &_| self.ledger.sections.add_only_keys.contains(key);
         let Some(key) = self.by.key.filter(is_add_only) else { return Ok(()) };
@@ -25,15 +22,6 @@ impl Draft<'_> {
             let known = self.names.find(&binding.name)?;
             if known.is_some_and(|(old, life)| old.key != key || life != Life::Live) {
                 return Err(Refusal::AddOnly(key).into());
-            }
-            for folder in binding.name.folders() {
-                if !folder.join(PARTS_FOLDER).is_ok_and(|parts| binding.name.is_under(&parts)) {
-                    continue;
-                }
-                let known = self.names.find(&folder)?;
-                if known.is_some_and(|(old, _)| old.kind == Kind::Release && old.key != key) {
-                    return Err(Refusal::AddOnly(key).into());
-                }
             }
         }
         Ok(())

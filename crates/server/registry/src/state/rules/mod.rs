@@ -14,6 +14,7 @@ mod expiry;
 mod first_version;
 mod holds;
 pub(crate) mod overtaken;
+pub(crate) mod parts;
 mod publishes;
 mod purged_bases;
 pub(crate) mod secrecy;

@@ -67,11 +67,9 @@ pub(crate) fn vet_shadows(
         return Ok(());
     }
     let shadows = |name| Refusal::ShadowsChannel { name, channel: row.channel.clone() }.into();
-    for inner in ledger.tables.channels.rows().filter(|other| other.channel.is_under(&row.channel))
-    {
-        if !is_dead(ledger, names, inner)? {
-            return Err(shadows(inner.channel.clone()));
-        }
+    let mut channels = ledger.tables.channels.rows();
+    if let Some(inner) = channels.find(|other| other.channel.is_under(&row.channel)) {
+        return Err(shadows(inner.channel.clone()));
     }
     if let Some(name) = &search.found {
         return Err(shadows(name.clone()));
@@ -87,10 +85,11 @@ pub(crate) fn vet_shadows(
     Ok(())
 }
 
-/// Over HTTP, a channel under another would stand in for the files of that one's release.
+/// Over HTTP, a channel under another would stand in for the files of that one's release. A revoked key
+/// changes nothing here, since a new signature brings either channel back. A thief's can be deleted.
 fn vet_new_channel(ledger: &Ledger, names: &Names, channel: &Name) -> Result<(), Failure> {
     for outer in channel.folders().filter_map(|folder| ledger.tables.channels.get(&folder.id())) {
-        if serves_files(names, outer)? && !is_dead(ledger, names, outer)? {
+        if serves_files(names, outer)? {
             let name = channel.clone();
             return Err(Refusal::ShadowsChannel { name, channel: outer.channel.clone() }.into());
         }
@@ -100,12 +99,6 @@ fn vet_new_channel(ledger: &Ledger, names: &Names, channel: &Name) -> Result<(),
 
 fn serves_files(names: &Names, row: &ChannelRow) -> io::Result<bool> {
     Ok(names.live(&row.release)?.is_some_and(|target| has_files(row, target.kind)))
-}
-
-/// Whether a channel leads to nothing that is served. It may be a thief's, which must not keep the
-/// owner's from being put back.
-fn is_dead(ledger: &Ledger, names: &Names, row: &ChannelRow) -> io::Result<bool> {
-    Ok(names.live(&row.release)?.is_none_or(|target| ledger.tables.is_revoked(target.key)))
 }
 
 /// [`vet_shadows`], and a ceiling for a folder key. No allowance stops a rollback, so such a key

@@ -38,6 +38,14 @@ impl Arrival {
     fn heeds(self, ledger: &Ledger, live: &Binding) -> bool {
         self == Self::New || !ledger.tables.is_revoked(live.key)
     }
+
+    /// Whether both were published before these rules, and so can come back together.
+    fn spares(self, names: &Names, release: &Name, under: &Name) -> io::Result<bool> {
+        let is_older = |name| -> io::Result<bool> {
+            Ok(names.find(name)?.is_some() && names.cause(names.first(name)?)?.is_none())
+        };
+        Ok(self == Self::Restored && is_older(release)? && is_older(under)?)
+    }
 }
 
 /// Refuses to make a name live under a secret release that is live, or is `wanted` too.
@@ -47,7 +55,6 @@ pub(crate) fn vet_names(
     wanted: &[Name],
     arrival: Arrival,
 ) -> Result<(), Failure> {
-    let counts = |record: &PublishRecord| arrival == Arrival::New || is_stated(record);
     let coming = HashSet::<&Name>::from_iter(wanted);
     let hides_names = |folder: &Name| -> io::Result<bool> {
         let Some((top, life)) = names.find(folder)? else { return Ok(false) };
@@ -58,7 +65,7 @@ pub(crate) fn vet_names(
         if top.kind != Kind::Release || !is_there {
             return Ok(false);
         }
-        Ok(names.record(folder)?.is_some_and(|record| is_secret(&record) && counts(&record)))
+        is_secret_name(names, folder)
     };
     let mut hides = HashMap::new();
     for name in wanted {
@@ -66,7 +73,11 @@ pub(crate) fn vet_names(
             if !hides.contains_key(&release) {
                 hides.insert(release.clone(), hides_names(&release)?);
             }
-            if hides[&release] && !is_part(&release, name) && names.live(name)?.is_none() {
+            if hides[&release]
+                && !is_part(&release, name)
+                && names.live(name)?.is_none()
+                && !arrival.spares(names, &release, name)?
+            {
                 return Err(Refusal::UnderSecret { name: name.clone(), release }.into());
             }
         }
@@ -88,17 +99,19 @@ pub(crate) fn vet_folder(
     }
     // A secret run binds one of these before its other parts. Without them, those are from a public
     // run. That run's first block would stop this one by its content.
-    let mut has_begun = false;
+    let mut has_begun = arrival == Arrival::Restored;
     for first in [block_name(release, 0), secret_mark_name(release)].iter().flatten() {
         has_begun |= names.find(first)?.is_some();
     }
     let page = names.list(&format!("{release}/"), after)?;
     let heeded = page.bindings.into_iter().filter(|binding| arrival.heeds(ledger, binding));
-    let mut live = heeded.map(|binding| binding.name);
-    match live.find(|name| !has_begun || !is_part(release, name)) {
-        Some(name) => Err(Refusal::NotAlone { name, release: release.clone() }.into()),
-        None => Ok(page.next),
+    for Binding { name, .. } in heeded {
+        let is_own = has_begun && is_part(release, &name);
+        if !is_own && !arrival.spares(names, release, &name)? {
+            return Err(Refusal::NotAlone { name, release: release.clone() }.into());
+        }
     }
+    Ok(page.next)
 }
 
 /// Refuses a publish that is public by default where a secret one would be expected.
@@ -204,12 +217,12 @@ fn shape_of(names: &Names, name: &Name) -> io::Result<Option<Shape>> {
     Ok(Some(Shape { secrecy: record.secrecy, form }))
 }
 
-/// Those of `wanted` that are secret releases which were published under these rules.
-pub(crate) fn stated_secrets(names: &Names, wanted: &[Name]) -> io::Result<Vec<Name>> {
+/// Those of `wanted` that are secret releases.
+pub(crate) fn secrets_among(names: &Names, wanted: &[Name]) -> io::Result<Vec<Name>> {
     let mut secrets = Vec::new();
     for name in wanted {
         if names.find(name)?.is_some_and(|(binding, _)| binding.kind == Kind::Release)
-            && names.record(name)?.is_some_and(|found| is_secret(&found) && is_stated(&found))
+            && is_secret_name(names, name)?
         {
             secrets.push(name.clone());
         }
@@ -217,9 +230,8 @@ pub(crate) fn stated_secrets(names: &Names, wanted: &[Name]) -> io::Result<Vec<N
     Ok(secrets)
 }
 
-/// Whether its publish was held to these rules. An earlier version may have put names under it.
-fn is_stated(record: &PublishRecord) -> bool {
-    record.statement.is_some()
+pub(crate) fn is_live(names: &Names, name: &Name) -> io::Result<bool> {
+    Ok(names.live(name)?.is_some())
 }
 
 fn is_secret(record: &PublishRecord) -> bool {
