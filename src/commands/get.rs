@@ -69,6 +69,8 @@ impl PlayerArgs {
         (config.via, config.timeout) = (self.via, self.timeout.unwrap_or(TIMEOUT));
         if let Some(id) = &self.edge {
             config.learn_edges = false;
+            config.find_caches = false;
+            config.caches.clear();
             config.edges.retain(|edge| edge.id == *id);
             if config.edges.is_empty() {
                 let file = context.config_path().display();

@@ -1,5 +1,7 @@
 //! The subcommands, in the order that `--help` lists them. Those that run nodes need Unix.
 
+#[cfg(unix)]
+mod cache;
 mod channel;
 mod channel_delta;
 mod completions;
@@ -76,6 +78,9 @@ pub enum Command {
     /// Run one node from its file
     #[cfg(unix)]
     Node(node::Args),
+    /// Run a cache for the launchers on a network, with only a launcher's config
+    #[cfg(unix)]
+    Cache(cache::Args),
     /// Show the health of every node
     Status(status::Args),
     /// Show the bytes and downloads that edges have served, by publisher and release
@@ -117,6 +122,8 @@ impl Command {
             Self::Up(args) => up::run(args, context),
             #[cfg(unix)]
             Self::Node(args) => node::run(args, context),
+            #[cfg(unix)]
+            Self::Cache(args) => cache::run(args, context),
             Self::Status(args) => status::run(args, context),
             Self::Usage(args) => usage::run(args, context),
             Self::Watch(args) => watch::run(args, context),

@@ -5,6 +5,7 @@
 //! ports that no other cluster takes while theirs is down. To run one part, name its module:
 //! `cargo test --test cluster releases::`.
 
+mod caches;
 #[path = "../common/mod.rs"]
 mod common;
 mod deployment;

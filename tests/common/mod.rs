@@ -2,6 +2,8 @@
 
 #![allow(dead_code, reason = "each test program uses its own part of this")]
 
+#[cfg(unix)]
+pub mod cache;
 mod mount;
 
 use std::ops::{Deref, DerefMut};

@@ -6,6 +6,7 @@
 //! a run's faults and load, but not the timing of real processes.
 
 mod aims;
+mod caching;
 mod clients;
 mod content;
 mod deployed;

@@ -27,7 +27,7 @@ use crate::rig::{DISHONEST_EDGE, HASTY, Rig, Shape};
 use crate::scene::{Title, persist};
 use crate::shipping::Shipping;
 use crate::theft::Theft;
-use crate::{Options, replacing, retiring, sharing};
+use crate::{Options, caching, replacing, retiring, sharing};
 
 /// How long the load goes on after the owner has signed again.
 const AFTERMATH: Duration = Duration::from_secs(2);
@@ -106,12 +106,13 @@ async fn play(
         }
         anyhow::Ok(remains)
     };
-    let (outcome, shipped, shipped_secretly, rotator, replacer, (), ()) = tokio::join!(
+    let (outcome, shipped, shipped_secretly, rotator, replacer, cached, (), ()) = tokio::join!(
         faults,
         shipping.play(random.fork()),
         secret.play(random.fork()),
         sharing::change_keys(&load, rotator, random.fork()),
         replacing::play(&load, replacer, random.fork()),
+        caching::play(&load, random.clone().fork()),
         retiring::play(load.clone(), sharer.clone(), random.fork()),
         sharing::outlive(&load, &heir, random.fork())
     );
@@ -120,6 +121,7 @@ async fn play(
         ensure!(attacker.try_wait()?.is_none(), "the flood ended before the faults did");
     }
     let Remains { publisher, purged } = outcome?;
+    cached?;
     let (rotator, replacer) = (shipped.and(shipped_secretly).and(rotator)?, replacer?);
 
     scan_relays(rig, &load).await;
@@ -138,7 +140,7 @@ async fn play(
     }
     let publishers = [&load.studio, &theft.owner, &sharer, &rotator, &heir];
     require_purge(rig, publishers.into_iter().chain(&replacer).chain(&publisher)).await;
-    Ok(())
+    caching::require_purge(&rig.scene).await
 }
 
 fn readers(rig: &Rig) -> Result<Vec<Reader>> {

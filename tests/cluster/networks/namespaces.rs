@@ -186,3 +186,60 @@ fn players_with_one_ip_version_are_served_on_ports_80_and_443_through_a_core_beh
     let sent = metrics.lines().find_map(|it| it.strip_prefix("ridgeline_data_sent_bytes_total "));
     assert!(sent.unwrap().parse::<usize>().unwrap() > bytes.len(), "it did not pass the NAT");
 }
+
+/// The only test that sends a broadcast. Its hosts have no interface but the cable between them.
+#[test]
+fn a_launcher_finds_the_cache_on_its_network_which_serves_only_private_addresses() {
+    let scratch = tempfile::tempdir().unwrap();
+    let path = |name: &str| scratch.path().join(name);
+    let mut server = Host::new(scratch.path().to_owned());
+    let seat = server.cable("lan", &["10.0.0.2", "192.0.2.2"]);
+    server.give("lan", &["10.0.0.1", "192.0.2.1"]);
+    seat.shell("ip route add default via 10.0.0.1");
+    let node = |(id, port)| {
+        format!(
+            "{{ id = '{id}', role = '{id}', region = 'eu', host = '10.0.0.1', port = {port} }},"
+        )
+    };
+    let nodes = [("registry", 7400), ("origin", 7410), ("core", 7420), ("edge", 7430)];
+    fs::write(path("layout.toml"), format!("nodes = [{}]", nodes.map(node).concat())).unwrap();
+    server.ridgeline("overlay create layout.toml net").succeeds();
+    for (id, _) in nodes {
+        server.start(id, "\n[filter]\nxdp = false\n");
+    }
+    let operator = |words: &str| server.ridgeline(&format!("--config net/ridgeline.toml {words}"));
+    eventually("the overlay is up", || operator("status --check").code == 0);
+    let patch = noise(1, 500_000);
+    fs::write(path("patch"), &patch).unwrap();
+    for words in
+        ["publisher add studio", "publish patch /studio/patch", "overlay export launcher cafe"]
+    {
+        operator(words).succeeds();
+    }
+    let mut cache = server.command(BINARY);
+    cache.args("cache --config cafe/ridgeline.toml --listen 0.0.0.0:7500 --dir kept".split(' '));
+    cache.args(["--admin", "127.0.0.1:7501"]).stdout(Stdio::piped());
+    server.processes.push(cache.spawn().unwrap());
+    server.processes.last_mut().unwrap().stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+
+    let asks = || {
+        let page =
+            String::from_utf8(server.curl("http://127.0.0.1:7501/metrics").unwrap()).unwrap();
+        ridgeline_watch::Metrics::parse(&page).get("serve_asks").unwrap()
+    };
+    let settings = fs::read_to_string(path("cafe/ridgeline.toml")).unwrap();
+    let get_with = |line: &str| {
+        fs::write(path("cafe/seat.toml"), format!("{line}\n{settings}")).unwrap();
+        seat.ridgeline("get /studio/patch -o got --config cafe/seat.toml").succeeds();
+        assert!(fs::read(path("got")).unwrap() == patch);
+        fs::remove_file(path("got")).unwrap();
+    };
+    fs::write(path("cert.pem"), "").unwrap();
+    get_with("");
+    get_with("caches = ['192.0.2.1:7500']");
+    assert_eq!(asks(), 0.0);
+    eventually("the cache is found", || {
+        get_with("find_caches = true");
+        asks() > 0.0
+    });
+}

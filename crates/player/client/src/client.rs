@@ -7,6 +7,7 @@ use ridgeline_proof::{ChannelRow, KeyId, Kind, Label, Member, Name, RowProof, Ta
 use ridgeline_wire::frame::CREDENTIAL_BYTES_MAX;
 use ridgeline_wire::{Ask, Span};
 
+use crate::caches::Caches;
 use crate::choice::{Claim, Stripe, Want};
 use crate::edges::Edges;
 use crate::effort::Effort;
@@ -19,12 +20,13 @@ use crate::{Config, Error, File, Reader};
 /// One player. Clones share links, bulletins and verified keys, so make one and use it for all
 /// downloads, as many at once as you like.
 #[derive(Clone, Debug)]
-pub struct Client(Arc<Shared>);
+pub struct Client(pub(crate) Arc<Shared>);
 
 #[derive(Debug)]
 pub(crate) struct Shared {
     pub config: Arc<Config>,
     pub edges: Arc<Edges>,
+    pub caches: Arc<Caches>,
     pub bulletins: Bulletins,
     pub keys: Keys,
     pub withdrawals: Withdrawals,
@@ -41,7 +43,7 @@ pub(crate) struct Shared {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct Usage {
-    /// The bytes of segments that each edge has sent, by its id.
+    /// The bytes of segments that each edge has sent, by its id. A cache is `cache HOST:PORT`.
     pub by_edge: Vec<(String, u64)>,
     /// Those that were not used: two edges sent them, they were false, or nobody read them.
     pub fetched_twice: u64,
@@ -91,6 +93,7 @@ impl Client {
         let config = Arc::new(config);
         Ok(Self(Arc::new(Shared {
             edges: Arc::new(Edges::new(config.clone())?),
+            caches: Arc::new(Caches::new(config.clone())),
             bulletins: Bulletins::new(config.seating.clone()),
             config,
             keys: Keys::default(),
@@ -129,7 +132,8 @@ impl Client {
     async fn open_with(&self, effort: &mut Effort<'_>, name: &Name) -> Result<File, Error> {
         effort.want = Want::Record(Some(Stripe::of(&name.id(), 0)));
         let file = loop {
-            let mut file = self.find(effort, name).await?;
+            let (found, ()) = tokio::join!(self.find(effort, name), self.0.caches.search());
+            let mut file = found?;
             match Self::admit(&mut file, effort).await {
                 Err(error) if file.is_outdated(&error) => {}
                 outcome => break outcome.map(|()| file)?,
@@ -140,7 +144,7 @@ impl Client {
     }
 
     /// Waits for the lease, and for a second edge to have its say on the binding.
-    async fn admit(file: &mut File, effort: &mut Effort<'_>) -> Result<(), Error> {
+    pub(crate) async fn admit(file: &mut File, effort: &mut Effort<'_>) -> Result<(), Error> {
         file.permit(effort).await?;
         file.witness(None).await
     }
@@ -148,6 +152,10 @@ impl Client {
     /// Starts reading a whole file. It saves round trips over [`Client::open`] and [`File::read`],
     /// because the first segments travel while the proofs do. It returns once the first has come.
     pub async fn get(&self, name: &Name) -> Result<Reader, Error> {
+        // A cache is asked only for what is known to exist.
+        if self.0.caches.are_wanted() {
+            return Box::pin(self.open(name)).await?.read(..);
+        }
         let effort = &mut Effort::new(&self.0);
         let stripe = Stripe::of(&name.id(), 0);
         effort.want = Want::Content(stripe, 0);
@@ -235,7 +243,8 @@ impl Client {
 
     /// Where its content has come from so far. Bytes that await their reader count as unused.
     pub fn usage(&self) -> Usage {
-        let (by_edge, connections) = self.0.edges.usage();
+        let (mut by_edge, connections) = self.0.edges.usage();
+        by_edge.extend(self.0.caches.tallies());
         let sent: u64 = by_edge.iter().map(|(_, bytes)| bytes).sum();
         let fetched_twice = sent.saturating_sub(self.0.payload_verified.load(Ordering::Relaxed));
         Usage { by_edge, fetched_twice, connections }

@@ -44,6 +44,13 @@ pub struct Config {
     pub edge_hosts: Vec<Host>,
     /// Where learned edges are written, for the next [`Config::load`].
     pub edge_cache: Option<PathBuf>,
+    /// Caches to take content from before edges, each with its port. They need not be honest.
+    pub caches: Vec<Host>,
+    /// Whether to look for more of them on the local network, by a broadcast.
+    // With it, machines behind one line fetch a patch once between them. Off, because it tells the
+    // network which overlay is used, and lets any host there see which files are fetched. Turn it on in
+    // launchers that may run in cafés or on campuses. See journal/caches.md.
+    pub find_caches: bool,
     /// An HTTP proxy's URL, in place of `HTTP_PROXY`, `HTTPS_PROXY` and `NO_PROXY`. An empty one
     /// means no proxy.
     pub proxy: Option<String>,
@@ -83,6 +90,8 @@ impl Config {
             learn_edges: false,
             edge_hosts: Vec::new(),
             edge_cache: None,
+            caches: Vec::new(),
+            find_caches: false,
             proxy: None,
             region: None,
             edge_sizes: BTreeMap::new(),
@@ -115,6 +124,8 @@ impl Config {
             learn_edges: file.learns_edges(),
             edge_hosts: file.edge_hosts.clone(),
             edge_cache: file.edge_cache(),
+            caches: file.caches.clone(),
+            find_caches: file.find_caches,
             loaded: Some(known),
             ..defaults
         })

@@ -30,6 +30,8 @@ pub(crate) struct Effort<'a> {
     pub called: Time,
     /// How much a denial matters to the caller.
     pub denial: Claim,
+    /// Whether the first denial ends the call, whatever its bulletin's age.
+    pub takes_first_denial: bool,
     /// How long edges may be unable to prove a binding, before its name counts as absent.
     pub busy_wait_max: Option<Duration>,
     /// The edge whose answer was accepted last.
@@ -76,6 +78,7 @@ impl<'a> Effort<'a> {
             began,
             called: began.counting_pauses(),
             denial: Claim::Denial,
+            takes_first_denial: false,
             busy_wait_max: None,
             answered_by: None,
             awaits_content: false,

@@ -28,7 +28,7 @@ pub struct File {
     /// Where its binding is in the catalogue.
     place: Place,
     /// The edge that showed the binding, and whether another has had its chance to deny the name.
-    voucher: Option<usize>,
+    pub(crate) voucher: Option<usize>,
     is_witnessed: Arc<AtomicBool>,
     /// A later binding of the same bytes, once a reader has met one. New readers begin with it.
     pub(crate) successor: Arc<OnceLock<File>>,
@@ -113,7 +113,7 @@ impl File {
     }
 
     /// Checks an edge's answer for `name`, which may not come before the entry that is `known`.
-    fn prove(
+    pub(crate) fn prove(
         shared: &Arc<Shared>,
         name: &Name,
         bytes: &[u8],

@@ -7,8 +7,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use ridgeline_proof::catalogue::EntryProof;
 use ridgeline_proof::{
-    Attestation, Bulletin, Confirmed, Hash, Invalid, KeyId, Member, Name, Nonce, SignedSeating,
-    Table, Time, codec, random_bytes,
+    Attestation, Bulletin, Confirmed, Hash, Invalid, KeyId, Member, Name, NameId, Nonce,
+    SignedSeating, Table, Time, codec, random_bytes,
 };
 use ridgeline_wire::{Ask, BINDING_PAGE_BYTES, Refusal};
 
@@ -71,6 +71,8 @@ impl Bulletins {
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Question<'a> {
     Binding(&'a Name),
+    /// The same, from a cache, which has only the name's hash.
+    Hashed(NameId),
     Channel(&'a Name),
     Key(KeyId),
     /// The whole table of members, given an earlier one.
@@ -89,6 +91,7 @@ impl Question<'_> {
         let (tables, catalogue_size) = (&bulletin.tables, bulletin.catalogue.size);
         let ask = |page| match self {
             Self::Binding(name) => Ask::Entry { name: name.id(), catalogue_size, page },
+            Self::Hashed(name) => Ask::Entry { name, catalogue_size, page },
             Self::Channel(name) => Ask::Channel { channel: name.id(), table: tables.channels.root },
             Self::Key(key) => Ask::Key { key, table: tables.keys.root },
             Self::Members(_) => Ask::Members { table: tables.members.root, page },
@@ -99,7 +102,7 @@ impl Question<'_> {
         }
         let sent = early.filter(|(sent, on)| *sent == ask(0) && Arc::ptr_eq(&on.link, link));
         let first = sent.map_or_else(|| link.ask(ask(0)), |(_, asked)| asked).part().await?;
-        if !matches!(self, Self::Binding(_)) || first.len() < BINDING_PAGE_BYTES {
+        if !matches!(self, Self::Binding(_) | Self::Hashed(_)) || first.len() < BINDING_PAGE_BYTES {
             return Ok(first);
         }
         // A large file's binding has a signed root for each 16 MiB.
@@ -113,6 +116,9 @@ impl Question<'_> {
     /// The error that `fault` amounts to if it is true. A key that a binding names always exists.
     fn denial(self, fault: Fault) -> Option<Error> {
         match (self, fault.refusal()?) {
+            (Self::Hashed(id), _) => {
+                Question::Binding(&format!("/hash/{id}").parse().ok()?).denial(fault)
+            }
             (Self::Binding(name) | Self::Channel(name), Refusal::NotFound) => {
                 Some(Error::NotFound(name.clone()))
             }
@@ -227,6 +233,7 @@ impl Effort<'_> {
                 return Err(Error::NotFound(name.clone()));
             }
             match question.denial(fault) {
+                Some(error) if self.takes_first_denial => return Err(error),
                 Some(_) if bulletin.drawn() < self.called => since = self.called,
                 Some(error) => match hearing.as_mut().filter(|it| it.is_of_denial()) {
                     Some(hearing) => hearing.join(&link, error)?,

@@ -14,6 +14,7 @@ use crate::client::Shared;
 use crate::effort::Effort;
 use crate::inquiry::{Question, lease_clock};
 use crate::limits::{RENEW_AFTER, ROOTS_MAX};
+use crate::mirror::KeyLease;
 
 /// Only keys of proven bindings enter, so the registry's bound on keys holds here too.
 #[derive(Debug, Default)]
@@ -101,6 +102,16 @@ impl Key {
         }
         known.roots.insert(signed.root, root);
         Ok(root)
+    }
+
+    /// Its standing, once that has been proved.
+    pub fn lease(&self) -> Option<KeyLease> {
+        let known = self.known.lock();
+        let proof = known.proof.as_ref()?;
+        if known.revoked {
+            return Some(KeyLease::Revoked);
+        }
+        Some(KeyLease::Valid { granted: proof.granted.clone(), until: proof.drawn + LEASE })
     }
 
     fn valid_as_of(&self) -> Option<Time> {

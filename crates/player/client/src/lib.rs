@@ -21,6 +21,7 @@
 //! `choice` decides whom to ask, `effort` and `window` race records and segments among edges,
 //! `hearing` tests one edge's word against others, `edges` holds the links, and `link` carries asks.
 
+mod caches;
 pub mod choice;
 mod client;
 mod config;
@@ -33,6 +34,7 @@ mod inquiry;
 mod keys;
 pub mod limits;
 mod link;
+pub mod mirror;
 mod part;
 mod reader;
 mod resume;

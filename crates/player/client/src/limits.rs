@@ -324,6 +324,30 @@ pub const WRITE_AFTER: Duration = Duration::from_millis(100);
 /// How long a download waits for another to let go of the same destination. Past it, an error.
 pub const LOCK_WAIT_MAX: Duration = Duration::from_secs(1);
 
+/// What readers ask a cache for ahead. It covers the cache's own trip to an edge.
+pub const CACHE_READ_AHEAD: usize = 16 << 20;
+
+/// How long a reader waits for a cache that sends less than [`CACHE_RATE_MIN`].
+pub const CACHE_PATIENCE: Duration = Duration::from_millis(720);
+
+/// In bytes a second: 2 Mbit/s, which a cache on 1 Gbit/s gives each of 400 launchers.
+pub const CACHE_RATE_MIN: u64 = 250_000;
+
+/// How long a cache is left alone after its first failure.
+pub const CACHE_REST_FIRST: Duration = Duration::from_secs(1);
+
+/// The same after many.
+pub const CACHE_REST_MAX: Duration = Duration::from_secs(300);
+
+/// How long answers from the local network are waited for, while a name is being opened.
+pub const CACHE_SEARCH_TIME: Duration = Duration::from_millis(50);
+
+/// How often that is repeated, while content is fetched and no cache is in use.
+pub const CACHE_SEARCH_EVERY: Duration = Duration::from_secs(30);
+
+/// The caches that a client takes from the local network.
+pub const FOUND_CACHES_MAX: usize = 8;
+
 const _: () = assert!(RENEW_AFTER.as_millis() * 2 < LEASE.as_millis());
 
 /// The pages of one binding that are asked for at once: those of a 100 GB file. An edge reads 64

@@ -1,5 +1,7 @@
 //! Ranges of a file as a stream of verified bytes, with runs asked for well ahead.
 
+mod cached;
+
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::ops::Range;
@@ -15,6 +17,7 @@ use ridgeline_proof::{Invalid, ProvenRun, Stretch, Time, VerifiedSegments};
 use ridgeline_wire::{Refusal, STRIPE_RUNS, Span};
 use tokio::time::{Instant, Sleep, sleep};
 
+use self::cached::FromCache;
 use crate::choice::{ReadAhead, Stripe, Want};
 use crate::edges::Lesson;
 use crate::effort::Effort;
@@ -48,6 +51,8 @@ pub struct Reader {
     unasked: VecDeque<Range<u32>>,
     /// The segments between the two, in order.
     window: Window,
+    /// The cache that all of the window is asked of, if it is not asked of edges.
+    cache: Option<FromCache>,
     /// When the window is next reviewed.
     review: Option<Pin<Box<Sleep>>>,
     /// How many segments the window holds, and how many it should.
@@ -76,6 +81,7 @@ impl Reader {
             unasked,
             wanted,
             window,
+            cache: None,
             review: None,
             ahead: 0,
             ahead_wanted: 1,
@@ -228,10 +234,10 @@ impl Reader {
     /// Takes one step towards making the first segment of the window the current one.
     async fn receive(&mut self, effort: &Effort<'_>) -> Result<Result<(), Fault>, Error> {
         if self.window.pending[0].arrived.is_empty() {
-            let (part, first) = (self.next_part(effort).await?, &mut self.window.pending[0]);
+            let Some(part) = self.next_part(effort).await? else { return Ok(Ok(())) };
+            let first = &mut self.window.pending[0];
             match part {
-                None => return Ok(Ok(())),
-                Some(Ok(mut part)) if first.proved => {
+                Ok(mut part) if first.proved => {
                     let skipped = (first.skipped as usize).min(part.len() / SEGMENT_BYTES);
                     part.advance(skipped * SEGMENT_BYTES);
                     (first.arrived, first.skipped) = (part, first.skipped - skipped as u32);
@@ -239,12 +245,15 @@ impl Reader {
                         return Ok(Ok(()));
                     }
                 }
-                Some(Ok(proof)) => return Ok(self.prove(&proof).map_err(Fault::Lied)),
-                Some(Err(fault)) => return Ok(Err(fault)),
+                Ok(proof) => return Ok(self.prove(&proof).map_err(Fault::Lied)),
+                Err(fault) => return Ok(Err(fault)),
             }
         }
         if !self.file.is_witnessed() {
-            self.file.witness(Some(self.window.pending[0].asked.link.edge)).await?;
+            // A cache is no witness.
+            let edge = self.window.pending[0].asked.link.edge;
+            let server = if self.cache.is_some() { self.file.voucher } else { Some(edge) };
+            self.file.witness(server).await?;
         }
         Ok(self.admit().map(drop).map_err(Fault::Lied))
     }
@@ -304,6 +313,10 @@ impl Reader {
 
     /// Asks again for the first run of the window, and for all that is likely to fail alike.
     async fn recover(&mut self, effort: &mut Effort<'_>, mut fault: Fault) -> Result<(), Error> {
+        if self.cache.is_some() {
+            self.leave_cache(fault);
+            return Ok(());
+        }
         let first = &mut self.window.pending[0];
         let blamed = first.asked.link.clone();
         // If this call is cancelled, the next must not take the rest of the answer for its start.
@@ -341,6 +354,9 @@ impl Reader {
 
     /// Asks for this reader's share of what keeps the line busy.
     fn ask_ahead(&mut self) {
+        if self.ask_cache() {
+            return;
+        }
         let (now, shared) = (Time::now(), self.file.shared.clone());
         let ReadAhead { bytes, asks, round_trip, .. } = self.read_ahead(now);
         self.is_fast |= self
@@ -356,14 +372,22 @@ impl Reader {
     }
 
     fn read_ahead(&self, now: Time) -> ReadAhead {
-        let readers = self.file.shared.readers.load(Ordering::Relaxed).max(1);
         let all = self.file.shared.edges.read_ahead(now);
-        let bytes = (all.bytes / readers).max(READ_AHEAD_MIN);
+        let bytes = self.share_of(all.bytes);
         let asks = all.asks.min(bytes / READ_AHEAD_MIN);
         ReadAhead { bytes, asks, ..all }
     }
 
+    /// This reader's part of what all may ask for ahead.
+    fn share_of(&self, bytes: usize) -> usize {
+        let readers = self.file.shared.readers.load(Ordering::Relaxed).max(1);
+        (bytes / readers).max(READ_AHEAD_MIN)
+    }
+
     fn review(&mut self, now: Time) {
+        if self.cache.is_some() {
+            return self.review_cache(now);
+        }
         let ReadAhead { bytes, is_strict, .. } = self.read_ahead(now);
         let wanted = bytes / SEGMENT_BYTES;
         if is_strict && self.ahead > 2 * wanted {

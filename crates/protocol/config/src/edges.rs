@@ -109,6 +109,12 @@ pub struct Host {
 }
 
 impl Host {
+    /// Parses text that must have a port.
+    pub fn with_port(text: &str) -> Result<Self, String> {
+        let host = text.parse::<Self>().ok().filter(|host| host.port.is_some_and(|port| port > 0));
+        host.ok_or_else(|| format!("{text:?} is not a host and port, such as 192.168.1.2:7400"))
+    }
+
     /// The `host:port` for HTTP.
     pub fn http(&self) -> String {
         format!("{}:{}", self.name, self.port.unwrap_or(80))

@@ -42,6 +42,12 @@ pub struct Config {
     pub edge_hosts: Vec<Host>,
     /// The file that learned edges are kept in, if not the default of [`Config::edge_cache`].
     pub edge_cache: Option<PathBuf>,
+    /// Caches to take content from before edges, each as `HOST:PORT`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "caches")]
+    pub caches: Vec<Host>,
+    /// Whether to look for caches on the local network too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub find_caches: bool,
     /// How large an edge is beside the others, by its id, if not 1.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub edge_sizes: BTreeMap<Label, NonZeroU32>,
@@ -66,6 +72,8 @@ impl Config {
             edge_list: None,
             edge_hosts: Vec::new(),
             edge_cache: None,
+            caches: Vec::new(),
+            find_caches: false,
             edge_sizes: BTreeMap::new(),
             edges: Vec::new(),
             path: PathBuf::new(),
@@ -131,6 +139,11 @@ impl Config {
     }
 }
 
+fn caches<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<Host>, D::Error> {
+    let parse = |text: String| Host::with_port(&text).map_err(serde::de::Error::custom);
+    Vec::<String>::deserialize(from)?.into_iter().map(parse).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -155,6 +168,7 @@ mod tests {
             ("registries = [\n\"10.0.0.1\"]", "line 3: invalid socket address"),
             ("region = \"a b\"", "line 2: \"a b\" must be"),
             ("edge_hosts = [\"http://a.example\"]", "line 2: \"http://a.example\" is not a host"),
+            ("caches = [\"10.0.0.2\"]", "line 2: \"10.0.0.2\" is not a host and port"),
             ("version = 2", "line 2: the file has version 2"),
             ("\n[[edges]]\nid = \"e\"", "line 3: missing field `region`"),
         ] {

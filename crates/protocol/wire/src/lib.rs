@@ -6,6 +6,7 @@
 mod ask;
 mod asker;
 pub mod datagram;
+pub mod discovery;
 pub mod follow;
 pub mod frame;
 mod path;

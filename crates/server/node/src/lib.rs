@@ -31,7 +31,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use tokio::runtime::Handle;
 
-use crate::data_dir::DataDir;
+pub use crate::data_dir::DataDir;
 pub use crate::file::NodeFile;
 use crate::limits::FOLDER_RELEASE_TIME_MAX;
 pub use crate::limits::TAKE_OVER_TIME_MAX;

@@ -37,6 +37,7 @@ mod settings;
 mod store;
 #[cfg(test)]
 mod testing;
+mod upstream;
 mod worker;
 
 pub use credential::credential;
@@ -51,4 +52,5 @@ pub use relay::{Parts, Relay};
 pub use roots::{Roots, RunRoots, Unverified};
 pub use settings::Settings;
 pub use store::{Store, read_stored};
+pub use upstream::{Fetched, Upstream};
 pub use worker::Worker;

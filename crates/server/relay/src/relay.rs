@@ -21,7 +21,7 @@ use crate::disk::{Disk, Names};
 use crate::limits::LOOKUP_THREADS;
 use crate::neighbours::Walks;
 use crate::prewarm::Prewarm;
-use crate::{Cache, Directory, Lag, Metrics, Roots, Settings, Store};
+use crate::{Cache, Directory, Lag, Metrics, Roots, Settings, Store, Upstream};
 
 const WRITER: &str = "cache-write";
 
@@ -52,6 +52,8 @@ pub struct Relay {
     /// The disk cache, or an origin's store.
     pub(crate) store: Option<Arc<dyn Store>>,
     pub(crate) disk: Option<Arc<Disk>>,
+    /// What it fetches from in place of parents.
+    pub(crate) upstream: Option<Arc<dyn Upstream>>,
     pub(crate) walks: Walks,
     pub(crate) prewarm: Prewarm,
     pub(crate) filter: Filter,
@@ -90,6 +92,34 @@ impl Relay {
         metrics: Metrics,
     ) -> io::Result<Arc<Self>> {
         Self::new(directory, parts, metrics)?.run()
+    }
+
+    /// The same for a relay that has no parents.
+    pub fn start_below(
+        upstream: Arc<dyn Upstream>,
+        directory: Arc<dyn Directory>,
+        parts: Parts,
+        metrics: Metrics,
+    ) -> io::Result<Arc<Self>> {
+        Self { upstream: Some(upstream), ..Self::new(directory, parts, metrics)? }.run()
+    }
+
+    /// The keys that have files in the disk cache. It may wait for the disk.
+    pub fn stored_keys(&self) -> io::Result<HashSet<KeyId>> {
+        self.disk.as_ref().map_or(Ok(HashSet::new()), |disk| disk.keys())
+    }
+
+    /// The names in the disk cache, as far as it has been read.
+    pub fn stored_names(&self) -> HashSet<NameId> {
+        self.disk.as_ref().map(|disk| disk.names()).unwrap_or_default()
+    }
+
+    /// Drops a name from memory, and from the disk within a second or so.
+    pub fn erase(&self, now: Time, name: NameId) {
+        self.cache.retire(&HashSet::from([name]));
+        if let Some(disk) = &self.disk {
+            disk.retire(now, &[name]);
+        }
     }
 
     /// The node's record.
@@ -181,6 +211,7 @@ impl Relay {
             roots: Roots::new(settings, metrics.clone()),
             store: store.or_else(|| Some(disk.clone()? as Arc<dyn Store>)),
             disk,
+            upstream: None,
             walks: Walks::default(),
             prewarm: Prewarm::new(settings),
             filter,

@@ -171,6 +171,9 @@ impl Worker {
             claim.fail(why);
         } else if relay.is_origin() {
             claim.fail(Refusal::Unavailable);
+        } else if let Some(upstream) = &relay.upstream {
+            claim.note_fetched();
+            spawn_local(self.clone().fetch_from(upstream.clone(), claim, roots));
         } else {
             claim.note_fetched();
             self.follow_tables(now);

@@ -64,6 +64,15 @@ impl Reader {
         Self::library_via(scene, player, std::slice::from_ref(edge), Some(via))
     }
 
+    /// A library player of one honest edge, that takes its content from a cache.
+    pub fn behind_cache(scene: &Arc<Scene>, edge: &Edge, cache: SocketAddr) -> Result<Self> {
+        let mut config = ridgeline_client::Config::new(scene.config.anchor, vec![edge.clone()]);
+        config.timeout = READ_PATIENCE;
+        config.caches = vec![cache.to_string().parse().map_err(anyhow::Error::msg)?];
+        let via = Via::Library(Client::new(config)?);
+        Ok(Self { scene: scene.clone(), player: Player::Library(edge.id.clone()), via })
+    }
+
     fn library_via(
         scene: &Arc<Scene>,
         player: Player,

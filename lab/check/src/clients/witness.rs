@@ -1,7 +1,7 @@
 //! Listens to what one node puts on a link. A player's own verification would hide a relay that
 //! forwards forgeries, so a witness asks as a player or a child relay does and believes nothing.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -27,6 +27,12 @@ impl Witness {
     pub async fn of_edge(scene: &Arc<Scene>, edge: &Edge) -> Result<Arc<Self>> {
         let line = Line::new(edge.udp, None, scene.ask_patience);
         Ok(Arc::new(Self { scene: scene.clone(), node: edge.id.clone(), role: Role::Edge, line }))
+    }
+
+    /// Asks a cache, as a player does.
+    pub fn of_cache(scene: &Arc<Scene>, address: SocketAddr) -> Result<Self> {
+        let line = Line::new(address, None, scene.ask_patience);
+        Ok(Self { scene: scene.clone(), node: "cache".parse()?, role: Role::Edge, line })
     }
 
     /// Asks as [`child_of`] the node does.

@@ -3,7 +3,7 @@
 
 mod bulletins;
 pub mod clock;
-mod disk;
+pub(crate) mod disk;
 mod forgetting;
 mod gate;
 pub mod impostor;

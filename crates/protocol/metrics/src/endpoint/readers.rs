@@ -10,7 +10,8 @@ use ipnet::IpNet;
 pub struct Readers(pub Vec<IpNet>);
 
 impl Readers {
-    pub(super) fn admit(&self, from: IpAddr) -> bool {
+    /// Whether the address is a private one, or is listed.
+    pub fn admit(&self, from: IpAddr) -> bool {
         let is_private = match from {
             IpAddr::V4(from) => from.is_private() || from.is_link_local(),
             IpAddr::V6(from) => from.is_unique_local() || from.is_unicast_link_local(),

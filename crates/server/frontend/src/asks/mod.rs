@@ -229,7 +229,7 @@ impl<'a> Exchange<'a> {
             return;
         };
         let wanted = Wanted { span, binding };
-        match directory.file(now, name) {
+        match directory.file_for(now, name, connection.peer) {
             _ if dishonest::stalls() => self.is_stalling = true,
             _ if dishonest::denies() => self.queue(now, id, wanted, Err(Refusal::NotFound)),
             Lookup::Ready(Some(found)) if found.is_ok() || !connection.asker.is_member() => {

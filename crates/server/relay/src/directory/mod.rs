@@ -5,6 +5,7 @@ mod lookups;
 mod names;
 mod progress;
 
+use std::net::IpAddr;
 use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -70,6 +71,11 @@ pub trait Directory: Send + Sync + 'static {
 
     /// A name's binding, if it may be served. A refusal may be out of date.
     fn file(&self, now: Time, name: NameId) -> Lookup<Listed>;
+
+    /// The same for an asker, for a directory that must ration the names that it does not know.
+    fn file_for(&self, now: Time, name: NameId, _asker: IpAddr) -> Lookup<Listed> {
+        self.file(now, name)
+    }
 
     /// The same, but a binding under a revoked key is given too. The keys can be newer than the
     /// catalogue, so the name is surely revoked only if that key was before the last

@@ -43,6 +43,15 @@ impl Disk {
         });
     }
 
+    /// The keys that have files here, indexed or not.
+    pub fn keys(&self) -> io::Result<HashSet<KeyId>> {
+        Ok(self.list()?.into_iter().map(|log| log.key).collect())
+    }
+
+    pub fn names(&self) -> HashSet<NameId> {
+        self.index.read().names()
+    }
+
     /// Has the records of these names erased within a second or so.
     pub fn retire(&self, now: Time, names: &[NameId]) {
         self.retired.lock().lately.extend(names.iter().map(|name| (*name, now)));
@@ -88,7 +97,7 @@ impl Writer<'_> {
         let must_review = !std::mem::replace(&mut retired.is_reviewed, true);
         drop(retired);
         if must_review {
-            match names.withdrawn(&|| self.disk.index.read().names()) {
+            match names.withdrawn(&|| self.disk.names()) {
                 Some(withdrawn) => all.extend(withdrawn),
                 None => self.disk.review_names(),
             }

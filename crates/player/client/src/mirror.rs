@@ -1,0 +1,81 @@
+//! What a cache needs of a client, beyond what a launcher does. It is proved by the same code.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use ridgeline_proof::catalogue::{Entry, EntryProof};
+use ridgeline_proof::{BoundFile, Confirmed, GrantedKey, Invalid, KeyId, NameId, Time, codec};
+
+use crate::choice::{Claim, Stripe, Want};
+use crate::effort::Effort;
+use crate::inquiry::{Question, lease_clock};
+use crate::limits::RENEW_AFTER;
+use crate::{Client, Error, File, Reader};
+
+/// What the registry says of a key.
+#[derive(Clone, Debug)]
+pub enum KeyLease {
+    /// It may be used.
+    Valid {
+        /// The key.
+        granted: GrantedKey,
+        /// The lease's end, on the clock of [`Time::counting_pauses`].
+        until: Time,
+    },
+    /// It is revoked.
+    Revoked,
+}
+
+/// A bulletin from before this time is due for renewal.
+fn recently() -> Time {
+    lease_clock().checked_sub(RENEW_AFTER).unwrap_or(Time::ZERO)
+}
+
+/// A bulletin that is a few seconds old at most.
+pub async fn bulletin(client: &Client) -> Result<Arc<Confirmed>, Error> {
+    Effort::new(&client.0).bulletin(recently()).await
+}
+
+/// A key's standing under such a bulletin.
+pub async fn lease(client: &Client, key: KeyId) -> Result<KeyLease, Error> {
+    let key = client.0.keys.get(key);
+    key.refresh(&mut Effort::new(&client.0), recently()).await?;
+    Ok(key.lease().expect("it has just been proved"))
+}
+
+/// How hard to try for a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Search {
+    /// One edge's denial ends it, so that a false name costs one ask.
+    Quick,
+    /// A denial needs a new bulletin and a second edge.
+    Thorough,
+}
+
+/// Like [`Client::open_optional`], for one who has only the name's hash.
+pub async fn open(client: &Client, id: NameId, search: Search) -> Result<File, Error> {
+    let shared = &client.0;
+    let effort = &mut Effort::new(shared);
+    effort.denial = Claim::HarmlessDenial;
+    effort.takes_first_denial = search == Search::Quick;
+    effort.want = Want::Record(Some(Stripe::of(&id, 0)));
+    let found = effort.inquire(Question::Hashed(id), Time::ZERO, |bytes, bulletin| {
+        let entry: Entry = codec::decode(&codec::decode::<EntryProof>(bytes)?.entry)?;
+        let name = entry.name().filter(|name| name.id() == id).ok_or(Invalid::BadPath)?;
+        File::prove(shared, name, bytes, bulletin, None)
+    });
+    let mut file = found.await?;
+    file.voucher = effort.answered_by;
+    Client::admit(&mut file, effort).await?;
+    Ok(file)
+}
+
+/// An open file's binding, as a relay holds it.
+pub fn bound(file: &File) -> &Arc<BoundFile> {
+    &file.bound
+}
+
+/// The encoded proof of the run that the reader's last chunk came from.
+pub fn proof(reader: &Reader) -> Option<Bytes> {
+    Some(reader.proof()?.encoded().clone())
+}

@@ -1,0 +1,73 @@
+//! A reader's dealings with a cache. Its window is all of one cache or all of edges, so that the races
+//! among edges never meet a cache.
+
+use std::sync::Arc;
+
+use ridgeline_proof::Time;
+use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
+use ridgeline_wire::{Ask, Span};
+
+use super::Reader;
+use crate::caches::Wait;
+use crate::error::Fault;
+use crate::limits::{CACHE_READ_AHEAD, READ_AHEAD_MIN, REVIEW_EVERY};
+use crate::link::EdgeLink;
+use crate::window::Pending;
+
+#[derive(Debug)]
+pub(super) struct FromCache {
+    link: Arc<EdgeLink>,
+    wait: Wait,
+}
+
+impl Reader {
+    /// Fills the window from the cache that is in use. False if edges are to be asked instead.
+    pub(super) fn ask_cache(&mut self) -> bool {
+        let shared = self.file.shared.clone();
+        let Some(next) = self.unasked.front().filter(|_| shared.caches.are_wanted()) else {
+            return false;
+        };
+        let name = self.file.bound.name_id();
+        let sample_end = next.end.min(next.start + (READ_AHEAD_MIN / SEGMENT_BYTES) as u32);
+        let sample = Ask::Run { name, span: Span::starting(next.start..sample_end) };
+        let link = shared.caches.link(Time::now(), sample);
+        let used = self.cache.as_ref().map(|cache| Arc::as_ptr(&cache.link));
+        if link.as_ref().map(Arc::as_ptr) != used {
+            // The window first runs dry.
+            if !self.window.pending.is_empty() {
+                return true;
+            }
+            self.cache = link.clone().map(|link| FromCache { link, wait: Wait::default() });
+        }
+        let Some(link) = link else { return false };
+        self.ahead_wanted = self.share_of(CACHE_READ_AHEAD) / SEGMENT_BYTES;
+        while self.is_running_low()
+            && let Some((want, segments)) = self.next_unasked(RUN_SEGMENTS)
+        {
+            self.window.pending.push_back(Pending::ask(&link, name, want, segments));
+        }
+        true
+    }
+
+    /// Call it after each [`REVIEW_EVERY`] of waiting. Counting those, and not the time, keeps a pause
+    /// of this process from being held against the cache.
+    pub(super) fn review_cache(&mut self, now: Time) {
+        let Some(FromCache { link, wait }) = &mut self.cache else { return };
+        let ask = self.window.pending[0].segments.end;
+        let line_rate = self.file.shared.config.line_rate;
+        if wait.is_too_long(ask, REVIEW_EVERY, link.traffic(now).received, line_rate) {
+            self.leave_cache(Fault::Slow);
+        }
+    }
+
+    /// Takes back all that the cache was asked for.
+    pub(super) fn leave_cache(&mut self, fault: Fault) {
+        if let Some(cache) = self.cache.take() {
+            self.file.shared.caches.give_up(&cache.link, fault);
+        }
+        while let Some(pending) = self.window.pending.pop_back() {
+            self.unasked.push_front(pending.segments.clone());
+        }
+        self.ahead = 0;
+    }
+}

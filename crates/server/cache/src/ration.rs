@@ -1,0 +1,61 @@
+//! Bounds what false names cost upstream.
+//!
+//! An unknown name takes a place while edges are asked about it, and a false one keeps its place for a
+//! while afterwards. So true names are limited only in how many are open at once.
+
+use std::sync::Arc;
+
+use ridgeline_wire::Refusal;
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+use crate::limits::{FALSE_NAME_COUNTS_FOR, TURN_WAIT_MAX};
+
+/// A number of places. Clones share them.
+#[derive(Clone)]
+pub(crate) struct Ration(Arc<Semaphore>);
+
+impl Ration {
+    pub fn new(places: usize) -> Self {
+        Self(Arc::new(Semaphore::new(places)))
+    }
+
+    /// Runs `lookup` in a place, or refuses as busy if none comes free in time.
+    pub async fn spend_on<T>(
+        &self,
+        lookup: impl Future<Output = Result<T, Refusal>>,
+    ) -> Result<T, Refusal> {
+        let place = timeout(TURN_WAIT_MAX, self.0.clone().acquire_owned()).await;
+        let place = place.or(Err(Refusal::Busy))?;
+        let found = lookup.await;
+        if matches!(found, Err(Refusal::NotFound | Refusal::Revoked)) {
+            tokio::spawn(async move {
+                sleep(FALSE_NAME_COUNTS_FOR).await;
+                drop(place);
+            });
+        }
+        found
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::ready;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_false_names_use_a_ration_up_and_only_for_a_while() {
+        let ration = Ration::new(2);
+        for _ in 0..100 {
+            assert_eq!(ration.spend_on(ready(Ok(()))).await, Ok(()));
+        }
+        let absent = Err::<(), _>(Refusal::NotFound);
+        for _ in 0..2 {
+            assert_eq!(ration.spend_on(ready(absent)).await, absent);
+        }
+        assert_eq!(ration.spend_on(ready(Ok(()))).await, Err(Refusal::Busy));
+        sleep(FALSE_NAME_COUNTS_FOR).await;
+        assert_eq!(ration.spend_on(ready(Ok(()))).await, Ok(()));
+    }
+}
